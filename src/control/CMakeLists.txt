@@ -1,0 +1,1 @@
+dyad_add_module(control DEPENDS dyad_wire)

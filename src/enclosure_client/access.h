@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "io/endpoint.h"
+
+namespace dyad {
+
+// What a client needs to connect to the enclosure. Each client keeps one connection, and reconnects
+// after a reset or a reply timeout. The enclosure serves a new connection only after the commands
+// of the one that it replaces (same slot, kind and index) have finished or been aborted.
+struct EnclosureAccess {
+  Endpoint endpoint;
+  std::string secret;
+  Slot slot = Slot::a;
+  // 0 identifies an administrative tool, whose connection replaces no other.
+  BootId boot_id = 0;
+};
+
+}  // namespace dyad

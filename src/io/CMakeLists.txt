@@ -1,0 +1,1 @@
+dyad_add_module(io DEPENDS dyad_base)
