@@ -134,4 +134,34 @@ std::optional<PduError> parse_pdu_header(Bytes input, const PduFormat& format, P
   return error;
 }
 
+size_t compute_pdu_bytes(size_t header_bytes, size_t data_bytes, const PduFormat& format) {
+  if (data_bytes == 0) {
+    return header_bytes + (format.has_header_digest ? digest_bytes : 0);
+  }
+  return compute_data_offset(header_bytes, format) + data_bytes +
+         (format.has_data_digest ? digest_bytes : 0);
+}
+
+void encode_pdu(Bytes header, Bytes data, const PduFormat& format, MutableBytes output) {
+  const bool has_data_digest = format.has_data_digest && !data.empty();
+  CommonHeader common;
+  std::memcpy(&common, header.data(), sizeof(common));
+  common.flags |= static_cast<uint8_t>((format.has_header_digest ? pdu_flag_header_digest : 0) |
+                                       (has_data_digest ? pdu_flag_data_digest : 0));
+  common.hlen = static_cast<uint8_t>(header.size());
+  common.pdo = static_cast<uint8_t>(data.empty() ? 0 : compute_data_offset(header.size(), format));
+  common.plen = static_cast<uint32_t>(output.size());
+  std::memcpy(output.data(), header.data(), header.size());
+  std::memcpy(output.data(), &common, sizeof(common));
+  if (format.has_header_digest) {
+    store_digest(output.first(header.size()), &output[header.size()]);
+  }
+  if (!data.empty()) {
+    std::memcpy(&output[common.pdo], data.data(), data.size());
+  }
+  if (has_data_digest) {
+    store_digest(data, &output[common.pdo + data.size()]);
+  }
+}
+
 }  // namespace dyad::nvme
