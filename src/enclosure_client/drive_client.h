@@ -2,17 +2,10 @@
 
 #include "enclosure_client/access.h"
 #include "io/reactor.h"
+#include "wire/enclosure_protocol.h"
 #include "wire/extent.h"
 
 namespace dyad {
-
-enum class DriveStatus : uint8_t {
-  ok,
-  fenced,        // The volume has no reservation with this epoch and holder.
-  media_error,   // The drive failed the command, or has no space.
-  out_of_range,  // The range is outside the reservation's extents.
-  disconnected,  // The connection ended first, so the outcome is unknown.
-};
 
 class DriveCompletionHandler {
  public:
@@ -41,7 +34,7 @@ enum class Durability : uint8_t { volatile_cache, force_unit_access };
 // Offsets and lengths are multiples of sector_bytes. A read or write is at most stripe_unit_bytes.
 class DriveClient {
  public:
-  static constexpr size_t max_command_count = 4096;
+  static constexpr size_t max_command_count = enclosure::max_pending_command_count;
 
   // `on_connected` runs after each successful connect. When a connection ends, the free command
   // count drops to 0, then `on_disconnected` runs, then its commands complete as `disconnected`.
@@ -60,12 +53,17 @@ class DriveClient {
   void deallocate(const DriveCommand& command, const DriveRange& range);
   // Makes durable all writes and deallocations, of any volume, that had completed on this
   // connection when it was submitted. After a failure they must be written again. The rate cap
-  // does not delay it, and concurrent flushes share their syncs.
+  // does not delay it, and concurrent flushes share their syncs. A failed sync also ends the
+  // connection, so that no later flush can report the lost writes as durable.
   void flush(const DriveCommand& command);
   // Succeeds if the epoch is current, without touching a drive.
   void confirm_epoch(const DriveCommand& command);
   // Durably raises the reservation's marker. Concurrent updates share one sync.
   void advance_marker(const DriveCommand& command, uint64_t marker);
+
+ private:
+  class CommandQueue;
+  std::unique_ptr<CommandQueue> queue_;
 };
 
 }  // namespace dyad

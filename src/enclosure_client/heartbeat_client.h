@@ -7,6 +7,10 @@
 
 namespace dyad {
 
+namespace enclosure {
+class RequestQueue;
+}
+
 struct Heartbeat {
   CacheId cache_id = 0;
   // A number that is already stored in the cache file. 0 only queries the enclosure's maximum.
@@ -41,6 +45,9 @@ class HeartbeatClient {
 
   void exchange_heartbeat(const Heartbeat& heartbeat,
                           Callback<void(StatusOr<HeartbeatReply>)> on_reply);
+
+ private:
+  std::unique_ptr<enclosure::RequestQueue> queue_;
 };
 
 }  // namespace dyad

@@ -6,6 +6,10 @@
 
 namespace dyad {
 
+namespace enclosure {
+class RequestQueue;
+}
+
 // Reads and changes the reservation table. Replies show only durable state. A call made while
 // disconnected waits for the next connection attempt. Callbacks run from the reactor's loop, and
 // never after the client is destroyed.
@@ -25,6 +29,9 @@ class ReservationClient {
 
   // Changes the cap on the write rate of all drives together. 0 removes it.
   void set_write_rate(uint64_t bytes_per_second, Callback<void(Status)> on_reply);
+
+ private:
+  std::unique_ptr<enclosure::RequestQueue> queue_;
 };
 
 }  // namespace dyad

@@ -36,6 +36,7 @@ struct ReservationTable {
 // - An epoch never falls, and a change of holder must raise it. The enclosure replies only after
 //   every command with the old epoch has finished or can no longer take effect.
 // - Extents of different reservations must not overlap. A newly granted range reads as zeros.
+//   A range that one transaction releases can be granted only by a later one.
 struct ReservationTransaction {
   uint64_t expected_generation = 0;
   std::map<VolumeId, Reservation> updates;
