@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "enclosure/storage.h"
+#include "enclosure/write_audit.h"
+#include "io/reactor.h"
+
+namespace dyad::enclosure {
+
+// The objects pointed to outlive the server.
+struct ServerOptions {
+  Endpoint listen_endpoint;
+  std::string secret;
+  uint64_t write_bytes_per_second = 0;  // 0 means no cap.
+
+  // Accepts connections, and serves heartbeats and the reservation table.
+  Reactor* control_reactor = nullptr;
+  // Serve drive commands. There is at least one, and it may be the control reactor.
+  std::vector<Reactor*> drive_reactors;
+
+  Drives* drives = nullptr;
+  ReservationStore* store = nullptr;
+  WriteAudit* write_audit = nullptr;  // Optional.
+};
+
+// One run of the enclosure. Destroy it only after all its reactors have stopped.
+class Server {
+ public:
+  virtual ~Server() = default;
+  virtual Endpoint get_endpoint() const = 0;
+};
+
+// Loads the stored state and listens. Call it on the control reactor.
+StatusOr<std::unique_ptr<Server>> start_server(const ServerOptions& options);
+
+}  // namespace dyad::enclosure
