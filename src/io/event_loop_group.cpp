@@ -1,0 +1,50 @@
+#include <pthread.h>
+
+#include "base/check.h"
+#include "io/event_loop.h"
+
+namespace dyad {
+
+StatusOr<std::unique_ptr<EventLoopGroup>> EventLoopGroup::create(std::string name,
+                                                                 size_t loop_count,
+                                                                 IoBackend backend,
+                                                                 Duration max_spin) {
+  std::unique_ptr<EventLoopGroup> group(new EventLoopGroup(std::move(name)));
+  for (size_t index = 0; index < loop_count; ++index) {
+    ASSIGN_OR_RETURN(auto loop, create_event_loop(backend, max_spin));
+    group->loops_.push_back(std::move(loop));
+  }
+  return group;
+}
+
+std::vector<Reactor*> EventLoopGroup::get_reactors() const {
+  std::vector<Reactor*> reactors;
+  reactors.reserve(loops_.size());
+  for (const auto& loop : loops_) {
+    reactors.push_back(loop.get());
+  }
+  return reactors;
+}
+
+void EventLoopGroup::start() {
+  CHECK(threads_.empty());
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    threads_.emplace_back([this, index] {
+      // Linux limits a thread's name to 15 characters.
+      ::pthread_setname_np(::pthread_self(), fmt::format("{:.11}-{}", name_, index).c_str());
+      loops_[index]->run();
+    });
+  }
+}
+
+void EventLoopGroup::stop() {
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    loops_[index]->stop();
+  }
+  for (std::thread& thread : threads_) {
+    thread.join();
+  }
+  threads_.clear();
+}
+
+}  // namespace dyad

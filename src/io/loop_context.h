@@ -1,0 +1,18 @@
+#pragma once
+
+#include "io/byte_queue.h"
+#include "io/call_queue.h"
+#include "io/poller.h"
+
+namespace dyad {
+
+// The parts of an event loop that its streams use.
+struct LoopContext {
+  std::unique_ptr<Poller> poller;
+  BufferPool buffer_pool;
+  CallQueue deferred_calls;
+  // These run last in an iteration, directly before Poller::poll. They must not call a handler.
+  CallQueue flush_calls;
+};
+
+}  // namespace dyad
