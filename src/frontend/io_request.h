@@ -74,8 +74,15 @@ struct IoRequest : Job {
   // Private to the volume layer.
   struct Progress {
     void* shard = nullptr;
+    IoRequest* previous = nullptr;
+    IoRequest* next = nullptr;
     TimePoint arrival_time;
-    uint64_t awaited_sequence = 0;
+    uint64_t awaited_sequence = 0;  // A write's last LSN, or the probe that confirms a read.
+    uint32_t issued_bytes = 0;
+    uint32_t drive_command_count = 0;
+    bool is_from_partner = false;
+    bool has_drive_command = false;
+    bool requires_record = false;
   } progress;
 };
 

@@ -5,6 +5,7 @@
 // The journal is a ring indexed by LSN, so a record's location follows from its LSN alone.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/ids.h"
@@ -16,13 +17,14 @@ namespace dyad {
 constexpr uint64_t stripe_unit_bytes = 256 * kib;
 constexpr uint64_t stripe_bytes = stripe_unit_bytes * drive_count;
 constexpr uint32_t descriptor_bytes = 32;
-// A journal's capacity is a multiple of this count, so that each area begins at a stripe unit.
-constexpr uint64_t journal_capacity_granularity = stripe_unit_bytes / descriptor_bytes;
+// A journal's capacity is a multiple of this count, so that each area begins at a page.
+constexpr uint64_t journal_capacity_granularity = page_bytes / descriptor_bytes;
 
 // Returns the journal capacity for a new volume. It lets one volume take writes at the drives' full
 // rate for as long as a full cache takes to destage.
 constexpr uint64_t choose_journal_record_capacity(uint64_t cache_bytes) {
-  return round_up(divide_round_up(cache_bytes, page_bytes), journal_capacity_granularity);
+  const uint64_t journal_bytes = std::max(cache_bytes, uint64_t{8} * max_transfer_bytes);
+  return round_up(divide_round_up(journal_bytes, page_bytes), journal_capacity_granularity);
 }
 
 // Returns the total extent length, on each drive, that a volume needs.
