@@ -56,4 +56,12 @@ constexpr uint64_t round_up(uint64_t value, uint64_t multiple) {
   return divide_round_up(value, multiple) * multiple;
 }
 
+constexpr uint64_t round_down(uint64_t value, uint64_t multiple) {
+  return value - value % multiple;
+}
+
+constexpr uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
+  return value > amount ? value - amount : 0;
+}
+
 }  // namespace dyad
