@@ -1,0 +1,34 @@
+// Pure edits of the configuration's hosts. An edit that fails changes nothing.
+#pragma once
+
+#include "config/array_config.h"
+
+namespace dyad {
+
+// Volumes by name, or every present and future volume.
+struct VolumeSelection {
+  std::vector<std::string> names;
+  bool all = false;
+};
+
+struct HostSpec {
+  std::string name;
+  std::string nqn;  // At least one of `nqn` and `iqn` is required.
+  std::string iqn;
+  VolumeSelection volumes;
+};
+
+// Fails with kNotFound. The pointer is valid until `config` changes.
+StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config, std::string_view name);
+
+// Appends the host to config.hosts().
+Status add_host(wire::ArrayConfig& config, const HostSpec& spec);
+Status remove_host(wire::ArrayConfig& config, std::string_view name);
+
+// Both are idempotent. A host that maps all volumes and unmaps some keeps the other present ones.
+Status map_volumes(wire::ArrayConfig& config, std::string_view host_name,
+                   const VolumeSelection& volumes);
+Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
+                     const VolumeSelection& volumes);
+
+}  // namespace dyad

@@ -1,0 +1,125 @@
+#include "config/node_config.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "config/toml_table.h"
+
+namespace dyad {
+namespace {
+
+constexpr mode_t config_file_mode = 0644;
+
+uint32_t get_core_count(const TomlTable& file) {
+  const uint32_t default_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  return static_cast<uint32_t>(file.get_integer("cores", 1, max_core_count, default_count));
+}
+
+// Returns the line that sets `key`, or no line if `value` is empty.
+std::string format_string_line(std::string_view key, std::string_view value) {
+  return value.empty() ? "" : fmt::format("{} = {}\n", key, format_toml_string(value));
+}
+
+}  // namespace
+
+StatusOr<Slot> parse_slot(std::string_view text) {
+  for (const Slot slot : all_slots) {
+    if (absl::AsciiStrToLower({text.data(), text.size()}) == to_string(slot)) {
+      return slot;
+    }
+  }
+  return make_input_error("invalid controller slot '{}': expected a or b", text);
+}
+
+StatusOr<ControllerConfig> load_controller_config(const std::string& path) {
+  ASSIGN_OR_RETURN(const TomlTable file, TomlTable::load(path));
+  const ControllerConfig defaults;
+  ControllerConfig config{
+      .slot = file.get_parsed("slot", parse_slot),
+      .enclosure = file.get_endpoint("enclosure"),
+      .secret_file = file.get_path("secret_file"),
+      .cache_file = file.get_path("cache_file"),
+      .cache_battery_backed = file.get_bool("cache_battery_backed", defaults.cache_battery_backed),
+      .cores = get_core_count(file),
+      .io_backend = file.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
+      .failure_timeout = file.get_duration("failure_timeout", defaults.failure_timeout),
+      .firmware_directory = file.get_path("firmware_directory", ""),
+      .trusted_key_files = file.get_paths("trusted_key_files")};
+  if (config.failure_timeout < 10ms || config.failure_timeout > 60s) {
+    file.reject_value("failure_timeout", "expected a duration from 10ms to 60s");
+  }
+  RETURN_IF_ERROR(file.validate());
+  return config;
+}
+
+Status save_controller_config(const std::string& path, const ControllerConfig& config) {
+  const std::string text =
+      format_string_line("slot", to_string(config.slot)) +
+      format_string_line("enclosure", to_string(config.enclosure)) +
+      format_string_line("secret_file", config.secret_file) +
+      format_string_line("cache_file", config.cache_file) +
+      fmt::format("cache_battery_backed = {}\n", config.cache_battery_backed) +
+      fmt::format("cores = {}\n", config.cores) +
+      format_string_line("io_backend", to_string(config.io_backend)) +
+      fmt::format("failure_timeout = \"{}ms\"\n", to_milliseconds(config.failure_timeout)) +
+      format_string_line("firmware_directory", config.firmware_directory) +
+      fmt::format("trusted_key_files = {}\n", format_toml_strings(config.trusted_key_files));
+  return write_file_atomically(path, text, config_file_mode);
+}
+
+StatusOr<EnclosureConfig> load_enclosure_config(const std::string& path) {
+  ASSIGN_OR_RETURN(const TomlTable file, TomlTable::load(path));
+  const EnclosureConfig defaults;
+  EnclosureConfig config{
+      .listen = file.get_endpoint("listen"),
+      .secret_file = file.get_path("secret_file"),
+      .drive_directory = file.get_path("drive_directory"),
+      .drive_size = file.get_size("drive_size", defaults.drive_size),
+      .write_rate = file.get_size("write_rate", defaults.write_rate),
+      .cores = get_core_count(file),
+      .io_backend = file.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
+      .write_audit_file = file.get_path("write_audit_file", "")};
+  if (config.drive_size < mib) {
+    file.reject_value("drive_size", "expected at least 1MiB");
+  }
+  RETURN_IF_ERROR(file.validate());
+  return config;
+}
+
+Status save_enclosure_config(const std::string& path, const EnclosureConfig& config) {
+  const std::string text = format_string_line("listen", to_string(config.listen)) +
+                           format_string_line("secret_file", config.secret_file) +
+                           format_string_line("drive_directory", config.drive_directory) +
+                           fmt::format("drive_size = {}\n", config.drive_size) +
+                           fmt::format("write_rate = {}\n", config.write_rate) +
+                           fmt::format("cores = {}\n", config.cores) +
+                           format_string_line("io_backend", to_string(config.io_backend)) +
+                           format_string_line("write_audit_file", config.write_audit_file);
+  return write_file_atomically(path, text, config_file_mode);
+}
+
+StatusOr<std::string> read_secret_file(const std::string& path) {
+  constexpr size_t min_secret_length = 16;
+  constexpr size_t max_file_bytes = 4096;
+  ASSIGN_OR_RETURN(const std::string contents, read_file(path, max_file_bytes));
+  struct stat attributes{};
+  if (::stat(path.c_str(), &attributes) != 0) {
+    return make_errno_error("cannot stat " + path);
+  }
+  if ((attributes.st_mode & S_IRWXO) != 0) {
+    return make_input_error("{0} holds a secret but all users can access it: run chmod 600 {0}",
+                            path);
+  }
+  std::string secret(absl::StripAsciiWhitespace(absl::StripPrefix(contents, "\uFEFF")));
+  if (secret.size() < min_secret_length || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
+    return make_input_error("{}: expected one word of at least {} printable ASCII characters", path,
+                            min_secret_length);
+  }
+  return secret;
+}
+
+}  // namespace dyad

@@ -1,0 +1,59 @@
+// The files that a controller or the enclosure needs on its own machine. A relative path is saved
+// as it is, and loaded as an absolute path, resolved against the file's directory.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "io/event_loop.h"
+
+namespace dyad {
+
+constexpr uint32_t max_core_count = 64;
+
+struct ControllerConfig {
+  Slot slot = Slot::a;
+  Endpoint enclosure;
+  std::string secret_file;
+  std::string cache_file;
+  // Unsynced stores to the cache file survive a power loss (safety rule 11).
+  bool cache_battery_backed = false;
+  // The number of I/O reactors. A file that omits it gets half the machine's CPUs, from 1 to 8.
+  uint32_t cores = 1;
+  IoBackend io_backend = IoBackend::automatic;
+  Duration failure_timeout = 200ms;
+  // Empty for a controller that runs without a supervisor.
+  std::string firmware_directory;
+  std::vector<std::string> trusted_key_files;
+
+  bool operator==(const ControllerConfig&) const = default;
+};
+
+struct EnclosureConfig {
+  Endpoint listen;
+  std::string secret_file;
+  std::string drive_directory;
+  uint64_t drive_size = 15 * tib;  // Bytes per drive.
+  uint64_t write_rate = 0;         // Bytes per second for all drives together. 0 is unlimited.
+  uint32_t cores = 1;              // As in ControllerConfig.
+  IoBackend io_backend = IoBackend::automatic;
+  std::string write_audit_file;  // Empty disables the audit.
+
+  bool operator==(const EnclosureConfig&) const = default;
+};
+
+// Parses "a" or "b", in either letter case.
+StatusOr<Slot> parse_slot(std::string_view text);
+
+StatusOr<ControllerConfig> load_controller_config(const std::string& path);
+Status save_controller_config(const std::string& path, const ControllerConfig& config);
+
+StatusOr<EnclosureConfig> load_enclosure_config(const std::string& path);
+Status save_enclosure_config(const std::string& path, const EnclosureConfig& config);
+
+// Returns the array secret or a token, without surrounding whitespace. Refuses a file that all
+// users can access, and contents other than one word of at least 16 printable ASCII characters.
+StatusOr<std::string> read_secret_file(const std::string& path);
+
+}  // namespace dyad
