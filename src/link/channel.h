@@ -4,8 +4,10 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
+#include "io/lifetime.h"
 #include "io/reactor.h"
 #include "wire/versions.h"
 
@@ -53,7 +55,9 @@ struct DetachedChannel {
   uint32_t max_body_bytes = 0;
 };
 
-class Channel {
+class Handshake;
+
+class Channel final : private StreamHandler {
  public:
   static std::unique_ptr<Channel> connect(Reactor& reactor, const Endpoint& endpoint,
                                           const ChannelOptions& options, ChannelHandler& handler);
@@ -62,7 +66,7 @@ class Channel {
   // The result is open at once: on_open is not called.
   static std::unique_ptr<Channel> adopt(Reactor& reactor, DetachedChannel channel,
                                         ChannelHandler& handler);
-  ~Channel();
+  ~Channel() override;
 
   // The remaining functions require an open channel.
   const LinkIdentity& get_peer() const;
@@ -77,6 +81,37 @@ class Channel {
   void set_input_paused(bool paused);
   // See Stream::detach. It may be called from on_open; no further message is delivered here.
   void detach(Callback<void(DetachedChannel)> on_detached);
+
+ private:
+  // `refusing`: the handshake has failed, and the output that tells the peer why is still unsent.
+  enum class State : uint8_t { handshaking, refusing, open, detached, closed };
+
+  explicit Channel(ChannelHandler& handler);
+
+  size_t on_receive(Bytes input) override;
+  void on_close(const Status& cause) override;
+  void on_drain() override;
+
+  void start_handshake(Reactor& reactor, const ChannelOptions& options, bool is_connector);
+  // The remaining functions call the handler, so they may destroy the channel.
+  void receive_handshake(Bytes& input);
+  // Returns true if it has delivered a message and removed it from `input`.
+  bool receive_message(Bytes& input);
+  void close(const Status& cause);
+
+  ChannelHandler& handler_;
+  std::unique_ptr<Stream> stream_;  // Null once closed.
+  State state_ = State::handshaking;
+  bool is_paused_ = false;
+  uint16_t version_ = 0;
+  uint32_t max_body_bytes_ = 0;
+  Lifetime lifetime_;
+  LinkIdentity peer_;
+
+  std::unique_ptr<Handshake> handshake_;
+  std::unique_ptr<Timer> handshake_timer_;
+  Status handshake_error_;
+  std::vector<std::byte> dropped_body_;
 };
 
 }  // namespace dyad
