@@ -78,6 +78,14 @@ static_assert(offsetof(IdentifyController, kas) == 320);
 static_assert(offsetof(IdentifyController, sgls) == 536);
 static_assert(offsetof(IdentifyController, ioccsz) == 1792);
 
+// The start of the data for IdentifyCns::command_set_controller. 0 means no limit.
+struct NvmControllerLimits {
+  uint8_t vsl = 0;
+  uint8_t wzsl = 0;
+  uint8_t wusl = 0;
+  uint8_t dmrl = 0;
+};
+
 struct LbaFormat {
   uint16_t ms = 0;
   uint8_t lbads = 0;  // A block has 1 << lbads bytes.

@@ -1,0 +1,1 @@
+dyad_add_module(nvme DEPENDS dyad_frontend dyad_wire)

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "nvme/association.h"
+#include "nvme/notices.h"
+#include "nvme/reply.h"
+
+namespace dyad::nvme {
+
+Reply execute_get_features(const Command& command, const Association& association,
+                           const Notices& notices, MutableBytes buffer);
+
+Reply execute_set_features(const Command& command, Association& association, Notices& notices,
+                           TimePoint now);
+
+}  // namespace dyad::nvme

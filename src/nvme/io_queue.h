@@ -1,0 +1,40 @@
+#pragma once
+
+#include "frontend/liveness.h"
+#include "nvme/host_view.h"
+#include "nvme/queue.h"
+
+namespace dyad::nvme {
+
+// Translates the NVM command set to volume requests.
+class IoQueue final : public Queue, private ProofTracker::Handler {
+ public:
+  IoQueue(WorkerContext& context, ConnectRequest& request, std::shared_ptr<Association> association,
+          std::shared_ptr<const CatalogIndex> catalog);
+
+  void update_catalog(std::shared_ptr<const CatalogIndex> catalog);
+  void update_proof(const LivenessProof& proof) { proof_tracker_.update_proof(proof); }
+
+ private:
+  CommandStatus check_transfer(const Command& command) const override;
+  void execute_request(Request& request) override;
+  void on_stop() override;
+
+  void send_challenges(const ChallengeSet& challenges) override;
+  void resubmit_write(IoRequest& request) override { submit_to_volume(request); }
+  void reject_write(IoRequest& request) override;
+  void on_proof_timeout() override;
+
+  void start_deallocate(Request& request, const CatalogVolume& volume);
+  void deallocate_next_range(Request& request);
+  void submit_blocks(Request& request, IoOperation operation, uint64_t first_block,
+                     uint64_t block_count);
+  void submit_to_volume(IoRequest& request);
+  void handle_volume_completion(Request& request);
+  CommandStatus translate_status(const Request& request) const;
+
+  HostView view_;
+  ProofTracker proof_tracker_;
+};
+
+}  // namespace dyad::nvme

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "frontend/buffer_pool.h"
+#include "frontend/io_request.h"
+#include "frontend/memory_budget.h"
+#include "nvme/target_limits.h"
+#include "wire/nvme.h"
+
+namespace dyad::nvme {
+
+class Queue;
+
+// A command that has its memory.
+struct Request : IoRequest {
+  Queue* queue = nullptr;
+  Command command;
+  Buffer buffer;  // As long as the command's SGL.
+  MemoryAccount* account = nullptr;
+
+  // The state of an R2T transfer.
+  uint32_t received_bytes = 0;
+  bool has_digest_error = false;
+
+  TimePoint start_time;  // When the command and all its data had arrived.
+  uint32_t block_bytes = 0;
+  uint32_t next_range_index = 0;  // Of Dataset Management.
+};
+static_assert(sizeof(Request) <= request_overhead_bytes);
+
+}  // namespace dyad::nvme

@@ -1,0 +1,97 @@
+#include "nvme/worker.h"
+
+namespace dyad::nvme {
+
+void Worker::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
+  catalog_ = std::move(catalog);
+  for (auto& [association_id, queues] : queues_) {
+    if (queues.admin_queue) {
+      queues.admin_queue->update_catalog(catalog_);
+    }
+    for (auto& [qid, queue] : queues.io_queues) {
+      queue->update_catalog(catalog_);
+    }
+  }
+}
+
+void Worker::start_handshake(std::unique_ptr<Socket> socket, uint32_t port_index) {
+  add_handshake(std::move(socket), port_index);
+}
+
+void Worker::refuse_connect(ConnectRequest& request, const ConnectRefusal& refusal) {
+  add_handshake(std::move(request.socket), request.port_index)
+      .resume_with_refusal(request, refusal);
+}
+
+void Worker::start_queue(ConnectRequest& request, const std::shared_ptr<Association>& association) {
+  LocalQueues& queues = queues_[association->id];
+  if (request.command.qid == 0) {
+    queues.admin_queue = std::make_unique<AdminQueue>(context_, request, association, catalog_);
+    queues.admin_queue->answer_connect(request.command);
+  } else {
+    auto& queue = queues.io_queues[request.command.qid];
+    queue = std::make_unique<IoQueue>(context_, request, association, catalog_);
+    queue->answer_connect(request.command);
+  }
+}
+
+void Worker::close_queues(AssociationId association_id, EndMode mode) {
+  LocalQueues* queues = find_queues(association_id);
+  if (queues == nullptr) {
+    return;
+  }
+  for (auto& [qid, queue] : queues->io_queues) {
+    queue->close();
+  }
+  if (queues->admin_queue && mode == EndMode::orderly) {
+    queues->admin_queue->close_after(linger_timeout);
+  } else if (queues->admin_queue) {
+    queues->admin_queue->close();
+  }
+}
+
+void Worker::destroy_queue(AssociationId association_id, uint16_t qid) {
+  LocalQueues& queues = queues_.at(association_id);
+  if (qid == 0) {
+    queues.admin_queue.reset();
+  } else {
+    queues.io_queues.erase(qid);
+  }
+  if (!queues.admin_queue && queues.io_queues.empty()) {
+    queues_.erase(association_id);
+  }
+}
+
+void Worker::add_challenges(AssociationId association_id, const ChallengeSet& challenges) {
+  if (LocalQueues* queues = find_queues(association_id); queues != nullptr && queues->admin_queue) {
+    queues->admin_queue->add_challenges(challenges);
+  }
+}
+
+void Worker::update_proof(AssociationId association_id, const LivenessProof& proof) {
+  if (LocalQueues* queues = find_queues(association_id)) {
+    for (auto& [qid, queue] : queues->io_queues) {
+      queue->update_proof(proof);
+    }
+  }
+}
+
+Handshake& Worker::add_handshake(std::unique_ptr<Socket> socket, uint32_t port_index) {
+  if (handshakes_.size() * context_.options.io_reactors.size() >= max_handshake_count) {
+    handshakes_.begin()->second->fail(
+        fmt::format("oldest of max_handshake_count={} connections without a Connect command",
+                    max_handshake_count));
+    handshakes_.erase(handshakes_.begin());
+  }
+  const uint64_t id = next_handshake_id_++;
+  auto& handshake = handshakes_[id];
+  handshake = std::make_unique<Handshake>(context_, std::move(socket), id, port_index);
+  return *handshake;
+}
+
+Worker::LocalQueues* Worker::find_queues(AssociationId association_id) {
+  const auto queues = queues_.find(association_id);
+  return queues == queues_.end() ? nullptr : &queues->second;
+}
+
+}  // namespace dyad::nvme

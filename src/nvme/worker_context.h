@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "frontend/front_end.h"
+#include "frontend/liveness.h"
+#include "nvme/association.h"
+#include "nvme/request.h"
+
+namespace dyad::nvme {
+
+// Carries a connection's messages to other reactors. Any reactor may call it. Every effect except
+// the store to an association's deadline happens in a later callback.
+class Router {
+ public:
+  virtual ~Router() = default;
+
+  virtual void route_connect(size_t worker_index, std::unique_ptr<ConnectRequest> request) = 0;
+  // Stops the association's commands at once, and then closes all its queues.
+  virtual void end_association(Association& association, EndMode mode) = 0;
+  virtual void send_challenges(const Association& association, const ChallengeSet& challenges) = 0;
+  virtual void publish_proof(const Association& association, const LivenessProof& proof) = 0;
+
+  virtual void destroy_handshake(size_t worker_index, uint64_t handshake_id) = 0;
+  virtual void destroy_queue(size_t worker_index, const Association& association, uint16_t qid) = 0;
+};
+
+// What the connections on one reactor share.
+class WorkerContext {
+ public:
+  WorkerContext(const FrontEndOptions& target_options, Router& target_router, size_t index);
+
+  Request& acquire_request();
+  void release_request(Request& request);
+
+  // Logs a warning, unless hosts have already caused many in the last second.
+  void log_host_error(std::string_view source, std::string_view message);
+
+  const FrontEndOptions& options;
+  Router& router;
+  const size_t worker_index;
+  Reactor& reactor;
+  BufferPool buffers;
+
+  // Commands that arrive whole. Their memory returns whatever their host does, so a connection can
+  // wait for it with its input paused.
+  MemoryBudget capsule_budget;
+  // Reads until their data is sent, and writes from their R2T on. This memory returns only if the
+  // host cooperates and the connection's input keeps flowing.
+  MemoryBudget io_transfer_budget;
+  // The same for admin queues, so that a path probe never waits behind I/O.
+  MemoryBudget admin_transfer_budget;
+
+ private:
+  std::deque<Request> requests_;
+  std::vector<Request*> free_requests_;
+
+  TimePoint log_window_end_ = TimePoint::min();
+  uint32_t log_window_line_count_ = 0;
+};
+
+}  // namespace dyad::nvme
