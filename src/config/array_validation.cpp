@@ -2,7 +2,6 @@
 // that later firmware can accept more names without a new format level.
 #include <set>
 
-#include "base/units.h"
 #include "config/array_config.h"
 #include "config/names.h"
 #include "config/volume_edits.h"
@@ -10,6 +9,8 @@
 
 namespace dyad {
 namespace {
+
+constexpr uint64_t min_journal_record_capacity = 256;
 
 Status add_context(std::string_view context, const Status& status) {
   return status.ok() ? status : make_input_error("{}: {}", context, get_message(status));
@@ -70,7 +71,7 @@ Status validate_layout(const wire::VolumeConfig& volume, uint64_t drive_bytes) {
   RETURN_IF_ERROR(validate_volume_size(volume.size_bytes(), volume.block_bytes()));
   RETURN_IF_ERROR(check_multiple("size_bytes", volume.size_bytes(), volume.block_bytes()));
   const uint64_t capacity = volume.journal_record_capacity();
-  RETURN_IF_ERROR(check_range("journal_record_capacity", capacity, 1,
+  RETURN_IF_ERROR(check_range("journal_record_capacity", capacity, min_journal_record_capacity,
                               choose_journal_record_capacity(max_cache_bytes)));
   RETURN_IF_ERROR(
       check_multiple("journal_record_capacity", capacity, journal_capacity_granularity));

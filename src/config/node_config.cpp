@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
+#include <absl/time/time.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -22,6 +23,10 @@ uint32_t get_core_count(const TomlTable& file) {
 // Returns the line that sets `key`, or no line if `value` is empty.
 std::string format_string_line(std::string_view key, std::string_view value) {
   return value.empty() ? "" : fmt::format("{} = {}\n", key, format_toml_string(value));
+}
+
+std::string format_duration_line(std::string_view key, Duration duration) {
+  return format_string_line(key, absl::FormatDuration(absl::FromChrono(duration)));
 }
 
 }  // namespace
@@ -48,7 +53,15 @@ StatusOr<ControllerConfig> load_controller_config(const std::string& path) {
       .io_backend = file.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
       .failure_timeout = file.get_duration("failure_timeout", defaults.failure_timeout),
       .firmware_directory = file.get_path("firmware_directory", ""),
-      .trusted_key_files = file.get_paths("trusted_key_files")};
+      .trusted_key_files = file.get_paths("trusted_key_files"),
+      .solo_write_through = file.get_bool("solo_write_through", defaults.solo_write_through),
+      .resync_newest_first = file.get_bool("resync_newest_first", defaults.resync_newest_first),
+      .destage_threshold_percent = static_cast<uint32_t>(file.get_integer(
+          "destage_threshold_percent", 0, 100, defaults.destage_threshold_percent)),
+      .poll_duration = file.get_duration("poll_duration", defaults.poll_duration)};
+  if (config.poll_duration > 1s) {
+    file.reject_value("poll_duration", "expected a duration of at most 1s");
+  }
   if (config.failure_timeout < 10ms || config.failure_timeout > 60s) {
     file.reject_value("failure_timeout", "expected a duration from 10ms to 60s");
   }
@@ -65,9 +78,13 @@ Status save_controller_config(const std::string& path, const ControllerConfig& c
       fmt::format("cache_battery_backed = {}\n", config.cache_battery_backed) +
       fmt::format("cores = {}\n", config.cores) +
       format_string_line("io_backend", to_string(config.io_backend)) +
-      fmt::format("failure_timeout = \"{}ms\"\n", to_milliseconds(config.failure_timeout)) +
+      format_duration_line("failure_timeout", config.failure_timeout) +
       format_string_line("firmware_directory", config.firmware_directory) +
-      fmt::format("trusted_key_files = {}\n", format_toml_strings(config.trusted_key_files));
+      fmt::format("trusted_key_files = {}\n", format_toml_strings(config.trusted_key_files)) +
+      fmt::format("solo_write_through = {}\n", config.solo_write_through) +
+      fmt::format("resync_newest_first = {}\n", config.resync_newest_first) +
+      fmt::format("destage_threshold_percent = {}\n", config.destage_threshold_percent) +
+      format_duration_line("poll_duration", config.poll_duration);
   return write_file_atomically(path, text, config_file_mode);
 }
 

@@ -27,6 +27,15 @@ struct ControllerConfig {
   std::string firmware_directory;
   std::vector<std::string> trusted_key_files;
 
+  // In solo mode, a write may go straight to its home extents instead of the journal.
+  bool solo_write_through = true;
+  // A resync copies the newest records first, and so meets destage in the middle.
+  bool resync_newest_first = true;
+  // The share of the cache that may be dirty before destage starts.
+  uint32_t destage_threshold_percent = 50;
+  // How long an idle reactor polls before it sleeps: see create_event_loop.
+  Duration poll_duration = 0us;
+
   bool operator==(const ControllerConfig&) const = default;
 };
 

@@ -5,7 +5,7 @@
 
 namespace dyad {
 
-constexpr int max_volume_extent_count = 256;
+constexpr int max_volume_extent_count = 64;
 
 struct VolumeSpec {
   std::string name;

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
-#include "base/status.h"
+#include "io/endpoint.h"
 #include "wire/array_config.pb.h"
 
 namespace dyad {
@@ -16,6 +17,13 @@ struct Credentials {
   wire::AccessConfig access;
 };
 
-StatusOr<Credentials> generate_credentials();
+// The certificate lists the hosts of `management_addresses`, for clients that check its names.
+StatusOr<Credentials> generate_credentials(const std::vector<Endpoint>& management_addresses);
+
+// Returns the SHA-256 of `token`, as AccessConfig stores it.
+std::string hash_token(std::string_view token);
+
+// A RandomSource for programs that have no reactor.
+void fill_secure_random(MutableBytes output);
 
 }  // namespace dyad

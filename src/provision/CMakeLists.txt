@@ -1,0 +1,1 @@
+dyad_add_module(provision DEPENDS dyad_config dyad_enclosure_client OpenSSL::Crypto)
