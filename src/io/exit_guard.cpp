@@ -31,16 +31,6 @@
 namespace dyad {
 namespace {
 
-// Sanitizer runtimes do not support a second process on the same thread-local storage.
-#ifdef DYAD_HAS_SANITIZER
-constexpr bool is_guard_supported = false;
-#else
-constexpr bool is_guard_supported = true;
-#endif
-
-// Low enough to yield to a takeover, and high enough to free the memory soon on a busy machine.
-constexpr int unmap_nice_value = 10;
-
 // Closing a socket is not enough: a pending io_uring request keeps it open until the ring is
 // unmapped. connect(AF_UNSPEC) resets a connection and stops a listener. A descriptor without
 // FD_CLOEXEC may be inherited, and still in use by another process.
@@ -76,6 +66,15 @@ void reset_all_tcp_sockets() {
   }
 }
 
+// Nice value 10 yields to a takeover, yet frees the memory soon on a busy machine. Where the
+// scheduler groups processes by session, only the group's value counts.
+void lower_priority() {
+  ::syscall(SYS_setpriority, PRIO_PROCESS, 0, 10);
+  ::syscall(SYS_write, ::syscall(SYS_openat, AT_FDCWD, "/proc/self/autogroup", O_WRONLY), "10",
+            2UL);
+  ::syscall(SYS_sched_yield);
+}
+
 struct GuardMemory {
   int owner_pidfd = 0;
   std::atomic<bool> has_own_session = false;
@@ -97,8 +96,7 @@ int run_guard(void* argument) {
   ::syscall(SYS_close, owner.fd);  // Frees a descriptor, in case the table is full.
   reset_all_tcp_sockets();
   ::syscall(SYS_close_range, 0U, ~0U, 0U);
-  ::syscall(SYS_setpriority, PRIO_PROCESS, 0, unmap_nice_value);
-  ::syscall(SYS_sched_yield);
+  lower_priority();
   return 0;
 }
 
@@ -116,8 +114,16 @@ pid_t clone_guard(GuardMemory& memory) {
 
 }  // namespace
 
+bool is_exit_guard_supported() {
+#ifdef DYAD_HAS_SANITIZER
+  return false;
+#else
+  return true;
+#endif
+}
+
 Status start_exit_guard() {
-  if (!is_guard_supported) {
+  if (!is_exit_guard_supported()) {
     return {};
   }
   static GuardMemory memory;
