@@ -15,7 +15,7 @@ constexpr size_t max_pooled_capacity = 8 * mib;
 
 }  // namespace
 
-BufferPool::Buffer BufferPool::acquire(size_t capacity) {
+ByteQueuePool::Buffer ByteQueuePool::acquire(size_t capacity) {
   std::vector<Buffer>& free_list = free_buffers_[std::countr_zero(capacity)];
   if (free_list.empty()) {
     return std::make_unique_for_overwrite<std::byte[]>(capacity);
@@ -25,7 +25,7 @@ BufferPool::Buffer BufferPool::acquire(size_t capacity) {
   return buffer;
 }
 
-void BufferPool::release(Buffer buffer, size_t capacity) {
+void ByteQueuePool::release(Buffer buffer, size_t capacity) {
   std::vector<Buffer>& free_list = free_buffers_[std::countr_zero(capacity)];
   if (capacity <= max_pooled_capacity && free_list.size() * capacity < free_list_bytes) {
     free_list.push_back(std::move(buffer));

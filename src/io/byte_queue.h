@@ -10,7 +10,7 @@ namespace dyad {
 
 // One loop's bounded cache of uninitialized buffers, whose capacities are powers of two. The most
 // recently released buffer is reused first, since it is the likeliest to be in the CPU's cache.
-class BufferPool {
+class ByteQueuePool {
  public:
   using Buffer = std::unique_ptr<std::byte[]>;
 
@@ -25,7 +25,7 @@ class BufferPool {
 // amortized constant time per byte.
 class ByteQueue {
  public:
-  explicit ByteQueue(BufferPool& pool) : pool_(pool) {}
+  explicit ByteQueue(ByteQueuePool& pool) : pool_(pool) {}
   ~ByteQueue() { clear(); }
 
   size_t get_size() const { return end_ - begin_; }
@@ -53,8 +53,8 @@ class ByteQueue {
   void make_space(size_t byte_count);
   void reallocate(size_t required_bytes);
 
-  BufferPool& pool_;
-  BufferPool::Buffer buffer_;
+  ByteQueuePool& pool_;
+  ByteQueuePool::Buffer buffer_;
   size_t capacity_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;

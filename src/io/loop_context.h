@@ -9,7 +9,7 @@ namespace dyad {
 // The parts of an event loop that its streams use.
 struct LoopContext {
   std::unique_ptr<Poller> poller;
-  BufferPool buffer_pool;
+  ByteQueuePool buffer_pool;
   CallQueue deferred_calls;
   // These run last in an iteration, directly before Poller::poll. They must not call a handler.
   CallQueue flush_calls;

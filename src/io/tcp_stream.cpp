@@ -257,7 +257,7 @@ class TcpStream final : public Stream, private PollHandler {
   int descriptor_;
   ByteQueue input_;
   ByteQueue output_;
-  BufferPool& buffer_pool_;
+  ByteQueuePool& buffer_pool_;
   size_t last_send_bytes_ = 0;
 
   Phase phase_ = Phase::open;
