@@ -25,9 +25,14 @@ wire::FirmwareImage get_build_manifest();
 // Returns them as one line of JSON, without a newline: the output of `dyad-controller --describe`.
 std::string describe_build();
 
+struct PackOptions {
+  std::string version;  // If not empty, it replaces the description's.
+  bool substitute = false;
+};
+
 // Returns an image whose manifest has the members of `description`, a JSON object.
 StatusOr<std::string> pack_image(std::string_view description, std::string_view program,
-                                 const PrivateKey& key);
+                                 const PrivateKey& key, const PackOptions& options = {});
 // Returns the image with its signature replaced. Its ID does not change.
 StatusOr<std::string> sign_image(std::string_view contents, const PrivateKey& key);
 

@@ -2,8 +2,8 @@
 //
 // Invariants:
 // - The running image is always the primary.
-// - The slots are swapped only if the primary fails its trial or cannot be loaded, and only if the
-//   fallback can read the format level.
+// - The fallback replaces the primary only if the primary fails its trial or cannot be loaded, and
+//   only if the fallback can read the format level. A failed image never becomes the fallback.
 #pragma once
 
 #include <string>
@@ -14,10 +14,11 @@
 namespace dyad::supervisor {
 
 enum class ExitKind : uint8_t {
-  restart,     // The controller exited with restart_exit_code.
-  failure,     // It crashed, exited with another code, or was killed by the watchdog.
-  killed,      // Something else sent it SIGKILL: an operator or the out-of-memory killer.
-  unloadable,  // The image failed verification, or could not be started.
+  restart,        // The controller exited with restart_exit_code.
+  failure,        // It crashed, exited with another code, or was killed by the watchdog.
+  killed,         // Something else terminated it: an operator or the out-of-memory killer.
+  unloadable,     // The image file is missing or fails verification.
+  machine_error,  // It was not started, for a reason that the fallback image would share.
 };
 
 struct ControllerExit {
@@ -38,6 +39,8 @@ class BootPolicy {
 
   // The state to store after each call below. Boot get_state().primary().
   const wire::BootState& get_state() const { return state_; }
+  // Whether the primary is on trial and has never loaded the array's configuration.
+  bool is_new_image() const { return state_.on_trial() && !state_.directive().configured(); }
 
   void set_directive(const wire::BootDirective& directive);
 
@@ -45,14 +48,21 @@ class BootPolicy {
   Duration record_exit(const ControllerExit& exit);
 
  private:
+  // Since the primary last changed.
+  struct ExitCounts {
+    uint32_t consecutive_restarts = 0;
+    uint32_t consecutive_failures = 0;
+    uint32_t kills = 0;
+  };
+
+  Duration record_failure(const ControllerExit& exit);
   bool should_fall_back(ExitKind kind) const;
   void fall_back(const std::string& reason);
   void start_trial(const wire::FirmwareImage& image);
-  void clear_requests();
+  void clear_next_image();
 
   wire::BootState state_;
-  uint32_t short_boot_count_ = 0;
-  uint32_t kill_count_ = 0;
+  ExitCounts counts_;
 };
 
 }  // namespace dyad::supervisor

@@ -5,10 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "image/image.h"
 #include "wire/boot_state.pb.h"
 
 namespace dyad::supervisor {
+
+constexpr size_t max_boot_state_bytes = 64 * kib;
 
 // Creates `directory` if necessary, and makes the image at `image_path` its primary firmware.
 // Fails if the directory has firmware already, or if no key in `trusted_key_paths` signed it.
@@ -20,12 +23,15 @@ class FirmwareDirectory {
  public:
   FirmwareDirectory(std::string path, image::TrustedKeys keys);
 
+  // Excludes a second supervisor until the result is closed.
+  StatusOr<FileDescriptor> acquire_lock() const;
+
   StatusOr<wire::BootState> load_state() const;
   Status save_state(const wire::BootState& state) const;
 
   // Returns the images that have a trusted manifest, the most recently stored first.
   std::vector<wire::FirmwareImage> list_images() const;
-  // These three verify the whole image.
+  // These three verify the whole image. Reading a damaged one fails with kDataLoss.
   StatusOr<wire::FirmwareImage> store_image(std::string_view contents) const;
   StatusOr<std::string> read_image(const std::string& image_id) const;
   StatusOr<std::string> read_program(const std::string& image_id) const;

@@ -6,6 +6,7 @@
 namespace dyad::supervisor {
 
 // The controller finds its progress socket's descriptor number in this environment variable.
+// The supervisor sends one message on the socket: the wire::BootState of this boot.
 constexpr const char* progress_descriptor_variable = "DYAD_PROGRESS_FD";
 
 // One byte on the progress socket. An unknown value counts as `configured`.
@@ -16,9 +17,9 @@ struct WatchdogOptions {
   Duration hang_timeout = 900ms;
   // Until the first progress report. A first boot allocates the cache file, which is slow.
   Duration boot_timeout = 120s;
-  // The same for an image on trial, which finds the cache file in place.
+  // The same for a new image (BootPolicy::is_new_image), which finds the cache file in place.
   Duration trial_boot_timeout = 10s;
-  // For an image on trial to load the array's configuration.
+  // For a new image to load the array's configuration.
   Duration trial_configure_timeout = 60s;
 };
 
@@ -26,7 +27,7 @@ struct WatchdogOptions {
 // supervisor was itself stopped does not count.
 class Watchdog {
  public:
-  Watchdog(const WatchdogOptions& options, bool on_trial);
+  Watchdog(const WatchdogOptions& options, bool new_image);
 
   void record_progress(Progress progress);
   // Call it every tick_interval, without making up for missed ticks. An error means a hang.
@@ -34,7 +35,7 @@ class Watchdog {
 
  private:
   WatchdogOptions options_;
-  bool on_trial_;
+  bool new_image_;
   bool started_ = false;
   bool configured_ = false;
   Duration uptime_{};

@@ -4,20 +4,14 @@
 
 #include "control/control_plane.h"
 #include "io/reactor.h"
+#include "upgrade/agent_options.h"
 #include "upgrade/commands.h"
 #include "upgrade/firmware_platform.h"
 #include "upgrade/upgrade_status.h"
 
 namespace dyad::upgrade {
 
-struct AgentOptions {
-  std::string secret;
-  const FormatConverter* format_converter = nullptr;
-  // After an upgrade, a failure of the new image rolls it back for this long, or until activation.
-  Duration trial_duration = 30min;
-  // An image on trial fails if it cannot begin to resync with a serving partner in this time.
-  Duration join_timeout = 60s;
-};
+class Driver;
 
 // Runs one controller's part of upgrades, rollbacks and spare convergence, on the control reactor.
 // Construct it before the Controller, and destroy it after the reactor has stopped.
@@ -49,8 +43,6 @@ class Agent {
   void resume_operation(OnDone on_done);
 
  private:
-  class Driver;
-
   StatusOr<wire::FirmwareImage> find_staged_image(const std::string& image_id) const;
 
   Reactor& reactor_;

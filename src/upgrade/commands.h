@@ -27,6 +27,7 @@ Status start_rollback(const ArrayView& view, const FormatConverter* converter,
                       const RollOptions& options, State& state);
 Status start_activation(const ArrayView& view, State& state);
 Status pause_operation(State& state);
+// Also resets the retry limits for fetching and booting an image.
 Status resume_operation(State& state);
 
 }  // namespace dyad::upgrade

@@ -31,6 +31,11 @@ constexpr std::array<StepInfo, 10> all_steps{{
 }};
 static_assert(all_steps.size() == State::Step_ARRAYSIZE);
 
+// Whether UpgradeState.current_slot is valid, and evacuated.
+constexpr bool has_current_slot(Step step) {
+  return step >= State::EVACUATE && step <= State::RESTORE_PATHS;
+}
+
 // Returns "unknown" for a step that only newer firmware has.
 std::string_view get_step_name(Step step);
 StatusOr<Step> parse_step(std::string_view name);

@@ -1,0 +1,1 @@
+dyad_add_module(upgrade DEPENDS dyad_control dyad_link dyad_supervisor)

@@ -1,0 +1,126 @@
+#include "upgrade/agent.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "upgrade/driver.h"
+#include "upgrade/image_protocol.h"
+
+namespace dyad::upgrade {
+namespace {
+
+// A report has to fit the heartbeat mailbox, and its strings have to be valid UTF-8.
+std::string make_report_text(std::string_view message) {
+  constexpr size_t max_text_bytes = 240;
+  std::string text(message.substr(0, max_text_bytes));
+  std::ranges::replace_if(
+      text, [](char character) { return !absl::ascii_isprint(character); }, '?');
+  return text;
+}
+
+ConfigMutation make_mutation(Callback<Status(const ArrayView&, State&)> command) {
+  return [command = std::move(command)](const ArrayView& view, wire::ArrayConfig& config) mutable {
+    return command(view, *config.mutable_upgrade());
+  };
+}
+
+}  // namespace
+
+Agent::Agent(Reactor& reactor, FirmwarePlatform& platform, AgentOptions options)
+    : reactor_(reactor), platform_(platform), options_(std::move(options)) {}
+
+Agent::~Agent() = default;
+
+wire::FirmwareReport Agent::get_firmware_report() const {
+  const wire::FirmwareImage& running = platform_.get_running_image();
+  wire::FirmwareReport report;
+  report.set_version(running.version());
+  report.set_image_id(running.id());
+  report.set_min_format_level(running.min_format_level());
+  report.set_max_format_level(running.max_format_level());
+  report.set_min_mirror_protocol(running.min_mirror_protocol());
+  report.set_max_mirror_protocol(running.max_mirror_protocol());
+  for (const wire::FirmwareImage& image : platform_.get_stored_images()) {
+    report.add_stored_image_ids(image.id());
+  }
+  if (const wire::BootFailure& failure = platform_.get_boot_failure();
+      failure.failure_count() > 0) {
+    *report.mutable_boot_failure() = failure;
+    report.mutable_boot_failure()->set_reason(make_report_text(failure.reason()));
+  }
+  if (driver_) {
+    report.set_error(make_report_text(get_message(driver_->get_error())));
+    report.set_format_ready_attempt(driver_->get_format_ready_attempt());
+  }
+  return report;
+}
+
+void Agent::attach_control_plane(ControlPlane& control_plane) {
+  control_plane_ = &control_plane;
+  if (!platform_.get_running_image().id().empty()) {
+    driver_ = std::make_unique<Driver>(
+        reactor_, platform_, control_plane, options_,
+        make_image_channel_options(control_plane.get_view().local_slot, options_.secret));
+  }
+}
+
+UpgradeStatus Agent::get_status() const { return get_upgrade_status(control_plane_->get_view()); }
+
+void Agent::stage_image(std::string contents,
+                        Callback<void(StatusOr<wire::FirmwareImage>)> on_done) {
+  const ArrayView view = control_plane_->get_view();
+  const State& state = view.config->upgrade();
+  platform_.store_image(std::move(contents), {state.source().id(), state.target().id()},
+                        std::move(on_done));
+}
+
+StatusOr<Obstacles> Agent::check_upgrade(const std::string& image_id,
+                                         std::optional<Slot> slot) const {
+  ASSIGN_OR_RETURN(const wire::FirmwareImage image, find_staged_image(image_id));
+  return upgrade::check_upgrade(control_plane_->get_view(), options_.format_converter, image, slot);
+}
+
+void Agent::start_upgrade(const std::string& image_id, const RollOptions& options, OnDone on_done) {
+  auto command = [this, image_id, options](const ArrayView& view, State& state) -> Status {
+    ASSIGN_OR_RETURN(const wire::FirmwareImage image, find_staged_image(image_id));
+    return upgrade::start_upgrade(view, options_.format_converter, image, options, state);
+  };
+  control_plane_->update_config(make_mutation(std::move(command)), std::move(on_done));
+}
+
+void Agent::start_rollback(const RollOptions& options, OnDone on_done) {
+  const auto command = [this, options](const ArrayView& view, State& state) {
+    return upgrade::start_rollback(view, options_.format_converter, options, state);
+  };
+  control_plane_->update_config(make_mutation(command), std::move(on_done));
+}
+
+void Agent::start_activation(OnDone on_done) {
+  control_plane_->update_config(make_mutation(upgrade::start_activation), std::move(on_done));
+}
+
+void Agent::pause_operation(OnDone on_done) {
+  const auto command = [](const ArrayView&, State& state) {
+    return upgrade::pause_operation(state);
+  };
+  control_plane_->update_config(make_mutation(command), std::move(on_done));
+}
+
+void Agent::resume_operation(OnDone on_done) {
+  const auto command = [](const ArrayView&, State& state) {
+    return upgrade::resume_operation(state);
+  };
+  control_plane_->update_config(make_mutation(command), std::move(on_done));
+}
+
+StatusOr<wire::FirmwareImage> Agent::find_staged_image(const std::string& image_id) const {
+  for (const wire::FirmwareImage& image : platform_.get_stored_images()) {
+    if (image.id() == image_id) {
+      return image;
+    }
+  }
+  return make_error(StatusCode::kNotFound, "image {} is not staged on this controller", image_id);
+}
+
+}  // namespace dyad::upgrade

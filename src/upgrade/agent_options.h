@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+#include "upgrade/format_converter.h"
+
+namespace dyad::upgrade {
+
+struct AgentOptions {
+  std::string secret;
+  const FormatConverter* format_converter = nullptr;
+  // After an upgrade, a failure of the new image rolls it back for this long, or until activation.
+  Duration trial_duration = 30min;
+  // An image on trial fails if it cannot begin to resync with a serving partner in this time.
+  Duration join_timeout = 60s;
+};
+
+}  // namespace dyad::upgrade
