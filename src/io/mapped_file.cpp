@@ -27,11 +27,6 @@ constexpr unsigned max_populate_thread_count = 8;
 constexpr int space_check_count = 100;
 constexpr Duration space_check_interval = 50ms;
 
-bool is_on_tmpfs(const FileDescriptor& file) {
-  struct statfs file_system{};
-  return ::fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
-}
-
 // Refuses a file that cannot fit, before it fills the file system for everything else on it.
 Status wait_for_space(const FileDescriptor& file, uint64_t size_bytes, const std::string& path,
                       const std::stop_token& stop_token) {
@@ -93,6 +88,11 @@ void advise_in_parallel(MutableBytes bytes, int advice, const std::stop_token& s
 }
 
 }  // namespace
+
+bool is_on_tmpfs(const FileDescriptor& file) {
+  struct statfs file_system{};
+  return ::fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
 
 StatusOr<std::unique_ptr<MappedFile>> MappedFile::open(const std::string& path) {
   ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDWR));

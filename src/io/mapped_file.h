@@ -9,6 +9,8 @@
 
 namespace dyad {
 
+bool is_on_tmpfs(const FileDescriptor& file);
+
 // A shared, writable mapping of a whole file. All the file's space is allocated, so a full file
 // system cannot turn a store into SIGBUS.
 class MappedFile {

@@ -1,0 +1,82 @@
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "base/log.h"
+#include "base/version.h"
+#include "config/node_config.h"
+#include "enclosure/drive_directory.h"
+#include "enclosure/server.h"
+#include "enclosure/write_audit_file.h"
+#include "io/event_loop.h"
+
+namespace dyad::enclosure {
+namespace {
+
+// Call it before any thread starts, so that all inherit the mask.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+Status run_enclosure(const std::string& config_path) {
+  const sigset_t stop_signals = block_stop_signals();
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(config_path));
+  ASSIGN_OR_RETURN(const std::string secret, read_secret_file(config.secret_file));
+  ASSIGN_OR_RETURN(const auto control_loop,
+                   EventLoopGroup::create("control", 1, config.io_backend));
+  ASSIGN_OR_RETURN(const auto drive_loops,
+                   EventLoopGroup::create("drive", config.cores, config.io_backend));
+  ASSIGN_OR_RETURN(const DriveDirectory directory,
+                   open_drive_directory(config.drive_directory, config.drive_size));
+  std::unique_ptr<WriteAudit> write_audit;
+  if (!config.write_audit_file.empty()) {
+    ASSIGN_OR_RETURN(write_audit, open_write_audit_file(config.write_audit_file));
+  }
+  const ServerOptions options{.listen_endpoint = config.listen,
+                              .secret = secret,
+                              .write_bytes_per_second = config.write_rate,
+                              .control_reactor = &control_loop->get_loop(0),
+                              .drive_reactors = drive_loops->get_reactors(),
+                              .drives = directory.drives.get(),
+                              .store = directory.store.get(),
+                              .write_audit = write_audit.get()};
+  ASSIGN_OR_RETURN(const auto server, start_server(options));
+  log_info("serving {} on {} with cores={} io_backend={}", config.drive_directory,
+           to_string(server->get_endpoint()), config.cores,
+           to_string(control_loop->get_loop(0).get_backend()));
+  drive_loops->start();
+  control_loop->start();
+
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  log_info("stopping on signal {}", signal_number);
+  control_loop->stop();
+  drive_loops->stop();
+  return {};
+}
+
+}  // namespace
+}  // namespace dyad::enclosure
+
+int main(int argc, char** argv) {
+  CLI::App app("Serves a Dyad array's drives, reservations and heartbeat mailboxes.",
+               "dyad-enclosure");
+  std::string config_path;
+  app.add_option("--config", config_path, "The enclosure's TOML configuration file")
+      ->type_name("FILE")
+      ->required();
+  app.set_version_flag("--version", std::string(dyad::get_firmware_version()));
+  CLI11_PARSE(app, argc, argv);
+
+  const dyad::Status status = dyad::enclosure::run_enclosure(config_path);
+  if (!status.ok()) {
+    dyad::log_error("{}", dyad::get_message(status));
+  }
+  return status.ok() ? 0 : 1;
+}
