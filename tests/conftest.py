@@ -1,0 +1,24 @@
+import pytest
+
+from lab_harness import Lab
+
+
+@pytest.fixture
+def make_lab(tmp_path):
+    """Returns a factory of labs that are not started yet, and removes them after the test."""
+    labs = []
+
+    def add_lab(name="lab"):
+        labs.append(Lab(tmp_path / name))
+        return labs[-1]
+
+    yield add_lab
+    for lab in labs:
+        lab.print_log_tails()  # pytest shows them if the test failed.
+        lab.stop("--remove", check=False)
+
+
+@pytest.fixture
+def lab(make_lab):
+    """Returns a lab that is not started yet."""
+    return make_lab()

@@ -1,0 +1,133 @@
+"""Drives lab arrays through the command line, as a user does."""
+
+import json
+import os
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
+BUILD_DIRECTORY = Path(os.environ.get("DYAD_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build")).resolve()
+DYAD = BUILD_DIRECTORY / "bin/dyad"
+DYAD_HOST = BUILD_DIRECTORY / "bin/dyad-host"
+DYAD_IMAGE = BUILD_DIRECTORY / "bin/dyad-image"
+CURRENT_IMAGE = BUILD_DIRECTORY / "firmware/current.img"
+PREVIOUS_IMAGE = BUILD_DIRECTORY / "firmware/previous.img"
+SMALL_ARRAY_OPTIONS = {"volumes": 4, "volume_size": "16MiB", "cache_size": "64MiB"}
+
+
+def run_program(*arguments, check=True, timeout=600, **options):
+    """Returns the CompletedProcess, with text output. With check, asserts exit code 0."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    if check:
+        assert result.returncode == 0, f"{' '.join(command)}\n{result.stderr}{result.stdout}"
+    return result
+
+
+def wait_until(predicate, description, timeout=60):
+    """Polls predicate, and returns its first true result."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"timeout after {timeout} s waiting for {description}"
+        time.sleep(0.02)
+    return result
+
+
+def format_flags(options):
+    """Converts {"a_b": 1, "c": True, "d": [2, 3]} to --a-b=1 --c --d=2 --d=3."""
+    flags = []
+    for name, values in options.items():
+        flag = "--" + name.replace("_", "-")
+        for value in values if isinstance(values, list) else [values]:
+            flags.append(flag if value is True else f"{flag}={value}")
+    return flags
+
+
+@dataclass(frozen=True)
+class Process:
+    pid: int
+    name: str
+    state: str
+    group_id: int
+
+
+def list_processes(directory):
+    """Returns the processes whose working directory is in directory."""
+    processes = []
+    for path in Path("/proc").glob("[0-9]*"):
+        try:
+            if (path / "cwd").readlink().is_relative_to(directory):
+                name, _, fields = (path / "stat").read_text().partition("(")[2].rpartition(") ")
+                state, _, group_id = fields.split()[:3]
+                processes.append(Process(int(path.name), name, state, int(group_id)))
+        except OSError:
+            continue  # The process has exited, or belongs to another user.
+    return processes
+
+
+class Lab:
+    """One lab directory. Keyword options are the flags of `dyad lab up`."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+
+    def create(self, check=True, **options):
+        """Starts a new array, which is small unless options say otherwise."""
+        return self.start(check=check, **(SMALL_ARRAY_OPTIONS | options))
+
+    def start(self, check=True, **options):
+        return run_program(DYAD, "lab", "up", self.directory, *format_flags(options), check=check)
+
+    def stop(self, *flags, check=True):
+        return run_program(DYAD, "lab", "down", self.directory, *flags, check=check)
+
+    def inject_fault(self, *arguments, check=True):
+        return run_program(DYAD, "lab", "fault", self.directory, *arguments, check=check)
+
+    def run_command(self, *arguments, check=True):
+        """Runs `dyad --array DIRECTORY ARGUMENTS`."""
+        return run_program(DYAD, "--array", self.directory, *arguments, check=check)
+
+    def run_job(self, name, job_options, *flags):
+        """Runs dyad-host on space-separated fio options, and returns the path of its history."""
+        job_path = self.directory.parent / f"{name}.fio"
+        job_path.write_text("\n".join([f"[{name}]", *job_options.split(), ""]))
+        history = job_path.with_suffix(".history")
+        run_program(DYAD_HOST, "--array", self.directory, job_path, "--history", history, *flags)
+        return history
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json").stdout)
+
+    def wait_for_status(self, predicate, description, timeout=60):
+        """Returns the first status that satisfies predicate. The array may be down meanwhile."""
+
+        def poll_status():
+            output = self.run_command("status", "--json", check=False).stdout
+            status = json.loads(output) if output else None
+            return status if status and predicate(status) else None
+
+        return wait_until(poll_status, description, timeout)
+
+    def wait_for_state(self, state):
+        return self.wait_for_status(lambda status: status["state"] == state, f"state={state}")
+
+    def wait_until_balanced(self):
+        return self.wait_for_status(
+            lambda status: status["state"] == "redundant" and status["balanced"],
+            "a redundant, balanced array",
+        )
+
+    def list_processes(self, node=None):
+        """Returns all the lab's processes, or those of node a, b, enclosure or proxy."""
+        processes = list_processes(self.directory)
+        if node is None:
+            return processes
+        group_id = int((self.directory / f"{node}.pid").read_text().split()[0])
+        return [process for process in processes if process.group_id == group_id]
+
+    def print_log_tails(self):
+        for path in sorted(self.directory.rglob("*.log")):
+            print(f"==> {path}", *path.read_text(errors="replace").splitlines()[-40:], sep="\n")
