@@ -3,7 +3,7 @@
 namespace dyad::nvme {
 namespace {
 
-// Input pauses while a host leaves this much output unread, apart from the data that is charged.
+// Output beyond the data that is charged. A host that respects the queue depth stays far below it.
 constexpr size_t max_uncharged_output_bytes = 32 * kib;
 
 // The low two bits of an opcode.
@@ -66,6 +66,7 @@ Queue::Queue(WorkerContext& context, ConnectRequest& request,
       capsule_account_(context.capsule_budget, association_->host_id, *on_memory_granted_),
       transfer_account_(qid_ == 0 ? context.admin_transfer_budget : context.io_transfer_budget,
                         association_->host_id, *on_memory_granted_),
+      backlog_account_(context.backlog_budget, association_->host_id, *on_memory_granted_),
       wait_timer_(context.reactor.create_timer([this] { start_waiting_transfers(); })),
       progress_timer_(context.reactor.create_timer([this] { check_transfer_progress(); })) {}
 
@@ -186,6 +187,7 @@ size_t Queue::handle_pdu(const PduLayout& layout, Bytes input) {
 
 void Queue::on_stream_destroyed() {
   transfer_account_.release(std::exchange(output_charge_bytes_, 0));
+  backlog_account_.release(std::exchange(backlog_charge_bytes_, 0));
   destroy_if_finished();
 }
 
@@ -203,7 +205,7 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
     return false;
   }
   const Command command = layout.get_header<CommandPdu>(input).command;
-  const CommandStatus status =
+  CommandStatus status =
       layout.is_data_digest_valid(input)
           ? check_capsule(command, layout.data_bytes, context_.options.transfer_limit_bytes)
           : report_digest_error(command);
@@ -211,7 +213,11 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
   const bool needs_transfer = data_bytes > 0 && command.sgl.type == SglType::transport;
   if (status == CommandStatus::success && !needs_transfer &&
       !capsule_account_.try_charge(compute_charge_bytes(data_bytes))) {
-    return false;
+    if (try_charge_backlog(input.size())) {
+      return false;
+    }
+    capsule_account_.cancel_wait();
+    status = CommandStatus::internal_path_error;
   }
 
   sqhd_ = sqhd_ == last_sqhd_ ? uint16_t{0} : static_cast<uint16_t>(sqhd_ + 1);
@@ -226,6 +232,15 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
     }
     execute_request(request);
   }
+  return true;
+}
+
+bool Queue::try_charge_backlog(size_t byte_count) {
+  if (!backlog_account_.try_charge(byte_count)) {
+    backlog_account_.cancel_wait();
+    return false;
+  }
+  backlog_charge_bytes_ += byte_count;
   return true;
 }
 
@@ -324,12 +339,13 @@ void Queue::update_backpressure() {
     return;
   }
   release_sent_output();
-  const bool must_pause =
-      capsule_account_.is_waiting() ||
-      stream_->get_unsent_bytes() - output_charge_bytes_ > max_uncharged_output_bytes;
-  if (must_pause != is_input_paused_) {
-    is_input_paused_ = must_pause;
-    stream_->set_input_paused(must_pause);
+  if (stream_->get_unsent_bytes() - output_charge_bytes_ > max_uncharged_output_bytes) {
+    fail(fmt::format("unread completions exceed max_queue_depth={}", max_queue_depth));
+  } else if (capsule_account_.is_waiting()) {
+    stream_->set_input_paused(true);
+  } else if (backlog_charge_bytes_ > 0) {
+    backlog_account_.release(std::exchange(backlog_charge_bytes_, 0));
+    stream_->set_input_paused(false);
   }
 }
 

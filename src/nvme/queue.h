@@ -54,6 +54,7 @@ class Queue : public Connection {
 
   // Returns false if the command must be offered again.
   bool receive_command(const PduLayout& layout, Bytes input);
+  bool try_charge_backlog(size_t byte_count);
   size_t receive_host_data(Bytes input);
   CommandStatus report_digest_error(const Command& command);
   Request& create_request(const Command& command, uint32_t data_bytes, MemoryAccount& account);
@@ -73,12 +74,13 @@ class Queue : public Connection {
   uint16_t sqhd_ = 1;  // Connect was the first entry.
   TimePoint receive_time_;
   uint32_t request_count_ = 0;
-  bool is_input_paused_ = false;
 
   std::unique_ptr<DeferredCall> on_memory_granted_;
   MemoryAccount capsule_account_;
   MemoryAccount transfer_account_;
-  size_t output_charge_bytes_ = 0;  // The part of transfer_account_ that covers unsent data.
+  MemoryAccount backlog_account_;
+  size_t backlog_charge_bytes_ = 0;  // Positive exactly while input is paused.
+  size_t output_charge_bytes_ = 0;   // The part of transfer_account_ that covers unsent data.
   std::deque<WaitingCommand> waiting_commands_;
   std::unique_ptr<Timer> wait_timer_;
 

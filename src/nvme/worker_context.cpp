@@ -7,7 +7,8 @@ namespace {
 
 // For the whole controller.
 constexpr size_t capsule_budget_bytes = 32 * mib;
-constexpr size_t io_transfer_budget_bytes = 80 * mib;
+constexpr size_t backlog_budget_bytes = 24 * mib;
+constexpr size_t io_transfer_budget_bytes = 64 * mib;
 constexpr size_t admin_transfer_budget_bytes = 8 * mib;
 // With more workers than this, a worker's share stays the same and the total grows.
 constexpr size_t max_budget_share_count = 8;
@@ -32,6 +33,7 @@ WorkerContext::WorkerContext(const FrontEndOptions& target_options, Router& targ
       worker_index(index),
       reactor(*options.io_reactors[index]),
       capsule_budget(compute_limits(capsule_budget_bytes, options)),
+      backlog_budget(compute_limits(backlog_budget_bytes, options)),
       io_transfer_budget(compute_limits(io_transfer_budget_bytes, options)),
       admin_transfer_budget(compute_limits(admin_transfer_budget_bytes, options)) {}
 

@@ -46,6 +46,9 @@ class WorkerContext {
   // Commands that arrive whole. Their memory returns whatever their host does, so a connection can
   // wait for it with its input paused.
   MemoryBudget capsule_budget;
+  // The input that those connections have already read. Beyond it, their commands are returned for
+  // a retry.
+  MemoryBudget backlog_budget;
   // Reads until their data is sent, and writes from their R2T on. This memory returns only if the
   // host cooperates and the connection's input keeps flowing.
   MemoryBudget io_transfer_budget;
