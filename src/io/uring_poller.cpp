@@ -42,8 +42,8 @@ enum class RequestState : uint8_t { idle, active, cancelling };
 struct UringState {
   std::array<RequestState, standing_operations.size()> requests{};
   bool is_changed = false;
-  // A multishot receive can miss a reset that arrives together with data, so input is polled after
-  // any hangup.
+  // Input is polled after any hangup, so that detecting a dead peer does not depend on a multishot
+  // receive reporting an end of input that arrives together with data.
   bool has_hangup = false;
   uint32_t remaining_polled_reads = 0;
   uint64_t receive_iteration = 0;

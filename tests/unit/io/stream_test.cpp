@@ -249,22 +249,20 @@ TEST_P(StreamTest, ServesMoreReadyStreamsThanReceiveBuffers) {
   }
 }
 
-TEST_P(StreamTest, ServesOtherStreamsDuringBulkTransfer) {
-  Peer bulk_sender;
-  Peer bulk_receiver;
-  connect_peers(bulk_sender, bulk_receiver);
+TEST_P(StreamTest, BoundsInputPerIterationFromSenderThatKeepsItsSocketFull) {
   connect_peers(client_, server_);
-  client_.enable_echo();
-  server_.enable_echo();
-  size_t round_trip_count = 0;
-  bulk_receiver.consume = [&](Bytes data) {
-    round_trip_count = client_.input.size();
-    return data.size();
-  };
-  bulk_sender.write_text(std::string(32 * mib, 'x'));
-  client_.write_text("x");
-  ASSERT_OK(wait_until([&] { return bulk_receiver.input.size() == 32 * mib; }));
-  EXPECT_GE(round_trip_count, 32);  // At least one for each MiB of bulk input.
+  const std::string chunk(mib, 'x');
+  for (int index = 0; index < 30; ++index) {
+    while (::send(server_descriptor_, chunk.data(), chunk.size(), 0) > 0) {
+    }
+    client_.input.clear();
+    run_iterations(1);
+    // io_uring needs one iteration to detect such a stream, and one to cancel its receive.
+    if (index >= 2) {
+      ASSERT_LE(client_.input.size(), 256 * kib);
+    }
+  }
+  ASSERT_OK(wait_until([&] { return !client_.input.empty(); }));
 }
 
 TEST_P(StreamTest, FreesThePortWhenTheListenerIsDestroyed) {
