@@ -3,11 +3,19 @@
 #include <memory>
 #include <vector>
 
+#include "cache/cache_file.h"
 #include "control/control_plane.h"
 #include "io/cache_medium.h"
 #include "io/reactor.h"
+#include "io/task.h"
+#include "volume/tuning.h"
 
 namespace dyad {
+
+class Coordinator;
+class FrontEnd;
+class ShardSet;
+struct ShardOptions;
 
 struct ControllerOptions {
   Slot slot = Slot::a;
@@ -19,6 +27,7 @@ struct ControllerOptions {
   uint32_t transfer_limit_bytes = 4 * mib;
   // The checkpoint_lsn of a new volume.
   Lsn initial_lsn = 0;
+  Tuning tuning;
 
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;
@@ -41,6 +50,24 @@ class Controller {
  public:
   explicit Controller(ControllerOptions options);
   ~Controller();
+
+  // Returns the cache file once it is open. It stays usable after the controller is destroyed.
+  std::optional<CacheFile> get_cache_file() const { return cache_file_; }
+
+ private:
+  Task<> boot();
+  Task<Status> start_data_path(wire::ArrayConfig config);
+  ShardOptions get_shard_options() const;
+  void remove_quarantined_files_if_redundant();
+
+  ControllerOptions options_;
+  const BootId boot_id_;
+  std::optional<CacheFile> cache_file_;
+  std::unique_ptr<ShardSet> shards_;
+  std::unique_ptr<FrontEnd> front_end_;
+  std::unique_ptr<Coordinator> coordinator_;
+  bool has_been_redundant_ = false;
+  Task<> boot_ = boot();
 };
 
 }  // namespace dyad

@@ -1,0 +1,63 @@
+#include "cache/frame_allocator.h"
+
+namespace dyad {
+
+bool FrameAllocator::ensure_available(size_t frame_count) {
+  while (get_available_count() < frame_count) {
+    CachedRecord* batch = pool_.pop_batch();
+    if (batch == nullptr) {
+      return false;
+    }
+    while (batch != nullptr) {
+      push_frame(*std::exchange(batch, batch->next));
+    }
+  }
+  return true;
+}
+
+CachedRecord& FrameAllocator::allocate() {
+  CHECK(get_available_count() > 0);
+  return pop_frame();
+}
+
+void FrameAllocator::release(CachedRecord& record) {
+  push_frame(record);
+  if (free_count_ < budget_.get_floor() + FramePool::batch_frame_count) {
+    return;
+  }
+  CachedRecord* batch = nullptr;
+  for (size_t index = 0; index < FramePool::batch_frame_count; ++index) {
+    CachedRecord& frame = pop_frame();
+    frame.next = std::exchange(batch, &frame);
+  }
+  pool_.push_batch(*batch);
+}
+
+void FrameAllocator::draw_from_mirror_reserve() {
+  CHECK(mirror_reserve_ > 0);
+  --mirror_reserve_;
+}
+
+void FrameAllocator::replenish_mirror_reserve() {
+  const size_t deficit = budget_.mirror_window_frame_count - mirror_reserve_;
+  ensure_available(local_share_ + deficit);
+  const size_t freed_count = get_available_count() - std::min(local_share_, get_available_count());
+  mirror_reserve_ += std::min(deficit, is_exhausted_ ? (freed_count + 1) / 2 : freed_count);
+}
+
+void FrameAllocator::set_exhausted(bool is_exhausted) {
+  is_exhausted_ = is_exhausted;
+  local_share_ = is_exhausted ? std::min(get_available_count(), budget_.write_frame_count) : 0;
+}
+
+void FrameAllocator::push_frame(CachedRecord& record) {
+  record.next = std::exchange(free_frames_, &record);
+  ++free_count_;
+}
+
+CachedRecord& FrameAllocator::pop_frame() {
+  --free_count_;
+  return *std::exchange(free_frames_, free_frames_->next);
+}
+
+}  // namespace dyad

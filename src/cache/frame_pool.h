@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/large_array.h"
+#include "cache/cache_file.h"
+#include "cache/cached_record.h"
+
+namespace dyad {
+
+// The frames of the cache file, and a lock-free stack of the free ones that no shard holds. Frames
+// move in batches, linked by `next`, so that shards rarely touch the same cache line.
+class FramePool {
+ public:
+  static constexpr size_t batch_frame_count = 32;
+
+  explicit FramePool(size_t frame_count);
+
+  size_t get_frame_count() const { return next_batches_.size(); }
+  CachedRecord& get_record(FrameIndex frame) const { return records_[frame]; }
+  FrameIndex get_frame(const CachedRecord& record) const {
+    return static_cast<FrameIndex>(&record - records_.get());
+  }
+
+  void push_batch(CachedRecord& first);
+  // Returns null if the pool is empty.
+  CachedRecord* pop_batch();
+  // Returns the share of the frames that are not in the pool.
+  uint32_t get_usage_percent() const;
+
+ private:
+  struct alignas(8) Top {
+    FrameIndex frame;
+    uint32_t change_count;  // Prevents ABA.
+  };
+  static constexpr FrameIndex no_frame = ~FrameIndex{0};
+
+  LargeArray<CachedRecord> records_;
+  std::vector<std::atomic<FrameIndex>> next_batches_;
+  alignas(64) std::atomic<Top> top_{Top{.frame = no_frame}};
+  std::atomic<size_t> batch_count_ = 0;
+};
+
+}  // namespace dyad

@@ -1,0 +1,1 @@
+dyad_add_module(controller DEPENDS dyad_failover dyad_nvme)

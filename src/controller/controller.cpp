@@ -1,0 +1,99 @@
+#include "controller/controller.h"
+
+#include "base/log.h"
+#include "cache/frame_allocator.h"
+#include "controller/cache_boot.h"
+#include "failover/coordinator.h"
+#include "nvme/target.h"
+
+namespace dyad {
+
+Controller::Controller(ControllerOptions options)
+    : options_(std::move(options)), boot_id_(options_.control_reactor->generate_id()) {
+  coordinator_ = std::make_unique<Coordinator>(
+      *options_.control_reactor,
+      CoordinatorOptions{.shard_options = get_shard_options(),
+                         .initial_lsn = options_.initial_lsn,
+                         .get_firmware_report = [this] { return options_.get_firmware_report(); },
+                         .on_progress = std::move(options_.on_progress),
+                         .on_exit = [this](Status cause) { options_.on_exit(std::move(cause)); }});
+  coordinator_->add_observer([this] { remove_quarantined_files_if_redundant(); });
+  boot_.start();
+}
+
+Controller::~Controller() = default;
+
+Task<> Controller::boot() {
+  log_info("controller {} is booting: firmware={} boot_id={:016x}", to_string(options_.slot),
+           options_.get_firmware_report().version(), boot_id_);
+  co_await coordinator_->load_state();
+  options_.on_configured(*coordinator_);
+
+  const StateStore& store = coordinator_->get_store();
+  if (!store.is_format_readable()) {
+    log_warning("this firmware cannot read format level {}",
+                store.get_state().config->format_level());
+  } else if (const Status status = co_await start_data_path(*store.get_state().config);
+             !status.ok()) {
+    options_.on_exit(status);
+  }
+}
+
+Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
+  Reactor& reactor = *options_.control_reactor;
+  CacheIdentity identity{
+      .cache_id = reactor.generate_id(),
+      .frame_count = FrameBudget(options_.transfer_limit_bytes)
+                         .get_file_frame_count(config.cache_bytes(), config.shard_count())};
+  std::ranges::copy(config.uuid(), identity.array_uuid.begin());
+  const auto file = co_await open_cache_file(*options_.cache_medium,
+                                             coordinator_->get_heartbeat_client(), identity);
+  if (!file.ok()) {
+    co_return file.status();
+  }
+  cache_file_ = *file;
+
+  const TimePoint scan_time = reactor.get_time();
+  ShardOptions shard_options = get_shard_options();
+  shard_options.shard_count = config.shard_count();
+  shards_ = std::make_unique<ShardSet>(reactor, options_.io_reactors, shard_options, *file,
+                                       coordinator_->make_shard_events());
+  co_await shards_->recover_cache(coordinator_->get_boot_assignments());
+  log_info("cache {:016x} indexed in {:.0f} ms", file->get_identity().cache_id,
+           to_milliseconds(reactor.get_time() - scan_time));
+
+  front_end_ = nvme::create_target({.slot = options_.slot,
+                                    .boot_id = boot_id_,
+                                    .firmware_version = options_.get_firmware_report().version(),
+                                    .transfer_limit_bytes = options_.transfer_limit_bytes,
+                                    .control_reactor = &reactor,
+                                    .io_reactors = options_.io_reactors,
+                                    .volumes = shards_.get()});
+  Status status = co_await coordinator_->start_serving(*file, *shards_, *front_end_);
+  std::vector<Endpoint> portals;
+  for (const wire::PortConfig& port : get_slot_config(config, options_.slot).nvme_ports()) {
+    portals.push_back(*parse_endpoint(port.listen_address()));
+  }
+  status.Update(front_end_->listen(portals));
+  coordinator_->mark_listening();
+  co_return status;
+}
+
+ShardOptions Controller::get_shard_options() const {
+  return {.access = {.endpoint = options_.enclosure_endpoint,
+                     .secret = options_.secret,
+                     .slot = options_.slot,
+                     .boot_id = boot_id_},
+          .transfer_limit_bytes = options_.transfer_limit_bytes,
+          .failure_timeout = options_.failure_timeout,
+          .tuning = options_.tuning};
+}
+
+void Controller::remove_quarantined_files_if_redundant() {
+  if (!has_been_redundant_ && coordinator_->get_view().state == RedundancyState::redundant) {
+    has_been_redundant_ = true;
+    options_.cache_medium->remove_quarantined_files();
+  }
+}
+
+}  // namespace dyad

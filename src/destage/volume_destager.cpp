@@ -1,0 +1,161 @@
+#include "destage/volume_destager.h"
+
+#include "base/log.h"
+#include "destage/destage_scheduler.h"
+
+namespace dyad {
+
+VolumeDestager::VolumeDestager(DestageScheduler& scheduler, VolumeLog& log, DriveQueue& queue,
+                               const DriveTarget& target, Callback<void()> on_checkpoint)
+    : scheduler_(scheduler),
+      log_(log),
+      port_(queue, target, *this),
+      on_checkpoint_(std::move(on_checkpoint)),
+      submitted_(log, log.get_checkpoint_lsn()),
+      submitted_lsn_(log.get_checkpoint_lsn()),
+      written_lsn_(submitted_lsn_),
+      flushed_lsn_(submitted_lsn_),
+      write_loss_count_(port_.get_write_loss_count()) {
+  scheduler_.add_volume(*this);
+}
+
+VolumeDestager::~VolumeDestager() {
+  end_batch();
+  scheduler_.remove_volume(*this);
+}
+
+const CachedRecord* VolumeDestager::find_unreadable_record() const {
+  const CachedRecord* record = submitted_.get_next();
+  return record != nullptr && record->data_state == DataState::unreadable ? record : nullptr;
+}
+
+void VolumeDestager::submit_batch() {
+  restart_if_writes_lost();
+  if (batch_command_count_ > 0) {
+    return;
+  }
+  while (port_.can_submit(port_.get_max_deallocate_command_count()) &&
+         can_destage(submitted_.get_next())) {
+    const RecordDescriptor& descriptor = submitted_.get_next()->descriptor;
+    if (descriptor.get_end_page_index() >
+        divide_round_up(port_.get_target().size_bytes, page_bytes)) {
+      log_error("volume {}: record lsn={} lies outside the volume", descriptor.volume_id,
+                descriptor.lsn);
+      submitted_.advance();
+    } else if (descriptor.kind == RecordKind::data) {
+      submit_adjacent_records();
+    } else {
+      submit_zero_range();
+    }
+  }
+  const CachedRecord* next = submitted_.get_next();
+  submitted_lsn_ =
+      std::min(log_.get_commit_lsn(), next != nullptr ? next->descriptor.lsn - 1 : ~Lsn{0});
+  written_lsn_ = batch_command_count_ == 0 ? submitted_lsn_ : written_lsn_;
+  scheduler_.begin_batch(batch_record_count_);
+}
+
+bool VolumeDestager::can_destage(CachedRecord* record) {
+  return batch_record_count_ < max_batch_record_count && record != nullptr &&
+         record->descriptor.lsn <= log_.get_commit_lsn() && log_.verify_data(*record);
+}
+
+// Writes the next record together with those that continue it within its stripe unit.
+void VolumeDestager::submit_adjacent_records() {
+  CachedRecord* first = submitted_.get_next();
+  const uint64_t start_offset = first->descriptor.get_volume_offset();
+  const uint64_t address = port_.get_layout().get_home_address(start_offset);
+  uint64_t length_bytes = 0;
+  CachedRecord* next = first;
+  do {
+    length_bytes += next->descriptor.get_data_bytes();
+    ++batch_record_count_;
+    submitted_.advance();
+    next = next->next;
+  } while (next != nullptr && next->descriptor.kind == RecordKind::data &&
+           next->descriptor.get_volume_offset() == start_offset + length_bytes &&
+           (address + length_bytes) % stripe_unit_bytes != 0 && can_destage(next));
+
+  std::byte* output =
+      port_.begin_write(address, length_bytes, Durability::volatile_cache, home_write).data();
+  for (const CachedRecord* record = first; record != next; record = record->next) {
+    const Bytes data = log_.get_data(*record);
+    output = std::copy_n(data.data(), data.size(), output);
+  }
+  ++batch_command_count_;
+}
+
+void VolumeDestager::submit_zero_range() {
+  const RecordDescriptor& descriptor = submitted_.get_next()->descriptor;
+  batch_command_count_ +=
+      port_.deallocate(port_.get_layout().get_home_address(descriptor.get_volume_offset()),
+                       descriptor.get_page_count() * page_bytes, home_write);
+  ++batch_record_count_;
+  submitted_.advance();
+}
+
+void VolumeDestager::advance_checkpoint() {
+  restart_if_writes_lost();
+  if (is_checkpointing_ || !port_.can_submit(1)) {
+    return;
+  }
+  if (flushed_lsn_ > log_.get_checkpoint_lsn()) {
+    is_checkpointing_ = true;
+    port_.persist_checkpoint(flushed_lsn_, checkpoint);
+  } else if (written_lsn_ > flushed_lsn_) {
+    is_checkpointing_ = true;
+    flushing_lsn_ = written_lsn_;
+    port_.flush(flush);
+  }
+}
+
+void VolumeDestager::restart_if_writes_lost() {
+  if (write_loss_count_ != port_.get_write_loss_count()) {
+    restart();
+  }
+}
+
+// Writes everything above flushed_lsn again. It must not go back further: an unanswered checkpoint
+// may have been persisted, and then nothing would repair a block that an older record overwrote.
+void VolumeDestager::restart() {
+  port_.cancel_completions();
+  end_batch();
+  is_checkpointing_ = false;
+  write_loss_count_ = port_.get_write_loss_count();
+  submitted_lsn_ = written_lsn_ = flushed_lsn_;
+  while (submitted_.get_previous() != nullptr &&
+         submitted_.get_previous()->descriptor.lsn > flushed_lsn_) {
+    submitted_.retreat();
+  }
+}
+
+void VolumeDestager::end_batch() {
+  batch_command_count_ = 0;
+  scheduler_.end_batch(std::exchange(batch_record_count_, 0));
+}
+
+void VolumeDestager::on_drive_completion(uint64_t command, DriveStatus status, Bytes /*data*/) {
+  if (status != DriveStatus::ok || write_loss_count_ != port_.get_write_loss_count()) {
+    if (status == DriveStatus::media_error && !std::exchange(has_drive_error_, true)) {
+      log_error("volume {}: a drive failed its destage, which will be retried",
+                log_.get_volume_id());
+    }
+    restart();
+    retry_time_ = port_.get_time() + drive_retry_delay;
+    scheduler_.deselect_volume(*this);
+  } else if (command == flush) {
+    flushed_lsn_ = flushing_lsn_;
+    is_checkpointing_ = false;
+    advance_checkpoint();
+  } else if (command == checkpoint) {
+    is_checkpointing_ = false;
+    has_drive_error_ = false;
+    log_.release_through(flushed_lsn_);
+    on_checkpoint_();
+  } else if (--batch_command_count_ == 0) {
+    written_lsn_ = submitted_lsn_;
+    end_batch();
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,204 @@
+// The coordinator's inputs: its judgements of who is alive, and the reports that it exchanges. A
+// wrong judgement costs time, never data.
+#include <ranges>
+
+#include "base/log.h"
+#include "failover/coordinator.h"
+#include "failover/projections.h"
+
+namespace dyad {
+namespace {
+
+constexpr int ticks_per_failure_timeout = 8;
+constexpr Duration report_interval = 90ms;
+constexpr Duration recovery_retry_delay = 5s;
+// Without a mirror session, an owner that has had no host for this long yields to a partner that
+// has.
+constexpr Duration yield_delay = 300ms;
+
+}  // namespace
+
+void Coordinator::tick() {
+  const Duration interval = options_.shard_options.failure_timeout / ticks_per_failure_timeout;
+  const Duration elapsed = std::min(interval, report_interval);
+  tick_timer_->start(elapsed);
+  heartbeats_.tick(elapsed);
+
+  if (shards_ == nullptr) {
+    config_updates_.refuse_queued_updates(
+        make_error(StatusCode::kUnavailable, "the controller has not finished booting"));
+  } else {
+    check_partner(elapsed);
+    check_isolation();
+  }
+  if (const TimePoint now = reactor_.get_time(); now >= next_report_time_) {
+    next_report_time_ = now + report_interval;
+    check_shards();
+  }
+}
+
+void Coordinator::check_partner(Duration elapsed) {
+  const ArrayState& state = store_.get_state();
+  const wire::ControllerReport& partner = heartbeats_.get_partner_report();
+  partnership_->tick(elapsed, *state.config,
+                     heartbeats_.get_live_partner_boot_id() != 0 && partner.serving());
+
+  MirrorSession* session = get_session();
+  const bool is_hostless = session == nullptr && partner.host_path_count() == 0 &&
+                           !front_end_->list_host_paths().empty();
+  partner_hostless_duration_ =
+      is_hostless && heartbeats_.get_live_partner_boot_id() != 0 && partner.serving()
+          ? partner_hostless_duration_ + elapsed
+          : Duration();
+  if (session == nullptr) {
+    return;
+  }
+  if (heartbeats_.has_partner_stalled()) {
+    session->close(
+        make_error(StatusCode::kDeadlineExceeded, "the partner's heartbeat mailbox has stalled"));
+  }
+  if (observe().is_partner_drained) {
+    const SessionPeer& peer = session->get_peer();
+    const auto volumes = state.volumes | std::views::values;
+    if (std::ranges::none_of(
+            volumes, [&](const VolumeState& volume) { return volume.is_held_by(peer.boot_id); }) &&
+        std::ranges::any_of(volumes, [&](const VolumeState& volume) {
+          return volume.is_mirrored_in(peer.session_id);
+        })) {
+      session->close(make_error(StatusCode::kCancelled, "the partner is drained"));
+    }
+  }
+}
+
+void Coordinator::check_isolation() {
+  const bool is_reachable = heartbeats_.is_enclosure_reachable();
+  if (!is_reachable) {
+    config_updates_.refuse_queued_updates(
+        make_error(StatusCode::kUnavailable, "the controller cannot reach the enclosure"));
+  }
+  // Isolation ends only once this controller knows that it was not fenced meanwhile.
+  const bool has_session = get_session() != nullptr && get_session()->is_open();
+  const bool is_isolated = !has_session && (!is_reachable || (is_isolated_ && store_.is_stale()));
+  if (std::exchange(is_isolated_, is_isolated) != is_isolated) {
+    log_warning("isolation {}", is_isolated ? "began: refusing I/O" : "ended");
+    shards_->set_isolated(is_isolated);
+    publish_catalog([] {});
+  }
+}
+
+// Reports progress to the watchdog only if every shard answers.
+void Coordinator::check_shards() {
+  if (shards_ == nullptr) {
+    options_.on_progress();
+    return;
+  }
+  if (std::exchange(is_checking_shards_, true)) {
+    return;
+  }
+  // Some steps become due only through the passage of time.
+  wake_loop();
+  shards_->collect_report([this](const ShardReport& report) {
+    is_checking_shards_ = false;
+    statistics_ = report.statistics;
+    options_.on_progress();
+    if (MirrorSession* session = get_session()) {
+      session->send_report(make_report());
+    }
+  });
+}
+
+Observations Coordinator::observe() const {
+  const EnclosureAccess& access = options_.shard_options.access;
+  const ArrayState& state = store_.get_state();
+  Observations observations{
+      .slot = access.slot,
+      .boot_id = access.boot_id,
+      .cache_id = cache_file_ ? cache_file_->get_identity().cache_id : 0,
+      .is_partner_drained = get_slot_config(*state.config, get_partner(access.slot)).drained()};
+  if (const MirrorSession* session = get_session()) {
+    observations.session = session->get_peer();
+    observations.protected_boot_id = session->get_peer().boot_id;
+  } else if (heartbeats_.get_generation() >= state.generation &&
+             !heartbeats_.is_partner_unknown()) {
+    observations.protected_boot_id =
+        partner_hostless_duration_ < yield_delay ? heartbeats_.get_live_partner_boot_id() : 0;
+  }
+  for (const auto& [volume_id, failure_time] : recovery_failure_times_) {
+    if (reactor_.get_time() - failure_time < recovery_retry_delay) {
+      observations.unrecoverable_volume_ids.insert(volume_id);
+    }
+  }
+  return observations;
+}
+
+wire::ControllerReport Coordinator::make_report() const {
+  wire::ControllerReport report;
+  report.set_boot_id(options_.shard_options.access.boot_id);
+  *report.mutable_firmware() = options_.get_firmware_report();
+  report.set_serving(is_listening_);
+  report.set_applied_generation(applied_generation_);
+  for (const HostPath& path :
+       is_listening_ ? front_end_->list_host_paths() : std::vector<HostPath>()) {
+    wire::HostPath& added = *report.add_host_paths();
+    added.set_host_id(path.host_id);
+    added.set_port_index(path.port_index);
+  }
+  report.set_host_path_count(report.host_paths_size());
+  report.set_dirty_bytes(statistics_.dirty_bytes);
+  report.set_single_copy_bytes(statistics_.single_copy_bytes);
+  report.set_unjournaled_bytes(statistics_.unjournaled_bytes);
+  report.set_read_count(statistics_.read_count);
+  report.set_write_count(statistics_.write_count);
+  report.set_resync_sent_bytes(statistics_.resync_sent_bytes);
+  return report;
+}
+
+Heartbeat Coordinator::make_heartbeat() {
+  wire::ControllerReport report = make_report();
+  report.clear_host_paths();
+  Heartbeat heartbeat{.payload = report.SerializeAsString()};
+  if (cache_file_) {
+    heartbeat.cache_id = cache_file_->get_identity().cache_id;
+    heartbeat.cache_sequence = cache_file_->advance_sequence();
+  }
+  return heartbeat;
+}
+
+// Returns the latest generation that this controller and its partner, if in session, have applied.
+uint64_t Coordinator::get_common_generation() const {
+  const MirrorSession* session = get_session();
+  if (session == nullptr) {
+    return applied_generation_;
+  }
+  const wire::ControllerReport* report = session->get_partner_report();
+  return std::min(applied_generation_, report != nullptr ? report->applied_generation() : 0);
+}
+
+ArrayView Coordinator::get_view() const {
+  const ArrayState& state = store_.get_state();
+  const MirrorSession* session =
+      get_session() != nullptr && get_session()->is_open() ? get_session() : nullptr;
+  Observations observations = observe();
+  if (session == nullptr) {
+    observations.session.reset();
+  }
+  ArrayView view{
+      .local_slot = observations.slot,
+      .config = state.config,
+      .generation = state.generation,
+      .drive_bytes = state.drive_bytes,
+      .enclosure_reachable = heartbeats_.is_enclosure_reachable(),
+      .mirror_connected = session != nullptr,
+      .mirror_protocol = session != nullptr ? session->get_peer().protocol_version : uint16_t{0}};
+  view.controllers[to_index(view.local_slot)] = {.online = true, .report = make_report()};
+  const bool has_session_report = session != nullptr && session->get_partner_report() != nullptr;
+  view.controllers[to_index(get_partner(view.local_slot))] = {
+      .online = session != nullptr || heartbeats_.get_live_partner_boot_id() != 0,
+      .report =
+          has_session_report ? *session->get_partner_report() : heartbeats_.get_partner_report()};
+  describe_volumes(state, observations, view);
+  view.balanced &= get_common_generation() >= state.generation;
+  return view;
+}
+
+}  // namespace dyad

@@ -1,0 +1,83 @@
+#include "journal/journal_writer.h"
+
+namespace dyad {
+namespace {
+
+void add_descriptor(DescriptorSector& sector, const RecordDescriptor& descriptor) {
+  const size_t index = descriptor.lsn % descriptors_per_sector;
+  if (index == 0) {
+    sector = {};
+  }
+  sector[index] = descriptor;
+}
+
+}  // namespace
+
+JournalWriter::JournalWriter(VolumeLog& log, DriveQueue& queue, const DriveTarget& target,
+                             const DescriptorSector& first_sector, Callback<void()> on_progress)
+    : log_(log),
+      port_(queue, target, *this),
+      on_progress_(std::move(on_progress)),
+      submitted_(log, log.get_commit_lsn()),
+      durable_(log, log.get_commit_lsn()),
+      durable_lsn_(log.get_commit_lsn()),
+      submitted_sector_(first_sector),
+      durable_sector_(first_sector) {}
+
+bool JournalWriter::poll(Lsn limit_lsn) {
+  if (retry_time_ && port_.get_time() >= *retry_time_) {
+    retry_time_.reset();
+  }
+  while (submitted_.get_next() != nullptr && submitted_.get_next()->descriptor.lsn < limit_lsn &&
+         is_ready() && submitted_batch_count_ - durable_batch_count_ < batches_.size()) {
+    submit_batch();
+  }
+  return submitted_.get_next() != nullptr;
+}
+
+void JournalWriter::submit_batch() {
+  const VolumeLayout& layout = port_.get_layout();
+  const uint64_t sequence = submitted_batch_count_++;
+  Batch batch;
+  do {
+    const CachedRecord& record = *submitted_.get_next();
+    submitted_.advance();
+    batch.last_lsn = record.descriptor.lsn;
+    batch.command_count +=
+        port_.write(layout.get_journal_page_address(batch.last_lsn), log_.get_data(record),
+                    Durability::force_unit_access, sequence);
+    add_descriptor(submitted_sector_, record.descriptor);
+  } while (submitted_.get_next() != nullptr && (batch.last_lsn + 1) % descriptors_per_sector != 0);
+
+  const Lsn sector_lsn = round_down(batch.last_lsn, descriptors_per_sector);
+  batch.command_count +=
+      port_.write(layout.get_descriptor_address(sector_lsn), view_struct(submitted_sector_),
+                  Durability::force_unit_access, sequence);
+  get_batch(sequence) = batch;
+}
+
+void JournalWriter::on_drive_completion(uint64_t batch_sequence, DriveStatus status,
+                                        Bytes /*data*/) {
+  if (status == DriveStatus::ok) {
+    --get_batch(batch_sequence).command_count;
+  } else {
+    port_.cancel_completions();
+    submitted_.seek(durable_lsn_);
+    submitted_sector_ = durable_sector_;
+    submitted_batch_count_ = durable_batch_count_;
+    retry_time_ = port_.get_time() + drive_retry_delay;
+  }
+  while (durable_batch_count_ < submitted_batch_count_ &&
+         get_batch(durable_batch_count_).command_count == 0) {
+    for (const Lsn last_lsn = get_batch(durable_batch_count_++).last_lsn; durable_lsn_ < last_lsn;
+         durable_.advance()) {
+      const RecordDescriptor& descriptor = durable_.get_next()->descriptor;
+      CHECK(descriptor.lsn == durable_lsn_ + 1);
+      durable_lsn_ = descriptor.lsn;
+      add_descriptor(durable_sector_, descriptor);
+    }
+  }
+  on_progress_();
+}
+
+}  // namespace dyad

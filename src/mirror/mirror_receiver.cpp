@@ -1,0 +1,86 @@
+#include "mirror/mirror_receiver.h"
+
+namespace dyad {
+
+MirrorReceiver::MirrorReceiver(MirrorLink& link, VolumeLog& log, Epoch epoch, VolumeMode mode)
+    : link_(link), log_(log), epoch_(epoch), intact_lsn_(log.get_complete_lsn()) {
+  if (mode == VolumeMode::solo) {
+    scrubbed_.emplace(log, 0);
+  } else {
+    send_lsn(MirrorMessage::attach, intact_lsn_);
+  }
+}
+
+bool MirrorReceiver::scrub_records(size_t& budget) {
+  for (; scrubbed_ && budget > 0; --budget) {
+    if (CachedRecord* record = scrubbed_->get_next()) {
+      intact_lsn_ = log_.verify_data(*record) ? intact_lsn_
+                                              : std::min(intact_lsn_, record->descriptor.lsn - 1);
+      scrubbed_->advance();
+    } else {
+      scrubbed_.reset();
+      send_lsn(MirrorMessage::attach, intact_lsn_);
+    }
+  }
+  return scrubbed_.has_value();
+}
+
+void MirrorReceiver::send_ack() {
+  if (std::exchange(is_ack_due_, false)) {
+    send_lsn(MirrorMessage::record_ack, received_lsn_);
+  }
+}
+
+Status MirrorReceiver::receive_record(MirrorMessage type, const RecordDescriptor& descriptor,
+                                      Bytes data) {
+  const bool is_live = type == MirrorMessage::live_record;
+  // During a resync the live stream may lag, and skip records that were superseded meanwhile.
+  const bool is_expected =
+      phase_ == Phase::in_sync
+          ? is_live && descriptor.lsn == received_lsn_ + 1
+          : phase_ == Phase::resyncing && is_live == (descriptor.lsn > received_lsn_);
+  if (!is_expected || descriptor.epoch > epoch_) {
+    return make_input_error(
+        "volume {}: unexpected record lsn={} epoch={}, with received_lsn={} epoch={}",
+        descriptor.volume_id, descriptor.lsn, descriptor.epoch, received_lsn_, epoch_);
+  }
+  log_.insert(descriptor, data);
+  if (is_live) {
+    received_lsn_ = descriptor.lsn;
+    is_ack_due_ = phase_ == Phase::in_sync;
+    log_.commit_through(descriptor.get_known_commit_lsn());
+  }
+  return {};
+}
+
+Status MirrorReceiver::receive_position(MirrorMessage type, const LogPosition& position) {
+  const bool is_expected = type == MirrorMessage::resync_start ? phase_ == Phase::attaching
+                           : type == MirrorMessage::resync_end ? phase_ != Phase::in_sync
+                                                               : phase_ != Phase::attaching;
+  if (!is_expected || position.checkpoint_lsn > position.commit_lsn ||
+      (phase_ == Phase::in_sync && position.commit_lsn > received_lsn_)) {
+    return make_input_error("volume {}: unexpected message {} with commit_lsn={} checkpoint_lsn={}",
+                            position.volume_id, static_cast<int>(type), position.commit_lsn,
+                            position.checkpoint_lsn);
+  }
+  if (type == MirrorMessage::resync_start) {
+    phase_ = Phase::resyncing;
+    received_lsn_ = position.commit_lsn;
+    log_.begin_backfill();
+  }
+  log_.commit_through(position.commit_lsn);
+  log_.release_through(position.checkpoint_lsn);
+  if (type == MirrorMessage::resync_end) {
+    phase_ = Phase::in_sync;
+    received_lsn_ = std::max(received_lsn_, position.commit_lsn);
+    log_.end_backfill();
+    send_lsn(MirrorMessage::resync_ack, received_lsn_);
+  }
+  return {};
+}
+
+void MirrorReceiver::send_lsn(MirrorMessage type, Lsn lsn) {
+  link_.send(type, VolumeLsn{.volume_id = log_.get_volume_id(), .epoch = epoch_, .lsn = lsn});
+}
+
+}  // namespace dyad

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "cache/log_cursor.h"
+#include "mirror/mirror_link.h"
+
+namespace dyad {
+
+// The partner's side of one volume's mirroring, for one session and one epoch, which this
+// controller has read from the enclosure (safety rule 5).
+//
+// A record frees its predecessors only once the owner has said that it is committed: until then an
+// eviction and a takeover could still cut it off.
+class MirrorReceiver {
+ public:
+  // The log must hold no record that is cut off.
+  MirrorReceiver(MirrorLink& link, VolumeLog& log, Epoch epoch, VolumeMode mode);
+
+  Epoch get_epoch() const { return epoch_; }
+
+  // Before a rejoin, verifies up to `budget` of the records that the cache kept, so that the resync
+  // replaces corrupt ones, and attaches after the last. Returns whether any are left.
+  bool scrub_records(size_t& budget);
+  void send_ack();
+
+  Status receive_record(MirrorMessage type, const RecordDescriptor& descriptor, Bytes data);
+  Status receive_position(MirrorMessage type, const LogPosition& position);
+
+ private:
+  enum class Phase : uint8_t { attaching, resyncing, in_sync };
+
+  void send_lsn(MirrorMessage type, Lsn lsn);
+
+  MirrorLink& link_;
+  VolumeLog& log_;
+  const Epoch epoch_;
+  Phase phase_ = Phase::attaching;
+  std::optional<LogCursor> scrubbed_;
+  Lsn intact_lsn_;
+  Lsn received_lsn_ = 0;
+  bool is_ack_due_ = false;
+};
+
+}  // namespace dyad

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cache/shard_cache.h"
+#include "destage/destage_scheduler.h"
+#include "drives/drive_queue.h"
+#include "mirror/mirror_link.h"
+#include "volume/ghost_write_guard.h"
+#include "volume/request_list.h"
+#include "volume/shard_options.h"
+
+namespace dyad {
+
+// What the volumes of one shard share. Only the shard's reactor touches it.
+struct ShardContext {
+  Reactor& reactor;
+  const ShardOptions& options;
+  ShardCache cache;
+  DriveQueue foreground_drives;  // Reads, the journal and write-through.
+  DriveQueue background_drives;  // Destage and checkpoints.
+  DestageScheduler destage;
+  GhostWriteGuard ghost_write_guard;
+  std::unique_ptr<MirrorLink> link;
+  // Cache hits that wait for the answer to a probe, oldest first.
+  RequestList unconfirmed_reads;
+};
+
+}  // namespace dyad

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/time.h"
+#include "enclosure_client/access.h"
+#include "volume/tuning.h"
+
+namespace dyad {
+
+struct ShardOptions {
+  EnclosureAccess access;  // It also identifies this controller.
+  uint32_t shard_count = 1;
+  uint32_t transfer_limit_bytes = 0;
+  Duration failure_timeout{};
+  Tuning tuning;
+};
+
+}  // namespace dyad

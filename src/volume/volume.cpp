@@ -1,0 +1,151 @@
+#include "volume/volume.h"
+
+namespace dyad {
+
+Volume::Volume(ShardContext& shard, const VolumeAssignment& assignment,
+               Callback<void(Volume&)> request_poll)
+    : shard_(shard),
+      request_poll_(std::move(request_poll)),
+      log_(shard.cache, assignment.target.volume_id, assignment.volume_index) {}
+
+void Volume::apply_assignment(VolumeAssignment assignment) {
+  const bool is_new_epoch = assignment.target.epoch != get_epoch();
+  const bool is_new_history = assignment.record.epoch_starts != assignment_.record.epoch_starts;
+  if (is_new_epoch) {
+    if (owner_ != nullptr) {
+      owner_->abandon_requests();
+    }
+    owner_.reset();
+    takeover_.reset();
+    receiver_.reset();
+  }
+  assignment_ = std::move(assignment);
+
+  if (owner_ == nullptr && takeover_ == nullptr) {
+    if (is_new_history) {
+      log_.discard_uncommitted([&](const RecordDescriptor& descriptor) {
+        return assignment_.record.is_cut_off(descriptor.epoch, descriptor.lsn);
+      });
+    }
+    log_.release_through(assignment_.checkpoint_lsn);
+  }
+  assume_role();
+  request_poll_(*this);
+}
+
+void Volume::assume_role() {
+  const auto on_progress = [this] { request_poll_(*this); };
+  if (owner_ != nullptr) {
+    owner_->update_mode();
+  } else if (assignment_.role == VolumeRole::owner && assignment_.is_established()) {
+    auto journal = takeover_ != nullptr ? takeover_->release_journal() : nullptr;
+    takeover_.reset();
+    owner_ = std::make_unique<VolumeOwner>(shard_, log_, assignment_, queued_writes_,
+                                           std::move(journal), on_progress);
+  } else if (assignment_.role == VolumeRole::owner && takeover_ == nullptr) {
+    takeover_ = std::make_unique<VolumeTakeover>(shard_, log_, assignment_, on_progress);
+  } else if (assignment_.role == VolumeRole::partner && assignment_.can_attach() && !receiver_ &&
+             shard_.link != nullptr) {
+    receiver_.emplace(*shard_.link, log_, get_epoch(), assignment_.record.mode);
+  }
+}
+
+void Volume::detach_link() {
+  attach_.reset();
+  receiver_.reset();
+  if (owner_ != nullptr && owner_->get_sender() != nullptr) {
+    owner_->get_sender()->detach_link();
+    owner_->commit_writes();  // An eviction relies on commit_lsn standing still from here on.
+  }
+}
+
+void Volume::abandon_requests(IoStatus status) {
+  complete_requests(queued_reads_, status);
+  complete_requests(queued_writes_, status);
+  if (owner_ != nullptr) {
+    owner_->abandon_requests();
+  }
+}
+
+void Volume::enqueue_request(IoRequest& request) {
+  const uint64_t size_bytes = assignment_.target.size_bytes;
+  if (request.offset_bytes > size_bytes ||
+      request.length_bytes > size_bytes - request.offset_bytes) {
+    complete_request(request, IoStatus::out_of_range);
+    return;
+  }
+  shard_.cache.index.prefetch(request.volume_id, request.offset_bytes / page_bytes);
+  (request.operation == IoOperation::read ? queued_reads_ : queued_writes_).push_back(request);
+  request_poll_(*this);
+}
+
+Status Volume::route_requests(Forwarder& forwarder) {
+  if (owner_ != nullptr) {
+    RETURN_IF_ERROR(accept_attach());
+    owner_->commit_writes();
+    while (!queued_reads_.empty() && owner_->is_accepting_requests()) {
+      owner_->start_read(queued_reads_.pop_front());
+    }
+  } else if (takeover_ == nullptr && (!attach_ || attach_->epoch <= get_epoch())) {
+    route_to_partner(queued_reads_, forwarder);
+    route_to_partner(queued_writes_, forwarder);
+  }
+  return {};
+}
+
+Status Volume::accept_attach() {
+  if (!attach_ || attach_->epoch != get_epoch() || !assignment_.can_attach() ||
+      assignment_.session_id != shard_.link->get_session_id()) {
+    return {};
+  }
+  return owner_->attach_partner(std::exchange(attach_, std::nullopt)->lsn);
+}
+
+void Volume::route_to_partner(RequestList& requests, Forwarder& forwarder) {
+  while (!requests.empty()) {
+    if (assignment_.role == VolumeRole::none || requests.front()->progress.is_from_partner) {
+      complete_request(requests.pop_front(), IoStatus::path_unavailable);
+    } else if (forwarder.can_forward(*requests.front())) {
+      forwarder.forward_request(requests.pop_front());
+    } else {
+      return;
+    }
+  }
+}
+
+const IoRequest* Volume::get_admissible_write() const {
+  return owner_ != nullptr && owner_->is_accepting_requests() ? queued_writes_.front() : nullptr;
+}
+
+bool Volume::poll() {
+  bool has_work = false;
+  for (RequestList* requests : {&queued_reads_, &queued_writes_}) {
+    while (!requests->empty() && has_expired(*requests->front(), shard_.reactor.get_time())) {
+      complete_request(requests->pop_front(), IoStatus::busy);
+    }
+    has_work |= !requests->empty();
+  }
+  if (receiver_) {
+    receiver_->send_ack();
+  }
+  has_work |= takeover_ != nullptr && takeover_->poll();
+  has_work |= owner_ != nullptr && owner_->poll();
+  return has_work;
+}
+
+Milestone Volume::get_milestone() const {
+  if (takeover_ != nullptr) {
+    return takeover_->get_milestone();
+  }
+  return owner_ != nullptr ? owner_->get_milestone() : Milestone::none;
+}
+
+VolumeProgress Volume::get_progress() const {
+  return {.volume_id = log_.get_volume_id(),
+          .milestone = get_milestone(),
+          .commit_lsn = log_.get_commit_lsn(),
+          .last_lsn = log_.get_last_lsn(),
+          .is_cache_damaged = log_.is_damaged()};
+}
+
+}  // namespace dyad

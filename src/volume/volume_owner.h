@@ -1,0 +1,82 @@
+// One epoch of ownership of one volume: its ordering point.
+//
+// A write is checked, gets space in the cache and the second sink, gets its LSNs, is appended to
+// the local cache, and is then sent to the second sink. It is acknowledged when it is committed:
+// when that sink holds it and every earlier record (safety rule 1). The sink is the partner in
+// `mirrored`, the journal in `solo`, and both during a cutover.
+#pragma once
+
+#include "destage/volume_destager.h"
+#include "journal/journal_space.h"
+#include "journal/journal_writer.h"
+#include "mirror/mirror_sender.h"
+#include "volume/read_path.h"
+#include "volume/record_loader.h"
+#include "volume/write_through.h"
+
+namespace dyad {
+
+enum class Admission : uint8_t {
+  dequeued,           // The write has started, or has been answered.
+  blocked,            // It waits for something of its own volume.
+  needs_cache_space,  // It waits for frames or credits, which the shard's volumes share.
+};
+
+class VolumeOwner {
+ public:
+  // `journal` continues a takeover's journal, and is otherwise null.
+  VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+              RequestList& queued_writes, std::unique_ptr<JournalWriter> journal,
+              const std::function<void()>& on_progress);
+
+  // Follows a change of the assignment within the epoch.
+  void update_mode();
+  Status attach_partner(Lsn partner_lsn);
+  MirrorSender* get_sender() { return sender_ ? &*sender_ : nullptr; }
+  RecordLoader& get_loader() { return loader_; }
+
+  bool is_accepting_requests() const;
+  void start_read(IoRequest& request) { reads_.start_read(request); }
+  // Tries to start the first queued write. Without `may_use_cache`, only if it needs no record.
+  Admission admit_write(bool may_use_cache);
+  // Completes the writes that have become committed.
+  void commit_writes();
+  // Feeds the sinks and continues stalled work. Returns whether some is left.
+  bool poll();
+  // Periodic work. If `may_trim`, it returns whether a deallocation of the journal is under way.
+  bool tick(bool may_trim);
+  // Answers every started request with `busy`. A write's records stay in the log.
+  void abandon_requests();
+
+  Milestone get_milestone() const;
+  CacheStatistics get_statistics() const;
+
+ private:
+  bool is_partner_required() const {
+    return journal_ == nullptr || (sender_ && sender_->is_required_for_commit());
+  }
+  bool is_partner_attached() const { return sender_ && sender_->get_link() != nullptr; }
+  IoStatus check_origin(IoRequest& request, TimePoint now) const;
+  bool can_write_through(const IoRequest& request) const;
+  bool has_log_space(const IoRequest& request, size_t record_count) const;
+  bool reserve_cache_space(size_t record_count);
+
+  ShardContext& shard_;
+  VolumeLog& log_;
+  const VolumeAssignment& assignment_;
+  RequestList& queued_writes_;
+  std::function<void()> on_progress_;
+  const TimePoint ownership_time_;
+
+  RequestList uncommitted_writes_;
+  std::unique_ptr<JournalWriter> journal_;
+  std::optional<LogCursor> journal_start_;  // It follows the records that the journal lacks.
+  JournalSpace journal_space_;
+  std::optional<MirrorSender> sender_;
+  WriteThrough write_through_;
+  ReadPath reads_;
+  RecordLoader loader_;
+  VolumeDestager destager_;
+};
+
+}  // namespace dyad

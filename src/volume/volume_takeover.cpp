@@ -1,0 +1,71 @@
+#include "volume/volume_takeover.h"
+
+#include "base/log.h"
+
+namespace dyad {
+namespace {
+
+// How often a replay waits for other volumes' destage to free cache space.
+constexpr uint32_t max_cache_full_count = 100;
+
+}  // namespace
+
+bool VolumeTakeover::poll() {
+  if (milestone_ == Milestone::none && journal_ == nullptr) {
+    assignment_.record.mode == VolumeMode::solo ? replay_journal() : start_journal({});
+  }
+  if (journal_ != nullptr && !journal_->poll(~Lsn{0}) &&
+      journal_->get_durable_lsn() == log_.get_last_lsn()) {
+    milestone_ = Milestone::recovered;
+  }
+  return milestone_ == Milestone::none;
+}
+
+void VolumeTakeover::replay_journal() {
+  if (shard_.reactor.get_time() < retry_time_) {
+    return;
+  }
+  if (replay_ == nullptr) {
+    replay_ = std::make_unique<JournalReplay>(log_, shard_.foreground_drives, assignment_.target,
+                                              assignment_.record,
+                                              [this] { return make_frame_available(); });
+  }
+  const std::optional<Status> result = replay_->poll();
+  if (!result) {
+    return;
+  }
+  if (result->ok()) {
+    start_journal(replay_->get_commit_sector());
+  } else if (absl::IsDataLoss(*result) ||
+             (absl::IsResourceExhausted(*result) && ++cache_full_count_ > max_cache_full_count)) {
+    fail_recovery(*result);
+  }
+  replay_.reset();
+  retry_time_ = shard_.reactor.get_time() + drive_retry_delay;
+}
+
+bool VolumeTakeover::make_frame_available() {
+  FrameAllocator& frames = shard_.cache.frames;
+  if (!frames.ensure_available(1) && shard_.link == nullptr && frames.get_mirror_reserve() > 0) {
+    frames.draw_from_mirror_reserve();
+  }
+  return frames.ensure_available(1);
+}
+
+void VolumeTakeover::start_journal(const DescriptorSector& first_sector) {
+  const bool has_whole_log = assignment_.record.mode == VolumeMode::solo || log_.is_complete();
+  if (has_whole_log && log_.has_contiguous_tail()) {
+    journal_ = std::make_unique<JournalWriter>(log_, shard_.foreground_drives, assignment_.target,
+                                               first_sector, on_progress_);
+  } else {
+    fail_recovery(make_error(StatusCode::kDataLoss, "the cache lacks records up to last_lsn={}",
+                             log_.get_last_lsn()));
+  }
+}
+
+void VolumeTakeover::fail_recovery(const Status& cause) {
+  log_error("volume {}: recovery failed: {}", log_.get_volume_id(), get_message(cause));
+  milestone_ = Milestone::recovery_failed;
+}
+
+}  // namespace dyad
