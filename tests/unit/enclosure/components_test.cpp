@@ -1,9 +1,7 @@
 // Tests of the parts that need no running server.
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <bitset>
-#include <numeric>
 #include <random>
 #include <thread>
 
@@ -142,20 +140,26 @@ TEST(DriveFile, KeepsSectorsAtomicBetweenThreads) {
   const MediaIdentity identity{.enclosure_id = 1, .drive_bytes = gib};
   ASSERT_OK(DriveFile::create(directory.get_path("drive"), identity, 0));
   ASSERT_OK_AND_ASSIGN(const auto file, DriveFile::open(directory.get_path("drive"), identity, 0));
-  constexpr uint64_t offset_bytes = mib - 63 * sector_bytes;
-  constexpr size_t length_bytes = 128 * sector_bytes;
+  constexpr uint64_t offset_bytes = mib - sector_bytes;  // Spans two lock units.
+  const std::array pages{std::string(page_bytes, 'a'), std::string(page_bytes, 'b')};
+  // A change between two reads shows that the threads run concurrently.
+  std::atomic<int> change_count = 0;
   std::atomic<bool> is_writing = true;
-  const std::jthread writer([&] {
-    for (int round = 0; round < 5000; ++round) {
-      EXPECT_OK(file->write(offset_bytes,
-                            view_bytes(std::string(length_bytes, static_cast<char>(round)))));
+  const std::jthread writer([&](const std::stop_token& stop_token) {
+    for (size_t round = 0;
+         round < 1'000'000 && change_count < 20'000 && !stop_token.stop_requested(); ++round) {
+      EXPECT_OK(file->write(offset_bytes, view_bytes(pages[round % 2])));
     }
     is_writing = false;
   });
-  std::vector<std::byte> data(length_bytes);
+  std::vector<std::byte> data(page_bytes);
   while (is_writing) {
-    ASSERT_OK(file->read(offset_bytes, data));
-    for (size_t start = 0; start < length_bytes; start += sector_bytes) {
+    const std::byte previous_fill = data.back();
+    if (!file->try_read(offset_bytes, data)) {
+      ASSERT_OK(file->read(offset_bytes, data));
+    }
+    change_count += data.back() != previous_fill ? 1 : 0;
+    for (size_t start = 0; start < page_bytes; start += sector_bytes) {
       ASSERT_EQ(std::memcmp(&data[start], &data[start + 1], sector_bytes - 1), 0);
     }
   }
