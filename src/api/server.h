@@ -19,7 +19,7 @@ namespace dyad::api {
 class Server {
  public:
   // Listens on the local slot's management port, with the configuration's certificate and token.
-  // Call it on the control reactor, after Agent::attach_control_plane. It does not block. Without
+  // Call it on the control reactor, after Agent::attach_control_plane. Without
   // `upgrade_agent`, upgrade commands are refused.
   static StatusOr<std::unique_ptr<Server>> start(Reactor& control_reactor,
                                                  ControlPlane& control_plane,

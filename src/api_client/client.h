@@ -2,16 +2,14 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 
 #include "base/ids.h"
 #include "base/time.h"
 #include "config/profile.h"
+#include "wire/management.h"
 
 namespace dyad::api {
-
-using Json = nlohmann::ordered_json;
 
 struct HttpRequest;
 struct HttpReply;
@@ -50,10 +48,13 @@ class Client {
  private:
   Client() = default;
 
-  HttpRequest build_request(const std::string& method, const std::string& path) const;
-  bool is_current(const HttpReply& reply) const;
+  HttpRequest build_request(Slot slot, const std::string& method, const std::string& path) const;
+  // If `reply` is current, remembers its controller and its generation, and returns true.
+  bool accept_if_current(const HttpReply& reply);
   StatusOr<HttpReply> query_controllers(const std::string& path);
-  Status describe_failure(Slot slot, const Status& cause) const;
+  StatusOr<Json> get_current_document(const std::string& path);
+  StatusOr<Json> attempt_change(const std::string& method, const std::string& path,
+                                std::string_view body, const std::string& request_id);
 
   Profile profile_;
   ClientOptions options_;

@@ -10,14 +10,6 @@
 namespace dyad {
 namespace {
 
-std::string format_uuid(const std::string& uuid) {
-  std::string text = absl::BytesToHexString(uuid);
-  for (const size_t index : {8, 13, 18, 23}) {
-    text.insert(index, "-");
-  }
-  return text;
-}
-
 wire::PortConfig build_port_config(const PortSpec& spec) {
   wire::PortConfig port;
   port.set_listen_address(to_string(spec.listen));
@@ -44,6 +36,14 @@ std::string generate_uuid(RandomSource fill_random) {
   uuid[6] = (uuid[6] & std::byte{0x0f}) | std::byte{0x40};  // Version 4.
   uuid[8] = (uuid[8] & std::byte{0x3f}) | std::byte{0x80};  // The variant of RFC 4122.
   return std::string(view_text(uuid));
+}
+
+std::string format_uuid(const std::string& uuid) {
+  std::string text = absl::BytesToHexString(uuid);
+  for (const size_t index : {8, 13, 18, 23}) {
+    text.insert(index, "-");
+  }
+  return text;
 }
 
 StatusOr<wire::ArrayConfig> build_initial_config(const ArraySpec& spec, RandomSource fill_random) {

@@ -47,6 +47,8 @@ struct ArraySpec {
 
 // Returns the bytes of a version 4 UUID.
 std::string generate_uuid(RandomSource fill_random);
+// Formats uuid_bytes bytes as 8-4-4-4-12 hexadecimal digits.
+std::string format_uuid(const std::string& uuid);
 
 // Returns a configuration without volumes or hosts, with a new UUID, NQN and IQN.
 StatusOr<wire::ArrayConfig> build_initial_config(const ArraySpec& spec, RandomSource fill_random);

@@ -1,5 +1,6 @@
 #include "config/host_edits.h"
 
+#include <algorithm>
 #include <limits>
 #include <set>
 
@@ -80,6 +81,11 @@ StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config,
   return &config.hosts(index);
 }
 
+bool is_volume_mapped(const wire::HostConfig& host, VolumeId volume_id) {
+  return host.maps_all_volumes() ||
+         std::binary_search(host.volume_ids().begin(), host.volume_ids().end(), volume_id);
+}
+
 Status add_host(wire::ArrayConfig& config, const HostSpec& spec) {
   RETURN_IF_ERROR(validate_host_names(spec));
   RETURN_IF_ERROR(check_new_host(config, spec));
@@ -111,14 +117,13 @@ Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
   ASSIGN_OR_RETURN(const int index, find_host_index(config, host_name));
   ASSIGN_OR_RETURN(const std::set<VolumeId> removed_ids, find_volume_ids(config, volumes.names));
   wire::HostConfig& host = *config.mutable_hosts(index);
-  const std::set<VolumeId> listed_ids(host.volume_ids().begin(), host.volume_ids().end());
-  host.clear_volume_ids();
+  std::set<VolumeId> kept_ids;
   for (const wire::VolumeConfig& volume : config.volumes()) {
-    const bool was_mapped = host.maps_all_volumes() || listed_ids.contains(volume.id());
-    if (was_mapped && !volumes.all && !removed_ids.contains(volume.id())) {
-      host.add_volume_ids(volume.id());
+    if (is_volume_mapped(host, volume.id()) && !volumes.all && !removed_ids.contains(volume.id())) {
+      kept_ids.insert(volume.id());
     }
   }
+  host.mutable_volume_ids()->Assign(kept_ids.begin(), kept_ids.end());
   host.set_maps_all_volumes(false);
   return {};
 }

@@ -21,6 +21,8 @@ struct HostSpec {
 // Fails with kNotFound. The pointer is valid until `config` changes.
 StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config, std::string_view name);
 
+bool is_volume_mapped(const wire::HostConfig& host, VolumeId volume_id);
+
 // Appends the host to config.hosts().
 Status add_host(wire::ArrayConfig& config, const HostSpec& spec);
 Status remove_host(wire::ArrayConfig& config, std::string_view name);

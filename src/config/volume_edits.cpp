@@ -154,7 +154,7 @@ uint64_t get_extent_bytes(const wire::VolumeConfig& volume) {
   return total_bytes;
 }
 
-Status validate_volume_size(uint64_t size_bytes, uint32_t block_bytes) {
+Status validate_volume_size(uint64_t size_bytes, uint64_t block_bytes) {
   if (block_bytes != sector_bytes && block_bytes != page_bytes) {
     return make_input_error("invalid block size {}: expected {} or {}", block_bytes, sector_bytes,
                             page_bytes);

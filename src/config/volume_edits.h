@@ -25,7 +25,7 @@ inline uint32_t get_lun(const wire::VolumeConfig& volume) { return volume.nsid()
 uint64_t get_extent_bytes(const wire::VolumeConfig& volume);
 
 // Checks the block size, and that `size_bytes` is from 1 to max_volume_bytes.
-Status validate_volume_size(uint64_t size_bytes, uint32_t block_bytes);
+Status validate_volume_size(uint64_t size_bytes, uint64_t block_bytes);
 
 // Appends the volume to config.volumes(). `drive_bytes` is the size of each drive.
 Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const VolumeSpec& spec,

@@ -1,0 +1,188 @@
+#include <nlohmann/json.hpp>
+
+#include "api/documents.h"
+#include "api/health.h"
+#include "api/routes.h"
+#include "config/host_edits.h"
+#include "config/node_config.h"
+#include "config/volume_edits.h"
+#include "provision/credentials.h"
+
+namespace dyad::api {
+namespace {
+
+StatusOr<Json> handle_ping(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  return Json{{"reported_by", to_string(view.local_slot)}, {"state", to_string(view.state)}};
+}
+
+StatusOr<Json> handle_get_status(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  return describe_array(view);
+}
+
+StatusOr<Json> handle_list_volumes(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  return Json{{"volumes", describe_volumes(view)}};
+}
+
+StatusOr<Json> handle_get_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(*view.config, name));
+  return describe_volume(view, *volume);
+}
+
+StatusOr<Json> handle_create_volume(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"name", "size_bytes", "block_bytes", "owner"}));
+  VolumeSpec spec;
+  ASSIGN_OR_RETURN(spec.name, fields.get_value<std::string>("name"));
+  ASSIGN_OR_RETURN(spec.size_bytes, fields.get_value<uint64_t>("size_bytes"));
+  ASSIGN_OR_RETURN(spec.preferred_slot, fields.get_optional_slot("owner"));
+  ASSIGN_OR_RETURN(const uint64_t block_bytes,
+                   fields.get_value<uint64_t>("block_bytes", spec.block_bytes));
+  RETURN_IF_ERROR(validate_volume_size(spec.size_bytes, block_bytes));
+  spec.block_bytes = static_cast<uint32_t>(block_bytes);
+  RETURN_IF_ERROR(context.update_config([spec](const ArrayView& view, wire::ArrayConfig& config) {
+    return create_volume(config, view.drive_bytes, spec, fill_secure_random);
+  }));
+  return handle_get_volume(context, spec.name);
+}
+
+StatusOr<Json> handle_resize_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"size_bytes"}));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, fields.get_value<uint64_t>("size_bytes"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
+    return resize_volume(config, view.drive_bytes, name, size_bytes);
+  }));
+  return handle_get_volume(context, name);
+}
+
+StatusOr<Json> handle_move_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"owner"}));
+  ASSIGN_OR_RETURN(const std::string owner, fields.get_value<std::string>("owner"));
+  ASSIGN_OR_RETURN(const Slot slot, parse_slot(owner));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
+    RETURN_IF_ERROR(move_volume(config, name, slot));
+    return check_move_target(view, slot);
+  }));
+  return handle_get_volume(context, name);
+}
+
+StatusOr<Json> handle_delete_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
+  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return delete_volume(config, name, force);
+  }));
+  return Json{{"name", name}, {"deleted", true}};
+}
+
+StatusOr<Json> handle_list_hosts(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  Json hosts = Json::array();
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    hosts.push_back(describe_host(view, host));
+  }
+  return Json{{"hosts", std::move(hosts)}};
+}
+
+StatusOr<Json> handle_get_host(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  ASSIGN_OR_RETURN(const wire::HostConfig* host, find_host(*view.config, name));
+  return describe_host(view, *host);
+}
+
+StatusOr<VolumeSelection> get_volume_selection(const RequestFields& fields) {
+  using Names = std::vector<std::string>;
+  VolumeSelection selection;
+  ASSIGN_OR_RETURN(selection.names, fields.get_value<Names>("volumes", Names()));
+  ASSIGN_OR_RETURN(selection.all, fields.get_value<bool>("all_volumes", false));
+  return selection;
+}
+
+StatusOr<Json> handle_add_host(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"name", "nqn", "iqn", "volumes", "all_volumes"}));
+  HostSpec spec;
+  ASSIGN_OR_RETURN(spec.name, fields.get_value<std::string>("name"));
+  ASSIGN_OR_RETURN(spec.nqn, fields.get_value<std::string>("nqn", ""));
+  ASSIGN_OR_RETURN(spec.iqn, fields.get_value<std::string>("iqn", ""));
+  ASSIGN_OR_RETURN(spec.volumes, get_volume_selection(fields));
+  RETURN_IF_ERROR(context.update_config(
+      [spec](const ArrayView&, wire::ArrayConfig& config) { return add_host(config, spec); }));
+  return handle_get_host(context, spec.name);
+}
+
+// `edit_mappings` is map_volumes or unmap_volumes.
+template <auto edit_mappings>
+StatusOr<Json> handle_mapping_change(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"volumes", "all_volumes"}));
+  ASSIGN_OR_RETURN(const VolumeSelection selection, get_volume_selection(fields));
+  if (selection.names.empty() != selection.all) {
+    return make_input_error("expected either volume names or --all");
+  }
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return edit_mappings(config, name, selection);
+  }));
+  return handle_get_host(context, name);
+}
+
+StatusOr<Json> handle_remove_host(RequestContext& context, const std::string& name) {
+  RETURN_IF_ERROR(context.read_fields({}).status());
+  RETURN_IF_ERROR(context.update_config(
+      [name](const ArrayView&, wire::ArrayConfig& config) { return remove_host(config, name); }));
+  return Json{{"name", name}, {"deleted", true}};
+}
+
+StatusOr<Json> handle_get_controller(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const Slot slot, parse_slot(name));
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  return describe_controller(view, slot);
+}
+
+StatusOr<Json> handle_drain_controller(RequestContext& context, const std::string& name) {
+  RETURN_IF_ERROR(context.read_fields({}).status());
+  ASSIGN_OR_RETURN(const Slot slot, parse_slot(name));
+  RETURN_IF_ERROR(context.update_config([slot](const ArrayView& view, wire::ArrayConfig& config) {
+    RETURN_IF_ERROR(drain_controller(config, slot));
+    return check_drain(view, slot);
+  }));
+  return handle_get_controller(context, name);
+}
+
+StatusOr<Json> handle_rejoin_controller(RequestContext& context, const std::string& name) {
+  RETURN_IF_ERROR(context.read_fields({}).status());
+  ASSIGN_OR_RETURN(const Slot slot, parse_slot(name));
+  RETURN_IF_ERROR(context.update_config([slot](const ArrayView&, wire::ArrayConfig& config) {
+    rejoin_controller(config, slot);
+    return Status();
+  }));
+  return handle_get_controller(context, name);
+}
+
+constexpr auto routes = std::to_array<Route>({
+    {"GET", "/v1/ping", handle_ping},
+    {"GET", "/v1/status", handle_get_status},
+    {"GET", "/v1/volumes", handle_list_volumes},
+    {"POST", "/v1/volumes", handle_create_volume},
+    {"GET", "/v1/volumes/*", handle_get_volume},
+    {"DELETE", "/v1/volumes/*", handle_delete_volume},
+    {"POST", "/v1/volumes/*/resize", handle_resize_volume},
+    {"POST", "/v1/volumes/*/move", handle_move_volume},
+    {"GET", "/v1/hosts", handle_list_hosts},
+    {"POST", "/v1/hosts", handle_add_host},
+    {"GET", "/v1/hosts/*", handle_get_host},
+    {"DELETE", "/v1/hosts/*", handle_remove_host},
+    {"POST", "/v1/hosts/*/map", handle_mapping_change<map_volumes>},
+    {"POST", "/v1/hosts/*/unmap", handle_mapping_change<unmap_volumes>},
+    {"GET", "/v1/controllers/*", handle_get_controller},
+    {"POST", "/v1/controllers/*/drain", handle_drain_controller},
+    {"POST", "/v1/controllers/*/rejoin", handle_rejoin_controller},
+});
+
+}  // namespace
+
+std::span<const Route> get_array_routes() { return routes; }
+
+}  // namespace dyad::api

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "api/tls_connection.h"
+
+namespace dyad::api {
+
+// A request whose headers have been read.
+struct Request {
+  std::string method;
+  std::string path;
+  std::multimap<std::string, std::string> parameters;
+  std::string authorization;
+  std::string request_id;
+  Endpoint peer;
+  // No change may begin after it. Reading a large body extends it.
+  std::function<TimePoint()> get_deadline;
+  // Call it at most once.
+  std::function<StatusOr<std::string>(size_t max_bytes)> read_body;
+};
+
+struct Response {
+  int http_status = 200;
+  std::map<std::string, std::string> headers;
+  std::string json_body;
+};
+
+// Serves one request per connection on a fixed number of threads. Other connections wait in the
+// kernel's backlog.
+//
+// It shares a process with the data path, so a client must not be able to exhaust its memory.
+// cpp-httplib's own connection handling limits neither the size of the headers nor the duration of
+// a request. So this class accepts and limits connections itself, and cpp-httplib only speaks HTTP.
+class HttpsServer {
+ public:
+  // Runs on several threads at once.
+  using Handler = std::function<Response(const Request&)>;
+
+  static StatusOr<std::unique_ptr<HttpsServer>> start(const Endpoint& endpoint, TlsContext context,
+                                                      Handler handler);
+  // Interrupts network I/O, and waits for the handlers to return.
+  ~HttpsServer();
+
+  const Endpoint& get_endpoint() const { return listening_socket_->endpoint; }
+
+ private:
+  HttpsServer(TlsContext context, Handler handler);
+  void serve_connections();
+  // Returns null once the server is stopping.
+  std::unique_ptr<TcpSocket> wait_for_connection();
+
+  TlsContext tls_context_;
+  Handler handler_;
+  std::unique_ptr<TcpSocket> listening_socket_;
+  FileDescriptor stop_event_;
+  std::mutex accept_mutex_;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace dyad::api

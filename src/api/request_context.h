@@ -1,0 +1,60 @@
+#pragma once
+
+#include "api/control_bridge.h"
+#include "api/https_server.h"
+#include "api/request_fields.h"
+#include "control/control_plane.h"
+
+namespace dyad::upgrade {
+class Agent;
+}
+
+namespace dyad::api {
+
+// What all requests share.
+struct Services {
+  ControlBridge bridge;
+  ControlPlane* control_plane = nullptr;
+  upgrade::Agent* upgrade_agent = nullptr;
+  std::mutex upload_mutex;  // Limits the memory of uploads to one image.
+};
+
+// What a route's handler may do. It lives on a server thread, for one authenticated request.
+class RequestContext {
+ public:
+  RequestContext(const Request& request, Services& services) : request_(request), services_(services) {}
+
+  const Request& get_request() const { return request_; }
+  StatusOr<RequestFields> read_fields(FieldNames known_names);
+  std::unique_lock<std::mutex> try_lock_upload() { return {services_.upload_mutex, std::try_to_lock}; }
+
+  StatusOr<ArrayView> get_view();
+  // Returns the generation of the last view, unless that view may be outdated.
+  std::optional<uint64_t> get_current_generation() const { return current_generation_; }
+
+  // Applies `mutation`, unless an earlier request with the same ID and contents has been applied.
+  // Call read_fields first. `mutation` must own what it uses: see ControlBridge::Operation.
+  Status update_config(ConfigMutation mutation);
+
+  template <typename Result>
+  Result call_agent(Callback<void(upgrade::Agent&, Callback<void(Result)>)> operation) {
+    if (services_.upgrade_agent == nullptr) {
+      return make_error(StatusCode::kFailedPrecondition, "this controller has no upgrade agent");
+    }
+    return services_.bridge.run_operation<Result>(
+        request_.get_deadline(), [agent = services_.upgrade_agent, operation = std::move(operation)](
+                                     Callback<void(Result)> on_done) mutable {
+          operation(*agent, std::move(on_done));
+        });
+  }
+
+ private:
+  std::optional<uint64_t> compute_request_id() const;
+
+  const Request& request_;
+  Services& services_;
+  std::string body_;
+  std::optional<uint64_t> current_generation_;
+};
+
+}  // namespace dyad::api
