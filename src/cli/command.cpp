@@ -21,6 +21,11 @@ namespace {
 constexpr int failure_exit_code = 1;
 constexpr int usage_exit_code = 2;
 
+// An empty value, as from an unset shell variable, must not select an option's default.
+std::string check_not_empty(const std::string& value) {
+  return value.empty() ? "the value is empty" : "";
+}
+
 const CLI::App& find_selected_command(const CLI::App& app) {
   const std::vector<CLI::App*> subcommands = app.get_subcommands();
   return subcommands.empty() ? app : find_selected_command(*subcommands.front());
@@ -56,7 +61,7 @@ const std::string& Command::add_argument(const std::string& name,
 const std::string& Command::add_option(const std::string& name, const std::string& description,
                                        const std::string& default_value) const {
   std::string& value = storage_->strings.emplace_back(default_value);
-  app_->add_option(name, value, description)->default_str(default_value);
+  app_->add_option(name, value, description)->default_str(default_value)->check(check_not_empty);
   return value;
 }
 
@@ -85,7 +90,7 @@ int run_command_line(int argc, const char* const* argv, void (*add_commands)(con
   app.fallthrough()->require_subcommand(0, 1);  // Subcommands inherit both.
   app.set_version_flag("--version", fmt::format("dyad {}", get_firmware_version()));
   app.add_option("--array", options.array,
-                 "A lab directory or a connection profile (default: $DYAD_ARRAY)");
+                 "A lab directory or a connection profile (default: $DYAD_ARRAY)")->check(check_not_empty);
   app.add_flag("--json", options.json, "Print the result as JSON");
   add_commands(Command(app, storage));
   try {
@@ -104,8 +109,8 @@ int run_command_line(int argc, const char* const* argv, void (*add_commands)(con
     return usage_exit_code;
   }
   Status status = action->second(options);
-  if (std::fflush(stdout) != 0) {
-    status.Update(absl::ErrnoToStatus(errno, "cannot write to standard output"));
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    status.Update(absl::InternalError("cannot write to standard output"));
   }
   if (!status.ok()) {
     fmt::print(stderr, "dyad: {}\n", get_message(status));

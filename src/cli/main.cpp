@@ -1,10 +1,16 @@
+#include "cli/array_commands.h"
 #include "cli/command.h"
 
 namespace dyad::cli {
 namespace {
 
-void add_commands([[maybe_unused]] const Command& program) {
+void add_commands(const Command& program) {
   // Commands that operate an array.
+  add_status_command(program);
+  add_volume_commands(program);
+  add_host_commands(program);
+  add_controller_commands(program);
+  add_upgrade_commands(program);
 
   // Commands that test one.
 }

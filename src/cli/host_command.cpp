@@ -1,0 +1,87 @@
+#include <algorithm>
+
+#include "cli/array_commands.h"
+#include "cli/array_session.h"
+#include "cli/text_table.h"
+#include "config/names.h"
+
+namespace dyad::cli {
+namespace {
+
+StatusOr<std::string> get_host_path(const std::string& name) {
+  RETURN_IF_ERROR(validate_name("host", name));
+  return "/v1/hosts/" + name;
+}
+
+std::string format_path_count(const Json& host, const char* slot_name) {
+  const Json& paths = host.at("paths");
+  const auto is_on_slot = [&](const Json& path) { return path.at("controller") == slot_name; };
+  return std::to_string(std::count_if(paths.begin(), paths.end(), is_on_slot));
+}
+
+std::string format_hosts(const Json& hosts) {
+  TextTable table{{"NAME", "NQN", "IQN", "PATHS_A", "PATHS_B", "VOLUMES"}};
+  for (const Json& host : hosts) {
+    table.push_back({format_member(host, "name"), format_member(host, "nqn"),
+                     format_member(host, "iqn"), format_path_count(host, "a"),
+                     format_path_count(host, "b"),
+                     host.at("all_volumes") == true ? "(all)" : format_member(host, "volumes")});
+  }
+  return format_table(table);
+}
+
+std::string format_host(const Json& host) { return format_hosts(Json::array({host})); }
+
+void add_add_command(const Command& parent) {
+  const Command command = parent.add_subcommand("add", "Add a host, with no volumes mapped");
+  const std::string& name = command.add_argument("NAME", "The new host's name");
+  const std::string& nqn = command.add_option("--nqn", "Its NVMe name, from /etc/nvme/hostnqn");
+  const std::string& iqn = command.add_option("--iqn", "Its iSCSI name");
+  set_array_action(command, [&](ArraySession& session) {
+    const Json body{{"name", name}, {"nqn", nqn}, {"iqn", iqn}};
+    return session.print_result(session.post_change("/v1/hosts", body), format_host);
+  });
+}
+
+Status list_hosts(ArraySession& session) {
+  return session.print_result(session.client.get_document("/v1/hosts"),
+                              [](const Json& list) { return format_hosts(list.at("hosts")); });
+}
+
+// `action` is "map" or "unmap".
+void add_mapping_command(const Command& parent, const std::string& action,
+                         const std::string& description) {
+  const Command command = parent.add_subcommand(action, description);
+  const std::string& name = command.add_argument("HOST", "The host");
+  const std::vector<std::string>& volumes = command.add_list("VOLUME", "The volumes");
+  const bool& all = command.add_flag("--all", "Every volume, including those created later");
+  set_array_action(command, [&, action](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
+    const Json body{{"volumes", volumes}, {"all_volumes", all}};
+    return session.print_result(session.post_change(path + "/" + action, body), format_host);
+  });
+}
+
+void add_remove_command(const Command& parent) {
+  const Command command = parent.add_subcommand("remove", "Remove a host and end its access");
+  const std::string& name = command.add_argument("NAME", "The host");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
+    return session.print_result(session.client.send_change("DELETE", path), [&](const Json&) {
+      return fmt::format("Removed host {}.\n", name);
+    });
+  });
+}
+
+}  // namespace
+
+void add_host_commands(const Command& program) {
+  const Command parent = program.add_subcommand("host", "Control which hosts see which volumes");
+  add_add_command(parent);
+  set_array_action(parent.add_subcommand("list", "List the hosts and their paths"), list_hosts);
+  add_mapping_command(parent, "map", "Give a host access to volumes");
+  add_mapping_command(parent, "unmap", "End a host's access to volumes");
+  add_remove_command(parent);
+}
+
+}  // namespace dyad::cli

@@ -1,0 +1,133 @@
+#include <algorithm>
+
+#include "cli/array_commands.h"
+#include "cli/array_session.h"
+#include "cli/text_table.h"
+
+namespace dyad::cli {
+namespace {
+
+// Returns no line if `value` is empty.
+std::string format_line(std::string_view label, std::string_view value) {
+  return value.empty() ? "" : fmt::format("{:>9}: {}\n", label, value);
+}
+
+std::string format_state(const Json& status) {
+  return format_line("state", format_member(status, "state")) +
+         format_line("cause", format_member(status, "cause")) +
+         format_line("remedy", format_member(status, "remedy")) +
+         format_line("nqn", format_member(status, "nqn"));
+}
+
+std::string format_controller_state(const Json& controller) {
+  std::string state = "offline";
+  if (controller.at("online") == true) {
+    state = controller.at("serving") == true ? "online" : "booting";
+  }
+  if (controller.at("drained") == true) {
+    state += controller.at("safe_to_remove") == true ? ",drained" : ",draining";
+  }
+  return state;
+}
+
+std::string format_controllers(const Json& controllers) {
+  TextTable table{{"CONTROLLER", "STATE", "FIRMWARE", "VOLUMES", "DIRTY", "PATHS", "NVME_PORTALS"}};
+  for (const Json& controller : controllers) {
+    table.push_back({format_member(controller, "slot"), format_controller_state(controller),
+                     format_member(controller, "firmware"),
+                     format_member(controller, "volume_count"),
+                     format_size_member(controller, "dirty_bytes"),
+                     format_member(controller, "host_path_count"),
+                     format_member(controller, "nvme_portals")});
+  }
+  return format_table(table);
+}
+
+std::string summarize_volumes(const Json& volumes) {
+  std::map<std::string, int> counts_by_state;
+  for (const Json& volume : volumes) {
+    ++counts_by_state[format_member(volume, "state")];
+  }
+  std::string text;
+  for (const auto& [state, count] : counts_by_state) {
+    text += fmt::format("{}{} {}", text.empty() ? "" : ", ", count, state);
+  }
+  return text.empty() ? "none" : text;
+}
+
+std::string summarize_hosts(const Json& hosts) {
+  const auto is_connected = [](const Json& host) { return !host.at("paths").empty(); };
+  return fmt::format("{} of {} connected", std::count_if(hosts.begin(), hosts.end(), is_connected),
+                     hosts.size());
+}
+
+std::string summarize_upgrade(const Json& upgrade) {
+  const std::string phase = format_member(upgrade, "phase");
+  if (upgrade.at("in_progress") == true || !format_member(upgrade, "failure").empty()) {
+    return phase + " (see 'dyad upgrade status')";
+  }
+  return phase == "none" ? "" : phase;
+}
+
+std::string format_status(const Json& status) {
+  return format_state(status) + format_line("volumes", summarize_volumes(status.at("volumes"))) +
+         format_line("hosts", summarize_hosts(status.at("hosts"))) +
+         format_line("cache", fmt::format("{} of {} dirty, {} with a single copy",
+                                          format_size_member(status, "dirty_bytes"),
+                                          format_size_member(status, "cache_bytes"),
+                                          format_size_member(status, "single_copy_bytes"))) +
+         format_line("drives", fmt::format("{} of {} allocated",
+                                           format_size_member(status, "allocated_bytes"),
+                                           format_size_member(status, "capacity_bytes"))) +
+         format_line("takeovers", format_member(status, "takeover_count")) +
+         format_line("upgrade", summarize_upgrade(status.at("upgrade"))) + "\n" +
+         format_controllers(status.at("controllers"));
+}
+
+// A figure that only a controller knows is null.
+Json describe_unreachable_array(const Profile& profile, const Status& cause) {
+  Json controllers = Json::array();
+  for (const Slot slot : all_slots) {
+    Json nvme_portals = Json::array();
+    for (const Endpoint& portal : profile.nvme_portals[to_index(slot)]) {
+      nvme_portals.push_back(to_string(portal));
+    }
+    controllers.push_back({{"slot", to_string(slot)},
+                           {"online", false},
+                           {"serving", false},
+                           {"firmware", ""},
+                           {"nvme_portals", std::move(nvme_portals)},
+                           {"iscsi_portals", Json::array()}});
+  }
+  return {{"state", "offline"},
+          {"cause", get_message(cause)},
+          {"remedy", "Check the management network, and start the enclosure and a controller."},
+          {"nqn", profile.nqn},
+          {"iqn", nullptr},
+          {"reported_by", nullptr},
+          {"balanced", false},
+          {"mirror_protocol", nullptr},
+          {"takeover_count", nullptr},
+          {"dirty_bytes", nullptr},
+          {"single_copy_bytes", nullptr},
+          {"controllers", std::move(controllers)},
+          {"volumes", Json::array()}};
+}
+
+Status print_status(ArraySession& session) {
+  const StatusOr<Json> document = session.client.get_document("/v1/status");
+  if (absl::IsUnavailable(document.status())) {
+    RETURN_IF_ERROR(session.print_result(
+        describe_unreachable_array(session.client.get_profile(), document.status()), format_state));
+  }
+  return session.print_result(document, format_status);
+}
+
+}  // namespace
+
+void add_status_command(const Command& program) {
+  set_array_action(program.add_subcommand("status", "Show the array's state, its cause and remedy"),
+                   print_status);
+}
+
+}  // namespace dyad::cli

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace dyad::cli {
+
+// The first row is the header. Every row has the same number of cells.
+using TextTable = std::vector<std::vector<std::string>>;
+
+// Aligns the columns, and shows an empty cell as "-".
+std::string format_table(const TextTable& rows);
+
+}  // namespace dyad::cli
