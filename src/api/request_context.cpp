@@ -39,7 +39,8 @@ StatusOr<RequestFields> RequestContext::read_fields(FieldNames known_names) {
 StatusOr<ArrayView> RequestContext::get_view() {
   using Result = StatusOr<ArrayView>;
   Result view = services_.bridge.run_operation<Result>(
-      request_.get_deadline(), [control_plane = services_.control_plane](Callback<void(Result)> on_done) {
+      request_.get_deadline(),
+      [control_plane = services_.control_plane](Callback<void(Result)> on_done) {
         on_done(control_plane->get_view());
       });
   const bool is_current = view.ok() && view->enclosure_reachable &&

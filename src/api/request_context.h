@@ -22,11 +22,14 @@ struct Services {
 // What a route's handler may do. It lives on a server thread, for one authenticated request.
 class RequestContext {
  public:
-  RequestContext(const Request& request, Services& services) : request_(request), services_(services) {}
+  RequestContext(const Request& request, Services& services)
+      : request_(request), services_(services) {}
 
   const Request& get_request() const { return request_; }
   StatusOr<RequestFields> read_fields(FieldNames known_names);
-  std::unique_lock<std::mutex> try_lock_upload() { return {services_.upload_mutex, std::try_to_lock}; }
+  std::unique_lock<std::mutex> try_lock_upload() {
+    return {services_.upload_mutex, std::try_to_lock};
+  }
 
   StatusOr<ArrayView> get_view();
   // Returns the generation of the last view, unless that view may be outdated.
@@ -42,10 +45,9 @@ class RequestContext {
       return make_error(StatusCode::kFailedPrecondition, "this controller has no upgrade agent");
     }
     return services_.bridge.run_operation<Result>(
-        request_.get_deadline(), [agent = services_.upgrade_agent, operation = std::move(operation)](
-                                     Callback<void(Result)> on_done) mutable {
-          operation(*agent, std::move(on_done));
-        });
+        request_.get_deadline(),
+        [agent = services_.upgrade_agent, operation = std::move(operation)](
+            Callback<void(Result)> on_done) mutable { operation(*agent, std::move(on_done)); });
   }
 
  private:

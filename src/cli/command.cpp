@@ -90,7 +90,8 @@ int run_command_line(int argc, const char* const* argv, void (*add_commands)(con
   app.fallthrough()->require_subcommand(0, 1);  // Subcommands inherit both.
   app.set_version_flag("--version", fmt::format("dyad {}", get_firmware_version()));
   app.add_option("--array", options.array,
-                 "A lab directory or a connection profile (default: $DYAD_ARRAY)")->check(check_not_empty);
+                 "A lab directory or a connection profile (default: $DYAD_ARRAY)")
+      ->check(check_not_empty);
   app.add_flag("--json", options.json, "Print the result as JSON");
   add_commands(Command(app, storage));
   try {

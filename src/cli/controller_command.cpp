@@ -46,7 +46,8 @@ Status run_rejoin(ArraySession& session, Slot slot, Duration timeout) {
   });
 }
 
-void set_controller_action(const Command& command, Status (*action)(ArraySession&, Slot, Duration)) {
+void set_controller_action(const Command& command,
+                           Status (*action)(ArraySession&, Slot, Duration)) {
   const std::string& slot_name = command.add_argument("CONTROLLER", "a or b");
   const std::string& timeout_text = command.add_option("--timeout", "How long to wait", "10m");
   set_array_action(command, [&, action](ArraySession& session) -> Status {

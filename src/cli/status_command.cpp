@@ -33,12 +33,11 @@ std::string format_controller_state(const Json& controller) {
 std::string format_controllers(const Json& controllers) {
   TextTable table{{"CONTROLLER", "STATE", "FIRMWARE", "VOLUMES", "DIRTY", "PATHS", "NVME_PORTALS"}};
   for (const Json& controller : controllers) {
-    table.push_back({format_member(controller, "slot"), format_controller_state(controller),
-                     format_member(controller, "firmware"),
-                     format_member(controller, "volume_count"),
-                     format_size_member(controller, "dirty_bytes"),
-                     format_member(controller, "host_path_count"),
-                     format_member(controller, "nvme_portals")});
+    table.push_back(
+        {format_member(controller, "slot"), format_controller_state(controller),
+         format_member(controller, "firmware"), format_member(controller, "volume_count"),
+         format_size_member(controller, "dirty_bytes"),
+         format_member(controller, "host_path_count"), format_member(controller, "nvme_portals")});
   }
   return format_table(table);
 }

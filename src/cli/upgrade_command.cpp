@@ -112,7 +112,8 @@ Status finish_roll(ArraySession& session, const RollOptions& options, const Json
                    wait_for_operation(session, options.timeout, options.pause_step));
   for (const Slot slot : all_slots) {
     const Json& image = upgrade.at("running").at(std::string(to_string(slot)));
-    const bool must_match = upgrade.at("in_progress") == false && options.slot.value_or(slot) == slot;
+    const bool must_match =
+        upgrade.at("in_progress") == false && options.slot.value_or(slot) == slot;
     if (must_match && (image.is_null() || image.at("id") != expected_image.at("id"))) {
       return make_error(StatusCode::kAborted, "controller {} runs firmware {}, expected {}",
                         to_string(slot), format_image(image), format_image(expected_image));

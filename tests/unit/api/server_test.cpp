@@ -19,7 +19,8 @@ class ManagementApi : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK_AND_ASSIGN(const Credentials credentials, generate_credentials({{"127.0.0.1", 0}}));
-    ASSERT_OK(write_file_atomically(profile_.certificate_file, credentials.access.certificate_pem()));
+    ASSERT_OK(
+        write_file_atomically(profile_.certificate_file, credentials.access.certificate_pem()));
     ASSERT_OK(write_file_atomically(profile_.token_file, credentials.admin_token));
     array_.config = build_test_config(credentials.access);
     ASSERT_OK_AND_ASSIGN(loops_, EventLoopGroup::create("control", 1, IoBackend::epoll));
@@ -33,7 +34,7 @@ class ManagementApi : public testing::Test {
 
   void TearDown() override { loops_->stop(); }
 
-  // With the default timeout, a client that waits for a paused controller fails the test run.
+  // The timeout is so long that no test can pass by waiting for it.
   Client create_client(const ClientOptions& options = {.timeout = 24h}) const {
     return Client::create(profile_, options).value();
   }

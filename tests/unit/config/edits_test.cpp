@@ -33,7 +33,8 @@ class ConfigEdits : public testing::Test {
   ConfigEdits() {
     const PortSpec port{.listen = {"127.0.0.1", 1}};
     const SlotSpec slot{{port}, port, port, port};
-    config_ = build_initial_config({.cache_bytes = 4 * mib, .slots = {slot, slot}}, fill_zeros).value();
+    config_ =
+        build_initial_config({.cache_bytes = 4 * mib, .slots = {slot, slot}}, fill_zeros).value();
   }
 
   Status add_volume(const std::string& name, uint64_t size_bytes = mib) {

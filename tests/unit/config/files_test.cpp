@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "base/file.h"
 #include "config/node_config.h"
 #include "config/profile.h"
