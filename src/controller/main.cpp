@@ -1,0 +1,125 @@
+// dyad-controller: the firmware, on real threads, sockets and files.
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "api/server.h"
+#include "base/log.h"
+#include "base/process_setup.h"
+#include "base/version.h"
+#include "config/node_config.h"
+#include "control/exit_codes.h"
+#include "controller/controller.h"
+#include "image/image.h"
+#include "io/exit_guard.h"
+#include "io/mapped_cache_medium.h"
+#include "upgrade/agent.h"
+#include "upgrade/local_platform.h"
+
+namespace dyad {
+namespace {
+
+// The cache file recovers from a kill at any instant, so nothing needs to be unwound.
+[[noreturn]] void exit_process(const Status& cause) {
+  if (cause.ok()) {
+    ::_exit(EXIT_SUCCESS);
+  }
+  if (absl::IsAborted(cause)) {
+    log_warning("restarting: {}", get_message(cause));
+    ::_exit(restart_exit_code);
+  }
+  log_error("{}", get_message(cause));
+  ::_exit(EXIT_FAILURE);
+}
+
+ControllerOptions make_options(const ControllerConfig& config) {
+  return {.slot = config.slot,
+          .enclosure_endpoint = config.enclosure,
+          .failure_timeout = config.failure_timeout,
+          .tuning = {.solo_write_through = config.solo_write_through,
+                     .resync_newest_first = config.resync_newest_first,
+                     .destage_threshold_percent = config.destage_threshold_percent}};
+}
+
+// Returns only if the controller cannot start.
+Status run_controller(const std::string& config_path) {
+  ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
+  ControllerOptions options = make_options(config);
+  ASSIGN_OR_RETURN(options.secret, read_secret_file(config.secret_file));
+  ASSIGN_OR_RETURN(const FileDescriptor signals, open_signal_descriptor({SIGTERM, SIGINT}));
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  RETURN_IF_ERROR(start_exit_guard());
+
+  ASSIGN_OR_RETURN(const auto control_loop, create_event_loop(config.io_backend));
+  ASSIGN_OR_RETURN(
+      const auto io_loops,
+      EventLoopGroup::create("io", config.cores, config.io_backend, config.poll_duration));
+  ASSIGN_OR_RETURN(const auto medium, create_mapped_cache_medium(*control_loop, config.cache_file,
+                                                                 config.cache_battery_backed));
+  ASSIGN_OR_RETURN(const auto platform,
+                   upgrade::LocalPlatform::open(
+                       *control_loop, {.firmware_directory = config.firmware_directory,
+                                       .trusted_key_paths = config.trusted_key_files,
+                                       .on_restart = [] {
+                                         exit_process(absl::AbortedError("booting another image"));
+                                       }}));
+  upgrade::Agent agent(*control_loop, *platform, {.secret = options.secret});
+  std::unique_ptr<api::Server> api_server;
+
+  options.control_reactor = control_loop.get();
+  options.io_reactors = io_loops->get_reactors();
+  options.cache_medium = medium.get();
+  options.get_firmware_report = [&] { return agent.get_firmware_report(); };
+  options.on_progress = [&] { platform->report_progress(); };
+  options.on_configured = [&](ControlPlane& control_plane) {
+    agent.attach_control_plane(control_plane);
+    auto started = api::Server::start(*control_loop, control_plane, &agent);
+    if (!started.ok()) {
+      exit_process(started.status());
+    }
+    api_server = *std::move(started);
+  };
+  options.on_exit = [&](const Status& cause) {
+    // If a hung core is why this controller was fenced, this blocks until the watchdog kills the
+    // process, which counts against the image.
+    io_loops->stop();
+    exit_process(cause);
+  };
+
+  auto controller = std::make_unique<Controller>(std::move(options));
+  const auto signal_watch =
+      control_loop->watch_readable(signals.get(), [&] { control_loop->stop(); });
+  io_loops->start();
+  raise_thread_priority();
+  control_loop->run();
+
+  log_info("stopping on a signal");
+  io_loops->stop();
+  api_server.reset();
+  std::optional<CacheFile> cache_file = controller->get_cache_file();
+  controller.reset();  // The partner takes over while the cache is synced.
+  exit_process(cache_file ? cache_file->sync() : Status());
+}
+
+}  // namespace
+}  // namespace dyad
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs one controller of a Dyad array. dyad-supervisor normally starts it.",
+               "dyad-controller");
+  std::string config_path;
+  app.add_option("--config", config_path, "The controller's TOML configuration file")
+      ->type_name("FILE");
+  const CLI::Option* describe = app.add_flag("--describe", "Print this build's manifest, and exit");
+  app.set_version_flag("--version", std::string(dyad::get_firmware_version()));
+  app.require_option(1);
+  CLI11_PARSE(app, argc, argv);
+
+  if (*describe) {
+    fmt::print("{}", dyad::image::describe_build());
+    return EXIT_SUCCESS;
+  }
+  dyad::exit_process(dyad::run_controller(config_path));
+}
