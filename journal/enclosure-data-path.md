@@ -18,6 +18,9 @@ shard, and not against worker threads. Each drive file has striped range mutexes
 Without them, `DriveFile.KeepsSectorsAtomicBetweenThreads` sees torn sectors. They also let a shard's journal and
 destage connections use different reactors.
 
+The first version of that test, 5,000 writes on a busy machine, passed without the mutexes. It now runs until the reader
+has seen 20,000 changes, or for a million writes.
+
 ## Coalescing
 
 Adjacent writes are not merged into one `pwritev`. A message body is valid only during its callback, so merging would
@@ -25,18 +28,25 @@ copy every write, random ones included. A client can send up to 256 KiB as one c
 
 ## Measurements
 
-One run of a throwaway client on tmpfs, with one drive reactor, on a 2-core VM at a load average of 7.
+Two runs of a throwaway client on tmpfs, with one drive reactor, on a shared 2-core VM. Random 4 KiB commands at depth
+128 over 288 MiB, with the enclosure's CPU time per command:
 
-Random 4 KiB commands at depth 128 over 288 MiB cost the enclosure 3.5 us of CPU per write and 4.2 us per read. By
-extrapolation, 250,000 writes/s and 60,000 reads/s need 1.1 cores.
+| Load average | Writes | Reads |
+|---|---|---|
+| 7 | 116,000/s, 3.5 us | 116,000/s, 4.2 us |
+| 1 | 244,000/s, 3.8 us | 211,000/s, 4.5 us |
 
-With one foreground connection offering 37% of the cap, and two background connections at depth 128, for 2 s:
+By extrapolation, 250,000 writes/s and 60,000 reads/s need 1.2 cores.
 
-| Cap | Foreground | Background | Total |
-|---|---|---|---|
-| 1 MB/s | 37.1% | 31.9%, 31.5% | 100.5% |
-| 100 MB/s | 37.0% | 29.5%, 31.9% | 98.4% |
-| 1 GB/s | 19.8% | 7.0%, 6.9% | 33.7% |
+One foreground connection that offers 37% of the cap, and two background connections at depth 128, for 2 s:
 
-The last row does not test the cap: uncapped, the same loaded machine reached only 116,000 writes/s, or 476 MB/s. The
-unit tests check 1 GB/s and 5 GB/s in virtual time.
+| Load average | Cap | Foreground | Background | Foreground latency: median, p99 |
+|---|---|---|---|---|
+| 1 | 1 MB/s | 37.1% | 31.9%, 31.5% | 0.26, 2.4 ms |
+| 1 | 100 MB/s | 37.0% | 31.8%, 31.4% | 0.13, 0.9 ms |
+| 1 | 1 GB/s | 36.9% | 31.2%, 31.3% | 0.34, 7.8 ms |
+| 7 | 1 MB/s | 37.1% | 31.9%, 31.5% | 0.17, 3.6 ms |
+| 7 | 100 MB/s | 37.0% | 29.5%, 31.9% | 0.34, 9.1 ms |
+| 7 | 1 GB/s | 19.8% | 7.0%, 6.9% | 494, 595 ms |
+
+The last row is bound by CPU: uncapped, that run reached only 476 MB/s. The latency tails have not been profiled.

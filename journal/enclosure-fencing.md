@@ -41,15 +41,16 @@ and safety rule 3 then makes the controller destage again.
 
 ## Measurements
 
-One run of a throwaway client on tmpfs, with one drive reactor, on a 2-core VM at a load average of 7. The CPU time is
-the whole enclosure process's. Round trips include scheduling delays, so only their minimum says much.
+Two runs of a throwaway client on tmpfs, with one drive reactor, on a shared 2-core VM: the first at a load average of
+7, the second at 1. Each cell has both. The CPU time is the whole enclosure process's.
 
-| Operation | Enclosure CPU | Round trip: minimum, median |
+| Operation | Enclosure CPU | Median round trip |
 |---|---|---|
-| New epoch for 96 volumes, 16 KiB system value | 255 us | 232 us, 364 us |
-| 1,024 volumes, 128 KiB system value | 3.8 ms | 4.2 ms, 9.7 ms |
-| 1,024 volumes, 2 MiB system value | 11.2 ms | 24 ms, 43 ms |
-| Marker update at depth 1; at depth 100 | 33 us; 0.8 us | |
+| New epoch for 96 volumes, 16 KiB system value | 255, 402 us | 364, 570 us |
+| 1,024 volumes, 128 KiB system value | 3.8, 4.0 ms | 9.7, 5.0 ms |
+| 1,024 volumes, 2 MiB system value | 11.2, 14.7 ms | 43, 20 ms |
+| Marker update at depth 1 | 33, 131 us | |
+| Marker update at depth 100 | 0.8, 1.8 us | |
 
-The system value is copied at each stage, and every reply carries the whole table. Replies that carry only changes are
-the first thing to try for large configurations.
+The system value is copied at each stage, and every reply carries the whole table. That work runs on the control
+reactor, so it also delays heartbeats. Replies that carry only changes are the first thing to try.
