@@ -112,12 +112,13 @@ int main(int argc, char** argv) {
   std::string config_path;
   app.add_option("--config", config_path, "The controller's TOML configuration file")
       ->type_name("FILE");
-  const CLI::Option* describe = app.add_flag("--describe", "Print this build's manifest, and exit");
+  bool should_describe = false;
+  app.add_flag("--describe", should_describe, "Print this build's manifest, and exit");
   app.set_version_flag("--version", std::string(dyad::get_firmware_version()));
   app.require_option(1);
   CLI11_PARSE(app, argc, argv);
 
-  if (*describe) {
+  if (should_describe) {
     fmt::print("{}", dyad::image::describe_build());
     return EXIT_SUCCESS;
   }
