@@ -1,0 +1,24 @@
+# The Linux guest and the host settings
+
+**Root file system.** Sharing the host's root over 9p would need udev, nvme-cli and later open-iscsi
+installed on the developer's machine, with their services. So the test downloads the packages with all
+their dependencies and makes an ext4 image of them. On 2 shared cores, that took 18 to 46 s per kernel,
+and a boot under emulation took about 7 s.
+
+**Network.** The discovery log advertises 127.0.0.1. QEMU's `guestfwd` relays through a pipe, which
+cannot carry a reset. The guest instead rewrites the portals' addresses to QEMU's alias for the host
+with nftables, and drops everything else.
+
+**The per-path timeout.** Paths are hidden block devices without uevents, so no udev rule can match
+them. The rule matches the controller's `connected` event and the multipath disk, and runs a script that
+waits for the paths.
+
+**A hang that was not the kernel's.** Commands sometimes got no answer until more input arrived. The
+shell read the serial port through BusyBox's `cat`; it has not happened since the shell reads the port
+itself.
+
+**A slow reconnect.** In one run the target was killed while Linux 6.12 was reconnecting to it, and that
+path made no further attempt in the remaining seconds of the run. Linux does not start error recovery
+on a controller that is still connecting, so the command in flight waits for the admin timeout. For the
+same reason the target keeps the admin queue open for a second after a host closes its I/O queues:
+`nvme disconnect` sends its shutdown command after that.

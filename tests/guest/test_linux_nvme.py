@@ -1,0 +1,103 @@
+"""An unmodified Linux kernel as an NVMe/TCP host of a lab array."""
+
+import re
+import time
+
+from guest.ext4_workload import Ext4Workload
+from guest.nvme_initiator import HOST_NQN, NvmePath, connect_all, find_disk, list_live_paths
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, wait_until
+
+# The udev rule's 250 ms, rounded up to the kernel's tick of 4 ms.
+IO_TIMEOUT_MS = 252
+KERNEL_ERROR_PATTERN = re.compile(
+    r".*(?:error, dev nvme|I/O error|EXT4-fs error|failing I/O|async event result|WARNING:).*"
+)
+
+
+def connect_guest(guest, lab, extra_options=""):
+    controllers = lab.get_status()["controllers"]
+    portals = [portal for controller in controllers for portal in controller["nvme_portals"]]
+    guest.forward_portals(portals)
+    connect_all(guest, portals[0], extra_options)
+    wait_for_all_paths(guest, lab)
+
+
+def list_expected_paths(status):
+    return sorted(
+        NvmePath(
+            volume["nsid"],
+            portal,
+            "optimized" if volume["owner"] == controller["slot"] else "non-optimized",
+            IO_TIMEOUT_MS,
+        )
+        for volume in status["volumes"]
+        for controller in status["controllers"]
+        for portal in controller["nvme_portals"]
+    )
+
+
+def wait_for_all_paths(guest, lab):
+    """Waits until each volume has four live paths, of which the owner's are optimized."""
+
+    def has_expected_paths():
+        time.sleep(0.5)  # Polling is expensive for an emulated CPU.
+        status = lab.wait_for_state("redundant")
+        expected_paths = list_expected_paths(status)
+        assert len(expected_paths) == 4 * len(status["volumes"]) > 0
+        return list_live_paths(guest) == expected_paths
+
+    wait_until(has_expected_paths, "the guest's paths to match the array's status", timeout=180)
+
+
+def list_kernel_errors(guest):
+    return KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg"))
+
+
+def test_ext4_has_no_error_through_crash_swap_and_upgrade(guest, lab):
+    lab.create(volumes=2, volume_size="64MiB", host_nqn=HOST_NQN, firmware=PREVIOUS_IMAGE)
+    connect_guest(guest, lab)
+    volume = lab.get_status()["volumes"][0]
+    workload = Ext4Workload(guest, find_disk(guest, volume["nsid"]))
+    workload.start_io()
+
+    for recovery in ["restart", "replace"]:
+        lab.inject_fault("kill", volume["owner"])
+        workload.wait_for_progress()
+        lab.inject_fault(recovery, volume["owner"])
+        lab.wait_until_balanced()
+        wait_for_all_paths(guest, lab)
+        workload.wait_for_progress()
+
+    old_versions = {controller["firmware"] for controller in lab.get_status()["controllers"]}
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    wait_for_all_paths(guest, lab)
+    workload.wait_for_progress()
+
+    workload.stop_and_verify()
+    assert list_kernel_errors(guest) == []
+    status = lab.get_status()
+    assert status["takeover_count"] >= 2
+    assert old_versions.isdisjoint(controller["firmware"] for controller in status["controllers"])
+
+
+def test_host_with_digests_follows_volume_changes(guest, lab):
+    lab.create(volumes=1, block_size=512, host_nqn=HOST_NQN)
+    connect_guest(guest, lab, "--hdr-digest --data-digest")
+
+    lab.run_command("volume", "create", "added", "--size", "16MiB")
+    wait_for_all_paths(guest, lab)
+    disk = find_disk(guest, nsid=2)
+    lab.run_command("volume", "resize", "added", "--size", "32MiB")
+    guest.run_command(f"""
+        until [ $(blockdev --getsize64 {disk}) = {32 << 20} ]; do sleep 0.5; done
+        dd if=/dev/urandom of=/tmp/expected bs=64k count=4
+        dd if=/tmp/expected of={disk} bs=64k seek=400 oflag=direct
+        blkdiscard -o {401 << 16} -l {1 << 16} {disk}
+        dd if=/dev/zero of=/tmp/expected bs=64k seek=1 count=1 conv=notrunc
+        dd if={disk} of=/tmp/actual bs=64k skip=400 count=4 iflag=direct
+        cmp /tmp/expected /tmp/actual
+    """)
+
+    guest.run_command("nvme disconnect-all")
+    assert list_live_paths(guest) == []
+    assert list_kernel_errors(guest) == []
