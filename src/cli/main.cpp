@@ -1,5 +1,6 @@
 #include "cli/array_commands.h"
 #include "cli/command.h"
+#include "cli/lab_command.h"
 
 namespace dyad::cli {
 namespace {
@@ -13,6 +14,7 @@ void add_commands(const Command& program) {
   add_upgrade_commands(program);
 
   // Commands that test one.
+  add_lab_commands(program);
 }
 
 }  // namespace

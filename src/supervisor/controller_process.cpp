@@ -11,6 +11,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/pointer_array.h"
 #include "control/exit_codes.h"
 
 namespace dyad::supervisor {
@@ -25,16 +26,6 @@ StatusOr<FileDescriptor> create_program_file(std::string_view program) {
     return make_errno_error("cannot copy the program to a memory file");
   }
   return file;
-}
-
-std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& text : strings) {
-    pointers.push_back(text.data());
-  }
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 std::vector<std::string> make_environment(int progress_descriptor) {
