@@ -1,0 +1,1 @@
+dyad_add_module(history DEPENDS dyad_base protobuf::libprotobuf-lite)
