@@ -1,0 +1,153 @@
+// The machines of a run, and the TCP connections between their kernels.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/endpoint.h"
+#include "sim/runtime/simulation.h"
+
+namespace dyad::sim {
+
+struct Machine {
+  std::string name;
+  std::string address;
+  Duration clock_offset{};
+  bool powered = true;
+};
+
+struct NetworkOptions {
+  Duration max_delay = 100us;
+  // The share of segments, in thousandths, that are delayed by up to 20 ms.
+  uint32_t delay_spike_permille = 0;
+  uint32_t short_read_percent = 0;
+  // The most bytes of one direction that can be sent and not yet read.
+  size_t window_bytes = 256 * kib;
+};
+
+class Network;
+
+// One TCP connection. A cut delays bytes until it ends; it never drops or reorders them. Bytes
+// that were sent before a close are still delivered, however late.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  enum Side : uint8_t { client, server };
+
+  Connection(Network& network, Machine& client_machine, Machine& server_machine, uint16_t port);
+
+  const std::string& get_name() const { return name_; }
+  const Machine& get_machine(Side side) const { return *ends_[side].machine; }
+  uint16_t get_port() const { return port_; }
+  bool is_open() const { return established_ && !ends_[client].closed && !ends_[server].closed; }
+
+  // `on_ready` runs when `side` may have input, an error or new window space.
+  void set_observer(Side side, Callback<void()> on_ready);
+  void send_syn();
+  // Returns the byte count that the window accepted.
+  size_t send_bytes(Side side, Bytes data);
+  // Appends some or all of the arrived bytes to `output`, and returns whether there were any.
+  bool receive_bytes(Side side, std::string& output);
+  bool has_input(Side side) const;
+  // Returns the error that follows the last input byte of `side`, or OK if none has arrived.
+  Status get_close_cause(Side side) const;
+  bool is_reset(Side side) const;
+  void close_socket(Side side);
+  // Forgets the socket without telling the peer, as a power loss does.
+  void abandon_socket(Side side);
+
+  void inject_reset();
+  void set_cut(Side sender, bool cut);
+  // Delivers, after a retransmission timeout, what a cut has delayed.
+  void schedule_retransmission();
+
+ private:
+  enum class Terminator : uint8_t { none, fin, reset };
+
+  // A prefix of one direction's sequence space.
+  struct Position {
+    uint64_t byte_count = 0;
+    Terminator terminator = Terminator::none;
+
+    bool operator==(const Position&) const = default;
+  };
+
+  // One socket, and the direction in which it sends.
+  struct End {
+    Machine* machine = nullptr;
+    Callback<void()> on_ready;
+    bool closed = false;
+    bool cut = false;
+    bool window_full = false;
+    std::string unread_bytes;
+    uint64_t read_byte_count = 0;
+    Position sent;
+    Position propagated;  // It would have arrived if there were no cut.
+    Position arrived;
+    Duration last_arrival_time{};
+  };
+
+  static Side get_peer(Side side) { return side == client ? server : client; }
+  bool is_blocked(Side sender) const;
+  void handle_syn();
+  void send_terminator(Side sender, Terminator terminator);
+  void transmit_segment(Side sender);
+  void deliver_segments(Side sender);
+  void notify_observer(Side side);
+
+  Network& network_;
+  Simulation& simulation_;
+  uint16_t port_;
+  std::string name_;
+  bool established_ = false;
+  std::array<End, 2> ends_;
+};
+
+class Network {
+ public:
+  using Acceptor = Callback<void(std::shared_ptr<Connection>)>;
+
+  Network(Simulation& simulation, const NetworkOptions& options);
+
+  Simulation& get_simulation() { return simulation_; }
+  const NetworkOptions& get_options() const { return options_; }
+  Duration draw_delay();
+  uint64_t allocate_connection_id() { return ++last_connection_id_; }
+
+  // Adds a machine with the next free address.
+  Machine& add_machine(const std::string& name, Duration clock_offset);
+  void set_powered(Machine& machine, bool powered);
+
+  Status add_acceptor(const Endpoint& endpoint, Acceptor acceptor);
+  void remove_acceptor(const Endpoint& endpoint) { acceptors_.erase(endpoint); }
+  Acceptor* find_acceptor(const Endpoint& endpoint);
+  std::shared_ptr<Connection> open_connection(Machine& source, const Endpoint& endpoint);
+  // Returns the connections that neither side has closed, oldest first.
+  std::vector<std::shared_ptr<Connection>> get_open_connections();
+
+  // Silently drops the packets of one direction. Cuts nest.
+  void cut_link(const Machine& source, const Machine& destination);
+  void restore_link(const Machine& source, const Machine& destination);
+  // Ends every cut, of links and of single connections.
+  void restore_all_links();
+  bool is_cut(const Machine& source, const Machine& destination) const;
+  bool are_connected(const Machine& first, const Machine& second) const;
+
+ private:
+  using Link = std::pair<const Machine*, const Machine*>;
+
+  std::vector<std::shared_ptr<Connection>> get_connections();
+  void schedule_retransmissions();
+
+  Simulation& simulation_;
+  NetworkOptions options_;
+  uint64_t last_connection_id_ = 0;
+  std::map<std::string, Machine> machines_by_address_;
+  std::map<Endpoint, Acceptor> acceptors_;
+  std::vector<std::weak_ptr<Connection>> connections_;
+  std::vector<Link> cut_links_;
+};
+
+}  // namespace dyad::sim
