@@ -1,0 +1,112 @@
+// States that the model array cannot produce: those of newer firmware, and exact races.
+#include "upgrade/transitions.h"
+
+#include "support/memory_firmware.h"
+#include "support/status_assertions.h"
+#include "upgrade/assignment.h"
+#include "upgrade/commands.h"
+#include "upgrade/gates.h"
+
+namespace dyad::upgrade {
+namespace {
+
+// Controller a is evacuated, in RESTART, from v1 to v2.
+class TransitionsTest : public ::testing::Test {
+ protected:
+  TransitionsTest() {
+    config_->set_format_level(1);
+    reset_assignment(state_, make_manifest("v2", 1, 2));
+    *state_.mutable_source() = make_manifest("v1");
+    state_.set_operation(State::UPGRADE);
+    state_.set_step(State::RESTART);
+    state_.set_evacuated_slot(0);
+    state_.set_restart_boot_id(1);
+    view_.volumes[1].owner = Slot::b;
+    for (const Slot slot : all_slots) {
+      view_.controllers[to_index(slot)].online = true;
+      get_report(slot).set_boot_id(to_index(slot) + 1);
+      get_report(slot).set_serving(true);
+      wire::FirmwareReport& firmware = *get_report(slot).mutable_firmware();
+      firmware.set_image_id("v1");
+      firmware.set_max_format_level(1);
+      firmware.set_max_mirror_protocol(1);
+      firmware.add_stored_image_ids("v1");
+      firmware.add_stored_image_ids("v2");
+    }
+  }
+
+  wire::ControllerReport& get_report(Slot slot) { return view_.controllers[to_index(slot)].report; }
+
+  std::optional<Step> find_next_step(Slot slot) {
+    view_.local_slot = slot;
+    const auto transition = find_transition(view_);
+    return transition ? std::optional(transition->state.step()) : std::nullopt;
+  }
+
+  std::shared_ptr<wire::ArrayConfig> config_ = std::make_shared<wire::ArrayConfig>();
+  State& state_ = *config_->mutable_upgrade();
+  ArrayView view_{.config = config_,
+                  .state = RedundancyState::redundant,
+                  .balanced = true,
+                  .enclosure_reachable = true,
+                  .mirror_connected = true};
+};
+
+TEST_F(TransitionsTest, OnlyTheRestartingControllerCancelsItsRestart) {
+  ASSERT_TRUE(should_restart_now(view_, state_));
+  ASSERT_OK(start_rollback(view_, nullptr, {}, state_));
+  EXPECT_FALSE(should_restart_now(view_, state_));
+  EXPECT_TRUE(state_.has_evacuated_slot());
+  EXPECT_EQ(find_next_step(Slot::b), std::nullopt);
+  EXPECT_EQ(find_next_step(Slot::a), State::REBALANCE);
+}
+
+TEST_F(TransitionsTest, EachGateForbidsTheRestart) {
+  using Change = void (*)(ArrayView&);
+  const std::map<std::string, Change> changes{
+      {"partner offline", [](ArrayView& view) { view.controllers[1].online = false; }},
+      {"partner booting", [](ArrayView& view) { view.controllers[1].report.set_serving(false); }},
+      {"no enclosure", [](ArrayView& view) { view.enclosure_reachable = false; }},
+      {"no mirror", [](ArrayView& view) { view.mirror_connected = false; }},
+      {"resyncing", [](ArrayView& view) { view.state = RedundancyState::resyncing; }},
+      {"unbalanced", [](ArrayView& view) { view.balanced = false; }},
+      {"owns a volume", [](ArrayView& view) { view.volumes[2].owner = Slot::a; }},
+      {"last path", [](ArrayView& view) { view.controllers[0].report.add_host_paths(); }},
+      {"later boot", [](ArrayView& view) { view.controllers[0].report.set_boot_id(3); }},
+  };
+  for (const auto& [name, apply_change] : changes) {
+    ArrayView view = view_;
+    apply_change(view);
+    EXPECT_FALSE(should_restart_now(view, state_)) << name;
+  }
+}
+
+TEST_F(TransitionsTest, PreservesFieldsOfNewerFirmware) {
+  const std::string field_100 = "\xa0\x06\x07";
+  ASSERT_TRUE(state_.MergeFromString(field_100));
+  get_report(Slot::a).set_boot_id(3);
+  EXPECT_TRUE(find_transition(view_).value().state.SerializeAsString().ends_with(field_100));
+}
+
+TEST_F(TransitionsTest, LeavesUnknownStepToNewerFirmwareWhileThatRuns) {
+  state_.set_step(static_cast<Step>(100));
+  get_report(Slot::b).mutable_firmware()->set_image_id("v2");
+  EXPECT_EQ(find_next_step(Slot::a), std::nullopt);
+  get_report(Slot::b).mutable_firmware()->set_image_id("v1");
+  EXPECT_EQ(find_next_step(Slot::a), State::STAGE);
+}
+
+TEST_F(TransitionsTest, OwnerThatCannotMirrorRestartsOnlyWithAllDataJournaled) {
+  state_.set_step(State::PRECHECK);
+  view_.volumes[1].owner = Slot::a;
+  wire::FirmwareReport& partner = *get_report(Slot::b).mutable_firmware();
+  partner.set_image_id("v2");
+  partner.set_min_mirror_protocol(2);
+  partner.set_max_mirror_protocol(2);
+  EXPECT_TRUE(should_restart_now(view_, state_));
+  get_report(Slot::a).set_unjournaled_bytes(512);
+  EXPECT_FALSE(should_restart_now(view_, state_));
+}
+
+}  // namespace
+}  // namespace dyad::upgrade
