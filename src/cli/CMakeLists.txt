@@ -2,6 +2,7 @@ dyad_add_module(cli DEPENDS
                 CLI11::CLI11
                 dyad_api_client
                 dyad_lab
+                dyad_scenario
                 dyad_upgrade
                 dyad_config)
 dyad_add_program(dyad DEPENDS dyad_cli)

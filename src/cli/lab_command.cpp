@@ -7,6 +7,7 @@
 #include "base/limits.h"
 #include "base/units.h"
 #include "cli/option_set.h"
+#include "cli/scenario_command.h"
 #include "config/node_config.h"
 #include "config/profile.h"
 #include "lab/enclosure_admin.h"
@@ -167,6 +168,7 @@ void add_lab_commands(const Command& program) {
   add_down_command(parent);
   add_fault_command(parent);
   add_drive_rate_command(parent);
+  add_scenario_commands(parent);
 }
 
 }  // namespace dyad::cli

@@ -1,8 +1,8 @@
 #include <algorithm>
 
+#include "base/text_table.h"
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
-#include "cli/text_table.h"
 
 namespace dyad::cli {
 namespace {

@@ -1,7 +1,7 @@
+#include "base/text_table.h"
 #include "base/units.h"
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
-#include "cli/text_table.h"
 #include "config/names.h"
 
 namespace dyad::cli {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-namespace dyad::cli {
+namespace dyad {
 
 // The first row is the header. Every row has the same number of cells.
 using TextTable = std::vector<std::vector<std::string>>;
@@ -11,4 +11,4 @@ using TextTable = std::vector<std::vector<std::string>>;
 // Aligns the columns, and shows an empty cell as "-".
 std::string format_table(const TextTable& rows);
 
-}  // namespace dyad::cli
+}  // namespace dyad

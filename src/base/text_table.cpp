@@ -1,8 +1,8 @@
-#include "cli/text_table.h"
+#include "base/text_table.h"
 
 #include <fmt/core.h>
 
-namespace dyad::cli {
+namespace dyad {
 
 std::string format_table(const TextTable& rows) {
   std::vector<size_t> widths(rows.front().size());
@@ -21,4 +21,4 @@ std::string format_table(const TextTable& rows) {
   return text;
 }
 
-}  // namespace dyad::cli
+}  // namespace dyad

@@ -1,0 +1,132 @@
+#include "cli/scenario_command.h"
+
+#include <random>
+
+#include "base/units.h"
+#include "cli/option_set.h"
+#include "config/node_config.h"
+#include "lab/file_tree.h"
+#include "lab/polling.h"
+#include "scenario/benchmark.h"
+#include "scenario/runner.h"
+
+namespace dyad::cli {
+namespace {
+
+StatusOr<double> parse_number(const std::string& text) {
+  double value = 0;
+  if (!absl::SimpleAtod(text, &value)) {
+    return make_input_error("expected a number, not '{}'", text);
+  }
+  return value;
+}
+
+using RunOptionSet = OptionSet<scenario::RunOptions>;
+
+RunOptionSet add_run_options(const Command& command) {
+  using Options = scenario::RunOptions;
+  RunOptionSet set(command);
+  set.add_option("--directory", "Put logs and histories under it (default: $TMPDIR or /tmp)",
+                 &Options::parent_directory, lab::get_canonical_path);
+  set.add_option("--seed", "Seed of the hosts' workload (default: random)", &Options::seed,
+                 parse_integer<uint64_t, 0, INT64_MAX>);
+  set.add_option("--time-series", "Write op/s, waits and dirty bytes per 100 ms to this CSV file",
+                 &Options::time_series_path, lab::get_canonical_path);
+  set.add_flag("--keep", "Keep all files, even if the run passes", &Options::keeps_files, true);
+  set.add_flag("--no-pause-limits", "Check only data and errors, as a sanitizer build requires",
+               &Options::checks_pause_limits, false);
+  return set;
+}
+
+enum class RunKind : uint8_t { scenario, benchmark };
+
+Status run_and_report(const scenario::Scenario& scenario, const RunOptionSet& option_set,
+                      RunKind kind, bool as_json) {
+  const char* temporary_directory = std::getenv("TMPDIR");
+  const scenario::RunOptions defaults{
+      .parent_directory = temporary_directory != nullptr ? temporary_directory : "/tmp",
+      .seed = std::random_device()(),
+      .time_series_path = kind == RunKind::benchmark ? "benchmark.csv" : ""};
+  ASSIGN_OR_RETURN(const scenario::RunOptions options, option_set.read_options(defaults));
+  const auto print_progress = [start_time = lab::get_time()](std::string_view message) {
+    const double seconds = to_milliseconds(lab::get_time() - start_time) / 1000;
+    std::fputs(fmt::format("[{:6.1f} s] {}\n", seconds, message).c_str(), stderr);
+  };
+  lab::install_cancellation_handler();
+  ASSIGN_OR_RETURN(const auto report, scenario::run_scenario(scenario, options, print_progress));
+  if (as_json) {
+    fmt::print("{}", format_report_json(report));
+  } else {
+    fmt::print("{}{}", format_report(report),
+               kind == RunKind::benchmark ? format_event_summary(report) : "");
+  }
+  if (report.has_passed()) {
+    return {};
+  }
+  const std::string& cause = report.failures.front();
+  return make_error(StatusCode::kAborted, "the run failed: {}", cause.substr(0, cause.find('\n')));
+}
+
+void add_run_command(const Command& parent) {
+  const Command command =
+      parent.add_subcommand("run", "Play a fault timeline under load, and check every promise");
+  const std::string& path = command.add_argument("SCENARIO", "A TOML file; see docs/lab.md");
+  command.set_action([&path, run_options = add_run_options(command)](const GlobalOptions& global) {
+    ASSIGN_OR_RETURN(const scenario::Scenario scenario, scenario::load_scenario(path));
+    return run_and_report(scenario, run_options, RunKind::scenario, global.json);
+  });
+}
+
+OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& command) {
+  using Options = scenario::BenchmarkOptions;
+  OptionSet<Options> set(command);
+  set.add_option("--scale", "1 is 60 hosts, 150,000 op/s and 8 GB dirty (default: 0.05)",
+                 &Options::scale, parse_number);
+  set.add_option("--cycles", "Cycles of each kind of event (default: 2)", &Options::cycle_count,
+                 parse_count<10'000>);
+  set.add_option(
+      "--events", fmt::format("Kinds of event (default: {})", scenario::all_benchmark_events),
+      &Options::events, [](const std::string& text) { return StatusOr<std::string>(text); });
+  set.add_option("--event-duration", "How long a controller stays away (default: 2.5s)",
+                 &Options::event_duration, parse_duration);
+  set.add_flag("--uniform-writes", "Issue only writes, without skew", &Options::has_uniform_writes,
+               true);
+  set.add_flag("--no-fill", "Do not fill the cache before each event", &Options::fills_cache,
+               false);
+  set.add_option("--cores", "As for 'lab up'", &Options::core_count, parse_count<max_core_count>);
+  set.add_option("--io-backend", "As for 'lab up'", &Options::io_backend, parse_io_backend);
+  set.add_option("--data-dir", "Directory for the cache and drive files (default: /dev/shm)",
+                 &Options::data_directory, lab::get_canonical_path);
+  return set;
+}
+
+void add_benchmark_command(const Command& parent) {
+  const Command command = parent.add_subcommand(
+      "benchmark", "Measure the longest wait of the reference load for each kind of event");
+  const OptionSet benchmark_options = add_benchmark_options(command);
+  const RunOptionSet run_options = add_run_options(command);
+  const bool& prints_scenario =
+      command.add_flag("--print-scenario", "Print the benchmark as a scenario file, and exit");
+  command.set_action(
+      [benchmark_options, run_options, &prints_scenario](const GlobalOptions& global) {
+        ASSIGN_OR_RETURN(
+            const auto options,
+            benchmark_options.read_options({.core_count = lab::make_default_options().core_count}));
+        ASSIGN_OR_RETURN(const std::string text, generate_benchmark_scenario(options));
+        if (prints_scenario) {
+          fmt::print("{}", text);
+          return Status();
+        }
+        ASSIGN_OR_RETURN(const auto scenario, scenario::parse_scenario(text, "benchmark"));
+        return run_and_report(scenario, run_options, RunKind::benchmark, global.json);
+      });
+}
+
+}  // namespace
+
+void add_scenario_commands(const Command& parent) {
+  add_run_command(parent);
+  add_benchmark_command(parent);
+}
+
+}  // namespace dyad::cli

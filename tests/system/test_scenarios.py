@@ -1,0 +1,33 @@
+"""Every scenario in scenarios/, and the benchmark."""
+
+import csv
+import json
+import os
+
+import pytest
+
+from lab_harness import DYAD, SOURCE_DIRECTORY, list_processes, run_program
+
+SCENARIO_PATHS = sorted(SOURCE_DIRECTORY.glob("scenarios/*.toml"))
+# A sanitizer build needs DYAD_RUN_FLAGS=--no-pause-limits.
+RUN_FLAGS = os.environ.get("DYAD_RUN_FLAGS", "").split()
+
+
+@pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)
+def test_scenario_keeps_every_promise(path, tmp_path):
+    result = run_program(DYAD, "lab", "run", path, "--directory", tmp_path, *RUN_FLAGS)
+
+    assert result.stdout.endswith("Verdict: PASS, every promise held\n")
+    assert list_processes(tmp_path) == []
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_benchmark_measures_every_kind_of_event(tmp_path):
+    flags = ["--scale=0.01", "--cycles=1", "--event-duration=500ms", "--no-fill", "--json"]
+    result = run_program(DYAD, "lab", "benchmark", *flags, *RUN_FLAGS, cwd=tmp_path)
+
+    names = {row["name"] for row in json.loads(result.stdout)["summary"]}
+    assert names >= {"none", "crash", "hang", "swap", "cold-restart", "drain"}
+    assert names >= {"upgrade", "rollback", "rejoin", "failback"}
+    rows = csv.DictReader((tmp_path / "benchmark.csv").read_text().splitlines())
+    assert {row["state"] for row in rows} >= {"redundant", "solo"}
