@@ -1,4 +1,5 @@
 #include "cli/array_commands.h"
+#include "cli/check_command.h"
 #include "cli/command.h"
 #include "cli/lab_command.h"
 
@@ -14,6 +15,7 @@ void add_commands(const Command& program) {
   add_upgrade_commands(program);
 
   // Commands that test one.
+  add_check_command(program);
   add_lab_commands(program);
 }
 

@@ -75,7 +75,7 @@ class Initiator {
 
   Reactor& reactor_;
   InitiatorOptions options_;
-  std::unique_ptr<Discovery> discovery_;
+  std::vector<std::unique_ptr<Discovery>> discoveries_;
   std::vector<std::unique_ptr<Path>> paths_;
   std::vector<NamespaceRoute> routes_;  // Indexed by nsid.
   bool has_been_live_ = false;

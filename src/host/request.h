@@ -35,6 +35,8 @@ struct Request {
     uint32_t command_bytes = 0;
     uint32_t error_count = 0;
     bool starts_attempt = true;
+    uint32_t block_bytes = 0;
+    nvme::DatasetRange range;
   } progress;
 };
 

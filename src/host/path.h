@@ -1,0 +1,59 @@
+#pragma once
+
+#include "host/association.h"
+#include "host/initiator.h"
+
+namespace dyad::host {
+
+// One path to a subsystem: its namespaces, their ANA states, and I/O through it.
+class Path : public Association {
+ public:
+  // `on_change` runs when liveness, namespaces or ANA states change. `on_retry` gets a request that
+  // needs another command.
+  Path(Reactor& reactor, const InitiatorOptions& options, const Endpoint& portal,
+       Callback<void()> on_change, Callback<void(Request&)> on_retry)
+      : Association(reactor, options, portal, options.subsystem_nqn),
+        on_change_(std::move(on_change)),
+        on_retry_(std::move(on_retry)) {}
+
+  bool is_live() const { return is_live_; }
+  PathStatus get_status() const;
+  // Returns the result of the latest scan, which outlasts a failure.
+  const std::vector<Namespace>& get_namespaces() const { return namespaces_; }
+  nvme::AnaState get_ana_state(uint32_t nsid) const {
+    return is_live_ && nsid < ana_states_.size() ? ana_states_[nsid] : nvme::AnaState::inaccessible;
+  }
+
+  void submit_request(Request& request);
+
+ private:
+  Task<> use_controller() override;
+  Task<> connect_io_queues();
+  Task<> scan_namespaces();
+  Task<> read_ana_log();
+  void request_async_event();
+  void wake_event_loop();
+  void handle_failure() override;
+
+  size_t get_queue_id(const Request& request) const {
+    return 1 + request.queue_index % backlogs_.size();
+  }
+  void send_command(Request& request);
+  void handle_completion(Request& request, const nvme::Completion& completion);
+
+  Callback<void()> on_change_;
+  Callback<void(Request&)> on_retry_;
+  nvme::IdentifyController controller_;
+  uint32_t queue_depth_ = 0;
+  std::vector<Namespace> namespaces_;
+  std::vector<nvme::AnaState> ana_states_;  // Indexed by nsid.
+  std::vector<RequestQueue> backlogs_;      // For each I/O queue, what exceeds its depth.
+  bool is_live_ = false;
+  bool needs_scan_ = false;
+  bool needs_ana_log_ = false;
+  Callback<void()> resume_event_loop_;
+  uint64_t command_count_ = 0;
+  uint64_t reset_count_ = 0;
+};
+
+}  // namespace dyad::host
