@@ -33,7 +33,9 @@ client cannot do that: `stop()` needs a mutex that the connecting thread holds t
 handshake. libcurl's multi interface does it on one thread.
 
 A change goes to one controller only, after such a query has chosen it. If that controller is paused
-between the two, the change costs its 6 s timeout.
+between the two, the change costs its 6 s timeout. At first, a controller with an outdated answer could
+be chosen too. With the enclosure down, `volume create` then took 30 s to report an unknown outcome.
+Now no change is sent, and the command fails after 3 s with "nothing was changed".
 
 ## Applying a change once
 

@@ -13,7 +13,8 @@ namespace {
 
 StatusOr<Json> handle_ping(RequestContext& context, const std::string&) {
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
-  return Json{{"reported_by", to_string(view.local_slot)}, {"state", to_string(view.state)}};
+  return Json{{"reported_by", to_string(view.local_slot)},
+              {"state", to_string(get_array_state(view))}};
 }
 
 StatusOr<Json> handle_get_status(RequestContext& context, const std::string&) {

@@ -70,7 +70,7 @@ Json describe_array(const ArrayView& view) {
   const Diagnosis diagnosis = diagnose_array(view);
   const wire::ControllerReport& report_a = get_live_report(view, Slot::a);
   const wire::ControllerReport& report_b = get_live_report(view, Slot::b);
-  return {{"state", to_string(view.state)},
+  return {{"state", to_string(get_array_state(view))},
           {"cause", diagnosis.cause},
           {"remedy", diagnosis.remedy},
           {"name", config.name()},

@@ -62,12 +62,18 @@ std::optional<Diagnosis> diagnose_controller(const ArrayView& view, Slot slot) {
   if (!view.controllers[to_index(slot)].online) {
     return Diagnosis{
         fmt::format("Controller {} is offline. New writes go to the journal on the drives.", name),
-        fmt::format("Restart or replace controller {}. It rejoins by itself.", name)};
+        fmt::format(
+            "Restart or replace controller {}, or repair its enclosure link. It rejoins by itself.",
+            name)};
   }
   return std::nullopt;
 }
 
 }  // namespace
+
+RedundancyState get_array_state(const ArrayView& view) {
+  return view.enclosure_reachable ? view.state : RedundancyState::offline;
+}
 
 Diagnosis diagnose_array(const ArrayView& view) {
   if (!view.enclosure_reachable) {

@@ -13,6 +13,8 @@ struct Diagnosis {
   std::string remedy;
 };
 
+// Without the enclosure, I/O waits, so the array is offline whatever the modes of its volumes.
+RedundancyState get_array_state(const ArrayView& view);
 Diagnosis diagnose_array(const ArrayView& view);
 
 // A volume that has no reservation yet is offline.

@@ -125,11 +125,13 @@ StatusOr<Json> Client::get_document(const std::string& path) {
   return decode_reply(reply);
 }
 
-StatusOr<Json> Client::get_current_document(const std::string& path) {
-  ASSIGN_OR_RETURN(const HttpReply reply, query_controllers(path));
-  StatusOr<Json> document = decode_reply(reply);
-  if (accept_if_current(reply) || absl::IsUnauthenticated(document.status())) {
-    return document;
+StatusOr<HttpReply> Client::get_current_reply(const std::string& path) {
+  ASSIGN_OR_RETURN(HttpReply reply, query_controllers(path));
+  if (accept_if_current(reply)) {
+    return reply;
+  }
+  if (Status error = decode_reply(reply).status(); absl::IsUnauthenticated(error)) {
+    return error;
   }
   return make_error(StatusCode::kUnavailable,
                     "controller {} is booting or cannot reach the enclosure",
@@ -142,7 +144,8 @@ StatusOr<Json> Client::wait_until(const std::string& path,
   const TimePoint deadline = get_time() + timeout;
   for (Duration interval = min_poll_interval;;
        interval = std::min(2 * interval, max_poll_interval)) {
-    StatusOr<Json> document = get_current_document(path);
+    const StatusOr<HttpReply> reply = get_current_reply(path);
+    StatusOr<Json> document = reply.ok() ? decode_reply(*reply) : reply.status();
     if (document.ok()) {
       ASSIGN_OR_RETURN(const bool done, is_done(*document));
       if (done) {
@@ -160,10 +163,10 @@ StatusOr<Json> Client::wait_until(const std::string& path,
   }
 }
 
-// A query selects the controller, so that a change is not sent to one that is paused.
+// A query selects the controller, so that a change is not sent to one that is paused or isolated.
 StatusOr<Json> Client::attempt_change(const std::string& method, const std::string& path,
                                       std::string_view body, const std::string& request_id) {
-  ASSIGN_OR_RETURN(const HttpReply ping_reply, query_controllers("/v1/ping"));
+  ASSIGN_OR_RETURN(const HttpReply ping_reply, get_current_reply("/v1/ping"));
   HttpRequest request = build_request(ping_reply.slot, method, path);
   request.header_lines.push_back(fmt::format("{}: {}", request_id_header, request_id));
   request.body = body;

@@ -52,7 +52,7 @@ class Client {
   // If `reply` is current, remembers its controller and its generation, and returns true.
   bool accept_if_current(const HttpReply& reply);
   StatusOr<HttpReply> query_controllers(const std::string& path);
-  StatusOr<Json> get_current_document(const std::string& path);
+  StatusOr<HttpReply> get_current_reply(const std::string& path);
   StatusOr<Json> attempt_change(const std::string& method, const std::string& path,
                                 std::string_view body, const std::string& request_id);
 

@@ -100,7 +100,7 @@ TEST_F(ManagementApi, UsesAnIsolatedControllerOnlyIfNoOtherAnswers) {
   array_.is_isolated[0] = true;
   EXPECT_EQ(get_status()["reported_by"], "b");
   servers_[1].reset();
-  EXPECT_EQ(get_status()["enclosure_reachable"], false);
+  EXPECT_EQ(get_status()["state"], "offline");
   const auto accept_any = [](const Json&) { return true; };
   EXPECT_ERROR(create_client().wait_until("/v1/status", accept_any, 0s).status(),
                "cannot reach the enclosure");
