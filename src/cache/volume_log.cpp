@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "cache/log_cursor.h"
+#include "wire/lsn_limit.h"
 
 namespace dyad {
 
@@ -12,7 +13,8 @@ void VolumeLog::adopt_stored_records(std::span<CachedRecord* const> stored_recor
     entry_ = stored_entry;
   }
   const size_t surplus_count = stored_records.size() - entry_.record_count;
-  if (stored_entry.volume_id > get_volume_id() || surplus_count > (entry_.is_changing ? 1 : 0)) {
+  if (stored_entry.volume_id > get_volume_id() || entry_.complete_lsn >= lsn_limit ||
+      surplus_count > (entry_.is_changing ? 1 : 0)) {
     entry_ = {.volume_id = get_volume_id(), .is_damaged = true};
   }
 

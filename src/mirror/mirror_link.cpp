@@ -1,6 +1,12 @@
 #include "mirror/mirror_link.h"
 
 namespace dyad {
+namespace {
+
+// The record and forwarding windows of a correct partner allow a third of this.
+constexpr size_t max_unsent_bytes = 16 * size_t{max_transfer_bytes};
+
+}  // namespace
 
 MirrorLink::MirrorLink(Reactor& reactor, DetachedChannel channel, SessionId session_id,
                        FrameAllocator& frames, DeferredCall& on_activity,
@@ -53,6 +59,10 @@ bool MirrorLink::watch_partner(Duration elapsed) {
 }
 
 Status MirrorLink::on_message(uint16_t type, Bytes body) {
+  if (channel_->get_unsent_bytes() > max_unsent_bytes) {
+    return make_input_error("the partner does not read its replies: unsent_bytes={}",
+                            channel_->get_unsent_bytes());
+  }
   on_activity_.schedule();
   const auto message = static_cast<MirrorMessage>(type);
   if (message == MirrorMessage::link_progress) {

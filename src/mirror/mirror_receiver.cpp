@@ -1,9 +1,21 @@
 #include "mirror/mirror_receiver.h"
 
 namespace dyad {
+namespace {
+
+// More than a century of writes. It keeps a faulty owner from exhausting the volume's LSNs.
+constexpr Lsn max_session_lsn_count = Lsn{1} << 52;
+
+}  // namespace
 
 MirrorReceiver::MirrorReceiver(MirrorLink& link, VolumeLog& log, Epoch epoch, VolumeMode mode)
-    : link_(link), log_(log), epoch_(epoch), intact_lsn_(log.get_complete_lsn()) {
+    : link_(link),
+      log_(log),
+      epoch_(epoch),
+      first_message_type_(mode == VolumeMode::solo ? MirrorMessage::resync_start
+                                                   : MirrorMessage::resync_end),
+      max_lsn_(log.get_last_lsn() + max_session_lsn_count),
+      intact_lsn_(log.get_complete_lsn()) {
   if (mode == VolumeMode::solo) {
     scrubbed_.emplace(log, 0);
   } else {
@@ -39,7 +51,7 @@ Status MirrorReceiver::receive_record(MirrorMessage type, const RecordDescriptor
       phase_ == Phase::in_sync
           ? is_live && descriptor.lsn == received_lsn_ + 1
           : phase_ == Phase::resyncing && is_live == (descriptor.lsn > received_lsn_);
-  if (!is_expected || descriptor.epoch > epoch_) {
+  if (!is_expected || descriptor.epoch > epoch_ || descriptor.lsn > max_lsn_) {
     return make_input_error(
         "volume {}: unexpected record lsn={} epoch={}, with received_lsn={} epoch={}",
         descriptor.volume_id, descriptor.lsn, descriptor.epoch, received_lsn_, epoch_);
@@ -54,11 +66,8 @@ Status MirrorReceiver::receive_record(MirrorMessage type, const RecordDescriptor
 }
 
 Status MirrorReceiver::receive_position(MirrorMessage type, const LogPosition& position) {
-  const bool is_expected = type == MirrorMessage::resync_start ? phase_ == Phase::attaching
-                           : type == MirrorMessage::resync_end ? phase_ != Phase::in_sync
-                                                               : phase_ != Phase::attaching;
-  if (!is_expected || position.checkpoint_lsn > position.commit_lsn ||
-      (phase_ == Phase::in_sync && position.commit_lsn > received_lsn_)) {
+  if (!is_position_expected(type, position.commit_lsn) ||
+      position.checkpoint_lsn > position.commit_lsn || position.commit_lsn > max_lsn_) {
     return make_input_error("volume {}: unexpected message {} with commit_lsn={} checkpoint_lsn={}",
                             position.volume_id, static_cast<int>(type), position.commit_lsn,
                             position.checkpoint_lsn);
@@ -77,6 +86,17 @@ Status MirrorReceiver::receive_position(MirrorMessage type, const LogPosition& p
     send_lsn(MirrorMessage::resync_ack, received_lsn_);
   }
   return {};
+}
+
+bool MirrorReceiver::is_position_expected(MirrorMessage type, Lsn commit_lsn) const {
+  if (phase_ == Phase::attaching) {
+    // A resync of a mirrored volume would leave this cache unable to take it over.
+    return type == first_message_type_ && !scrubbed_;
+  }
+  if (phase_ == Phase::resyncing) {
+    return type != MirrorMessage::resync_start;
+  }
+  return type == MirrorMessage::log_position && commit_lsn <= received_lsn_;
 }
 
 void MirrorReceiver::send_lsn(MirrorMessage type, Lsn lsn) {

@@ -28,11 +28,14 @@ class MirrorReceiver {
  private:
   enum class Phase : uint8_t { attaching, resyncing, in_sync };
 
+  bool is_position_expected(MirrorMessage type, Lsn commit_lsn) const;
   void send_lsn(MirrorMessage type, Lsn lsn);
 
   MirrorLink& link_;
   VolumeLog& log_;
   const Epoch epoch_;
+  const MirrorMessage first_message_type_;
+  const Lsn max_lsn_;
   Phase phase_ = Phase::attaching;
   std::optional<LogCursor> scrubbed_;
   Lsn intact_lsn_;

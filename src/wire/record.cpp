@@ -1,6 +1,7 @@
 #include "wire/record.h"
 
 #include "base/checksum.h"
+#include "wire/lsn_limit.h"
 
 namespace dyad {
 namespace {
@@ -14,7 +15,8 @@ uint32_t compute_checksum(const RecordDescriptor& descriptor) {
 void RecordDescriptor::update_checksum() { checksum = compute_checksum(*this); }
 
 bool RecordDescriptor::is_well_formed() const {
-  if (checksum != compute_checksum(*this) || commit_distance == 0 || commit_distance > lsn) {
+  if (checksum != compute_checksum(*this) || commit_distance == 0 || commit_distance > lsn ||
+      lsn >= lsn_limit) {
     return false;
   }
   if (kind == RecordKind::data) {

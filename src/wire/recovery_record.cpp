@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "wire/lsn_limit.h"
 
 namespace dyad {
 namespace {
@@ -52,6 +53,7 @@ StatusOr<RecoveryRecord> decode_recovery_record(std::string_view encoded) {
     return make_input_error("recovery record has an invalid size of {} bytes", encoded.size());
   }
   if (header->version != record_version || header->journal_start_lsn == 0 ||
+      header->journal_start_lsn > lsn_limit ||
       (header->mode != VolumeMode::mirrored && header->mode != VolumeMode::solo)) {
     return make_input_error("unsupported recovery record: version={} mode={} journal_start_lsn={}",
                             header->version, static_cast<uint32_t>(header->mode),
@@ -61,7 +63,12 @@ StatusOr<RecoveryRecord> decode_recovery_record(std::string_view encoded) {
                         .cache_ids = header->cache_ids,
                         .session_id = header->session_id,
                         .journal_start_lsn = header->journal_start_lsn};
-  while (const auto start = take_struct<EpochStart>(input)) {
+  for (EpochStart previous; const auto start = take_struct<EpochStart>(input); previous = *start) {
+    if (start->epoch <= previous.epoch || start->epoch > UINT32_MAX ||
+        start->first_lsn <= previous.first_lsn || start->first_lsn > lsn_limit) {
+      return make_input_error("recovery record has epoch={} first_lsn={} out of order or range",
+                              start->epoch, start->first_lsn);
+    }
     record.epoch_starts.push_back(*start);
   }
   return record;
