@@ -51,6 +51,12 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   if (!file.ok()) {
     co_return file.status();
   }
+  const uint64_t min_frame_count =
+      FrameBudget(options_.transfer_limit_bytes).get_floor() * config.shard_count();
+  if (file->get_identity().frame_count < min_frame_count) {
+    co_return make_input_error("the cache file has frame_count={}, but this firmware needs {}",
+                               file->get_identity().frame_count, min_frame_count);
+  }
   cache_file_ = *file;
 
   const TimePoint scan_time = reactor.get_time();

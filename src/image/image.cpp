@@ -104,12 +104,26 @@ Status validate_firmware(const wire::FirmwareImage& firmware) {
   return {};
 }
 
+// Json::get would convert a negative, fractional or large number without an error.
+Status validate_numbers(const Json& json) {
+  for (const char* name : {"min_format_level", "max_format_level", "min_mirror_protocol",
+                           "max_mirror_protocol", "program_bytes"}) {
+    if (const Json& value = json.at(name);
+        !value.is_number_unsigned() || value.get<uint64_t>() > UINT32_MAX) {
+      return make_input_error("the manifest's {} must be an integer from 0 to {}", name,
+                              UINT32_MAX);
+    }
+  }
+  return {};
+}
+
 // Ignores unknown members, which newer firmware may add.
 StatusOr<Manifest> parse_manifest(std::string_view text) {
   Manifest manifest;
   wire::FirmwareImage& firmware = manifest.firmware;
   try {
     const Json json = Json::parse(text);
+    RETURN_IF_ERROR(validate_numbers(json));
     firmware.set_version(json.at("version").get<std::string>());
     firmware.set_min_format_level(json.at("min_format_level").get<uint32_t>());
     firmware.set_max_format_level(json.at("max_format_level").get<uint32_t>());
