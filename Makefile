@@ -3,7 +3,7 @@
 PYTHON := /usr/bin/python3
 DYAD := build/bin/dyad
 
-.PHONY: build firmware demo benchmark test build-tests lint clean
+.PHONY: build firmware demo benchmark test build-tests test-asan test-tsan fuzz lint clean
 .NOTPARALLEL:
 
 # Puts the programs in build/bin/.
@@ -32,6 +32,26 @@ build-tests: build
 test: build-tests firmware
 	ctest --test-dir build --output-on-failure --no-tests=error --parallel $(shell nproc)
 	$(PYTHON) -m pytest $(PYTEST_FLAGS)
+
+# Runs the unit, fuzz and simulator tests under AddressSanitizer and UndefinedBehaviorSanitizer.
+test-asan: build-tests
+	cmake --preset asan --log-level=WARNING
+	ninja -C build-asan unit_tests
+	ctest --test-dir build-asan --output-on-failure --no-tests=error --parallel $(shell nproc)
+
+# Runs multi-core controllers and an enclosure under ThreadSanitizer.
+test-tsan: build-tests
+	cmake --preset tsan --log-level=WARNING
+	ninja -C build-tsan dyad-controller dyad-enclosure
+	scripts/run-tsan-test
+
+# Runs libFuzzer. Example: make fuzz FUZZ_SECONDS=600 FUZZ_TARGETS="nvme journal"
+FUZZ_SECONDS := 45
+fuzz:
+	scripts/install-packages scripts/packages-build.txt scripts/packages-test.txt
+	cmake --preset asan --log-level=WARNING
+	ninja -C build-asan dyad-fuzz
+	scripts/run-fuzzers $(FUZZ_SECONDS) $(FUZZ_TARGETS)
 
 lint: build-tests
 	scripts/lint

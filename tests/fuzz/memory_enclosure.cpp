@@ -1,0 +1,88 @@
+#include "fuzz/memory_enclosure.h"
+
+#include "base/limits.h"
+
+namespace dyad::fuzz {
+namespace {
+
+// Returns the start of `range` in the concatenation of all drives.
+uint64_t get_checked_address(const DriveRange& range) {
+  constexpr uint64_t drive_bytes = MemoryEnclosure::drive_bytes;
+  CHECK(range.drive_index < drive_count && range.offset_bytes <= drive_bytes &&
+        range.length_bytes <= drive_bytes - range.offset_bytes);
+  CHECK((range.offset_bytes | range.length_bytes) % sector_bytes == 0);
+  return range.drive_index * drive_bytes + range.offset_bytes;
+}
+
+}  // namespace
+
+MemoryEnclosure::MemoryEnclosure(Environment& environment)
+    : environment_(environment),
+      endpoint_(environment.allocate_endpoint()),
+      client_(environment.get_reactor(), get_access(0)) {
+  const enclosure::ServerOptions options{.listen_endpoint = endpoint_,
+                                         .secret = array_secret,
+                                         .control_reactor = &environment.get_reactor(),
+                                         .drive_reactors = {&environment.get_reactor()},
+                                         .drives = this,
+                                         .store = this};
+  server_ = enclosure::start_server(options).value();
+}
+
+EnclosureAccess MemoryEnclosure::get_access(BootId boot_id) const {
+  return {.endpoint = endpoint_, .secret = array_secret, .boot_id = boot_id};
+}
+
+ReservationTable MemoryEnclosure::read_table() {
+  StatusOr<ReservationTable> table;
+  client_.read_table([&](auto reply) { table = std::move(reply); });
+  CHECK(environment_.run_until([&] { return table.ok(); }));
+  return *table;
+}
+
+void MemoryEnclosure::store_reservation(VolumeId volume_id, const Reservation& reservation) {
+  bool is_stored = false;
+  client_.compare_and_swap({read_table().generation, {{volume_id, reservation}}},
+                           [&](const auto& reply) { is_stored = reply.ok(); });
+  CHECK(environment_.run_until([&] { return is_stored; }));
+}
+
+Status MemoryEnclosure::write(const DriveRange& range, Bytes data) {
+  const uint64_t address = get_checked_address(range);
+  for (size_t offset = 0; offset < data.size(); offset += sector_bytes) {
+    sectors_by_address_[address + offset] = view_text(data.subspan(offset, sector_bytes));
+  }
+  return {};
+}
+
+bool MemoryEnclosure::try_read(const DriveRange& range, MutableBytes output) {
+  const uint64_t address = get_checked_address(range);
+  std::ranges::fill(output, std::byte{0});
+  const auto end = sectors_by_address_.lower_bound(address + output.size());
+  for (auto sector = sectors_by_address_.lower_bound(address); sector != end; ++sector) {
+    std::memcpy(&output[sector->first - address], sector->second.data(), sector_bytes);
+  }
+  return range.drive_index % 2 == 0;  // Odd drives exercise the asynchronous path.
+}
+
+void MemoryEnclosure::read(const DriveRange& range, Reactor& reactor,
+                           Callback<void(StatusOr<std::vector<std::byte>>)> on_done) {
+  std::vector<std::byte> data(range.length_bytes);
+  try_read(range, data);
+  reactor.post(std::bind_front(std::move(on_done), std::move(data)));
+}
+
+void MemoryEnclosure::deallocate_prefix(const DriveRange& range, Reactor& reactor,
+                                        Callback<void(StatusOr<uint64_t>)> on_done) {
+  const uint64_t address = get_checked_address(range);
+  sectors_by_address_.erase(sectors_by_address_.lower_bound(address),
+                            sectors_by_address_.lower_bound(address + range.length_bytes));
+  reactor.post(std::bind_front(std::move(on_done), range.length_bytes));
+}
+
+void MemoryEnclosure::commit_update(std::shared_ptr<const enclosure::StateUpdate> /*update*/,
+                                    Reactor& reactor, Callback<void(Status)> on_done) {
+  reactor.post(std::bind_front(std::move(on_done), Status()));
+}
+
+}  // namespace dyad::fuzz

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "enclosure/server.h"
+#include "enclosure/storage.h"
+#include "enclosure_client/reservation_client.h"
+#include "fuzz/environment.h"
+
+namespace dyad::fuzz {
+
+// The enclosure's server on storage that never fails.
+class MemoryEnclosure final : private enclosure::Drives, private enclosure::ReservationStore {
+ public:
+  static constexpr uint64_t drive_bytes = 4 * mib;
+
+  explicit MemoryEnclosure(Environment& environment);
+
+  EnclosureAccess get_access(BootId boot_id) const;
+  ReservationTable read_table();
+  void store_reservation(VolumeId volume_id, const Reservation& reservation);
+  Status write(const DriveRange& range, Bytes data) override;
+  bool try_read(const DriveRange& range, MutableBytes output) override;
+
+ private:
+  void read(const DriveRange& range, Reactor& reactor,
+            Callback<void(StatusOr<std::vector<std::byte>>)> on_done) override;
+  void deallocate_prefix(const DriveRange& range, Reactor& reactor,
+                         Callback<void(StatusOr<uint64_t>)> on_done) override;
+  void sync(uint32_t /*drive_index*/, Reactor& reactor, Callback<void()> on_done) override {
+    reactor.post(std::move(on_done));
+  }
+  uint64_t get_sync_failure_count(uint32_t /*drive_index*/) const override { return 0; }
+  StatusOr<enclosure::StoredState> load_state() override {
+    return enclosure::StoredState{.table = {.drive_bytes = drive_bytes}};
+  }
+  void commit_update(std::shared_ptr<const enclosure::StateUpdate> update, Reactor& reactor,
+                     Callback<void(Status)> on_done) override;
+
+  Environment& environment_;
+  const Endpoint endpoint_;
+  std::map<uint64_t, std::string> sectors_by_address_;
+  std::unique_ptr<enclosure::Server> server_;
+  ReservationClient client_;
+};
+
+}  // namespace dyad::fuzz

@@ -1,0 +1,40 @@
+// A target fails a CHECK if a property does not hold. docs/fuzzing.md lists the properties.
+#pragma once
+
+#include <array>
+
+#include "fuzz/input.h"
+
+namespace dyad::fuzz {
+
+// Each returns whether the code under test accepted the input.
+bool fuzz_cache_file(Input& input);
+bool fuzz_enclosure_client(Input& input);
+bool fuzz_enclosure_server(Input& input);
+bool fuzz_image(Input& input);
+bool fuzz_journal(Input& input);
+bool fuzz_link(Input& input);
+bool fuzz_mirror_owner(Input& input);
+bool fuzz_mirror_partner(Input& input);
+bool fuzz_mirror_session(Input& input);
+bool fuzz_nvme(Input& input);
+bool fuzz_recovery_record(Input& input);
+
+struct Target {
+  std::string_view name;
+  bool (*run)(Input& input);
+};
+
+constexpr std::array all_targets{Target{"cache_file", fuzz_cache_file},
+                                 Target{"enclosure_client", fuzz_enclosure_client},
+                                 Target{"enclosure_server", fuzz_enclosure_server},
+                                 Target{"image", fuzz_image},
+                                 Target{"journal", fuzz_journal},
+                                 Target{"link", fuzz_link},
+                                 Target{"mirror_owner", fuzz_mirror_owner},
+                                 Target{"mirror_partner", fuzz_mirror_partner},
+                                 Target{"mirror_session", fuzz_mirror_session},
+                                 Target{"nvme", fuzz_nvme},
+                                 Target{"recovery_record", fuzz_recovery_record}};
+
+}  // namespace dyad::fuzz
