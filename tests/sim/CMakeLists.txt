@@ -7,3 +7,11 @@ function(dyad_add_simulator_library name)
 endfunction()
 
 dyad_add_simulator_library(runtime dyad_io)
+dyad_add_simulator_library(array dyad_config dyad_controller dyad_enclosure dyad_history dyad_host
+                           dyad_sim_runtime dyad_upgrade)
+dyad_add_simulator_library(campaign dyad_sim_array)
+
+add_executable(dyad-sim EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(dyad-sim PRIVATE CLI11::CLI11 absl::strings dyad_sim_campaign)
+set_target_properties(dyad-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+add_dependencies(unit_tests dyad-sim)

@@ -31,6 +31,14 @@ void Process::kill(std::unique_ptr<Process> process, Duration socket_close_delay
   simulation.schedule_event({}, [killed = std::move(process)]() mutable { killed.reset(); });
 }
 
+std::vector<Reactor*> Process::get_worker_reactors() {
+  std::vector<Reactor*> workers;
+  for (size_t index = reactors_.size() > 1 ? 1 : 0; index < reactors_.size(); ++index) {
+    workers.push_back(reactors_[index].get());
+  }
+  return workers;
+}
+
 bool Process::is_healthy() const {
   return is_runnable() && slowdown_ == Duration::zero() &&
          std::ranges::none_of(reactors_, [](const auto& reactor) { return reactor->is_hung(); });

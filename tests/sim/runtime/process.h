@@ -69,6 +69,8 @@ class Process {
   Machine& get_machine() { return machine_; }
   size_t get_reactor_count() const { return reactors_.size(); }
   SimulatedReactor& get_reactor(size_t index) { return *reactors_.at(index); }
+  // Returns every reactor but the first, or the first if there is no other.
+  std::vector<Reactor*> get_worker_reactors();
 
   bool is_alive() const { return alive_; }
   bool is_runnable() const { return alive_ && !paused_; }

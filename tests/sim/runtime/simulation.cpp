@@ -22,7 +22,7 @@ void forward_log_message(LogLevel /*level*/, std::string_view message) {
 
 }  // namespace
 
-std::string to_string(const TraceEvent& event) {
+std::string format_trace_event(const TraceEvent& event) {
   return fmt::format("{:10.3f} ms  {:<10} {}", to_milliseconds(event.time), event.actor,
                      event.message);
 }
@@ -65,6 +65,13 @@ bool Simulation::run_next_event(Duration deadline) {
   return true;
 }
 
+void Simulation::discard_events() {
+  heap_.clear();
+  free_callback_indexes_.clear();
+  // The destructor of a callback may schedule an event.
+  const auto callbacks = std::exchange(callbacks_, {});
+}
+
 size_t Simulation::count_messages(std::string_view text) const {
   return static_cast<size_t>(std::ranges::count_if(trace_, [text](const TraceEvent& event) {
     return event.message.find(text) != std::string::npos;
@@ -91,7 +98,7 @@ void Simulation::append_trace(std::string message) {
 }
 
 void Simulation::print_message(const std::string& message) const {
-  fmt::print("{}\n", to_string(TraceEvent{time_, std::string(actor_), message}));
+  fmt::print("{}\n", format_trace_event(TraceEvent{time_, std::string(actor_), message}));
   std::fflush(stdout);  // The next statement of the code under test may abort.
 }
 

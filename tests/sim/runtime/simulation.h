@@ -25,7 +25,7 @@ struct TraceEvent {
   std::string actor;
   std::string message;
 };
-std::string to_string(const TraceEvent& event);
+std::string format_trace_event(const TraceEvent& event);
 
 // At most one exists at a time, because it receives the process's log messages.
 class Simulation {
@@ -43,6 +43,7 @@ class Simulation {
   void schedule_event(Duration delay, Callback<void()> callback);
   // Runs the next event. If none is due by `deadline`, advances to it and returns false.
   bool run_next_event(Duration deadline);
+  void discard_events();
 
   // Names the source of trace messages until the current event ends.
   void set_actor(std::string_view actor) { actor_ = actor; }
@@ -51,6 +52,14 @@ class Simulation {
   void trace_event(fmt::format_string<Args...> format, Args&&... args) {
     append_trace(fmt::format(format, std::forward<Args>(args)...));
   }
+
+  // Traces an injected fault, from whose time the pause limit is measured.
+  template <typename... Args>
+  void record_fault(fmt::format_string<Args...> format, Args&&... args) {
+    last_fault_time_ = time_;
+    append_trace("fault: " + fmt::format(format, std::forward<Args>(args)...));
+  }
+  Duration get_last_fault_time() const { return last_fault_time_; }
 
   template <typename... Args>
   void trace_detail(fmt::format_string<Args...> format, Args&&... args) {
@@ -93,6 +102,7 @@ class Simulation {
   Random random_;
   TraceLevel trace_level_;
   Duration time_{};
+  Duration last_fault_time_{};
   uint64_t next_sequence_ = 0;
   uint64_t event_count_ = 0;
   std::vector<QueueEntry> heap_;

@@ -1,0 +1,50 @@
+// Issues management commands, as the API server would, to a controller that has its configuration.
+#pragma once
+
+#include "sim/array/workload.h"
+
+namespace dyad::sim {
+
+// It stays empty if the controller ends before it answers.
+using CommandResult = std::shared_ptr<std::optional<Status>>;
+
+class Administrator {
+ public:
+  // `workload` follows the volumes that are created, resized and deleted.
+  Administrator(SimulatedArray& array, Workload& workload) : array_(array), workload_(workload) {}
+
+  CommandResult create_volume(const VolumeOptions& volume);
+  CommandResult resize_volume(VolumeId volume_id, uint64_t size_bytes);
+  CommandResult move_volume(VolumeId volume_id, Slot slot);
+  // The workload must not use the volume.
+  CommandResult delete_volume(VolumeId volume_id);
+  CommandResult drain_controller(Slot slot);
+  CommandResult rejoin_controllers();
+
+  CommandResult start_upgrade(const std::string& version, const upgrade::RollOptions& options = {});
+  CommandResult start_rollback();
+  CommandResult start_activation();
+  CommandResult pause_upgrade();
+  CommandResult resume_upgrade();
+
+  // Sends later commands to `slot`. By default a random running controller gets each.
+  void select_controller(std::optional<Slot> slot) { selected_slot_ = slot; }
+  Status wait_for_result(const CommandResult& result);
+
+ private:
+  using OnDone = Callback<void(Status)>;
+  using Command = Callback<void(ControllerNode&, OnDone)>;
+
+  CommandResult submit_command(const std::string& description, Command command);
+  CommandResult submit_edit(const std::string& description,
+                            Callback<Status(wire::ArrayConfig&)> edit,
+                            Callback<void()> on_success = nullptr);
+  CommandResult submit_agent_command(const std::string& description,
+                                     void (upgrade::Agent::*function)(OnDone));
+
+  SimulatedArray& array_;
+  Workload& workload_;
+  std::optional<Slot> selected_slot_;
+};
+
+}  // namespace dyad::sim

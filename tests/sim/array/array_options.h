@@ -1,0 +1,62 @@
+// The shape of a simulated array. The defaults suit directed tests; a campaign varies every field.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "host/initiator_options.h"
+#include "sim/runtime/process.h"
+#include "volume/tuning.h"
+
+namespace dyad::sim {
+
+constexpr const char* array_secret = "the secret of a simulated array.";
+constexpr uint64_t simulated_drive_bytes = gib;
+constexpr uint16_t enclosure_port = 7000;
+constexpr uint16_t mirror_port = 7001;
+constexpr uint16_t image_port = 7002;
+constexpr uint16_t management_port = 7003;
+constexpr std::array<uint16_t, 2> nvme_ports{4420, 4421};
+
+inline std::string get_volume_name(VolumeId volume_id) { return "vol" + std::to_string(volume_id); }
+
+struct EnclosureOptions {
+  ProcessOptions process{.reactor_count = 2};
+  Duration max_storage_delay = 1ms;  // Of a sync, a commit or a read that is not cached.
+  uint32_t cached_read_percent = 50;
+  uint64_t write_bytes_per_second = 0;
+};
+
+struct ControllerNodeOptions {
+  ProcessOptions process{.reactor_count = 3};  // Reactor 0 is the control reactor.
+  Tuning tuning;
+  bool battery_backed = true;
+  Duration clock_offset = 1h;
+};
+
+struct VolumeOptions {
+  uint64_t size_bytes = 128 * kib;
+  uint32_t block_bytes = sector_bytes;
+};
+
+struct ArrayOptions {
+  uint64_t seed = 1;
+  TraceLevel trace_level = TraceLevel::none;
+  NetworkOptions network;
+  EnclosureOptions enclosure;
+  std::array<ControllerNodeOptions, 2> controllers;
+  // Volume IDs count from 1. Odd ones prefer controller a.
+  std::vector<VolumeOptions> volumes = std::vector<VolumeOptions>(4);
+  // The array sets the NQNs and portals. Every host maps every volume.
+  std::vector<host::InitiatorOptions> hosts = std::vector<host::InitiatorOptions>(2);
+  uint64_t cache_bytes = 384 * kib;
+  uint32_t shard_count = 2;
+  uint32_t transfer_limit_bytes = 16 * kib;
+  uint64_t journal_record_capacity = 256;
+  Lsn initial_lsn = 0;
+  uint64_t initial_generation = 1;
+};
+
+}  // namespace dyad::sim

@@ -1,0 +1,92 @@
+// A controller's machine: its cache file, its firmware slots, and a supervisor that runs the
+// production boot policy and watchdog over boots of the production Controller and upgrade::Agent.
+#pragma once
+
+#include "control/control_plane.h"
+#include "sim/array/array_options.h"
+#include "sim/runtime/cache_device.h"
+#include "supervisor/watchdog.h"
+#include "support/memory_firmware.h"
+#include "upgrade/agent.h"
+
+namespace dyad::sim {
+
+// Every image runs the same code. A version that ends in one of these suffixes has that defect.
+constexpr const char* factory_version = "1.0.0";
+constexpr std::string_view unbootable_suffix = "-unbootable";
+constexpr std::string_view hanging_suffix = "-hangs";
+constexpr std::string_view crashing_suffix = "-crashes";
+
+class ControllerNode {
+ public:
+  ControllerNode(Network& network, const ArrayOptions& options, Slot slot,
+                 Endpoint enclosure_endpoint);
+
+  // Starts the supervisor, unless it is running.
+  void start();
+  // Kills the controller and its supervisor. They stay down until start().
+  void kill(Duration socket_close_delay = {});
+  // Kills only the controller, which its supervisor boots again.
+  void crash();
+  // As kill(), but it resets no connection, and a cache without a battery loses pages.
+  void cut_power();
+  // Ends a pause, a slowdown or a hang, unless a defective image causes it.
+  void resume();
+
+  // These three kill the machine first.
+  void replace_with_spare(const wire::FirmwareImage& factory_image);
+  void restore_cache(const CacheImage& image);
+  void corrupt_cache(uint32_t word_count);
+
+  // Returns false from the moment that a fault damages the cache until mark_cache_intact().
+  bool has_intact_cache() const { return has_intact_cache_; }
+  void mark_cache_intact() { has_intact_cache_ = true; }
+  bool is_healthy() const;
+
+  Machine& get_machine() { return machine_; }
+  CacheDevice& get_cache() { return cache_; }
+  upgrade::MemoryFirmware& get_firmware() { return firmware_; }
+  const wire::FirmwareImage& get_image() const { return firmware_.policy.get_state().primary(); }
+  uint32_t get_boot_count() const { return boot_count_; }
+  // Returns null while the controller is down.
+  Process* get_process() { return process_.get(); }
+  // These two return null until the running boot has loaded the configuration.
+  ControlPlane* get_control_plane() { return control_plane_; }
+  upgrade::Agent* get_agent() { return agent_; }
+
+ private:
+  bool has_defective_image() const;
+  void schedule_boot(Duration backoff);
+  void boot_firmware();
+  void construct_firmware();
+  void schedule_defect();
+  void tick_watchdog();
+  void handle_exit(supervisor::ExitKind kind, std::string_view reason);
+  void end_process(Duration socket_close_delay);
+  // The event is dropped if end_process() is called first.
+  void schedule_supervisor_event(Duration delay, Callback<void()> callback);
+
+  Network& network_;
+  Simulation& simulation_;
+  const ArrayOptions& array_options_;
+  const ControllerNodeOptions& options_;
+  Slot slot_;
+  Endpoint enclosure_endpoint_;
+  Machine& machine_;
+  CacheDevice cache_;
+  upgrade::MemoryFirmware firmware_;
+  bool has_intact_cache_ = false;
+  bool is_supervised_ = false;
+  uint32_t boot_count_ = 0;
+  uint32_t exit_count_ = 0;
+
+  // The state of one boot.
+  std::unique_ptr<Process> process_;
+  std::optional<supervisor::Watchdog> watchdog_;
+  Duration boot_time_{};
+  bool has_been_unhealthy_ = false;
+  ControlPlane* control_plane_ = nullptr;
+  upgrade::Agent* agent_ = nullptr;
+};
+
+}  // namespace dyad::sim

@@ -1,0 +1,96 @@
+#include "sim/array/host_node.h"
+
+#include "history/sector_data.h"
+
+namespace dyad::sim {
+namespace {
+
+history::SectorAddress get_first_sector(const HostIo& io) {
+  return {.volume_key = io.volume_id, .sector_index = io.offset_bytes / sector_bytes};
+}
+
+}  // namespace
+
+std::string describe_io(const HostIo& io) {
+  return fmt::format("{} volume={} sectors={}+{}", to_string(io.type), io.volume_id,
+                     io.offset_bytes / sector_bytes, io.length_bytes / sector_bytes);
+}
+
+HostNode::HostNode(Network& network, const host::InitiatorOptions& options)
+    : simulation_(network.get_simulation()),
+      machine_(network.add_machine(fmt::format("host{}", options.host_index), 1h)),
+      next_write_id_(history::min_write_id + options.host_index * history::max_writes_per_run),
+      history_(machine_.name,
+               {.clock_id = "sim", .first_write_id = next_write_id_, .has_zeroing_writes = true}),
+      process_(network, machine_, {}),
+      initiator_(process_.create_object<host::Initiator>(process_.get_reactor(0), options)) {}
+
+void HostNode::submit_io(const HostIo& io, OnComplete on_complete) {
+  OutstandingRequest& request = requests_.emplace_back();
+  request.node = this;
+  request.io = io;
+  request.issue_time = simulation_.get_time();
+  request.callback = std::move(on_complete);
+  if (io.type == OperationType::read || io.type == OperationType::write) {
+    request.buffer.resize(io.length_bytes, std::byte{0xee});
+  }
+  if (io.type == OperationType::write) {
+    request.write_id = next_write_id_++;
+    history::generate_sectors(get_first_sector(io), request.write_id, request.buffer);
+  }
+  request.type = io.type;
+  request.nsid = io.volume_id;
+  request.offset_bytes = io.offset_bytes;
+  request.length_bytes = io.length_bytes;
+  request.data = request.buffer.data();
+  request.queue_index = simulation_.get_random().draw_between(0, 1);
+  request.first_path_index = io.path_index;
+  request.on_complete = [](host::Request& completed) {
+    auto& outstanding = static_cast<OutstandingRequest&>(completed);
+    outstanding.node->complete_request(outstanding);
+  };
+  process_.get_reactor(0).post([this, &request] {
+    simulation_.trace_detail("submit {} id={:x}", describe_io(request.io), request.write_id);
+    initiator_.submit(request);
+  });
+}
+
+void HostNode::visit_outstanding_io(
+    absl::FunctionRef<void(const HostIo&, Duration issue_time)> visitor) const {
+  for (const OutstandingRequest& request : requests_) {
+    visitor(request.io, request.issue_time);
+  }
+}
+
+void HostNode::complete_request(OutstandingRequest& request) {
+  const HostIo& io = request.io;
+  if (request.status != nvme::CommandStatus::success) {
+    simulation_.report_violation("host error: {} failed with status {:#x}", describe_io(io),
+                                 static_cast<uint16_t>(request.status));
+    return;
+  }
+  std::vector<history::SectorRun> contents;
+  if (io.type == OperationType::read) {
+    history::identify_sectors(get_first_sector(io), request.buffer, contents);
+  }
+  history_.record_operation({
+      .type = io.type,
+      .volume_index = history_.add_volume({io.volume_id, get_volume_name(io.volume_id)}),
+      .first_sector = get_first_sector(io).sector_index,
+      .sector_count = io.length_bytes / sector_bytes,
+      .attempt_count = request.attempt_count,
+      .scheduled_time = TimePoint(request.issue_time),
+      .issue_time = TimePoint(request.issue_time),
+      .completion_time = TimePoint(simulation_.get_time()),
+      .write_id = request.write_id,
+      .contents = contents,
+  });
+  const history::WriteId result = contents.empty() ? request.write_id : contents.front().write_id;
+  simulation_.trace_detail("complete {} id={:x} attempt_count={}", describe_io(io), result,
+                           request.attempt_count);
+  OnComplete callback = std::move(request.callback);
+  requests_.remove_if([&request](const OutstandingRequest& other) { return &other == &request; });
+  callback(result);
+}
+
+}  // namespace dyad::sim

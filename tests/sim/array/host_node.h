@@ -1,0 +1,64 @@
+// A host: the production multipath initiator, and the history of its requests.
+#pragma once
+
+#include <list>
+
+#include "history/history.h"
+#include "host/initiator.h"
+#include "sim/array/array_options.h"
+
+namespace dyad::sim {
+
+using history::OperationType;
+
+struct HostIo {
+  OperationType type = OperationType::read;
+  VolumeId volume_id = 1;  // A run creates too few volumes to reuse an NSID, so it is the NSID too.
+  uint64_t offset_bytes = 0;
+  uint32_t length_bytes = page_bytes;
+  // The path of the first attempt: a's ports, then b's.
+  std::optional<size_t> path_index;
+};
+
+class HostNode {
+ public:
+  // The argument is the ID of a write, or the contents of a read's first sector.
+  using OnComplete = Callback<void(history::WriteId)>;
+
+  HostNode(Network& network, const host::InitiatorOptions& options);
+
+  // A host error fails the run.
+  void submit_io(const HostIo& io, OnComplete on_complete);
+  void visit_outstanding_io(
+      absl::FunctionRef<void(const HostIo&, Duration issue_time)> visitor) const;
+  bool is_idle() const { return requests_.empty(); }
+
+  Machine& get_machine() { return machine_; }
+  const host::Initiator& get_initiator() const { return initiator_; }
+  const history::MemoryHistory& get_history() const { return history_; }
+
+ private:
+  struct OutstandingRequest : host::Request {
+    HostNode* node = nullptr;
+    HostIo io;
+    history::WriteId write_id = history::zero_contents;
+    Duration issue_time{};
+    std::vector<std::byte> buffer;
+    OnComplete callback;
+  };
+
+  void complete_request(OutstandingRequest& request);
+
+  Simulation& simulation_;
+  Machine& machine_;
+  history::WriteId next_write_id_;
+  history::MemoryHistory history_;
+  std::list<OutstandingRequest> requests_;
+  Process process_;
+  host::Initiator& initiator_;
+};
+
+// Returns text such as "write volume=1 sectors=8+16".
+std::string describe_io(const HostIo& io);
+
+}  // namespace dyad::sim

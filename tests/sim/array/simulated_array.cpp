@@ -1,0 +1,294 @@
+#include "sim/array/simulated_array.h"
+
+#include "base/check.h"
+#include "config/host_edits.h"
+#include "config/volume_edits.h"
+#include "history/checker.h"
+
+namespace dyad::sim {
+namespace {
+
+constexpr Duration failure_pause_limit = 2s;
+constexpr Duration planned_pause_limit = 1s;
+constexpr Duration poll_interval = 10ms;
+constexpr Duration settle_timeout = 60s;
+
+std::string get_host_nqn(size_t host_index) {
+  return fmt::format("nqn.2025-01.example.dyad:host{}", host_index);
+}
+
+}  // namespace
+
+SimulatedArray::SimulatedArray(ArrayOptions options)
+    : options_(std::move(options)),
+      simulation_(options_.seed, options_.trace_level),
+      network_(simulation_, options_.network),
+      enclosure_(network_, options_.enclosure),
+      controllers_{ControllerNode(network_, options_, Slot::a, enclosure_.get_endpoint()),
+                   ControllerNode(network_, options_, Slot::b, enclosure_.get_endpoint())} {
+  const wire::ArrayConfig config = build_config();
+  enclosure_.format_drives(build_initial_transaction(config), options_.initial_generation);
+  add_hosts(config);
+  heal();
+  check_pauses();
+  wait_until_settled().IgnoreError();  // The verdict keeps the error for the next wait.
+}
+
+SimulatedArray::~SimulatedArray() {
+  // An event may own a killed process, which must be destroyed before its network.
+  simulation_.discard_events();
+}
+
+wire::ArrayConfig SimulatedArray::build_config() {
+  const auto fill_random = [this](MutableBytes output) {
+    simulation_.get_random().fill_bytes(output);
+  };
+  ArraySpec spec{.cache_bytes = options_.cache_bytes, .shard_count = options_.shard_count};
+  for (const Slot slot : all_slots) {
+    const std::string& address = get_controller(slot).get_machine().address;
+    spec.slots[to_index(slot)] = {
+        .nvme_ports = {{.listen = {address, nvme_ports[0]}}, {.listen = {address, nvme_ports[1]}}},
+        .mirror_port = {.listen = {address, mirror_port}},
+        .image_port = {.listen = {address, image_port}},
+        .management_port = {.listen = {address, management_port}}};
+  }
+  wire::ArrayConfig config = build_initial_config(spec, fill_random).value();
+  for (const VolumeOptions& volume : options_.volumes) {
+    const VolumeSpec volume_spec{.name = get_volume_name(config.last_volume_id() + 1),
+                                 .size_bytes = volume.size_bytes,
+                                 .block_bytes = volume.block_bytes,
+                                 .journal_record_capacity = options_.journal_record_capacity};
+    CHECK(create_volume(config, simulated_drive_bytes, volume_spec, fill_random).ok());
+  }
+  for (size_t index = 0; index < options_.hosts.size(); ++index) {
+    const HostSpec host_spec{
+        .name = fmt::format("host{}", index), .nqn = get_host_nqn(index), .volumes = {.all = true}};
+    CHECK(add_host(config, host_spec).ok());
+  }
+  return config;
+}
+
+void SimulatedArray::add_hosts(const wire::ArrayConfig& config) {
+  for (host::InitiatorOptions host_options : options_.hosts) {
+    host_options.host_index = static_cast<uint32_t>(hosts_.size());
+    host_options.host_nqn = get_host_nqn(hosts_.size());
+    host_options.subsystem_nqn = config.nqn();
+    for (ControllerNode& controller : controllers_) {
+      for (const uint16_t port : nvme_ports) {
+        host_options.portals.push_back({controller.get_machine().address, port});
+      }
+    }
+    hosts_.emplace_back(network_, host_options);
+  }
+}
+
+Status SimulatedArray::run_for(Duration duration) {
+  wait_until([] { return false; }, duration).IgnoreError();
+  return simulation_.get_verdict();
+}
+
+Status SimulatedArray::wait_until(Predicate predicate, Duration timeout) {
+  const Duration deadline = simulation_.get_time() + timeout;
+  while (simulation_.get_verdict().ok() && !predicate()) {
+    if (!simulation_.run_next_event(deadline)) {
+      return make_error(StatusCode::kDeadlineExceeded, "timeout after {} ms", timeout / 1ms);
+    }
+  }
+  return simulation_.get_verdict();
+}
+
+Status SimulatedArray::poll_until(Predicate predicate, Duration timeout) {
+  Duration next_poll_time{};
+  return wait_until(
+      [&] {
+        if (simulation_.get_time() < next_poll_time) {
+          return false;
+        }
+        next_poll_time = simulation_.get_time() + poll_interval;
+        return predicate();
+      },
+      timeout);
+}
+
+Status SimulatedArray::wait_for_message(std::string_view text, Duration timeout) {
+  const std::vector<TraceEvent>& trace = simulation_.get_trace();
+  size_t index = trace.size();
+  return wait_until(
+      [&] {
+        while (index < trace.size() && trace[index].message.find(text) == std::string::npos) {
+          ++index;
+        }
+        return index < trace.size();
+      },
+      timeout);
+}
+
+Status SimulatedArray::wait_until_settled() {
+  const Status status =
+      poll_until([this] { return find_unsettled_cause().empty(); }, settle_timeout);
+  if (absl::IsDeadlineExceeded(status)) {
+    simulation_.report_violation("the array has not settled after {} s: {}", settle_timeout / 1s,
+                                 find_unsettled_cause());
+  } else if (status.ok()) {
+    simulation_.trace_event("the array has settled");
+    update_intact_caches();
+    last_settled_time_ = simulation_.get_time();
+  }
+  return simulation_.get_verdict();
+}
+
+std::string SimulatedArray::find_unsettled_cause() {
+  for (ControllerNode& controller : controllers_) {
+    const std::string& name = controller.get_machine().name;
+    if (!controller.is_healthy() || controller.get_control_plane() == nullptr) {
+      return name + " is not running";
+    }
+    const ArrayView view = controller.get_control_plane()->get_view();
+    if (view.state != RedundancyState::redundant || !view.balanced || !view.enclosure_reachable ||
+        view.generation != enclosure_.get_stored_state().table.generation) {
+      return fmt::format("{} reports state={} balanced={} generation={}", name,
+                         to_string(view.state), view.balanced, view.generation);
+    }
+    if (const auto status = controller.get_agent()->get_status(); status.in_progress) {
+      return fmt::format("the upgrade is in step {}: {}", upgrade::State::Step_Name(status.step),
+                         status.obstacles.empty() ? "no obstacle" : status.obstacles[0].cause);
+    }
+  }
+  for (HostNode& host : hosts_) {
+    if (!std::ranges::all_of(host.get_initiator().list_paths(), &host::PathStatus::is_live)) {
+      return host.get_machine().name + " lacks a path: " + host.get_initiator().describe_errors();
+    }
+  }
+  return {};
+}
+
+StatusOr<history::WriteId> SimulatedArray::run_io(const HostIo& io, size_t host_index) {
+  const auto result = std::make_shared<std::optional<history::WriteId>>();
+  hosts_.at(host_index).submit_io(io, [result](history::WriteId write_id) { *result = write_id; });
+  RETURN_IF_ERROR(wait_until([&] { return result->has_value(); }, failure_pause_limit));
+  return **result;
+}
+
+StatusOr<history::WriteId> SimulatedArray::write_block(BlockAddress address) {
+  return run_io({OperationType::write, address.volume_id, address.block_index * page_bytes});
+}
+
+StatusOr<history::WriteId> SimulatedArray::read_block(BlockAddress address) {
+  return run_io({OperationType::read, address.volume_id, address.block_index * page_bytes});
+}
+
+Status SimulatedArray::check_history() {
+  std::vector<const history::HistorySource*> histories;
+  for (const HostNode& host : hosts_) {
+    CHECK(host.is_idle());
+    histories.push_back(&host.get_history());
+  }
+  ASSIGN_OR_RETURN(const history::CheckResult result, history::check_histories(histories));
+  if (!result.has_passed()) {
+    simulation_.report_violation(
+        "{} (at {:.3f} ms)", to_string(result.violations.front()),
+        to_milliseconds(result.violations.front().time.time_since_epoch()));
+  }
+  return simulation_.get_verdict();
+}
+
+wire::ArrayConfig SimulatedArray::get_stored_config() const {
+  wire::ArrayConfig config;
+  CHECK(config.ParseFromString(get_reservation(system_volume_id).value));
+  return config;
+}
+
+const Reservation& SimulatedArray::get_reservation(VolumeId volume_id) const {
+  return enclosure_.get_stored_state().table.reservations.at(volume_id);
+}
+
+bool SimulatedArray::is_redundant() {
+  return std::ranges::all_of(controllers_, [](ControllerNode& controller) {
+    return controller.get_control_plane() != nullptr &&
+           controller.get_control_plane()->get_view().state == RedundancyState::redundant;
+  });
+}
+
+void SimulatedArray::update_intact_caches() {
+  for (ControllerNode& controller : controllers_) {
+    if (!controller.has_intact_cache() && is_redundant()) {
+      controller.mark_cache_intact();
+    }
+  }
+}
+
+bool SimulatedArray::may_destroy_cache(Slot slot) {
+  update_intact_caches();
+  return get_controller(get_partner(slot)).has_intact_cache();
+}
+
+bool SimulatedArray::is_service_expected() {
+  const auto can_serve = [this](ControllerNode& controller) {
+    const auto is_reachable = [&](auto& node) {
+      return network_.are_connected(controller.get_machine(), node.get_machine());
+    };
+    return controller.is_healthy() && controller.has_intact_cache() && is_reachable(enclosure_) &&
+           std::ranges::all_of(hosts_, is_reachable);
+  };
+  return enclosure_.is_healthy() && std::ranges::any_of(controllers_, can_serve);
+}
+
+void SimulatedArray::check_pauses() {
+  simulation_.schedule_event(poll_interval, [this] { check_pauses(); });
+  const Duration now = simulation_.get_time();
+  if (!is_service_expected()) {
+    last_outage_time_ = now;
+    return;
+  }
+  const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
+  for (HostNode& host : hosts_) {
+    host.visit_outstanding_io([&](const HostIo& io, Duration issue_time) {
+      const bool follows_failure =
+          last_settled_time_ <= failure_time || issue_time < last_settled_time_;
+      const Duration limit = follows_failure ? failure_pause_limit : planned_pause_limit;
+      if (now - std::max(issue_time, failure_time) > limit && simulation_.get_verdict().ok()) {
+        simulation_.report_violation("pause limit of {} s: {} issued {} at {:.3f} ms", limit / 1s,
+                                     host.get_machine().name, describe_io(io),
+                                     to_milliseconds(issue_time));
+      }
+    });
+  }
+}
+
+void SimulatedArray::pause_controller(Slot slot) {
+  simulation_.record_fault("pause {}", to_string(slot));
+  get_controller(slot).get_process()->pause();
+}
+
+void SimulatedArray::cut_link(Link link) {
+  const bool is_on_b = link == Link::enclosure_b || link == Link::hosts_b;
+  const Machine& controller = get_controller(is_on_b ? Slot::b : Slot::a).get_machine();
+  const auto cut_from = [&](const Machine& peer) {
+    simulation_.record_fault("cut {} <-> {}", controller.name, peer.name);
+    network_.cut_link(controller, peer);
+    network_.cut_link(peer, controller);
+  };
+  if (link == Link::mirror) {
+    cut_from(get_controller(Slot::b).get_machine());
+  } else if (link == Link::enclosure_a || link == Link::enclosure_b) {
+    cut_from(enclosure_.get_machine());
+  } else {
+    for (HostNode& host : hosts_) {
+      cut_from(host.get_machine());
+    }
+  }
+}
+
+void SimulatedArray::heal() {
+  simulation_.trace_event("heal");
+  network_.restore_all_links();
+  enclosure_.get_storage_faults() = {};
+  enclosure_.start();
+  enclosure_.get_process()->resume();
+  for (ControllerNode& controller : controllers_) {
+    controller.start();
+    controller.resume();
+  }
+}
+
+}  // namespace dyad::sim

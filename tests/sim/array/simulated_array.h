@@ -1,0 +1,91 @@
+// A whole array and its hosts in one thread. Functions that wait run the simulation meanwhile, and
+// fail as soon as any promise is broken: a host error, a second writer, an unexpected exit, or a
+// request that exceeds its pause limit. check_history() checks the data.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sim/array/controller_node.h"
+#include "sim/array/enclosure_node.h"
+#include "sim/array/host_node.h"
+
+namespace dyad::sim {
+
+// A block is one page here, whatever the volume's block size.
+struct BlockAddress {
+  VolumeId volume_id = 1;
+  uint64_t block_index = 0;
+};
+
+enum class Link : uint8_t { mirror, enclosure_a, enclosure_b, hosts_a, hosts_b };
+
+class SimulatedArray {
+ public:
+  using Predicate = absl::FunctionRef<bool()>;
+
+  // Boots the array, and waits until it has settled.
+  explicit SimulatedArray(ArrayOptions options);
+  ~SimulatedArray();
+
+  const ArrayOptions& get_options() const { return options_; }
+  Simulation& get_simulation() { return simulation_; }
+  Network& get_network() { return network_; }
+  EnclosureNode& get_enclosure() { return enclosure_; }
+  ControllerNode& get_controller(Slot slot) { return controllers_[to_index(slot)]; }
+  std::deque<HostNode>& get_hosts() { return hosts_; }
+
+  Status run_for(Duration duration);
+  // Tests `predicate` after every event. Fails with kDeadlineExceeded after `timeout`.
+  Status wait_until(Predicate predicate, Duration timeout = 2s);
+  // Tests `predicate` every 10 ms, for predicates that are too slow for wait_until.
+  Status poll_until(Predicate predicate, Duration timeout);
+  // Waits for a trace message, from now on, that contains `text`.
+  Status wait_for_message(std::string_view text, Duration timeout = 10s);
+  // Waits until the array is redundant and balanced, has no upgrade in progress, and every host
+  // has all its paths.
+  Status wait_until_settled();
+
+  // These three fail with kDeadlineExceeded after 2 s, and leave the request outstanding.
+  StatusOr<history::WriteId> run_io(const HostIo& io, size_t host_index = 0);
+  StatusOr<history::WriteId> write_block(BlockAddress address);
+  StatusOr<history::WriteId> read_block(BlockAddress address);
+  // Checks that every sector has been linearizable. No request may be outstanding.
+  Status check_history();
+
+  // These read the enclosure's durable state.
+  wire::ArrayConfig get_stored_config() const;
+  const Reservation& get_reservation(VolumeId volume_id) const;
+  Slot get_owner(VolumeId volume_id) const { return get_reservation(volume_id).holder_slot; }
+
+  // Returns whether both controllers report that the array is redundant.
+  bool is_redundant();
+  // Returns whether the partner of `slot` has kept its cache since the array was last redundant.
+  bool may_destroy_cache(Slot slot);
+  // Returns whether the pause limits apply: the enclosure is healthy, and so is a controller that
+  // has kept its cache since the array was last redundant, and reaches the enclosure and all hosts.
+  bool is_service_expected();
+
+  void pause_controller(Slot slot);
+  // Silently drops the link's packets in both directions.
+  void cut_link(Link link);
+  // Ends every fault, and starts every machine.
+  void heal();
+
+ private:
+  wire::ArrayConfig build_config();
+  void add_hosts(const wire::ArrayConfig& config);
+  std::string find_unsettled_cause();
+  void update_intact_caches();
+  void check_pauses();
+
+  ArrayOptions options_;
+  Simulation simulation_;
+  Network network_;
+  EnclosureNode enclosure_;
+  std::array<ControllerNode, 2> controllers_;
+  std::deque<HostNode> hosts_;
+  Duration last_outage_time_{};  // When is_service_expected() was last false.
+  Duration last_settled_time_{};
+};
+
+}  // namespace dyad::sim

@@ -1,0 +1,54 @@
+// Sparse drives with a volatile write cache.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/limits.h"
+#include "sim/runtime/random.h"
+#include "wire/extent.h"
+
+namespace dyad::sim {
+
+class SimulatedDrives {
+ public:
+  void read_range(const DriveRange& range, MutableBytes output) const;
+  void write_range(const DriveRange& range, Bytes data);
+  void zero_range(const DriveRange& range);
+
+  // Identifies the changes made so far.
+  uint64_t get_change_sequence() const { return change_sequence_; }
+  // Makes the drive's changes up to `change_sequence` durable.
+  void sync_drive(uint32_t drive_index, uint64_t change_sequence);
+  // Each unsynced change of each sector survives with probability `survival_percent`, and the
+  // result is durable. Returns the number of sectors that lost their latest contents.
+  size_t discard_write_cache(uint32_t drive_index, uint32_t survival_percent, Random& random);
+
+ private:
+  using SectorData = std::shared_ptr<std::array<std::byte, sector_bytes>>;  // Null means zeros.
+
+  struct Sector {
+    SectorData current;
+    SectorData durable;
+  };
+
+  struct Change {
+    uint64_t sequence;
+    Sector* sector;
+    SectorData data;
+  };
+
+  struct Drive {
+    std::map<uint64_t, Sector> sectors_by_offset;
+    std::vector<Change> unsynced_changes;
+  };
+
+  void change_sector(Drive& drive, Sector& sector, SectorData data);
+
+  std::array<Drive, drive_count> drives_;
+  uint64_t change_sequence_ = 0;
+};
+
+}  // namespace dyad::sim

@@ -1,0 +1,55 @@
+// The states that a campaign must reach. Each is recognized by a text in the run's trace.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+namespace dyad::sim {
+
+struct RareState {
+  std::string_view name;
+  std::string_view trace_text;
+};
+
+constexpr auto rare_states = std::to_array<RareState>({
+    {"takeover from a mirrored cache", "mirrored recovering checkpoint_lsn"},
+    {"takeover from the journal", "solo recovering checkpoint_lsn"},
+    {"interrupted takeover, mirrored", "mirrored recovering again"},
+    {"interrupted takeover, solo", "solo recovering again"},
+    {"eviction", "evicted="},
+    {"cutover", "cut_over="},
+    {"handover", "handed_over="},
+    {"fence refused or unanswered", "transaction failed (fenced"},
+    {"recovery record refused or unanswered", "transaction failed (recovered"},
+    {"eviction refused or unanswered", "transaction failed (evicted"},
+    {"cutover refused or unanswered", "transaction failed (cut_over"},
+    {"handover refused or unanswered", "transaction failed (handed_over"},
+    {"configuration change refused or unanswered", "transaction failed (configuration"},
+    {"volume deleted", "deleted="},
+    {"live controller fenced", "exits: fenced"},
+    {"controller isolated", "isolation began"},
+    {"isolation ended without a fence", "isolation ended"},
+    {"partner's mailbox stalled", "mailbox has stalled"},
+    {"partner drained", "the partner is drained"},
+    {"watchdog kill", "exits: watchdog"},
+    {"kill between two cache stores", "between two cache stores"},
+    {"kill inside a send", "inside a send"},
+    {"bytes delivered after their sender closed", "after their sender closed"},
+    {"unsynced sectors lost", "unsynced sectors are lost"},
+    {"torn journal record", "is torn"},
+    {"failed drive sync", "storage fails a sync"},
+    {"failed table commit", "storage fails a commit"},
+    {"failed destage", "a drive failed its destage"},
+    {"stale cache file", "it is stale"},
+    {"cache file with lost pages", "rebooted before it was synced"},
+    {"corrupt cache header", "its header is corrupt"},
+    {"corrupt cache metadata", "the cache file has lost records"},
+    {"corrupt record repaired", "repaired record"},
+    {"upgrade complete", "phase=complete"},
+    {"upgrade rolled back", "phase=rolled_back"},
+    {"defective image", "defective image"},
+    {"image fetched from the partner", "fetched firmware"},
+    {"spare converges", "phase=converging"},
+});
+
+}  // namespace dyad::sim

@@ -1,0 +1,184 @@
+#include "sim/campaign/seed_run.h"
+
+#include "sim/campaign/fault_injector.h"
+
+namespace dyad::sim {
+namespace {
+
+// Returns a value just below the limit of a 31-bit, 32-bit or 63-bit counter, or `usual_value`.
+uint64_t draw_counter_start(Random& random, uint64_t usual_value) {
+  return random.draw_percent(70)
+             ? usual_value
+             : (uint64_t{1} << random.choose_value({31, 32, 63})) - random.draw_between(1, 30);
+}
+
+ProcessOptions draw_process_options(Random& random, uint32_t min_reactor_count) {
+  return {.reactor_count = random.draw_between(min_reactor_count, min_reactor_count + 2),
+          .max_scheduling_delay = random.draw_duration(4us, 300us),
+          .preemption_permille = random.choose_value({0U, 5U, 30U})};
+}
+
+ControllerNodeOptions draw_controller_options(Random& random) {
+  // Milliseconds overflow 32 bits after 49 days, and nanoseconds overflow 54 bits after 208 days.
+  const auto uptime = random.choose_value<Duration>({1s, 1h, 1ms * (1LL << 32), 1ns * (1LL << 54)});
+  return {.process = draw_process_options(random, 2),
+          .tuning = {.solo_write_through = random.draw_percent(50),
+                     .resync_newest_first = random.draw_percent(50),
+                     .destage_threshold_percent = random.choose_value({5U, 50U, 90U})},
+          .battery_backed = random.draw_percent(75),
+          .clock_offset = uptime - 1s};
+}
+
+host::InitiatorOptions draw_host_options(Random& random) {
+  using enum host::PathPolicy;
+  return {.path_policy = random.choose_value({sticky, round_robin, all_paths}),
+          .io_queue_count = random.choose_value<uint16_t>({1, 1, 2}),
+          .queue_depth = random.choose_value<uint16_t>({4, 16}),
+          .has_header_digest = random.draw_percent(20),
+          .has_data_digest = random.draw_percent(20),
+          .keep_alive_timeout = random.choose_value({1s, 5s})};
+}
+
+ArrayOptions draw_array_options(Random& random) {
+  ArrayOptions options{
+      .network = {.max_delay = random.draw_duration(16us, 1ms),
+                  .delay_spike_permille = random.choose_value({0U, 2U, 20U}),
+                  .short_read_percent = random.choose_value({0U, 10U, 50U}),
+                  .window_bytes = random.choose_value({6 * kib, 32 * kib, 256 * kib})},
+      .enclosure = {.process = draw_process_options(random, 1),
+                    .max_storage_delay = random.draw_duration(50us, 8ms),
+                    .cached_read_percent = random.choose_value({0U, 50U, 100U}),
+                    .write_bytes_per_second =
+                        random.draw_percent(30) ? random.choose_value({2 * mib, 16 * mib}) : 0},
+      .controllers = {draw_controller_options(random), draw_controller_options(random)},
+      .volumes = std::vector<VolumeOptions>(random.draw_between(1, 4)),
+      .hosts = std::vector<host::InitiatorOptions>(random.draw_between(1, 3)),
+      .cache_bytes = random.choose_value({64 * kib, 192 * kib, 512 * kib}),
+      .shard_count = random.draw_between(1, 3),
+      .transfer_limit_bytes = random.choose_value<uint32_t>({8 * kib, 16 * kib, 32 * kib}),
+      .initial_lsn = draw_counter_start(random, 0),
+      .initial_generation = draw_counter_start(random, 1)};
+  for (VolumeOptions& volume : options.volumes) {
+    volume = {.size_bytes = random.choose_value({32 * kib, 64 * kib, 128 * kib, 320 * kib}),
+              .block_bytes = random.draw_percent(75) ? sector_bytes : page_bytes};
+  }
+  for (host::InitiatorOptions& host : options.hosts) {
+    host = draw_host_options(random);
+  }
+  return options;
+}
+
+WorkloadOptions draw_workload_options(Random& random) {
+  return {.read_percent = random.choose_value({15U, 40U, 70U}),
+          .zeroing_percent = random.choose_value({0U, 5U, 25U}),
+          .hot_percent = random.choose_value({10U, 50U, 95U}),
+          .hot_page_count = random.draw_between(1, 4),
+          .max_length_bytes = random.choose_value<uint32_t>({4 * kib, 12 * kib, 40 * kib}),
+          .random_path_percent = random.choose_value({0U, 20U, 100U}),
+          .burst_depth = random.draw_between(2, 12),
+          .max_think_time = random.draw_duration(20us, 5ms)};
+}
+
+class SeedRun {
+ public:
+  explicit SeedRun(SimulatedArray& array)
+      : array_(array),
+        random_(array.get_simulation().get_random()),
+        workload_(array, draw_workload_options(random_)),
+        injector_(array, workload_) {}
+
+  Status run_episodes() {
+    RETURN_IF_ERROR(injector_.heal());
+    for (uint32_t count = random_.draw_between(2, 4); count > 0; --count) {
+      RETURN_IF_ERROR(run_episode());
+    }
+    if (random_.draw_percent(20)) {
+      RETURN_IF_ERROR(run_corruption_episode());
+    }
+    return workload_.stop_and_verify();
+  }
+
+ private:
+  Status run_episode() {
+    workload_.start();
+    workload_.start_burst(random_.choose_value({20U, 60U, 60U, 300U}));
+    RETURN_IF_ERROR(array_.run_for(random_.draw_duration(500us, 100ms)));
+    for (uint32_t count = random_.draw_between(1, 6); count > 0; --count) {
+      injector_.inject_fault();
+      RETURN_IF_ERROR(wait_for_next_fault());
+    }
+    if (random_.draw_percent(40)) {
+      injector_.leave_one_survivor();
+    }
+    injector_.cancel_repairs();
+    // New writes would hide lost ones before they are read.
+    workload_.stop();
+    RETURN_IF_ERROR(array_.run_for(40ms));
+    if (array_.is_service_expected()) {
+      RETURN_IF_ERROR(workload_.read_all_volumes());
+      workload_.start();
+    }
+    RETURN_IF_ERROR(injector_.heal());
+    workload_.stop();
+    return workload_.read_all_volumes();
+  }
+
+  // Returns shortly after a random step of the recovery, under load. Every step of a takeover,
+  // resync, handover or upgrade is traced, and every step of a checkpoint reaches the storage.
+  Status wait_for_next_fault() {
+    const bool counts_storage_steps = random_.draw_percent(30);
+    const auto count_steps = [&] {
+      return array_.get_simulation().get_trace().size() +
+             (counts_storage_steps ? array_.get_enclosure().get_storage_step_count() : 0);
+    };
+    workload_.start_burst(random_.draw_between(5, 40));
+    for (uint32_t count = random_.draw_between(0, random_.choose_value({3U, 10U, 30U})); count > 0;
+         --count) {
+      const uint64_t step_count = count_steps();
+      if (!array_.wait_until([&] { return count_steps() > step_count; }, 500ms).ok()) {
+        break;
+      }
+      workload_.start_burst(count <= 3 ? 16 : 3);
+    }
+    workload_.start_burst(16);
+    return array_.run_for(random_.draw_duration(4us, 8ms));
+  }
+
+  // A corrupt record has one good copy until it is repaired, which nothing outside the controller
+  // can observe. So no other fault follows.
+  Status run_corruption_episode() {
+    workload_.start();
+    workload_.start_burst(60);
+    RETURN_IF_ERROR(array_.run_for(random_.draw_duration(2ms, 50ms)));
+    array_.get_controller(random_.choose_element(all_slots))
+        .corrupt_cache(random_.draw_between(1, 8));
+    return injector_.heal();
+  }
+
+  SimulatedArray& array_;
+  Random& random_;
+  Workload workload_;
+  FaultInjector injector_;
+};
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
+  Random option_random(~seed);
+  ArrayOptions options = draw_array_options(option_random);
+  options.seed = seed;
+  options.trace_level = trace_level;
+  SimulatedArray array(std::move(options));
+  const Simulation& simulation = array.get_simulation();
+
+  SeedResult result{.verdict = SeedRun(array).run_episodes(),
+                    .digest = simulation.get_digest(),
+                    .simulated_time = simulation.get_time(),
+                    .fault_count = simulation.count_messages("fault: ")};
+  for (size_t index = 0; index < rare_states.size(); ++index) {
+    result.reached_states[index] = simulation.count_messages(rare_states[index].trace_text) > 0;
+  }
+  return result;
+}
+
+}  // namespace dyad::sim

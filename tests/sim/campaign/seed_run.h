@@ -1,0 +1,22 @@
+#pragma once
+
+#include <bitset>
+
+#include "sim/campaign/rare_states.h"
+#include "sim/runtime/simulation.h"
+
+namespace dyad::sim {
+
+struct SeedResult {
+  Status verdict;
+  uint32_t digest = 0;
+  Duration simulated_time{};
+  uint64_t fault_count = 0;
+  std::bitset<rare_states.size()> reached_states;
+};
+
+// Runs a random array under a random workload through several episodes. An episode injects a chain
+// of faults, reads everything if the array must still serve, heals, and waits until it has settled.
+SeedResult run_seed(uint64_t seed, TraceLevel trace_level);
+
+}  // namespace dyad::sim
