@@ -1,0 +1,209 @@
+"""The commands that operate an array, and its management API, on real processes."""
+
+import http.client
+import json
+import ssl
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+from lab_harness import CURRENT_IMAGE, DYAD, run_program
+
+HOST_NQN = "nqn.2025-01.com.example:db1"
+
+
+def run_json(lab, *arguments):
+    return json.loads(lab.run_command(*arguments, "--json").stdout)
+
+
+def expect_failure(lab, expected_text, *arguments):
+    result = lab.run_command(*arguments, check=False)
+    assert result.returncode in (1, 2), arguments
+    assert expected_text in result.stderr, arguments
+    return result
+
+
+def list_volume_names(lab):
+    return [volume["name"] for volume in run_json(lab, "volume", "list")["volumes"]]
+
+
+def get_firmware_versions(lab):
+    return [controller["firmware"] for controller in lab.get_status()["controllers"]]
+
+
+def send_request(lab, slot, method, path, body=None, headers=None):
+    """Returns the HTTP status and document, from a client that checks the certificate's names."""
+    profile = tomllib.loads((lab.directory / "profile.toml").read_text())
+    context = ssl.create_default_context(cafile=lab.directory / profile["certificate_file"])
+    token = (lab.directory / profile["token_file"]).read_text().strip()
+    address = profile["controller"][slot]["management_address"]
+    headers = {"Authorization": f"Bearer {token}"} | (headers or {})
+    with closing(http.client.HTTPSConnection(address, context=context, timeout=60)) as connection:
+        connection.request(method, path, body and json.dumps(body), headers)
+        response = connection.getresponse()
+        return response.status, json.load(response)
+
+
+def test_new_volume_keeps_its_data_through_a_resize_and_a_move(lab):
+    lab.create()
+    volume = run_json(lab, "volume", "create", "ledger", "--size", "8MiB", "--owner", "b")
+    assert (volume["owner"], volume["nsid"], volume["lun"]) == ("b", 5, 4)
+    lab.run_command("host", "add", "db1", "--nqn", HOST_NQN)
+    assert run_json(lab, "host", "map", "db1", "ledger")["volumes"] == ["ledger"]
+    write_history = lab.run_job("write", "rw=write bs=64k", "--host-nqn", HOST_NQN)
+    # The next volume takes the adjacent space, so the resize adds a second extent.
+    lab.run_command("volume", "create", "next", "--size", "1MiB", "--block-size", "512")
+
+    assert run_json(lab, "volume", "resize", "ledger", "--size", "32MiB")["size_bytes"] == 32 << 20
+    assert run_json(lab, "volume", "move", "ledger", "a")["owner"] == "a"
+
+    read_history = lab.run_job("read", "rw=read bs=64k size=32m", "--host-nqn", HOST_NQN)
+    run_program(DYAD, "check", write_history, read_history)
+
+
+def test_mapped_volume_is_deleted_only_after_unmap_or_with_force(lab):
+    lab.create()
+    lab.run_command("host", "add", "db1", "--nqn", HOST_NQN)
+    lab.run_command("host", "map", "db1", "vol1", "vol2", "vol3")
+    expect_failure(lab, "mapped to host 'db1'", "volume", "delete", "vol1")
+
+    lab.run_command("host", "unmap", "db1", "vol1")
+    lab.run_command("volume", "delete", "vol1")
+    lab.run_command("volume", "delete", "vol2", "--force")
+
+    assert list_volume_names(lab) == ["vol3", "vol4"]
+    assert lab.run_command("host", "list").stdout.split()[-1] == "vol3"
+    lab.run_command("host", "remove", "db1")
+    assert run_json(lab, "host", "list") == {"hosts": []}
+
+
+def test_bad_command_names_its_cause_and_changes_nothing(lab, tmp_path):
+    lab.create(host_nqn=HOST_NQN)
+    volumes, hosts = run_json(lab, "volume", "list"), run_json(lab, "host", "list")
+    expected_errors = {
+        "volume": "a subcommand is required",
+        "volume make v": "unexpected argument 'make'",
+        "volume create v": "--size is required",
+        "volume create v --size large": "invalid size 'large'",
+        "volume create v --size 65TiB": "at most 64 TiB",
+        "volume create v --size 1GiB --block-size 1024": "invalid block size 1024",
+        "volume create ../v --size 1GiB": "invalid volume name '../v'",
+        "volume create vol1 --size 1GiB": "volume 'vol1' already exists",
+        "volume resize vol1 --size 1MiB": "cannot shrink",
+        "volume move vol1 c": "invalid controller slot 'c'",
+        "volume delete vol9": "volume 'vol9' does not exist",
+        "host add db1 --nqn db1": "invalid nqn 'db1'",
+        f"host add db1 --nqn {HOST_NQN}": "already belongs to host 'host1'",
+        "host map db9 vol1": "host 'db9' does not exist",
+        "host unmap host1": "volume names or --all",
+        "host unmap host1 vol1 vol9": "volume 'vol9' does not exist",
+        "controller drain both": "invalid controller slot 'both'",
+        "upgrade start missing.img": "cannot open missing.img",
+        "upgrade rollback": "no upgrade to roll back",
+        "upgrade pause": "no upgrade or rollback is in progress",
+    }
+    for command, expected_text in expected_errors.items():
+        expect_failure(lab, expected_text, *command.split())
+    truncated_image = tmp_path / "truncated.img"
+    truncated_image.write_bytes(CURRENT_IMAGE.read_bytes()[:-1])
+    expect_failure(lab, "image", "upgrade", "start", truncated_image)
+
+    assert (run_json(lab, "volume", "list"), run_json(lab, "host", "list")) == (volumes, hosts)
+    assert run_json(lab, "upgrade", "status")["phase"] == "none"
+
+
+def test_drained_controller_can_be_replaced_with_no_single_copy_data(lab):
+    lab.create()
+    write_history = lab.run_job("write", "rw=write bs=64k size=16m")
+
+    assert run_json(lab, "controller", "drain", "a")["safe_to_remove"]
+    expect_failure(lab, "controller a is drained", "controller", "drain", "b")
+    expect_failure(lab, "it is drained", "volume", "move", "vol1", "a")
+    lab.inject_fault("kill", "a")
+    status = lab.get_status()
+    assert (status["state"], status["single_copy_bytes"]) == ("solo", 0)
+    assert {volume["owner"] for volume in status["volumes"]} == {"b"}
+
+    lab.inject_fault("replace", "a")
+    lab.wait_for_status(lambda status: status["controllers"][0]["serving"], "the replacement")
+    lab.run_command("controller", "rejoin", "a")
+    assert lab.get_status()["state"] == "redundant"
+    run_program(DYAD, "check", write_history, lab.run_job("read", "rw=read bs=64k"))
+
+
+def test_commands_work_while_a_controller_is_paused(lab):
+    lab.create()
+    lab.inject_fault("pause", "a")
+
+    assert run_json(lab, "volume", "create", "ledger", "--size", "1GB")["owner"] == "b"
+
+    assert "Controller a is offline" in lab.wait_for_state("solo")["cause"]
+    assert "remedy: Restart or replace controller a" in lab.run_command("status").stdout
+    expect_failure(lab, "controller a is offline", "controller", "drain", "b")
+
+
+def test_status_prints_a_document_and_fails_when_no_controller_answers(lab):
+    lab.create()
+    lab.inject_fault("kill", "both")
+
+    status = json.loads(expect_failure(lab, "cannot reach the array", "status", "--json").stdout)
+
+    assert status["state"] == "offline"
+    assert [controller["online"] for controller in status["controllers"]] == [False, False]
+
+
+def test_change_is_refused_while_the_enclosure_is_down(lab):
+    lab.create()
+    lab.inject_fault("kill", "enclosure")
+    assert "cannot reach the enclosure" in lab.wait_for_state("offline")["cause"]
+
+    expect_failure(lab, "nothing was changed", "volume", "delete", "vol1")
+
+    lab.inject_fault("restart", "enclosure")
+    lab.wait_until_balanced()
+    assert "vol1" in list_volume_names(lab)
+
+
+def test_concurrent_changes_are_each_applied_once_across_a_takeover(lab):
+    lab.create()
+    names = [f"new{index:02}" for index in range(40)]
+
+    with ThreadPoolExecutor(4) as pool:
+        results = pool.map(lambda name: run_json(lab, "volume", "create", name, "--size=1M"), names)
+        lab.wait_for_status(lambda status: len(status["volumes"]) >= 8, "the first changes")
+        lab.inject_fault("kill", "a")
+        assert sorted(volume["nsid"] for volume in results) == list(range(5, 45))
+
+    assert sorted(list_volume_names(lab)[4:]) == names
+
+
+def test_partner_recognizes_a_request_id_after_a_takeover(lab):
+    lab.create()
+    request = ("POST", "/v1/volumes", {"name": "ledger", "size_bytes": 4096})
+    assert send_request(lab, "a", *request, {"Authorization": "Bearer wrong"})[0] == 401
+    assert send_request(lab, "a", *request, {"Idempotency-Key": "1"})[0] == 200
+    lab.inject_fault("kill", "a")
+    lab.wait_for_state("solo")
+
+    assert send_request(lab, "b", *request, {"Idempotency-Key": "1"})[1]["id"] == 5
+    assert send_request(lab, "b", *request, {"Idempotency-Key": "2"})[0] == 409
+
+
+def test_upgrade_can_be_paused_resumed_activated_and_rolled_back(lab):
+    lab.create(firmware="previous")
+    old_version = get_firmware_versions(lab)[0]
+    new_version = run_json(lab, "upgrade", "check", CURRENT_IMAGE)["image"]["version"]
+    assert new_version != old_version
+
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller", "b", "--wait")
+    assert get_firmware_versions(lab) == [old_version, new_version]
+    expect_failure(lab, "same firmware", "upgrade", "activate")
+
+    upgrade = run_json(lab, "upgrade", "start", CURRENT_IMAGE, "--pause-at", "restart", "--wait")
+    assert (upgrade["paused"], upgrade["step"], upgrade["controller"]) == (True, "restart", "a")
+    lab.run_command("upgrade", "resume")
+    assert run_json(lab, "upgrade", "start", CURRENT_IMAGE, "--wait")["phase"] == "complete"
+    assert not run_json(lab, "upgrade", "activate")["on_trial"]
+
+    lab.run_command("upgrade", "rollback", "--wait")
+    assert get_firmware_versions(lab) == [old_version, old_version]
