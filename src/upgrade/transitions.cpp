@@ -204,10 +204,11 @@ std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts
 bool is_join_stalled(const ArrayView& view) {
   const State& state = view.config->upgrade();
   const Slot slot = get_current_slot(state);
-  return state.step() == State::REJOIN && view.state == RedundancyState::solo &&
-         view.enclosure_reachable && are_both_images_known(view) &&
-         runs_image(view, slot, state.target()) && count_owned_volumes(view, slot) == 0 &&
-         !get_slot_config(view, slot).drained();
+  // A converging spare is exempt: it may still be allocating its cache file.
+  return state.operation() == State::UPGRADE && state.step() == State::REJOIN &&
+         view.state == RedundancyState::solo && view.enclosure_reachable &&
+         are_both_images_known(view) && runs_image(view, slot, state.target()) &&
+         count_owned_volumes(view, slot) == 0 && !get_slot_config(view, slot).drained();
 }
 
 void begin_operation(const ArrayView& view, State::Operation operation, Step pause_step,
