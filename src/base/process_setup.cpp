@@ -29,6 +29,17 @@ void raise_descriptor_limit() {
   }
 }
 
+Status bind_to_cpus(uint32_t first_cpu, uint32_t cpu_count) {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  for (uint32_t cpu = first_cpu; cpu < first_cpu + cpu_count; ++cpu) {
+    CPU_SET(cpu, &cpus);
+  }
+  return ::sched_setaffinity(0, sizeof(cpus), &cpus) == 0
+             ? Status()
+             : make_errno_error(fmt::format("cannot run on CPU {}", first_cpu));
+}
+
 void raise_thread_priority() {
   constexpr int nice_value = -10;
   const sched_param parameters{};

@@ -91,6 +91,7 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
                  &Options::event_duration, parse_duration);
   set.add_flag("--uniform-writes", "Issue only writes, without skew", &Options::has_uniform_writes,
                true);
+  set.add_flag("--dedicated-cpus", "As for 'lab up'", &Options::has_dedicated_cpus, true);
   set.add_flag("--no-fill", "Do not fill the cache before each event", &Options::fills_cache,
                false);
   set.add_option("--cores", "As for 'lab up'", &Options::core_count, parse_count<max_core_count>);

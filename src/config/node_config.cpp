@@ -20,6 +20,25 @@ uint32_t get_core_count(const TomlTable& file) {
   return static_cast<uint32_t>(file.get_integer("cores", 1, max_core_count, default_count));
 }
 
+Duration get_poll_duration(const TomlTable& file) {
+  const Duration duration = file.get_duration("poll_duration", 0us);
+  if (duration > 1s) {
+    file.reject_value("poll_duration", "expected a duration of at most 1s");
+  }
+  return duration;
+}
+
+std::optional<uint32_t> get_first_cpu(const TomlTable& file) {
+  if (!file.contains("first_cpu")) {
+    return std::nullopt;
+  }
+  return file.get_integer("first_cpu", 0, CPU_SETSIZE - 1);
+}
+
+std::string format_first_cpu_line(std::optional<uint32_t> first_cpu) {
+  return first_cpu ? fmt::format("first_cpu = {}\n", *first_cpu) : "";
+}
+
 // Returns the line that sets `key`, or no line if `value` is empty.
 std::string format_string_line(std::string_view key, std::string_view value) {
   return value.empty() ? "" : fmt::format("{} = {}\n", key, format_toml_string(value));
@@ -58,10 +77,8 @@ StatusOr<ControllerConfig> load_controller_config(const std::string& path) {
       .resync_newest_first = file.get_bool("resync_newest_first", defaults.resync_newest_first),
       .destage_threshold_percent = static_cast<uint32_t>(file.get_integer(
           "destage_threshold_percent", 0, 100, defaults.destage_threshold_percent)),
-      .poll_duration = file.get_duration("poll_duration", defaults.poll_duration)};
-  if (config.poll_duration > 1s) {
-    file.reject_value("poll_duration", "expected a duration of at most 1s");
-  }
+      .poll_duration = get_poll_duration(file),
+      .first_cpu = get_first_cpu(file)};
   if (config.failure_timeout < 10ms || config.failure_timeout > 60s) {
     file.reject_value("failure_timeout", "expected a duration from 10ms to 60s");
   }
@@ -84,7 +101,8 @@ Status save_controller_config(const std::string& path, const ControllerConfig& c
       fmt::format("solo_write_through = {}\n", config.solo_write_through) +
       fmt::format("resync_newest_first = {}\n", config.resync_newest_first) +
       fmt::format("destage_threshold_percent = {}\n", config.destage_threshold_percent) +
-      format_duration_line("poll_duration", config.poll_duration);
+      format_duration_line("poll_duration", config.poll_duration) +
+      format_first_cpu_line(config.first_cpu);
   return write_file_atomically(path, text, config_file_mode);
 }
 
@@ -99,7 +117,9 @@ StatusOr<EnclosureConfig> load_enclosure_config(const std::string& path) {
       .write_rate = file.get_size("write_rate", defaults.write_rate),
       .cores = get_core_count(file),
       .io_backend = file.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
-      .write_audit_file = file.get_path("write_audit_file", "")};
+      .write_audit_file = file.get_path("write_audit_file", ""),
+      .poll_duration = get_poll_duration(file),
+      .first_cpu = get_first_cpu(file)};
   if (config.drive_size < mib) {
     file.reject_value("drive_size", "expected at least 1MiB");
   }
@@ -115,7 +135,9 @@ Status save_enclosure_config(const std::string& path, const EnclosureConfig& con
                            fmt::format("write_rate = {}\n", config.write_rate) +
                            fmt::format("cores = {}\n", config.cores) +
                            format_string_line("io_backend", to_string(config.io_backend)) +
-                           format_string_line("write_audit_file", config.write_audit_file);
+                           format_string_line("write_audit_file", config.write_audit_file) +
+                           format_duration_line("poll_duration", config.poll_duration) +
+                           format_first_cpu_line(config.first_cpu);
   return write_file_atomically(path, text, config_file_mode);
 }
 

@@ -35,6 +35,8 @@ struct ControllerConfig {
   uint32_t destage_threshold_percent = 50;
   // How long an idle reactor polls before it sleeps: see create_event_loop.
   Duration poll_duration = 0us;
+  // If set, the I/O reactors are bound to consecutive CPUs from this one on.
+  std::optional<uint32_t> first_cpu;
 
   bool operator==(const ControllerConfig&) const = default;
 };
@@ -48,6 +50,8 @@ struct EnclosureConfig {
   uint32_t cores = 1;              // As in ControllerConfig.
   IoBackend io_backend = IoBackend::automatic;
   std::string write_audit_file;  // Empty disables the audit.
+  Duration poll_duration = 0us;  // These two are as in ControllerConfig.
+  std::optional<uint32_t> first_cpu;
 
   bool operator==(const EnclosureConfig&) const = default;
 };

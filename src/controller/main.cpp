@@ -91,7 +91,7 @@ Status run_controller(const std::string& config_path) {
   auto controller = std::make_unique<Controller>(std::move(options));
   const auto signal_watch =
       control_loop->watch_readable(signals.get(), [&] { control_loop->stop(); });
-  io_loops->start();
+  io_loops->start(config.first_cpu);
   raise_thread_priority();
   control_loop->run();
 

@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/process_setup.h"
 #include "base/version.h"
 #include "config/node_config.h"
 #include "enclosure/drive_directory.h"
@@ -30,8 +31,9 @@ Status run_enclosure(const std::string& config_path) {
   ASSIGN_OR_RETURN(const std::string secret, read_secret_file(config.secret_file));
   ASSIGN_OR_RETURN(const auto control_loop,
                    EventLoopGroup::create("control", 1, config.io_backend));
-  ASSIGN_OR_RETURN(const auto drive_loops,
-                   EventLoopGroup::create("drive", config.cores, config.io_backend));
+  ASSIGN_OR_RETURN(
+      const auto drive_loops,
+      EventLoopGroup::create("drive", config.cores, config.io_backend, config.poll_duration));
   ASSIGN_OR_RETURN(const DriveDirectory directory,
                    open_drive_directory(config.drive_directory, config.drive_size));
   std::unique_ptr<WriteAudit> write_audit;
@@ -50,7 +52,8 @@ Status run_enclosure(const std::string& config_path) {
   log_info("serving {} on {} with cores={} io_backend={}", config.drive_directory,
            to_string(server->get_endpoint()), config.cores,
            to_string(control_loop->get_loop(0).get_backend()));
-  drive_loops->start();
+  drive_loops->start(config.first_cpu);
+  control_loop->get_loop(0).post(raise_thread_priority);
   control_loop->start();
 
   int signal_number = 0;

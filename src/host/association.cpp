@@ -124,10 +124,10 @@ void Association::tick() {
   }
 }
 
-void Association::send_keep_alive() {
+void Association::send_keep_alive(QueuePair::OnCompletion on_completion) {
   keep_alive_time_ = reactor_.get_time() + options_.keep_alive_timeout / 2;
   queues_[0]->submit_command({.opcode = static_cast<uint8_t>(nvme::AdminOpcode::keep_alive)}, {},
-                             true, [](const nvme::Completion&) {});
+                             true, std::move(on_completion));
 }
 
 }  // namespace dyad::host

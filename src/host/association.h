@@ -33,6 +33,7 @@ class Association {
   Task<nvme::Completion> try_admin_command(nvme::Command command, MutableBytes data = {});
   // Returns the command's result, and fails the association if the command fails.
   Task<uint64_t> run_admin_command(nvme::Command command, MutableBytes data = {});
+  void send_keep_alive(QueuePair::OnCompletion on_completion = [](const nvme::Completion&) {});
   void fail(const Status& cause);
   void disconnect();
 
@@ -44,7 +45,6 @@ class Association {
     return run_admin_command(std::bit_cast<nvme::Command>(command));
   }
   void tick();
-  void send_keep_alive();
 
   Reactor& reactor_;
   const Endpoint portal_;

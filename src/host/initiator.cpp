@@ -30,10 +30,12 @@ Initiator::Initiator(Reactor& reactor, InitiatorOptions options)
 Initiator::~Initiator() = default;
 
 void Initiator::create_paths() {
+  // A silent controller's other port would cost a retry a second timeout.
+  const auto probe_paths = [this] { std::ranges::for_each(paths_, &Path::probe_controller); };
   for (const Endpoint& portal : options_.portals) {
     paths_.push_back(std::make_unique<Path>(
         reactor_, options_, portal, [this] { handle_path_change(); },
-        [this](Request& request) { dispatch(request); }));
+        [this](Request& request) { dispatch(request); }, probe_paths));
   }
 }
 

@@ -9,22 +9,26 @@ namespace dyad::host {
 class Path : public Association {
  public:
   // `on_change` runs when liveness, namespaces or ANA states change. `on_retry` gets a request that
-  // needs another command.
+  // needs another command. `on_timeout` runs before the requests of a silent path are retried.
   Path(Reactor& reactor, const InitiatorOptions& options, const Endpoint& portal,
-       Callback<void()> on_change, Callback<void(Request&)> on_retry)
+       Callback<void()> on_change, Callback<void(Request&)> on_retry, Callback<void()> on_timeout)
       : Association(reactor, options, portal, options.subsystem_nqn),
         on_change_(std::move(on_change)),
-        on_retry_(std::move(on_retry)) {}
+        on_retry_(std::move(on_retry)),
+        on_timeout_(std::move(on_timeout)) {}
 
   bool is_live() const { return is_live_; }
   PathStatus get_status() const;
   // Returns the result of the latest scan, which outlasts a failure.
   const std::vector<Namespace>& get_namespaces() const { return namespaces_; }
   nvme::AnaState get_ana_state(uint32_t nsid) const {
-    return is_live_ && nsid < ana_states_.size() ? ana_states_[nsid] : nvme::AnaState::inaccessible;
+    return is_live_ && !is_probing_ && nsid < ana_states_.size() ? ana_states_[nsid]
+                                                                 : nvme::AnaState::inaccessible;
   }
 
   void submit_request(Request& request);
+  // Makes the path unusable until it has answered a new Keep Alive.
+  void probe_controller();
 
  private:
   Task<> use_controller() override;
@@ -43,12 +47,14 @@ class Path : public Association {
 
   Callback<void()> on_change_;
   Callback<void(Request&)> on_retry_;
+  Callback<void()> on_timeout_;
   nvme::IdentifyController controller_;
   uint32_t queue_depth_ = 0;
   std::vector<Namespace> namespaces_;
   std::vector<nvme::AnaState> ana_states_;  // Indexed by nsid.
   std::vector<RequestQueue> backlogs_;      // For each I/O queue, what exceeds its depth.
   bool is_live_ = false;
+  bool is_probing_ = false;
   bool needs_scan_ = false;
   bool needs_ana_log_ = false;
   Callback<void()> resume_event_loop_;

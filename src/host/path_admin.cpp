@@ -142,9 +142,23 @@ void Path::wake_event_loop() {
   }
 }
 
+void Path::probe_controller() {
+  if (is_live_ && !std::exchange(is_probing_, true)) {
+    send_keep_alive([this](const nvme::Completion&) {
+      is_probing_ = false;
+      on_change_();
+    });
+  }
+}
+
 void Path::handle_failure() {
+  is_probing_ = false;
   resume_event_loop_ = nullptr;
-  reset_count_ += std::exchange(is_live_, false) ? 1 : 0;
+  const bool was_live = std::exchange(is_live_, false);
+  reset_count_ += was_live ? 1 : 0;
+  if (was_live && absl::IsDeadlineExceeded(get_last_error())) {
+    on_timeout_();
+  }
   for (RequestQueue& backlog : backlogs_) {
     while (Request* request = backlog.pop()) {
       on_retry_(*request);

@@ -64,7 +64,8 @@ class EventLoopGroup {
   std::vector<Reactor*> get_reactors() const;
 
   // Call it at most once. The threads inherit the caller's signal mask.
-  void start();
+  // With `first_cpu`, each thread is bound to a CPU of its own, counting from that one.
+  void start(std::optional<uint32_t> first_cpu = std::nullopt);
   // Stops the loops and joins their threads. Call it from a thread outside the group.
   void stop();
 

@@ -1,6 +1,8 @@
 #include <pthread.h>
 
 #include "base/check.h"
+#include "base/log.h"
+#include "base/process_setup.h"
 #include "io/event_loop.h"
 
 namespace dyad {
@@ -26,12 +28,16 @@ std::vector<Reactor*> EventLoopGroup::get_reactors() const {
   return reactors;
 }
 
-void EventLoopGroup::start() {
+void EventLoopGroup::start(std::optional<uint32_t> first_cpu) {
   CHECK(threads_.empty());
   for (size_t index = 0; index < loops_.size(); ++index) {
-    threads_.emplace_back([this, index] {
+    threads_.emplace_back([this, index, first_cpu] {
       // Linux limits a thread's name to 15 characters.
       ::pthread_setname_np(::pthread_self(), fmt::format("{:.11}-{}", name_, index).c_str());
+      if (const Status status = first_cpu ? bind_to_cpus(*first_cpu + index, 1) : Status();
+          !status.ok()) {
+        log_warning("{}", get_message(status));
+      }
       loops_[index]->run();
     });
   }

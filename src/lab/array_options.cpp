@@ -52,7 +52,8 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .host_iqns = table.contains("host_iqn") ? table.get_strings("host_iqn") : defaults.host_iqns,
       .firmware_path = read_firmware_path(table, defaults.firmware_path),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
-      .io_backend = table.get_parsed("io_backend", parse_io_backend, defaults.io_backend)};
+      .io_backend = table.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
+      .has_dedicated_cpus = table.get_bool("dedicated_cpus", defaults.has_dedicated_cpus)};
 }
 
 std::vector<std::string> format_array_options(const ArrayOptions& options) {
@@ -68,7 +69,8 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           "host_iqn = " + format_toml_strings(options.host_iqns),
           format_path_line("firmware", options.firmware_path),
           fmt::format("link_faults = {}", options.has_link_faults),
-          "io_backend = " + format_toml_string(to_string(options.io_backend))};
+          "io_backend = " + format_toml_string(to_string(options.io_backend)),
+          fmt::format("dedicated_cpus = {}", options.has_dedicated_cpus)};
 }
 
 }  // namespace dyad::lab

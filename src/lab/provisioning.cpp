@@ -54,6 +54,15 @@ StatusOr<wire::FirmwareImage> install_firmware(const ArrayLayout& layout) {
 
 Status write_node_configs(const ArrayLayout& layout) {
   const ArrayOptions& options = layout.options;
+  if (options.get_dedicated_cpu_count() >= std::thread::hardware_concurrency()) {
+    return make_input_error("dedicated CPUs with cores={} need more than {} CPUs",
+                            options.core_count, options.get_dedicated_cpu_count());
+  }
+  const Duration poll_duration = options.has_dedicated_cpus ? 300us : 0us;
+  const auto get_first_cpu = [&](size_t node_index) {
+    return options.has_dedicated_cpus ? std::optional<uint32_t>(node_index * options.core_count)
+                                      : std::nullopt;
+  };
   for (const Slot slot : all_slots) {
     const ControllerConfig config{
         .slot = slot,
@@ -64,7 +73,9 @@ Status write_node_configs(const ArrayLayout& layout) {
         .cores = options.core_count,
         .io_backend = options.io_backend,
         .firmware_directory = ArrayLayout::get_firmware_directory(slot),
-        .trusted_key_files = layout.list_trusted_key_paths()};
+        .trusted_key_files = layout.list_trusted_key_paths(),
+        .poll_duration = poll_duration,
+        .first_cpu = get_first_cpu(to_index(slot))};
     RETURN_IF_ERROR(save_controller_config(layout.get_config_path(to_node(slot)), config));
   }
   if (options.has_link_faults) {
@@ -78,7 +89,9 @@ Status write_node_configs(const ArrayLayout& layout) {
                                 .write_rate = options.drive_write_rate,
                                 .cores = options.core_count,
                                 .io_backend = options.io_backend,
-                                .write_audit_file = std::string(write_audit_file_name)});
+                                .write_audit_file = std::string(write_audit_file_name),
+                                .poll_duration = poll_duration,
+                                .first_cpu = get_first_cpu(all_slots.size())});
 }
 
 StatusOr<Credentials> write_credentials(const ArrayLayout& layout) {

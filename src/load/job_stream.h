@@ -15,11 +15,7 @@ class JobStream {
             const AccessPattern& pattern, uint32_t stream_index, uint64_t seed);
 
   void start(TimePoint now);
-  // Arrivals that are already due are still issued.
-  void stop() {
-    end_time_ = std::min(end_time_, reactor_.get_time());
-    issue_due_requests();
-  }
+  void stop_issuing();
 
   bool is_finished() const { return !is_issuing_ && requests_.get_used_count() == 0; }
   // Returns when it stopped scheduling operations, or TimePoint::max().
@@ -40,7 +36,6 @@ class JobStream {
   void issue_request(host::OperationType type, const BlockRange& range, TimePoint scheduled_time,
                      TimePoint now);
   void finish_request(StreamRequest& request);
-  void stop_issuing();
 
   Reactor& reactor_;
   VerifyingIssuer& issuer_;

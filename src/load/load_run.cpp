@@ -124,7 +124,7 @@ class LoadRun {
     while (signal_count_ < 2 && !std::ranges::all_of(group, is_over)) {
       run_loop_briefly();
       if (signal_count_ > 0) {
-        std::ranges::for_each(group, &JobStream::stop);
+        std::ranges::for_each(group, &JobStream::stop_issuing);
       }
       RETURN_IF_ERROR(advance_watermark(issuer_->get_watermark()));
     }

@@ -42,6 +42,7 @@ drive_write_rate = "{drive_megabytes}MB"
 cache_dir = {data_directory}
 drive_dir = {data_directory}
 cores = {cores}
+dedicated_cpus = {dedicated_cpus}
 io_backend = {io_backend}
 firmware = "{firmware}"
 
@@ -165,7 +166,7 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("cache_megabytes", apply_scale(cache_megabytes)),
       fmt::arg("drive_megabytes", apply_scale(drive_megabytes_per_second)),
       fmt::arg("data_directory", format_toml_string(options.data_directory)),
-      fmt::arg("cores", options.core_count),
+      fmt::arg("cores", options.core_count), fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
       fmt::arg("firmware", kinds.contains(EventKind::upgrade) ? "previous" : "current"),
       fmt::arg("hosts", apply_scale(host_count)), fmt::arg("streams", apply_scale(stream_count)),

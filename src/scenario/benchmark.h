@@ -18,6 +18,7 @@ struct BenchmarkOptions {
   std::string events{all_benchmark_events};
   Duration event_duration = 2500ms;  // How long a controller stays away.
   bool has_uniform_writes = false;
+  bool has_dedicated_cpus = false;
   bool fills_cache = true;
   uint32_t core_count = 1;
   IoBackend io_backend = IoBackend::automatic;

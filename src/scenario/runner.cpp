@@ -3,6 +3,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "base/process_setup.h"
 #include "base/units.h"
 #include "enclosure/write_audit_file.h"
 #include "history/history_reader.h"
@@ -122,6 +123,11 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
   lab::LabSpec spec{.directory = player_options.output_directory + "/array",
                     .lifetime = lab::ProcessLifetime::tied_to_caller};
   ASSIGN_OR_RETURN(spec.options, choose_array_options(scenario, report));
+  if (const uint32_t count = spec.options.get_dedicated_cpu_count(); count > 0) {
+    // The hosts and all other threads inherit this, and so stay off the reactors' CPUs.
+    RETURN_IF_ERROR(
+        bind_to_cpus(count, subtract_saturating(std::thread::hardware_concurrency(), count)));
+  }
   player_options.report_progress("starting the array in " + spec.directory);
   ASSIGN_OR_RETURN(const std::vector<lab::LabArray> arrays, lab::start_lab(spec));
   const lab::ArrayLayout& layout = arrays.front().get_layout();

@@ -6,6 +6,9 @@ namespace {
 constexpr Duration tick_interval = 10ms;
 // While writes wait for space, checkpoints must free it in small and frequent steps.
 constexpr Duration exhausted_tick_interval = 2ms;
+// Heartbeats find a dead partner. A shard's answers also queue behind data, and behind other
+// threads on an overloaded machine, so it gets longer.
+constexpr int slow_shard_timeout_factor = 4;
 constexpr uint32_t nearly_full_percent = 97;
 constexpr size_t scrub_slice_record_count = 128;
 
@@ -222,7 +225,7 @@ bool Shard::watch_link(Duration elapsed) {
     return false;
   }
   if (const Duration delay = context_.link->get_answer_delay();
-      delay > context_.options.failure_timeout) {
+      delay > slow_shard_timeout_factor * context_.options.failure_timeout) {
     on_link_failure(make_error(StatusCode::kDeadlineExceeded,
                                "a shard of the partner has not answered for {:.0f} ms",
                                to_milliseconds(delay)));
