@@ -71,10 +71,17 @@ void add_run_command(const Command& parent) {
   const Command command =
       parent.add_subcommand("run", "Play a fault timeline under load, and check every promise");
   const std::string& path = command.add_argument("SCENARIO", "A TOML file; see docs/lab.md");
-  command.set_action([&path, run_options = add_run_options(command)](const GlobalOptions& global) {
-    ASSIGN_OR_RETURN(const scenario::Scenario scenario, scenario::load_scenario(path));
-    return run_and_report(scenario, run_options, RunKind::scenario, global.json);
-  });
+  const bool& is_dry_run =
+      command.add_flag("--dry-run", "Only validate the file, and print its settings and steps");
+  command.set_action(
+      [&path, &is_dry_run, run_options = add_run_options(command)](const GlobalOptions& global) {
+        ASSIGN_OR_RETURN(const scenario::Scenario scenario, scenario::load_scenario(path));
+        if (is_dry_run) {
+          fmt::print("{}", describe_scenario(scenario));
+          return Status();
+        }
+        return run_and_report(scenario, run_options, RunKind::scenario, global.json);
+      });
 }
 
 OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& command) {

@@ -1,5 +1,7 @@
 #include "scenario/scenario.h"
 
+#include <absl/strings/str_join.h>
+
 #include "base/limits.h"
 #include "base/units.h"
 #include "config/node_config.h"
@@ -178,6 +180,20 @@ void read_settings(const TomlTable& file, Scenario& scenario) {
   read_load(file.get_table("load"), scenario.load);
 }
 
+std::string describe_steps(const std::vector<Step>& steps, const std::string& indent) {
+  std::string text;
+  for (const Step& step : steps) {
+    if (const auto* repeat = std::get_if<Repeat>(&step.action)) {
+      text += fmt::format("{}repeat {}:\n{}", indent, repeat->count,
+                          describe_steps(repeat->steps, indent + "  "));
+    } else {
+      text += fmt::format("{}{}{}\n", indent, step.text,
+                          step.condition ? " when " + format_condition(*step.condition) : "");
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 StatusOr<Scenario> load_scenario(const std::string& path) {
@@ -207,6 +223,15 @@ StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& path
   }
   RETURN_IF_ERROR(file.validate());
   return scenario;
+}
+
+std::string describe_scenario(const Scenario& scenario) {
+  const Load& load = scenario.load;
+  return fmt::format("{}\narray:\n  {}\nload: hosts={} streams={} prefill={}\nsteps:\n{}",
+                     scenario.description,
+                     absl::StrJoin(lab::format_array_options(scenario.array), "\n  "),
+                     load.host_count, std::max(load.stream_count, load.host_count),
+                     load.has_prefill, describe_steps(scenario.steps, "  "));
 }
 
 }  // namespace dyad::scenario

@@ -65,4 +65,7 @@ StatusOr<Scenario> load_scenario(const std::string& path);
 // `path` names the text in errors, and is the base of relative paths.
 StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& path);
 
+// Lists the effective settings and the steps.
+std::string describe_scenario(const Scenario& scenario);
+
 }  // namespace dyad::scenario
