@@ -25,9 +25,4 @@ CachedRecord* FramePool::pop_batch() {
   return nullptr;
 }
 
-uint32_t FramePool::get_usage_percent() const {
-  const size_t free_count = batch_count_.load(std::memory_order_relaxed) * batch_frame_count;
-  return static_cast<uint32_t>(100 - 100 * free_count / get_frame_count());
-}
-
 }  // namespace dyad

@@ -26,8 +26,9 @@ class FramePool {
   void push_batch(CachedRecord& first);
   // Returns null if the pool is empty.
   CachedRecord* pop_batch();
-  // Returns the share of the frames that are not in the pool.
-  uint32_t get_usage_percent() const;
+  size_t get_free_count() const {
+    return batch_count_.load(std::memory_order_relaxed) * batch_frame_count;
+  }
 
  private:
   struct alignas(8) Top {

@@ -13,12 +13,21 @@ struct ShardCache {
         pool(frame_pool),
         frames(frame_pool, budget),
         // Volumes are skewed, so a shard may hold several times its even share.
-        index(frame_pool.get_frame_count() / divide_round_up(shard_count, 2)) {}
+        index(frame_pool.get_frame_count() / divide_round_up(shard_count, 2)),
+        shared_frame_count(
+            subtract_saturating(frame_pool.get_frame_count(), shard_count * budget.get_floor())) {}
+
+  // Returns how much of the space beyond the shards' floors is in use.
+  uint32_t get_usage_percent() const {
+    return subtract_saturating(
+        100, 100 * pool.get_free_count() / std::max<size_t>(shared_frame_count, 1));
+  }
 
   CacheFile file;
   FramePool& pool;
   FrameAllocator frames;
   PageIndex index;
+  const size_t shared_frame_count;
 };
 
 }  // namespace dyad

@@ -54,6 +54,8 @@ class Controller {
   // Returns the cache file once it is open. It stays usable after the controller is destroyed.
   std::optional<CacheFile> get_cache_file() const { return cache_file_; }
 
+  bool is_serving() const { return front_end_ != nullptr; }
+
  private:
   Task<> boot();
   Task<Status> start_data_path(wire::ArrayConfig config);

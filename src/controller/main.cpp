@@ -67,12 +67,13 @@ Status run_controller(const std::string& config_path) {
                                        }}));
   upgrade::Agent agent(*control_loop, *platform, {.secret = options.secret});
   std::unique_ptr<api::Server> api_server;
+  std::unique_ptr<Controller> controller;
 
   options.control_reactor = control_loop.get();
   options.io_reactors = io_loops->get_reactors();
   options.cache_medium = medium.get();
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };
-  options.on_progress = [&] { platform->report_progress(); };
+  options.on_progress = [&] { platform->report_progress(controller->is_serving()); };
   options.on_configured = [&](ControlPlane& control_plane) {
     agent.attach_control_plane(control_plane);
     auto started = api::Server::start(*control_loop, control_plane, &agent);
@@ -88,7 +89,7 @@ Status run_controller(const std::string& config_path) {
     exit_process(cause);
   };
 
-  auto controller = std::make_unique<Controller>(std::move(options));
+  controller = std::make_unique<Controller>(std::move(options));
   const auto signal_watch =
       control_loop->watch_readable(signals.get(), [&] { control_loop->stop(); });
   io_loops->start(config.first_cpu);

@@ -66,12 +66,28 @@ StatusOr<uint64_t> allocate_holes(const FileDescriptor& file, const std::string&
   return static_cast<uint64_t>(metadata.st_size);
 }
 
+template <int Advice>
+bool advise_chunk(MutableBytes chunk) {
+  return ::madvise(chunk.data(), chunk.size(), Advice) == 0;
+}
+
+// Unlike madvise, this cannot be descheduled while it holds the mmap lock, which would stall the
+// heartbeats. The file must have no holes. The values read are unused, so races on them are benign.
+[[clang::no_sanitize("thread")]] bool touch_chunk(MutableBytes chunk) {
+  constexpr size_t fault_around_bytes = 64 * kib;
+  for (size_t offset = 0; offset < chunk.size(); offset += fault_around_bytes) {
+    [[maybe_unused]] const std::byte value = *static_cast<volatile std::byte*>(&chunk[offset]);
+  }
+  return true;
+}
+
 // A thread stops at its first error, which only leaves page faults for later.
-void advise_in_parallel(MutableBytes bytes, int advice, const std::stop_token& stop_token) {
-  const auto advise_range = [&](MutableBytes range) {
+void populate_in_parallel(MutableBytes bytes, bool (*populate_chunk)(MutableBytes),
+                          const std::stop_token& stop_token) {
+  const auto populate_range = [&](MutableBytes range) {
     while (!range.empty() && !stop_token.stop_requested()) {
       const size_t byte_count = std::min(chunk_bytes, range.size());
-      if (::madvise(range.data(), byte_count, advice) != 0) {
+      if (!populate_chunk(range.first(byte_count))) {
         return;
       }
       range = range.subspan(byte_count);
@@ -82,7 +98,7 @@ void advise_in_parallel(MutableBytes bytes, int advice, const std::stop_token& s
   const size_t range_bytes = round_up(divide_round_up(bytes.size(), thread_count), huge_page_bytes);
   std::vector<std::jthread> threads;
   for (size_t offset = 0; offset < bytes.size(); offset += range_bytes) {
-    threads.emplace_back(advise_range,
+    threads.emplace_back(populate_range,
                          bytes.subspan(offset, std::min(range_bytes, bytes.size() - offset)));
   }
 }
@@ -111,9 +127,10 @@ StatusOr<std::unique_ptr<MappedFile>> MappedFile::create(const std::string& path
   ASSIGN_OR_RETURN(auto mapped_file, map_file(std::move(file), size_bytes, path));
   // On tmpfs, write faults allocate in parallel, which fallocate does not. On a disk they would
   // dirty every page.
-  advise_in_parallel(mapped_file->bytes_,
-                     is_on_tmpfs(mapped_file->file_) ? MADV_POPULATE_WRITE : MADV_POPULATE_READ,
-                     stop_token);
+  populate_in_parallel(mapped_file->bytes_,
+                       is_on_tmpfs(mapped_file->file_) ? advise_chunk<MADV_POPULATE_WRITE>
+                                                       : advise_chunk<MADV_POPULATE_READ>,
+                       stop_token);
   if (stop_token.stop_requested()) {
     return make_error(StatusCode::kCancelled, "the creation of {} was cancelled", path);
   }
@@ -147,7 +164,7 @@ MappedFile::~MappedFile() {
 
 // Read faults map 16 pages each, and on tmpfs they map them writable.
 void MappedFile::populate(const std::stop_token& stop_token) const {
-  advise_in_parallel(bytes_, MADV_POPULATE_READ, stop_token);
+  populate_in_parallel(bytes_, touch_chunk, stop_token);
 }
 
 // On Linux, fsync also covers stores through a shared mapping.

@@ -17,7 +17,7 @@ Watchdog::Watchdog(const WatchdogOptions& options, bool new_image)
     : options_(options), new_image_(new_image) {}
 
 void Watchdog::record_progress(Progress progress) {
-  started_ = true;
+  is_booting_ = progress == Progress::opening_cache;
   configured_ = configured_ || progress != Progress::starting;
   silent_time_ = {};
 }
@@ -25,8 +25,9 @@ void Watchdog::record_progress(Progress progress) {
 Status Watchdog::record_tick() {
   uptime_ += options_.tick_interval;
   silent_time_ += options_.tick_interval;
-  if (!started_) {
-    return check_timeout(uptime_, new_image_ ? options_.trial_boot_timeout : options_.boot_timeout,
+  if (is_booting_) {
+    return check_timeout(silent_time_,
+                         new_image_ ? options_.trial_boot_timeout : options_.boot_timeout,
                          "hung during boot: no progress");
   }
   if (new_image_ && !configured_) {

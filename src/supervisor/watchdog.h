@@ -10,12 +10,13 @@ namespace dyad::supervisor {
 constexpr const char* progress_descriptor_variable = "DYAD_PROGRESS_FD";
 
 // One byte on the progress socket. An unknown value counts as `configured`.
-enum class Progress : char { starting = 's', configured = 'c' };
+enum class Progress : char { starting = 's', opening_cache = 'o', configured = 'c' };
 
 struct WatchdogOptions {
   Duration tick_interval = 100ms;
   Duration hang_timeout = 900ms;
-  // Until the first progress report. A first boot allocates the cache file, which is slow.
+  // Until the first progress report, and while the cache is being opened: page faults of its
+  // allocation can block every thread.
   Duration boot_timeout = 120s;
   // The same for a new image (BootPolicy::is_new_image), which finds the cache file in place.
   Duration trial_boot_timeout = 10s;
@@ -36,7 +37,7 @@ class Watchdog {
  private:
   WatchdogOptions options_;
   bool new_image_;
-  bool started_ = false;
+  bool is_booting_ = true;
   bool configured_ = false;
   Duration uptime_{};
   Duration silent_time_{};

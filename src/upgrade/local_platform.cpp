@@ -45,7 +45,7 @@ class UnsupervisedPlatform : public LocalPlatform {
     post_refusal(std::move(on_done));
   }
   void restart_controller() override { on_restart_(); }
-  void report_progress() override {}
+  void report_progress(bool /*is_serving*/) override {}
 
  private:
   void post_refusal(Callback<void(Status)> on_done) {
@@ -146,9 +146,11 @@ class SupervisedPlatform : public LocalPlatform {
 
   void restart_controller() override { on_restart_(); }
 
-  void report_progress() override {
+  void report_progress(bool is_serving) override {
+    const bool is_opening_cache = progress_ == supervisor::Progress::configured && !is_serving;
+    const auto progress = is_opening_cache ? supervisor::Progress::opening_cache : progress_;
     // A full socket means that the supervisor is stopped, and has reports to read when it resumes.
-    ::send(progress_socket_.get(), &progress_, sizeof(progress_), MSG_DONTWAIT | MSG_NOSIGNAL);
+    ::send(progress_socket_.get(), &progress, sizeof(progress), MSG_DONTWAIT | MSG_NOSIGNAL);
   }
 
  private:

@@ -24,7 +24,7 @@ class LocalPlatform : public FirmwarePlatform {
                                                        LocalPlatformOptions options);
 
   // Resets the supervisor's watchdog. Call it from ControllerOptions::on_progress.
-  virtual void report_progress() = 0;
+  virtual void report_progress(bool is_serving) = 0;
 };
 
 }  // namespace dyad::upgrade

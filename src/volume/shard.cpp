@@ -235,7 +235,7 @@ bool Shard::watch_link(Duration elapsed) {
 
 CachePressure Shard::get_cache_pressure() const {
   const FrameAllocator& frames = context_.cache.frames;
-  const uint32_t usage_percent = context_.cache.pool.get_usage_percent();
+  const uint32_t usage_percent = context_.cache.get_usage_percent();
   if (frames.is_exhausted() || usage_percent >= nearly_full_percent) {
     return CachePressure::nearly_full;
   }

@@ -156,8 +156,7 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
        last_lsn >= journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn))) {
     return false;
   }
-  if (!destager_.is_stalled() ||
-      shard_.cache.pool.get_usage_percent() < stalled_volume_usage_percent) {
+  if (!destager_.is_stalled() || shard_.cache.get_usage_percent() < stalled_volume_usage_percent) {
     return true;
   }
   // Overwriting an unreadable record is what lets the checkpoint pass it.

@@ -54,7 +54,7 @@ class LocalPlatformTest : public ::testing::Test {
   }
 
   supervisor::Progress exchange_progress() {
-    platform_->report_progress();
+    platform_->report_progress(true);
     supervisor::Progress progress{};
     EXPECT_EQ(::recv(supervisor_socket_.get(), &progress, 1, MSG_DONTWAIT), 1);
     return progress;
@@ -68,7 +68,7 @@ class LocalPlatformTest : public ::testing::Test {
 
 TEST_F(LocalPlatformTest, ReportsBuildAndRefusesImagesWithoutSupervisor) {
   open_platform();
-  platform_->report_progress();
+  platform_->report_progress(true);
   EXPECT_EQ(image::format_manifest(platform_->get_running_image()), image::describe_build());
   EXPECT_EQ(store_image(firmware_.pack_image("2", "program")).status().code(),
             StatusCode::kFailedPrecondition);
