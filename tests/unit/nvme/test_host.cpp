@@ -62,15 +62,16 @@ Command make_identify(IdentifyCns cns, uint32_t nsid) {
 }
 
 TestQueue::TestQueue(uint16_t port) : socket_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  CHECK(::connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
+        0);
+  // Set after connect, which with a timeout fails with EINTR when an io_uring is destroyed.
   const timeval timeout{.tv_sec = 30};
   const int is_enabled = 1;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
   ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  CHECK(::connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
-        0);
 }
 
 TestQueue::TestQueue(uint16_t port, const HostOptions& options) : TestQueue(port) {
