@@ -12,6 +12,11 @@ IO_TIMEOUT_MS = 252
 KERNEL_ERROR_PATTERN = re.compile(
     r".*(?:error, dev nvme|I/O error|EXT4-fs error|failing I/O|async event result|WARNING:).*"
 )
+# Linux never fails a readahead request over: it logs the failure on the path, and reads the page
+# again when a program needs it. The flags are REQ_RAHEAD and the three REQ_FAILFAST bits.
+READAHEAD_PATTERN = re.compile(
+    r"dev nvme\d+c\d+n\d+, sector \d+ op 0x0:\(READ\) flags 0x\w*8\w700 "
+)
 
 
 def connect_guest(guest, lab, extra_options=""):
@@ -50,7 +55,8 @@ def wait_for_all_paths(guest, lab):
 
 
 def list_kernel_errors(guest):
-    return KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg"))
+    lines = KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg"))
+    return [line for line in lines if not READAHEAD_PATTERN.search(line)]
 
 
 def test_ext4_has_no_error_through_crash_swap_and_upgrade(guest, lab):
