@@ -131,7 +131,7 @@ void AdminQueue::set_configuration(uint32_t value) {
   const bool is_enabled = (value & (cc_enable | cc_shutdown_mask)) == cc_enable;
   const bool was_enabled = association_->is_enabled.exchange(is_enabled);
   if (is_enabled && !was_enabled) {
-    association_->renew_deadline(context_.reactor.get_time());
+    association_->renew_deadline_for_setup(context_.reactor.get_time());
   } else if (was_enabled && !is_enabled) {
     context_.router.end_association(*association_, EndMode::orderly);
   }
@@ -171,7 +171,8 @@ void AdminQueue::check_keep_alive() {
   if (now >= deadline) {
     close_on_deadline();
   } else {
-    keep_alive_timer_->start(deadline - now);
+    // The end of the setup can move the deadline earlier, but never to less than one timeout away.
+    keep_alive_timer_->start(std::min(deadline - now, association_->keep_alive_timeout.load()));
   }
 }
 

@@ -7,6 +7,7 @@
 #include "frontend/association_deadline.h"
 #include "frontend/catalog.h"
 #include "frontend/io_request.h"
+#include "nvme/target_limits.h"
 #include "wire/nvme_tcp.h"
 
 namespace dyad::nvme {
@@ -32,9 +33,20 @@ struct Association {
   std::atomic<bool> can_prove_liveness = false;
   std::atomic<uint32_t> granted_io_queue_count = 0;  // 0: not negotiated.
 
-  // Restarts the keep-alive timer, or returns false if it has expired. The steps of the setup also
-  // call it, since Linux 6.1 sends its first Keep Alive only after it has connected every queue.
+  std::atomic<bool> has_io_queue = false;  // Only the control reactor writes it.
+
+  // Restarts the keep-alive timer, or returns false if it has expired.
   bool renew_deadline(TimePoint now) { return deadline.renew(now, keep_alive_timeout); }
+
+  // Linux 6.1 sends its first Keep Alive only after it has connected every queue, and gives up a
+  // path whose first connect fails. So each step of the setup restarts the timer, with at least
+  // min_setup_step_timeout for as long as no write can arrive.
+  void renew_deadline_for_setup(TimePoint now) {
+    const Duration timeout = keep_alive_timeout;
+    if (!has_io_queue && timeout != Duration::zero()) {
+      deadline.renew(now, std::max(timeout, min_setup_step_timeout));
+    }
+  }
 };
 
 // A host that disconnects closes its I/O queues first, and then sets CC.SHN through the admin

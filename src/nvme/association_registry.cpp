@@ -133,7 +133,7 @@ Admission AssociationRegistry::admit_admin_queue(const ConnectRequest& request,
   association->keep_alive_timeout = association->is_discovery && request.command.kato_ms == 0
                                         ? discovery_timeout
                                         : std::chrono::milliseconds(request.command.kato_ms);
-  association->renew_deadline(now);
+  association->renew_deadline_for_setup(now);
 
   Entry& entry = entries_[association->cntlid];
   entry.association = association;
@@ -162,6 +162,7 @@ AssociationRegistry::Decision AssociationRegistry::admit_io_queue(const ConnectR
         .cause = fmt::format("host {} cntlid={} qid={}: {}", host.nqn, cntlid, qid,
                              is_duplicate ? "the queue is already connected" : "CC.EN is 0")};
   }
+  association->has_io_queue = true;
   association->renew_deadline(now);
   return add_queue(entry->second, qid);
 }

@@ -31,7 +31,7 @@ Reply set_queue_count(uint32_t value, Association& association, TimePoint now) {
     return {.status = CommandStatus::invalid_field};
   }
   association.granted_io_queue_count = std::min(last_submission_index + 1, max_io_queue_count);
-  association.renew_deadline(now);
+  association.renew_deadline_for_setup(now);
   return report_queue_count(association);
 }
 

@@ -17,6 +17,7 @@ constexpr int max_queue_count_per_host = 2048;
 constexpr size_t max_handshake_count = 2048;
 
 constexpr Duration handshake_timeout = 10s;
+constexpr Duration min_setup_step_timeout = 5s;
 // The keep-alive timeout of a discovery association that asks for none.
 constexpr Duration discovery_timeout = 120s;
 // An I/O command that waits this long for memory or for a liveness proof is returned to the host

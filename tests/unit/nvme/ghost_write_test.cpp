@@ -53,6 +53,18 @@ TEST_F(NvmeGhostWrite, OnlyKeepAliveExtendsAnAssociation) {
   EXPECT_FALSE(host_.io.receive_pdu());
 }
 
+TEST_F(NvmeGhostWrite, ShortKeepAliveTimeoutAppliesFromTheFirstIoQueue) {
+  TestQueue admin(target_.get_port(), {.kato_ms = 1000});
+  const auto cntlid = static_cast<uint16_t>(admin.connect_queue(0).completion.result);
+  target_.advance_time(4s);
+  admin.set_configuration(cc_enable);
+  target_.advance_time(4s);
+  TestQueue io(target_.get_port(), {});
+  EXPECT_EQ(io.connect_queue(1, cntlid).get_status(), CommandStatus::success);
+  target_.advance_time(1s);
+  EXPECT_FALSE(io.receive_pdu());
+}
+
 TEST_F(NvmeGhostWrite, WriteAfterAStallIsDroppedBeforeTheTimerRuns) {
   target_.skip_time(60s);
   send_write(host_.io);
