@@ -1,14 +1,18 @@
 """An unmodified Linux kernel as an NVMe/TCP host of a lab array."""
 
 import re
-import time
 
 from guest.ext4_workload import Ext4Workload
-from guest.nvme_initiator import HOST_NQN, NvmePath, connect_all, find_disk, list_live_paths
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, wait_until
+from guest.nvme_initiator import (
+    CONNECT_OPTIONS,
+    HOST_NQN,
+    connect_all,
+    find_disk,
+    list_live_paths,
+    wait_for_all_paths,
+)
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE
 
-# The udev rule's 250 ms, rounded up to the kernel's tick of 4 ms.
-IO_TIMEOUT_MS = 252
 KERNEL_ERROR_PATTERN = re.compile(
     r".*(?:error, dev nvme|I/O error|EXT4-fs error|failing I/O|async event result|WARNING:).*"
 )
@@ -19,41 +23,6 @@ READAHEAD_PATTERN = re.compile(
 )
 
 
-def connect_guest(guest, lab, extra_options=""):
-    controllers = lab.get_status()["controllers"]
-    portals = [portal for controller in controllers for portal in controller["nvme_portals"]]
-    guest.forward_portals(portals)
-    connect_all(guest, portals[0], extra_options)
-    wait_for_all_paths(guest, lab)
-
-
-def list_expected_paths(status):
-    return sorted(
-        NvmePath(
-            volume["nsid"],
-            portal,
-            "optimized" if volume["owner"] == controller["slot"] else "non-optimized",
-            IO_TIMEOUT_MS,
-        )
-        for volume in status["volumes"]
-        for controller in status["controllers"]
-        for portal in controller["nvme_portals"]
-    )
-
-
-def wait_for_all_paths(guest, lab):
-    """Waits until each volume has four live paths, of which the owner's are optimized."""
-
-    def has_expected_paths():
-        time.sleep(0.5)  # Polling is expensive for an emulated CPU.
-        status = lab.wait_for_state("redundant")
-        expected_paths = list_expected_paths(status)
-        assert len(expected_paths) == 4 * len(status["volumes"]) > 0
-        return list_live_paths(guest) == expected_paths
-
-    wait_until(has_expected_paths, "the guest's paths to match the array's status", timeout=180)
-
-
 def list_kernel_errors(guest):
     lines = KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg"))
     return [line for line in lines if not READAHEAD_PATTERN.search(line)]
@@ -61,7 +30,8 @@ def list_kernel_errors(guest):
 
 def test_ext4_has_no_error_through_crash_swap_and_upgrade(guest, lab):
     lab.create(volumes=2, volume_size="64MiB", host_nqn=HOST_NQN, firmware=PREVIOUS_IMAGE)
-    connect_guest(guest, lab)
+    connect_all(guest, lab)
+    wait_for_all_paths(guest, lab)
     volume = lab.get_status()["volumes"][0]
     workload = Ext4Workload(guest, find_disk(guest, volume["nsid"]))
     workload.start_io()
@@ -88,7 +58,8 @@ def test_ext4_has_no_error_through_crash_swap_and_upgrade(guest, lab):
 
 def test_host_with_digests_follows_volume_changes(guest, lab):
     lab.create(volumes=1, block_size=512, host_nqn=HOST_NQN)
-    connect_guest(guest, lab, "--hdr-digest --data-digest")
+    connect_all(guest, lab, f"{CONNECT_OPTIONS} --hdr-digest --data-digest")
+    wait_for_all_paths(guest, lab)
 
     lab.run_command("volume", "create", "added", "--size", "16MiB")
     wait_for_all_paths(guest, lab)

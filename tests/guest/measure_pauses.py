@@ -1,0 +1,114 @@
+"""Prints the longest I/O latency that a Linux guest sees in each kind of controller failure."""
+
+import argparse
+import json
+import random
+import tempfile
+import time
+from pathlib import Path
+
+from guest.guest_image import KERNEL_METAPACKAGES, build_guest_image
+from guest.linux_guest import Guest
+from guest.nvme_initiator import (
+    CONNECT_OPTIONS,
+    HOST_NQN,
+    IO_TIMEOUT_MS,
+    connect_all,
+    find_disk,
+    wait_for_all_paths,
+)
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, Lab
+
+DEFAULT_IO_TIMEOUT_MS = 30_000
+# The arguments of `dyad lab fault` that start and end each fault.
+FAULTS = {
+    "crash": (["kill", "a"], ["restart", "a"]),
+    "hang": (["pause", "a"], ["resume", "a"]),
+    "cut": (["cut", "hosts-a"], ["heal"]),
+}
+EVENTS = ["none", *FAULTS, "upgrade"]
+
+
+def wait_for_writes(guest: Guest) -> None:
+    guest.run_command("""
+        read_written_kib() { set -- $(grep pgpgout /proc/vmstat); written_kib=$2; }
+        read_written_kib
+        expected_kib=$((written_kib + 400))
+        while [ $written_kib -lt $expected_kib ]; do sleep 0.5; read_written_kib; done
+    """)
+
+
+def measure_pause_ms(guest: Guest, lab: Lab, event: str, queue_depth: int) -> float:
+    """Runs event under load on a volume of controller a, and then reverses it."""
+    nsid = next(item["nsid"] for item in lab.get_status()["volumes"] if item["owner"] == "a")
+    guest.run_command(f"""
+        fio --name=pause --thread --filename={find_disk(guest, nsid)} --rw=randwrite --direct=1 \\
+          --ioengine=psync --numjobs={queue_depth} --rate_iops={max(1, 120 // queue_depth)} \\
+          --time_based --runtime=1h --group_reporting --output-format=json >/run/fio.json 2>&1 &
+        echo $! >/run/fio.pid
+    """)
+    wait_for_writes(guest)
+    time.sleep(random.uniform(0, 1.3))  # Varies the phase of the kernel's request timer.
+    if event == "upgrade":
+        lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    elif event in FAULTS:
+        lab.inject_fault(*FAULTS[event][0])
+    time.sleep(1)
+    wait_for_writes(guest)
+    output = guest.run_command("""
+        read pid </run/fio.pid
+        kill $pid
+        while [ -e /proc/$pid/exe ]; do sleep 0.2; done
+        cat /run/fio.json
+    """)
+    if event == "upgrade":
+        lab.run_command("upgrade", "rollback", "--wait")
+    elif event in FAULTS:
+        lab.inject_fault(*FAULTS[event][1])
+    (job,) = json.loads(output[output.index("{") :])["jobs"]
+    if job["error"] != 0:
+        raise RuntimeError(f"fio failed with error={job['error']} in event={event}")
+    return job["write"]["lat_ns"]["max"] / 1e6
+
+
+def measure_events(guest: Guest, lab: Lab, arguments: argparse.Namespace) -> None:
+    if arguments.linux_defaults:
+        guest.run_command("rm /etc/udev/rules.d/71-dyad-nvme.rules; udevadm control --reload")
+    connect_all(guest, lab, "" if arguments.linux_defaults else arguments.connect_options)
+    io_timeout_ms = DEFAULT_IO_TIMEOUT_MS if arguments.linux_defaults else IO_TIMEOUT_MS
+    guest.run_command(f"udevadm settle; {arguments.guest_command}")
+    for event in arguments.events:
+        pauses_ms = []
+        for _ in range(arguments.cycles):
+            lab.wait_until_balanced()
+            wait_for_all_paths(guest, lab, io_timeout_ms)
+            pauses_ms.append(round(measure_pause_ms(guest, lab, event, arguments.queue_depth)))
+        print(f"{event}: longest latency per cycle in ms: {sorted(pauses_ms)}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--kernel", choices=KERNEL_METAPACKAGES, default="6.12")
+    parser.add_argument("--events", choices=EVENTS, nargs="+", default=EVENTS)
+    parser.add_argument("--cycles", type=int, default=5)
+    parser.add_argument("--queue-depth", type=int, default=4)
+    parser.add_argument("--linux-defaults", action="store_true", help="omit the host settings")
+    parser.add_argument("--connect-options", default=CONNECT_OPTIONS)
+    parser.add_argument(
+        "--guest-command", default="", help="runs in the guest once it is connected"
+    )
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory_name:
+        directory = Path(directory_name)
+        image = build_guest_image(arguments.kernel, directory)
+        lab = Lab(directory / "lab")
+        try:
+            lab.create(volumes=2, host_nqn=HOST_NQN, firmware=PREVIOUS_IMAGE, link_faults=True)
+            with Guest(image, directory / "console.log") as guest:
+                measure_events(guest, lab, arguments)
+        finally:
+            lab.stop("--remove", check=False)
+
+
+if __name__ == "__main__":
+    main()
