@@ -2,12 +2,14 @@
 
 #include <random>
 
+#include "base/limits.h"
 #include "base/units.h"
 #include "cli/option_set.h"
 #include "config/node_config.h"
 #include "lab/file_tree.h"
 #include "lab/polling.h"
 #include "scenario/benchmark.h"
+#include "scenario/campaign.h"
 #include "scenario/runner.h"
 
 namespace dyad::cli {
@@ -28,8 +30,8 @@ RunOptionSet add_run_options(const Command& command) {
   RunOptionSet set(command);
   set.add_option("--directory", "Put logs and histories under it (default: $TMPDIR or /tmp)",
                  &Options::parent_directory, lab::get_canonical_path);
-  set.add_option("--seed", "Seed of the hosts' workload (default: random)", &Options::seed,
-                 parse_integer<uint64_t, 0, INT64_MAX>);
+  set.add_option("--seed", "Seed of the workload and of a campaign's faults (default: random)",
+                 &Options::seed, parse_integer<uint64_t, 0, INT64_MAX>);
   set.add_option("--time-series", "Write op/s, waits and dirty bytes per 100 ms to this CSV file",
                  &Options::time_series_path, lab::get_canonical_path);
   set.add_flag("--keep", "Keep all files, even if the run passes", &Options::keeps_files, true);
@@ -38,16 +40,21 @@ RunOptionSet add_run_options(const Command& command) {
   return set;
 }
 
-enum class RunKind : uint8_t { scenario, benchmark };
+enum class RunKind : uint8_t { scenario, benchmark, campaign };
 
-Status run_and_report(const scenario::Scenario& scenario, const RunOptionSet& option_set,
-                      RunKind kind, bool as_json) {
+StatusOr<scenario::RunOptions> read_run_options(const RunOptionSet& option_set, RunKind kind) {
   const char* temporary_directory = std::getenv("TMPDIR");
   const scenario::RunOptions defaults{
       .parent_directory = temporary_directory != nullptr ? temporary_directory : "/tmp",
       .seed = std::random_device()(),
+      // Several campaigns may share a machine.
+      .check_memory_bytes = kind == RunKind::campaign ? std::optional(2 * gib) : std::nullopt,
       .time_series_path = kind == RunKind::benchmark ? "benchmark.csv" : ""};
-  ASSIGN_OR_RETURN(const scenario::RunOptions options, option_set.read_options(defaults));
+  return option_set.read_options(defaults);
+}
+
+Status run_and_report(const scenario::Scenario& scenario, const scenario::RunOptions& options,
+                      RunKind kind, bool as_json) {
   const auto print_progress = [start_time = lab::get_time()](std::string_view message) {
     const double seconds = to_milliseconds(lab::get_time() - start_time) / 1000;
     std::fputs(fmt::format("[{:6.1f} s] {}\n", seconds, message).c_str(), stderr);
@@ -56,6 +63,8 @@ Status run_and_report(const scenario::Scenario& scenario, const RunOptionSet& op
   ASSIGN_OR_RETURN(const auto report, scenario::run_scenario(scenario, options, print_progress));
   if (as_json) {
     fmt::print("{}", format_report_json(report));
+  } else if (kind == RunKind::campaign) {
+    fmt::print("{}", format_report(report, format_cycle_summary(report)));
   } else {
     fmt::print("{}{}", format_report(report),
                kind == RunKind::benchmark ? format_event_summary(report) : "");
@@ -80,8 +89,29 @@ void add_run_command(const Command& parent) {
           fmt::print("{}", describe_scenario(scenario));
           return Status();
         }
-        return run_and_report(scenario, run_options, RunKind::scenario, global.json);
+        ASSIGN_OR_RETURN(const auto options, read_run_options(run_options, RunKind::scenario));
+        return run_and_report(scenario, options, RunKind::scenario, global.json);
       });
+}
+
+// Adds the run options to `command`, whose scenario is the text that `generate_text` returns.
+void set_generated_scenario(
+    const Command& command, RunKind kind,
+    const std::function<StatusOr<std::string>(uint64_t seed)>& generate_text) {
+  const RunOptionSet run_options = add_run_options(command);
+  const bool& prints_scenario =
+      command.add_flag("--print-scenario", "Print the run as a scenario file, and exit");
+  command.set_action([=, &prints_scenario](const GlobalOptions& global) {
+    ASSIGN_OR_RETURN(const auto options, read_run_options(run_options, kind));
+    ASSIGN_OR_RETURN(const std::string text, generate_text(options.seed));
+    if (prints_scenario) {
+      fmt::print("{}", text);
+      return Status();
+    }
+    const std::string name = kind == RunKind::benchmark ? "benchmark" : "campaign";
+    ASSIGN_OR_RETURN(const auto scenario, scenario::parse_scenario(text, name));
+    return run_and_report(scenario, options, kind, global.json);
+  });
 }
 
 OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& command) {
@@ -112,22 +142,31 @@ void add_benchmark_command(const Command& parent) {
   const Command command = parent.add_subcommand(
       "benchmark", "Measure the longest wait of the reference load for each kind of event");
   const OptionSet benchmark_options = add_benchmark_options(command);
-  const RunOptionSet run_options = add_run_options(command);
-  const bool& prints_scenario =
-      command.add_flag("--print-scenario", "Print the benchmark as a scenario file, and exit");
-  command.set_action(
-      [benchmark_options, run_options, &prints_scenario](const GlobalOptions& global) {
-        ASSIGN_OR_RETURN(
-            const auto options,
-            benchmark_options.read_options({.core_count = lab::make_default_options().core_count}));
-        ASSIGN_OR_RETURN(const std::string text, generate_benchmark_scenario(options));
-        if (prints_scenario) {
-          fmt::print("{}", text);
-          return Status();
-        }
-        ASSIGN_OR_RETURN(const auto scenario, scenario::parse_scenario(text, "benchmark"));
-        return run_and_report(scenario, run_options, RunKind::benchmark, global.json);
-      });
+  set_generated_scenario(command, RunKind::benchmark, [=](uint64_t) -> StatusOr<std::string> {
+    ASSIGN_OR_RETURN(
+        const auto options,
+        benchmark_options.read_options({.core_count = lab::make_default_options().core_count}));
+    return generate_benchmark_scenario(options);
+  });
+}
+
+void add_campaign_command(const Command& parent) {
+  const Command command = parent.add_subcommand(
+      "campaign", "Inject seeded random faults under full load, and check every promise");
+  using Options = scenario::CampaignOptions;
+  OptionSet<Options> set(command);
+  set.add_option("--cycles", "Cycles of a fault and its recovery (default: 32)",
+                 &Options::cycle_count, parse_count<2'000>);
+  set.add_list("--kind", "Run only this kind of cycle; repeatable", &Options::kind_names);
+  set.add_option("--hosts", "Hosts that write the same blocks (default: 3)", &Options::host_count,
+                 parse_count<max_host_count>);
+  set.add_option("--cores", "I/O threads per controller (default: 1)", &Options::core_count,
+                 parse_count<max_core_count>);
+  set.add_option("--io-backend", "As for 'lab up'", &Options::io_backend, parse_io_backend);
+  set_generated_scenario(command, RunKind::campaign, [=](uint64_t seed) -> StatusOr<std::string> {
+    ASSIGN_OR_RETURN(const Options options, set.read_options({}));
+    return generate_campaign_scenario(options, seed);
+  });
 }
 
 }  // namespace
@@ -135,6 +174,7 @@ void add_benchmark_command(const Command& parent) {
 void add_scenario_commands(const Command& parent) {
   add_run_command(parent);
   add_benchmark_command(parent);
+  add_campaign_command(parent);
 }
 
 }  // namespace dyad::cli

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "config/toml_table.h"
 #include "lab/keyword.h"
+#include "scenario/step_text.h"
 
 namespace dyad::scenario {
 namespace {
@@ -74,12 +75,6 @@ StatusOr<std::set<EventKind>> parse_events(const std::string& text) {
     kinds.insert(std::min(kind, EventKind::upgrade));  // A cycle needs both directions.
   }
   return kinds;
-}
-
-std::string format_step(std::string_view action, std::string_view name = "",
-                        std::string_view other_keys = "") {
-  return fmt::format("    {{ do = \"{}\"{}{} }},\n", action,
-                     name.empty() ? "" : fmt::format(", name = \"{}\"", name), other_keys);
 }
 
 // Returns the steps from a balanced array, through the event, back to a balanced array.

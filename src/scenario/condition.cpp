@@ -11,7 +11,7 @@ namespace {
 using lab::ControllerStatus;
 
 constexpr auto condition_names = std::to_array<std::string_view>(
-    {"redundant", "resyncing", "solo", "offline", "balanced", "serving", "cache-full",
+    {"redundant", "resyncing", "paired", "solo", "offline", "balanced", "serving", "cache-full",
      "cache-clean", "no-single-copy", "owns-all", "no-host-paths"});
 
 std::string_view get_name(ConditionKind kind) { return condition_names[static_cast<size_t>(kind)]; }
@@ -67,6 +67,9 @@ bool is_satisfied(const Condition& condition, const Observation& observation) {
     case ConditionKind::resyncing:
       return status.state == get_name(condition.kind) &&
              has_counter_risen(observation, &ControllerStatus::resync_sent_bytes);
+    case ConditionKind::paired:
+      return status.state == get_name(ConditionKind::resyncing) ||
+             status.state == get_name(ConditionKind::redundant);
     case ConditionKind::balanced:
       return status.is_balanced() && has_all_host_paths(observation);
     case ConditionKind::serving:

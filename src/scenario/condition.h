@@ -11,6 +11,7 @@ constexpr double full_cache_fraction = 0.9216;
 enum class ConditionKind : uint8_t {
   redundant,
   resyncing,
+  paired,
   solo,
   offline,
   balanced,

@@ -191,8 +191,8 @@ class Player {
     const bool stops_controller = !fault.nodes.empty() && fault.kind != FaultKind::resume &&
                                   fault.nodes.front() != lab::Node::enclosure;
     Status status;
-    if (stops_controller && step.condition && step.condition->kind == ConditionKind::resyncing) {
-      status = confirm_unfinished_resync(fault);
+    if (stops_controller && step.condition) {
+      status = record_resync_progress(fault, step.condition->kind);
     }
     status.Update(lab::inject_fault(array_, fault));
     return status;
@@ -210,11 +210,16 @@ class Player {
 
   // The resync may have ended since the last sample. So stop the controller first, and then ask the
   // enclosure, which holds the recovery records.
-  Status confirm_unfinished_resync(const lab::Fault& fault) {
+  Status record_resync_progress(const lab::Fault& fault, ConditionKind condition) {
+    if (condition != ConditionKind::resyncing && condition != ConditionKind::paired) {
+      return {};
+    }
     array_.signal_nodes(fault.nodes, SIGSTOP);
     ASSIGN_OR_RETURN(const uint32_t solo_count, count_solo_volumes(array_));
     observer_.get_current_event().note = fmt::format("{} volumes not yet mirrored", solo_count);
-    return solo_count > 0 ? Status() : absl::AbortedError("the resync finished before the fault");
+    return solo_count > 0 || condition == ConditionKind::paired
+               ? Status()
+               : absl::AbortedError("the resync finished before the fault");
   }
 
   Status run_command(const OperatorCommand& command, Duration timeout) {

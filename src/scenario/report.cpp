@@ -154,9 +154,9 @@ Json build_history_json(const history::CheckResult& check) {
 
 }  // namespace
 
-std::string format_report(const Report& report) {
-  std::string text = fmt::format("\n{}\n\n{}\n{}", report.description, format_timeline(report),
-                                 format_checks(report));
+std::string format_report(const Report& report, std::string_view summary) {
+  std::string text = fmt::format("\n{}\n\n{}\n{}{}", report.description, format_timeline(report),
+                                 summary, format_checks(report));
   for (const std::string& note : report.notes) {
     text += fmt::format("Note: {}\n", note);
   }

@@ -20,8 +20,8 @@ struct Report {
   bool has_passed() const { return failures.empty(); }
 };
 
-// Returns the timeline, the checks and the verdict.
-std::string format_report(const Report& report);
+// Returns the timeline, `summary`, the checks and the verdict.
+std::string format_report(const Report& report, std::string_view summary = "");
 // Returns the median and the worst longest wait of the events with each name.
 std::string format_event_summary(const Report& report);
 // Returns all of the above as one document.

@@ -64,13 +64,14 @@ StatusOr<history::HistoryFiles> open_histories(std::vector<std::string> paths) {
   return history::HistoryFiles::open(paths);
 }
 
-Status check_data(const HistoryPaths& histories, Report& report) {
+Status check_data(const HistoryPaths& histories, const RunOptions& run_options, Report& report) {
   std::vector<std::string> paths = histories.load;
   std::ranges::copy(histories.auxiliary, std::back_inserter(paths));
   ASSIGN_OR_RETURN(const auto files, open_histories(std::move(paths)));
   const uint64_t memory_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-  const history::CheckOptions options{.thread_count = std::thread::hardware_concurrency(),
-                                      .memory_limit_bytes = memory_bytes / 4};
+  const history::CheckOptions options{
+      .thread_count = std::thread::hardware_concurrency(),
+      .memory_limit_bytes = run_options.check_memory_bytes.value_or(memory_bytes / 4)};
   ASSIGN_OR_RETURN(report.history_check, history::check_histories(files.get_sources(), options));
   for (const history::Violation& violation : report.history_check->violations) {
     report.failures.push_back(to_string(violation));
@@ -155,7 +156,7 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
     report.takeover_count =
         samples.back().status.takeover_count - samples.front().status.takeover_count;
   }
-  add_failure(check_data(recording.histories, report), report);
+  add_failure(check_data(recording.histories, options, report), report);
   add_failure(check_write_audit(layout, report), report);
   add_failure(check_pauses(recording, options, report), report);
   return {};

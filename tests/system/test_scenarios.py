@@ -1,4 +1,4 @@
-"""Every scenario in scenarios/, and the benchmark."""
+"""Every scenario in scenarios/, the benchmark and the campaign."""
 
 import csv
 import json
@@ -31,3 +31,20 @@ def test_benchmark_measures_every_kind_of_event(tmp_path):
     assert names >= {"upgrade", "rollback", "rejoin", "failback"}
     rows = csv.DictReader((tmp_path / "benchmark.csv").read_text().splitlines())
     assert {row["state"] for row in rows} >= {"redundant", "solo"}
+
+
+def test_campaign_with_every_kind_of_cycle_keeps_every_promise(tmp_path):
+    flags = ["--seed=1", "--cycles=16", "--directory", tmp_path]
+    result = run_program(DYAD, "lab", "campaign", *flags, *RUN_FLAGS)
+
+    summary = result.stdout.partition("(no fault)")[2].partition("\n\n")[0]
+    assert [int(row.split()[1]) for row in summary.splitlines()[1:]] == [1] * 16 + [16]
+    assert result.stdout.endswith("Verdict: PASS, every promise held\n")
+
+
+def test_campaign_faults_depend_only_on_the_seed():
+    first, repeated, other = (
+        run_program(DYAD, "lab", "campaign", "--print-scenario", "--seed", seed).stdout
+        for seed in (1, 1, 2)
+    )
+    assert first == repeated != other
