@@ -42,6 +42,8 @@ void VolumeOwner::update_mode() {
   if (record.mode == VolumeMode::mirrored) {
     journal_.reset();
     journal_start_.reset();
+    // If the link closed during the cutover, an eviction reads commit_lsn before the next poll.
+    commit_writes();
     return;
   }
   if (journal_ == nullptr) {
