@@ -63,13 +63,13 @@ void CacheScan::release_free_frames(uint32_t shard_index, FrameAllocator& frames
     free_count += parts_[index].free_frames.size();
     missing_count += count_missing_frames(index);
   }
-  const size_t share =
-      divide_round_up(free_count - std::min(free_count, missing_count), parts_.size());
+  const size_t surplus_count = subtract_saturating(free_count, missing_count);
   size_t start = 0;
-  for (uint32_t index = 0; index < shard_index; ++index) {
-    start += count_missing_frames(index) + share;
+  size_t end = 0;
+  for (uint32_t index = 0; index <= shard_index; ++index) {
+    start = end;
+    end += count_missing_frames(index) + (surplus_count + index) / parts_.size();
   }
-  size_t end = start + count_missing_frames(shard_index) + share;
 
   for (const Part& part : parts_) {
     for (size_t index = start; index < std::min(end, part.free_frames.size()); ++index) {
