@@ -70,7 +70,13 @@ void Initiator::dispatch(Request& request) {
 }
 
 Path* Initiator::select_path(const Request& request) {
+  const uint64_t required_bytes = std::min(request.offset_bytes + request.length_bytes,
+                                           routes_[request.nsid].identity.size_bytes);
   const auto has_state = [&](const Path* path, bool allow_non_optimized) {
+    // A controller that has missed a resize would fail the request. Linux also skips such a path.
+    if (path->get_size_bytes(request.nsid) < required_bytes) {
+      return false;
+    }
     const AnaState state = path->get_ana_state(request.nsid);
     return state == AnaState::optimized ||
            (allow_non_optimized && state == AnaState::non_optimized);
@@ -107,7 +113,11 @@ void Initiator::handle_path_change() {
       for (const Namespace& scanned : path->is_live() == is_live ? std::span(path->get_namespaces())
                                                                  : std::span<const Namespace>()) {
         routes_.resize(std::max<size_t>(routes_.size(), scanned.nsid + 1));
-        routes_[scanned.nsid].identity = scanned;
+        Namespace& identity = routes_[scanned.nsid].identity;
+        // A volume only grows, so a smaller size is from a path that has missed a resize.
+        if (identity.volume_key != scanned.volume_key || identity.size_bytes < scanned.size_bytes) {
+          identity = scanned;
+        }
       }
     }
   }

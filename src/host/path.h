@@ -21,6 +21,9 @@ class Path : public Association {
   PathStatus get_status() const;
   // Returns the result of the latest scan, which outlasts a failure.
   const std::vector<Namespace>& get_namespaces() const { return namespaces_; }
+  uint64_t get_size_bytes(uint32_t nsid) const {
+    return nsid < sizes_bytes_.size() ? sizes_bytes_[nsid] : 0;
+  }
   nvme::AnaState get_ana_state(uint32_t nsid) const {
     return is_live_ && !is_probing_ && nsid < ana_states_.size() ? ana_states_[nsid]
                                                                  : nvme::AnaState::inaccessible;
@@ -52,6 +55,7 @@ class Path : public Association {
   uint32_t queue_depth_ = 0;
   std::vector<Namespace> namespaces_;
   std::vector<nvme::AnaState> ana_states_;  // Indexed by nsid.
+  std::vector<uint64_t> sizes_bytes_;       // Indexed by nsid.
   std::vector<RequestQueue> backlogs_;      // For each I/O queue, what exceeds its depth.
   bool is_live_ = false;
   bool is_probing_ = false;

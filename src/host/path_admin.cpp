@@ -89,6 +89,11 @@ Task<> Path::scan_namespaces() {
     }
   }
   namespaces_ = std::move(namespaces);
+  sizes_bytes_.clear();
+  for (const Namespace& scanned : namespaces_) {
+    sizes_bytes_.resize(std::max<size_t>(sizes_bytes_.size(), scanned.nsid + 1));
+    sizes_bytes_[scanned.nsid] = scanned.size_bytes;
+  }
 }
 
 Task<> Path::read_ana_log() {
