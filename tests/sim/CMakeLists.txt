@@ -15,3 +15,12 @@ add_executable(dyad-sim EXCLUDE_FROM_ALL main.cpp)
 target_link_libraries(dyad-sim PRIVATE CLI11::CLI11 absl::strings dyad_sim_campaign)
 set_target_properties(dyad-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 add_dependencies(unit_tests dyad-sim)
+
+file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
+dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_array)
+
+if(DYAD_SANITIZERS)
+  add_test(NAME sim_seeds COMMAND dyad-sim --seeds 1..300 --jobs 2)
+else()
+  add_test(NAME sim_seeds COMMAND dyad-sim --seeds 1..3000 --jobs 2 --require-coverage)
+endif()

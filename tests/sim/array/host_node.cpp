@@ -51,6 +51,8 @@ void HostNode::submit_io(const HostIo& io, OnComplete on_complete) {
   };
   process_.get_reactor(0).post([this, &request] {
     simulation_.trace_detail("submit {} id={:x}", describe_io(request.io), request.write_id);
+    // Later than the completion that prompted it: the checker takes equal times as concurrent.
+    request.issue_time = simulation_.get_time();
     initiator_.submit(request);
   });
 }

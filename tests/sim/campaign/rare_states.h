@@ -46,7 +46,7 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"corrupt cache metadata", "the cache file has lost records"},
     {"corrupt record repaired", "repaired record"},
     {"upgrade complete", "phase=complete"},
-    {"upgrade rolled back", "phase=rolled_back"},
+    {"upgrade rolled back", "phase=rolled-back"},
     {"defective image", "defective image"},
     {"image fetched from the partner", "fetched firmware"},
     {"spare converges", "phase=converging"},

@@ -150,8 +150,14 @@ class SeedRun {
     workload_.start();
     workload_.start_burst(60);
     RETURN_IF_ERROR(array_.run_for(random_.draw_duration(2ms, 50ms)));
-    array_.get_controller(random_.choose_element(all_slots))
-        .corrupt_cache(random_.draw_between(1, 8));
+    ControllerNode& controller = array_.get_controller(random_.choose_element(all_slots));
+    if (random_.draw_percent(50)) {
+      controller.corrupt_cache(random_.draw_between(1, 8));
+    } else {
+      array_.get_simulation().record_fault("corrupt the mapped cache of {}",
+                                           controller.get_machine().name);
+      controller.get_cache().corrupt_file(random_.draw_between(1, 64));
+    }
     return injector_.heal();
   }
 

@@ -32,7 +32,7 @@ class CacheDevice {
   bool has_file() const { return file_ != nullptr; }
   CacheImage copy_file() const { return *file_; }
 
-  // The remaining functions require that no live process maps the file.
+  // Except for corrupt_file, these require that no live process maps the file.
   void remove_file() { file_.reset(); }
   void restore_file(const CacheImage& image);
   // Flips one bit in each of up to `word_count` random non-zero words.

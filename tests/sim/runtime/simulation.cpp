@@ -66,6 +66,7 @@ bool Simulation::run_next_event(Duration deadline) {
 }
 
 void Simulation::discard_events() {
+  trace_level_ = TraceLevel::none;
   heap_.clear();
   free_callback_indexes_.clear();
   // The destructor of a callback may schedule an event.

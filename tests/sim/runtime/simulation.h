@@ -43,6 +43,7 @@ class Simulation {
   void schedule_event(Duration delay, Callback<void()> callback);
   // Runs the next event. If none is due by `deadline`, advances to it and returns false.
   bool run_next_event(Duration deadline);
+  // Ends the run: destroys the pending events, and prints nothing more.
   void discard_events();
 
   // Names the source of trace messages until the current event ends.

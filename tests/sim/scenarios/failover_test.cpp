@@ -1,0 +1,175 @@
+#include "sim/scenarios/scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+TEST(Failover, PreservesAcknowledgedWriteAfterOwnerCrash) {
+  SimulatedArray array({.seed = 17});
+  const BlockAddress address{.volume_id = 3, .block_index = 20};
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.write_block(address));
+
+  array.get_controller(array.get_owner(address.volume_id)).kill();
+
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.read_block(address));
+  EXPECT_EQ(contents, expected_contents);
+}
+
+// The parameter is the controller that fails first.
+class EitherController : public testing::TestWithParam<Slot>, protected Scenario {
+ protected:
+  void start_resync_of_blank_replacement() {
+    first.replace_with_spare(upgrade::make_manifest(factory_version));
+    ASSERT_OK(run_under_load(20ms));
+    first.start();
+    ASSERT_OK(array.wait_for_message("mirror session opened"));
+    ASSERT_OK(run_under_load(300us));
+    ASSERT_FALSE(array.is_redundant());
+  }
+
+  ControllerNode& first = array.get_controller(GetParam());
+  ControllerNode& second = array.get_controller(get_partner(GetParam()));
+};
+
+INSTANTIATE_TEST_SUITE_P(Failover, EitherController, testing::ValuesIn(all_slots));
+
+TEST_P(EitherController, PartnerServesAfterKill) {
+  first.kill();
+  ASSERT_OK(run_under_load(100ms));
+  EXPECT_TRUE(are_all_volumes_on(get_partner(GetParam())));
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_P(EitherController, PartnerServesAfterPowerLoss) {
+  first.cut_power();
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_P(EitherController, BlankReplacementServesAloneAfterResync) {
+  ASSERT_NO_FATAL_FAILURE(start_resync_of_blank_replacement());
+  ASSERT_OK(array.wait_until([&] { return array.is_redundant(); }));
+  second.kill();
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_P(EitherController, OwnerServesAfterJoinerIsKilledDuringResync) {
+  ASSERT_NO_FATAL_FAILURE(start_resync_of_blank_replacement());
+  first.kill();
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_P(EitherController, LosesNothingWhenOwnerCrashesDuringResync) {
+  ASSERT_NO_FATAL_FAILURE(start_resync_of_blank_replacement());
+  second.crash();
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_P(EitherController, ServesAloneAfterBothAreKilled) {
+  ASSERT_OK(run_under_load(2ms));
+  first.kill();
+  second.kill();
+  first.start();
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_P(EitherController, ServesWritesThatOnlyItsDeadPartnerAcknowledged) {
+  first.kill();
+  ASSERT_OK(run_under_load(50ms));
+  ASSERT_OK(array.write_block({}));
+  second.kill();
+  first.start();
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_P(EitherController, RestartsWhenItWakesAfterTakeover) {
+  array.pause_controller(GetParam());
+  ASSERT_OK(run_under_load(1s));
+  ASSERT_TRUE(are_all_volumes_on(get_partner(GetParam())));
+  first.resume();
+  EXPECT_OK(verify_and_heal());
+  EXPECT_EQ(first.get_boot_count(), 2);
+}
+
+TEST_P(EitherController, IsReplacedWithoutTakeoverAfterDrain) {
+  administrator.drain_controller(GetParam());
+  ASSERT_OK(array.wait_for_message("evicted="));
+  first.replace_with_spare(upgrade::make_manifest(factory_version));
+  ASSERT_OK(administrator.wait_for_result(administrator.rejoin_controllers()));
+  EXPECT_OK(verify_and_heal());
+  EXPECT_EQ(array.get_stored_config().takeover_count(), 0);
+}
+
+class EachLink : public testing::TestWithParam<Link>, protected Scenario {};
+
+INSTANTIATE_TEST_SUITE_P(Failover, EachLink,
+                         testing::Values(Link::mirror, Link::enclosure_a, Link::enclosure_b,
+                                         Link::hosts_a, Link::hosts_b));
+
+TEST_P(EachLink, ServesWhileItIsCut) {
+  ASSERT_OK(run_under_load(2ms));
+  array.cut_link(GetParam());
+  ASSERT_TRUE(array.is_service_expected());
+  ASSERT_OK(run_under_load(3s));
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST(Backpressure, EveryShardOfASmallCacheAdmitsTheLargestUnalignedWrite) {
+  SimulatedArray array({.cache_bytes = 64 * kib, .shard_count = 3});
+  for (const VolumeId volume_id : {1, 2, 3}) {
+    EXPECT_OK(array.run_io(
+        {OperationType::write, volume_id, sector_bytes, array.get_options().transfer_limit_bytes}));
+  }
+}
+
+class Firmware : public testing::Test, protected Scenario {};
+
+TEST_F(Firmware, UpgradesAndRollsBackWithoutTakeover) {
+  ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade("1.1.0")));
+  ASSERT_OK(array.wait_until_settled());
+  EXPECT_TRUE(do_both_run("1.1.0"));
+
+  ASSERT_OK(administrator.wait_for_result(administrator.start_rollback()));
+  EXPECT_OK(verify_and_heal());
+  EXPECT_TRUE(do_both_run(factory_version));
+  EXPECT_EQ(array.get_stored_config().takeover_count(), 0);
+}
+
+TEST_F(Firmware, RollsBackDefectiveImagesByItself) {
+  for (const std::string_view suffix : {unbootable_suffix, hanging_suffix, crashing_suffix}) {
+    ASSERT_OK(
+        administrator.wait_for_result(administrator.start_upgrade(fmt::format("1.1.0{}", suffix))));
+    ASSERT_OK(array.wait_until_settled());
+    EXPECT_TRUE(do_both_run(factory_version)) << suffix;
+  }
+  EXPECT_OK(workload.stop_and_verify());
+}
+
+TEST(Checks, HistoryCheckFailsWhenBothCachesSilentlyLoseAWrite) {
+  SimulatedArray array({});
+  ASSERT_OK(array.wait_until_settled());
+  ControllerNode& owner = array.get_controller(Slot::a);
+  const CacheImage old_cache = owner.get_cache().copy_file();
+  array.get_enclosure().get_process()->pause();  // The write must not be destaged.
+  ASSERT_OK(array.write_block({}));
+
+  // The restart makes the enclosure forget the heartbeats that would reveal the old file.
+  array.get_enclosure().kill();
+  array.get_controller(Slot::b).kill();
+  owner.restore_cache(old_cache);
+  array.get_enclosure().start();
+  owner.start();
+
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.read_block({}));
+  ASSERT_EQ(contents, history::zero_contents);
+  EXPECT_FALSE(array.check_history().ok());
+}
+
+TEST(Checks, PauseCheckFailsWhenAHostStaysOnASilentPath) {
+  SimulatedArray array({.hosts = {{.io_timeout = 30s, .keep_alive_timeout = 0s}}});
+  ASSERT_OK(array.write_block({}));
+  array.cut_link(Link::hosts_a);
+  array.get_hosts().front().submit_io({}, [](history::WriteId) {});
+  EXPECT_TRUE(get_message(array.run_for(3s)).starts_with("pause limit of 2 s"));
+}
+
+}  // namespace
+}  // namespace dyad::sim

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "sim/array/administrator.h"
+#include "support/status_assertions.h"
+
+namespace dyad::sim {
+
+// An array with dirty caches under load. It prints its trace if the test fails.
+struct Scenario {
+  explicit Scenario(ArrayOptions options = {}) : array(std::move(options)) {
+    workload.start();
+    EXPECT_OK(run_under_load(100ms));
+  }
+
+  ~Scenario() {
+    if (testing::Test::HasFailure()) {
+      for (const TraceEvent& event : array.get_simulation().get_trace()) {
+        fmt::print("{}\n", format_trace_event(event));
+      }
+    }
+  }
+
+  Status run_under_load(Duration duration) {
+    workload.start_burst(150);
+    return array.run_for(duration);
+  }
+
+  // Runs under load until the trace has `step_count` more messages, or for at most 3 s.
+  Status run_steps(size_t step_count) {
+    workload.start_burst(50);
+    const auto& trace = array.get_simulation().get_trace();
+    const size_t end_size = trace.size() + step_count;
+    array.wait_until([&] { return trace.size() >= end_size; }, 3s).IgnoreError();
+    return array.get_simulation().get_verdict();
+  }
+
+  // Reads every sector with the faults in effect, heals, reads again and checks the history.
+  Status verify_and_heal() {
+    RETURN_IF_ERROR(workload.stop_and_verify());
+    workload.start();
+    workload.start_burst(50);
+    array.heal();
+    RETURN_IF_ERROR(array.wait_until_settled());
+    return workload.stop_and_verify();
+  }
+
+  bool are_all_volumes_on(Slot slot) const {
+    return std::ranges::all_of(workload.get_volumes(), [&](const auto& volume) {
+      return array.get_owner(volume.first) == slot;
+    });
+  }
+
+  bool do_both_run(const std::string& version) const {
+    return a.get_image().version() == version && b.get_image().version() == version;
+  }
+
+  SimulatedArray array;
+  Workload workload{array};
+  Administrator administrator{array, workload};
+  ControllerNode& a = array.get_controller(Slot::a);
+  ControllerNode& b = array.get_controller(Slot::b);
+};
+
+}  // namespace dyad::sim
