@@ -29,7 +29,8 @@ bool JournalWriter::poll(Lsn limit_lsn) {
     retry_time_.reset();
   }
   while (submitted_.get_next() != nullptr && submitted_.get_next()->descriptor.lsn < limit_lsn &&
-         is_ready() && submitted_batch_count_ - durable_batch_count_ < batches_.size()) {
+         !retry_time_ && port_.can_submit(descriptors_per_sector + 1) &&
+         submitted_batch_count_ - durable_batch_count_ < batches_.size()) {
     submit_batch();
   }
   return submitted_.get_next() != nullptr;

@@ -22,13 +22,18 @@ class JournalWriter : private DriveCompletionHandler {
 
   Lsn get_durable_lsn() const { return durable_lsn_; }
   // Returns whether a record appended now would be submitted without delay.
-  bool is_ready() const { return !retry_time_ && port_.can_submit(descriptors_per_sector + 1); }
+  bool is_ready() const {
+    return !retry_time_ && port_.can_start_request() &&
+           log_.get_last_lsn() - durable_lsn_ < max_pending_record_count;
+  }
 
   // Submits new records below `limit_lsn`, a multiple of descriptors_per_sector. Returns whether
   // some are left for a later call.
   bool poll(Lsn limit_lsn);
 
  private:
+  static constexpr uint64_t max_pending_record_count = 256;
+
   // The commands for consecutive records whose descriptors share a sector.
   struct Batch {
     Lsn last_lsn = 0;

@@ -3,8 +3,6 @@
 namespace dyad {
 namespace {
 
-// Reads leave this many commands of the connection to the journal.
-constexpr size_t reserved_command_count = 512;
 constexpr size_t max_overlap_check_count = 64;
 
 }  // namespace
@@ -76,7 +74,7 @@ bool ReadPath::gather_page(IoRequest& request, Run& run) {
     return true;
   }
   if (lookup.data_state == DataState::missing ||
-      (lookup.uncached_sectors != 0 && !port_.can_submit(reserved_command_count))) {
+      (lookup.uncached_sectors != 0 && !port_.can_start_request())) {
     return false;
   }
   for (SectorMask sectors = lookup.uncached_sectors; sectors != 0; sectors &= sectors - 1) {
@@ -110,7 +108,7 @@ bool ReadPath::confirm_epoch(IoRequest& request) {
       shard_.unconfirmed_reads.push_back(request);
       return true;
     }
-    if (!port_.can_submit(reserved_command_count)) {
+    if (!port_.can_start_request()) {
       return false;
     }
     port_.confirm_epoch(to_drive_tag(request));

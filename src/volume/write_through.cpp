@@ -10,8 +10,7 @@ constexpr size_t max_request_count = 64;
 
 bool WriteThrough::can_start(const IoRequest& request) const {
   return request.operation == IoOperation::write && !request.progress.requires_record &&
-         requests_.size() < max_request_count &&
-         port_.can_submit(request.length_bytes / stripe_unit_bytes + 2);
+         requests_.size() < max_request_count && port_.can_start_request();
 }
 
 void WriteThrough::start_write(IoRequest& request) {
