@@ -24,3 +24,14 @@ forever. Fix: the shares sum to exactly the surplus.
 A controller was cut off, its partner resized a volume, and a host wrote to the new range through the isolated
 controller, which answered "LBA out of range". Linux disables a path whose namespace size differs. The initiator did
 not. Fix: it sends no request beyond the size that a path reported.
+
+## Open: pauses over 2 s
+
+Under 1% of seeds exceed the pause limit. These seeds refer to the commit "Add directed simulator tests, fixed seeds and
+the simulator's manual": 53, 193, 289, 328, 425, 464, 519, 744, 776, 779, 911 and 943. Traces from just before that
+commit showed four patterns, none yet confirmed by a fix:
+
+- A slow owner keeps its volumes, because its mailbox still advances. Its sessions may flap meanwhile.
+- An owner with one hung shard keeps its volumes when its partner has just rebooted and has no session with it.
+- After a dial times out on one side only, no further session opens and a volume stays unserved.
+- A silent cut of a single enclosure or host connection stalls a request.

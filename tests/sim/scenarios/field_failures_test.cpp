@@ -62,11 +62,17 @@ TEST(FieldFailureGhostWrite, WriteDelayedOnAnOldPathIsRejected) {
   // The keep-alive timer, which would also reject the write, does not expire during the test.
   SimulatedArray array({.hosts = {{.keep_alive_timeout = 30s}}});
   ASSERT_OK(array.write_block({}));
+  const auto connections = array.get_network().get_open_connections();
+  const auto admin_connection = *std::ranges::find_if(connections, [](const auto& connection) {
+    return connection->get_name().ends_with("to a:4420)");
+  });
   array.cut_link(Link::hosts_a);
   ASSERT_OK(array.run_io({.type = OperationType::write, .path_index = first_path_of_a}));
   ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.write_block({}));
 
   array.heal();
+  // The admin queue's FIN would end the association before the write arrives.
+  admin_connection->set_cut(Connection::client, true);
   ASSERT_OK(array.wait_for_message("delivers bytes after their sender closed"));
   ASSERT_OK(array.run_for(1s));
 
