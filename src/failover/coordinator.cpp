@@ -122,7 +122,8 @@ Task<bool> Coordinator::reconcile() {
     if (const Transition transition = co_await plan_next_transition(); !transition.is_empty()) {
       co_return !absl::IsInvalidArgument(co_await commit_transition(transition));
     }
-    if (assign_volumes() || (partnership_->begin_connected_session() && assign_volumes())) {
+    if (assign_volumes() || (!heartbeats_.has_partner_stalled() &&
+                             partnership_->begin_connected_session() && assign_volumes())) {
       co_return true;
     }
   }

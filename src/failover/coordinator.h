@@ -93,7 +93,7 @@ class Coordinator : public ControlPlane {
 
   CacheStatistics statistics_;
   std::map<VolumeId, TimePoint> recovery_failure_times_;
-  Duration partner_hostless_duration_{};
+  Duration partner_deficit_duration_{};
   TimePoint next_report_time_ = TimePoint::min();
   bool is_checking_shards_ = false;
   bool is_isolated_ = false;

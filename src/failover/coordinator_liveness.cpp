@@ -12,15 +12,15 @@ namespace {
 constexpr int ticks_per_failure_timeout = 8;
 constexpr Duration report_interval = 90ms;
 constexpr Duration recovery_retry_delay = 5s;
-// Without a mirror session, an owner that has had no host for this long yields to a partner that
-// has.
+// Without a mirror session, an owner that has had fewer host paths than its partner for this long
+// yields to it.
 constexpr Duration yield_delay = 300ms;
 
 }  // namespace
 
 void Coordinator::tick() {
   const Duration interval = options_.shard_options.failure_timeout / ticks_per_failure_timeout;
-  const Duration elapsed = std::min(interval, report_interval);
+  const Duration elapsed = std::min(interval, max_heartbeat_interval);
   tick_timer_->start(elapsed);
   heartbeats_.tick(elapsed);
 
@@ -44,11 +44,11 @@ void Coordinator::check_partner(Duration elapsed) {
                      heartbeats_.get_live_partner_boot_id() != 0 && partner.serving());
 
   MirrorSession* session = get_session();
-  const bool is_hostless = session == nullptr && partner.host_path_count() == 0 &&
-                           !front_end_->list_host_paths().empty();
-  partner_hostless_duration_ =
-      is_hostless && heartbeats_.get_live_partner_boot_id() != 0 && partner.serving()
-          ? partner_hostless_duration_ + elapsed
+  const bool has_fewer_paths =
+      session == nullptr && partner.host_path_count() < front_end_->list_host_paths().size();
+  partner_deficit_duration_ =
+      has_fewer_paths && heartbeats_.get_live_partner_boot_id() != 0 && partner.serving()
+          ? partner_deficit_duration_ + elapsed
           : Duration();
   if (session == nullptr) {
     return;
@@ -121,7 +121,7 @@ Observations Coordinator::observe() const {
   } else if (heartbeats_.get_generation() >= state.generation &&
              !heartbeats_.is_partner_unknown()) {
     observations.protected_boot_id =
-        partner_hostless_duration_ < yield_delay ? heartbeats_.get_live_partner_boot_id() : 0;
+        partner_deficit_duration_ < yield_delay ? heartbeats_.get_live_partner_boot_id() : 0;
   }
   for (const auto& [volume_id, failure_time] : recovery_failure_times_) {
     if (reactor_.get_time() - failure_time < recovery_retry_delay) {

@@ -6,6 +6,7 @@ namespace dyad {
 namespace {
 
 constexpr Duration probe_interval = 1ms;
+constexpr Duration tolerated_heartbeat_interval = max_heartbeat_interval * 8 / 5;
 // The extra time that the partner gets to reconnect after an outage of the enclosure.
 constexpr Duration reconnect_allowance = 500ms;
 
@@ -36,6 +37,10 @@ void HeartbeatMonitor::tick(Duration elapsed) {
 void HeartbeatMonitor::probe_mailbox(uint32_t repeat_count) {
   pending_probe_count_ = std::max(pending_probe_count_, repeat_count + 1);
   exchange_heartbeat();
+}
+
+bool HeartbeatMonitor::has_partner_stalled() const {
+  return partner_silence_ >= failure_timeout_ || partner_lateness_ >= 2 * failure_timeout_;
 }
 
 BootId HeartbeatMonitor::get_live_partner_boot_id() const {
@@ -72,7 +77,9 @@ void HeartbeatMonitor::receive_reply(StatusOr<HeartbeatReply> reply) {
   partner_silence_ += std::exchange(uncounted_silence_, {});
   if (mailbox.boot_id != 0 && (mailbox.boot_id != mailbox_.boot_id ||
                                mailbox.heartbeat_count != mailbox_.heartbeat_count)) {
-    partner_silence_ = {};
+    const Duration interval = std::min(std::exchange(partner_silence_, {}), failure_timeout_);
+    partner_lateness_ = std::clamp(partner_lateness_ + interval - tolerated_heartbeat_interval,
+                                   Duration(), 3 * failure_timeout_);
     if (!partner_report_.ParseFromString(mailbox.payload)) {
       partner_report_.Clear();
     }

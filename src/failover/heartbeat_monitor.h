@@ -5,6 +5,8 @@
 
 namespace dyad {
 
+constexpr Duration max_heartbeat_interval = 25ms;
+
 // Exchanges heartbeats through the enclosure's mailboxes, and judges from them whether the
 // enclosure and the partner are alive.
 //
@@ -30,7 +32,8 @@ class HeartbeatMonitor {
   BootId get_live_partner_boot_id() const;
   // Returns whether an empty mailbox may still be filled by a partner that is reconnecting.
   bool is_partner_unknown() const { return mailbox_.boot_id == 0 && !has_partner_stalled(); }
-  bool has_partner_stalled() const { return partner_silence_ >= failure_timeout_; }
+  // Returns whether the partner's heartbeats have stopped, or have long been far too slow.
+  bool has_partner_stalled() const;
   // Returns the last report in the partner's mailbox.
   const wire::ControllerReport& get_partner_report() const { return partner_report_; }
 
@@ -48,6 +51,7 @@ class HeartbeatMonitor {
   Duration enclosure_silence_{};
   Duration partner_silence_{};
   Duration uncounted_silence_{};
+  Duration partner_lateness_{};  // A leaky sum of the excess intervals between its heartbeats.
   uint64_t generation_ = 0;
   Mailbox mailbox_;
   wire::ControllerReport partner_report_;

@@ -52,7 +52,7 @@ class ProofTracker {
     virtual void on_proof_timeout() = 0;
   };
 
-  static constexpr Duration proof_timeout = 5s;
+  static constexpr Duration proof_timeout = 1s;
 
   ProofTracker(Reactor& reactor, Handler& handler, const LivenessProof& initial_proof);
 

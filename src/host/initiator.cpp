@@ -10,7 +10,12 @@ using nvme::AnaState;
 Initiator::Initiator(Reactor& reactor, InitiatorOptions options)
     : reactor_(reactor),
       options_(std::move(options)),
-      rejection_timer_(reactor.create_timer([this] { complete_rejected_requests(); })) {
+      rejection_timer_(reactor.create_timer([this] { complete_rejected_requests(); })),
+      probe_timer_(reactor.create_timer([this] {
+        if (!waiting_requests_.is_empty()) {
+          probe_paths();
+        }
+      })) {
   if (!options_.subsystem_nqn.empty()) {
     create_paths();
     return;
@@ -29,13 +34,15 @@ Initiator::Initiator(Reactor& reactor, InitiatorOptions options)
 
 Initiator::~Initiator() = default;
 
+// A silent controller's other port would cost a retry a second timeout. And a path to one that has
+// rebooted without a reset would stay inaccessible until its next Keep Alive.
+void Initiator::probe_paths() { std::ranges::for_each(paths_, &Path::probe_controller); }
+
 void Initiator::create_paths() {
-  // A silent controller's other port would cost a retry a second timeout.
-  const auto probe_paths = [this] { std::ranges::for_each(paths_, &Path::probe_controller); };
   for (const Endpoint& portal : options_.portals) {
     paths_.push_back(std::make_unique<Path>(
         reactor_, options_, portal, [this] { handle_path_change(); },
-        [this](Request& request) { dispatch(request); }, probe_paths));
+        [this](Request& request) { dispatch(request); }, [this] { probe_paths(); }));
   }
 }
 
@@ -63,6 +70,9 @@ void Initiator::dispatch(Request& request) {
     path->submit_request(request);
   } else if (is_known || !has_been_live_) {
     waiting_requests_.push(request);
+    if (!probe_timer_->is_pending()) {
+      probe_timer_->start(options_.io_timeout);
+    }
   } else {
     rejected_requests_.push(request);
     rejection_timer_->start({});

@@ -69,6 +69,7 @@ class Initiator {
 
   void create_paths();
   void handle_path_change();
+  void probe_paths();
   void dispatch(Request& request);
   Path* select_path(const Request& request);
   void complete_rejected_requests();
@@ -82,6 +83,7 @@ class Initiator {
   RequestQueue waiting_requests_;
   RequestQueue rejected_requests_;
   std::unique_ptr<Timer> rejection_timer_;
+  std::unique_ptr<Timer> probe_timer_;
 };
 
 }  // namespace dyad::host

@@ -1,5 +1,7 @@
 #include "journal/journal_writer.h"
 
+#include "base/log.h"
+
 namespace dyad {
 namespace {
 
@@ -62,6 +64,11 @@ void JournalWriter::on_drive_completion(uint64_t batch_sequence, DriveStatus sta
   if (status == DriveStatus::ok) {
     --get_batch(batch_sequence).command_count;
   } else {
+    if (status == DriveStatus::media_error &&
+        std::exchange(failed_lsn_, durable_lsn_ + 1) <= durable_lsn_) {
+      log_error("volume {}: cannot journal lsn={}: writes wait for the drive", log_.get_volume_id(),
+                failed_lsn_);
+    }
     port_.cancel_completions();
     submitted_.seek(durable_lsn_);
     submitted_sector_ = durable_sector_;

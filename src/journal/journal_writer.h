@@ -50,6 +50,7 @@ class JournalWriter : private DriveCompletionHandler {
   LogCursor submitted_;
   LogCursor durable_;
   Lsn durable_lsn_;
+  Lsn failed_lsn_ = 0;  // The last one that was logged.
   DescriptorSector submitted_sector_;
   DescriptorSector durable_sector_;
   std::array<Batch, 64> batches_;

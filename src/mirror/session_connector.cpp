@@ -68,6 +68,10 @@ void SessionConnector::add_channel(SessionId session_id, uint32_t channel_index,
                          to_string(channel.peer.slot), peer.cache_id));
     return;
   }
+  if (!dials_.empty() && !partial_.channels.empty() && partial_.peer != peer) {
+    fail_dial(make_error(StatusCode::kUnavailable, "the partner rebooted meanwhile"));
+    return;
+  }
   if (partial_.peer != peer) {
     partial_ = {.peer = peer, .channels = std::vector<DetachedChannel>(channel_count_)};
   }

@@ -17,7 +17,7 @@ struct WatchdogOptions {
   Duration hang_timeout = 900ms;
   // Until the first progress report, and while the cache is being opened: page faults of its
   // allocation can block every thread.
-  Duration boot_timeout = 120s;
+  Duration boot_timeout = 20s;
   // The same for a new image (BootPolicy::is_new_image), which finds the cache file in place.
   Duration trial_boot_timeout = 10s;
   // For a new image to load the array's configuration.

@@ -4,6 +4,7 @@
 #include "destage/destage_scheduler.h"
 #include "drives/drive_queue.h"
 #include "mirror/mirror_link.h"
+#include "volume/condition_log.h"
 #include "volume/ghost_write_guard.h"
 #include "volume/request_list.h"
 #include "volume/shard_options.h"
@@ -19,6 +20,7 @@ struct ShardContext {
   DriveQueue background_drives;  // Destage and checkpoints.
   DestageScheduler destage;
   GhostWriteGuard ghost_write_guard;
+  ConditionLog conditions;
   std::unique_ptr<MirrorLink> link;
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;

@@ -127,10 +127,14 @@ void ShardSet::run_on_shards(const std::function<void(uint32_t)>& work, Callback
     std::atomic<uint32_t> remaining_count;
     Callback<void()> on_done;
   };
-  auto barrier = std::make_shared<Barrier>(options_.shard_count, std::move(on_done));
-  for (uint32_t shard_index = 0; shard_index < options_.shard_count; ++shard_index) {
+  // Reactors without a shard take part too, so that the watchdog notices if one hangs.
+  const uint32_t part_count = std::max<uint32_t>(options_.shard_count, io_reactors_.size());
+  auto barrier = std::make_shared<Barrier>(part_count, std::move(on_done));
+  for (uint32_t shard_index = 0; shard_index < part_count; ++shard_index) {
     get_reactor(shard_index).post([this, work, barrier, shard_index] {
-      work(shard_index);
+      if (shard_index < options_.shard_count) {
+        work(shard_index);
+      }
       if (--barrier->remaining_count == 0 && barrier->on_done) {
         control_reactor_.post(std::move(barrier->on_done));
       }

@@ -97,6 +97,7 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
       return Admission::blocked;
     }
     if (!may_use_cache || !reserve_cache_space(record_count)) {
+      shard_.conditions.report_condition(ConditionLog::cache_full, request.volume_id, now);
       return Admission::needs_cache_space;
     }
     append_records(log_, assignment_.target.epoch, request);
@@ -129,7 +130,11 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
     request.challenge = {.slot = identity.slot,
                          .stamp = {.boot_id = identity.boot_id, .time = now}};
   }
-  return verdict == GhostVerdict::suspect ? IoStatus::proof_required : IoStatus::ok;
+  if (verdict != GhostVerdict::suspect) {
+    return IoStatus::ok;
+  }
+  shard_.conditions.report_condition(ConditionLog::ghost_suspected, request.volume_id, now);
+  return IoStatus::proof_required;
 }
 
 bool VolumeOwner::can_write_through(const IoRequest& request) const {
@@ -153,9 +158,13 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
   if (last_lsn - log_.get_commit_lsn() > max_uncommitted_record_count) {
     return false;
   }
+  if (journal_ != nullptr && !journal_->is_ready()) {
+    return false;
+  }
   if (journal_ != nullptr &&
-      (!journal_->is_ready() ||
-       last_lsn >= journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn))) {
+      last_lsn >= journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn)) {
+    shard_.conditions.report_condition(ConditionLog::journal_full, request.volume_id,
+                                       shard_.reactor.get_time());
     return false;
   }
   if (!destager_.is_stalled() || shard_.cache.get_usage_percent() < stalled_volume_usage_percent) {

@@ -233,6 +233,28 @@ bool SimulatedArray::is_service_expected() {
   return enclosure_.is_healthy() && std::ranges::any_of(controllers_, can_serve);
 }
 
+// Returns the extra time for two waits that the pause limits do not cover (docs/promises.md).
+Duration SimulatedArray::get_pause_allowance(const HostIo& io) {
+  Duration allowance{};
+  for (ControllerNode& controller : controllers_) {
+    // A controller learns of a cut host only from the keep-alive timeout, which the limits take as
+    // 1 s.
+    for (size_t index = 0; index < hosts_.size(); ++index) {
+      if (!network_.are_connected(controller.get_machine(), hosts_[index].get_machine()) &&
+          !network_.are_connected(controllers_[0].get_machine(), controllers_[1].get_machine())) {
+        allowance = std::max<Duration>(allowance, options_.hosts[index].keep_alive_timeout - 1s);
+      }
+    }
+    // The limit is per command, and a long request's commands pass a slow controller one by one.
+    const bool has_data = io.type == OperationType::read || io.type == OperationType::write;
+    if (has_data && controller.get_process() != nullptr && controller.get_process()->is_slow()) {
+      allowance = std::max<Duration>(allowance,
+                                     (io.length_bytes - 1) / options_.transfer_limit_bytes * 250ms);
+    }
+  }
+  return allowance;
+}
+
 void SimulatedArray::check_pauses() {
   simulation_.schedule_event(poll_interval, [this] { check_pauses(); });
   const Duration now = simulation_.get_time();
@@ -246,7 +268,8 @@ void SimulatedArray::check_pauses() {
       const bool follows_failure =
           last_settled_time_ <= failure_time || issue_time < last_settled_time_;
       const Duration limit = follows_failure ? failure_pause_limit : planned_pause_limit;
-      if (now - std::max(issue_time, failure_time) > limit && simulation_.get_verdict().ok()) {
+      if (now - std::max(issue_time, failure_time) > limit + get_pause_allowance(io) &&
+          simulation_.get_verdict().ok()) {
         simulation_.report_violation("pause limit of {} s: {} issued {} at {:.3f} ms", limit / 1s,
                                      host.get_machine().name, describe_io(io),
                                      to_milliseconds(issue_time));

@@ -77,6 +77,7 @@ class SimulatedArray {
   std::string find_unsettled_cause();
   void update_intact_caches();
   void check_pauses();
+  Duration get_pause_allowance(const HostIo& io);
 
   ArrayOptions options_;
   Simulation simulation_;
