@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import time
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -90,13 +91,42 @@ class Lab:
         """Runs `dyad --array DIRECTORY ARGUMENTS`."""
         return run_program(DYAD, "--array", self.directory, *arguments, check=check)
 
-    def run_job(self, name, job_options, *flags):
-        """Runs dyad-host on space-separated fio options, and returns the path of its history."""
+    def write_job(self, name, job_options):
+        """Returns the dyad-host command for space-separated fio options, and its history's path."""
         job_path = self.directory.parent / f"{name}.fio"
         job_path.write_text("\n".join([f"[{name}]", *job_options.split(), ""]))
         history = job_path.with_suffix(".history")
-        run_program(DYAD_HOST, "--array", self.directory, job_path, "--history", history, *flags)
+        return [DYAD_HOST, "--array", self.directory, job_path, "--history", history], history
+
+    def run_job(self, name, job_options, *flags):
+        """Runs a job to its end, and returns the path of its history."""
+        command, history = self.write_job(name, job_options)
+        run_program(*command, *flags)
         return history
+
+    @contextmanager
+    def run_load(self, name, job_options, *flags):
+        """Runs a job during the block, and yields the path of its history."""
+        command, history = self.write_job(name, f"{job_options} time_based runtime=1h")
+        ready_file = history.with_suffix(".ready")
+        with subprocess.Popen([*command, "--ready-file", ready_file, *flags]) as process:
+            try:
+                wait_until(ready_file.exists, f"job {name} to begin I/O")
+                yield history
+            finally:
+                process.terminate()
+        assert process.returncode == 0, f"job {name} failed"
+
+    def wait_for_writes(self, write_count):
+        """Waits until the running controllers have completed write_count more writes."""
+
+        def count_writes(status):
+            return sum(entry["write_count"] for entry in status["controllers"] if entry["online"])
+
+        expected_count = count_writes(self.wait_for_status(bool, "a status")) + write_count
+        self.wait_for_status(
+            lambda status: count_writes(status) >= expected_count, f"{write_count} more writes"
+        )
 
     def get_status(self):
         return json.loads(self.run_command("status", "--json").stdout)

@@ -2,10 +2,12 @@
 
 import os
 import signal
+import sys
+from pathlib import Path
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, DYAD_IMAGE, run_program
+from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, DYAD, DYAD_IMAGE, run_program, wait_until
 
 CONTROLLER = BUILD_DIRECTORY / "dyad-controller.stripped"
 SIGNING_KEY = BUILD_DIRECTORY / "keys/signing-key.pem"
@@ -110,6 +112,30 @@ def test_failure_on_trial_rolls_both_back(lab, old_version, tmp_path, signal_num
     os.kill(controller.pid, signal_number)
     wait_for_versions(lab, [old_version] * 2)
     assert f"on controller b {cause}" in lab.run_command("upgrade", "status", check=False).stdout
+
+
+@pytest.mark.parametrize("load_start", ["before_upgrade", "after_upgrade"])
+def test_image_that_crashes_under_load_is_rolled_back(lab, old_version, tmp_path, load_start):
+    wrapper = Path(__file__).with_name("crash_under_load.py")
+    body = f"exec '{sys.executable}' '{wrapper}' '{DYAD}' '{CONTROLLER}' \"$@\""
+    image = pack_image(tmp_path, program=write_script(tmp_path, body))
+    if load_start == "after_upgrade":
+        lab.run_command("upgrade", "start", image, "--wait")
+        assert get_versions(lab.get_status()) == [NEW_VERSION] * 2
+
+    job_options = "rw=randrw bs=4k iodepth=16"
+    with lab.run_load("load", job_options, "--path-policy=all-paths") as history:
+        if load_start == "before_upgrade":
+            lab.run_command("upgrade", "start", image)
+        wait_until(
+            lambda: "crashed" in lab.run_command("upgrade", "status", check=False).stdout,
+            "the upgrade status to report the crash",
+        )
+        wait_for_versions(lab, [old_version] * 2)
+        lab.wait_for_writes(1000)
+
+    lab.wait_for_status(lambda status: status["dirty_bytes"] == 0, "a clean cache")
+    run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
 
 
 def test_machine_failures_and_spares_keep_the_new_firmware(lab, old_version, tmp_path):

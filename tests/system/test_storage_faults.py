@@ -1,0 +1,196 @@
+"""A drive that returns errors, and a full file system under the drive or cache files."""
+
+import errno
+import json
+import os
+from contextlib import contextmanager
+
+import pytest
+
+from lab_harness import DYAD, run_program, wait_until
+
+HOST_NQN = "nqn.2025-01.example.dyad:storage-faults"
+HOST_FLAGS = [f"--host-nqn={HOST_NQN}", "--path-policy=all-paths"]
+ARRAY_OPTIONS = {"block_size": 512, "host_nqn": HOST_NQN}
+MIXED_SIZES = "bsrange=512-16k blockalign=512 iodepth=8"
+UNRECOVERED_READ_ERROR = 0x281
+
+
+@pytest.fixture
+def file_system(lab, tmp_path):
+    """Returns the mount point of a new tmpfs."""
+    directory = tmp_path / "tmpfs"
+    directory.mkdir()
+    result = run_program("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", directory, check=False)
+    if result.returncode != 0:
+        pytest.skip(f"cannot mount a tmpfs: {result.stderr}")
+    yield directory
+    lab.stop(check=False)
+    run_program("umount", "--lazy", directory)
+
+
+@contextmanager
+def fill_file_system(directory):
+    path = directory / "filler"
+    with path.open("ab", buffering=0) as file, pytest.raises(OSError) as error:
+        while True:
+            file.write(bytes(1 << 20))
+    assert error.value.errno == errno.ENOSPC
+    try:
+        yield
+    finally:
+        path.unlink()
+
+
+@contextmanager
+def fail_drives(lab, pattern):
+    sizes = {path: path.stat().st_size for path in lab.directory.glob(f"drives/{pattern}")}
+    assert sizes
+    for path, size_bytes in sizes.items():
+        os.truncate(path, size_bytes - 1)
+    yield
+    for path, size_bytes in sizes.items():
+        os.truncate(path, size_bytes)
+
+
+def wait_for_log_message(lab, message):
+    wait_until(
+        lambda: any(message in path.read_text() for path in lab.directory.glob("[ab].log")),
+        f"a controller to log '{message}'",
+    )
+
+
+def restart_node(lab, fault, node):
+    """Injects the fault restart or replace, and waits until both controllers are online."""
+    old_boot_ids = [
+        entry["boot_id"]
+        for slot, entry in zip("ab", lab.get_status()["controllers"], strict=True)
+        if node in (slot, "both")
+    ]
+    lab.inject_fault(fault, node)
+    lab.wait_for_status(
+        lambda status: all(
+            entry["online"] and entry["boot_id"] not in old_boot_ids
+            for entry in status["controllers"]
+        ),
+        f"node {node} to return",
+    )
+
+
+def wait_until_destaged(lab):
+    lab.wait_for_status(
+        lambda status: status["state"] == "redundant" and status["dirty_bytes"] == 0,
+        "a redundant array with a clean cache",
+    )
+
+
+def verify_drives(lab, *histories):
+    wait_until_destaged(lab)
+    run_program(DYAD, "check", *histories, lab.run_job("verify", "rw=read bs=128k", *HOST_FLAGS))
+
+
+def run_writer(lab):
+    return lab.run_load("writer", f"rw=randwrite rate_iops=1000 {MIXED_SIZES}", *HOST_FLAGS)
+
+
+def test_failed_drive_fails_only_reads_of_its_own_sectors(lab):
+    lab.create(**ARRAY_OPTIONS, volume_size="12MiB")
+    prefill_history = lab.run_job("prefill", "rw=write bs=128k", *HOST_FLAGS)
+    wait_until_destaged(lab)
+    lab.inject_fault("restart", "both")  # Drops clean cached pages.
+    lab.wait_until_balanced()
+
+    command, history = lab.write_job("read", "rw=read bs=4k iodepth=16 continue_on_error=all")
+    with fail_drives(lab, "drive-07.img"):
+        run_program(*command, *HOST_FLAGS, check=False)
+
+    result = run_program(DYAD, "check", "--json", prefill_history, history, check=False)
+    report = json.loads(result.stdout)
+    counts = {kind: count for kind, count in report["violation_counts"].items() if count > 0}
+    assert counts == {"host_error": report["reads"] / 24}
+    assert all(f"{UNRECOVERED_READ_ERROR:x}" in text[-4:] for text in report["violations"])
+    verify_drives(lab, prefill_history)
+
+
+@pytest.mark.parametrize("restarted_node", [None, "a", "both", "enclosure"])
+def test_writes_survive_a_full_drive_file_system(lab, file_system, restarted_node):
+    lab.create(**ARRAY_OPTIONS, drive_dir=file_system)
+    with lab.run_load("load", f"rw=randrw {MIXED_SIZES}", *HOST_FLAGS) as history:
+        with fill_file_system(file_system):
+            wait_for_log_message(lab, "a drive failed its destage")
+            if restarted_node:
+                restart_node(lab, "restart", restarted_node)
+        lab.wait_until_balanced()
+        lab.wait_for_writes(500)
+    verify_drives(lab, history)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="a takeover waits for its journal writes; see journal/fault-campaign.md",
+)
+def test_service_resumes_when_the_owner_returns_to_a_full_drive_file_system(lab, file_system):
+    lab.create(**ARRAY_OPTIONS, drive_dir=file_system)
+    with (
+        lab.run_load("load", f"rw=randrw {MIXED_SIZES}", *HOST_FLAGS),
+        fill_file_system(file_system),
+    ):
+        wait_for_log_message(lab, "a drive failed its destage")
+        restart_node(lab, "restart", "a")
+        lab.wait_for_status(lambda status: status["state"] != "offline", "service", timeout=10)
+
+
+@pytest.mark.parametrize("fault", ["", "replace a", "restart both"])
+def test_writes_survive_a_failed_drive(lab, fault):
+    lab.create(**ARRAY_OPTIONS)
+    with run_writer(lab) as history:
+        with fail_drives(lab, "drive-07.img"):
+            wait_for_log_message(lab, "a drive failed its destage")
+            lab.wait_for_writes(200)
+            if fault:
+                restart_node(lab, *fault.split())
+        lab.wait_until_balanced()
+        lab.wait_for_writes(500)
+    verify_drives(lab, history)
+
+
+def test_unreadable_journal_is_replayed_after_repair(lab):
+    lab.create(**ARRAY_OPTIONS)
+    with run_writer(lab) as history:
+        lab.inject_fault("kill", "a")
+        lab.wait_for_state("solo")
+        lab.wait_for_writes(1000)
+        lab.inject_fault("kill", "b")
+        with fail_drives(lab, "drive-*.img"):
+            lab.inject_fault("restart", "a")
+            wait_for_log_message(lab, "journal")
+            assert lab.wait_for_status(bool, "a status")["state"] == "offline"
+        lab.wait_for_state("solo")
+        lab.wait_for_writes(500)
+        lab.inject_fault("replace", "b")
+    verify_drives(lab, history)
+
+
+def test_full_cache_file_system_does_not_affect_existing_caches(lab, file_system):
+    lab.create(**ARRAY_OPTIONS, cache_dir=file_system)
+    with fill_file_system(file_system):
+        with run_writer(lab) as history:
+            lab.wait_for_writes(1000)
+            assert lab.get_status()["takeover_count"] == 0
+            lab.inject_fault("restart", "both")
+            lab.wait_until_balanced()
+            lab.wait_for_writes(1000)
+        verify_drives(lab, history)
+
+
+def test_controller_without_space_for_its_cache_joins_once_there_is_space(lab, file_system):
+    lab.create(**ARRAY_OPTIONS, cache_dir=file_system)
+    with run_writer(lab) as history:
+        lab.inject_fault("kill", "a")
+        next(file_system.glob("*/a/cache")).unlink()
+        with fill_file_system(file_system):
+            lab.inject_fault("restart", "a")
+            wait_for_log_message(lab, "no space for")
+            lab.wait_for_writes(500)
+        lab.wait_until_balanced()
+    verify_drives(lab, history)
