@@ -1,0 +1,69 @@
+# Changes to fault tests
+
+2027-01-08
+
+A fault test may change only if it was wrong, and its replacement must be as strict. A model that wrote none of these
+changes checked each commit up to 718b77f that modifies an existing file in `tests/` or `scenarios/`. It read the
+source and ran nothing.
+
+| Commit | Change | Wrong before | As strict now | Verdict |
+|---|---|---|---|---|
+| 718b77f | Pause allowance for a long keep-alive timeout | Yes | Not for other hosts | Narrow it |
+| 718b77f | Pause allowance for a slow controller | In part | No | Rejected |
+| 96fe8f4 | The ghost write test delays the admin queue's FIN | Yes | Stricter | Accepted |
+| 52fb998 | The data race test has a larger cache and a lower threshold | No | No | Rejected |
+| 38da390 | The guest test ignores failed readahead | Yes | Not for media errors | Narrow it |
+
+## `get_pause_allowance`
+
+**Keep-alive.** Half of the simulated hosts have a keep-alive timeout of 5 s, and the pause limits assume 1 s. Without a
+mirror session, an owner yields only after a cut host's associations expire, so the old check demanded more than the
+promise. The allowance is zero at 1 s and otherwise exactly the difference. But it applies to every host's requests: one
+cut host raises the limit to 6 s for a host with no cut link. It should apply only if the issuing host is itself cut.
+
+**Slow controller.** The simulator's transfer limit of 8 to 32 KiB splits a request into up to five sequential commands,
+where the product needs one. A limit per command is therefore fair. The change does not check that, however. It adds
+250 ms per extra command to the whole request, a constant that no promise contains. A 40 KiB request whose first command
+stalls for 2.9 s now passes, even if it never reaches the slow controller. The check should instead measure 2 s from the
+last time that the request's `completed_bytes` reached a new maximum.
+
+## The ghost write test
+
+The admin queue's FIN could end the association before the delayed write arrived, so the write never met safety rule 12.
+The change removes that other defense and keeps every assertion.
+
+One weakness predates the change: "delivers bytes after their sender closed" matches any connection, so a Keep Alive on
+the other port could satisfy the wait. The test should also assert that the write reached the guard.
+
+## The data race test
+
+The commit raised the cache from 32 to 256 MiB, and also lowered the required `dirty_bytes` from over 2 MiB to over 0.
+The test appears to have been right: eight minutes later, 7afca16 fixed a product bug that made a small cache look full,
+which explains why no dirty data accumulated.
+
+Now a fault may follow a single dirty record. And at 2.4 MB/s of writes, the cache needs at least 55 s to reach the
+destage threshold, so ThreadSanitizer is unlikely to see the shards under cache pressure. Both values should be restored.
+
+## Readahead in the guest
+
+Linux's `nvme_decide_disposition` completes a fail-fast request before it considers failover, and readahead is fail-fast.
+No target can prevent that log line when a controller is killed. The filter requires a path device, a read and the
+readahead flags. Writes, other reads, ext4 errors, fio's verification and `e2fsck` are checked as before.
+
+The filter ignores the kind of error, so it also hides a "critical medium error" that the array wrongly returns for
+readahead. It should match only "I/O error" and "recoverable transport error".
+
+## Other changes
+
+None loosens a fault test. No file in `scenarios/` has changed.
+
+| Commit | Change | Reason to accept |
+|---|---|---|
+| c07a894 | A simulated request's issue time is taken at submission | Shorter intervals allow fewer histories; a pause loses only the host's scheduling delay |
+| c07a894 | Half of the cache corruptions hit a mapped file | Adds a fault and keeps the old one |
+| b9e3f48, 948e399 | New sector atomicity and stream fairness tests | By their commit messages, the old ones could not fail |
+| af09f64 | An isolated controller must report `offline` | The next assertion still checks the cause |
+| 85687ee | The NVMe test client sets its timeouts after `connect` | No assertion changed |
+
+718b77f also fixed a pause in the initiator, not in the array: it now probes its paths while requests wait. Linux waits
+for its next Keep Alive, so the simulator's result for that case holds only for `dyad-host`.
