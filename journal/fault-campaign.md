@@ -21,9 +21,11 @@ failback, conflicting partial-page writes, and state that accumulates over many 
 |---|---|---|---|---|---|
 | Seed 1, 16 cycles, `--cores 1` | 16 | 178,384 | 0 | 508 ms | Pass |
 | Seed 2, 80 cycles, `--cores 2` | 17 to 38 | 569,698 | 0 | 5,425 ms | Fail: 13 events over the pause limit |
+| Seed 1 again, under pytest | 23 | not recorded | 0 | 3,557 ms | Fail: 17 events over the pause limit |
+| Seed 2, first 16 cycles | 23 | 83,690 | 0 | 4,559 ms | Fail: 8 events over the pause limit |
 
 In the second run the player's own `run 61ms` step took 1.4 s, so CPU starvation is the probable cause. That is
-unconfirmed until the seed has run on an idle machine.
+unconfirmed until both seeds have run on an idle machine.
 
 ## Open: a takeover waits for drives that reject writes
 

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import shutil
 from contextlib import contextmanager
 
 import pytest
@@ -187,7 +188,13 @@ def test_controller_without_space_for_its_cache_joins_once_there_is_space(lab, f
     lab.create(**ARRAY_OPTIONS, cache_dir=file_system)
     with run_writer(lab) as history:
         lab.inject_fault("kill", "a")
-        next(file_system.glob("*/a/cache")).unlink()
+        cache_file = next(file_system.glob("*/a/cache"))
+        expected_free_bytes = shutil.disk_usage(file_system).free + cache_file.stat().st_size
+        cache_file.unlink()
+        wait_until(
+            lambda: shutil.disk_usage(file_system).free >= expected_free_bytes,
+            "the kernel to release the killed controller's mapping",
+        )
         with fill_file_system(file_system):
             lab.inject_fault("restart", "a")
             wait_for_log_message(lab, "no space for")
