@@ -2,6 +2,7 @@
 #include "nvme/target.h"
 
 #include "base/check.h"
+#include "frontend/stall_gate.h"
 #include "nvme/association_registry.h"
 #include "nvme/worker.h"
 
@@ -10,7 +11,8 @@ namespace {
 
 class Target final : public FrontEnd, private Router {
  public:
-  explicit Target(FrontEndOptions options) : options_(std::move(options)), registry_(options_) {
+  explicit Target(FrontEndOptions options)
+      : options_(std::move(options)), registry_(options_), stall_gate_(*options_.control_reactor) {
     Router& router = *this;
     for (size_t index = 0; index < options_.io_reactors.size(); ++index) {
       workers_.push_back(std::make_unique<Worker>(options_, router, index));
@@ -40,7 +42,9 @@ class Target final : public FrontEnd, private Router {
     std::vector<std::unique_ptr<Listener>> listeners;
     for (uint32_t port_index = 0; port_index < endpoints.size(); ++port_index) {
       auto on_accept = [this, port_index](std::unique_ptr<Socket> socket) {
-        accept_connection(std::move(socket), port_index);
+        stall_gate_.run_when_open([this, port_index, accepted = std::move(socket)]() mutable {
+          accept_connection(std::move(accepted), port_index);
+        });
       };
       ASSIGN_OR_RETURN(listeners.emplace_back(),
                        options_.control_reactor->listen(endpoints[port_index], on_accept));
@@ -133,6 +137,7 @@ class Target final : public FrontEnd, private Router {
 
   // Only the control reactor uses these.
   AssociationRegistry registry_;
+  StallGate stall_gate_;
   std::shared_ptr<const CatalogIndex> catalog_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   size_t accept_count_ = 0;

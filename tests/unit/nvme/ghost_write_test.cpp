@@ -168,6 +168,9 @@ TEST_F(NvmeGhostWrite, HostThatKeepsIgnoringAProbeIsDisconnected) {
   demand_proof(10s);
   submit_write(host_.io);
   target_.advance_time(ProofTracker::proof_timeout);
+  host_.io.receive_response();
+  submit_write(host_.io);
+  target_.advance_time(command_wait_timeout);
   EXPECT_FALSE(host_.io.receive_pdu());
 }
 

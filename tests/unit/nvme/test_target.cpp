@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/check.h"
+#include "frontend/stall_gate.h"
 
 namespace dyad::nvme {
 
@@ -120,9 +121,11 @@ std::vector<HostPath> TestTarget::list_host_paths() {
 
 void TestTarget::advance_time(Duration duration) {
   flush_reactors();
-  skip_time(duration);
-  for (size_t index = 0; index < reactors_.size(); ++index) {
-    run_on_reactor(index, [&] { reactors_[index]->run_expired_timers(); });
+  for (; duration > Duration::zero(); duration -= StallGate::tick_interval) {
+    skip_time(std::min(duration, StallGate::tick_interval));
+    for (size_t index = 0; index < reactors_.size(); ++index) {
+      run_on_reactor(index, [&] { reactors_[index]->run_expired_timers(); });
+    }
   }
 }
 

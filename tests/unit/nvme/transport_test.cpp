@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "frontend/stall_gate.h"
 #include "nvme/target_limits.h"
 #include "unit/nvme/test_host.h"
 
@@ -53,6 +54,24 @@ TEST(NvmePduParser, AcceptedMutantsStayInsideTheirPdu) {
   }
   EXPECT_GT(accepted_count, 10'000);
   EXPECT_GT(rejected_count, 10'000);
+}
+
+TEST(StallGate, DelaysCallbacksOnlyAfterAStall) {
+  const auto loop = create_event_loop().value();
+  std::atomic<TimePoint> time{TimePoint(1s)};
+  ManualClockReactor reactor(*loop, time);
+  StallGate gate(reactor);
+  int run_count = 0;
+  gate.run_when_open([&] { ++run_count; });
+
+  time = time.load() + StallGate::min_stall_duration;
+  gate.run_when_open([&] { ++run_count; });
+  reactor.run_expired_timers();
+  EXPECT_EQ(run_count, 1);
+
+  time = time.load() + StallGate::closed_duration;
+  reactor.run_expired_timers();
+  EXPECT_EQ(run_count, 2);
 }
 
 TEST_F(NvmeTransport, MutatedPdusDoNotAffectAnotherHost) {
