@@ -22,3 +22,16 @@ path made no further attempt in the remaining seconds of the run. Linux does not
 on a controller that is still connecting, so the command in flight waits for the admin timeout. For the
 same reason the target keeps the admin queue open for a second after a host closes its I/O queues:
 `nvme disconnect` sends its shutdown command after that.
+
+**Keep-alive during setup.** With a 1 s timeout, a slow 6.1 guest's associations expired before their
+first I/O queue, and `nvme connect-all` left those paths out. Each setup step now gets at least 5 s.
+
+**Waking from a hang.** A resumed, fenced controller answered the ICReq of the connections in its backlog
+and then exited, which cost Linux 60 s on those paths in most of the cycles inspected. New connections
+now wait 500 ms after a stall. The guest then failed at ICResp and was connected again 4 s later.
+
+**Open: silent loss.** The kernel log shows the owner's second portal timing out about 1.3 s after the
+first. The `round-robin` I/O policy should overlap the two, but its runs were abandoned: at a load
+average of 20 on 2 cores, the guest timed out on healthy paths. In one 6.12 run at that load, writes made
+no progress for 180 s after the owner was paused. The array's logs and fio's output were not kept, so
+the cause is unknown; the measurement now prints both when it fails.

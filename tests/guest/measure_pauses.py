@@ -15,6 +15,7 @@ from guest.nvme_initiator import (
     IO_TIMEOUT_MS,
     connect_all,
     find_disk,
+    list_live_paths,
     wait_for_all_paths,
 )
 from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, Lab
@@ -86,6 +87,14 @@ def measure_events(guest: Guest, lab: Lab, arguments: argparse.Namespace) -> Non
         print(f"{event}: longest latency per cycle in ms: {sorted(pauses_ms)}", flush=True)
 
 
+def print_diagnostics(guest: Guest, lab: Lab) -> None:
+    lab.print_log_tails()
+    print(lab.run_command("status", check=False).stdout)
+    print(guest.console_log.read_text(errors="replace"))
+    print(list_live_paths(guest))
+    print(guest.run_command("ps; cat /run/fio.json"))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--kernel", choices=KERNEL_METAPACKAGES, default="6.12")
@@ -105,7 +114,11 @@ def main() -> None:
         try:
             lab.create(volumes=2, host_nqn=HOST_NQN, firmware=PREVIOUS_IMAGE, link_faults=True)
             with Guest(image, directory / "console.log") as guest:
-                measure_events(guest, lab, arguments)
+                try:
+                    measure_events(guest, lab, arguments)
+                except (AssertionError, RuntimeError):
+                    print_diagnostics(guest, lab)
+                    raise
         finally:
             lab.stop("--remove", check=False)
 
