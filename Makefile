@@ -36,8 +36,8 @@ test: build-tests firmware
 # Runs the unit, fuzz and simulator tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 test-asan: build-tests
 	cmake --preset asan --log-level=WARNING
-	ninja -C build-asan unit_tests
-	ctest --test-dir build-asan --output-on-failure --no-tests=error --parallel $(shell nproc)
+	ninja -C build-asan dyad-sim fuzz_test io_test
+	ctest --test-dir build-asan -R '^(sim_seeds|fuzz|io)$$' --output-on-failure --no-tests=error --parallel $(shell nproc)
 
 # Runs multi-core controllers and an enclosure under ThreadSanitizer.
 test-tsan: build-tests

@@ -4,7 +4,7 @@ namespace dyad {
 
 bool FrameAllocator::ensure_available(size_t frame_count) {
   while (get_available_count() < frame_count) {
-    CachedRecord* batch = pool_.pop_batch();
+    CachedRecord* batch = pool_.pop_batch(budget_.get_batch_size());
     if (batch == nullptr) {
       return false;
     }
@@ -22,15 +22,15 @@ CachedRecord& FrameAllocator::allocate() {
 
 void FrameAllocator::release(CachedRecord& record) {
   push_frame(record);
-  if (free_count_ < budget_.get_floor() + FramePool::batch_frame_count) {
+  if (free_count_ < budget_.get_floor() + budget_.get_batch_size()) {
     return;
   }
   CachedRecord* batch = nullptr;
-  for (size_t index = 0; index < FramePool::batch_frame_count; ++index) {
+  for (size_t index = 0; index < budget_.get_batch_size(); ++index) {
     CachedRecord& frame = pop_frame();
     frame.next = std::exchange(batch, &frame);
   }
-  pool_.push_batch(*batch);
+  pool_.push_batch(*batch, budget_.get_batch_size());
 }
 
 void FrameAllocator::draw_from_mirror_reserve() {

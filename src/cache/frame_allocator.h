@@ -16,6 +16,11 @@ struct FrameBudget {
 
   constexpr size_t get_floor() const { return write_frame_count + mirror_window_frame_count; }
 
+  // Each shard can hold almost a batch above its floor. That must total less than the mirror
+  // window,
+  // which a journal replay draws on, or records that fit one controller might not fit the other.
+  constexpr size_t get_batch_size() const { return divide_round_up(mirror_window_frame_count, 64); }
+
   // Returns the size of a cache file that holds `cache_bytes` of dirty data.
   constexpr uint64_t get_file_frame_count(uint64_t cache_bytes, uint32_t shard_count) const {
     return std::max(cache_bytes / page_bytes, shard_count * write_frame_count) +

@@ -13,8 +13,6 @@ namespace dyad {
 // move in batches, linked by `next`, so that shards rarely touch the same cache line.
 class FramePool {
  public:
-  static constexpr size_t batch_frame_count = 32;
-
   explicit FramePool(size_t frame_count);
 
   size_t get_frame_count() const { return next_batches_.size(); }
@@ -23,12 +21,11 @@ class FramePool {
     return static_cast<FrameIndex>(&record - records_.get());
   }
 
-  void push_batch(CachedRecord& first);
+  // All batches have the same `frame_count`.
+  void push_batch(CachedRecord& first, size_t frame_count);
   // Returns null if the pool is empty.
-  CachedRecord* pop_batch();
-  size_t get_free_count() const {
-    return batch_count_.load(std::memory_order_relaxed) * batch_frame_count;
-  }
+  CachedRecord* pop_batch(size_t frame_count);
+  size_t get_free_count() const { return free_count_.load(std::memory_order_relaxed); }
 
  private:
   struct alignas(8) Top {
@@ -40,7 +37,7 @@ class FramePool {
   LargeArray<CachedRecord> records_;
   std::vector<std::atomic<FrameIndex>> next_batches_;
   alignas(64) std::atomic<Top> top_{Top{.frame = no_frame}};
-  std::atomic<size_t> batch_count_ = 0;
+  std::atomic<size_t> free_count_ = 0;
 };
 
 }  // namespace dyad

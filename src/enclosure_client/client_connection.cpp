@@ -45,7 +45,8 @@ ClientConnection::ClientConnection(Reactor& reactor, const EnclosureAccess& acce
                             .channel_index = channel_index,
                             .boot_id = access.boot_id,
                             .session_id = reactor.generate_id()},
-               .max_body_bytes = max_body_bytes},
+               .max_body_bytes = max_body_bytes,
+               .handshake_timeout = 500ms},
       reconnect_timer_(reactor.create_timer([this] { connect(); })),
       reply_timer_(reactor.create_timer([this] { check_reply_timeout(); })) {
   connect();

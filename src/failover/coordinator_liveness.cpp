@@ -147,6 +147,7 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_dirty_bytes(statistics_.dirty_bytes);
   report.set_single_copy_bytes(statistics_.single_copy_bytes);
   report.set_unjournaled_bytes(statistics_.unjournaled_bytes);
+  report.set_stalled_volume_count(statistics_.stalled_volume_count);
   report.set_read_count(statistics_.read_count);
   report.set_write_count(statistics_.write_count);
   report.set_resync_sent_bytes(statistics_.resync_sent_bytes);

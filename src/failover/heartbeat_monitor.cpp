@@ -6,7 +6,7 @@ namespace dyad {
 namespace {
 
 constexpr Duration probe_interval = 1ms;
-constexpr Duration tolerated_heartbeat_interval = max_heartbeat_interval * 8 / 5;
+constexpr Duration tolerated_heartbeat_interval = max_heartbeat_interval * 6 / 5;
 // The extra time that the partner gets to reconnect after an outage of the enclosure.
 constexpr Duration reconnect_allowance = 500ms;
 
@@ -40,7 +40,7 @@ void HeartbeatMonitor::probe_mailbox(uint32_t repeat_count) {
 }
 
 bool HeartbeatMonitor::has_partner_stalled() const {
-  return partner_silence_ >= failure_timeout_ || partner_lateness_ >= 2 * failure_timeout_;
+  return partner_silence_ >= failure_timeout_ || partner_lateness_ >= failure_timeout_ * 3 / 2;
 }
 
 BootId HeartbeatMonitor::get_live_partner_boot_id() const {
@@ -79,7 +79,7 @@ void HeartbeatMonitor::receive_reply(StatusOr<HeartbeatReply> reply) {
                                mailbox.heartbeat_count != mailbox_.heartbeat_count)) {
     const Duration interval = std::min(std::exchange(partner_silence_, {}), failure_timeout_);
     partner_lateness_ = std::clamp(partner_lateness_ + interval - tolerated_heartbeat_interval,
-                                   Duration(), 3 * failure_timeout_);
+                                   Duration(), 2 * failure_timeout_);
     if (!partner_report_.ParseFromString(mailbox.payload)) {
       partner_report_.Clear();
     }

@@ -77,6 +77,7 @@ struct IoRequest : Job {
     IoRequest* previous = nullptr;
     IoRequest* next = nullptr;
     TimePoint arrival_time;
+    TimePoint first_arrival_time;   // Of the attempt that this write repeats.
     uint64_t awaited_sequence = 0;  // A write's last LSN, or the probe that confirms a read.
     uint32_t issued_bytes = 0;
     uint32_t drive_command_count = 0;

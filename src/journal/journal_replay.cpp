@@ -101,22 +101,23 @@ void JournalReplay::scan_descriptors(Lsn first_lsn, Bytes data) {
       tail_.push_back(*descriptor);
     }
   }
-  if (!insert_committed_records()) {
-    error_ = make_cache_full_error();
-  } else if (end_lsn_ + 1 < lsn) {
+  insert_committed_records();
+  if (end_lsn_ + 1 < lsn) {
     end_scan();
   }
 }
 
-bool JournalReplay::insert_committed_records() {
+// A record that does not fit is left for the next replay: later ones may free space, or supersede
+// it.
+void JournalReplay::insert_committed_records() {
   for (; !tail_.empty() && tail_.front().lsn <= known_commit_lsn_; tail_.pop_front()) {
-    if (!make_frame_available_()) {
-      return false;
+    if (make_frame_available_()) {
+      log_.insert(tail_.front(), std::nullopt);
+    } else {
+      has_skipped_record_ = true;
     }
-    log_.insert(tail_.front(), std::nullopt);
     log_.commit_through(tail_.front().lsn);
   }
-  return true;
 }
 
 void JournalReplay::end_scan() {
@@ -125,6 +126,8 @@ void JournalReplay::end_scan() {
     error_ =
         make_error(StatusCode::kDataLoss, "the journal lacks lsn={}, although lsn={} is committed",
                    end_lsn_ + 1, known_commit_lsn_);
+  } else if (has_skipped_record_) {
+    error_ = make_cache_full_error();
   }
 }
 

@@ -30,7 +30,7 @@ class JournalReplay : private DriveCompletionHandler {
   void read_descriptors();
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
   void scan_descriptors(Lsn first_lsn, Bytes data);
-  bool insert_committed_records();
+  void insert_committed_records();
   void insert_tail_record(const RecordDescriptor& descriptor, Bytes data);
   void end_scan();
 
@@ -40,6 +40,7 @@ class JournalReplay : private DriveCompletionHandler {
   Callback<bool()> make_frame_available_;
   Phase phase_ = Phase::scanning;
   Status error_;
+  bool has_skipped_record_ = false;
   uint32_t command_count_ = 0;
   uint64_t chunk_record_count_ = journal_capacity_granularity;
   Lsn end_lsn_;           // The last LSN of the log, as far as is known.

@@ -45,6 +45,18 @@ void check_staged(const ArrayView& view, Slot slot, const wire::FirmwareImage& i
   check_online(view, get_partner(slot), obstacles);
 }
 
+// Records that cannot be destaged would keep a single copy for as long as a controller is away.
+void check_destage(const ArrayView& view, Obstacles& obstacles) {
+  for (const Slot slot : all_slots) {
+    if (const uint64_t count = get_controller(view, slot).report.stalled_volume_count()) {
+      obstacles.push_back(
+          {"destage_stalled",
+           fmt::format("controller {} cannot destage {} volumes", to_string(slot), count),
+           "repair the drive or record that its log names"});
+    }
+  }
+}
+
 void check_evacuated(const ArrayView& view, Slot slot, Obstacles& obstacles) {
   if (!is_evacuated(view, slot)) {
     obstacles.push_back({"handover_pending",
@@ -264,6 +276,9 @@ Obstacles find_restart_obstacles(const ArrayView& view, const State& state, Slot
   }
   if (obstacles.empty()) {
     check_staged(view, slot, image, obstacles);
+  }
+  if (state.operation() == State::UPGRADE) {
+    check_destage(view, obstacles);
   }
   check_mirror_protocol(view, slot, image, obstacles);
   check_host_paths(view, slot, obstacles);

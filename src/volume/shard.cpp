@@ -206,6 +206,7 @@ void Shard::tick() {
   const TimePoint now = context_.reactor.get_time();
   bool is_trimming = false;
   for (const auto& volume : volumes_) {
+    volume->expire_requests(now);
     if (VolumeOwner* owner = volume->get_owner()) {
       is_trimming |= owner->tick(!is_trimming);
     }

@@ -6,7 +6,7 @@
 #include "mirror/mirror_link.h"
 #include "volume/condition_log.h"
 #include "volume/ghost_write_guard.h"
-#include "volume/request_list.h"
+#include "volume/retry_seniority.h"
 #include "volume/shard_options.h"
 
 namespace dyad {
@@ -20,6 +20,7 @@ struct ShardContext {
   DriveQueue background_drives;  // Destage and checkpoints.
   DestageScheduler destage;
   GhostWriteGuard ghost_write_guard;
+  RetrySeniority seniority;
   ConditionLog conditions;
   std::unique_ptr<MirrorLink> link;
   // Cache hits that wait for the answer to a probe, oldest first.

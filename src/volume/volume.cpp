@@ -75,7 +75,11 @@ void Volume::enqueue_request(IoRequest& request) {
     return;
   }
   shard_.cache.index.prefetch(request.volume_id, request.offset_bytes / page_bytes);
-  (request.operation == IoOperation::read ? queued_reads_ : queued_writes_).push_back(request);
+  if (request.operation == IoOperation::read) {
+    queued_reads_.push_back(request);
+  } else {
+    shard_.seniority.enqueue_write(queued_writes_, request);
+  }
   request_poll_(*this);
 }
 
@@ -117,14 +121,21 @@ const IoRequest* Volume::get_admissible_write() const {
   return owner_ != nullptr && owner_->is_accepting_requests() ? queued_writes_.front() : nullptr;
 }
 
-bool Volume::poll() {
-  bool has_work = false;
-  for (RequestList* requests : {&queued_reads_, &queued_writes_}) {
-    while (!requests->empty() && has_expired(*requests->front(), shard_.reactor.get_time())) {
-      complete_request(requests->pop_front(), IoStatus::busy);
-    }
-    has_work |= !requests->empty();
+void Volume::expire_requests(TimePoint now) {
+  while (!queued_reads_.empty() && has_expired(*queued_reads_.front(), now)) {
+    complete_request(queued_reads_.pop_front(), IoStatus::busy);
   }
+  for (IoRequest* next = queued_writes_.front(); next != nullptr;) {
+    IoRequest& request = *std::exchange(next, next->progress.next);
+    if (has_expired(request, now)) {
+      shard_.seniority.remember_write(request);
+      complete_request(queued_writes_.erase(request), IoStatus::busy);
+    }
+  }
+}
+
+bool Volume::poll() {
+  bool has_work = !queued_reads_.empty() || !queued_writes_.empty();
   if (receiver_) {
     receiver_->send_ack();
   }

@@ -34,6 +34,9 @@ class Volume {
   // Sends what the last two steps produced. Returns whether work is left.
   bool poll();
 
+  // Answers the requests that have been queued for max_hold_duration with `busy`.
+  void expire_requests(TimePoint now);
+
   Milestone get_milestone() const;
   VolumeProgress get_progress() const;
 

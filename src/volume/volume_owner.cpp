@@ -81,6 +81,7 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
   IoRequest& request = *queued_writes_.front();
   const TimePoint now = shard_.reactor.get_time();
   if (const IoStatus status = check_origin(request, now); status != IoStatus::ok) {
+    shard_.seniority.remember_write(request);
     complete_request(queued_writes_.pop_front(), status);
     return Admission::dequeued;
   }
@@ -244,7 +245,8 @@ CacheStatistics VolumeOwner::get_statistics() const {
       is_partner_attached() ? sender_->count_unsent_records(unjournaled_count) : unjournaled_count;
   return {.dirty_bytes = log_.get_record_count() * page_bytes,
           .single_copy_bytes = single_copy_count * page_bytes,
-          .unjournaled_bytes = unjournaled_count * page_bytes};
+          .unjournaled_bytes = unjournaled_count * page_bytes,
+          .stalled_volume_count = destager_.is_stalled() ? 1U : 0U};
 }
 
 }  // namespace dyad

@@ -19,6 +19,7 @@ KERNEL_ERROR_PATTERN = re.compile(
 # Linux never fails a readahead request over: it logs the failure on the path, and reads the page
 # again when a program needs it. The flags are REQ_RAHEAD and the three REQ_FAILFAST bits.
 READAHEAD_PATTERN = re.compile(
+    r"(?:I/O|recoverable transport) error, "
     r"dev nvme\d+c\d+n\d+, sector \d+ op 0x0:\(READ\) flags 0x\w*8\w700 "
 )
 

@@ -35,7 +35,7 @@ def change_configuration(lab):
 
 def inject_faults(lab):
     for slot, recovery in (("a", "restart"), ("b", "replace"), ("both", "restart")):
-        lab.wait_for_status(lambda status: status["dirty_bytes"] > 0, "dirty data")
+        lab.wait_for_status(lambda status: status["dirty_bytes"] > 2**21, "2 MiB of dirty data")
         change_configuration(lab)
         lab.inject_fault("kill", slot)
         if slot != "both":
@@ -48,7 +48,7 @@ def inject_faults(lab):
 
 
 def test_failover_and_configuration_changes_have_no_data_race(lab, tmp_path):
-    lab.create(cores=3, volumes=8, cache_size="256MiB")
+    lab.create(cores=3, volumes=8, cache_size="32MiB")
     job_path, history = tmp_path / "mixed.fio", tmp_path / "mixed.history"
     job_path.write_text(JOB)
 

@@ -31,6 +31,10 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   }
 
   Status write(const DriveRange& range, Bytes data) override {
+    const Extent& failing = node_.faults_.failing_extent;
+    if (range.offset_bytes - failing.offset_bytes < failing.length_bytes) {
+      return absl::DataLossError("the extent has failed");
+    }
     Status status = draw_status("write");
     DriveRange written = range;
     if (!status.ok()) {

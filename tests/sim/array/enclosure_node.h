@@ -14,6 +14,7 @@ struct StorageFaults {
   // because a media error is the correct answer to an unreadable sector.
   uint32_t failure_percent = 0;
   Duration extra_sync_delay{};
+  Extent failing_extent;  // Every write to it fails.
 
   bool operator==(const StorageFaults&) const = default;
 };

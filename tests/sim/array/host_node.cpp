@@ -60,7 +60,16 @@ void HostNode::submit_io(const HostIo& io, OnComplete on_complete) {
 void HostNode::visit_outstanding_io(
     absl::FunctionRef<void(const HostIo&, Duration issue_time)> visitor) const {
   for (const OutstandingRequest& request : requests_) {
-    visitor(request.io, request.issue_time);
+    visitor(request.io, request.advance_time.value_or(request.issue_time));
+  }
+}
+
+void HostNode::restart_waits_of_advancing_requests() {
+  for (OutstandingRequest& request : requests_) {
+    if (std::exchange(request.observed_bytes, request.progress.completed_bytes) !=
+        request.progress.completed_bytes) {
+      request.advance_time = simulation_.get_time();
+    }
   }
 }
 

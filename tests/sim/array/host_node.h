@@ -31,6 +31,8 @@ class HostNode {
   void submit_io(const HostIo& io, OnComplete on_complete);
   void visit_outstanding_io(
       absl::FunctionRef<void(const HostIo&, Duration issue_time)> visitor) const;
+  // A long request is a series of commands. This makes its wait count from its current command.
+  void restart_waits_of_advancing_requests();
   bool is_idle() const { return requests_.empty(); }
 
   Machine& get_machine() { return machine_; }
@@ -43,6 +45,8 @@ class HostNode {
     HostIo io;
     history::WriteId write_id = history::zero_contents;
     Duration issue_time{};
+    std::optional<Duration> advance_time;
+    uint32_t observed_bytes = 0;
     std::vector<std::byte> buffer;
     OnComplete callback;
   };

@@ -233,23 +233,18 @@ bool SimulatedArray::is_service_expected() {
   return enclosure_.is_healthy() && std::ranges::any_of(controllers_, can_serve);
 }
 
-// Returns the extra time for two waits that the pause limits do not cover (docs/promises.md).
-Duration SimulatedArray::get_pause_allowance(const HostIo& io) {
+// Without a mirror link, a controller learns of cut hosts only from their keep-alive timeouts,
+// which the pause limits take as 1 s.
+Duration SimulatedArray::get_keep_alive_allowance(HostNode& host) {
+  const auto is_cut = [this](auto& node) {
+    return std::ranges::any_of(controllers_, [&](ControllerNode& controller) {
+      return !network_.are_connected(controller.get_machine(), node.get_machine());
+    });
+  };
   Duration allowance{};
-  for (ControllerNode& controller : controllers_) {
-    // A controller learns of a cut host only from the keep-alive timeout, which the limits take as
-    // 1 s.
-    for (size_t index = 0; index < hosts_.size(); ++index) {
-      if (!network_.are_connected(controller.get_machine(), hosts_[index].get_machine()) &&
-          !network_.are_connected(controllers_[0].get_machine(), controllers_[1].get_machine())) {
-        allowance = std::max<Duration>(allowance, options_.hosts[index].keep_alive_timeout - 1s);
-      }
-    }
-    // The limit is per command, and a long request's commands pass a slow controller one by one.
-    const bool has_data = io.type == OperationType::read || io.type == OperationType::write;
-    if (has_data && controller.get_process() != nullptr && controller.get_process()->is_slow()) {
-      allowance = std::max<Duration>(allowance,
-                                     (io.length_bytes - 1) / options_.transfer_limit_bytes * 250ms);
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    if (is_cut(controllers_[0]) && is_cut(host) && is_cut(hosts_[index])) {
+      allowance = std::max<Duration>(allowance, options_.hosts[index].keep_alive_timeout - 1s);
     }
   }
   return allowance;
@@ -263,12 +258,18 @@ void SimulatedArray::check_pauses() {
     return;
   }
   const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
+  const bool is_any_slow = std::ranges::any_of(controllers_, [](ControllerNode& controller) {
+    return controller.get_process() != nullptr && controller.get_process()->is_slow();
+  });
   for (HostNode& host : hosts_) {
+    if (is_any_slow) {
+      host.restart_waits_of_advancing_requests();
+    }
     host.visit_outstanding_io([&](const HostIo& io, Duration issue_time) {
       const bool follows_failure =
           last_settled_time_ <= failure_time || issue_time < last_settled_time_;
       const Duration limit = follows_failure ? failure_pause_limit : planned_pause_limit;
-      if (now - std::max(issue_time, failure_time) > limit + get_pause_allowance(io) &&
+      if (now - std::max(issue_time, failure_time) > limit + get_keep_alive_allowance(host) &&
           simulation_.get_verdict().ok()) {
         simulation_.report_violation("pause limit of {} s: {} issued {} at {:.3f} ms", limit / 1s,
                                      host.get_machine().name, describe_io(io),

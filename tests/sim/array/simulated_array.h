@@ -77,7 +77,7 @@ class SimulatedArray {
   std::string find_unsettled_cause();
   void update_intact_caches();
   void check_pauses();
-  Duration get_pause_allowance(const HostIo& io);
+  Duration get_keep_alive_allowance(HostNode& host);
 
   ArrayOptions options_;
   Simulation simulation_;

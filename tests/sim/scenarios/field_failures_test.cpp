@@ -241,6 +241,51 @@ TEST(FieldFailureSweep, EveryOpcodeWorksInEveryRedundancyState) {
   });
 }
 
+TEST_F(FieldFailure, UpgradeWaitsForAVolumeThatCannotDestageWhileOthersContinue) {
+  ASSERT_OK(array.write_block({.volume_id = 1}));
+  array.get_enclosure().get_storage_faults().failing_extent = array.get_reservation(1).extents[0];
+  ASSERT_OK(array.write_block({.volume_id = 1}));
+  ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade("1.1.0")));
+  ASSERT_OK(run_under_load(5s));
+  EXPECT_FALSE(do_both_run("1.1.0"));
+  EXPECT_EQ(std::ranges::count(b.get_agent()->get_status().obstacles, "destage_stalled",
+                               &upgrade::Obstacle::code),
+            1);
+  for (const VolumeId volume_id : {2, 3, 4}) {
+    EXPECT_OK(array.write_block({.volume_id = volume_id}));
+  }
+  array.heal();
+  EXPECT_OK(verify_and_heal());
+  EXPECT_TRUE(do_both_run("1.1.0"));
+}
+
+TEST_F(FieldFailure, UpgradeNamesAHostThatNeverReconnectsAndKeepsItsLastPath) {
+  administrator.start_upgrade("1.1.0");
+  ASSERT_OK(array.wait_for_message("controller a exits"));
+  array.get_network().cut_link(array.get_hosts().front().get_machine(), a.get_machine());
+  ASSERT_OK(run_under_load(5s));
+  EXPECT_EQ(b.get_boot_count(), 1);
+  const auto obstacles = b.get_agent()->get_status().obstacles;
+  ASSERT_EQ(obstacles.size(), 1);
+  EXPECT_EQ(obstacles[0].cause, "host host0 has not reconnected to controller a");
+  EXPECT_OK(verify_and_heal());
+  EXPECT_TRUE(do_both_run("1.1.0"));
+}
+
+TEST(FieldFailureSweep, NoBootStepReportsAnOptimizedPathWithoutOwnership) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario scenario({.seed = seed, .hosts = {{.reconnect_delay = 200us}}});
+    SimulatedArray& array = scenario.array;
+    scenario.a.kill();
+    ASSERT_OK(array.wait_for_message("recovered="));
+    scenario.a.start();
+    const host::Initiator& initiator = array.get_hosts().front().get_initiator();
+    ASSERT_OK(array.wait_until(
+        [&] { return initiator.get_ana_state(first_path_of_a, 1) == nvme::AnaState::optimized; }));
+    EXPECT_EQ(array.get_owner(1), Slot::a);
+  }
+}
+
 TEST_F(FieldFailure, UpgradeWithFailingDrivesLosesNothingAndFinishesAfterTheirRepair) {
   administrator.start_upgrade("1.1.0");
   ASSERT_OK(array.wait_for_message("restarting into firmware"));
