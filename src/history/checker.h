@@ -42,6 +42,8 @@ struct CheckResult {
   uint64_t read_count = 0;
   uint64_t write_count = 0;  // Zeroing writes included.
   uint64_t retried_count = 0;
+  // Reads of zeros or of a retried write that were accepted because a search reached its limit.
+  uint64_t undecided_read_count = 0;
   Duration longest_wait{};
   std::string longest_wait_description;
   std::vector<std::string> unfinished_histories;  // Their hosts were killed or are still running.

@@ -17,6 +17,7 @@ using WriteId = uint64_t;
 constexpr WriteId zero_contents = 0;
 constexpr WriteId corrupt_contents = 1;
 constexpr WriteId misdirected_contents = 2;  // Intact, but written for another address.
+std::string describe_contents(WriteId write_id);
 
 // A run numbers its writes consecutively from a random first ID. Lower IDs than min_write_id stand
 // for contents that no run wrote.
@@ -57,6 +58,9 @@ struct Operation {
   WriteId write_id = zero_contents;     // Of a write.
   std::span<const SectorRun> contents;  // Of a successful read. It covers sector_count sectors.
 };
+
+// Describes an operation whose outcome is not `success`.
+std::string describe_failure(const Operation& operation);
 
 struct VolumeIdentity {
   uint64_t key = 0;  // The same on every host, and unique across arrays.

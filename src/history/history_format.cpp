@@ -48,11 +48,16 @@ TimePoint add_wrapping(TimePoint time, uint64_t nanoseconds) {
 
 }  // namespace
 
+uint32_t BlockHeader::compute_header_checksum() const {
+  return compute_crc32c(view_struct(*this).first(offsetof(BlockHeader, header_checksum)));
+}
+
 BlockHeader make_block_header(std::string_view body, TimePoint watermark) {
-  const int64_t watermark_ns = watermark.time_since_epoch().count();
-  return {.body_bytes = static_cast<uint32_t>(body.size()),
-          .checksum = compute_crc32c(view_bytes(body), compute_crc32c(view_struct(watermark_ns))),
-          .watermark_ns = watermark_ns};
+  BlockHeader header{.body_bytes = static_cast<uint32_t>(body.size()),
+                     .body_checksum = compute_crc32c(view_bytes(body)),
+                     .watermark_ns = watermark.time_since_epoch().count()};
+  header.header_checksum = header.compute_header_checksum();
+  return header;
 }
 
 std::string encode_header(const HistoryHeader& header) {

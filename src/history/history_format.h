@@ -13,8 +13,12 @@ constexpr uint32_t max_block_bytes = 16 * mib;
 
 struct BlockHeader {
   uint32_t body_bytes = 0;
-  uint32_t checksum = 0;  // Of watermark_ns and the body.
+  uint32_t body_checksum = 0;
   int64_t watermark_ns = 0;
+  uint32_t reserved = 0;
+  uint32_t header_checksum = 0;  // It distinguishes a corrupt body_bytes from a truncated file.
+
+  uint32_t compute_header_checksum() const;
 };
 
 BlockHeader make_block_header(std::string_view body, TimePoint watermark);

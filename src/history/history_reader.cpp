@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/checksum.h"
 #include "base/file.h"
 #include "history/history_format.h"
 
@@ -26,7 +27,8 @@ class HistoryFile final : public HistorySource {
           magic.starts_with(history_magic_prefix) ? " of format version 1" : "");
     }
     for (BlockHeader block; file.read(reinterpret_cast<char*>(&block), sizeof(block));) {
-      if (block.body_bytes > max_block_bytes) {
+      if (block.header_checksum != block.compute_header_checksum() ||
+          block.body_bytes > max_block_bytes) {
         return make_corruption_error(blocks_.size());
       }
       if (file.seekg(block.body_bytes, std::ios::cur).tellg() <= file_bytes) {
@@ -66,9 +68,7 @@ class HistoryFile final : public HistorySource {
       body.resize(block.body_bytes);
       file.ignore(sizeof(block));
       if ((!body.empty() && !file.read(body.data(), block.body_bytes)) ||
-          make_block_header(body, TimePoint(Duration(block.watermark_ns))).checksum !=
-              block.checksum ||
-          !decode(index, body)) {
+          compute_crc32c(view_bytes(body)) != block.body_checksum || !decode(index, body)) {
         return make_corruption_error(index);
       }
     }

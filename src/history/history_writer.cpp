@@ -1,5 +1,7 @@
 #include "history/history_writer.h"
 
+#include <unistd.h>
+
 #include <condition_variable>
 #include <fstream>
 #include <mutex>
@@ -16,8 +18,12 @@ constexpr size_t max_unwritten_bytes = 256 * mib;
 
 class HistoryWriter final : public HistorySink {
  public:
-  HistoryWriter(std::string path, std::ofstream file, const HistoryHeader& header)
-      : path_(std::move(path)), file_(std::move(file)), body_(encode_header(header)) {
+  HistoryWriter(std::string path, FileDescriptor lock, std::ofstream file,
+                const HistoryHeader& header)
+      : path_(std::move(path)),
+        file_lock_(std::move(lock)),
+        file_(std::move(file)),
+        body_(encode_header(header)) {
     end_block();
     file_ << history_magic << std::exchange(unwritten_, {}) << std::flush;
     thread_ = std::jthread([this](const std::stop_token& stop) { write_blocks(stop); });
@@ -69,6 +75,7 @@ class HistoryWriter final : public HistorySink {
   }
 
   const std::string path_;
+  const FileDescriptor file_lock_;
   std::ofstream file_;
   std::string body_;
   TimePoint previous_time_;
@@ -85,6 +92,10 @@ class HistoryWriter final : public HistorySink {
 
 StatusOr<std::unique_ptr<HistorySink>> create_history_file(const std::string& path,
                                                            const HistoryHeader& header) {
+  ASSIGN_OR_RETURN(FileDescriptor lock, lock_file(path));
+  if (::lseek(lock.get(), 0, SEEK_SET) != 0) {
+    return make_input_error("{} is not a regular file", path);
+  }
   std::string prefix(history_magic_prefix.size(), '\0');
   if (std::ifstream(path).read(prefix.data(), std::ssize(prefix)).gcount() > 0 &&
       prefix != history_magic_prefix) {
@@ -94,7 +105,7 @@ StatusOr<std::unique_ptr<HistorySink>> create_history_file(const std::string& pa
   if (!file) {
     return make_errno_error("cannot create " + path);
   }
-  return std::make_unique<HistoryWriter>(path, std::move(file), header);
+  return std::make_unique<HistoryWriter>(path, std::move(lock), std::move(file), header);
 }
 
 }  // namespace dyad::history

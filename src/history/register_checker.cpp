@@ -1,133 +1,245 @@
 #include "history/register_checker.h"
 
+#include "history/attribution_search.h"
+
 namespace dyad::history {
+namespace {
 
-RegisterChecker::RegisterChecker(HistorySources sources) : sources_(sources) {
-  for (const HistorySource* source : sources) {
-    if (source->get_header().has_zeroing_writes) {
-      unrecorded_zero_time_ = std::min(unrecorded_zero_time_, source->get_watermark());
-    }
+constexpr ClusterIndex initial_cluster_index = 0;
+
+ViolationKind classify_missed_write(const Access& read, const Cluster& missed) {
+  if (missed.write.completion_time >= read.issue_time) {
+    return ViolationKind::read_inversion;
   }
+  return missed.last_read_issue_time >= read.issue_time ? ViolationKind::stale_read
+                                                        : ViolationKind::lost_write;
 }
 
-std::optional<Anomaly> RegisterChecker::find_anomaly(std::span<const Access*> accesses) {
-  // Within a value, a write comes before every read that could have seen it.
-  std::ranges::sort(accesses, {}, [](const Access* access) {
-    return std::tuple(access->value,
-                      access->is_write ? access->issue_time : access->completion_time,
-                      !access->is_write);
-  });
-  clusters_.clear();
-  while (!accesses.empty()) {
-    const WriteId value = accesses[0]->value;
-    const size_t count =
-        std::ranges::upper_bound(accesses, value, {}, &Access::value) - accesses.begin();
-    if (value == zero_contents) {
-      add_zero_clusters(accesses.first(count));
-    } else if (const auto anomaly = add_clusters(accesses.first(count))) {
-      return anomaly;
-    }
-    accesses = accesses.subspan(count);
-  }
-  return find_conflict();
-}
+}  // namespace
 
-std::optional<Anomaly> RegisterChecker::add_clusters(std::span<const Access*> accesses) {
-  const auto position = std::ranges::find_if(accesses, &Access::is_write);
-  if (position == accesses.end()) {
-    return add_unrecorded_clusters(accesses);
-  }
-  const Access* write = *position;
-  if (position != accesses.begin()) {
-    return Anomaly{ViolationKind::future_read, accesses[0], write};
-  }
-  Cluster cluster{write->completion_time, write, write};
-  for (const Access* read : accesses.subspan(1)) {
-    if (write->is_retried && read->issue_time <= write->completion_time) {
-      clusters_.push_back({std::min(write->completion_time, read->completion_time), write, read});
-    } else {
-      cluster.first_completion_time =
-          std::min(cluster.first_completion_time, read->completion_time);
-      cluster.last_issued = std::ranges::max(cluster.last_issued, read, {}, &Access::issue_time);
-    }
-  }
-  clusters_.push_back(cluster);
-  return std::nullopt;
-}
-
-void RegisterChecker::add_zero_clusters(std::span<const Access*> accesses) {
-  const Access* latest_write = nullptr;
+std::span<const ReadViolation> RegisterChecker::check_accesses(
+    std::span<const Access* const> accesses) {
+  reads_.clear();
   for (const Access* access : accesses) {
-    const TimePoint latest_time =
-        latest_write != nullptr ? latest_write->completion_time : TimePoint::min();
-    if (access->is_write) {
-      latest_write = access->completion_time > latest_time ? access : latest_write;
-      clusters_.push_back({access->completion_time, access, access});
-    } else if (access->completion_time >= unrecorded_zero_time_) {
-      clusters_.push_back({access->completion_time, nullptr, access});
-    } else {
-      clusters_.push_back({std::min(latest_time, access->completion_time), latest_write, access});
+    if (access->is_read) {
+      reads_.push_back({.issue_time = access->issue_time, .access = access});
+    }
+  }
+  if (reads_.empty()) {
+    return {};
+  }
+  std::ranges::sort(reads_, {}, &Read::issue_time);
+
+  violations_.clear();
+  ambiguous_reads_.clear();
+  candidates_.clear();
+  build_clusters(accesses);
+  for (Read& read : reads_) {
+    attribute_read(read);
+  }
+  sort_clusters_by_completion();
+  check_attributed_reads();
+  if (!ambiguous_reads_.empty()) {
+    check_ambiguous_reads();
+  }
+  return violations_;
+}
+
+void RegisterChecker::build_clusters(std::span<const Access* const> accesses) {
+  clusters_.clear();
+  cluster_indexes_.clear();
+  cluster_indexes_.reserve(accesses.size() - reads_.size());
+  future_zero_writes_.clear();
+  initial_contents_.reset();
+
+  clusters_.push_back(
+      {.write = {.issue_time = TimePoint::min(), .completion_time = TimePoint::min()},
+       .zone = {.earliest_completion = TimePoint::min()}});
+  for (const Access* access : accesses) {
+    if (!access->is_read) {
+      add_cluster(*access);
+    }
+  }
+  for (const HostRun& run : runs_) {
+    if (run.has_zeroing_writes && run.watermark != final_watermark) {
+      add_unrecorded_write(run, zero_contents);
+    }
+  }
+
+  first_zero_write_issue_ = TimePoint::max();
+  if (!future_zero_writes_.empty()) {
+    std::ranges::sort(future_zero_writes_, std::greater());
+    first_zero_write_issue_ = future_zero_writes_.back().time;
+    sort_clusters_by_completion();
+    current_zero_writes_.assign(1, initial_cluster_index);
+    acknowledged_count_ = 0;
+    latest_acknowledged_issue_ = TimePoint::min();
+    // append_zero_candidates must know whether the initial contents can be zeros.
+    for (const Read& read : reads_) {
+      find_unique_source(*read.access);
     }
   }
 }
 
-std::optional<Anomaly> RegisterChecker::add_unrecorded_clusters(std::span<const Access*> reads) {
-  const WriteId value = reads[0]->value;
-  if (value == corrupt_contents || value == misdirected_contents) {
-    return Anomaly{
-        value == corrupt_contents ? ViolationKind::corrupt_data : ViolationKind::misdirected_data,
-        reads[0]};
+ClusterIndex RegisterChecker::add_cluster(const Access& write) {
+  const auto index = static_cast<ClusterIndex>(clusters_.size());
+  clusters_.push_back({.write = write});
+  clusters_.back().zone.add_access(write);
+  if (write.write_id == zero_contents) {
+    future_zero_writes_.push_back({write.issue_time, index});
+  } else {
+    cluster_indexes_.emplace(write.write_id, index);
   }
-  const auto writer = std::ranges::find_if(sources_, [&](const HistorySource* source) {
-    return value - source->get_header().first_write_id < max_writes_per_run;
-  });
-  if (writer == sources_.end()) {
-    clusters_.push_back(
-        {TimePoint::min(), nullptr, std::ranges::max(reads, {}, &Access::issue_time)});
+  return index;
+}
+
+ClusterIndex RegisterChecker::add_unrecorded_write(const HostRun& run, WriteId write_id) {
+  return add_cluster({.issue_time = run.watermark,
+                      .completion_time = TimePoint::max(),
+                      .write_id = write_id,
+                      .history_index = run.history_index,
+                      .attempt_count = unlimited_attempts});
+}
+
+void RegisterChecker::sort_clusters_by_completion() {
+  completion_order_.clear();
+  for (ClusterIndex index = 0; index < clusters_.size(); ++index) {
+    completion_order_.push_back({clusters_[index].zone.earliest_completion, index});
+  }
+  std::ranges::sort(completion_order_, {}, &ClusterTime::time);
+}
+
+bool RegisterChecker::may_follow_zero_write(const Access& read) const {
+  return read.write_id == zero_contents && read.completion_time >= first_zero_write_issue_;
+}
+
+void RegisterChecker::attribute_read(Read& read) {
+  const Access& access = *read.access;
+  const size_t previous_count = candidates_.size();
+  if (may_follow_zero_write(access)) {
+    append_zero_candidates(access);
+  } else if (const std::optional<ClusterIndex> source = find_unique_source(access)) {
+    candidates_.push_back(*source);
+  } else {
+    violations_.push_back({.kind = ViolationKind::unexplained_data, .read = access});
+    return;
+  }
+
+  const size_t candidate_count = candidates_.size() - previous_count;
+  Cluster& cluster = clusters_[candidates_.back()];
+  const Access& write = cluster.write;
+  if (access.completion_time < write.issue_time) {
+    violations_.push_back(
+        {.kind = ViolationKind::future_read, .read = access, .returned_write = write});
+  } else if (candidate_count > 1 ||
+             (write.attempt_count > 1 && access.issue_time <= write.completion_time)) {
+    ambiguous_reads_.push_back({.access = &access, .candidate_count = candidate_count});
+    return;
+  } else {
+    read.cluster_index = candidates_.back();
+    cluster.zone.earliest_completion =
+        std::min(cluster.zone.earliest_completion, access.completion_time);
+    cluster.last_read_issue_time = access.issue_time;
+  }
+  candidates_.resize(previous_count);
+}
+
+// The first read that no write explains defines the initial contents.
+std::optional<ClusterIndex> RegisterChecker::find_unique_source(const Access& read) {
+  if (may_follow_zero_write(read)) {
     return std::nullopt;
   }
-  if (reads[0]->completion_time < (*writer)->get_watermark()) {
-    return Anomaly{ViolationKind::unexplained_data, reads[0]};
+  if (const auto entry = cluster_indexes_.find(read.write_id); entry != cluster_indexes_.end()) {
+    return entry->second;
   }
-  for (const Access* read : reads) {
-    clusters_.push_back({read->completion_time, nullptr, read});
-  }
-  return std::nullopt;
-}
-
-// Of two clusters in conflict, the one that completes first must be in place over an interval, in
-// which the other completes. Such intervals of different values cannot overlap without a conflict,
-// so only those of one value are open at a time.
-std::optional<Anomaly> RegisterChecker::find_conflict() {
-  std::ranges::sort(clusters_, {}, [](const Cluster& cluster) {
-    return std::pair(cluster.first_completion_time,
-                     -cluster.last_issued->issue_time.time_since_epoch());
-  });
-  std::optional<Cluster> open;
-  for (const Cluster& cluster : clusters_) {
-    const TimePoint last_issue_time = cluster.last_issued->issue_time;
-    if (!open || open->last_issued->issue_time <= cluster.first_completion_time) {
-      open = cluster;
-    } else if (open->last_issued->value == cluster.last_issued->value) {
-      open->last_issued =
-          std::ranges::max(open->last_issued, cluster.last_issued, {}, &Access::issue_time);
-    } else if (open->first_completion_time < last_issue_time) {
-      return classify_conflict(*open, cluster);
+  for (const HostRun& run : runs_) {
+    if (read.write_id - run.first_write_id < max_writes_per_run) {
+      return run.watermark == final_watermark
+                 ? std::nullopt
+                 : std::optional(add_unrecorded_write(run, read.write_id));
     }
   }
-  return std::nullopt;
+  if (!initial_contents_) {
+    initial_contents_ = read.write_id;
+  }
+  return initial_contents_ == read.write_id ? std::optional(initial_cluster_index) : std::nullopt;
 }
 
-Anomaly RegisterChecker::classify_conflict(const Cluster& older, const Cluster& newer) {
-  const Access* read = older.last_issued;
-  if (newer.first_completion_time == TimePoint::min()) {
-    return {ViolationKind::unexplained_data, read, newer.last_issued};
+// Appends the zeroing writes that were issued before `read` completed, and not overwritten for
+// certain before it was issued. Without any it appends an overwritten one, for which
+// check_attributed_reads reports the read.
+void RegisterChecker::append_zero_candidates(const Access& read) {
+  for (; acknowledged_count_ < completion_order_.size() &&
+         completion_order_[acknowledged_count_].time < read.issue_time;
+       ++acknowledged_count_) {
+    const Cluster& cluster = clusters_[completion_order_[acknowledged_count_].cluster_index];
+    latest_acknowledged_issue_ = std::max(latest_acknowledged_issue_, cluster.write.issue_time);
   }
-  if (newer.write == nullptr || newer.write->completion_time >= read->issue_time) {
-    return {ViolationKind::read_inversion, read, newer.last_issued};
+  while (!future_zero_writes_.empty() && future_zero_writes_.back().time <= read.completion_time) {
+    current_zero_writes_.push_back(future_zero_writes_.back().cluster_index);
+    future_zero_writes_.pop_back();
   }
-  const bool is_read_later = newer.last_issued->issue_time > read->issue_time;
-  return {is_read_later ? ViolationKind::stale_read : ViolationKind::lost_write, read, newer.write};
+  std::erase_if(current_zero_writes_, [&](ClusterIndex index) {
+    if (index == initial_cluster_index &&
+        initial_contents_.value_or(zero_contents) != zero_contents) {
+      return true;
+    }
+    const bool is_superseded = clusters_[index].write.completion_time < latest_acknowledged_issue_;
+    superseded_zero_write_ = is_superseded ? index : superseded_zero_write_;
+    return is_superseded;
+  });
+
+  const auto end = std::ranges::partition_point(current_zero_writes_, [&](ClusterIndex index) {
+    return clusters_[index].write.issue_time <= read.completion_time;
+  });
+  if (end == current_zero_writes_.begin()) {
+    candidates_.push_back(superseded_zero_write_);
+  }
+  candidates_.insert(candidates_.end(), std::reverse_iterator(end), current_zero_writes_.rend());
+}
+
+// Adds the reads to their zones in issue order. A read that would close a cycle is reported and
+// left out, so that it causes no further reports.
+void RegisterChecker::check_attributed_reads() {
+  LatestClusterTimes latest_issues;  // Of the clusters that must precede the current read.
+  auto next = completion_order_.begin();
+  for (const Read& read : reads_) {
+    if (!read.cluster_index) {
+      continue;
+    }
+    for (; next != completion_order_.end() && next->time < read.issue_time; ++next) {
+      latest_issues.add_time(
+          {clusters_[next->cluster_index].zone.latest_issue, next->cluster_index});
+    }
+    Cluster& cluster = clusters_[*read.cluster_index];
+    const ClusterTime other = latest_issues.get_latest_except(*read.cluster_index);
+    if (cluster.zone.earliest_completion < other.time) {
+      const Cluster& missed = clusters_[other.cluster_index];
+      violations_.push_back({.kind = classify_missed_write(*read.access, missed),
+                             .read = *read.access,
+                             .returned_write = cluster.write,
+                             .missed_cluster = missed});
+      continue;
+    }
+    cluster.zone.add_access(*read.access);
+    if (cluster.zone.earliest_completion < read.issue_time) {
+      latest_issues.add_time({read.issue_time, *read.cluster_index});
+    }
+  }
+}
+
+void RegisterChecker::check_ambiguous_reads() {
+  AttributionSearch search(clusters_, completion_order_);
+  std::span<const ClusterIndex> candidates = candidates_;
+  for (const AmbiguousRead& read : ambiguous_reads_) {
+    const auto verdict = search.add_read(*read.access, candidates.first(read.candidate_count));
+    candidates = candidates.subspan(read.candidate_count);
+    if (verdict == AttributionSearch::Verdict::inconsistent) {
+      violations_.push_back({.kind = ViolationKind::stale_read, .read = *read.access});
+    } else if (verdict == AttributionSearch::Verdict::undecided) {
+      ++undecided_read_count_;
+    }
+  }
 }
 
 }  // namespace dyad::history
