@@ -3,7 +3,7 @@
 namespace dyad {
 
 void DrivePort::read(uint64_t address, uint64_t length_bytes, uint64_t tag) {
-  queue_.client_->read(register_command({.tag = tag}),
+  queue_.client_->read(register_command({.tag = tag, .transfer_bytes = length_bytes}),
                        get_layout().map_prefix(address, length_bytes));
 }
 
@@ -12,7 +12,8 @@ uint32_t DrivePort::read_into(uint64_t address, MutableBytes destination, uint64
   for (uint64_t offset = 0; offset < destination.size(); ++command_count) {
     const DriveRange range = get_layout().map_prefix(address + offset, destination.size() - offset);
     const MutableBytes part = destination.subspan(offset, range.length_bytes);
-    queue_.client_->read(register_command({.tag = tag, .destination = part}), range);
+    queue_.client_->read(
+        register_command({.tag = tag, .transfer_bytes = part.size(), .destination = part}), range);
     offset += range.length_bytes;
   }
   return command_count;
@@ -20,8 +21,9 @@ uint32_t DrivePort::read_into(uint64_t address, MutableBytes destination, uint64
 
 MutableBytes DrivePort::begin_write(uint64_t address, uint64_t length_bytes, Durability durability,
                                     uint64_t tag) {
-  return queue_.client_->write(register_command({.tag = tag}),
-                               get_layout().map_prefix(address, length_bytes), durability);
+  const DriveRange range = get_layout().map_prefix(address, length_bytes);
+  return queue_.client_->write(register_command({.tag = tag, .transfer_bytes = range.length_bytes}),
+                               range, durability);
 }
 
 uint32_t DrivePort::write(uint64_t address, Bytes data, Durability durability, uint64_t tag) {

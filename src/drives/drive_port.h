@@ -36,7 +36,8 @@ class DrivePort {
   // that its host timed out, the retry would only lengthen the queue.
   bool can_start_request() const {
     constexpr size_t max_queued_command_count = 384;
-    return can_submit(DriveClient::max_command_count - max_queued_command_count);
+    return can_submit(DriveClient::max_command_count - max_queued_command_count) &&
+           queue_.in_flight_bytes_ < queue_.request_byte_limit_;
   }
   // Changes whenever completed writes that were not yet flushed may have been lost.
   uint64_t get_write_loss_count() const { return queue_.write_loss_count_; }

@@ -43,12 +43,14 @@ DriveCommand DriveQueue::register_command(VolumeId volume_id, Epoch epoch, Comma
   const uint32_t command_index = commands_.allocate();
   command.cancel_count = routes_[command.route_index].cancel_count;
   commands_[command_index] = command;
+  in_flight_bytes_ += command.transfer_bytes;
   return {.volume_id = volume_id, .epoch = epoch, .handler = this, .tag = command_index};
 }
 
 void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status, Bytes data) {
   const Command command = *std::exchange(commands_[command_index], std::nullopt);
   commands_.release(static_cast<uint32_t>(command_index));
+  in_flight_bytes_ -= command.transfer_bytes;
   on_activity_.schedule();
   if (command.is_flush && status == DriveStatus::media_error) {
     ++write_loss_count_;

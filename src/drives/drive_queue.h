@@ -19,6 +19,8 @@ class DriveQueue : private DriveCompletionHandler {
 
   // Abandons the connection for a new one. Commands in flight complete as `disconnected`.
   void reconnect();
+  // See DrivePort::can_start_request.
+  void set_request_byte_limit(uint64_t byte_count) { request_byte_limit_ = byte_count; }
 
  private:
   friend class DrivePort;
@@ -31,6 +33,7 @@ class DriveQueue : private DriveCompletionHandler {
     uint32_t route_index = 0;
     uint64_t cancel_count = 0;
     uint64_t tag = 0;
+    uint64_t transfer_bytes = 0;
     MutableBytes destination;
     bool is_flush = false;
   };
@@ -50,6 +53,8 @@ class DriveQueue : private DriveCompletionHandler {
   IndexTable<Route> routes_;
   IndexTable<std::optional<Command>> commands_;
   uint64_t write_loss_count_ = 0;
+  uint64_t in_flight_bytes_ = 0;
+  uint64_t request_byte_limit_ = UINT64_MAX;
 };
 
 }  // namespace dyad

@@ -6,7 +6,7 @@ namespace dyad {
 namespace {
 
 constexpr Duration probe_interval = 1ms;
-constexpr Duration tolerated_heartbeat_interval = max_heartbeat_interval * 6 / 5;
+constexpr Duration tolerated_heartbeat_interval = max_heartbeat_interval * 11 / 10;
 // The extra time that the partner gets to reconnect after an outage of the enclosure.
 constexpr Duration reconnect_allowance = 500ms;
 
@@ -40,7 +40,7 @@ void HeartbeatMonitor::probe_mailbox(uint32_t repeat_count) {
 }
 
 bool HeartbeatMonitor::has_partner_stalled() const {
-  return partner_silence_ >= failure_timeout_ || partner_lateness_ >= failure_timeout_ * 3 / 2;
+  return partner_silence_ >= failure_timeout_ || partner_lateness_ >= failure_timeout_;
 }
 
 BootId HeartbeatMonitor::get_live_partner_boot_id() const {
@@ -77,9 +77,12 @@ void HeartbeatMonitor::receive_reply(StatusOr<HeartbeatReply> reply) {
   partner_silence_ += std::exchange(uncounted_silence_, {});
   if (mailbox.boot_id != 0 && (mailbox.boot_id != mailbox_.boot_id ||
                                mailbox.heartbeat_count != mailbox_.heartbeat_count)) {
-    const Duration interval = std::min(std::exchange(partner_silence_, {}), failure_timeout_);
+    // One stall or reboot does not make the partner slow.
+    const Duration interval =
+        std::min(std::exchange(partner_silence_, {}),
+                 mailbox.boot_id == mailbox_.boot_id ? failure_timeout_ / 2 : Duration());
     partner_lateness_ = std::clamp(partner_lateness_ + interval - tolerated_heartbeat_interval,
-                                   Duration(), 2 * failure_timeout_);
+                                   Duration(), failure_timeout_ * 5 / 4);
     if (!partner_report_.ParseFromString(mailbox.payload)) {
       partner_report_.Clear();
     }

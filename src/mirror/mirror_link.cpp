@@ -39,6 +39,7 @@ uint64_t MirrorLink::request_probe() {
 
 void MirrorLink::send_progress() {
   local_.granted_record_count = local_.received_record_count + frames_.get_mirror_reserve();
+  local_.needs_space = frames_.is_exhausted() ? 1 : 0;
   if (local_ != sent_) {
     channel_->send_message(static_cast<uint16_t>(MirrorMessage::link_progress),
                            view_struct(local_));

@@ -28,6 +28,7 @@ class MirrorLink : private ChannelHandler {
 
   SessionId get_session_id() const { return session_id_; }
 
+  bool does_partner_need_space() const { return remote_.needs_space != 0; }
   size_t get_credit_count() const { return remote_.granted_record_count - sent_record_count_; }
   // The backlog has a small window of its own, so that live records never queue behind much of it.
   bool can_send_backlog() const;

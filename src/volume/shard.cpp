@@ -31,7 +31,9 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                                   *poll_call_},
                .background_drives{reactor, options.access, shard_index, DrivePriority::background,
                                   *poll_call_},
-               .destage = DestageScheduler(urgent_shard_count)} {}
+               .destage = DestageScheduler(urgent_shard_count)} {
+  context_.foreground_drives.set_request_byte_limit(uint64_t{2} * options.transfer_limit_bytes);
+}
 
 void Shard::adopt_cache(CacheScan& scan, uint32_t shard_index,
                         const std::vector<VolumeAssignment>& assignments) {
@@ -237,7 +239,9 @@ bool Shard::watch_link(Duration elapsed) {
 CachePressure Shard::get_cache_pressure() const {
   const FrameAllocator& frames = context_.cache.frames;
   const uint32_t usage_percent = context_.cache.get_usage_percent();
-  if (frames.is_exhausted() || usage_percent >= nearly_full_percent) {
+  const bool does_partner_need_space =
+      context_.link != nullptr && context_.link->does_partner_need_space();
+  if (frames.is_exhausted() || does_partner_need_space || usage_percent >= nearly_full_percent) {
     return CachePressure::nearly_full;
   }
   return usage_percent >= context_.options.tuning.destage_threshold_percent

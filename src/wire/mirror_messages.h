@@ -30,12 +30,14 @@ enum class MirrorMessage : uint16_t {
   forward_request = 13,  // ForwardRequest and a write's data.
 };
 
-// All fields count from the start of the link.
+// The counts run from the start of the link.
 struct LinkProgress {
   uint64_t received_record_count = 0;
   uint64_t granted_record_count = 0;  // The sender has reserved cache space for this many.
   uint64_t probe_sequence = 0;
   uint64_t answered_probe_sequence = 0;
+  uint64_t needs_space =
+      0;  // 1 while the sender's writes wait, perhaps for the receiver's destage.
 
   bool operator==(const LinkProgress&) const = default;
 };

@@ -258,13 +258,9 @@ void SimulatedArray::check_pauses() {
     return;
   }
   const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
-  const bool is_any_slow = std::ranges::any_of(controllers_, [](ControllerNode& controller) {
-    return controller.get_process() != nullptr && controller.get_process()->is_slow();
-  });
+
   for (HostNode& host : hosts_) {
-    if (is_any_slow) {
-      host.restart_waits_of_advancing_requests();
-    }
+    host.restart_waits_of_advancing_requests();
     host.visit_outstanding_io([&](const HostIo& io, Duration issue_time) {
       const bool follows_failure =
           last_settled_time_ <= failure_time || issue_time < last_settled_time_;

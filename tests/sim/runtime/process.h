@@ -77,8 +77,6 @@ class Process {
   // Returns whether the process is neither paused nor slow, and has no hung reactor.
   bool is_healthy() const;
 
-  bool is_slow() const { return slowdown_ > Duration(); }
-
   void pause() { paused_ = true; }
   // Delays each iteration of each reactor by up to `max_delay`.
   void slow_down(Duration max_delay) { slowdown_ = max_delay; }
