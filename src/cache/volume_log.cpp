@@ -60,6 +60,21 @@ void VolumeLog::insert(const RecordDescriptor& descriptor, std::optional<Bytes> 
   if (lsn <= checkpoint_lsn_) {
     return;
   }
+  CachedRecord* position = find_position(lsn);
+  if (position == nullptr || position->descriptor.lsn != lsn) {
+    add_record(position, descriptor, data);
+  } else if (data && position->data_state != DataState::present &&
+             position->descriptor == descriptor) {
+    restore_data(*position, *data);
+  }
+}
+
+bool VolumeLog::contains_record(Lsn lsn) {
+  const CachedRecord* position = find_position(lsn);
+  return position != nullptr && position->descriptor.lsn == lsn;
+}
+
+CachedRecord* VolumeLog::find_position(Lsn lsn) {
   // A backfill moves steadily up or down the log, so search from where it last was.
   CachedRecord* position = records_.back();
   if (position != nullptr && position->descriptor.lsn > lsn) {
@@ -73,13 +88,7 @@ void VolumeLog::insert(const RecordDescriptor& descriptor, std::optional<Bytes> 
     }
     last_inserted_ = records_.get_successor(position);
   }
-
-  if (position == nullptr || position->descriptor.lsn != lsn) {
-    add_record(position, descriptor, data);
-  } else if (data && position->data_state != DataState::present &&
-             position->descriptor == descriptor) {
-    restore_data(*position, *data);
-  }
+  return position;
 }
 
 void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descriptor,

@@ -54,6 +54,7 @@ class VolumeLog {
   // As append, but at any LSN. A record that is already here only gains the data that it lacks.
   // Without `data` the record is journal-only.
   void insert(const RecordDescriptor& descriptor, std::optional<Bytes> data);
+  bool contains_record(Lsn lsn);
   // Stores the data of a record that lacks it.
   void restore_data(CachedRecord& record, Bytes data);
 
@@ -86,6 +87,8 @@ class VolumeLog {
  private:
   friend class LogCursor;
 
+  // Returns the last record at or below `lsn`, or null.
+  CachedRecord* find_position(Lsn lsn);
   void add_record(CachedRecord* position, const RecordDescriptor& descriptor,
                   std::optional<Bytes> data);
   void link_record(CachedRecord* position, CachedRecord& record);

@@ -76,6 +76,10 @@ void Coordinator::check_isolation() {
     config_updates_.refuse_queued_updates(
         make_error(StatusCode::kUnavailable, "the controller cannot reach the enclosure"));
   }
+  // After the enclosure's power loss, each idle connection would cost a timeout at its next use.
+  if (heartbeats_.take_reconnection()) {
+    shards_->reconnect_drives();
+  }
   // Isolation ends only once this controller knows that it was not fenced meanwhile.
   const bool has_session = get_session() != nullptr && get_session()->is_open();
   const bool is_isolated = !has_session && (!is_reachable || (is_isolated_ && store_.is_stale()));

@@ -58,6 +58,7 @@ void HeartbeatMonitor::exchange_heartbeat() {
 
 void HeartbeatMonitor::receive_reply(StatusOr<HeartbeatReply> reply) {
   is_exchanging_ = false;
+  has_reconnected_ |= std::exchange(has_failed_, !reply.ok());
   if (!reply.ok()) {
     partner_silence_ = has_partner_stalled() ? partner_silence_ : -reconnect_allowance;
     return;

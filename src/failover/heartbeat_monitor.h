@@ -26,6 +26,8 @@ class HeartbeatMonitor {
   void probe_mailbox(uint32_t repeat_count = 0);
 
   bool is_enclosure_reachable() const { return enclosure_silence_ < failure_timeout_; }
+  // Returns true once after the heartbeat connection has been lost and has been replaced.
+  bool take_reconnection() { return !has_failed_ && std::exchange(has_reconnected_, false); }
   // Returns the generation at which the mailbox was last read.
   uint64_t get_generation() const { return generation_; }
   // Returns 0 if the partner is dead, hung or cut off from the enclosure.
@@ -48,6 +50,8 @@ class HeartbeatMonitor {
   std::unique_ptr<Timer> probe_timer_;
   uint32_t pending_probe_count_ = 0;
   bool is_exchanging_ = false;
+  bool has_failed_ = false;
+  bool has_reconnected_ = false;
   Duration enclosure_silence_{};
   Duration partner_silence_{};
   Duration uncounted_silence_{};

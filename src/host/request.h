@@ -51,6 +51,11 @@ class RequestQueue {
     tail_ = &request;
   }
 
+  void push_front(Request& request) {
+    tail_ = is_empty() ? &request : tail_;
+    request.progress.next = std::exchange(head_, &request);
+  }
+
   // Returns nullptr if the queue is empty.
   Request* pop() { return is_empty() ? nullptr : std::exchange(head_, head_->progress.next); }
 

@@ -135,6 +135,11 @@ void Shard::set_isolated(bool is_isolated) {
   }
 }
 
+void Shard::reconnect_drives() {
+  context_.foreground_drives.reconnect();
+  context_.background_drives.reconnect();
+}
+
 void Shard::submit_request(IoRequest& request, bool is_from_partner) {
   request.status = IoStatus::ok;
   request.challenge = {};

@@ -32,6 +32,7 @@ class Shard : private MirrorLinkHandler {
   void close_link();
   // An isolated controller reaches neither its partner nor the enclosure, and refuses all I/O.
   void set_isolated(bool is_isolated);
+  void reconnect_drives();
 
   void submit_request(IoRequest& request, bool is_from_partner);
 

@@ -122,6 +122,10 @@ void ShardSet::set_isolated(bool is_isolated) {
   });
 }
 
+void ShardSet::reconnect_drives() {
+  run_on_shards([this](uint32_t shard_index) { shards_[shard_index]->reconnect_drives(); });
+}
+
 void ShardSet::run_on_shards(const std::function<void(uint32_t)>& work, Callback<void()> on_done) {
   struct Barrier {
     std::atomic<uint32_t> remaining_count;

@@ -35,6 +35,7 @@ class ShardSet : public VolumeService {
   void open_links(std::vector<DetachedChannel> channels, SessionId session_id);
   void close_links();
   void set_isolated(bool is_isolated);
+  void reconnect_drives();
 
   void submit(IoRequest& request) override;
 

@@ -7,6 +7,7 @@ namespace {
 
 // A journal longer than this makes its destage urgent, which bounds the next takeover's replay.
 constexpr uint64_t max_idle_journal_record_count = 16384;
+constexpr Duration max_reserved_turn_duration = 20ms;
 // A volume that cannot destage leaves the rest of the cache to the others.
 constexpr uint32_t stalled_volume_usage_percent = 75;
 
@@ -80,7 +81,13 @@ bool VolumeOwner::is_accepting_requests() const {
 Admission VolumeOwner::admit_write(bool may_use_cache) {
   IoRequest& request = *queued_writes_.front();
   const TimePoint now = shard_.reactor.get_time();
+  if (is_behind_reserved_turn(request, now)) {
+    return Admission::blocked;
+  }
   if (const IoStatus status = check_origin(request, now); status != IoStatus::ok) {
+    if (status == IoStatus::proof_required) {
+      reserve_turn(request, now);
+    }
     shard_.seniority.remember_write(request);
     complete_request(queued_writes_.pop_front(), status);
     return Admission::dequeued;
@@ -136,6 +143,23 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
   }
   shard_.conditions.report_condition(ConditionLog::ghost_suspected, request.volume_id, now);
   return IoStatus::proof_required;
+}
+
+void VolumeOwner::reserve_turn(const IoRequest& request, TimePoint now) {
+  if (now - request.progress.first_arrival_time > 2 * max_hold_duration) {
+    reserved_turn_ = {request.host_id, request.progress.first_arrival_time,
+                      now + max_reserved_turn_duration};
+  }
+}
+
+bool VolumeOwner::is_behind_reserved_turn(const IoRequest& request, TimePoint now) {
+  if (now >= reserved_turn_.expiry_time || request.host_id != reserved_turn_.host_id) {
+    return false;
+  }
+  if (request.progress.first_arrival_time <= reserved_turn_.first_arrival_time) {
+    reserved_turn_ = {};
+  }
+  return now < reserved_turn_.expiry_time;
 }
 
 bool VolumeOwner::can_write_through(const IoRequest& request) const {

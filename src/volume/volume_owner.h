@@ -57,6 +57,8 @@ class VolumeOwner {
   }
   bool is_partner_attached() const { return sender_ && sender_->get_link() != nullptr; }
   IoStatus check_origin(IoRequest& request, TimePoint now) const;
+  void reserve_turn(const IoRequest& request, TimePoint now);
+  bool is_behind_reserved_turn(const IoRequest& request, TimePoint now);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;
   bool reserve_cache_space(size_t record_count);
@@ -68,6 +70,12 @@ class VolumeOwner {
   std::function<void()> on_progress_;
   const TimePoint ownership_time_;
 
+  // The oldest write that keeps being challenged, because its host's later writes overtake it.
+  struct ReservedTurn {
+    HostId host_id = 0;
+    TimePoint first_arrival_time;
+    TimePoint expiry_time = TimePoint::min();
+  } reserved_turn_;
   RequestList uncommitted_writes_;
   std::unique_ptr<JournalWriter> journal_;
   std::optional<LogCursor> journal_start_;  // It follows the records that the journal lacks.
