@@ -1,0 +1,112 @@
+"""Checks a record against each promise. Every check yields (promise, description) pairs."""
+
+import itertools
+import math
+from collections import defaultdict
+
+from .data_checker import check_data
+
+
+def check_host_errors(record):
+    for request in record.requests:
+        if not request.is_passthrough and request.status != 0:
+            yield "host-error", str(request)
+    for description in record.protocol_errors:
+        yield "protocol", description
+
+
+def list_waits(record):
+    """Yields (duration, limit, request) for each part of a wait outside the excused outages.
+
+    A part has the highest limit that was in effect during it.
+    """
+    periods = list(itertools.pairwise([*record.pause_limits, (math.inf, None)]))
+    for request in record.requests:
+        overlaps = [
+            (min(end, request.end) - max(start, request.start), limit)
+            for (start, limit), (end, _) in periods
+            if request.has_pause_limit and start < request.end and request.start < end
+        ]
+        for is_excused, group in itertools.groupby(overlaps, lambda entry: math.isinf(entry[1])):
+            if not is_excused:
+                durations, limits = zip(*group, strict=True)
+                yield sum(durations), max(limits), request
+
+
+def check_pauses(record):
+    for duration, limit, request in list_waits(record):
+        if duration > limit:
+            yield "pause", f"duration={duration:.3f} exceeds limit={limit}: {request}"
+
+
+def list_successes(record, start, end, slot, nsid=None):
+    """Returns the matching commands that were sent, and succeeded, between start and end."""
+    return [
+        command
+        for command in record.commands
+        if command.status == 0
+        and start < command.start
+        and command.end < end
+        and slot == command.slot
+        and nsid in (None, command.request.nsid)
+    ]
+
+
+def check_refusals(record):
+    for isolation in record.isolations:
+        for command in list_successes(record, isolation.start, isolation.end, isolation.slot):
+            yield "isolation", f"{command} succeeded during {isolation}"
+    for request in record.requests:
+        if request.is_unmapped and request.status == 0:
+            yield "mapping", f"{request} succeeded"
+
+
+def list_optimized_intervals(record):
+    """Maps (nsid, slot) to intervals between ANA logs with one association and change count."""
+    logs_by_version = defaultdict(list)
+    for log in record.ana_logs:
+        logs_by_version[log.association_id, log.change_count].append(log)
+    intervals = defaultdict(list)
+    for logs in logs_by_version.values():
+        for nsid in set.intersection(*(set(log.optimized_nsids) for log in logs)):
+            intervals[nsid, logs[0].slot].append((logs[0].end, logs[-1].start))
+    return intervals
+
+
+def check_optimized_owners(record):
+    intervals = list_optimized_intervals(record)
+    for nsid in {nsid for nsid, _ in intervals}:
+        for first, second in itertools.product(intervals[nsid, "a"], intervals[nsid, "b"]):
+            start, end = max(first[0], second[0]), min(first[1], second[1])
+            successes = (list_successes(record, start, end, slot, nsid=nsid) for slot in "ab")
+            if start < end and all(successes):
+                yield "two-owners", f"nsid={nsid}: both served as optimized from {start} to {end}"
+
+
+def check_drive_writers(record):
+    latest_writers = {}
+    for line in record.drive_writers:
+        writer = dict(item.split("=") for item in line.split())
+        previous = latest_writers.get(writer["volume"], writer)
+        if writer != previous and int(writer["epoch"]) <= int(previous["epoch"]):
+            yield "single-writer", f"{writer} wrote after {previous}"
+        latest_writers[writer["volume"]] = writer
+
+
+CHECKS = (
+    check_data,
+    check_host_errors,
+    check_pauses,
+    check_refusals,
+    check_optimized_owners,
+    check_drive_writers,
+)
+
+
+def check_record(record):
+    """Maps each violated promise to its descriptions."""
+    violations = defaultdict(list)
+    for check in CHECKS:
+        for promise, description in check(record):
+            violations[promise].append(description)
+    return dict(violations)

@@ -1,0 +1,115 @@
+"""What the hosts sent and received, and the faults in effect meanwhile.
+
+All times are seconds of time.monotonic(). A start is taken before the first byte is sent, and an
+end after the last byte is received. Addresses are in 512-byte sectors for every block size.
+"""
+
+import json
+import math
+import random
+import struct
+from dataclasses import dataclass, field
+
+SECTOR_BYTES = 512
+ZERO_VALUE = 0
+CORRUPT_VALUE = -1
+
+SECTOR_HEADER = struct.Struct("<QIQ")
+ZERO_SECTOR = bytes(SECTOR_BYTES)
+BODY_OFFSET_COUNT = 65521
+BODY_POOL = random.Random(0).randbytes(BODY_OFFSET_COUNT + SECTOR_BYTES)
+
+
+def encode_sector(command_id, nsid, sector):
+    offset = (command_id * 7919 + sector * 521) % BODY_OFFSET_COUNT
+    body = BODY_POOL[offset : offset + SECTOR_BYTES - SECTOR_HEADER.size]
+    return SECTOR_HEADER.pack(command_id, nsid, sector) + body
+
+
+def decode_sector(data, nsid, sector):
+    """Returns the ID of the command that wrote data here, or ZERO_VALUE or CORRUPT_VALUE."""
+    if data == ZERO_SECTOR:
+        return ZERO_VALUE
+    command_id = int.from_bytes(data[:8], "little")
+    return command_id if data == encode_sector(command_id, nsid, sector) else CORRUPT_VALUE
+
+
+@dataclass
+class Request:
+    """One I/O of an application. A passthrough request names its path and is never retried."""
+
+    kind: str  # read, write, write-zeroes or deallocate
+    nsid: int
+    first_sector: int
+    sector_count: int
+    host: str = ""
+    is_passthrough: bool = False
+    is_unmapped: bool = False  # The host has no mapping, so it must fail without any effect.
+    has_pause_limit: bool = False
+    start: float = 0.0
+    end: float = math.inf
+    status: int | None = None
+
+    @property
+    def sectors(self):
+        return range(self.first_sector, self.first_sector + self.sector_count)
+
+
+@dataclass
+class Command:
+    """One attempt of a request on one path. A write's data encodes the command's ID."""
+
+    id: int
+    request: Request
+    path: str  # The slot and the portal index, such as a0.
+    start: float
+    end: float = math.inf
+    status: int | None = None
+    values: list[int] = field(default_factory=list, repr=False)  # A read's decoded sectors.
+
+    @property
+    def slot(self):
+        return self.path[0]
+
+
+@dataclass
+class AnaLog:
+    association_id: int
+    slot: str
+    start: float
+    end: float
+    change_count: int
+    optimized_nsids: list[int]
+
+
+@dataclass
+class Isolation:
+    """An interval in which a controller reaches neither its partner nor the enclosure."""
+
+    slot: str
+    start: float
+    end: float
+
+
+@dataclass
+class Record:
+    requests: list[Request] = field(default_factory=list)
+    commands: list[Command] = field(default_factory=list)
+    ana_logs: list[AnaLog] = field(default_factory=list)
+    isolations: list[Isolation] = field(default_factory=list)
+    # Each limit applies from its time to the next entry. math.inf marks an excused outage.
+    pause_limits: list[tuple[float, float]] = field(default_factory=lambda: [(0.0, 1.0)])
+    protocol_errors: list[str] = field(default_factory=list)
+    events: list[tuple[float, str]] = field(default_factory=list)
+    client_stalls: list[tuple[float, float]] = field(default_factory=list)  # Start and duration.
+    drive_writers: list[str] = field(default_factory=list)  # The enclosure's write audit.
+
+    def add_command(self, request, path, start):
+        self.commands.append(Command(len(self.commands) + 1, request, path, start))
+        return self.commands[-1]
+
+    def write_json_lines(self, path):
+        with path.open("w") as output:
+            for name, entries in vars(self).items():
+                for entry in entries:
+                    print(json.dumps({name: entry}, default=vars), file=output)

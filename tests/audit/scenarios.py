@@ -1,0 +1,396 @@
+"""Fault timelines. Each starts on a recovered array under load, and undoes its faults."""
+
+import functools
+import json
+import time
+
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, wait_until
+
+from .association import OPTIMIZED
+from .audited_array import FAILURE_LIMIT, NO_LIMIT, PLANNED_LIMIT
+from .multipath import HostSettings, format_host_nqn
+from .nvme_tcp import DelayingWriter
+from .record import Isolation, Request
+
+SCENARIOS = {}
+
+
+def register_scenario(*variants, **lab_options):
+    """Registers function(array), or function(array, variant) for each variant."""
+
+    def add_function(function):
+        for variant in variants:
+            run_variant = functools.partial(lambda value, array: function(array, value), variant)
+            SCENARIOS[f"{function.__name__}-{variant}"] = run_variant, lab_options
+        if not variants:
+            SCENARIOS[function.__name__] = function, lab_options
+        return function
+
+    return add_function
+
+
+@register_scenario("restart", "replace")
+def kill_each_controller(array, recovery):
+    for slot in array.choose_slots():
+        array.inject_fault("kill", slot)
+        array.wait_for_io()
+        array.inject_fault(recovery, slot)
+        array.wait_for_recovery()
+
+
+@register_scenario(cores=2)
+def kill_both_and_restart_one(array):
+    first, second = array.choose_slots()
+    array.inject_fault("kill", "both", limit=NO_LIMIT)
+    array.inject_fault("restart", first)
+    array.wait_for_io()
+    array.access_volumes("read")
+    array.inject_fault("replace", second)
+
+
+@register_scenario(io_backend="epoll")
+def kill_survivor_and_restart_first(array):
+    first, second = array.choose_slots()
+    array.inject_fault("kill", first)
+    array.wait_for_io(array.random.randrange(10, 200))
+    array.inject_fault("kill", second, limit=NO_LIMIT)
+    array.inject_fault("restart", first)
+    array.wait_for_io()
+    array.access_volumes("read")
+    array.inject_fault("restart", second)
+
+
+@register_scenario("joiner", "source", volume_size="16MiB", cache_size="128MiB")
+def kill_during_resync(array, victim):
+    """Slow drives keep the backlog dirty. Repeats the replacement until it observes a resync."""
+    joiner, source = array.choose_slots()
+
+    def start_resync():
+        array.wait_for_recovery()
+        array.inject_fault("kill", joiner)
+        array.lab.wait_for_state("solo")
+        array.inject_fault("replace", joiner)
+        deadline = time.monotonic() + 30
+        while (state := array.lab.get_status()["state"]) == "solo":
+            assert time.monotonic() < deadline, "timeout after 30 s waiting for a resync"
+        if state != "resyncing":
+            array.access_volumes("write")
+        return state == "resyncing"
+
+    array.set_drive_rate("8MB")
+    wait_until(start_resync, "state=resyncing")
+    if victim == "joiner":
+        array.inject_fault("kill", joiner)
+        array.wait_for_io()
+        array.inject_fault("restart", joiner)
+    else:
+        array.inject_fault("kill", source, limit=NO_LIMIT)
+        wait_for_probes(array, joiner)
+        array.log_event("state", array.lab.get_status()["state"])
+        array.inject_fault("restart", source)
+    array.set_drive_rate("1GB")
+
+
+def wait_for_probes(array, slot, command_count=40):
+    """Waits until command_count more commands have been sent to slot, answered or not."""
+    commands = array.record.commands
+    first_index = len(commands)
+    wait_until(
+        lambda: sum(command.slot == slot for command in commands[first_index:]) >= command_count,
+        f"{command_count} commands to controller {slot}",
+    )
+
+
+@register_scenario()
+def pause_controller(array):
+    slot, _ = array.choose_slots()
+    array.inject_fault("pause", slot)
+    array.wait_for_io()
+    wait_for_probes(array, slot)
+    array.inject_fault("resume", slot)
+
+
+@register_scenario("mirror", "enclosure-a", "enclosure-b", "hosts-a", "hosts-b")
+def cut_link(array, link):
+    array.inject_fault("cut", link)
+    array.wait_for_io(400)
+    array.wait_for_io(30)
+    array.inject_fault("heal")
+
+
+@register_scenario()
+def isolate_controller(array):
+    slot, _ = array.choose_slots()
+    array.inject_fault("cut", f"enclosure-{slot}")
+    array.inject_fault("cut", "mirror")
+    start = time.monotonic()
+    wait_for_probes(array, slot)
+    array.wait_for_io(300)
+    array.record.isolations.append(Isolation(slot, start, time.monotonic()))
+    array.inject_fault("heal")
+
+
+@register_scenario("mirrored", "solo")
+def restart_enclosure(array, mode):
+    slot, survivor = array.choose_slots()
+    if mode == "solo":
+        array.inject_fault("kill", slot)
+        array.wait_for_io(30)
+    array.inject_fault("kill", "enclosure", limit=NO_LIMIT)
+    wait_for_probes(array, survivor, 200)
+    array.inject_fault("restart", "enclosure")
+    array.wait_for_io()
+    if mode == "solo":
+        array.inject_fault("restart", slot)
+
+
+def get_cache_path(array, slot):
+    return array.lab.directory / "caches" / slot / "cache"
+
+
+def restart_with_cache(array, slot, partner, edit_contents):
+    """Kills both controllers, and runs slot alone on an edited cache before partner returns."""
+    array.inject_fault("kill", "both", limit=NO_LIMIT)
+    wait_until(lambda: not array.lab.list_processes(slot), f"the exit of controller {slot}")
+    path = get_cache_path(array, slot)
+    path.write_bytes(edit_contents(bytearray(path.read_bytes())))
+    array.inject_fault("restart", slot, limit=NO_LIMIT)
+    wait_for_probes(array, slot)
+    array.inject_fault("restart", partner)
+
+
+def corrupt_bytes(generator, contents):
+    """Inverts a byte in each 2 KiB after the header page, in descriptors and data alike."""
+    for offset in range(4096, len(contents), 2048):
+        contents[offset + generator.randrange(2048)] ^= 0xFF
+    return contents
+
+
+@register_scenario()
+def restore_stale_cache(array):
+    slot, partner = array.choose_slots()
+    array.inject_fault("kill", slot)
+    array.wait_for_io(30)
+    stale_contents = get_cache_path(array, slot).read_bytes()
+    array.inject_fault("restart", slot)
+    array.wait_for_recovery()
+    restart_with_cache(array, slot, partner, lambda _: stale_contents)
+
+
+@register_scenario()
+def corrupt_cache_after_double_kill(array):
+    slot, partner = array.choose_slots()
+    restart_with_cache(array, slot, partner, functools.partial(corrupt_bytes, array.random))
+
+
+@register_scenario()
+def corrupt_live_cache_data(array):
+    """Overwrites a sector of each data page in the running controller's cache file."""
+    path = get_cache_path(array, array.choose_slots()[0])
+    page_count = path.stat().st_size // 4096
+    first_data_page = 8 + page_count // 128  # After the header, volume entries and descriptors.
+    with path.open("r+b", buffering=0) as cache_file:
+        for page in range(first_data_page, page_count):
+            cache_file.seek(page * 4096 + array.random.randrange(8) * 512)
+            cache_file.write(b"\xa5" * 512)
+    array.set_pause_limit(FAILURE_LIMIT)
+    array.access_volumes("read")
+    array.access_volumes("write")  # A repetition may corrupt the other copy.
+
+
+def connect_extra_host(array, settings, volume):
+    name = f"extra{len(array.workload.hosts)}"
+    array.run_command("host", "add", name, "--nqn", format_host_nqn(name))
+    array.run_command("host", "map", name, volume.name)
+    host = array.workload.connect_host(name, settings)
+    array.wait_for_recovery()
+    return host
+
+
+def create_extra_volume(array, *flags):
+    return array.create_volume(f"extra{array.random.getrandbits(32)}", "1MiB", *flags)
+
+
+def connect_delayed_host(array, slot):
+    """The keep-alive timeout outlasts the delay, so it cannot be what rejects a delayed write."""
+    volume = create_extra_volume(array, "--block-size=512", f"--owner={slot}")
+    host = connect_extra_host(array, HostSettings(keep_alive_timeout=120), volume)
+    wait_until(lambda: len(host.list_associations(volume.nsid, OPTIMIZED)) == 2, "optimized paths")
+    array.workload.access_volume("write", volume, host.name, chunk_sectors=512)
+    return host, volume
+
+
+def retry_and_overwrite(array, host, volume):
+    """Submits writes that time out and succeed on a retry. Another host then overwrites them."""
+    kinds = ["write", "write-zeroes", "deallocate", "write"]
+    requests = [Request(kind, volume.nsid, 3 + 32 * index, 11) for index, kind in enumerate(kinds)]
+    for request in requests:
+        array.workload.start_task(host.submit_request(request))
+    wait_until(lambda: all(request.status is not None for request in requests), "the retries")
+    assert any(entry.request is requests[0] and entry.status for entry in array.record.commands)
+    array.workload.access_volume("write", volume)
+
+
+@register_scenario()
+def delay_write_in_proxy(array):
+    slot, _ = array.choose_slots()
+    host, volume = connect_delayed_host(array, slot)
+    array.inject_fault("cut", f"hosts-{slot}")
+    retry_and_overwrite(array, host, volume)
+    array.inject_fault("heal")
+    array.wait_for_recovery()
+    array.workload.access_volume("read", volume)
+
+
+@register_scenario("other-portal", "partner", "reconnect", "handover", "takeover", "many-writes")
+def delay_write_and_lose_reset(array, variant):
+    """The array never sees the abandoned association close."""
+    slot, partner = array.choose_slots()
+    host, volume = connect_delayed_host(array, slot)
+    delayed = [host.current_associations[volume.nsid]]
+    if variant == "partner":
+        delayed = host.list_associations(volume.nsid, OPTIMIZED)
+    writers = [
+        (DelayingWriter(entry.admin_queue), DelayingWriter(entry.io_queue)) for entry in delayed
+    ]
+    retry_and_overwrite(array, host, volume)
+    if variant == "reconnect":
+        array.workload.run_coroutine(host.reset_paths())
+        wait_for_probes(array, slot, 10)
+    if variant in ("handover", "takeover"):
+        array.run_command("volume", "move", volume.name, partner)
+    if variant == "takeover":
+        array.inject_fault("restart", partner)
+        array.wait_for_io(30)
+    if variant == "many-writes":
+        for sector in range(128, volume.sector_count):
+            request = Request("write", volume.nsid, sector, 1)
+            array.workload.run_coroutine(host.submit_request(request))
+    for admin_writer, io_writer in writers:
+        array.workload.run_coroutine(admin_writer.deliver_output())
+        array.workload.run_coroutine(io_writer.deliver_output())
+        array.workload.run_coroutine(io_writer.wait_for_reply())
+    array.workload.access_volume("read", volume)
+
+
+def attempt_unmapped_io(array, host, volume):
+    for path in array.workload.portals:
+        for kind in ("read", "write", "write-zeroes", "deallocate"):
+            request = Request(kind, volume.nsid, 0, 8, is_unmapped=True)
+            array.workload.run_coroutine(host.submit_passthrough(request, path))
+    wait_until(
+        lambda: all(volume.nsid not in entry.nsids for entry in host.associations.values()),
+        f"namespace lists without nsid={volume.nsid}",
+    )
+    array.workload.access_volume("read", volume)
+
+
+@register_scenario()
+def unmap_volume(array):
+    slot, _ = array.choose_slots()
+    host = connect_extra_host(array, HostSettings(), array.volumes[0])
+    never_mapped, unmapped, unmapped_while_solo = (create_extra_volume(array) for _ in range(3))
+    host.block_bytes[never_mapped.nsid] = never_mapped.block_bytes
+    array.workload.access_volume("write", never_mapped)
+    for volume in (unmapped, unmapped_while_solo):
+        array.run_command("host", "map", host.name, volume.name)
+        array.workload.access_volume("write", volume, host.name)
+    array.run_command("host", "unmap", host.name, unmapped.name)
+    attempt_unmapped_io(array, host, unmapped)
+    array.inject_fault("kill", slot)
+    array.run_command("host", "unmap", host.name, unmapped_while_solo.name)
+    array.inject_fault("restart", slot)
+    array.wait_for_recovery()
+    for volume in (never_mapped, unmapped, unmapped_while_solo):
+        attempt_unmapped_io(array, host, volume)
+
+
+@register_scenario()
+def reuse_extents(array):
+    """A solo controller writes to the home extents, so the deleted data is on the drives too."""
+    slot, _ = array.choose_slots()
+    volume = create_extra_volume(array)
+    for fault in ("kill", "restart"):
+        array.workload.access_volume("write", volume)
+        array.inject_fault(fault, slot)
+        array.workload.access_volume("write", volume)
+        array.run_command("volume", "delete", volume.name)
+        volume = create_extra_volume(array, f"--block-size={array.random.choice([512, 4096])}")
+        array.run_command("volume", "resize", volume.name, "--size=2MiB")
+        volume = array.get_volumes()[volume.name]
+        array.workload.access_volume("read", volume)
+
+
+@register_scenario()
+def drain_and_replace(array):
+    slot, _ = array.choose_slots()
+    array.run_command("controller", "drain", slot)
+    array.inject_fault("replace", slot, limit=PLANNED_LIMIT)
+    array.wait_for_io()
+    array.run_command("controller", "rejoin", slot)
+
+
+def get_image_ids(array):
+    return [controller["image_id"] for controller in array.lab.get_status()["controllers"]]
+
+
+@register_scenario(firmware=PREVIOUS_IMAGE)
+def upgrade_activate_and_roll_back(array):
+    original_ids = get_image_ids(array)
+    array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    assert set(get_image_ids(array)).isdisjoint(original_ids)
+    array.run_command("upgrade", "activate")
+    array.wait_for_io()
+    array.run_command("upgrade", "rollback", "--wait")
+    assert get_image_ids(array) == original_ids
+
+
+def pause_upgrade(array, step):
+    def is_paused():
+        upgrade = json.loads(array.lab.run_command("upgrade", "status", "--json").stdout)
+        return upgrade["paused"] and upgrade["step"] == step
+
+    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--pause-at={step}")
+    wait_until(is_paused, f"an upgrade paused at step={step}")
+
+
+UPGRADE_STEPS = ("stage", "precheck", "evacuate", "restart", "rejoin", "restore-paths", "rebalance")
+
+
+@register_scenario(firmware=PREVIOUS_IMAGE)
+def roll_back_at_each_step(array):
+    original_ids = get_image_ids(array)
+    for step in UPGRADE_STEPS:
+        pause_upgrade(array, step)
+        array.run_command("upgrade", "rollback", "--wait")
+        array.wait_for_recovery()
+        assert get_image_ids(array) == original_ids
+
+
+@register_scenario(firmware=PREVIOUS_IMAGE)
+def kill_with_mixed_versions(array):
+    original_ids = get_image_ids(array)
+    slot, _ = array.choose_slots()
+    pause_upgrade(array, "restore-paths")
+    wait_until(array.workload.are_paths_live, "four live paths on each host")
+    array.inject_fault("kill", slot)
+    array.wait_for_io()
+    array.inject_fault(array.random.choice(["restart", "replace"]), slot)
+    array.run_command("upgrade", "rollback", "--wait")
+    array.wait_for_recovery()
+    assert get_image_ids(array) == original_ids
+
+
+@register_scenario(cores=2)
+def overlap_random_faults(array):
+    """Does not wait for recovery, so pause limits apply only once all faults are undone."""
+    nodes = ("a", "b", "enclosure")
+    links = ("mirror", "enclosure-a", "enclosure-b", "hosts-a", "hosts-b")
+    faults = [(fault, node) for fault in ("restart", "pause", "resume") for node in nodes]
+    faults += [("cut", link) for link in links] + [("restart", "both")] + [("heal",)] * 4
+    for fault in array.random.choices(faults, k=8):
+        array.inject_fault(*fault, limit=NO_LIMIT)
+        time.sleep(array.random.expovariate(3))  # The interval is part of the fault schedule.
+    for node in nodes:
+        array.inject_fault("resume", node, limit=NO_LIMIT)
+    array.inject_fault("heal")
