@@ -57,14 +57,16 @@ void charge_operation(const Timeline& timeline, TimeWindow wait,
 // A resync lies between the last sample that shows neither it nor redundancy, and the next one that
 // shows redundancy.
 void add_resync_times(const Timeline& timeline, std::vector<EventResult>& results) {
-  std::optional<TimePoint> begin_time;
+  const Sample* preceding_sample = nullptr;
   for (const Sample& sample : timeline.samples) {
     if (sample.status.state == "solo" || sample.status.state == "offline") {
-      begin_time = sample.time;
-    } else if (sample.status.state == "redundant" && begin_time) {
-      results[find_event_index(timeline.events, *begin_time - 1ns)].resync_time =
-          sample.time - *begin_time;
-      begin_time.reset();
+      preceding_sample = &sample;
+    } else if (sample.status.state == "redundant" && preceding_sample != nullptr) {
+      // A failback event can begin exactly at the resync's first sample.
+      const TimePoint first_time = std::next(preceding_sample)->time - 1ns;
+      results[find_event_index(timeline.events, first_time)].resync_time =
+          sample.time - preceding_sample->time;
+      preceding_sample = nullptr;
     }
   }
 }

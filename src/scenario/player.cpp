@@ -6,6 +6,7 @@
 #include "lab/enclosure_admin.h"
 #include "lab/file_tree.h"
 #include "lab/polling.h"
+#include "scenario/cpu_pressure.h"
 #include "scenario/observer.h"
 #include "wire/recovery_record.h"
 
@@ -46,7 +47,7 @@ class Player {
       : scenario_(scenario),
         array_(array),
         options_(options),
-        timeline_(recording.timeline),
+        recording_(recording),
         observer_(std::move(reader), recording.timeline),
         launcher_(array.get_layout(), scenario.load, options.output_directory, options.seed,
                   recording.histories),
@@ -57,8 +58,10 @@ class Player {
       RETURN_IF_ERROR(prefill_volumes());
     }
     RETURN_IF_ERROR(start_load());
+    const CpuPressureMeter cpu_pressure;
     Status status = play_steps(scenario_.steps);
-    timeline_.end_time = lab::get_time();
+    recording_.timeline.end_time = lab::get_time();
+    recording_.cpu_pressure_percent = cpu_pressure.read_percentage();
     status.Update(stop_load());
     RETURN_IF_ERROR(status);
 
@@ -281,7 +284,7 @@ class Player {
   const Scenario& scenario_;
   const lab::LabArray& array_;
   const PlayerOptions& options_;
-  Timeline& timeline_;
+  Recording& recording_;
   Observer observer_;
   HostLauncher launcher_;
   ChildGroup load_hosts_;

@@ -10,6 +10,7 @@ using ProgressSink = absl::FunctionRef<void(std::string_view message)>;
 struct Recording {
   Timeline timeline;
   HistoryPaths histories;
+  std::optional<double> cpu_pressure_percent;  // During the steps.
 };
 
 struct PlayerOptions {

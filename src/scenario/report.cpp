@@ -66,7 +66,10 @@ Json to_json_milliseconds(std::optional<Duration> duration) {
   return duration ? Json(to_milliseconds(*duration)) : Json();
 }
 
-Json to_json_count(std::optional<uint64_t> count) { return count ? Json(*count) : Json(); }
+template <typename Number>
+Json to_json_number(std::optional<Number> number) {
+  return number ? Json(*number) : Json();
+}
 
 std::string format_remarks(const EventResult& result) {
   std::vector<std::string> remarks;
@@ -112,6 +115,10 @@ std::string format_checks(const Report& report) {
     text += fmt::format("Write audit: {} records; each volume had one writer at a time\n",
                         *report.audit_record_count);
   }
+  if (report.cpu_pressure_percent) {
+    text += fmt::format("CPU pressure: tasks waited for a CPU {:.0f}% of the time\n",
+                        *report.cpu_pressure_percent);
+  }
   return text + fmt::format("Takeovers: {}\nSeed: {}\n", report.takeover_count, report.seed);
 }
 
@@ -120,7 +127,7 @@ Json build_event_json(const EventResult& result) {
           {"time_ms", to_milliseconds(result.offset)},
           {"duration_ms", to_milliseconds(result.duration)},
           {"outage_ms", to_milliseconds(result.outage)},
-          {"dirty_bytes", to_json_count(result.event.dirty_bytes)},
+          {"dirty_bytes", to_json_number(result.event.dirty_bytes)},
           {"resync_ms", to_json_milliseconds(result.resync_time)},
           {"operation_count", result.waits.get_count()},
           {"p99_ms", to_milliseconds(result.waits.get_percentile(99))},
@@ -192,7 +199,8 @@ std::string format_report_json(const Report& report) {
       {"seed", report.seed},
       {"directory", report.kept_directory.empty() ? Json() : Json(report.kept_directory)},
       {"takeover_count", report.takeover_count},
-      {"write_audit_record_count", to_json_count(report.audit_record_count)},
+      {"cpu_pressure_percent", to_json_number(report.cpu_pressure_percent)},
+      {"write_audit_record_count", to_json_number(report.audit_record_count)},
       {"history", report.history_check ? build_history_json(*report.history_check) : Json()},
       {"events", Json::array()},
       {"summary", Json::array()}};

@@ -11,6 +11,7 @@ struct Report {
   uint64_t seed = 0;
   std::vector<EventResult> events;
   uint64_t takeover_count = 0;
+  std::optional<double> cpu_pressure_percent;
   std::optional<history::CheckResult> history_check;
   std::optional<uint64_t> audit_record_count;  // Set if the write audit passed.
   std::vector<std::string> notes;
