@@ -15,6 +15,7 @@ std::string format_result(const history::CheckResult& result, bool as_json) {
                                   {"reads", result.read_count},
                                   {"writes", result.write_count},
                                   {"retried", result.retried_count},
+                                  {"undecided_reads", result.undecided_read_count},
                                   {"longest_wait_ms", to_milliseconds(result.longest_wait)},
                                   {"unfinished_histories", result.unfinished_histories},
                                   {"violations", nlohmann::ordered_json::array()}};
@@ -22,6 +23,10 @@ std::string format_result(const history::CheckResult& result, bool as_json) {
       "{} operations: {} reads, {} writes, {} retried\nlongest wait: {:.1f} ms, {}\n",
       result.operation_count, result.read_count, result.write_count, result.retried_count,
       to_milliseconds(result.longest_wait), result.longest_wait_description);
+  if (result.undecided_read_count > 0) {
+    text += fmt::format("{} reads are undecided: their search reached its limit\n",
+                        result.undecided_read_count);
+  }
   for (const std::string& name : result.unfinished_histories) {
     text += fmt::format("{} is unfinished: its host was killed or is still running\n", name);
   }

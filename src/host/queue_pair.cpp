@@ -15,6 +15,7 @@ QueuePair::QueuePair(Reactor& reactor, const Endpoint& portal, const InitiatorOp
   nvme::InitializePdu request;
   request.dgst = (options.has_header_digest ? nvme::enable_header_digest : 0) |
                  (options.has_data_digest ? nvme::enable_data_digest : 0);
+  requested_digests_ = request.dgst;
   nvme::write_pdu(*stream_, format_, request);
 }
 
@@ -42,6 +43,7 @@ void QueuePair::submit_command(nvme::Command command, MutableBytes data, bool is
                                 .is_timed = is_timed,
                                 .transferred_bytes = is_in_capsule ? data.size() : 0,
                                 .submit_age = age_};
+  outstanding_bytes_ += data.size();
   if (is_timed) {
     timed_commands_.push_back(pending);
   }
@@ -92,6 +94,10 @@ Status QueuePair::handle_pdu(const nvme::PduLayout& layout, Bytes input) {
     return make_input_error("unexpected PDU of type {}", static_cast<int>(type));
   }
   const auto response = layout.get_header<nvme::InitializePdu>(input);
+  if (response.pfv != 0 || response.dgst != requested_digests_) {
+    return make_input_error("ICResp has pfv={} dgst={}, expected pfv=0 dgst={}", response.pfv,
+                            response.dgst, requested_digests_);
+  }
   format_ = nvme::get_pdu_format(response);
   max_data_pdu_bytes_ = std::max(response.limit, page_bytes);
   std::exchange(on_initialized_, nullptr)();
@@ -146,6 +152,7 @@ Status QueuePair::complete_command(nvme::Completion completion) {
   if (command->is_timed) {
     timed_commands_.erase(*command);
   }
+  outstanding_bytes_ -= command->data.size();
   commands_.release(completion.cid);
   std::exchange(command->on_completion, nullptr)(completion);
   return {};

@@ -48,10 +48,15 @@ Status AccessPattern::add_region(const TargetVolume& volume, uint64_t clone_inde
         volume.name, block_bytes);
   }
 
+  const bool has_percentage = job_->offset.is_percentage || job_->offset_increment.is_percentage;
   const uint64_t offset_bytes =
       round_up(job_->offset.resolve(volume_bytes) +
                    clone_index * job_->offset_increment.resolve(volume_bytes),
-               block_bytes);
+               has_percentage ? min_bytes : 1);
+  if (offset_bytes % block_bytes != 0) {
+    return make_input_error("job {}: offset={} is not a multiple of {}'s block size of {} bytes",
+                            job_->name, offset_bytes, volume.name, block_bytes);
+  }
   const uint64_t available_bytes = subtract_saturating(volume_bytes, offset_bytes);
   const uint64_t size_bytes = job_->size ? job_->size->resolve(volume_bytes) /
                                                (job_->size->is_percentage ? 1 : volume_count)

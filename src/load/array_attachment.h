@@ -15,7 +15,7 @@ class ArrayAttachment {
   ~ArrayAttachment();
 
   // Fills in what `options` lacks. `location` is the value of --array.
-  Status complete_options(const std::string& location, uint64_t unique_id, LoadOptions& options);
+  Status complete_options(const std::string& location, LoadOptions& options);
 
  private:
   std::optional<api::Client> client_;

@@ -74,6 +74,7 @@ struct JobSpec {
   bool does_verify = true;
   std::optional<uint64_t> seed;
 
+  bool is_mixed() const { return directions[read_direction] && directions[write_direction]; }
   uint32_t get_min_bytes(Direction direction) const;
   uint32_t get_buffer_bytes() const;
 };

@@ -9,6 +9,7 @@ namespace dyad::load {
 namespace {
 
 constexpr uint64_t max_buffer_bytes = 4 * gib;
+constexpr uint64_t max_clone_count = 4096;
 
 std::string strip_text(absl::string_view text) {
   return std::string(absl::StripAsciiWhitespace(text));
@@ -20,12 +21,21 @@ StatusOr<std::string> expand_variables(std::string text) {
     const std::string name = text.substr(start + 2, end - start - 2);
     const char* value = std::getenv(name.c_str());
     if (end == std::string::npos || value == nullptr) {
-      return make_input_error("environment variable {} is not set", name);
+      return make_input_error("environment variable '{}' {}", name,
+                              end == std::string::npos ? "lacks its '}'" : "is not set");
     }
     text.replace(start, end - start + 1, value);
     start += std::strlen(value);
   }
   return text;
+}
+
+// A mix of 0% or 100% excludes a direction even if rate_iops names it.
+void remove_unused_direction(JobSpec& job) {
+  if (job.is_mixed()) {
+    job.directions[read_direction] = job.read_percent > 0;
+    job.directions[write_direction] = job.read_percent < 100;
+  }
 }
 
 Status validate_job(const JobSpec& job) {
@@ -36,8 +46,7 @@ Status validate_job(const JobSpec& job) {
     return make_input_error("bs={} exceeds the limit of {} bytes", job.get_buffer_bytes(),
                             max_transfer_bytes);
   }
-  if (job.directions[read_direction] && job.directions[write_direction] &&
-      (job.rates[read_direction] == 0) != (job.rates[write_direction] == 0)) {
+  if (job.is_mixed() && (job.rates[read_direction] == 0) != (job.rates[write_direction] == 0)) {
     return make_input_error("rate_iops must limit both reads and writes, or neither");
   }
   return {};
@@ -97,6 +106,9 @@ uint32_t JobSpec::get_buffer_bytes() const {
 }
 
 StatusOr<std::vector<JobSpec>> parse_job_file(std::string_view text, std::string_view file_name) {
+  if (text.find('\0') != std::string_view::npos) {
+    return make_input_error("{} is not UTF-8 text: it contains a NUL byte", file_name);
+  }
   JobFileParser parser;
   size_t line_number = 0;
   for (const absl::string_view line :
@@ -107,9 +119,16 @@ StatusOr<std::vector<JobSpec>> parse_job_file(std::string_view text, std::string
     }
   }
   uint64_t buffer_bytes = 0;
-  for (const JobSpec& job : parser.jobs) {
+  uint64_t clone_count = 0;
+  for (JobSpec& job : parser.jobs) {
+    remove_unused_direction(job);
     if (const Status status = validate_job(job); !status.ok()) {
       return make_input_error("{}: job {}: {}", file_name, job.name, get_message(status));
+    }
+    clone_count += job.clone_count;
+    if (clone_count > max_clone_count) {
+      return make_input_error("{}: the sum of numjobs exceeds the limit of {}", file_name,
+                              max_clone_count);
     }
     buffer_bytes += job.get_buffer_bytes() * job.depth * job.clone_count;
     if (buffer_bytes > max_buffer_bytes) {

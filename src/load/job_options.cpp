@@ -159,6 +159,7 @@ bool set_volume_order(JobSpec& job, Text text) {
                                                          {"sequential", VolumeOrder::sequential}};
   const std::vector<std::string> fields = split_text(text, ":");
   const auto order = orders.find(fields[0]);
+  job.operations_per_volume = 1;
   job.volume_order = order != orders.end() ? order->second : VolumeOrder::zipf;
   return order == orders.end()
              ? parse_theta(text, job.volume_theta)
@@ -249,6 +250,32 @@ const std::map<std::string, Setter>& get_setters() {
   return setters;
 }
 
+std::string_view describe_valid_values(Text name) {
+  static const std::vector<std::pair<std::set<std::string>, std::string_view>> descriptions{
+      {{"rw"}, "read, write, rw or trim, optionally with the prefix rand"},
+      {{"rwmixread", "rwmixwrite"}, "0 to 100"},
+      {{"write_mode"}, "write or zeroes"},
+      {{"bs", "blockalign"}, "a multiple of 512 such as 4k (in fio, 4kib is 4000)"},
+      {{"bssplit"}, "multiples of 512 with percentages that total 100, such as 4k/90:64k/10"},
+      {{"iodepth"}, "1 to 65536"},
+      {{"numjobs"}, "1 to 4096"},
+      {{"filename", "name"}, "a name"},
+      {{"file_service_type"},
+       "roundrobin, random, sequential or zipf:THETA, with THETA up to 10 but not 1"},
+      {{"random_distribution"}, "random or zipf:THETA, with THETA up to 10 but not 1"},
+      {{"size", "offset", "offset_increment"}, "an integer size such as 256m, or a percentage"},
+      {{"runtime", "ramp_time", "startdelay"}, "an integer time such as 30, 500ms or 10m"},
+      {{"rate_process"}, "linear or poisson"},
+      {{"continue_on_error"}, "none, io or all"},
+      {{"norandommap", "time_based", "stonewall", "do_verify"}, "0, 1 or no value"}};
+  for (const auto& [names, description] : descriptions) {
+    if (names.contains(name)) {
+      return description;
+    }
+  }
+  return "a positive integer such as 1000 or 4k";
+}
+
 }  // namespace
 
 Status set_job_option(JobSpec& job, const std::string& name, const std::string& value) {
@@ -270,8 +297,8 @@ Status set_job_option(JobSpec& job, const std::string& name, const std::string& 
   }
   return setter->second(job, value)
              ? Status()
-             : make_input_error("invalid, out-of-range or unsupported value '{}' for option '{}'",
-                                value, name);
+             : make_input_error("unsupported value '{}' for option '{}': expected {}", value, name,
+                                describe_valid_values(setter->first));
 }
 
 }  // namespace dyad::load

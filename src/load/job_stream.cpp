@@ -48,7 +48,7 @@ void JobStream::issue_due_requests() {
     const Direction direction = choose_direction();
     const TimePoint scheduled_time =
         is_open_loop_ ? arrival_times_[direction] : std::max(now, start_time_);
-    if (scheduled_time >= end_time_) {
+    if (std::max(scheduled_time, now) >= end_time_) {
       stop_issuing();
     } else if (scheduled_time > now) {
       timer_->start(scheduled_time - now);
@@ -56,6 +56,9 @@ void JobStream::issue_due_requests() {
     } else {
       issue_operation(direction, scheduled_time, now);
     }
+  }
+  if (is_issuing_ && volume_to_flush_ == nullptr) {
+    prepare_pass();  // If the last operation filled the queue, this starts the drain timeout.
   }
 }
 
@@ -85,7 +88,7 @@ Direction JobStream::choose_direction() {
     return static_cast<Direction>(std::ranges::min_element(arrival_times_) -
                                   arrival_times_.begin());
   }
-  if (job_.directions[read_direction] && job_.directions[write_direction]) {
+  if (job_.is_mixed()) {
     return random_.draw_below(100) < job_.read_percent ? read_direction : write_direction;
   }
   return static_cast<Direction>(std::ranges::find(job_.directions, true) - job_.directions.begin());

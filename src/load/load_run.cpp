@@ -83,7 +83,7 @@ class LoadRun {
     if (!options_.history_path.empty()) {
       history::HistoryHeader header{.first_write_id = verification.first_write_id,
                                     .has_zeroing_writes = verification.has_zeroing_writes};
-      ASSIGN_OR_RETURN(header.clock_id, read_file("/proc/sys/kernel/random/boot_id", kib));
+      ASSIGN_OR_RETURN(header.clock_id, read_boot_id());
       for (const TargetVolume& volume : volumes_) {
         header.volumes.push_back({.key = volume.identity.volume_key, .name = volume.name});
       }
@@ -94,6 +94,12 @@ class LoadRun {
   }
 
   Status create_streams() {
+    // A job that does not fit the volumes must not replace an existing history.
+    for (const JobSpec& job : options_.jobs) {
+      for (uint64_t clone_index = 0; clone_index < job.clone_count; ++clone_index) {
+        RETURN_IF_ERROR(AccessPattern::create(job, clone_index, volumes_, {}).status());
+      }
+    }
     RETURN_IF_ERROR(create_issuer());
     uint32_t stream_index = 0;
     for (const JobSpec& job : options_.jobs) {
@@ -148,6 +154,8 @@ class LoadRun {
 };
 
 }  // namespace
+
+StatusOr<std::string> read_boot_id() { return read_file("/proc/sys/kernel/random/boot_id", kib); }
 
 StatusOr<LoadResult> run_load(EventLoop& loop, const LoadOptions& options) {
   return LoadRun(loop, options).run_jobs();

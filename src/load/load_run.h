@@ -25,6 +25,9 @@ struct LoadResult {
   std::vector<host::PathStatus> paths;
 };
 
+// Identifies this boot of this machine, and with it the monotonic clock.
+StatusOr<std::string> read_boot_id();
+
 // Connects, runs the jobs to their end or until a signal, and finishes the history.
 StatusOr<LoadResult> run_load(EventLoop& loop, const LoadOptions& options);
 

@@ -91,9 +91,23 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.set_version_flag("--version", std::string(get_firmware_version()));
 }
 
+void warn_about_overridden_mix(const JobSpec& job) {
+  const uint64_t total_rate = job.rates[read_direction] + job.rates[write_direction];
+  if (job.is_mixed() && total_rate > 0 && job.read_percent != JobSpec().read_percent &&
+      job.read_percent != (100 * job.rates[read_direction] + total_rate / 2) / total_rate) {
+    log_warning(
+        "job {}: rate_iops overrides rwmixread={}, as in fio: each clone issues {} reads and {} "
+        "writes per second",
+        job.name, job.read_percent, job.rates[read_direction], job.rates[write_direction]);
+  }
+}
+
 // Returns whether the run was free of host errors and verification failures.
 StatusOr<bool> run_host(Arguments& arguments) {
   LoadOptions& options = arguments.load;
+  if (options.initiator.io_timeout < 1ms) {
+    return make_input_error("--io-timeout must be at least 1ms");
+  }
   ASSIGN_OR_RETURN(const std::string job_text, read_file(arguments.job_path, mib));
   ASSIGN_OR_RETURN(options.jobs, parse_job_file(job_text, arguments.job_path));
   ASSIGN_OR_RETURN(const FileDescriptor signals, open_signal_descriptor({SIGINT, SIGTERM}));
@@ -103,6 +117,7 @@ StatusOr<bool> run_host(Arguments& arguments) {
   const uint64_t random_seed = loop->generate_id() >> 32;
   for (JobSpec& job : options.jobs) {
     job.seed = arguments.seed.value_or(job.seed.value_or(random_seed));
+    warn_about_overridden_mix(job);
   }
   options.signal_descriptor = signals.get();
   options.host_seed = arguments.host_index.value_or(0);
@@ -110,8 +125,7 @@ StatusOr<bool> run_host(Arguments& arguments) {
 
   ArrayAttachment attachment;
   if (options.initiator.portals.empty() || !arguments.array_location.empty()) {
-    RETURN_IF_ERROR(
-        attachment.complete_options(arguments.array_location, loop->generate_id(), options));
+    RETURN_IF_ERROR(attachment.complete_options(arguments.array_location, options));
   } else if (options.initiator.host_nqn.empty()) {
     options.initiator.host_nqn =
         fmt::format("nqn.2025-01.example.dyad:host-{}", options.initiator.host_index);

@@ -16,8 +16,12 @@ history::SectorAddress get_address(const TrackedRequest& request) {
   return {request.volume_key, request.offset_bytes / sector_bytes};
 }
 
-uint64_t hash_address(const TrackedRequest& request) {
-  return mix_bits(request.volume_key + request.offset_bytes);
+uint64_t hash_address(const TrackedRequest& request, uint64_t offset_bytes) {
+  return mix_bits(request.volume_key + offset_bytes);
+}
+
+uint64_t get_next_page_offset(uint64_t offset_bytes) {
+  return round_up(offset_bytes + 1, page_bytes);
 }
 
 }  // namespace
@@ -56,8 +60,9 @@ bool VerifyingIssuer::finish_request(TrackedRequest& request) {
     verify_read(request);
     operation.contents = contents_;
   } else if (is_success && request.type != OperationType::flush) {
-    get_acknowledged_write(hash_address(request)) = {
-        hash_address(request), operation.completion_time, request.first_concurrent_write_id};
+    remember_write(request, operation.completion_time);
+  } else if (request.type == OperationType::write) {
+    first_failed_write_id_ = std::min(first_failed_write_id_, request.write_id);
   }
   record_operation(request, operation);
   return is_success;
@@ -94,11 +99,8 @@ void VerifyingIssuer::record_operation(TrackedRequest& request,
   totals_.retried_count += request.attempt_count > 1 ? 1 : 0;
   if (operation.outcome != Outcome::success &&
       ++totals_.host_error_count <= max_logged_failure_count) {
-    log_error("host error: {} of {} at offset {} {}", to_string(request.type), request.volume->name,
-              request.offset_bytes,
-              operation.outcome == Outcome::error
-                  ? fmt::format("failed with status {:#x}", operation.nvme_status)
-                  : "never completed");
+    log_error("host error: volume={} offset_bytes={}: {}", request.volume->name,
+              request.offset_bytes, describe_failure(operation));
   }
   if (request.is_measured) {
     totals_.waits.add_wait(operation.completion_time - operation.scheduled_time);
@@ -110,11 +112,26 @@ void VerifyingIssuer::record_operation(TrackedRequest& request,
   }
 }
 
+void VerifyingIssuer::remember_write(const TrackedRequest& request, TimePoint completion_time) {
+  const uint64_t end = request.offset_bytes + std::min(request.length_bytes, max_transfer_bytes);
+  for (uint64_t offset = request.offset_bytes; offset < end;
+       offset = get_next_page_offset(offset)) {
+    const uint64_t address_hash = hash_address(request, offset);
+    get_acknowledged_write(address_hash) = {address_hash, completion_time,
+                                            request.first_concurrent_write_id};
+  }
+}
+
 void VerifyingIssuer::verify_read(const TrackedRequest& request) {
   history::identify_sectors(get_address(request), {request.data, request.length_bytes}, contents_,
                             options_.allow_foreign_data);
-  const char* failure = is_stale(request, contents_[0].write_id) ? "stale" : nullptr;
+  const char* failure = nullptr;
+  uint64_t offset = request.offset_bytes;
   for (const history::SectorRun& run : contents_) {
+    for (const uint64_t end = offset + run.sector_count * sector_bytes; offset < end;
+         offset = std::min(get_next_page_offset(offset), end)) {
+      failure = is_stale(request, offset, run.write_id) ? "stale" : failure;
+    }
     failure = run.write_id == history::corrupt_contents ? "corrupt or foreign" : failure;
     failure = run.write_id == history::misdirected_contents ? "misdirected" : failure;
   }
@@ -124,13 +141,15 @@ void VerifyingIssuer::verify_read(const TrackedRequest& request) {
   }
 }
 
-bool VerifyingIssuer::is_stale(const TrackedRequest& request, history::WriteId write_id) {
-  const AcknowledgedWrite& write = get_acknowledged_write(hash_address(request));
-  if (write.address_hash != hash_address(request) || write.completion_time >= request.issue_time) {
+bool VerifyingIssuer::is_stale(const TrackedRequest& request, uint64_t offset_bytes,
+                               history::WriteId write_id) {
+  const uint64_t address_hash = hash_address(request, offset_bytes);
+  const AcknowledgedWrite& write = get_acknowledged_write(address_hash);
+  if (write.address_hash != address_hash || write.completion_time >= request.issue_time) {
     return false;
   }
   if (write_id >= options_.first_write_id && write_id < next_write_id_) {
-    return write_id < write.first_concurrent_write_id;
+    return write_id < std::min(write.first_concurrent_write_id, first_failed_write_id_);
   }
   return options_.is_exclusive &&
          (write_id != history::zero_contents || !options_.has_zeroing_writes);

@@ -61,7 +61,7 @@ class VerifyingIssuer {
   const LoadTotals& get_totals() const { return totals_; }
 
  private:
-  // The latest acknowledged write that began at a sector.
+  // The latest acknowledged write to a sector that starts a request or a page.
   struct AcknowledgedWrite {
     uint64_t address_hash = 0;
     TimePoint completion_time = TimePoint::max();
@@ -71,7 +71,8 @@ class VerifyingIssuer {
   history::Operation make_operation(const TrackedRequest& request, history::Outcome outcome) const;
   void record_operation(TrackedRequest& request, const history::Operation& operation);
   void verify_read(const TrackedRequest& request);
-  bool is_stale(const TrackedRequest& request, history::WriteId write_id);
+  void remember_write(const TrackedRequest& request, TimePoint completion_time);
+  bool is_stale(const TrackedRequest& request, uint64_t offset_bytes, history::WriteId write_id);
   AcknowledgedWrite& get_acknowledged_write(uint64_t address_hash) {
     return acknowledged_writes_[address_hash % acknowledged_writes_.size()];
   }
@@ -81,6 +82,7 @@ class VerifyingIssuer {
   history::HistorySink* history_;
   const VerificationOptions options_;
   history::WriteId next_write_id_;
+  history::WriteId first_failed_write_id_ = UINT64_MAX;  // A failed write may take effect later.
   IntrusiveList<TrackedRequest, std::identity> outstanding_;  // In the order issued.
   std::array<AcknowledgedWrite, 16384> acknowledged_writes_;
   std::vector<history::SectorRun> contents_;
