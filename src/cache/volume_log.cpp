@@ -183,9 +183,9 @@ void VolumeLog::release_through(Lsn lsn) {
   store_complete_lsn(commit_lsn_);
 }
 
-void VolumeLog::clear() {
-  while (!records_.empty()) {
-    free_record(*records_.front());
+void VolumeLog::discard_above(Lsn lsn) {
+  while (!records_.empty() && records_.back()->descriptor.lsn > lsn) {
+    free_record(*records_.back());
   }
 }
 

@@ -65,8 +65,8 @@ class VolumeLog {
   void commit_through(Lsn lsn);
   // `lsn` must be a persisted checkpoint_lsn (safety rule 3).
   void release_through(Lsn lsn);
-  // Frees every record of a deleted volume.
-  void clear();
+  // Frees committed records too, so the volume must be deleted or its journal must hold them.
+  void discard_above(Lsn lsn);
   // Frees the uncommitted records for which `is_void` returns true.
   void discard_uncommitted(const std::function<bool(const RecordDescriptor&)>& is_void);
 

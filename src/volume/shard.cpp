@@ -76,7 +76,7 @@ Volume& Shard::add_volume(const VolumeAssignment& assignment) {
 
 void Shard::remove_volume(Volume& volume) {
   volume.abandon_requests(IoStatus::no_such_volume);
-  volume.get_log().clear();
+  volume.get_log().discard_above(0);
   volumes_by_id_.erase(volume.get_log().get_volume_id());
   std::erase(active_volumes_, &volume);
 }

@@ -40,6 +40,11 @@ void VolumeTakeover::replay_journal() {
              (absl::IsResourceExhausted(*result) && ++cache_full_count_ > max_cache_full_count)) {
     fail_recovery(*result);
   }
+  if (absl::IsResourceExhausted(*result)) {
+    // Later records that the cache kept take space beside those that they supersede. Without them,
+    // a replay passes only through states that fitted the old owner's cache.
+    log_.discard_above(std::max(log_.get_complete_lsn(), assignment_.record.journal_start_lsn - 1));
+  }
   replay_.reset();
   retry_time_ = shard_.reactor.get_time() + drive_retry_delay;
 }
