@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/log.h"
 #include "base/process_setup.h"
 #include "base/units.h"
 #include "base/version.h"
