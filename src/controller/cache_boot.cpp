@@ -6,11 +6,13 @@ namespace dyad {
 namespace {
 
 // Sends `sequence` for the cache, and returns the highest one that the enclosure had seen before.
-Task<uint64_t> exchange_sequence(HeartbeatClient& heartbeats, CacheId cache_id, uint64_t sequence) {
-  const Heartbeat heartbeat{.cache_id = cache_id, .cache_sequence = sequence};
+Task<uint64_t> exchange_sequence(const BootHeartbeats& heartbeats, CacheId cache_id,
+                                 uint64_t sequence) {
+  const Heartbeat heartbeat{
+      .cache_id = cache_id, .cache_sequence = sequence, .payload = heartbeats.payload};
   for (;;) {
     const auto reply = co_await await_callback<StatusOr<HeartbeatReply>>(
-        [&](auto on_reply) { heartbeats.exchange_heartbeat(heartbeat, on_reply); });
+        [&](auto on_reply) { heartbeats.client.exchange_heartbeat(heartbeat, on_reply); });
     if (reply.ok()) {
       co_return reply->max_cache_sequence;
     }
@@ -18,7 +20,7 @@ Task<uint64_t> exchange_sequence(HeartbeatClient& heartbeats, CacheId cache_id, 
 }
 
 // Fails with kNotFound or kDataLoss if a new file is needed.
-Task<StatusOr<CacheFile>> open_existing_file(CacheMedium& medium, HeartbeatClient& heartbeats,
+Task<StatusOr<CacheFile>> open_existing_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
                                              CacheIdentity expected) {
   const auto memory = medium.open();
   auto file = memory.ok() ? CacheFile::open(medium, *memory) : memory.status();
@@ -43,7 +45,7 @@ Task<StatusOr<CacheFile>> open_existing_file(CacheMedium& medium, HeartbeatClien
 
 }  // namespace
 
-Task<StatusOr<CacheFile>> open_cache_file(CacheMedium& medium, HeartbeatClient& heartbeats,
+Task<StatusOr<CacheFile>> open_cache_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
                                           CacheIdentity new_identity) {
   auto file = co_await open_existing_file(medium, heartbeats, new_identity);
   if (absl::IsDataLoss(file.status())) {

@@ -6,9 +6,15 @@
 
 namespace dyad {
 
+// The heartbeats that check a cache file replace the mailbox's report, so they must carry it too.
+struct BootHeartbeats {
+  HeartbeatClient& client;
+  std::string payload;
+};
+
 // Returns the existing cache file if it can be trusted, and otherwise quarantines it and creates
 // one with `new_identity` (safety rule 11). Fails on another array's file or an unknown format.
-Task<StatusOr<CacheFile>> open_cache_file(CacheMedium& medium, HeartbeatClient& heartbeats,
+Task<StatusOr<CacheFile>> open_cache_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
                                           CacheIdentity new_identity);
 
 }  // namespace dyad

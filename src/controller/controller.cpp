@@ -46,8 +46,10 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
       .frame_count = FrameBudget(options_.transfer_limit_bytes)
                          .get_file_frame_count(config.cache_bytes(), config.shard_count())};
   std::ranges::copy(config.uuid(), identity.array_uuid.begin());
-  const auto file = co_await open_cache_file(*options_.cache_medium,
-                                             coordinator_->get_heartbeat_client(), identity);
+  const ControllerView self = coordinator_->get_view().controllers[to_index(options_.slot)];
+  const BootHeartbeats heartbeats{coordinator_->get_heartbeat_client(),
+                                  self.report.SerializeAsString()};
+  const auto file = co_await open_cache_file(*options_.cache_medium, heartbeats, identity);
   if (!file.ok()) {
     co_return file.status();
   }
