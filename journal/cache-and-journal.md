@@ -3,7 +3,7 @@
 2027-01-08. These choices were made by calculation, before there was anything to measure.
 
 **Cache space.** A fixed partition per shard is simplest, but one hot volume could then use only
-1/8 of the cache on 8 shards. Frames come from one lock-free pool instead, 32 at a time. Each shard
+1/8 of the cache on 8 shards. Frames come from one lock-free pool instead, in batches. Each shard
 keeps enough for its largest write and its mirror window, so none can starve.
 
 **Space in the partner.** The first plan had no credits: both caches hold the same records, so local

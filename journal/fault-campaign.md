@@ -36,3 +36,9 @@ the volumes were still offline 50 s later. Once space is freed they recover, wit
 The returned partner could hold that second copy instead, which changes rule 7. The test first required both service
 during the fault and intact data after it. It is now two tests, and the one for service is an expected failure. It
 passes in some runs, presumably when no record is uncertain at the kill.
+
+## Results on a 32-core VM
+
+Seeds 1 to 8, 144 cycles each, 3 hosts, each campaign on 4 CPUs, at 96fe8f4: 1,263 rejoins and 48 million operations,
+with no host error, lost write, stale read or second writer. The longest wait was 447 ms. Seeds 1 and 2 passed, so the
+failures above came from CPU starvation. The fixes that the simulator prompted later have not had a campaign of this size.

@@ -35,3 +35,15 @@ first. The `round-robin` I/O policy should overlap the two, but its runs were ab
 average of 20 on 2 cores, the guest timed out on healthy paths. In one 6.12 run at that load, writes made
 no progress for 180 s after the owner was paused. The array's logs and fio's output were not kept, so
 the cause is unknown; the measurement now prints both when it fails.
+
+**Silent loss on a 32-core VM,** worst of 10 cycles, for a hang and a cut:
+
+| Host settings | Writers | 6.1 | 6.12 |
+|---|---|---|---|
+| `numa` policy | 4 | 2.57, 2.53 s | 2.39, 1.68 s |
+| `round-robin` (now shipped) | 4 | 1.33, 1.36 s | 1.25, 1.27 s |
+| `round-robin` | 1 | 2.63, 2.53 s | 1.42, 1.54 s |
+| `round-robin`, and a Keep Alive with a 250 ms timeout sent to each path every 200 ms | 1 | 2.56, 2.44 s | 1.28, 1.70 s |
+
+The prober did not fix 6.1, so it is not shipped. Connecting one portal per controller is untried. The 180 s stall did
+not recur in about 400 cycles.

@@ -25,13 +25,22 @@ A controller was cut off, its partner resized a volume, and a host wrote to the 
 controller, which answered "LBA out of range". Linux disables a path whose namespace size differs. The initiator did
 not. Fix: it sends no request beyond the size that a path reported.
 
-## Open: pauses over 2 s
+## Pauses and stalls
 
-Under 1% of seeds exceed the pause limit. These seeds refer to the commit "Add directed simulator tests, fixed seeds and
-the simulator's manual": 53, 193, 289, 328, 425, 464, 519, 744, 776, 779, 911 and 943. Traces from just before that
-commit showed four patterns, none yet confirmed by a fix:
+No run on a 32-core VM showed a lost write, a stale read, a host error or a second writer. Every failure was a pause
+over its limit or an array that did not settle.
 
-- A slow owner keeps its volumes, because its mailbox still advances. Its sessions may flap meanwhile.
-- An owner with one hung shard keeps its volumes when its partner has just rebooted and has no session with it.
-- After a dial times out on one side only, no further session opens and a volume stays unserved.
-- A silent cut of a single enclosure or host connection stalls a request.
+| Failed seeds | Causes found in them, and the fixes |
+|---|---|
+| 199 of 30,000 | A slow controller kept its volumes: late heartbeats now add up. An owner yielded only if it had no host at all: now if it has fewer paths. The watchdog missed a hung reactor without a shard. A dial that spanned the partner's reboot never ended. A controller that hung while booting was left for 120 s. The pause check was also corrected (test-changes.md) |
+| 25 of 30,000 | A write answered `busy` rejoined the queue at its end, 8 times in a row: retries now keep their turn. A journal replay could not use frames stranded in other shards |
+| 8 of 30,000 | Writes waited a second for credits while the partner saw no reason to destage: the link now says that space is needed. Abandoned reads filled the drive connection: it is bounded in bytes |
+| 11 of 100,000 | A replay asked for a frame for a record that it had. Idle drive connections each cost a timeout after the enclosure's power loss. A challenged write was overtaken without limit |
+| 6 of 100,000 | Two replays overflowed a cache that a resync had partly filled: they now restart without the journaled records |
+
+## Open
+
+Seeds 7239, 30856, 41797 and 46563 still exceed 2 s at 4da577b. In each, overlapping faults leave 28 to 156 requests
+outstanding, and the array completes 50 to 120 writes a second. Three have an outage of about a second first, from the
+enclosure's reply timeout, the 500 ms reconnect allowance or the host's admin timeout. A checkpoint's flush and marker
+update do not overlap with the next one's, which probably limits a tiny cache; that is the next thing to try.

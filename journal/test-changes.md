@@ -67,3 +67,11 @@ None loosens a fault test. No file in `scenarios/` has changed.
 
 718b77f also fixed a pause in the initiator, not in the array: it now probes its paths while requests wait. Linux waits
 for its next Keep Alive, so the simulator's result for that case holds only for `dyad-host`.
+
+## Outcome
+
+All four objections were applied. The keep-alive allowance covers only a host that is itself cut. The slow-controller
+term is gone, and every wait counts from the request's last completed command. The data race test has its old values.
+The readahead filter names the two transport errors.
+
+Not yet reviewed: the expected failure in `test_storage_faults.py` (fault-campaign.md).

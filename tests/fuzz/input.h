@@ -40,6 +40,7 @@ class Input {
     if (!should_mutate()) {
       return value;
     }
+    // NOLINTNEXTLINE(bugprone-signed-char-misuse): any value will do as fuzz input.
     const auto number = static_cast<uint64_t>(value);
     const uint64_t delta = take_index(17);
     const uint64_t bit = uint64_t{1} << take_index(8 * sizeof(T));

@@ -31,7 +31,10 @@ class Countdown {
   uint32_t get_remaining_count() const { return remaining_count_; }
 
   void count_occurrence() {
-    if (remaining_count_ > 0 && --remaining_count_ == 0) {
+    if (remaining_count_ == 0) {
+      return;
+    }
+    if (--remaining_count_ == 0) {
       std::exchange(action_, nullptr)();
     }
   }

@@ -1,0 +1,70 @@
+# Can the simulator fail?
+
+2027-01-08
+
+Each row breaks one clause of a safety rule in a scratch copy of the production code, at the commit "Fix the last
+starvation and replay stalls that 100,000 seeds found". Each mutant ran a few thousand seeds and the directed tests of
+`safety_rules_test.cpp`. **49 of 55 were caught.** A single pause failure was not counted, since
+the unchanged code has a few too.
+
+| Rule | Mutation | Result |
+|---|---|---|
+| 1 | Acknowledge before the second sink has the record | Seed 3: stale_read |
+| 1 | Count a journal batch as durable when a later one is | **Not caught** |
+| 1 | Commit past a failed journal write | Seed 227: lost_write |
+| 1 | Read uncommitted records | Seed 43: stale_read |
+| 1 | Destage uncommitted records | Seed 124: lost_write |
+| 1 | Commit in `solo` without waiting for the journal | Seed 1: Aborted |
+| 1 | Journal data without FUA | **Not caught** |
+| 1 | Journal descriptors without FUA | Seed 226: lost_write |
+| 2 | Free a record when an uncommitted successor arrives | Seed 1: lost_write |
+| 2 | Free a record that is only partly covered | Seed 1: lost_write |
+| 2 | The partner treats a received record as committed | Seed 287: the array has not settled after 60 s |
+| 2 | Store a descriptor's LSN before the rest | Seed 219: pause limit |
+| 3 | Checkpoint without a flush | Seed 2: lost_write |
+| 3 | Release records before the flush | Seed 9: lost_write |
+| 3 | Release records before the checkpoint is persisted | Seed 332: pause limit |
+| 3 | Let a write overtake an earlier deallocation of its block | Seed 4: lost_write |
+| 3 | Trust a flush for writes of a lost connection | Seed 240: lost_write |
+| 4 | Fence without waiting for the old owner's commands | Seed 1969: single writer |
+| 4 | The enclosure ignores epochs | Seed 48: single writer |
+| 4 | The enclosure ignores the expected generation | Seed 462: lost_write |
+| 4 | Treat a lost reply as a failed transaction | Seed 429: the array has not settled after 60 s |
+| 5 | Serve `mirrored` cache hits unconfirmed | Seed 3109: stale_read |
+| 5 | Serve `solo` cache hits unconfirmed | Seed 2749: lost_write |
+| 5 | Keep the links open while fencing | Seed 2: Aborted |
+| 6 | Take over without being eligible | Seed 10: lost_write |
+| 6 | Eviction unlists the partner | Seed 9: pause limit |
+| 6 | A `solo` takeover advances `journal_start_lsn` | Seed 1: pause limit |
+| 7 | Persist a takeover before its tail is journaled | Seed 1: Aborted |
+| 7 | Keep cached records that a later epoch cut off | Seed 12: lost_write |
+| 7 | Replay journal records that a later epoch cut off | Directed test |
+| 7 | A `solo` takeover ignores the journal | Seed 1: lost_write |
+| 7 | Treat the journal's tail as committed, unread | **Not caught** |
+| 7 | A `mirrored` takeover ends the log at the known `commit_lsn` | Seed 3: lost_write |
+| 7 | A `solo` takeover commits the cache's tail | Seed 2222: lost_write |
+| 7 | Hand over with uncommitted records | **Not caught** |
+| 7 | Keep accepting writes during a handover | Seed 5: stale_read |
+| 8 | Commit through the journal before `solo` is persisted | Seed 76: lost_write |
+| 9 | Cut over before the backlog is sent | Seed 1: lost_write |
+| 9 | Cut over before the joiner confirms | Seed 174: lost_write |
+| 9 | During a cutover, commit on the journal alone | Seed 2189: lost_write |
+| 9 | Cut over with journal-only records in the owner | Directed test |
+| 9 | The joiner erases its cache when a resync starts | Seed 340: lost_write |
+| 9 | A returning cache keeps records below the checkpoint | Seed 2: lost_write |
+| 10 | Complete a change before the partner applies it | Seed 3724: the array has not settled after 60 s |
+| 10 | Reuse the IDs of deleted volumes | Seed 436: single writer |
+| 11 | Trust a stale cache file | Seed 95: lost_write |
+| 11 | Trust an unsynced cache file after a reboot | Seed 2796: lost_write |
+| 11 | Ignore a destroyed descriptor | Seed 713: lost_write |
+| 11 | Skip a cached record's checksum | Seed 2: corrupt_data |
+| 12 | Never challenge a write | Seed 5493: lost_write |
+| 12 | A new owner trusts old proofs | **Not caught** |
+| write-through | Write through over a cached record | Seed 3: lost_write |
+| write-through | Write through over an uncommitted record | **Not caught** |
+| write-through | Write through without FUA | Seed 10: lost_write |
+| write-through | Let reads overlap a write-through | Seed 1542: read_inversion |
+
+The enclosure appears to complete one connection's FUA writes in order, so the out-of-order journal mutant may be
+equivalent to the real code. The other survivors need directed tests, or faults aimed at them: most need the enclosure's
+power loss or a handover at one exact moment. Rule 13 is covered by fuzzing, not here.
