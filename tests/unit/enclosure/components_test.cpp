@@ -18,8 +18,7 @@
 namespace dyad::enclosure {
 namespace {
 
-#define EXPECT_ERROR(expression, text) \
-  EXPECT_PRED_FORMAT2(::testing::IsSubstring, text, (expression).status().ToString())
+#define EXPECT_FAILED_RESULT(expression, text) EXPECT_ERROR((expression).status(), text)
 
 TEST(ExtentSet, AgreesWithABitmap) {
   using Bitmap = std::bitset<80>;
@@ -189,39 +188,39 @@ class UsedDirectory : public ::testing::Test {
 
 TEST_F(UsedDirectory, RefusesASecondEnclosure) {
   ASSERT_OK_AND_ASSIGN(const DriveDirectory first, open_directory());
-  EXPECT_ERROR(open_directory(), "locked by another process");
+  EXPECT_FAILED_RESULT(open_directory(), "locked by another process");
 }
 
 TEST_F(UsedDirectory, RefusesAChangedDriveSize) {
-  EXPECT_ERROR(open_directory(2 * gib), "drive_size=");
+  EXPECT_FAILED_RESULT(open_directory(2 * gib), "drive_size=");
 }
 
 TEST_F(UsedDirectory, RefusesAMissingDrive) {
   ASSERT_EQ(::unlink(drive_path_.c_str()), 0);
-  EXPECT_ERROR(open_directory(), "drive-03.img");
+  EXPECT_FAILED_RESULT(open_directory(), "drive-03.img");
 }
 
 TEST_F(UsedDirectory, RefusesAMisplacedDrive) {
   ASSERT_EQ(::rename(get_drive_path(directory_.get_path(), 4).c_str(), drive_path_.c_str()), 0);
-  EXPECT_ERROR(open_directory(), "drive_index=4");
+  EXPECT_FAILED_RESULT(open_directory(), "drive_index=4");
 }
 
 TEST_F(UsedDirectory, RefusesAnotherEnclosuresDrive) {
   ASSERT_OK(DriveFile::create(drive_path_, {.enclosure_id = 1, .drive_bytes = gib}, 3));
-  EXPECT_ERROR(open_directory(), "another enclosure");
+  EXPECT_FAILED_RESULT(open_directory(), "another enclosure");
 }
 
 TEST_F(UsedDirectory, RefusesAMissingStoreOnEveryStart) {
   ASSERT_EQ(::unlink(store_path_.c_str()), 0);
-  EXPECT_ERROR(open_directory(), "reservations.mdb is missing");
-  EXPECT_ERROR(open_directory(), "reservations.mdb is missing");
+  EXPECT_FAILED_RESULT(open_directory(), "reservations.mdb is missing");
+  EXPECT_FAILED_RESULT(open_directory(), "reservations.mdb is missing");
 }
 
 TEST_F(UsedDirectory, RefusesACorruptRecord) {
   ASSERT_OK_AND_ASSIGN(std::string contents, read_file(store_path_, gib));
   contents.at(contents.find("stored value")) = 'X';
   ASSERT_OK(write_file_atomically(store_path_, contents));
-  EXPECT_ERROR(open_directory(), "wrong checksum");
+  EXPECT_FAILED_RESULT(open_directory(), "wrong checksum");
 }
 
 class WriteAuditFile : public ::testing::Test {
@@ -248,13 +247,14 @@ TEST_F(WriteAuditFile, RecordsOnlyChangesOfWriter) {
 }
 
 TEST_F(WriteAuditFile, ReportsAnOlderEpochAfterANewerOne) {
-  EXPECT_ERROR(record_and_check({{1, 1, Slot::a, 1}, {1, 2, Slot::b, 2}, {1, 1, Slot::a, 1}}),
-               "audit:4: single-writer violation");
+  EXPECT_FAILED_RESULT(
+      record_and_check({{1, 1, Slot::a, 1}, {1, 2, Slot::b, 2}, {1, 1, Slot::a, 1}}),
+      "audit:4: single-writer violation");
 }
 
 TEST_F(WriteAuditFile, ReportsTwoBootsInOneEpochAcrossRestart) {
   ASSERT_OK(record_and_check({{1, 1, Slot::a, 1}}));
-  EXPECT_ERROR(record_and_check({{1, 1, Slot::a, 2}}), "single-writer violation");
+  EXPECT_FAILED_RESULT(record_and_check({{1, 1, Slot::a, 2}}), "single-writer violation");
 }
 
 TEST_F(WriteAuditFile, DropsAnInterruptedLastLine) {
@@ -266,7 +266,7 @@ TEST_F(WriteAuditFile, DropsAnInterruptedLastLine) {
 TEST_F(WriteAuditFile, ReportsAMalformedLine) {
   ASSERT_OK(record_and_check({}));
   append_text("volume=1 epoch=x\n");
-  EXPECT_ERROR(check_write_audit_file(path_), "audit:2: malformed");
+  EXPECT_FAILED_RESULT(check_write_audit_file(path_), "audit:2: malformed");
 }
 
 }  // namespace
