@@ -109,7 +109,8 @@ def test_failed_drive_fails_only_reads_of_its_own_sectors(lab):
     report = json.loads(result.stdout)
     counts = {kind: count for kind, count in report["violation_counts"].items() if count > 0}
     assert counts == {"host_error": report["reads"] / 24}
-    assert all(f"{UNRECOVERED_READ_ERROR:x}" in text[-4:] for text in report["violations"])
+    assert report["violations"]
+    assert all(f"status {UNRECOVERED_READ_ERROR:#x} " in text for text in report["violations"])
     verify_drives(lab, prefill_history)
 
 
