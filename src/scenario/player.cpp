@@ -63,6 +63,7 @@ class Player {
     recording_.timeline.end_time = lab::get_time();
     recording_.cpu_pressure_percent = cpu_pressure.read_percentage();
     status.Update(stop_load());
+    status.Update(wait_for_fill_hosts());
     RETURN_IF_ERROR(status);
 
     // The load has read from the caches all along. This checks what reaches the drives.
@@ -147,24 +148,27 @@ class Player {
   }
 
   Status perform_action(const FillCache&, const Step& step) {
+    RETURN_IF_ERROR(wait_for_fill_hosts());
     const uint64_t cache_bytes = scenario_.array.cache_bytes;
     const double target_bytes = fill_target_fraction * static_cast<double>(cache_bytes);
     observer_.get_current_event().pause_limit = failure_pause_limit;  // Slow drives are a fault.
     RETURN_IF_ERROR(
         lab::override_drive_write_rate(array_, cache_bytes / throttled_destage_seconds));
-    ChildGroup writers;
-    RETURN_IF_ERROR(launcher_.start_cache_fill(writers));
-    Status status = observe_until("the cache to fill", step.timeout, [&]() -> StatusOr<bool> {
-      RETURN_IF_ERROR(writers.poll_children().status());
+    RETURN_IF_ERROR(launcher_.start_cache_fill(fill_hosts_));
+    Status status = observe_until("the cache to fill", step.timeout, [&] {
       const StatusOr<ArrayStatus>& sample = observer_.get_last_sample();
       return launcher_.have_all_begun() && sample.ok() &&
              static_cast<double>(sample->dirty_bytes) >= target_bytes;
     });
-    writers.signal_children(SIGTERM);
+    fill_hosts_.signal_children(SIGTERM);
     status.Update(lab::override_drive_write_rate(array_, drive_write_rate_));
-    status.Update(lab::wait_until("the fill hosts to exit", step.timeout,
-                                  [&] { return writers.have_all_exited(); }));
+    // The cache drains from here on, so the next step must not wait for the writers to exit.
     return status;
+  }
+
+  Status wait_for_fill_hosts() {
+    return lab::wait_until("the fill hosts to exit", scenario_.step_timeout,
+                           [&] { return fill_hosts_.have_all_exited(); });
   }
 
   Status perform_action(const ReadBack&, const Step&) { return run_sequential_pass("read"); }
@@ -273,6 +277,7 @@ class Player {
         RETURN_IF_ERROR(array_.check_running(node));
       }
     }
+    RETURN_IF_ERROR(fill_hosts_.poll_children().status());
     ASSIGN_OR_RETURN(const size_t host_count, load_hosts_.poll_children());
     if (host_count < running_host_count_) {
       return make_input_error(
@@ -288,6 +293,7 @@ class Player {
   Observer observer_;
   HostLauncher launcher_;
   ChildGroup load_hosts_;
+  ChildGroup fill_hosts_;
   uint32_t running_host_count_ = 0;
   uint64_t drive_write_rate_;
 };
