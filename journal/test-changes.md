@@ -74,4 +74,6 @@ All four objections were applied. The keep-alive allowance covers only a host th
 term is gone, and every wait counts from the request's last completed command. The data race test has its old values.
 The readahead filter names the two transport errors.
 
-Not yet reviewed: the expected failure in `test_storage_faults.py` (fault-campaign.md).
+A second review covered `test_storage_faults.py`. Its expected failure (fault-campaign.md) would also have hidden a host
+error or a lost write; it now covers only the wait for service, after the data checks. The match on the NVMe status
+depended on its position in the checker's text, and was replaced with a stricter one.
