@@ -45,7 +45,6 @@ class Path : public Association {
   size_t get_queue_id(const Request& request) const {
     return 1 + request.queue_index % backlogs_.size();
   }
-  void send_backlog(size_t queue_id);
   void send_command(Request& request);
   void handle_completion(Request& request, const nvme::Completion& completion);
 
@@ -57,7 +56,7 @@ class Path : public Association {
   std::vector<Namespace> namespaces_;
   std::vector<nvme::AnaState> ana_states_;  // Indexed by nsid.
   std::vector<uint64_t> sizes_bytes_;       // Indexed by nsid.
-  std::vector<RequestQueue> backlogs_;      // For each I/O queue, what exceeds its limits.
+  std::vector<RequestQueue> backlogs_;      // For each I/O queue, what exceeds its depth.
   bool is_live_ = false;
   bool is_probing_ = false;
   bool needs_scan_ = false;

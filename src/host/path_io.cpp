@@ -10,8 +10,6 @@ using nvme::IoOpcode;
 
 constexpr uint32_t max_retry_count = 5;
 constexpr uint64_t max_block_count = 65536;
-// With more on one connection, large commands would spend their timeout waiting for each other.
-constexpr uint64_t max_outstanding_bytes = 4 * mib;
 // By OperationType.
 constexpr std::array opcodes{IoOpcode::read, IoOpcode::write, IoOpcode::write_zeroes,
                              IoOpcode::dataset_management, IoOpcode::flush};
@@ -19,18 +17,12 @@ constexpr std::array opcodes{IoOpcode::read, IoOpcode::write, IoOpcode::write_ze
 }  // namespace
 
 void Path::submit_request(Request& request) {
-  RequestQueue& backlog = backlogs_[get_queue_id(request) - 1];
-  // A request that has been sent before has waited its turn.
-  request.attempt_count > 0 ? backlog.push_front(request) : backlog.push(request);
-  send_backlog(get_queue_id(request));
-}
-
-void Path::send_backlog(size_t queue_id) {
-  const QueuePair& queue = get_queue(queue_id);
-  RequestQueue& backlog = backlogs_[queue_id - 1];
-  while (!backlog.is_empty() && queue.get_command_count() < queue_depth_ &&
-         queue.get_outstanding_bytes() < max_outstanding_bytes) {
-    send_command(*backlog.pop());
+  if (get_queue(get_queue_id(request)).get_command_count() < queue_depth_) {
+    send_command(request);
+  } else if (request.attempt_count > 0) {
+    backlogs_[get_queue_id(request) - 1].push_front(request);  // It has waited its turn once.
+  } else {
+    backlogs_[get_queue_id(request) - 1].push(request);
   }
 }
 
@@ -67,7 +59,9 @@ void Path::send_command(Request& request) {
 }
 
 void Path::handle_completion(Request& request, const nvme::Completion& completion) {
-  send_backlog(get_queue_id(request));
+  if (Request* next = backlogs_[get_queue_id(request) - 1].pop()) {
+    send_command(*next);
+  }
   Request::Progress& progress = request.progress;
   const CommandStatus status = completion.get_status();
   bool is_finished = false;

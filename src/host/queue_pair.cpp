@@ -43,7 +43,6 @@ void QueuePair::submit_command(nvme::Command command, MutableBytes data, bool is
                                 .is_timed = is_timed,
                                 .transferred_bytes = is_in_capsule ? data.size() : 0,
                                 .submit_age = age_};
-  outstanding_bytes_ += data.size();
   if (is_timed) {
     timed_commands_.push_back(pending);
   }
@@ -152,7 +151,6 @@ Status QueuePair::complete_command(nvme::Completion completion) {
   if (command->is_timed) {
     timed_commands_.erase(*command);
   }
-  outstanding_bytes_ -= command->data.size();
   commands_.release(completion.cid);
   std::exchange(command->on_completion, nullptr)(completion);
   return {};

@@ -25,7 +25,6 @@ class QueuePair : private StreamHandler {
   void cancel_commands();
 
   void set_capsule_data_limit(uint32_t byte_count) { capsule_data_limit_bytes_ = byte_count; }
-  uint64_t get_outstanding_bytes() const { return outstanding_bytes_; }
   size_t get_command_count() const { return commands_.get_used_count(); }
 
   // Sets the command's identifier and SGL. Commands that are `is_timed` count for advance_age.
@@ -61,7 +60,6 @@ class QueuePair : private StreamHandler {
   Callback<void(const Status&)> on_failure_;
   nvme::PduFormat format_;
   uint8_t requested_digests_ = 0;
-  uint64_t outstanding_bytes_ = 0;
   uint32_t max_data_pdu_bytes_ = 0;
   uint32_t capsule_data_limit_bytes_ = nvme::admin_capsule_data_bytes;
   IndexTable<PendingCommand> commands_;
