@@ -37,6 +37,7 @@ over its limit or an array that did not settle.
 | 8 of 30,000 | Writes waited a second for credits while the partner saw no reason to destage: the link now says that space is needed. Abandoned reads filled the drive connection: it is bounded in bytes |
 | 11 of 100,000 | A replay asked for a frame for a record that it had. Idle drive connections each cost a timeout after the enclosure's power loss. A challenged write was overtaken without limit |
 | 6 of 100,000 | Two replays overflowed a cache that a resync had partly filled: they now restart without the journaled records |
+| 22 of 3,000 | A regression in the initiator: a limit of 4 MiB outstanding per connection, meant to keep large commands from timing each other out, held requests back from a slow controller. It was removed |
 
 ## Open
 
