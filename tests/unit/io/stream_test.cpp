@@ -275,6 +275,9 @@ TEST_P(StreamTest, FreesThePortWhenTheListenerIsDestroyed) {
 }
 
 TEST_P(StreamTest, AcceptsAgainAfterDescriptorExhaustion) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "the vptr check of UBSan needs free descriptors for a pipe";
+#endif
   connect_peers(client_, server_);
   client_.stream = loop_->connect(listener_->get_endpoint(), client_);
   rlimit original_limit{};
