@@ -45,3 +45,6 @@ Seeds 7239, 30856, 41797 and 46563 still exceed 2 s at 4da577b. In each, overlap
 outstanding, and the array completes 50 to 120 writes a second. Three have an outage of about a second first, from the
 enclosure's reply timeout, the 500 ms reconnect allowance or the host's admin timeout. A checkpoint's flush and marker
 update do not overlap with the next one's, which probably limits a tiny cache; that is the next thing to try.
+
+The last run of 100,000 seeds, after the initiator's limit was removed, had one failure: seed 41237, also a pause, not
+yet examined. The four above passed in it, but nothing addressed their cause; c208b3e probably changed their timing.
