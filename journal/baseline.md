@@ -23,3 +23,9 @@ I/O resumes in time, but the partner returns before the backlog has drained. Fiv
 second; the rest takes 4 s, while dirty bytes stay constant. Unconfirmed hypothesis: the remainder is the shard with the
 busiest volume, whose writes wait for destage while it also journals and resyncs. It has not been profiled. The worst
 upgrade (822 ms) and failback (667 ms) have not been examined either.
+
+## An unexplained stall on 2 cores
+
+On earlier code, one run of the `kill-b` scenario completed no write for about 3 s during the rejoin, while the owner's
+enclosure updates stayed fast. Compilers were saturating the machine, so CPU starvation is plausible but unproven. The
+scenario passed both runs on the final code. The stall may share its cause with the slow rejoin above.

@@ -77,3 +77,6 @@ The readahead filter names the two transport errors.
 A second review covered `test_storage_faults.py`. Its expected failure (fault-campaign.md) would also have hidden a host
 error or a lost write; it now covers only the wait for service, after the data checks. The match on the NVMe status
 depended on its position in the checker's text, and was replaced with a stricter one.
+
+Not reviewed: `AcceptsAgainAfterDescriptorExhaustion` is skipped under UBSan, whose vptr check opens a pipe and reports
+a valid object as invalid when that fails. The release build still runs it.
