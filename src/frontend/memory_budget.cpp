@@ -1,8 +1,18 @@
 #include "frontend/memory_budget.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace dyad {
+
+MemoryLimits divide_budget(size_t budget_bytes, size_t reactor_count, size_t guaranteed_bytes) {
+  constexpr size_t max_share_count = 8;
+  const size_t total_bytes = budget_bytes / std::min(reactor_count, max_share_count);
+  return {.connection_bytes = total_bytes / 8,
+          .host_bytes = total_bytes / 4,
+          .total_bytes = total_bytes,
+          .guaranteed_bytes = guaranteed_bytes};
+}
 
 MemoryAccount::MemoryAccount(MemoryBudget& budget, HostId host_id, DeferredCall& on_granted)
     : budget_(budget),

@@ -22,6 +22,10 @@ struct MemoryLimits {
   size_t guaranteed_bytes = 0;
 };
 
+// Returns one reactor's share of a controller's budget. With more than 8 reactors, a share stays
+// the same and the total grows.
+MemoryLimits divide_budget(size_t budget_bytes, size_t reactor_count, size_t guaranteed_bytes);
+
 class MemoryAccount;
 
 class MemoryBudget {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "frontend/front_end.h"
+#include "frontend/host_view.h"
 #include "nvme/association.h"
-#include "nvme/host_view.h"
 #include "nvme/reply.h"
 
 namespace dyad::nvme {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "frontend/host_view.h"
 #include "frontend/liveness.h"
-#include "nvme/host_view.h"
 #include "nvme/queue.h"
 
 namespace dyad::nvme {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string_view>
 
-#include "nvme/host_view.h"
+#include "frontend/host_view.h"
 #include "nvme/notices.h"
 #include "nvme/reply.h"
 

@@ -2,7 +2,7 @@
 #include "nvme/target.h"
 
 #include "base/check.h"
-#include "frontend/stall_gate.h"
+#include "frontend/worker_group.h"
 #include "nvme/association_registry.h"
 #include "nvme/worker.h"
 
@@ -12,12 +12,9 @@ namespace {
 class Target final : public FrontEnd, private Router {
  public:
   explicit Target(FrontEndOptions options)
-      : options_(std::move(options)), registry_(options_), stall_gate_(*options_.control_reactor) {
-    Router& router = *this;
-    for (size_t index = 0; index < options_.io_reactors.size(); ++index) {
-      workers_.push_back(std::make_unique<Worker>(options_, router, index));
-    }
-  }
+      : options_(std::move(options)),
+        workers_(options_, static_cast<Router&>(*this)),
+        registry_(options_) {}
 
   void update_catalog(std::shared_ptr<const Catalog> catalog,
                       Callback<void()> on_applied) override {
@@ -25,29 +22,15 @@ class Target final : public FrontEnd, private Router {
     for (const auto& association : registry_.list_unauthorized(*catalog_->catalog)) {
       end_association(*association, EndMode::immediate);
     }
-    const auto update = std::make_shared<CatalogUpdate>(
-        CatalogUpdate{.pending_count = workers_.size(), .on_applied = std::move(on_applied)});
-    post_to_all_workers([this, index = catalog_, update](Worker& worker) {
-      worker.update_catalog(index);
-      options_.control_reactor->post([update] {
-        if (--update->pending_count == 0 && update->on_applied) {
-          std::exchange(update->on_applied, nullptr)();
-        }
-      });
-    });
+    workers_.distribute_catalog(catalog_, std::move(on_applied));
   }
 
   Status listen(const std::vector<Endpoint>& endpoints) override {
     CHECK(catalog_ != nullptr);
     std::vector<std::unique_ptr<Listener>> listeners;
     for (uint32_t port_index = 0; port_index < endpoints.size(); ++port_index) {
-      auto on_accept = [this, port_index](std::unique_ptr<Socket> socket) {
-        stall_gate_.run_when_open([this, port_index, accepted = std::move(socket)]() mutable {
-          accept_connection(std::move(accepted), port_index);
-        });
-      };
       ASSIGN_OR_RETURN(listeners.emplace_back(),
-                       options_.control_reactor->listen(endpoints[port_index], on_accept));
+                       workers_.listen_on_port(endpoints[port_index], port_index));
     }
     listeners_ = std::move(listeners);
     return {};
@@ -56,31 +39,6 @@ class Target final : public FrontEnd, private Router {
   std::vector<HostPath> list_host_paths() const override { return registry_.list_host_paths(); }
 
  private:
-  struct CatalogUpdate {
-    size_t pending_count = 0;
-    Callback<void()> on_applied;
-  };
-
-  template <typename Function>
-  void post_to_worker(size_t index, Function function) {
-    options_.io_reactors[index]->post(
-        [worker = workers_[index].get(), run = std::move(function)]() mutable { run(*worker); });
-  }
-
-  template <typename Function>
-  void post_to_all_workers(const Function& function) {
-    for (size_t index = 0; index < workers_.size(); ++index) {
-      post_to_worker(index, function);
-    }
-  }
-
-  void accept_connection(std::unique_ptr<Socket> socket, uint32_t port_index) {
-    post_to_worker(accept_count_++ % workers_.size(),
-                   [socket = std::move(socket), port_index](Worker& worker) mutable {
-                     worker.start_handshake(std::move(socket), port_index);
-                   });
-  }
-
   void route_connect(size_t worker_index, std::unique_ptr<ConnectRequest> request) override {
     options_.control_reactor->post([this, worker_index, request = std::move(request)]() mutable {
       decide_connect(worker_index, std::move(request));
@@ -90,57 +48,56 @@ class Target final : public FrontEnd, private Router {
   void decide_connect(size_t origin_index, std::unique_ptr<ConnectRequest> request) {
     const auto decision = registry_.admit_queue(*request, *catalog_->catalog);
     if (const auto* admission = std::get_if<Admission>(&decision)) {
-      post_to_worker(admission->worker_index,
-                     [request = std::move(request), association = admission->association](
-                         Worker& worker) { worker.start_queue(*request, association); });
+      workers_.post_to_worker(admission->worker_index,
+                              [request = std::move(request), association = admission->association](
+                                  Worker& worker) { worker.start_queue(*request, association); });
     } else {
-      post_to_worker(origin_index,
-                     [request = std::move(request), refusal = std::get<ConnectRefusal>(decision)](
-                         Worker& worker) { worker.refuse_connect(*request, refusal); });
+      workers_.post_to_worker(
+          origin_index,
+          [request = std::move(request), refusal = std::get<ConnectRefusal>(decision)](
+              Worker& worker) { worker.refuse_connect(*request, refusal); });
     }
   }
 
   void end_association(Association& association, EndMode mode) override {
     if (association.deadline.end()) {
-      post_to_all_workers(
+      workers_.post_to_all_workers(
           [id = association.id, mode](Worker& worker) { worker.close_queues(id, mode); });
     }
   }
 
   void send_challenges(const Association& association, const ChallengeSet& challenges) override {
-    post_to_worker(association.admin_worker_index,
-                   [id = association.id, challenges](Worker& worker) {
-                     worker.add_challenges(id, challenges);
-                   });
+    workers_.post_to_worker(association.admin_worker_index,
+                            [id = association.id, challenges](Worker& worker) {
+                              worker.add_challenges(id, challenges);
+                            });
   }
 
   void publish_proof(const Association& association, const LivenessProof& proof) override {
-    post_to_all_workers(
+    workers_.post_to_all_workers(
         [id = association.id, proof](Worker& worker) { worker.update_proof(id, proof); });
   }
 
   void destroy_handshake(size_t worker_index, uint64_t handshake_id) override {
-    post_to_worker(worker_index,
-                   [handshake_id](Worker& worker) { worker.destroy_handshake(handshake_id); });
+    workers_.post_to_worker(
+        worker_index, [handshake_id](Worker& worker) { worker.destroy_handshake(handshake_id); });
   }
 
   void destroy_queue(size_t worker_index, const Association& association, uint16_t qid) override {
-    post_to_worker(worker_index, [this, id = association.id, cntlid = association.cntlid,
-                                  qid](Worker& worker) {
+    workers_.post_to_worker(worker_index, [this, id = association.id, cntlid = association.cntlid,
+                                           qid](Worker& worker) {
       worker.destroy_queue(id, qid);
       options_.control_reactor->post([this, cntlid, qid] { registry_.remove_queue(cntlid, qid); });
     });
   }
 
   const FrontEndOptions options_;
-  std::vector<std::unique_ptr<Worker>> workers_;
+  WorkerGroup<Worker> workers_;
 
   // Only the control reactor uses these.
   AssociationRegistry registry_;
-  StallGate stall_gate_;
   std::shared_ptr<const CatalogIndex> catalog_;
   std::vector<std::unique_ptr<Listener>> listeners_;
-  size_t accept_count_ = 0;
 };
 
 }  // namespace

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <deque>
-#include <vector>
-
 #include "frontend/front_end.h"
+#include "frontend/host_error_log.h"
 #include "frontend/liveness.h"
+#include "frontend/request_pool.h"
 #include "nvme/association.h"
 #include "nvme/request.h"
 
@@ -31,11 +30,12 @@ class WorkerContext {
  public:
   WorkerContext(const FrontEndOptions& target_options, Router& target_router, size_t index);
 
-  Request& acquire_request();
-  void release_request(Request& request);
+  Request& acquire_request() { return requests_.acquire(); }
+  void release_request(Request& request) { requests_.release(request); }
 
-  // Logs a warning, unless hosts have already caused many in the last second.
-  void log_host_error(std::string_view source, std::string_view message);
+  void log_host_error(std::string_view source, std::string_view message) {
+    error_log_.log_error(source, message);
+  }
 
   const FrontEndOptions& options;
   Router& router;
@@ -56,11 +56,8 @@ class WorkerContext {
   MemoryBudget admin_transfer_budget;
 
  private:
-  std::deque<Request> requests_;
-  std::vector<Request*> free_requests_;
-
-  TimePoint log_window_end_ = TimePoint::min();
-  uint32_t log_window_line_count_ = 0;
+  RequestPool<Request> requests_;
+  HostErrorLog error_log_{reactor, "nvme"};
 };
 
 }  // namespace dyad::nvme

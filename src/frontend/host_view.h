@@ -8,7 +8,7 @@
 #include "base/limits.h"
 #include "frontend/catalog.h"
 
-namespace dyad::nvme {
+namespace dyad {
 
 using NsidSet = std::bitset<max_volume_count + 1>;
 
@@ -39,4 +39,4 @@ class HostView {
   NsidSet nsids_;
 };
 
-}  // namespace dyad::nvme
+}  // namespace dyad

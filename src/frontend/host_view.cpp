@@ -1,6 +1,6 @@
-#include "nvme/host_view.h"
+#include "frontend/host_view.h"
 
-namespace dyad::nvme {
+namespace dyad {
 
 CatalogIndex::CatalogIndex(std::shared_ptr<const Catalog> indexed_catalog)
     : catalog(std::move(indexed_catalog)) {
@@ -33,4 +33,4 @@ std::vector<const CatalogVolume*> HostView::list_volumes() const {
   return volumes;
 }
 
-}  // namespace dyad::nvme
+}  // namespace dyad
