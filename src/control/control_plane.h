@@ -71,6 +71,9 @@ class ControlPlane {
   // Adds a callback for each change of the generation, the mirror session or the partner's
   // presence. Reports change without a call.
   virtual void add_observer(Callback<void()> on_change) = 0;
+
+  // While a restart is pending, this controller's iSCSI paths are in the standby state.
+  virtual void set_restart_pending(bool /*is_pending*/) {}
 };
 
 }  // namespace dyad

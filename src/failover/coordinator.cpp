@@ -230,9 +230,16 @@ Task<> Coordinator::announce_state() {
 }
 
 void Coordinator::publish_catalog(Callback<void()> on_applied) {
-  front_end_->update_catalog(
-      std::make_shared<const Catalog>(make_catalog(store_.get_state(), observe(), is_isolated_)),
-      std::move(on_applied));
+  Catalog catalog = make_catalog(store_.get_state(), observe(), is_isolated_);
+  catalog.is_restart_pending = is_restart_pending_;
+  front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
+                             std::move(on_applied));
+}
+
+void Coordinator::set_restart_pending(bool is_pending) {
+  if (std::exchange(is_restart_pending_, is_pending) != is_pending && front_end_ != nullptr) {
+    publish_catalog([] {});
+  }
 }
 
 }  // namespace dyad

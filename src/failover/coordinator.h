@@ -41,6 +41,7 @@ class Coordinator : public ControlPlane {
 
   ArrayView get_view() const override;
   void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override;
+  void set_restart_pending(bool is_pending) override;
   void add_observer(Callback<void()> on_change) override {
     observers_.push_back(std::move(on_change));
   }
@@ -97,6 +98,7 @@ class Coordinator : public ControlPlane {
   TimePoint next_report_time_ = TimePoint::min();
   bool is_checking_shards_ = false;
   bool is_isolated_ = false;
+  bool is_restart_pending_ = false;
 
   std::unique_ptr<Timer> tick_timer_;
   bool is_loop_woken_ = false;

@@ -146,6 +146,9 @@ wire::ControllerReport Coordinator::make_report() const {
     wire::HostPath& added = *report.add_host_paths();
     added.set_host_id(path.host_id);
     added.set_port_index(path.port_index);
+    added.set_is_iscsi(path.is_iscsi);
+    added.set_is_unconfirmed(path.is_unconfirmed);
+    added.set_has_recent_io(path.has_recent_io);
   }
   report.set_host_path_count(report.host_paths_size());
   report.set_dirty_bytes(statistics_.dirty_bytes);

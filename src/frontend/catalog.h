@@ -41,6 +41,8 @@ struct Catalog {
   std::array<std::vector<Endpoint>, 2> nvme_portals;  // The advertised addresses, by slot.
   std::vector<CatalogVolume> volumes;                 // Ascending by nsid.
   std::vector<CatalogHost> hosts;
+  // This controller is about to restart, and every host has a path to its partner.
+  bool is_restart_pending = false;
 
   bool operator==(const Catalog&) const = default;
 

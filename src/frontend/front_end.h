@@ -24,6 +24,10 @@ struct FrontEndOptions {
 struct HostPath {
   HostId host_id = 0;
   uint32_t port_index = 0;
+  // These three are as in wire::HostPath.
+  bool is_iscsi = false;
+  bool is_unconfirmed = false;
+  bool has_recent_io = false;
 };
 
 // A host protocol's target. Its functions and their callbacks run on the control reactor. It is

@@ -13,6 +13,8 @@ constexpr Duration store_retry_delay = 1s;
 constexpr Duration host_io_idle_time = 120ms;
 // A host that uses all its paths at once never leaves. It fails over on the TCP reset instead.
 constexpr Duration host_io_timeout = 500ms;
+// A command on a closed iSCSI connection waits 5 s on a host with default settings.
+constexpr Duration iscsi_io_timeout = 3s;
 
 }  // namespace
 
@@ -83,6 +85,9 @@ bool BootControl::has_host_io_moved(const wire::ControllerReport& report) {
   const uint64_t operation_count = report.read_count() + report.write_count();
   if (!host_io_ || host_io_->operation_count != operation_count) {
     host_io_ = HostIoSample{host_io_ ? host_io_->start_time : now, now, operation_count};
+  }
+  if (std::ranges::any_of(report.host_paths(), &wire::HostPath::has_recent_io)) {
+    return now - host_io_->start_time >= iscsi_io_timeout;
   }
   return report.host_path_count() == 0 || now - host_io_->change_time >= host_io_idle_time ||
          now - host_io_->start_time >= host_io_timeout;

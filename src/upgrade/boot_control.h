@@ -17,6 +17,8 @@ class BootControl {
 
   void apply_view(const ArrayView& view);
 
+  // Every gate holds, and the controller waits only for its hosts to leave.
+  bool is_restart_pending() const { return host_io_.has_value(); }
   bool is_restarting() const { return restarting_; }
   // The supervisor will not fall back to an image that cannot read this level. 0 if unknown.
   uint32_t get_stored_format_level() const { return stored_directive_.format_level(); }

@@ -71,6 +71,7 @@ void Driver::poll_view() {
   // In RESTART, the commit in flight may be this boot's decision not to exit.
   if (!committing_ || state.step() != State::RESTART) {
     boot_control_.apply_view(view);
+    control_plane_.set_restart_pending(boot_control_.is_restart_pending());
   }
   if (!committing_ && !boot_control_.is_restarting() &&
       find_transition(view, get_expired_timeouts(state))) {

@@ -194,9 +194,16 @@ void check_host_paths(const ArrayView& view, Slot slot, Obstacles& obstacles) {
   if (!view.mirror_connected) {
     return;
   }
-  const std::vector<HostId> partner_hosts = get_connected_hosts(view, get_partner(slot));
-  for (const HostId host_id : get_connected_hosts(view, slot)) {
-    if (!std::ranges::binary_search(partner_hosts, host_id)) {
+  // A host cannot fail over from one protocol to the other.
+  std::set<std::pair<HostId, bool>> handled_hosts;
+  for (const wire::HostPath& path : get_controller(view, get_partner(slot)).report.host_paths()) {
+    if (!path.is_unconfirmed()) {
+      handled_hosts.emplace(path.host_id(), path.is_iscsi());
+    }
+  }
+  for (const wire::HostPath& path : get_controller(view, slot).report.host_paths()) {
+    if (const HostId host_id = path.host_id();
+        handled_hosts.emplace(host_id, path.is_iscsi()).second) {
       obstacles.push_back(
           {"last_host_path",
            fmt::format("host {} would lose its last path when controller {} restarts",
