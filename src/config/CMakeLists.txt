@@ -1,2 +1,2 @@
-dyad_add_module(config DEPENDS dyad_io dyad_wire)
+dyad_add_module(config DEPENDS dyad_host_reservations dyad_io dyad_wire)
 target_link_libraries(dyad_config PRIVATE absl::time PkgConfig::tomlplusplus)

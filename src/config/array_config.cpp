@@ -10,6 +10,10 @@
 namespace dyad {
 namespace {
 
+// Indexed by wire::ResyncPriority.
+constexpr std::array<std::string_view, wire::ResyncPriority_ARRAYSIZE> resync_priority_names{
+    "normal", "low", "high"};
+
 wire::PortConfig build_port_config(const PortSpec& spec) {
   wire::PortConfig port;
   port.set_listen_address(to_string(spec.listen));
@@ -21,6 +25,9 @@ wire::SlotConfig build_slot_config(const SlotSpec& spec) {
   wire::SlotConfig slot;
   for (const PortSpec& port : spec.nvme_ports) {
     *slot.add_nvme_ports() = build_port_config(port);
+  }
+  for (const PortSpec& port : spec.iscsi_ports) {
+    *slot.add_iscsi_ports() = build_port_config(port);
   }
   *slot.mutable_mirror_port() = build_port_config(spec.mirror_port);
   *slot.mutable_image_port() = build_port_config(spec.image_port);
@@ -67,6 +74,33 @@ StatusOr<wire::ArrayConfig> build_initial_config(const ArraySpec& spec, RandomSo
 ReservationTransaction build_initial_transaction(const wire::ArrayConfig& config) {
   return {.expected_generation = 0,
           .updates = {{system_volume_id, {.epoch = 1, .value = config.SerializeAsString()}}}};
+}
+
+Status set_iscsi_ports(wire::ArrayConfig& config, Slot slot, const std::vector<PortSpec>& ports) {
+  if (ports.size() > max_iscsi_port_count) {
+    return make_input_error("{} iSCSI ports exceed the limit of {} for a controller", ports.size(),
+                            max_iscsi_port_count);
+  }
+  wire::SlotConfig& slot_config = *config.mutable_slots(static_cast<int>(slot));
+  slot_config.clear_iscsi_ports();
+  for (const PortSpec& port : ports) {
+    *slot_config.add_iscsi_ports() = build_port_config(port);
+  }
+  return {};
+}
+
+Status set_resync_priority(wire::ArrayConfig& config, std::string_view name) {
+  const auto* found = std::ranges::find(resync_priority_names, name);
+  if (found == resync_priority_names.end()) {
+    return make_input_error("invalid resync priority '{}': expected low, normal or high", name);
+  }
+  config.set_resync_priority(
+      static_cast<wire::ResyncPriority>(found - resync_priority_names.begin()));
+  return {};
+}
+
+std::string_view get_resync_priority_name(const wire::ArrayConfig& config) {
+  return resync_priority_names.at(config.resync_priority());
 }
 
 Status drain_controller(wire::ArrayConfig& config, Slot slot) {

@@ -19,6 +19,7 @@ namespace dyad {
 
 constexpr uint32_t max_shard_count = 64;
 constexpr uint32_t max_nvme_port_count = 8;
+constexpr uint32_t max_iscsi_port_count = 8;
 constexpr uint64_t max_cache_bytes = tib;
 constexpr size_t uuid_bytes = 16;
 
@@ -35,6 +36,7 @@ struct SlotSpec {
   PortSpec mirror_port;
   PortSpec image_port;
   PortSpec management_port;
+  std::vector<PortSpec> iscsi_ports;
 };
 
 struct ArraySpec {
@@ -59,6 +61,13 @@ ReservationTransaction build_initial_transaction(const wire::ArrayConfig& config
 // Checks every property that a controller relies on, except that it can read the format level.
 // `drive_bytes` is the size of each drive.
 Status validate_array_config(const wire::ArrayConfig& config, uint64_t drive_bytes);
+
+// Replaces a controller's iSCSI ports. An array that firmware 1.0 initialized has none.
+Status set_iscsi_ports(wire::ArrayConfig& config, Slot slot, const std::vector<PortSpec>& ports);
+
+// The names are "low", "normal" and "high".
+Status set_resync_priority(wire::ArrayConfig& config, std::string_view name);
+std::string_view get_resync_priority_name(const wire::ArrayConfig& config);
 
 // Fails if the partner is drained, or evacuated by an upgrade. The caller checks its health.
 Status drain_controller(wire::ArrayConfig& config, Slot slot);

@@ -5,6 +5,7 @@
 #include "config/array_config.h"
 #include "config/names.h"
 #include "config/volume_edits.h"
+#include "host_reservations/state.h"
 #include "wire/volume_layout.h"
 
 namespace dyad {
@@ -45,6 +46,11 @@ Status validate_slot(const wire::SlotConfig& slot) {
   for (const wire::PortConfig& port : slot.nvme_ports()) {
     RETURN_IF_ERROR(add_context("nvme_ports", validate_port(port)));
   }
+  RETURN_IF_ERROR(
+      check_range("iscsi_port_count", slot.iscsi_ports_size(), 0, max_iscsi_port_count));
+  for (const wire::PortConfig& port : slot.iscsi_ports()) {
+    RETURN_IF_ERROR(add_context("iscsi_ports", validate_port(port)));
+  }
   RETURN_IF_ERROR(add_context("mirror_port", validate_port(slot.mirror_port())));
   RETURN_IF_ERROR(add_context("image_port", validate_port(slot.image_port())));
   return add_context("management_port", validate_port(slot.management_port()));
@@ -58,6 +64,8 @@ Status validate_array_fields(const wire::ArrayConfig& config) {
   RETURN_IF_ERROR(check_range("shard_count", config.shard_count(), 1, max_shard_count));
   RETURN_IF_ERROR(check_range("evacuated_slot", config.upgrade().evacuated_slot(), 0, 1));
   RETURN_IF_ERROR(check_range("host_count", config.hosts_size(), 0, max_host_count));
+  RETURN_IF_ERROR(
+      check_range("resync_priority", config.resync_priority(), 0, wire::ResyncPriority_MAX));
   RETURN_IF_ERROR(check_range("slot_count", config.slots_size(), 2, 2));
   for (const Slot slot : all_slots) {
     RETURN_IF_ERROR(add_context(fmt::format("slot {}", to_string(slot)),
@@ -137,6 +145,7 @@ class ConfigValidator {
     RETURN_IF_ERROR(insert_unique("name", volume.name(), volume_names_));
     RETURN_IF_ERROR(check_range("uuid_length", volume.uuid().size(), uuid_bytes, uuid_bytes));
     RETURN_IF_ERROR(check_range("preferred_slot", volume.preferred_slot(), 0, 1));
+    RETURN_IF_ERROR(decode_host_reservations(view_bytes(volume.host_reservations())).status());
     return validate_layout(volume, drive_bytes_);
   }
 

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "config/names.h"
+#include "host_reservations/commands.h"
 #include "wire/volume_layout.h"
 
 namespace dyad {
@@ -138,6 +139,14 @@ Status check_new_volume(const wire::ArrayConfig& config, const VolumeSpec& spec)
   return {};
 }
 
+Status check_rate_limit(std::string_view unit, uint64_t value, uint64_t min, uint64_t max) {
+  if (value != 0 && (value < min || value > max)) {
+    return make_input_error("invalid limit of {} {} per second: expected {} to {}, or 0 for none",
+                            value, unit, min, max);
+  }
+  return {};
+}
+
 }  // namespace
 
 StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
@@ -206,6 +215,33 @@ Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::strin
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot) {
   ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
   config.mutable_volumes(index)->set_preferred_slot(static_cast<uint32_t>(preferred_slot));
+  return {};
+}
+
+Status set_volume_limits(wire::ArrayConfig& config, std::string_view name,
+                         const VolumeLimitChange& change) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  wire::VolumeConfig& volume = *config.mutable_volumes(index);
+  const uint64_t operation_rate =
+      change.operations_per_second.value_or(volume.max_operations_per_second());
+  const uint64_t byte_rate = change.bytes_per_second.value_or(volume.max_bytes_per_second());
+  RETURN_IF_ERROR(check_rate_limit("operations", operation_rate, min_operation_rate_limit,
+                                   max_operation_rate_limit));
+  RETURN_IF_ERROR(check_rate_limit("bytes", byte_rate, min_byte_rate_limit, max_byte_rate_limit));
+  volume.set_max_operations_per_second(operation_rate);
+  volume.set_max_bytes_per_second(byte_rate);
+  return {};
+}
+
+HostReservations get_host_reservations(const wire::VolumeConfig& volume) {
+  return decode_host_reservations(view_bytes(volume.host_reservations())).value();
+}
+
+Status clear_volume_reservations(wire::ArrayConfig& config, std::string_view name) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  HostReservations state = get_host_reservations(config.volumes(index));
+  clear_host_reservations(state);
+  config.mutable_volumes(index)->set_host_reservations(encode_host_reservations(state));
   return {};
 }
 

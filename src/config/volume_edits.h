@@ -5,7 +5,21 @@
 
 namespace dyad {
 
+struct HostReservations;
+
 constexpr int max_volume_extent_count = 64;
+
+// The ranges of a volume's limits. Below them a host's queue would take minutes to complete.
+constexpr uint64_t min_operation_rate_limit = 10;
+constexpr uint64_t max_operation_rate_limit = 10'000'000;
+constexpr uint64_t min_byte_rate_limit = 1'000'000;
+constexpr uint64_t max_byte_rate_limit = tib;
+
+// A member without a value leaves that limit as it is, and 0 removes it.
+struct VolumeLimitChange {
+  std::optional<uint64_t> operations_per_second;
+  std::optional<uint64_t> bytes_per_second;
+};
 
 struct VolumeSpec {
   std::string name;
@@ -36,6 +50,14 @@ Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::strin
                      uint64_t size_bytes);
 
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot);
+
+Status set_volume_limits(wire::ArrayConfig& config, std::string_view name,
+                         const VolumeLimitChange& change);
+
+// `volume` must belong to a valid configuration.
+HostReservations get_host_reservations(const wire::VolumeConfig& volume);
+// Removes the volume's host reservation and all its registrations.
+Status clear_volume_reservations(wire::ArrayConfig& config, std::string_view name);
 
 // A volume that a host maps by name needs `force`, which also removes those mappings.
 Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool force);

@@ -48,6 +48,8 @@ struct ArrayView {
   uint16_t mirror_protocol = 0;
   std::array<ControllerView, 2> controllers;
   std::map<VolumeId, VolumeView> volumes;
+  // The level that the records in this controller's cache and journals need, or may come to need.
+  uint32_t record_format_level = 0;
 };
 
 // Edits `config`, a copy of *view.config, or returns an error to refuse the change. The result is

@@ -1,7 +1,7 @@
 #include "failover/coordinator.h"
 
 #include "base/log.h"
-#include "config/array_config.h"
+#include "config/feature_use.h"
 #include "failover/projections.h"
 
 namespace dyad {
@@ -171,6 +171,7 @@ Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
   wire::ArrayConfig config = *store_.get_state().config;
   Status status = update.mutation(get_view(), config);
   status = status.ok() ? validate_array_config(config, store_.get_state().drive_bytes) : status;
+  status = status.ok() ? check_new_feature_use(*store_.get_state().config, config) : status;
   if (!status.ok()) {
     update.on_done(status);
     co_return;

@@ -1,5 +1,7 @@
 #include "failover/projections.h"
 
+#include "config/volume_edits.h"
+
 namespace dyad {
 namespace {
 
@@ -26,7 +28,13 @@ Uuid to_uuid(const std::string& bytes) {
 
 CatalogHost make_catalog_host(const ArrayState& state, const wire::HostConfig& config,
                               const std::vector<uint32_t>& all_nsids) {
-  CatalogHost host{.id = config.id(), .nqn = config.nqn()};
+  CatalogHost host{.id = config.id(),
+                   .nqn = config.nqn(),
+                   .iqn = config.iqn(),
+                   .chap = {config.chap().user(), config.chap().secret()},
+                   .mutual_chap = {config.mutual_chap().user(), config.mutual_chap().secret()},
+                   .dhchap_host_secret = config.dhchap_host_secret(),
+                   .dhchap_controller_secret = config.dhchap_controller_secret()};
   if (config.maps_all_volumes()) {
     host.nsids = all_nsids;
     return host;
@@ -38,6 +46,18 @@ CatalogHost make_catalog_host(const ArrayState& state, const wire::HostConfig& c
   }
   std::ranges::sort(host.nsids);
   return host;
+}
+
+void add_iscsi_target(const wire::ArrayConfig& config, Slot local_slot, Catalog& catalog) {
+  catalog.iqn = config.iqn();
+  for (const Slot slot : all_slots) {
+    for (const wire::PortConfig& port : get_slot_config(config, slot).iscsi_ports()) {
+      catalog.iscsi_portals[to_index(slot)].push_back(*parse_endpoint(port.advertised_address()));
+      if (slot == local_slot) {
+        catalog.iscsi_listen_endpoints.push_back(*parse_endpoint(port.listen_address()));
+      }
+    }
+  }
 }
 
 VolumeView make_volume_view(const VolumeState& volume, const Observations& self,
@@ -100,7 +120,12 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
 
 Catalog make_catalog(const ArrayState& state, const Observations& observations, bool is_isolated) {
   const wire::ArrayConfig& config = *state.config;
-  Catalog catalog{.nqn = config.nqn(), .array_uuid = to_uuid(config.uuid())};
+  Catalog catalog{.nqn = config.nqn(),
+                  .array_uuid = to_uuid(config.uuid()),
+                  .format_level = config.format_level()};
+  if (catalog.has_feature(Feature::iscsi)) {
+    add_iscsi_target(config, observations.slot, catalog);
+  }
   for (const Slot slot : all_slots) {
     for (const wire::PortConfig& port : get_slot_config(config, slot).nvme_ports()) {
       catalog.nvme_portals[to_index(slot)].push_back(*parse_endpoint(port.advertised_address()));
@@ -109,14 +134,14 @@ Catalog make_catalog(const ArrayState& state, const Observations& observations, 
   std::vector<uint32_t> all_nsids;
   for (const auto& [volume_id, volume] : state.volumes) {
     all_nsids.push_back(volume.config->nsid());
-    catalog.volumes.push_back(
-        {.id = volume_id,
-         .nsid = volume.config->nsid(),
-         .uuid = to_uuid(volume.config->uuid()),
-         .size_bytes = volume.config->size_bytes(),
-         .block_bytes = volume.config->block_bytes(),
-         .path_state =
-             get_path_state(is_isolated ? VolumeRole::none : get_role(volume, observations))});
+    catalog.volumes.push_back({.id = volume_id,
+                               .nsid = volume.config->nsid(),
+                               .uuid = to_uuid(volume.config->uuid()),
+                               .size_bytes = volume.config->size_bytes(),
+                               .block_bytes = volume.config->block_bytes(),
+                               .path_state = get_path_state(
+                                   is_isolated ? VolumeRole::none : get_role(volume, observations)),
+                               .reservations = get_host_reservations(*volume.config)});
   }
   std::ranges::sort(all_nsids);
   std::ranges::sort(catalog.volumes, {}, &CatalogVolume::nsid);

@@ -14,4 +14,9 @@ const CatalogHost* Catalog::find_host(std::string_view host_nqn) const {
   return host != hosts.end() && !host_nqn.empty() ? &*host : nullptr;
 }
 
+const CatalogHost* Catalog::find_host_by_iqn(std::string_view host_iqn) const {
+  const auto host = std::ranges::find(hosts, host_iqn, &CatalogHost::iqn);
+  return host != hosts.end() && !host_iqn.empty() ? &*host : nullptr;
+}
+
 }  // namespace dyad

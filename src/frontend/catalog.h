@@ -6,7 +6,10 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "host_reservations/state.h"
 #include "io/endpoint.h"
+#include "wire/features.h"
+#include "wire/versions.h"
 
 namespace dyad {
 
@@ -22,14 +25,29 @@ struct CatalogVolume {
   uint64_t size_bytes = 0;
   uint32_t block_bytes = 0;
   PathState path_state = PathState::inaccessible;
+  // For notifications. Only the volume layer decides a conflict, since this copy may be old.
+  HostReservations reservations;
 
   bool operator==(const CatalogVolume&) const = default;
 };
 
+struct ChapCredentials {
+  std::string user;
+  std::string secret;  // Empty: no authentication.
+
+  bool operator==(const ChapCredentials&) const = default;
+};
+
+// It has an NQN, an IQN or both. wire::HostConfig explains the secrets.
 struct CatalogHost {
   HostId id = 0;
   std::string nqn;
   std::vector<uint32_t> nsids;  // The mapped volumes, ascending.
+  std::string iqn;
+  ChapCredentials chap;
+  ChapCredentials mutual_chap;
+  std::string dhchap_host_secret;
+  std::string dhchap_controller_secret;
 
   bool operator==(const CatalogHost&) const = default;
 };
@@ -43,11 +61,18 @@ struct Catalog {
   std::vector<CatalogHost> hosts;
   // This controller is about to restart, and every host has a path to its partner.
   bool is_restart_pending = false;
+  uint32_t format_level = format_levels.max;
+  // These three are empty if the format level lacks iSCSI.
+  std::string iqn;
+  std::array<std::vector<Endpoint>, 2> iscsi_portals;  // The advertised addresses, by slot.
+  std::vector<Endpoint> iscsi_listen_endpoints;        // This controller's.
 
   bool operator==(const Catalog&) const = default;
 
   const CatalogVolume* find_volume(uint32_t nsid) const;
   const CatalogHost* find_host(std::string_view host_nqn) const;
+  const CatalogHost* find_host_by_iqn(std::string_view host_iqn) const;
+  bool has_feature(Feature feature) const { return dyad::has_feature(format_level, feature); }
 };
 
 }  // namespace dyad

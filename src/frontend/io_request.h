@@ -11,7 +11,19 @@ namespace dyad {
 
 // There is no flush: a write is durable when it completes. `zero` serves both deallocate and write
 // zeroes, and covers at most 2^32 - 1 pages.
-enum class IoOperation : uint8_t { read, write, zero };
+enum class IoOperation : uint8_t {
+  read,
+  write,
+  zero,
+  // The rest need format level 2.
+  // Atomic. The range lies within one page. `data` has the expected contents, then the new ones.
+  compare_and_write,
+  // `data` has a ReservationCommand, at any alignment. The range is 0 to its size.
+  change_reservations,
+  // Fills `data` for decode_host_reservations. The range is 0 to max_encoded_reservations_bytes.
+  report_reservations,
+  max = report_reservations,
+};
 
 enum class IoStatus : uint8_t {
   ok,
@@ -22,6 +34,15 @@ enum class IoStatus : uint8_t {
   no_such_volume,
   out_of_range,
   media_error,
+  // The rest occur only at format level 2, and mean that nothing was changed.
+  miscompare,
+  reservation_conflict,  // Any operation but report_reservations may get it.
+  // See ReservationOutcome for these three.
+  invalid_reservation_parameter,
+  wrong_release_type,
+  too_many_registrations,
+  unsupported,  // A rollback is removing the operation's feature.
+  max = unsupported,
 };
 
 // An instant on the clock of one boot of one controller.
@@ -55,6 +76,7 @@ struct IoRequest : Job {
   std::byte* data = nullptr;  // length_bytes to write or to fill. Unused by `zero`.
 
   HostId host_id = 0;
+  uint64_t initiator_port_id = 0;  // See InitiatorId.
   AssociationId association_id = 0;
   // The association's keep-alive deadline, or TimePoint::min() once it has ended.
   const std::atomic<TimePoint>* deadline = nullptr;
@@ -66,10 +88,21 @@ struct IoRequest : Job {
   Reactor* origin = nullptr;
   void (*on_complete)(IoRequest& request) = nullptr;
 
+  // When the command and all its data had arrived. If it is not set, latency counts from submit.
+  TimePoint start_time;
+
   IoStatus status = IoStatus::ok;
+  uint32_t miscompare_offset = 0;  // With `miscompare`: the index of the first byte that differs.
   // Always set with proof_required. With `ok` it asks for a proof in the background, so that later
   // writes need not wait for one.
   LivenessChallenge challenge;
+
+  // Private to telemetry::IoMeter.
+  struct Metering {
+    void* meter = nullptr;
+    void (*on_complete)(IoRequest& request) = nullptr;
+    TimePoint start_time;
+  } metering;
 
   // Private to the volume layer.
   struct Progress {
@@ -86,6 +119,23 @@ struct IoRequest : Job {
     bool requires_record = false;
   } progress;
 };
+
+constexpr bool is_reservation_operation(IoOperation operation) {
+  return operation >= IoOperation::change_reservations;
+}
+
+// Return how many bytes of IoRequest::data an operation takes, and how many it fills.
+constexpr uint64_t get_input_bytes(IoOperation operation, uint64_t length_bytes) {
+  if (operation == IoOperation::write || operation == IoOperation::change_reservations) {
+    return length_bytes;
+  }
+  return operation == IoOperation::compare_and_write ? 2 * length_bytes : 0;
+}
+constexpr uint64_t get_output_bytes(IoOperation operation, uint64_t length_bytes) {
+  return operation == IoOperation::read || operation == IoOperation::report_reservations
+             ? length_bytes
+             : 0;
+}
 
 class VolumeService {
  public:

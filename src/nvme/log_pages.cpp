@@ -200,6 +200,8 @@ Reply LogPages::execute_get_log_page(const Command& command, MutableBytes buffer
       return read_ana_log(read);
     case LogId::discovery:
       return read_discovery_log(read);
+    case LogId::reservation_notification:
+      break;
   }
   return {.status = CommandStatus::invalid_log_page};
 }

@@ -9,7 +9,7 @@ namespace dyad::upgrade {
 
 struct AgentOptions {
   std::string secret;
-  const FormatConverter* format_converter = nullptr;
+  const FormatConverter* format_converter = &get_firmware_converter();
   // After an upgrade, a failure of the new image rolls it back for this long, or until activation.
   Duration trial_duration = 30min;
   // An image on trial fails if it cannot begin to resync with a serving partner in this time.

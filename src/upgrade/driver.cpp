@@ -67,7 +67,7 @@ void Driver::poll_view() {
     log_warning("upgrade: cannot listen on the image port: {}", get_message(listen_status));
   }
   image_fetcher_.fetch_missing_image(view);
-  prepare_format_level(*view.config);
+  prepare_format_level(view);
   // In RESTART, the commit in flight may be this boot's decision not to exit.
   if (!committing_ || state.step() != State::RESTART) {
     boot_control_.apply_view(view);
@@ -111,14 +111,15 @@ ExpiredTimeouts Driver::get_expired_timeouts(const State& state) const {
           .join = join_stall_time_ >= options_.join_timeout};
 }
 
-void Driver::prepare_format_level(const wire::ArrayConfig& config) {
+void Driver::prepare_format_level(const ArrayView& view) {
+  const wire::ArrayConfig& config = *view.config;
   const uint32_t level = config.upgrade().pending_format_level();
   conversion_error_ = {};
   bool ready = level != 0 && boot_control_.get_stored_format_level() >= level;
   if (ready && options_.format_converter != nullptr) {
     wire::ArrayConfig converted = config;
     conversion_error_ = options_.format_converter->convert_config(converted, level);
-    ready = conversion_error_.ok() && options_.format_converter->is_ready_for_level(level);
+    ready = conversion_error_.ok() && options_.format_converter->is_ready_for_level(view, level);
   }
   format_ready_attempt_ = ready ? config.upgrade().attempt() : 0;
 }

@@ -25,7 +25,7 @@ class Driver {
   void track_time(const ArrayView& view);
   Duration get_poll_interval(const State& state) const;
   ExpiredTimeouts get_expired_timeouts(const State& state) const;
-  void prepare_format_level(const wire::ArrayConfig& config);
+  void prepare_format_level(const ArrayView& view);
   void commit_transition();
   Status apply_transition(const ArrayView& view, wire::ArrayConfig& config) const;
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "base/status.h"
-#include "wire/array_config.pb.h"
+#include "control/control_plane.h"
 
 namespace dyad::upgrade {
 
@@ -13,10 +12,13 @@ class FormatConverter {
 
   // Whether `level` may be persisted now. For a lower level, this controller must write only that
   // level's formats, and hold no others in its cache, journals and recovery records.
-  virtual bool is_ready_for_level(uint32_t level) const = 0;
+  virtual bool is_ready_for_level(const ArrayView& view, uint32_t level) const = 0;
 
   // Rewrites `config` for `level`, or names the feature in use that `level` lacks.
   virtual Status convert_config(wire::ArrayConfig& config, uint32_t level) const = 0;
 };
+
+// Returns the converter for the levels in wire/features.h.
+const FormatConverter& get_firmware_converter();
 
 }  // namespace dyad::upgrade

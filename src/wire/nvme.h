@@ -52,8 +52,13 @@ enum class IoOpcode : uint8_t {
   flush = 0x00,
   write = 0x01,
   read = 0x02,
+  compare = 0x05,
   write_zeroes = 0x08,
   dataset_management = 0x09,
+  reservation_register = 0x0D,
+  reservation_report = 0x0E,
+  reservation_acquire = 0x11,
+  reservation_release = 0x15,
 };
 
 enum class FeatureId : uint8_t {
@@ -67,6 +72,8 @@ enum class FeatureId : uint8_t {
   async_event_configuration = 0x0B,
   keep_alive_timer = 0x0F,
   host_identifier = 0x81,
+  reservation_notification_mask = 0x82,
+  reservation_persistence = 0x83,
 };
 
 // The status code type in bits 10:8, and the status code in bits 7:0.
@@ -76,14 +83,19 @@ enum class CommandStatus : uint16_t {
   invalid_field = 0x002,
   internal_error = 0x006,
   abort_requested = 0x007,
+  failed_fused_command = 0x009,
+  missing_fused_command = 0x00A,
   invalid_namespace = 0x00B,
   command_sequence_error = 0x00C,
   invalid_sgl_length = 0x00F,
   invalid_sgl_type = 0x011,
+  atomic_write_unit_exceeded = 0x014,
   invalid_sgl_offset = 0x016,
+  host_identifier_inconsistent_format = 0x018,
   transient_transport_error = 0x022,
   lba_out_of_range = 0x080,
   namespace_not_ready = 0x082,
+  reservation_conflict = 0x083,
   async_event_limit_exceeded = 0x105,
   invalid_log_page = 0x109,
   feature_not_saveable = 0x10D,
@@ -94,6 +106,7 @@ enum class CommandStatus : uint16_t {
   connect_invalid_host = 0x184,
   write_fault = 0x280,
   unrecovered_read_error = 0x281,
+  compare_failure = 0x285,
   internal_path_error = 0x300,
   ana_persistent_loss = 0x301,
   ana_inaccessible = 0x302,
@@ -117,7 +130,9 @@ struct SglDescriptor {
 };
 
 constexpr uint8_t command_flag_sgl = 0x40;
-constexpr uint8_t command_flags_fused = 0x03;
+constexpr uint8_t command_flag_fused_first = 0x01;
+constexpr uint8_t command_flag_fused_second = 0x02;
+constexpr uint8_t command_flags_fused = command_flag_fused_first | command_flag_fused_second;
 
 struct Command {
   uint8_t opcode = 0;
@@ -181,6 +196,7 @@ constexpr uint32_t event_mask_discovery_change = 1U << 31;
 constexpr uint32_t event_namespace_change = 0x040002;
 constexpr uint32_t event_ana_change = 0x0C0302;
 constexpr uint32_t event_discovery_change = 0x70F002;
+constexpr uint32_t event_reservation_log = 0x800006;
 
 constexpr uint8_t connect_disable_flow_control = 1U << 2;  // ConnectCommand::cattr.
 constexpr uint16_t dynamic_cntlid = 0xFFFF;

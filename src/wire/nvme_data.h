@@ -141,6 +141,7 @@ enum class LogId : uint8_t {
   command_effects = 0x05,
   ana = 0x0C,
   discovery = 0x70,
+  reservation_notification = 0x80,
 };
 
 // Returns a Get Log Page command that unmasks the log's event. `length_bytes` is a multiple of 4.

@@ -13,9 +13,10 @@ struct VersionRange {
 };
 
 constexpr VersionRange enclosure_protocol_versions{.min = 1, .max = 1};
-constexpr VersionRange mirror_protocol_versions{.min = 1, .max = 1};
+constexpr VersionRange mirror_protocol_versions{.min = 1, .max = 2};
 
 // The format level covers the system volume, recovery records, the journal and the cache file.
-constexpr VersionRange format_levels{.min = 1, .max = 1};
+// wire/features.h lists what each level adds.
+constexpr VersionRange format_levels{.min = 1, .max = 2};
 
 }  // namespace dyad

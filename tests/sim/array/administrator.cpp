@@ -70,7 +70,7 @@ CommandResult Administrator::start_upgrade(const std::string& version,
                                            const upgrade::RollOptions& options) {
   return submit_command("upgrade to " + version, [=](ControllerNode& controller, OnDone on_done) {
     upgrade::Agent& agent = *controller.get_agent();
-    agent.stage_image(upgrade::encode_memory_image(upgrade::make_manifest(version)),
+    agent.stage_image(upgrade::encode_memory_image(make_image(version)),
                       [&agent, options, on_done = std::move(on_done)](
                           const StatusOr<wire::FirmwareImage>& image) mutable {
                         if (image.ok()) {

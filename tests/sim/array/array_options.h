@@ -57,6 +57,8 @@ struct ArrayOptions {
   uint64_t journal_record_capacity = 256;
   Lsn initial_lsn = 0;
   uint64_t initial_generation = 1;
+  // The array starts on firmware that has only format level 1 and mirror protocol 1.
+  bool starts_on_previous_release = false;
 };
 
 }  // namespace dyad::sim

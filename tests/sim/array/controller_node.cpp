@@ -16,7 +16,8 @@ ControllerNode::ControllerNode(Network& network, const ArrayOptions& options, Sl
       enclosure_endpoint_(std::move(enclosure_endpoint)),
       machine_(network.add_machine(std::string(to_string(slot)), options_.clock_offset)),
       cache_(simulation_, options_.battery_backed),
-      firmware_(upgrade::make_manifest(factory_version)) {}
+      firmware_(make_image(options.starts_on_previous_release ? previous_release_version
+                                                              : factory_version)) {}
 
 void ControllerNode::start() {
   if (std::exchange(is_supervised_, true)) {

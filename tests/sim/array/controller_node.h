@@ -17,6 +17,13 @@ constexpr std::string_view unbootable_suffix = "-unbootable";
 constexpr std::string_view hanging_suffix = "-hangs";
 constexpr std::string_view crashing_suffix = "-crashes";
 
+// An image whose version starts with this has only format level 1 and mirror protocol 1.
+constexpr const char* previous_release_version = "0.1.0";
+
+inline wire::FirmwareImage make_image(const std::string& version) {
+  return upgrade::make_manifest(version, 1, version.starts_with(previous_release_version) ? 1 : 2);
+}
+
 class ControllerNode {
  public:
   ControllerNode(Network& network, const ArrayOptions& options, Slot slot,

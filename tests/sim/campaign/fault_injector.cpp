@@ -163,7 +163,7 @@ void FaultInjector::replace_controller() {
   if (const auto slot = draw_slot_with_expendable_cache()) {
     const char* version =
         random_.choose_value({factory_version, factory_version, "0.9.0", "9.0.0"});
-    array_.get_controller(*slot).replace_with_spare(upgrade::make_manifest(version));
+    array_.get_controller(*slot).replace_with_spare(make_image(version));
     schedule_restart(*slot);
   }
 }

@@ -192,7 +192,7 @@ Status FakeArray::wait_for_reply(Callback<void(Agent::OnDone)> send_command) {
   return reply.value_or(make_error(StatusCode::kUnknown, "the controller exited"));
 }
 
-bool FakeArray::is_ready_for_level(uint32_t level) const {
+bool FakeArray::is_ready_for_level(const ArrayView& /*view*/, uint32_t level) const {
   return level >= 2 || !faults_.holds_level_2_data;
 }
 

@@ -78,7 +78,7 @@ class FakeArray : private FormatConverter {
     wire::ControllerReport published_report;
   };
 
-  bool is_ready_for_level(uint32_t level) const override;
+  bool is_ready_for_level(const ArrayView& view, uint32_t level) const override;
   Status convert_config(wire::ArrayConfig& config, uint32_t level) const override;
 
   Node& get_node(Slot slot) { return nodes_[to_index(slot)]; }

@@ -1,0 +1,1 @@
+dyad_add_module(host_reservations DEPENDS dyad_base)
