@@ -189,6 +189,9 @@ Json describe_upgrade(const ArrayView& view) {
           {"source", describe_image(status.source)},
           {"target", describe_image(status.target)},
           {"running", std::move(running_images)},
+          {"assigned", {{"a", status.assigned_image_ids[0]}, {"b", status.assigned_image_ids[1]}}},
+          {"revision", status.revision},
+          {"note", status.note},
           {"on_trial", status.on_trial},
           {"format_level", status.format_level},
           {"steps", std::move(step_names)}};

@@ -27,6 +27,8 @@ class RequestContext {
 
   const Request& get_request() const { return request_; }
   StatusOr<RequestFields> read_fields(FieldNames known_names);
+  // Stands for the contents of an upload in update_config.
+  void set_upload_id(std::string upload_id) { body_ = std::move(upload_id); }
   std::unique_lock<std::mutex> try_lock_upload() {
     return {services_.upload_mutex, std::try_to_lock};
   }

@@ -1,4 +1,3 @@
-// The upgrade commands need no request ID: repeating one has no further effect.
 #include <nlohmann/json.hpp>
 
 #include "api/documents.h"
@@ -10,29 +9,37 @@ namespace dyad::api {
 namespace {
 
 using upgrade::Agent;
+using upgrade::State;
 
-StatusOr<upgrade::RollOptions> get_roll_options(const RequestFields& fields) {
-  upgrade::RollOptions options;
-  ASSIGN_OR_RETURN(options.slot, fields.get_optional_slot("controller"));
-  ASSIGN_OR_RETURN(const std::string step_name, fields.get_value<std::string>("pause_at", ""));
-  if (!step_name.empty()) {
-    ASSIGN_OR_RETURN(options.pause_step, upgrade::parse_step(step_name));
-  }
-  return options;
-}
-
-struct StagedUpgrade {
+struct CommandArguments {
+  upgrade::RollOptions roll_options;
+  upgrade::ClientOptions client_options;
   wire::FirmwareImage image;
-  upgrade::RollOptions options;
+  const upgrade::FormatConverter* converter = nullptr;
 };
 
+using Command = Status (*)(const ArrayView&, const CommandArguments&, State&);
+
+StatusOr<CommandArguments> get_arguments(const RequestFields& fields) {
+  CommandArguments arguments;
+  ASSIGN_OR_RETURN(arguments.roll_options.slot, fields.get_optional_slot("controller"));
+  ASSIGN_OR_RETURN(const std::string step_name, fields.get_value<std::string>("pause_at", ""));
+  if (!step_name.empty()) {
+    ASSIGN_OR_RETURN(arguments.roll_options.pause_step, upgrade::parse_step(step_name));
+  }
+  ASSIGN_OR_RETURN(arguments.client_options.expected_revision,
+                   fields.get_value<std::string>("if_revision", ""));
+  ASSIGN_OR_RETURN(arguments.client_options.note, fields.get_value<std::string>("note", ""));
+  return arguments;
+}
+
 // The body is the image, so the options are query parameters.
-StatusOr<StagedUpgrade> stage_upgrade(RequestContext& context) {
+StatusOr<CommandArguments> stage_upgrade(RequestContext& context) {
   const Request& request = context.get_request();
-  StagedUpgrade staged;
   ASSIGN_OR_RETURN(const RequestFields fields,
-                   RequestFields::parse(request.parameters, "", {"controller", "pause_at"}));
-  ASSIGN_OR_RETURN(staged.options, get_roll_options(fields));
+                   RequestFields::parse(request.parameters, "",
+                                        {"controller", "pause_at", "if_revision", "note"}));
+  ASSIGN_OR_RETURN(CommandArguments staged, get_arguments(fields));
 
   const std::unique_lock upload_lock = context.try_lock_upload();
   if (!upload_lock) {
@@ -54,10 +61,10 @@ StatusOr<Json> handle_get_upgrade(RequestContext& context, const std::string&) {
 }
 
 StatusOr<Json> handle_check(RequestContext& context, const std::string&) {
-  ASSIGN_OR_RETURN(const StagedUpgrade staged, stage_upgrade(context));
+  ASSIGN_OR_RETURN(const CommandArguments staged, stage_upgrade(context));
   using Result = StatusOr<upgrade::Obstacles>;
   const auto check_upgrade = [staged](Agent& agent, Callback<void(Result)> on_done) {
-    on_done(agent.check_upgrade(staged.image.id(), staged.options.slot));
+    on_done(agent.check_upgrade(staged.image.id(), staged.roll_options.slot));
   };
   ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, context.call_agent<Result>(check_upgrade));
   return Json{{"ready", obstacles.empty()},
@@ -65,30 +72,62 @@ StatusOr<Json> handle_check(RequestContext& context, const std::string&) {
               {"obstacles", describe_obstacles(obstacles)}};
 }
 
-StatusOr<Json> handle_start(RequestContext& context, const std::string& name) {
-  ASSIGN_OR_RETURN(const StagedUpgrade staged, stage_upgrade(context));
-  RETURN_IF_ERROR(context.call_agent<Status>([staged](Agent& agent, Agent::OnDone on_done) {
-    agent.start_upgrade(staged.image.id(), staged.options, std::move(on_done));
-  }));
-  ASSIGN_OR_RETURN(Json document, handle_get_upgrade(context, name));
+StatusOr<Json> run_command(RequestContext& context, CommandArguments arguments, Command command) {
+  using Result = StatusOr<const upgrade::FormatConverter*>;
+  const auto get_converter = [](Agent& agent, Callback<void(Result)> on_done) {
+    on_done(agent.get_format_converter());
+  };
+  ASSIGN_OR_RETURN(arguments.converter, context.call_agent<Result>(get_converter));
+  auto mutation = [arguments = std::move(arguments), command](const ArrayView& view,
+                                                              wire::ArrayConfig& config) {
+    State& state = *config.mutable_upgrade();
+    RETURN_IF_ERROR(upgrade::apply_client_options(arguments.client_options, state));
+    return command(view, arguments, state);
+  };
+  RETURN_IF_ERROR(context.update_config(std::move(mutation)));
+  return handle_get_upgrade(context, "");
+}
+
+StatusOr<Json> handle_start(RequestContext& context, const std::string&) {
+  const auto command = [](const ArrayView& view, const CommandArguments& arguments, State& state) {
+    return start_upgrade(view, arguments.converter, arguments.image, arguments.roll_options, state);
+  };
+  ASSIGN_OR_RETURN(const CommandArguments staged, stage_upgrade(context));
+  context.set_upload_id(staged.image.id());
+  ASSIGN_OR_RETURN(Json document, run_command(context, staged, command));
   document["image"] = describe_image(staged.image);
   return document;
 }
 
-StatusOr<Json> handle_rollback(RequestContext& context, const std::string& name) {
-  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"controller", "pause_at"}));
-  ASSIGN_OR_RETURN(const upgrade::RollOptions options, get_roll_options(fields));
-  RETURN_IF_ERROR(context.call_agent<Status>([options](Agent& agent, Agent::OnDone on_done) {
-    agent.start_rollback(options, std::move(on_done));
-  }));
-  return handle_get_upgrade(context, name);
+StatusOr<Json> handle_rollback(RequestContext& context, const std::string&) {
+  const auto command = [](const ArrayView& view, const CommandArguments& arguments, State& state) {
+    return start_rollback(view, arguments.converter, arguments.roll_options, state);
+  };
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"controller", "pause_at", "if_revision", "note"}));
+  ASSIGN_OR_RETURN(CommandArguments arguments, get_arguments(fields));
+  return run_command(context, std::move(arguments), command);
 }
 
-template <void (Agent::*command)(Agent::OnDone)>
-StatusOr<Json> handle_command(RequestContext& context, const std::string& name) {
-  RETURN_IF_ERROR(context.read_fields({}).status());
-  RETURN_IF_ERROR(context.call_agent<Status>(command));
-  return handle_get_upgrade(context, name);
+Status start_activation(const ArrayView& view, const CommandArguments&, State& state) {
+  return upgrade::start_activation(view, state);
+}
+
+Status pause_operation(const ArrayView&, const CommandArguments&, State& state) {
+  return upgrade::pause_operation(state);
+}
+
+Status resume_operation(const ArrayView&, const CommandArguments&, State& state) {
+  return upgrade::resume_operation(state);
+}
+
+Status keep_state(const ArrayView&, const CommandArguments&, State&) { return {}; }
+
+template <Command command>
+StatusOr<Json> handle_command(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"if_revision", "note"}));
+  ASSIGN_OR_RETURN(CommandArguments arguments, get_arguments(fields));
+  return run_command(context, std::move(arguments), command);
 }
 
 constexpr auto routes = std::to_array<Route>({
@@ -96,9 +135,10 @@ constexpr auto routes = std::to_array<Route>({
     {"POST", "/v1/upgrade/check", handle_check},
     {"POST", "/v1/upgrade/start", handle_start},
     {"POST", "/v1/upgrade/rollback", handle_rollback},
-    {"POST", "/v1/upgrade/activate", handle_command<&Agent::start_activation>},
-    {"POST", "/v1/upgrade/pause", handle_command<&Agent::pause_operation>},
-    {"POST", "/v1/upgrade/resume", handle_command<&Agent::resume_operation>},
+    {"POST", "/v1/upgrade/activate", handle_command<start_activation>},
+    {"POST", "/v1/upgrade/pause", handle_command<pause_operation>},
+    {"POST", "/v1/upgrade/resume", handle_command<resume_operation>},
+    {"POST", "/v1/upgrade/note", handle_command<keep_state>},
 });
 
 }  // namespace

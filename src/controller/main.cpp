@@ -65,7 +65,9 @@ Status run_controller(const std::string& config_path) {
                                        .on_restart = [] {
                                          exit_process(absl::AbortedError("booting another image"));
                                        }}));
-  upgrade::Agent agent(*control_loop, *platform, {.secret = options.secret});
+  upgrade::Agent agent(*control_loop, *platform, {.secret = options.secret, .get_busy_time = [&] {
+                                                    return io_loops->get_busy_time();
+                                                  }});
   std::unique_ptr<api::Server> api_server;
   std::unique_ptr<Controller> controller;
 

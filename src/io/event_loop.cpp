@@ -92,13 +92,20 @@ class SpinPolicy {
 
   void record_activity(TimePoint now) {
     if (idle_start_time_) {
+      if (was_idle_period_short_) {
+        spin_time_.store(get_spin_time() + std::min(now - *idle_start_time_, max_spin_),
+                         std::memory_order_relaxed);
+      }
       was_idle_period_short_ = now - *idle_start_time_ < max_spin_;
       idle_start_time_.reset();
     }
   }
 
+  Duration get_spin_time() const { return spin_time_.load(std::memory_order_relaxed); }
+
  private:
   Duration max_spin_;
+  std::atomic<Duration> spin_time_{};
   std::optional<TimePoint> idle_start_time_;
   bool was_idle_period_short_ = false;
 };
@@ -134,6 +141,7 @@ class PollingLoop final : public EventLoop {
   }
 
   IoBackend get_backend() const override { return backend_; }
+  Duration get_spin_time() const override { return spin_policy_.get_spin_time(); }
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
   void fill_random(MutableBytes output) override {

@@ -42,6 +42,8 @@ class EventLoop : public Reactor {
 
   // Never returns `automatic`.
   virtual IoBackend get_backend() const = 0;
+  // Returns the total time for which the loop has polled while idle. It is safe in any thread.
+  virtual Duration get_spin_time() const = 0;
 };
 
 // While its idle periods are shorter than `max_spin`, the loop polls instead of sleeping. That
@@ -68,6 +70,8 @@ class EventLoopGroup {
   void start(std::optional<uint32_t> first_cpu = std::nullopt);
   // Stops the loops and joins their threads. Call it from a thread outside the group.
   void stop();
+  // Returns the running threads' mean CPU time, less their spin time.
+  Duration get_busy_time();
 
  private:
   explicit EventLoopGroup(std::string name) : name_(std::move(name)) {}

@@ -53,4 +53,17 @@ void EventLoopGroup::stop() {
   threads_.clear();
 }
 
+Duration EventLoopGroup::get_busy_time() {
+  Duration total{};
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    clockid_t clock_id{};
+    timespec cpu_time{};
+    if (::pthread_getcpuclockid(threads_[index].native_handle(), &clock_id) == 0 &&
+        ::clock_gettime(clock_id, &cpu_time) == 0) {
+      total += cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns - loops_[index]->get_spin_time();
+    }
+  }
+  return total / std::ssize(loops_);
+}
+
 }  // namespace dyad

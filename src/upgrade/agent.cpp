@@ -52,6 +52,7 @@ wire::FirmwareReport Agent::get_firmware_report() const {
   if (driver_) {
     report.set_error(make_report_text(get_message(driver_->get_error())));
     report.set_format_ready_attempt(driver_->get_format_ready_attempt());
+    report.set_load_percent(driver_->get_load_percent());
   }
   return report;
 }

@@ -28,6 +28,7 @@ class Agent {
   void attach_control_plane(ControlPlane& control_plane);
 
   UpgradeStatus get_status() const;
+  const FormatConverter* get_format_converter() const { return options_.format_converter; }
 
   // Verifies an uploaded image and stores it on this controller. Nothing moves.
   void stage_image(std::string contents, Callback<void(StatusOr<wire::FirmwareImage>)> on_done);

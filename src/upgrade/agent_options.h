@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/time.h"
@@ -14,6 +15,8 @@ struct AgentOptions {
   Duration trial_duration = 30min;
   // An image on trial fails if it cannot begin to resync with a serving partner in this time.
   Duration join_timeout = 60s;
+  // Returns the time for which the average I/O thread has worked since the boot.
+  std::function<Duration()> get_busy_time = [] { return Duration{}; };
 };
 
 }  // namespace dyad::upgrade

@@ -1,7 +1,10 @@
 #include "upgrade/commands.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "upgrade/assignment.h"
 #include "upgrade/gates.h"
 #include "upgrade/transitions.h"
@@ -84,6 +87,22 @@ void check_no_other_operation(const State& state, const wire::FirmwareImage& ima
   }
 }
 
+// About a third of the controllers' work is receiving each other's mirror traffic. That ends while
+// one restarts, so the other saturates when their loads add up to 150%.
+void check_load(const ArrayView& view, Obstacles& obstacles) {
+  constexpr uint64_t max_total_load_percent = 150;
+  const uint64_t percent_a = get_firmware(view, Slot::a).load_percent();
+  const uint64_t percent_b = get_firmware(view, Slot::b).load_percent();
+  if (view.mirror_connected && percent_a + percent_b > max_total_load_percent) {
+    obstacles.push_back(
+        {"load_too_high",
+         fmt::format("one controller cannot carry the load: the I/O threads of a are {}% busy, and "
+                     "those of b {}%",
+                     percent_a, percent_b),
+         "wait for a lower load, or start anyway and accept lower throughput during the restarts"});
+  }
+}
+
 // Returns the obstacles that do not depend on the array's health.
 Obstacles find_image_obstacles(const ArrayView& view, const FormatConverter* converter,
                                const wire::FirmwareImage& image, std::optional<Slot> slot) {
@@ -109,6 +128,7 @@ Obstacles check_upgrade(const ArrayView& view, const FormatConverter* converter,
                         const wire::FirmwareImage& image, std::optional<Slot> slot) {
   Obstacles obstacles = find_image_obstacles(view, converter, image, slot);
   check_redundancy(view, obstacles);
+  check_load(view, obstacles);
   for (const Slot restarted_slot : list_slots(slot)) {
     if (!runs_image(view, restarted_slot, image)) {
       check_host_paths(view, restarted_slot, obstacles);
@@ -208,6 +228,26 @@ Status pause_operation(State& state) {
 Status resume_operation(State& state) {
   state.set_paused(false);
   state.set_attempt(state.attempt() + 1);
+  return {};
+}
+
+std::string get_revision(const State& state) {
+  return fmt::format("{}-{:08x}", state.attempt(), compute_crc32c(view_bytes(state.note())));
+}
+
+Status apply_client_options(const ClientOptions& options, State& state) {
+  if (!options.expected_revision.empty() && options.expected_revision != get_revision(state)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "if_revision does not match: the upgrade's revision is {}",
+                      get_revision(state));
+  }
+  if (options.note.size() > max_note_bytes ||
+      !std::ranges::all_of(options.note, absl::ascii_isprint)) {
+    return make_input_error("note must be at most {} printable ASCII characters", max_note_bytes);
+  }
+  if (!options.note.empty()) {
+    state.set_note(options.note);
+  }
   return {};
 }
 

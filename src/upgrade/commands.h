@@ -16,11 +16,24 @@ struct RollOptions {
   Step pause_step = State::IDLE;  // Unless it is IDLE, pause on entering this step.
 };
 
-// Returns everything that would refuse or delay an upgrade to `image`.
+constexpr size_t max_note_bytes = 1024;
+
+// What any command can carry, so that several clients can share an array. Empty means absent.
+struct ClientOptions {
+  std::string expected_revision;
+  std::string note;  // Replaces UpgradeState.note.
+};
+
+// Changes with the note and with each attempt, but not from step to step.
+std::string get_revision(const State& state);
+// Call it before the command, in the same configuration change.
+Status apply_client_options(const ClientOptions& options, State& state);
+
+// Returns everything that would refuse or delay an upgrade to `image`, or slow hosts during it.
 Obstacles check_upgrade(const ArrayView& view, const FormatConverter* converter,
                         const wire::FirmwareImage& image, std::optional<Slot> slot);
 
-// Refuses unless every obstacle is one that precheck waits for: redundancy and host paths.
+// Refuses unless every obstacle is the load or one that precheck waits for.
 Status start_upgrade(const ArrayView& view, const FormatConverter* converter,
                      const wire::FirmwareImage& image, const RollOptions& options, State& state);
 Status start_rollback(const ArrayView& view, const FormatConverter* converter,

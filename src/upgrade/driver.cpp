@@ -1,5 +1,7 @@
 #include "upgrade/driver.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "upgrade/assignment.h"
 #include "upgrade/upgrade_status.h"
@@ -12,6 +14,7 @@ constexpr Duration active_poll_interval = 10ms;
 constexpr Duration blocked_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 1s;
 constexpr Duration recent_change_age = 3s;
+constexpr Duration load_window = 5s;
 
 bool is_same_state(const State& first, const State& second) {
   return first.SerializeAsString() == second.SerializeAsString();
@@ -52,12 +55,17 @@ Status Driver::get_error() const {
   return error;
 }
 
+uint32_t Driver::get_load_percent() const {
+  return static_cast<uint32_t>(100 * std::clamp(utilization_, 0.0, 1.0));
+}
+
 void Driver::poll_view() {
   if (boot_control_.is_restarting()) {
     return;
   }
   const ArrayView view = control_plane_.get_view();
   const State& state = view.config->upgrade();
+  track_load();
   track_time(view);
   poll_timer_->start(get_poll_interval(state));
 
@@ -76,6 +84,14 @@ void Driver::poll_view() {
       find_transition(view, get_expired_timeouts(state))) {
     commit_transition();
   }
+}
+
+void Driver::track_load() {
+  const Duration previous_busy_time = std::exchange(busy_time_, options_.get_busy_time());
+  const double busy_ms = to_milliseconds(busy_time_ - previous_busy_time);
+  const double elapsed_ms = to_milliseconds(reactor_.get_time() - poll_time_);
+  utilization_ +=
+      (busy_ms - utilization_ * elapsed_ms) / std::max(elapsed_ms, to_milliseconds(load_window));
 }
 
 void Driver::track_time(const ArrayView& view) {

@@ -19,9 +19,11 @@ class Driver {
 
   Status get_error() const;
   uint64_t get_format_ready_attempt() const { return format_ready_attempt_; }
+  uint32_t get_load_percent() const;
 
  private:
   void poll_view();
+  void track_load();
   void track_time(const ArrayView& view);
   Duration get_poll_interval(const State& state) const;
   ExpiredTimeouts get_expired_timeouts(const State& state) const;
@@ -47,6 +49,9 @@ class Driver {
   // Both restart from 0 when the state changes.
   Duration state_age_{};
   Duration join_stall_time_{};
+
+  Duration busy_time_{};    // At poll_time_.
+  double utilization_ = 0;  // An exponential moving average, from 0 to 1.
 };
 
 }  // namespace dyad::upgrade

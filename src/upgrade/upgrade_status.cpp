@@ -1,6 +1,7 @@
 #include "upgrade/upgrade_status.h"
 
 #include "upgrade/assignment.h"
+#include "upgrade/commands.h"
 #include "upgrade/gates.h"
 #include "upgrade/transitions.h"
 
@@ -51,6 +52,10 @@ UpgradeStatus get_upgrade_status(const ArrayView& view) {
       .source = state.source(),
       .target = state.target(),
       .running_images = {get_running_image(view, Slot::a), get_running_image(view, Slot::b)},
+      .assigned_image_ids = {get_assigned_image(state, Slot::a).id(),
+                             get_assigned_image(state, Slot::b).id()},
+      .revision = get_revision(state),
+      .note = state.note(),
       .on_trial = state.on_trial(),
       .format_level = view.config->format_level()};
   if (has_current_slot(state.step())) {

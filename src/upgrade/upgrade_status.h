@@ -35,6 +35,9 @@ struct UpgradeStatus {
   wire::FirmwareImage source;  // The ID is empty before the first upgrade.
   wire::FirmwareImage target;
   std::array<wire::FirmwareImage, 2> running_images;
+  std::array<std::string, 2> assigned_image_ids;
+  std::string revision;
+  std::string note;
   bool on_trial = false;
   uint32_t format_level = 0;
 };

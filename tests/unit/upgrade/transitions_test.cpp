@@ -108,5 +108,30 @@ TEST_F(TransitionsTest, OwnerThatCannotMirrorRestartsOnlyWithAllDataJournaled) {
   EXPECT_FALSE(should_restart_now(view_, state_));
 }
 
+TEST_F(TransitionsTest, CheckReportsLoadThatOneControllerCannotCarry) {
+  get_report(Slot::a).mutable_firmware()->set_load_percent(90);
+  get_report(Slot::b).mutable_firmware()->set_load_percent(60);
+  EXPECT_TRUE(check_upgrade(view_, nullptr, state_.target(), {}).empty());
+  get_report(Slot::b).mutable_firmware()->set_load_percent(61);
+  EXPECT_EQ(check_upgrade(view_, nullptr, state_.target(), {}).at(0).code, "load_too_high");
+}
+
+TEST_F(TransitionsTest, RevisionChangesWithNoteAndCommandButNotWithStep) {
+  const ClientOptions first_client{.expected_revision = get_revision(state_), .note = "first"};
+  state_.set_step(State::REJOIN);
+  ASSERT_OK(apply_client_options(first_client, state_));
+  EXPECT_FALSE(apply_client_options(first_client, state_).ok());
+
+  const ClientOptions second_client{.expected_revision = get_revision(state_), .note = "second"};
+  ASSERT_OK(start_rollback(view_, nullptr, {}, state_));
+  EXPECT_FALSE(apply_client_options(second_client, state_).ok());
+  EXPECT_EQ(state_.note(), "first");
+}
+
+TEST_F(TransitionsTest, RefusesLongOrUnprintableNote) {
+  EXPECT_FALSE(apply_client_options({.note = std::string(max_note_bytes + 1, 'x')}, state_).ok());
+  EXPECT_FALSE(apply_client_options({.note = "\xff"}, state_).ok());
+}
+
 }  // namespace
 }  // namespace dyad::upgrade
