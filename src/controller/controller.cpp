@@ -16,7 +16,8 @@ Controller::Controller(ControllerOptions options)
                          .initial_lsn = options_.initial_lsn,
                          .get_firmware_report = [this] { return options_.get_firmware_report(); },
                          .on_progress = std::move(options_.on_progress),
-                         .on_exit = [this](Status cause) { options_.on_exit(std::move(cause)); }});
+                         .on_exit = [this](Status cause) { options_.on_exit(std::move(cause)); },
+                         .failover_observer = options_.failover_observer});
   coordinator_->add_observer([this] { remove_quarantined_files_if_redundant(); });
   boot_.start();
 }
@@ -76,7 +77,7 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
                                     .transfer_limit_bytes = options_.transfer_limit_bytes,
                                     .control_reactor = &reactor,
                                     .io_reactors = options_.io_reactors,
-                                    .volumes = shards_.get()});
+                                    .volumes = options_.wrap_volumes(shards_.get())});
   Status status = co_await coordinator_->start_serving(*file, *shards_, *front_end_);
   std::vector<Endpoint> portals;
   for (const wire::PortConfig& port : get_slot_config(config, options_.slot).nvme_ports()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -13,8 +14,10 @@
 namespace dyad {
 
 class Coordinator;
+class FailoverObserver;
 class FrontEnd;
 class ShardSet;
+class VolumeService;
 struct ShardOptions;
 
 struct ControllerOptions {
@@ -32,6 +35,10 @@ struct ControllerOptions {
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;
   CacheMedium* cache_medium = nullptr;
+
+  // Optional, for telemetry. The front ends use the service that wrap_volumes returns.
+  FailoverObserver* failover_observer = nullptr;
+  Callback<VolumeService*(VolumeService*)> wrap_volumes = std::identity();
 
   // These run on the control reactor.
   Callback<wire::FirmwareReport()> get_firmware_report;

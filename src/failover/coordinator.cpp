@@ -69,6 +69,7 @@ Task<Status> Coordinator::start_serving(CacheFile cache_file, ShardSet& shards,
   shards_ = &shards;
   partnership_.emplace(
       reactor_, options_.shard_options, cache_file.get_identity().cache_id, shards, [this] {
+        feed_.note_session(get_session());
         store_.note_generation(get_session() != nullptr ? get_session()->get_partner_generation()
                                                         : 0);
         wake_loop();
@@ -139,6 +140,7 @@ Task<Transition> Coordinator::plan_next_transition() {
   const auto report = co_await await_callback<ShardReport>(
       [&](auto on_collected) { shards_->collect_report(on_collected); });
   statistics_ = report.statistics;
+  feed_.note_statistics(statistics_);
   Observations observations = observe();
   for (const VolumeProgress& progress : report.volumes) {
     observations.progress[progress.volume_id] = progress;
@@ -156,6 +158,7 @@ Task<Transition> Coordinator::plan_next_transition() {
 
 Task<Status> Coordinator::commit_transition(const Transition& transition) {
   const TimePoint start_time = reactor_.get_time();
+  feed_.note_transaction_start();
   const Status status = co_await store_.commit_transaction(transition.transaction);
   if (status.ok()) {
     adopt_new_state();
@@ -202,7 +205,9 @@ bool Coordinator::assign_volumes() {
   if (std::exchange(assigned_, inputs) == inputs) {
     return false;
   }
-  shards_->apply_assignments(make_assignments(store_.get_state(), observe(), may_hand_over));
+  auto assignments = make_assignments(store_.get_state(), observe(), may_hand_over);
+  feed_.note_assignments(store_.get_state(), observe(), assignments);
+  shards_->apply_assignments(std::move(assignments));
   return true;
 }
 
@@ -215,9 +220,7 @@ Task<> Coordinator::announce_state() {
       shards_ != nullptr && std::exchange(cataloged_, inputs) != inputs) {
     co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
     applied_generation_ = generation;
-    if (MirrorSession* session = get_session()) {
-      session->send_report(make_report());
-    }
+    exchange_reports();
   }
   config_updates_.complete_through(get_common_generation());
 

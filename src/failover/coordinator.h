@@ -9,6 +9,7 @@
 
 #include "failover/config_updates.h"
 #include "failover/heartbeat_monitor.h"
+#include "failover/observer_feed.h"
 #include "failover/partnership.h"
 #include "failover/state_store.h"
 #include "failover/transition.h"
@@ -22,6 +23,7 @@ struct CoordinatorOptions {
   Callback<wire::FirmwareReport() const> get_firmware_report;
   Callback<void()> on_progress;
   std::function<void(Status)> on_exit;
+  FailoverObserver* failover_observer = nullptr;
 };
 
 class Coordinator : public ControlPlane {
@@ -66,6 +68,7 @@ class Coordinator : public ControlPlane {
   void check_shards();
   Observations observe() const;
   wire::ControllerReport make_report() const;
+  void exchange_reports();
   Heartbeat make_heartbeat();
   MirrorSession* get_session() const {
     return partnership_ ? partnership_->get_session() : nullptr;
@@ -78,6 +81,7 @@ class Coordinator : public ControlPlane {
   HeartbeatMonitor heartbeats_;
   ConfigUpdates config_updates_;
   std::vector<Callback<void()>> observers_;
+  ObserverFeed feed_{options_.failover_observer};
 
   // Set by start_serving.
   std::optional<CacheFile> cache_file_;

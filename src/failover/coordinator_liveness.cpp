@@ -105,9 +105,7 @@ void Coordinator::check_shards() {
     is_checking_shards_ = false;
     statistics_ = report.statistics;
     options_.on_progress();
-    if (MirrorSession* session = get_session()) {
-      session->send_report(make_report());
-    }
+    exchange_reports();
   });
 }
 
@@ -158,7 +156,18 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_read_count(statistics_.read_count);
   report.set_write_count(statistics_.write_count);
   report.set_resync_sent_bytes(statistics_.resync_sent_bytes);
+  report.set_cache_id(cache_file_ ? cache_file_->get_identity().cache_id : 0);
+  feed_.add_figures(report);
   return report;
+}
+
+void Coordinator::exchange_reports() {
+  if (MirrorSession* session = get_session()) {
+    feed_.note_session(session);
+    wire::ControllerReport report = make_report();
+    feed_.add_events(report);
+    session->send_report(report);
+  }
 }
 
 Heartbeat Coordinator::make_heartbeat() {

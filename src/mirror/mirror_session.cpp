@@ -8,13 +8,15 @@ namespace dyad {
 
 MirrorSession::MirrorSession(Reactor& reactor, const SessionPeer& peer, DetachedChannel channel,
                              Callback<void()> on_change)
-    : peer_(peer),
+    : reactor_(reactor),
+      peer_(peer),
       channel_(Channel::adopt(reactor, std::move(channel), *this)),
       on_change_(std::move(on_change)) {}
 
 void MirrorSession::close(const Status& cause) {
   if (is_open()) {
     log_warning("mirror session closed: {}", get_message(cause));
+    close_cause_ = cause;
     channel_.reset();
     on_change_();
   }
@@ -45,6 +47,7 @@ void MirrorSession::send_report(const wire::ControllerReport& report) {
 
 Status MirrorSession::on_message(uint16_t type, Bytes body) {
   silence_ = {};
+  last_message_time_ = reactor_.get_time();
   bool is_changed = false;
   if (type == static_cast<uint16_t>(SessionMessage::heartbeat) && body.size() == sizeof(uint64_t)) {
     const uint64_t generation = *take_struct<uint64_t>(body);

@@ -15,6 +15,8 @@ class MirrorSession : private ChannelHandler {
   const SessionPeer& get_peer() const { return peer_; }
   bool is_open() const { return channel_ != nullptr; }
   void close(const Status& cause);
+  const Status& get_close_cause() const { return close_cause_; }
+  TimePoint get_last_message_time() const { return last_message_time_; }
 
   // Sends a heartbeat, and closes the session if the partner has been silent for `timeout`.
   void tick(Duration elapsed, Duration timeout);
@@ -29,6 +31,9 @@ class MirrorSession : private ChannelHandler {
   Status on_message(uint16_t type, Bytes body) override;
   void on_close(const Status& cause) override { close(cause); }
 
+  Reactor& reactor_;
+  TimePoint last_message_time_ = reactor_.get_time();
+  Status close_cause_;
   const SessionPeer peer_;
   std::unique_ptr<Channel> channel_;
   Callback<void()> on_change_;

@@ -56,6 +56,7 @@ struct CacheStatistics {
   uint64_t read_count = 0;
   uint64_t write_count = 0;
   uint64_t resync_sent_bytes = 0;
+  uint64_t resync_remaining_bytes = 0;
   uint64_t stalled_volume_count = 0;
 
   CacheStatistics& operator+=(const CacheStatistics& other) {
@@ -65,6 +66,7 @@ struct CacheStatistics {
     read_count += other.read_count;
     write_count += other.write_count;
     resync_sent_bytes += other.resync_sent_bytes;
+    resync_remaining_bytes += other.resync_remaining_bytes;
     stalled_volume_count += other.stalled_volume_count;
     return *this;
   }

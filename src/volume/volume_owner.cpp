@@ -267,9 +267,12 @@ CacheStatistics VolumeOwner::get_statistics() const {
       journal_start_ ? journal_start_->get_preceding_count() : log_.get_record_count();
   const size_t single_copy_count =
       is_partner_attached() ? sender_->count_unsent_records(unjournaled_count) : unjournaled_count;
+  const size_t unsent_count =
+      is_partner_attached() ? sender_->count_unsent_records(log_.get_record_count()) : 0;
   return {.dirty_bytes = log_.get_record_count() * page_bytes,
           .single_copy_bytes = single_copy_count * page_bytes,
           .unjournaled_bytes = unjournaled_count * page_bytes,
+          .resync_remaining_bytes = unsent_count * page_bytes,
           .stalled_volume_count = destager_.is_stalled() ? 1U : 0U};
 }
 
