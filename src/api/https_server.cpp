@@ -1,5 +1,6 @@
 #include "api/https_server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <httplib.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -11,7 +12,11 @@
 namespace dyad::api {
 namespace {
 
-constexpr int thread_count = 8;
+constexpr size_t max_connection_count = 64;
+constexpr int max_running_handler_count = 8;
+// At most 1,000 connections are accepted per second, after a burst of 100.
+constexpr Duration min_accept_interval = 1ms;
+constexpr Duration accept_burst_duration = 100 * min_accept_interval;
 constexpr size_t max_header_bytes = 4 * kib;  // Includes the request line.
 constexpr Duration accept_retry_delay = 100ms;
 
@@ -99,11 +104,11 @@ class Exchange final : private httplib::Server {
                                   .get_deadline = [this] { return connection_.get_deadline(); },
                                   .read_body = read_request_body});
     connection_.set_deadline(std::chrono::steady_clock::now() +
-                             get_request_timeout(response.json_body.size()));
+                             get_request_timeout(response.body.size()));
     output.status = response.http_status;
     output.headers.insert(response.headers.begin(), response.headers.end());
-    output.set_header("Content-Type", "application/json");
-    output.body = std::move(response.json_body);
+    output.set_header("Content-Type", response.content_type);
+    output.body = std::move(response.body);
   }
 
   StatusOr<std::string> read_body(const httplib::ContentReader& reader, uint64_t declared_bytes,
@@ -134,14 +139,16 @@ class Exchange final : private httplib::Server {
 
 }  // namespace
 
-HttpsServer::HttpsServer(TlsContext context, Handler handler)
-    : tls_context_(std::move(context)), handler_(std::move(handler)) {}
+HttpsServer::HttpsServer(TlsContextSource get_tls_context, Handler handler)
+    : get_tls_context_(std::move(get_tls_context)), handler_(std::move(handler)) {}
 
 StatusOr<std::unique_ptr<HttpsServer>> HttpsServer::start(const Endpoint& endpoint,
-                                                          TlsContext context, Handler handler) {
-  std::unique_ptr<HttpsServer> server(new HttpsServer(std::move(context), std::move(handler)));
-  server->stop_event_.reset(::eventfd(0, EFD_CLOEXEC));
-  if (!server->stop_event_.is_open()) {
+                                                          TlsContextSource get_tls_context,
+                                                          Handler handler) {
+  std::unique_ptr<HttpsServer> server(
+      new HttpsServer(std::move(get_tls_context), std::move(handler)));
+  server->signals_.stop_event.reset(::eventfd(0, EFD_CLOEXEC));
+  if (!server->signals_.stop_event.is_open()) {
     return make_errno_error("cannot create an eventfd");
   }
   ASSIGN_OR_RETURN(server->listening_socket_, open_listening_socket(endpoint));
@@ -149,37 +156,84 @@ StatusOr<std::unique_ptr<HttpsServer>> HttpsServer::start(const Endpoint& endpoi
   const int defer_seconds = 30;
   ::setsockopt(server->listening_socket_->descriptor.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT,
                &defer_seconds, sizeof(defer_seconds));
-  for (int index = 0; index < thread_count; ++index) {
-    server->threads_.emplace_back(&HttpsServer::serve_connections, server.get());
-  }
+  const std::lock_guard lock(server->accept_mutex_);
+  RETURN_IF_ERROR(server->start_thread());
   return server;
 }
 
 HttpsServer::~HttpsServer() {
-  ::eventfd_write(stop_event_.get(), 1);
+  ::eventfd_write(signals_.stop_event.get(), 1);
+  // Whoever takes the mutex after this sees the stop event, and starts no thread.
+  std::unique_lock(accept_mutex_).unlock();
   for (std::thread& thread : threads_) {
     thread.join();
   }
 }
 
+Status HttpsServer::start_thread() {
+  try {
+    threads_.emplace_back(&HttpsServer::serve_connections, this);
+  } catch (const std::system_error& error) {
+    return make_error(StatusCode::kResourceExhausted, "cannot start a thread: {}", error.what());
+  }
+  ++signals_.idle_thread_count;
+  return {};
+}
+
 void HttpsServer::serve_connections() {
   ::pthread_setname_np(::pthread_self(), "api");
+  const Handler handler = std::bind_front(&HttpsServer::run_handler, this);
   while (std::unique_ptr<TcpSocket> socket = wait_for_connection()) {
-    TlsConnection connection(*tls_context_, std::move(socket), stop_event_.get(),
+    TlsConnection connection(*get_tls_context_(), std::move(socket), signals_,
                              std::chrono::steady_clock::now() + get_request_timeout(0));
-    Exchange(connection, handler_).serve_request();
+    Exchange(connection, handler).serve_request();
+    ++signals_.idle_thread_count;
   }
+}
+
+// The permits bound the memory of documents under construction. A handler holds none while it waits
+// for its client.
+Response HttpsServer::run_handler(const Request& request) {
+  Request permitted_request = request;
+  permitted_request.read_body = [&](size_t max_bytes) {
+    release_handler_permit();
+    const absl::Cleanup reacquire = [this] { acquire_handler_permit(); };
+    return request.read_body(max_bytes);
+  };
+  acquire_handler_permit();
+  const absl::Cleanup release = [this] { release_handler_permit(); };
+  return handler_(permitted_request);
+}
+
+void HttpsServer::acquire_handler_permit() {
+  std::unique_lock lock(handler_mutex_);
+  handler_finished_.wait(lock,
+                         [this] { return running_handler_count_ < max_running_handler_count; });
+  ++running_handler_count_;
+}
+
+void HttpsServer::release_handler_permit() {
+  const std::lock_guard lock(handler_mutex_);
+  --running_handler_count_;
+  handler_finished_.notify_one();
 }
 
 std::unique_ptr<TcpSocket> HttpsServer::wait_for_connection() {
   const std::lock_guard lock(accept_mutex_);
-  while (wait_for_events(listening_socket_->descriptor.get(), POLLIN, stop_event_.get(),
+  std::this_thread::sleep_until(next_accept_time_);
+  while (wait_for_events(listening_socket_->descriptor.get(), POLLIN, signals_.stop_event.get(),
                          TimePoint::max())) {
     StatusOr<std::unique_ptr<TcpSocket>> socket = accept_connection(*listening_socket_);
     if (!socket.ok()) {
       // After an error such as EMFILE the socket stays readable, so a retry at once would spin.
       std::this_thread::sleep_for(accept_retry_delay);
     } else if (*socket != nullptr) {
+      next_accept_time_ =
+          min_accept_interval +
+          std::max(next_accept_time_, std::chrono::steady_clock::now() - accept_burst_duration);
+      if (--signals_.idle_thread_count == 0 && threads_.size() < max_connection_count) {
+        start_thread().IgnoreError();  // The existing threads continue to serve.
+      }
       return *std::move(socket);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -27,11 +28,12 @@ struct Request {
 struct Response {
   int http_status = 200;
   std::map<std::string, std::string> headers;
-  std::string json_body;
+  std::string content_type = "application/json";
+  std::string body;
 };
 
-// Serves one request per connection on a fixed number of threads. Other connections wait in the
-// kernel's backlog.
+// Serves one request per connection on a bounded number of threads, which start on demand. Other
+// connections wait in the kernel's backlog, and replace those whose clients have stalled.
 //
 // It shares a process with the data path, so a client must not be able to exhaust its memory.
 // cpp-httplib's own connection handling limits neither the size of the headers nor the duration of
@@ -40,8 +42,11 @@ class HttpsServer {
  public:
   // Runs on several threads at once.
   using Handler = std::function<Response(const Request&)>;
+  // Returns the context for a new connection. It too runs on several threads at once.
+  using TlsContextSource = std::function<TlsContext()>;
 
-  static StatusOr<std::unique_ptr<HttpsServer>> start(const Endpoint& endpoint, TlsContext context,
+  static StatusOr<std::unique_ptr<HttpsServer>> start(const Endpoint& endpoint,
+                                                      TlsContextSource get_tls_context,
                                                       Handler handler);
   // Interrupts network I/O, and waits for the handlers to return.
   ~HttpsServer();
@@ -49,16 +54,26 @@ class HttpsServer {
   const Endpoint& get_endpoint() const { return listening_socket_->endpoint; }
 
  private:
-  HttpsServer(TlsContext context, Handler handler);
+  HttpsServer(TlsContextSource get_tls_context, Handler handler);
+  Status start_thread();
+  Response run_handler(const Request& request);
+  void acquire_handler_permit();
+  void release_handler_permit();
   void serve_connections();
   // Returns null once the server is stopping.
   std::unique_ptr<TcpSocket> wait_for_connection();
 
-  TlsContext tls_context_;
+  TlsContextSource get_tls_context_;
   Handler handler_;
   std::unique_ptr<TcpSocket> listening_socket_;
-  FileDescriptor stop_event_;
-  std::mutex accept_mutex_;
+  ServerSignals signals_;
+
+  std::mutex handler_mutex_;
+  std::condition_variable handler_finished_;
+  int running_handler_count_ = 0;
+
+  std::mutex accept_mutex_;  // Protects the members below.
+  TimePoint next_accept_time_;
   std::vector<std::thread> threads_;
 };
 

@@ -26,35 +26,9 @@ Status authenticate_request(const Request& request, const std::string& token_has
   return make_error(StatusCode::kUnauthenticated, "the token is missing, or is not this array's");
 }
 
-// Returns the segment that "*" matches, which is empty if `pattern` has none.
-std::optional<std::string> match_path(std::string_view pattern, std::string_view path) {
-  const size_t start = std::min(pattern.find('*'), pattern.size());
-  if (!path.starts_with(pattern.substr(0, start))) {
-    return std::nullopt;
-  }
-  pattern.remove_prefix(start);
-  path.remove_prefix(start);
-  const std::string name(pattern.empty() ? "" : path.substr(0, path.find('/')));
-  const bool is_match = path.substr(name.size()) == pattern.substr(pattern.empty() ? 0 : 1);
-  return is_match ? std::optional(name) : std::nullopt;
-}
-
-StatusOr<Json> dispatch_request(RequestContext& context) {
-  const Request& request = context.get_request();
-  for (const std::span<const Route> routes : {get_array_routes(), get_upgrade_routes()}) {
-    for (const Route& route : routes) {
-      const std::optional<std::string> name = match_path(route.path_pattern, request.path);
-      if (name && route.method == request.method) {
-        return route.handle(context, *name);
-      }
-    }
-  }
-  return make_error(StatusCode::kNotFound, "no route for {} {}", request.method, request.path);
-}
-
 Response build_response(int http_status, const Json& document) {
   return {.http_status = http_status,
-          .json_body = document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"};
+          .body = document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"};
 }
 
 Response build_error_response(const Status& error) {
@@ -66,6 +40,19 @@ Response build_error_response(const Status& error) {
     response.headers["WWW-Authenticate"] = "Bearer";
   }
   return response;
+}
+
+StatusOr<Response> dispatch_request(RequestContext& context,
+                                    const std::optional<RouteMatch>& match) {
+  if (!match) {
+    const Request& request = context.get_request();
+    return make_error(StatusCode::kNotFound, "no route for {} {}", request.method, request.path);
+  }
+  if (match->route->handle_raw != nullptr) {
+    return match->route->handle_raw(context, match->name);
+  }
+  ASSIGN_OR_RETURN(const Json document, match->route->handle(context, match->name));
+  return build_response(200, document);
 }
 
 class RunningServer final : public Server {
@@ -84,7 +71,8 @@ class RunningServer final : public Server {
     ASSIGN_OR_RETURN(TlsContext context,
                      create_tls_context(access.certificate_pem(), access.private_key_pem()));
     const auto on_request = [this](const Request& request) { return handle_request(request); };
-    ASSIGN_OR_RETURN(https_server_, HttpsServer::start(endpoint, std::move(context), on_request));
+    ASSIGN_OR_RETURN(https_server_,
+                     HttpsServer::start(endpoint, [context] { return context; }, on_request));
     return {};
   }
 
@@ -92,17 +80,18 @@ class RunningServer final : public Server {
 
  private:
   Response handle_request(const Request& request) {
-    if (const Status status = authenticate_request(request, token_hash_); !status.ok()) {
+    const std::optional<RouteMatch> match = find_route(request);
+    if (const Status status = authenticate_request(request, token_hash_);
+        !status.ok() && !(match && match->route->is_public)) {
       return build_error_response(status);
     }
     RequestContext context(request, services_);
-    const StatusOr<Json> result = dispatch_request(context);
+    StatusOr<Response> result = dispatch_request(context, match);
     if (result.ok() && request.method != "GET") {
       log_info("management request from {}: {} {}", to_string(request.peer), request.method,
                request.path);
     }
-    Response response =
-        result.ok() ? build_response(200, *result) : build_error_response(result.status());
+    Response response = result.ok() ? *std::move(result) : build_error_response(result.status());
     if (const std::optional<uint64_t> generation = context.get_current_generation()) {
       response.headers[generation_header] = std::to_string(*generation);
     }

@@ -11,6 +11,10 @@
 namespace dyad::api {
 namespace {
 
+constexpr Duration max_stall_duration = 200ms;
+constexpr Duration stall_allowance_per_byte = 1us;
+constexpr Duration stall_check_interval = 20ms;
+
 std::unique_ptr<BIO, decltype(&BIO_free)> open_text(const std::string& text) {
   return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free};
 }
@@ -51,10 +55,10 @@ bool wait_for_events(int descriptor, int16_t events, int stop_descriptor, TimePo
 }
 
 TlsConnection::TlsConnection(SSL_CTX& context, std::unique_ptr<TcpSocket> socket,
-                             int stop_descriptor, TimePoint deadline)
+                             const ServerSignals& signals, TimePoint deadline)
     : socket_(std::move(socket)),
       ssl_(SSL_new(&context), SSL_free),
-      stop_descriptor_(stop_descriptor),
+      signals_(signals),
       deadline_(deadline) {
   if (ssl_ && SSL_set_fd(ssl_.get(), socket_->descriptor.get()) == 1) {
     SSL_set_accept_state(ssl_.get());
@@ -79,7 +83,9 @@ ssize_t TlsConnection::transfer_bytes(absl::FunctionRef<int(size_t&)> operation)
     size_t byte_count = 0;
     const int error = SSL_get_error(ssl_.get(), operation(byte_count));
     if (error == SSL_ERROR_NONE) {
-      return static_cast<ssize_t>(byte_count);
+      const auto result = static_cast<ssize_t>(byte_count);
+      stall_duration_ -= std::min(stall_duration_, result * stall_allowance_per_byte);
+      return result;
     }
     const bool can_retry = (error == SSL_ERROR_WANT_READ && wait_for_socket(POLLIN)) ||
                            (error == SSL_ERROR_WANT_WRITE && wait_for_socket(POLLOUT));
@@ -90,8 +96,20 @@ ssize_t TlsConnection::transfer_bytes(absl::FunctionRef<int(size_t&)> operation)
   return -1;
 }
 
-bool TlsConnection::wait_for_socket(int16_t events) const {
-  return wait_for_events(socket_->descriptor.get(), events, stop_descriptor_, deadline_);
+bool TlsConnection::wait_for_socket(int16_t events) {
+  while (stall_duration_ < max_stall_duration || signals_.idle_thread_count > 0) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    const TimePoint check_time = std::min(deadline_, start_time + stall_check_interval);
+    const bool is_ready =
+        wait_for_events(socket_->descriptor.get(), events, signals_.stop_event.get(), check_time);
+    const TimePoint end_time = std::min(check_time, std::chrono::steady_clock::now());
+    stall_duration_ += end_time - start_time;
+    const bool should_wait_again = !is_ready && end_time == check_time && check_time < deadline_;
+    if (!should_wait_again) {
+      return is_ready;
+    }
+  }
+  return false;
 }
 
 void TlsConnection::close_gracefully() {

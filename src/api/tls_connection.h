@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <openssl/types.h>
 
+#include <atomic>
 #include <memory>
 
 #include "base/time.h"
@@ -10,7 +11,7 @@
 
 namespace dyad::api {
 
-using TlsContext = std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)>;
+using TlsContext = std::shared_ptr<SSL_CTX>;
 
 StatusOr<TlsContext> create_tls_context(const std::string& certificate_pem,
                                         const std::string& private_key_pem);
@@ -18,10 +19,17 @@ StatusOr<TlsContext> create_tls_context(const std::string& certificate_pem,
 // Waits for poll(2) `events`. Returns false at `deadline`, or if `stop_descriptor` is readable.
 bool wait_for_events(int descriptor, int16_t events, int stop_descriptor, TimePoint deadline);
 
-// The server's end of one TLS connection. Its calls block, and fail as wait_for_events does.
+// What a server tells its connections.
+struct ServerSignals {
+  FileDescriptor stop_event;  // Becomes readable when the server stops.
+  std::atomic<int> idle_thread_count = 0;
+};
+
+// The server's end of one TLS connection. Its calls block, and fail as wait_for_events does. They
+// also fail if the client has stalled while the server has no idle thread.
 class TlsConnection {
  public:
-  TlsConnection(SSL_CTX& context, std::unique_ptr<TcpSocket> socket, int stop_descriptor,
+  TlsConnection(SSL_CTX& context, std::unique_ptr<TcpSocket> socket, const ServerSignals& signals,
                 TimePoint deadline);
 
   const TcpSocket& get_socket() const { return *socket_; }
@@ -38,12 +46,14 @@ class TlsConnection {
 
  private:
   ssize_t transfer_bytes(absl::FunctionRef<int(size_t& byte_count)> operation);
-  bool wait_for_socket(int16_t events) const;
+  bool wait_for_socket(int16_t events);
 
   std::unique_ptr<TcpSocket> socket_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;  // Null after a failure.
-  int stop_descriptor_;
+  const ServerSignals& signals_;
   TimePoint deadline_;
+  // The time spent waiting for the client, less an allowance for the bytes transferred.
+  Duration stall_duration_{};
 };
 
 }  // namespace dyad::api

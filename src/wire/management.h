@@ -31,10 +31,11 @@ struct ErrorKind {
 };
 
 // The first entry stands for every code that is not listed.
-constexpr std::array<ErrorKind, 9> error_kinds{{
+constexpr std::array<ErrorKind, 10> error_kinds{{
     {StatusCode::kInternal, "internal", 500},
     {StatusCode::kInvalidArgument, "invalid_argument", 400},
     {StatusCode::kUnauthenticated, "unauthenticated", 401},
+    {StatusCode::kPermissionDenied, "permission_denied", 403},
     {StatusCode::kNotFound, "not_found", 404},
     {StatusCode::kAlreadyExists, "already_exists", 409},
     {StatusCode::kFailedPrecondition, "failed_precondition", 409},
