@@ -25,6 +25,8 @@ struct VolumeView {
   RedundancyState state = RedundancyState::offline;
   // For an offline volume that this controller may not own: the caches that can serve it.
   std::vector<CacheId> required_cache_ids;
+  // An upper bound of the number of records that only those caches hold, if the drives give one.
+  std::optional<uint64_t> required_record_count;
 };
 
 struct ControllerView {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/array_secret.h"
 #include "cache/cache_file.h"
 #include "control/control_plane.h"
 #include "io/cache_medium.h"
@@ -23,7 +24,7 @@ struct ShardOptions;
 struct ControllerOptions {
   Slot slot = Slot::a;
   Endpoint enclosure_endpoint;
-  std::string secret;
+  ArraySecret secret;
   // A partner that is silent for this long is taken over.
   Duration failure_timeout = 200ms;
   // The largest read or write. Cache reserves and link windows scale with it.

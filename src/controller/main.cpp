@@ -9,6 +9,7 @@
 #include "base/process_setup.h"
 #include "base/version.h"
 #include "config/node_config.h"
+#include "config/secret_watcher.h"
 #include "control/exit_codes.h"
 #include "controller/controller.h"
 #include "image/image.h"
@@ -46,11 +47,12 @@ ControllerOptions make_options(const ControllerConfig& config) {
 Status run_controller(const std::string& config_path) {
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
   ControllerOptions options = make_options(config);
-  ASSIGN_OR_RETURN(options.secret, read_secret_file(config.secret_file));
+  ASSIGN_OR_RETURN(options.secret, load_array_secret(config.secret_file));
   ASSIGN_OR_RETURN(const FileDescriptor signals, open_signal_descriptor({SIGTERM, SIGINT}));
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   RETURN_IF_ERROR(start_exit_guard());
+  const std::jthread secret_watcher = watch_array_secret(config.secret_file, options.secret);
 
   ASSIGN_OR_RETURN(const auto control_loop, create_event_loop(config.io_backend));
   ASSIGN_OR_RETURN(

@@ -5,6 +5,7 @@
 #include "base/process_setup.h"
 #include "base/version.h"
 #include "config/node_config.h"
+#include "config/secret_watcher.h"
 #include "enclosure/drive_directory.h"
 #include "enclosure/server.h"
 #include "enclosure/write_audit_file.h"
@@ -28,7 +29,8 @@ Status run_enclosure(const std::string& config_path) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(config_path));
-  ASSIGN_OR_RETURN(const std::string secret, read_secret_file(config.secret_file));
+  ASSIGN_OR_RETURN(const ArraySecret secret, load_array_secret(config.secret_file));
+  const std::jthread secret_watcher = watch_array_secret(config.secret_file, secret);
   ASSIGN_OR_RETURN(const auto control_loop,
                    EventLoopGroup::create("control", 1, config.io_backend));
   ASSIGN_OR_RETURN(

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/array_secret.h"
 #include "enclosure/storage.h"
 #include "enclosure/write_audit.h"
 #include "io/reactor.h"
@@ -13,7 +14,7 @@ namespace dyad::enclosure {
 // The objects pointed to outlive the server.
 struct ServerOptions {
   Endpoint listen_endpoint;
-  std::string secret;
+  ArraySecret secret;
   uint64_t write_bytes_per_second = 0;  // 0 means no cap.
 
   // Accepts connections, and serves heartbeats and the reservation table.

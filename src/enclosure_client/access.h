@@ -1,7 +1,6 @@
 #pragma once
 
-#include <string>
-
+#include "base/array_secret.h"
 #include "base/ids.h"
 #include "io/endpoint.h"
 
@@ -12,7 +11,7 @@ namespace dyad {
 // of the one that it replaces (same slot, kind and index) have finished or been aborted.
 struct EnclosureAccess {
   Endpoint endpoint;
-  std::string secret;
+  ArraySecret secret;
   Slot slot = Slot::a;
   // 0 identifies an administrative tool, whose connection replaces no other.
   BootId boot_id = 0;

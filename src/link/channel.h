@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/array_secret.h"
 #include "base/ids.h"
 #include "io/lifetime.h"
 #include "io/reactor.h"
@@ -27,7 +28,7 @@ struct LinkIdentity {
 
 struct ChannelOptions {
   LinkService service = LinkService::enclosure;
-  std::string secret;
+  ArraySecret secret;
   VersionRange versions;
   LinkIdentity identity;
   uint32_t max_body_bytes = 0;

@@ -30,6 +30,7 @@ Handshake::Handshake(Reactor& reactor, Stream& stream, const ChannelOptions& opt
                      bool is_connector)
     : stream_(stream),
       secret_(options.secret),
+      keys_(secret_.get_values()),
       is_connector_(is_connector),
       own_hello_{.magic = hello_magic,
                  .boot_id = options.identity.boot_id,
@@ -39,6 +40,7 @@ Handshake::Handshake(Reactor& reactor, Stream& stream, const ChannelOptions& opt
                  .versions = options.versions,
                  .service = options.service,
                  .slot_index = static_cast<uint8_t>(options.identity.slot)} {
+  keys_.resize(is_connector ? 1 : keys_.size());
   reactor.fill_random(own_hello_.nonce);
   stream_.write(view_struct(own_hello_));
 }
@@ -54,7 +56,7 @@ StatusOr<bool> Handshake::receive(Bytes& input) {
       return false;
     }
     if (is_connector_) {
-      stream_.write(view_struct(compute_proof(is_connector_)));
+      stream_.write(view_struct(compute_proof(keys_.front(), is_connector_)));
     }
   }
 
@@ -62,14 +64,7 @@ StatusOr<bool> Handshake::receive(Bytes& input) {
   if (!peer_proof) {
     return false;
   }
-  const bool is_authentic =
-      CRYPTO_memcmp(peer_proof->data(), compute_proof(!is_connector_).data(), sizeof(Proof)) == 0;
-  if (!is_connector_) {
-    stream_.write(view_struct(is_authentic ? compute_proof(is_connector_) : Proof()));
-  }
-  if (!is_authentic) {
-    return make_error(StatusCode::kUnauthenticated, "the peer has a different array secret");
-  }
+  RETURN_IF_ERROR(verify_proof(*peer_proof));
   RETURN_IF_ERROR(validate_peer_hello());
   return true;
 }
@@ -86,12 +81,28 @@ uint16_t Handshake::get_version() const {
   return std::min(own_hello_.versions.max, peer_hello_->versions.max);
 }
 
-Handshake::Proof Handshake::compute_proof(bool is_for_connector) const {
+Status Handshake::verify_proof(const Proof& peer_proof) {
+  const auto key = std::ranges::find_if(keys_, [&](const std::string& candidate) {
+    const Proof expected_proof = compute_proof(candidate, !is_connector_);
+    return CRYPTO_memcmp(peer_proof.data(), expected_proof.data(), sizeof(Proof)) == 0;
+  });
+  const bool is_authentic = key != keys_.end();
+  if (!is_connector_) {
+    stream_.write(view_struct(is_authentic ? compute_proof(*key, is_connector_) : Proof()));
+  } else if (!is_authentic) {
+    secret_.demote_value(keys_.front());
+  }
+  return is_authentic
+             ? Status()
+             : make_error(StatusCode::kUnauthenticated, "the peer has a different array secret");
+}
+
+Handshake::Proof Handshake::compute_proof(const std::string& key, bool is_for_connector) const {
   std::string transcript = is_for_connector ? "C" : "A";
   transcript += view_text(view_struct(is_connector_ ? own_hello_ : *peer_hello_));
   transcript += view_text(view_struct(is_connector_ ? *peer_hello_ : own_hello_));
   Proof proof;
-  CHECK(HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()),
+  CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
              reinterpret_cast<const uint8_t*>(transcript.data()), transcript.size(), proof.data(),
              nullptr) != nullptr);
   return proof;

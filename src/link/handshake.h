@@ -41,11 +41,13 @@ class Handshake {
   };
   static_assert(sizeof(Hello) == 80);
 
-  Proof compute_proof(bool is_for_connector) const;
+  Proof compute_proof(const std::string& key, bool is_for_connector) const;
+  Status verify_proof(const Proof& peer_proof);
   Status validate_peer_hello() const;
 
   Stream& stream_;
-  std::string secret_;
+  ArraySecret secret_;
+  std::vector<std::string> keys_;  // The values of the secret that the peer may prove.
   bool is_connector_;
   Hello own_hello_;
   std::optional<Hello> peer_hello_;

@@ -1,15 +1,15 @@
 #pragma once
 
 #include <functional>
-#include <string>
 
+#include "base/array_secret.h"
 #include "base/time.h"
 #include "upgrade/format_converter.h"
 
 namespace dyad::upgrade {
 
 struct AgentOptions {
-  std::string secret;
+  ArraySecret secret;
   const FormatConverter* format_converter = &get_firmware_converter();
   // After an upgrade, a failure of the new image rolls it back for this long, or until activation.
   Duration trial_duration = 30min;

@@ -19,7 +19,7 @@ enum ImageMessageType : uint16_t {
 constexpr uint32_t image_chunk_bytes = 64 * kib;
 constexpr uint32_t image_window_chunks = 4;
 
-inline ChannelOptions make_image_channel_options(Slot local_slot, const std::string& secret) {
+inline ChannelOptions make_image_channel_options(Slot local_slot, const ArraySecret& secret) {
   return {.service = LinkService::image,
           .secret = secret,
           .versions = {.min = 1, .max = 1},

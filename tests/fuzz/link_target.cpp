@@ -34,7 +34,9 @@ bool fuzz_link(Input& input) {
   const ChannelOptions server_options = make_channel_options(LinkService::mirror);
   ChannelOptions options = server_options;
   options.service = input.mutate_number(options.service);
-  options.secret[0] = input.mutate_number(options.secret[0]);
+  std::string secret = array_secret;
+  secret[0] = input.mutate_number(secret[0]);
+  options.secret = secret;
   options.versions = input.mutate_struct(options.versions);
   options.identity.slot = input.mutate_number(Slot::b);
 
@@ -69,7 +71,7 @@ bool fuzz_link(Input& input) {
   CHECK(input.get_mutation_count() > 0 || (server.is_open && server.received == sent));
   CHECK(!client.is_open || downstream.is_handshake_intact());
   if (server.channel != nullptr) {
-    CHECK(upstream.is_handshake_intact() && options.secret == server_options.secret);
+    CHECK(upstream.is_handshake_intact() && secret == array_secret);
     CHECK(options.service == server_options.service && options.identity.slot <= Slot::b);
     CHECK(options.versions.contains(server.channel->get_version()));
   }
