@@ -1,12 +1,9 @@
 """The commands that operate an array, and its management API, on real processes."""
 
-import http.client
 import json
-import ssl
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 
+from api_harness import send_request
 from lab_harness import CURRENT_IMAGE, DYAD, run_program
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
@@ -29,19 +26,6 @@ def list_volume_names(lab):
 
 def get_firmware_versions(lab):
     return [controller["firmware"] for controller in lab.get_status()["controllers"]]
-
-
-def send_request(lab, slot, method, path, body=None, headers=None):
-    """Returns the HTTP status and document, from a client that checks the certificate's names."""
-    profile = tomllib.loads((lab.directory / "profile.toml").read_text())
-    context = ssl.create_default_context(cafile=lab.directory / profile["certificate_file"])
-    token = (lab.directory / profile["token_file"]).read_text().strip()
-    address = profile["controller"][slot]["management_address"]
-    headers = {"Authorization": f"Bearer {token}"} | (headers or {})
-    with closing(http.client.HTTPSConnection(address, context=context, timeout=60)) as connection:
-        connection.request(method, path, body and json.dumps(body), headers)
-        response = connection.getresponse()
-        return response.status, json.load(response)
 
 
 def test_new_volume_keeps_its_data_through_a_resize_and_a_move(lab):

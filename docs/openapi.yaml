@@ -1,0 +1,408 @@
+# tests/system/test_openapi.py sends each operation's example to a lab array, in this file's order
+# with deletions last. It expects HTTP status 200, or the operation's x-example-status.
+openapi: 3.1.0
+info:
+  title: Dyad management API
+  version: "1"
+  description: Both controllers serve this API. api.md describes retries, and limits.md the limits.
+security:
+  - token: []
+
+paths:
+  /v1/routes:
+    get:
+      summary: List the routes of this firmware
+      responses:
+        "200":
+          description: In a path, * stands for one segment.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  routes:
+                    type: array
+                    items: {type: object, properties: {method: {type: string}, path: {type: string}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/ping:
+    get:
+      summary: Get the array's state
+      responses:
+        "200":
+          description: The state as this controller sees it.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  reported_by: &slot {$ref: "#/components/schemas/Slot"}
+                  state: &state {$ref: "#/components/schemas/State"}
+        default: *error
+  /v1/status:
+    get:
+      summary: Get the status
+      responses:
+        "200":
+          description: The array as this controller sees it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: *error
+
+  /v1/volumes:
+    get:
+      summary: List the volumes
+      responses:
+        "200":
+          description: All volumes.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  volumes: &volumes {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        default: *error
+    post:
+      summary: Create a volume that reads as zeros
+      parameters: [&key {$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, size_bytes]
+              properties:
+                name: {type: string}
+                size_bytes: {type: integer}
+                block_bytes: {enum: [512, 4096], default: 4096}
+                owner: *slot
+            example: {name: ledger, size_bytes: 1048576, block_bytes: 512, owner: a}
+      responses: &volume_responses
+        "200":
+          description: The volume. A change has taken effect once `served` is true.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Volume"}}}
+        default: *error
+  /v1/volumes/{volume}:
+    parameters: [&volume {$ref: "#/components/parameters/Volume"}]
+    get:
+      summary: Get a volume
+      responses: *volume_responses
+    delete:
+      summary: Delete a volume and its data
+      parameters:
+        - *key
+        - {name: force, in: query, schema: {type: boolean}, example: true}
+      responses: &deletion_responses
+        "200":
+          description: The object no longer exists.
+          content:
+            application/json:
+              schema: {type: object, properties: {name: {type: string}, deleted: {const: true}}}
+        default: *error
+  /v1/volumes/{volume}/resize:
+    post:
+      summary: Grow a volume
+      parameters: [*volume, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [size_bytes], properties: {size_bytes: {type: integer}}}
+            example: {size_bytes: 2097152}
+      responses: *volume_responses
+  /v1/volumes/{volume}/move:
+    post:
+      summary: Change a volume's preferred owner
+      parameters: [*volume, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [owner], properties: {owner: *slot}}
+            example: {owner: b}
+      responses: *volume_responses
+
+  /v1/hosts:
+    get:
+      summary: List the hosts
+      responses:
+        "200":
+          description: All hosts.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  hosts: &hosts {type: array, items: {$ref: "#/components/schemas/Host"}}
+        default: *error
+    post:
+      summary: Add a host, which needs an NQN, an IQN or both
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+                nqn: {type: string}
+                iqn: {type: string}
+                volumes: &strings {type: array, items: {type: string}}
+                all_volumes: {type: boolean}
+            example: {name: db1, nqn: "nqn.2025-01.com.example:db1"}
+      responses: &host_responses
+        "200":
+          description: The host.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}
+        default: *error
+  /v1/hosts/{host}:
+    parameters: [&host {$ref: "#/components/parameters/Host"}]
+    get:
+      summary: Get a host
+      responses: *host_responses
+    delete:
+      summary: Remove a host and end its access
+      parameters: [*key]
+      responses: *deletion_responses
+  /v1/hosts/{host}/map:
+    post:
+      summary: Give a host access to volumes
+      parameters: [*host, *key]
+      requestBody: &volume_selection
+        content:
+          application/json:
+            schema: {type: object, properties: {volumes: *strings, all_volumes: {type: boolean}}}
+            example: {volumes: [ledger]}
+      responses: *host_responses
+  /v1/hosts/{host}/unmap:
+    post:
+      summary: End a host's access to volumes
+      parameters: [*host, *key]
+      requestBody: *volume_selection
+      responses: *host_responses
+
+  /v1/upgrade:
+    get:
+      summary: Get the progress of an upgrade, a rollback or an activation
+      responses: &upgrade_responses
+        "200":
+          description: The operation has ended once `in_progress` is false.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: *error
+  /v1/upgrade/check:
+    post:
+      summary: Stage an image, and list what would prevent an upgrade to it
+      parameters: [&only_controller {name: controller, in: query, schema: *slot}]
+      requestBody: &image_body {required: true, content: {application/octet-stream: {}}}
+      x-example-status: 400
+      responses:
+        "200":
+          description: The image is valid and staged.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  ready: {type: boolean}
+                  image: &image {$ref: "#/components/schemas/Image"}
+                  obstacles: &obstacles {$ref: "#/components/schemas/Obstacles"}
+        default: *error
+  /v1/upgrade/start:
+    post:
+      summary: Stage an image and start a rolling upgrade
+      parameters: [*only_controller, {name: pause_at, in: query, schema: {type: string}}, *key]
+      requestBody: *image_body
+      x-example-status: 400
+      responses: *upgrade_responses
+  /v1/upgrade/rollback:
+    post:
+      summary: Return to the previous firmware
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {controller: *slot, pause_at: {type: string}}}
+      x-example-status: 409
+      responses: *upgrade_responses
+  /v1/upgrade/pause:
+    post:
+      summary: Pause before the next step
+      parameters: [*key]
+      x-example-status: 409
+      responses: *upgrade_responses
+  /v1/upgrade/resume:
+    post:
+      summary: Continue after a pause
+      parameters: [*key]
+      x-example-status: 409
+      responses: *upgrade_responses
+  /v1/upgrade/activate:
+    post:
+      summary: Start to use the new firmware's formats
+      parameters: [*key]
+      responses: *upgrade_responses
+
+  /v1/controllers/{controller}:
+    get:
+      summary: Get a controller
+      parameters: [&controller {$ref: "#/components/parameters/Controller"}]
+      responses: &controller_responses
+        "200":
+          description: The controller. A drain is complete once `safe_to_remove` is true.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controller"}}}
+        default: *error
+  /v1/controllers/{controller}/drain:
+    post:
+      summary: Hand over a controller's volumes, and let its partner run solo
+      parameters: [*controller, *key]
+      responses: *controller_responses
+  /v1/controllers/{controller}/rejoin:
+    post:
+      summary: End a controller's drain
+      parameters: [*controller, *key]
+      responses: *controller_responses
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    Volume: {name: volume, in: path, required: true, schema: {type: string}, example: ledger}
+    Host: {name: host, in: path, required: true, schema: {type: string}, example: db1}
+    Controller: {name: controller, in: path, required: true, schema: *slot, example: b}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A random value. A retry with the same key and contents is not applied again.
+      schema: {type: string}
+
+  responses:
+    Error:
+      description: After `unavailable` or `outcome_unknown`, retry on either controller.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              error:
+                type: object
+                properties:
+                  code:
+                    enum: [invalid_argument, unauthenticated, permission_denied, not_found,
+                           already_exists, failed_precondition, resource_exhausted, internal,
+                           unavailable, outcome_unknown]
+                  message: {type: string}
+
+  # A reply has every member of its schema, except those marked x-optional.
+  schemas:
+    Slot: {enum: [a, b]}
+    State: {enum: [redundant, resyncing, solo, offline]}
+    Status:
+      type: object
+      properties:
+        state: *state
+        cause: {type: string}
+        remedy: {type: string}
+        name: {type: string}
+        nqn: {type: string}
+        iqn: {type: string}
+        reported_by: *slot
+        generation: {type: integer}
+        balanced: {type: boolean, description: Every volume is on its preferred owner.}
+        enclosure_reachable: {type: boolean}
+        mirror_connected: {type: boolean}
+        mirror_protocol: {type: integer}
+        format_level: {type: integer}
+        takeover_count: {type: integer}
+        cache_bytes: {type: integer}
+        dirty_bytes: {type: integer}
+        single_copy_bytes: {type: integer}
+        capacity_bytes: {type: integer}
+        allocated_bytes: {type: integer}
+        controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
+        volumes: *volumes
+        hosts: *hosts
+        upgrade: {$ref: "#/components/schemas/Upgrade"}
+    Controller:
+      type: object
+      properties:
+        slot: *slot
+        online: {type: boolean}
+        serving: {type: boolean}
+        drained: {type: boolean}
+        safe_to_remove: {type: boolean}
+        firmware: {type: string}
+        image_id: {type: string}
+        boot_id: {type: string}
+        management_address: {type: string}
+        nvme_portals: *strings
+        iscsi_portals: *strings
+        volume_count: {type: integer}
+        host_path_count: {type: integer}
+        dirty_bytes: {type: integer}
+        single_copy_bytes: {type: integer}
+        unjournaled_bytes: {type: integer}
+        read_count: &since_boot {type: integer, description: Since the controller's boot.}
+        write_count: *since_boot
+        resync_sent_bytes: *since_boot
+    Volume:
+      type: object
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        nsid: {type: integer}
+        lun: {type: integer}
+        uuid: {type: string}
+        size_bytes: {type: integer}
+        block_bytes: {enum: [512, 4096]}
+        owner: &optional_slot {enum: [a, b, null]}
+        preferred_owner: *slot
+        epoch: {type: integer}
+        state: *state
+        served: {type: boolean}
+        required_cache_ids: *strings
+    Host:
+      type: object
+      properties:
+        name: {type: string}
+        nqn: {type: string}
+        iqn: {type: string}
+        all_volumes: {type: boolean}
+        volume_count: {type: integer}
+        paths:
+          type: array
+          items:
+            type: object
+            properties:
+              controller: *slot
+              portal: {type: string}
+        volumes: {type: array, items: {type: string}, x-optional: true, description: Not in the status.}
+    Upgrade:
+      type: object
+      properties:
+        phase: {type: string}
+        in_progress: {type: boolean}
+        paused: {type: boolean}
+        step: {type: string}
+        controller: *optional_slot
+        obstacles: *obstacles
+        failure: {type: string}
+        source: *image
+        target: *image
+        running: {type: object, properties: {a: *image, b: *image}}
+        on_trial: {type: boolean}
+        format_level: {type: integer}
+        steps: *strings
+        image: {$ref: "#/components/schemas/Image", x-optional: true, description: Only from start.}
+    Image:
+      type: [object, "null"]
+      properties:
+        id: {type: string}
+        version: {type: string}
+        min_format_level: {type: integer}
+        max_format_level: {type: integer}
+        min_mirror_protocol: {type: integer}
+        max_mirror_protocol: {type: integer}
+        substitute: {type: boolean}
+    Obstacles:
+      type: array
+      items:
+        type: object
+        properties: {code: {type: string}, cause: {type: string}, remedy: {type: string}}
