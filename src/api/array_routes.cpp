@@ -129,6 +129,33 @@ StatusOr<Json> handle_mapping_change(RequestContext& context, const std::string&
   return handle_get_host(context, name);
 }
 
+StatusOr<Json> handle_set_iqn(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"iqn"}));
+  ASSIGN_OR_RETURN(const std::string iqn, fields.get_value<std::string>("iqn"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_host_iqn(config, name, iqn);
+  }));
+  return handle_get_host(context, name);
+}
+
+StatusOr<ChapSpec> get_chap_spec(const RequestFields& fields, const std::string& prefix) {
+  ChapSpec spec;
+  ASSIGN_OR_RETURN(spec.user, fields.get_value<std::string>(prefix + "user", ""));
+  ASSIGN_OR_RETURN(spec.secret, fields.get_value<std::string>(prefix + "secret", ""));
+  return spec;
+}
+
+StatusOr<Json> handle_set_chap(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"user", "secret", "mutual_user", "mutual_secret"}));
+  ASSIGN_OR_RETURN(const ChapSpec chap, get_chap_spec(fields, ""));
+  ASSIGN_OR_RETURN(const ChapSpec mutual_chap, get_chap_spec(fields, "mutual_"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_host_chap(config, name, chap, mutual_chap);
+  }));
+  return handle_get_host(context, name);
+}
+
 StatusOr<Json> handle_remove_host(RequestContext& context, const std::string& name) {
   RETURN_IF_ERROR(context.read_fields({}).status());
   RETURN_IF_ERROR(context.update_config(
@@ -140,6 +167,27 @@ StatusOr<Json> handle_get_controller(RequestContext& context, const std::string&
   ASSIGN_OR_RETURN(const Slot slot, parse_slot(name));
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
   return describe_controller(view, slot);
+}
+
+StatusOr<Json> handle_set_iscsi_portals(RequestContext& context, const std::string& name) {
+  using Addresses = std::vector<std::string>;
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"listen", "advertised"}));
+  ASSIGN_OR_RETURN(const Slot slot, parse_slot(name));
+  ASSIGN_OR_RETURN(const Addresses listen, fields.get_value<Addresses>("listen"));
+  ASSIGN_OR_RETURN(const Addresses advertised, fields.get_value<Addresses>("advertised", listen));
+  if (advertised.size() != listen.size()) {
+    return make_input_error("{} portals have {} advertised addresses", listen.size(),
+                            advertised.size());
+  }
+  std::vector<PortSpec> ports(listen.size());
+  for (size_t index = 0; index < ports.size(); ++index) {
+    ASSIGN_OR_RETURN(ports[index].listen, parse_endpoint(listen[index]));
+    ASSIGN_OR_RETURN(ports[index].advertised, parse_endpoint(advertised[index]));
+  }
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_iscsi_ports(config, slot, ports);
+  }));
+  return handle_get_controller(context, name);
 }
 
 StatusOr<Json> handle_drain_controller(RequestContext& context, const std::string& name) {
@@ -175,9 +223,12 @@ constexpr auto routes = std::to_array<Route>({
     {"POST", "/v1/hosts", handle_add_host},
     {"GET", "/v1/hosts/*", handle_get_host},
     {"DELETE", "/v1/hosts/*", handle_remove_host},
+    {"POST", "/v1/hosts/*/iqn", handle_set_iqn},
+    {"POST", "/v1/hosts/*/chap", handle_set_chap},
     {"POST", "/v1/hosts/*/map", handle_mapping_change<map_volumes>},
     {"POST", "/v1/hosts/*/unmap", handle_mapping_change<unmap_volumes>},
     {"GET", "/v1/controllers/*", handle_get_controller},
+    {"POST", "/v1/controllers/*/iscsi-portals", handle_set_iscsi_portals},
     {"POST", "/v1/controllers/*/drain", handle_drain_controller},
     {"POST", "/v1/controllers/*/rejoin", handle_rejoin_controller},
 });

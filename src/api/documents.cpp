@@ -23,14 +23,25 @@ const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot) 
   return controller.online ? controller.report : wire::ControllerReport::default_instance();
 }
 
+Json describe_portals(const google::protobuf::RepeatedPtrField<wire::PortConfig>& ports) {
+  Json portals = Json::array();
+  for (const wire::PortConfig& port : ports) {
+    portals.push_back(port.advertised_address());
+  }
+  return portals;
+}
+
 Json describe_host_paths(const ArrayView& view, HostId host_id) {
   Json paths = Json::array();
   for (const Slot slot : all_slots) {
-    const auto& ports = get_slot_config(*view.config, slot).nvme_ports();
+    const wire::SlotConfig& config = get_slot_config(*view.config, slot);
     for (const wire::HostPath& path : get_live_report(view, slot).host_paths()) {
+      const auto& ports = path.is_iscsi() ? config.iscsi_ports() : config.nvme_ports();
       if (path.host_id() == host_id && std::cmp_less(path.port_index(), ports.size())) {
         const wire::PortConfig& port = ports[static_cast<int>(path.port_index())];
-        paths.push_back({{"controller", to_string(slot)}, {"portal", port.advertised_address()}});
+        paths.push_back({{"controller", to_string(slot)},
+                         {"protocol", path.is_iscsi() ? "iscsi" : "nvme"},
+                         {"portal", port.advertised_address()}});
       }
     }
   }
@@ -41,6 +52,8 @@ Json summarize_host(const ArrayView& view, const wire::HostConfig& host) {
   return {{"name", host.name()},
           {"nqn", host.nqn()},
           {"iqn", host.iqn()},
+          {"chap_user", host.chap().user()},
+          {"mutual_chap_user", host.mutual_chap().user()},
           {"all_volumes", host.maps_all_volumes()},
           {"volume_count",
            host.maps_all_volumes() ? view.config->volumes_size() : host.volume_ids_size()},
@@ -100,10 +113,6 @@ Json describe_controller(const ArrayView& view, Slot slot) {
   const wire::SlotConfig& config = get_slot_config(*view.config, slot);
   const ControllerView& controller = view.controllers[to_index(slot)];
   const wire::ControllerReport& report = get_live_report(view, slot);
-  Json nvme_portals = Json::array();
-  for (const wire::PortConfig& port : config.nvme_ports()) {
-    nvme_portals.push_back(port.advertised_address());
-  }
   const auto is_owned = [&](const wire::VolumeConfig& volume) {
     return get_volume_view(view, volume.id()).owner == slot;
   };
@@ -116,8 +125,8 @@ Json describe_controller(const ArrayView& view, Slot slot) {
           {"image_id", controller.report.firmware().image_id()},
           {"boot_id", format_id(controller.report.boot_id())},
           {"management_address", config.management_port().advertised_address()},
-          {"nvme_portals", std::move(nvme_portals)},
-          {"iscsi_portals", Json::array()},
+          {"nvme_portals", describe_portals(config.nvme_ports())},
+          {"iscsi_portals", describe_portals(config.iscsi_ports())},
           {"volume_count", std::ranges::count_if(view.config->volumes(), is_owned)},
           {"host_path_count", report.host_path_count()},
           {"dirty_bytes", report.dirty_bytes()},

@@ -57,17 +57,40 @@ void set_controller_action(const Command& command,
   });
 }
 
+void add_iscsi_portals_command(const Command& parent) {
+  const Command command = parent.add_subcommand("set-iscsi-portals", "Replace its iSCSI portals");
+  const std::string& slot_name = command.add_argument("CONTROLLER", "a or b");
+  const auto& listen = command.add_list("ADDRESS", "Each portal, such as 192.0.2.10:3260");
+  const auto& advertised =
+      command.add_list("--advertise", "Each portal's address for hosts, if it differs; repeatable");
+  const bool& has_none = command.add_flag("--none", "Remove all its iSCSI portals");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const Slot slot, parse_slot(slot_name));
+    if (listen.empty() != has_none) {
+      return make_input_error("expected either addresses or --none");
+    }
+    const Json body{{"listen", listen}, {"advertised", advertised.empty() ? listen : advertised}};
+    return session.print_result(
+        session.post_change(get_controller_path(slot) + "/iscsi-portals", body),
+        [&](const Json& controller) {
+          return fmt::format("iSCSI portals of controller {}: {}\n", to_string(slot),
+                             format_member(controller, "iscsi_portals"));
+        });
+  });
+}
+
 }  // namespace
 
 void add_controller_commands(const Command& program) {
   const Command parent =
-      program.add_subcommand("controller", "Take a controller out of service, and return it");
+      program.add_subcommand("controller", "Drain, rejoin or configure a controller");
   set_controller_action(
       parent.add_subcommand("drain", "Hand over its volumes, and wait until it is safe to remove"),
       run_drain);
   set_controller_action(
       parent.add_subcommand("rejoin", "End its drain, and wait until the array is redundant"),
       run_rejoin);
+  add_iscsi_portals_command(parent);
 }
 
 }  // namespace dyad::cli

@@ -4,6 +4,7 @@
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
 #include "config/names.h"
+#include "config/node_config.h"
 
 namespace dyad::cli {
 namespace {
@@ -48,6 +49,51 @@ Status list_hosts(ArraySession& session) {
                               [](const Json& list) { return format_hosts(list.at("hosts")); });
 }
 
+Status change_host(ArraySession& session, const std::string& name, const std::string& action,
+                   const Json& body) {
+  ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
+  return session.print_result(session.post_change(path + "/" + action, body), format_host);
+}
+
+void add_iqn_commands(const Command& parent) {
+  const Command set = parent.add_subcommand("set-iqn", "Set or replace a host's iSCSI name");
+  const std::string& name = set.add_argument("HOST", "The host");
+  const std::string& iqn = set.add_argument("IQN", "From /etc/iscsi/initiatorname.iscsi");
+  set_array_action(set, [&](ArraySession& session) {
+    return change_host(session, name, "iqn", {{"iqn", iqn}});
+  });
+
+  const Command clear = parent.add_subcommand("clear-iqn", "End a host's access through iSCSI");
+  const std::string& cleared_name = clear.add_argument("HOST", "The host, which must have an NQN");
+  set_array_action(clear, [&](ArraySession& session) {
+    return change_host(session, cleared_name, "iqn", {{"iqn", ""}});
+  });
+}
+
+void add_chap_commands(const Command& parent) {
+  const Command set = parent.add_subcommand("set-chap", "Require CHAP in a host's iSCSI logins");
+  const std::string& name = set.add_argument("HOST", "The host");
+  const std::string& user = set.add_argument("--user", "The name that the host sends");
+  const std::string& secret_path = set.add_argument("--secret-file", "Holds the host's secret");
+  const std::string& mutual_user = set.add_option("--mutual-user", "The name that the array sends");
+  const std::string& mutual_path =
+      set.add_option("--mutual-secret-file", "Holds the array's secret");
+  set_array_action(set, [&](ArraySession& session) -> Status {
+    Json body{{"user", user}, {"mutual_user", mutual_user}};
+    ASSIGN_OR_RETURN(body["secret"], read_secret_file(secret_path));
+    if (!mutual_path.empty()) {
+      ASSIGN_OR_RETURN(body["mutual_secret"], read_secret_file(mutual_path));
+    }
+    return change_host(session, name, "chap", body);
+  });
+
+  const Command clear = parent.add_subcommand("clear-chap", "Let a host log in without CHAP");
+  const std::string& cleared_name = clear.add_argument("HOST", "The host");
+  set_array_action(clear, [&](ArraySession& session) {
+    return change_host(session, cleared_name, "chap", Json::object());
+  });
+}
+
 // `action` is "map" or "unmap".
 void add_mapping_command(const Command& parent, const std::string& action,
                          const std::string& description) {
@@ -55,10 +101,8 @@ void add_mapping_command(const Command& parent, const std::string& action,
   const std::string& name = command.add_argument("HOST", "The host");
   const std::vector<std::string>& volumes = command.add_list("VOLUME", "The volumes");
   const bool& all = command.add_flag("--all", "Every volume, including those created later");
-  set_array_action(command, [&, action](ArraySession& session) -> Status {
-    ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
-    const Json body{{"volumes", volumes}, {"all_volumes", all}};
-    return session.print_result(session.post_change(path + "/" + action, body), format_host);
+  set_array_action(command, [&, action](ArraySession& session) {
+    return change_host(session, name, action, {{"volumes", volumes}, {"all_volumes", all}});
   });
 }
 
@@ -79,6 +123,8 @@ void add_host_commands(const Command& program) {
   const Command parent = program.add_subcommand("host", "Control which hosts see which volumes");
   add_add_command(parent);
   set_array_action(parent.add_subcommand("list", "List the hosts and their paths"), list_hosts);
+  add_iqn_commands(parent);
+  add_chap_commands(parent);
   add_mapping_command(parent, "map", "Give a host access to volumes");
   add_mapping_command(parent, "unmap", "End a host's access to volumes");
   add_remove_command(parent);

@@ -1,5 +1,7 @@
 #include "config/host_edits.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <limits>
 #include <set>
@@ -73,6 +75,39 @@ Status check_new_host(const wire::ArrayConfig& config, const HostSpec& spec) {
   return {};
 }
 
+// RFC 7143 asks for a secret of at least 96 bits.
+Status validate_chap(std::string_view kind, const ChapSpec& chap) {
+  constexpr size_t min_secret_length = 12;
+  constexpr size_t max_length = 255;
+  const auto is_word = [](const std::string& text, size_t min_length) {
+    return text.size() >= min_length && text.size() <= max_length &&
+           std::ranges::all_of(text, absl::ascii_isgraph);
+  };
+  if ((chap.user.empty() && chap.secret.empty()) ||
+      (is_word(chap.user, 1) && is_word(chap.secret, min_secret_length))) {
+    return {};
+  }
+  return make_input_error(
+      "{0} needs a user of 1 to {2}, and a secret of {1} to {2}, printable ASCII characters", kind,
+      min_secret_length, max_length);
+}
+
+// With one secret in both directions, the array's response to a challenge would be a valid login.
+Status check_chap_directions(const wire::ArrayConfig& config, HostId host_id, const ChapSpec& chap,
+                             const ChapSpec& mutual_chap) {
+  const auto is_same = [](const ChapSpec& spec, const std::string& secret) {
+    return !secret.empty() && spec.secret == secret;
+  };
+  const auto has_conflict = [&](const wire::HostConfig& other) {
+    return other.id() != host_id && (is_same(chap, other.mutual_chap().secret()) ||
+                                     is_same(mutual_chap, other.chap().secret()));
+  };
+  if (is_same(chap, mutual_chap.secret) || std::ranges::any_of(config.hosts(), has_conflict)) {
+    return make_input_error("a mutual CHAP secret must differ from every host's CHAP secret");
+  }
+  return {};
+}
+
 }  // namespace
 
 StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config,
@@ -103,6 +138,47 @@ Status add_host(wire::ArrayConfig& config, const HostSpec& spec) {
 Status remove_host(wire::ArrayConfig& config, std::string_view name) {
   ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
   config.mutable_hosts()->DeleteSubrange(index, 1);
+  return {};
+}
+
+Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std::string& iqn) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  wire::HostConfig& host = *config.mutable_hosts(index);
+  RETURN_IF_ERROR(validate_host_names({.name = host.name(), .nqn = host.nqn(), .iqn = iqn}));
+  for (const wire::HostConfig& other : config.hosts()) {
+    if (!iqn.empty() && other.iqn() == iqn && other.id() != host.id()) {
+      return make_error(StatusCode::kAlreadyExists, "{} already belongs to host '{}'", iqn,
+                        other.name());
+    }
+  }
+  host.set_iqn(iqn);
+  return iqn.empty() ? set_host_chap(config, name, {}, {}) : Status();
+}
+
+Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const ChapSpec& chap,
+                     const ChapSpec& mutual_chap) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  wire::HostConfig& host = *config.mutable_hosts(index);
+  RETURN_IF_ERROR(validate_chap("CHAP", chap));
+  RETURN_IF_ERROR(validate_chap("mutual CHAP", mutual_chap));
+  RETURN_IF_ERROR(check_chap_directions(config, host.id(), chap, mutual_chap));
+  if (chap.secret.empty() && !mutual_chap.secret.empty()) {
+    return make_input_error("mutual CHAP also needs a CHAP user and secret for the host");
+  }
+  if (!chap.secret.empty() && host.iqn().empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "host '{0}' has no IQN; run 'dyad host set-iqn {0} IQN'", name);
+  }
+  host.clear_chap();
+  host.clear_mutual_chap();
+  if (!chap.secret.empty()) {
+    host.mutable_chap()->set_user(chap.user);
+    host.mutable_chap()->set_secret(chap.secret);
+  }
+  if (!mutual_chap.secret.empty()) {
+    host.mutable_mutual_chap()->set_user(mutual_chap.user);
+    host.mutable_mutual_chap()->set_secret(mutual_chap.secret);
+  }
   return {};
 }
 

@@ -18,6 +18,12 @@ struct HostSpec {
   VolumeSelection volumes;
 };
 
+// An empty user and secret mean no authentication.
+struct ChapSpec {
+  std::string user;
+  std::string secret;
+};
+
 // Fails with kNotFound. The pointer is valid until `config` changes.
 StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config, std::string_view name);
 
@@ -26,6 +32,12 @@ bool is_volume_mapped(const wire::HostConfig& host, VolumeId volume_id);
 // Appends the host to config.hosts().
 Status add_host(wire::ArrayConfig& config, const HostSpec& spec);
 Status remove_host(wire::ArrayConfig& config, std::string_view name);
+
+// An empty `iqn` ends the host's use of iSCSI, and removes its CHAP credentials.
+Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std::string& iqn);
+// The host proves `chap` to the array, and may ask the array to prove `mutual_chap`.
+Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const ChapSpec& chap,
+                     const ChapSpec& mutual_chap);
 
 // Both are idempotent. A host that maps all volumes and unmaps some keeps the other present ones.
 Status map_volumes(wire::ArrayConfig& config, std::string_view host_name,

@@ -3,8 +3,8 @@
 #include "base/log.h"
 #include "cache/frame_allocator.h"
 #include "controller/cache_boot.h"
+#include "controller/host_targets.h"
 #include "failover/coordinator.h"
-#include "nvme/target.h"
 
 namespace dyad {
 
@@ -71,7 +71,7 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   log_info("cache {:016x} indexed in {:.0f} ms", file->get_identity().cache_id,
            to_milliseconds(reactor.get_time() - scan_time));
 
-  front_end_ = nvme::create_target({.slot = options_.slot,
+  front_end_ = create_host_targets({.slot = options_.slot,
                                     .boot_id = boot_id_,
                                     .firmware_version = options_.get_firmware_report().version(),
                                     .transfer_limit_bytes = options_.transfer_limit_bytes,

@@ -29,6 +29,11 @@ struct CatalogVolume {
   HostReservations reservations;
 
   bool operator==(const CatalogVolume&) const = default;
+
+  uint64_t get_block_count() const { return size_bytes >> std::countr_zero(block_bytes); }
+  bool contains_blocks(uint64_t first_block, uint64_t block_count) const {
+    return first_block <= get_block_count() && block_count <= get_block_count() - first_block;
+  }
 };
 
 struct ChapCredentials {

@@ -14,6 +14,8 @@ link_proxy::ProxyConfig build_proxy_config(const PortBlock& ports) {
     add_route(get_enclosure_link_name(slot), Service::enclosure);
     add_route(get_host_link_name(slot), Service::nvme_0);
     add_route(get_host_link_name(slot), Service::nvme_1);
+    add_route(get_host_link_name(slot), Service::iscsi_0);
+    add_route(get_host_link_name(slot), Service::iscsi_1);
   }
   return config;
 }

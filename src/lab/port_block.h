@@ -12,10 +12,12 @@
 
 namespace dyad::lab {
 
-// A controller's use of a port. The values are offsets; 2 and 3 are reserved for iSCSI.
+// A controller's use of a port. The values are offsets.
 enum class Service : uint8_t {
   nvme_0 = 0,
   nvme_1 = 1,
+  iscsi_0 = 2,
+  iscsi_1 = 3,
   mirror = 4,
   image = 5,
   management = 6,

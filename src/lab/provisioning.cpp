@@ -126,7 +126,8 @@ SlotSpec build_slot_spec(const ArrayLayout& layout, Slot slot) {
   return {.nvme_ports = {build_port(Service::nvme_0), build_port(Service::nvme_1)},
           .mirror_port = build_port(Service::mirror),
           .image_port = build_port(Service::image),
-          .management_port = build_port(Service::management)};
+          .management_port = build_port(Service::management),
+          .iscsi_ports = {build_port(Service::iscsi_0), build_port(Service::iscsi_1)}};
 }
 
 Status add_volumes_and_hosts(const ArrayOptions& options, wire::ArrayConfig& config) {

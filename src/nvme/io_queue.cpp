@@ -16,10 +16,8 @@ DatasetRange get_range(const Request& request, uint32_t index) {
 
 CommandStatus check_block_range(const CatalogVolume& volume, uint64_t first_block,
                                 uint64_t block_count) {
-  const uint64_t end_block = volume.size_bytes >> std::countr_zero(volume.block_bytes);
-  return first_block <= end_block && block_count <= end_block - first_block
-             ? CommandStatus::success
-             : CommandStatus::lba_out_of_range;
+  return volume.contains_blocks(first_block, block_count) ? CommandStatus::success
+                                                          : CommandStatus::lba_out_of_range;
 }
 
 // `volume` is nullptr if the host sees none with the command's NSID.

@@ -15,11 +15,11 @@ void Worker::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
 }
 
 void Worker::start_handshake(std::unique_ptr<Socket> socket, uint32_t port_index) {
-  add_handshake(std::move(socket), port_index);
+  handshakes_.add_handshake(context_, std::move(socket), port_index);
 }
 
 void Worker::refuse_connect(ConnectRequest& request, const ConnectRefusal& refusal) {
-  add_handshake(std::move(request.socket), request.port_index)
+  handshakes_.add_handshake(context_, std::move(request.socket), request.port_index)
       .resume_with_refusal(request, refusal);
 }
 
@@ -74,19 +74,6 @@ void Worker::update_proof(AssociationId association_id, const LivenessProof& pro
       queue->update_proof(proof);
     }
   }
-}
-
-Handshake& Worker::add_handshake(std::unique_ptr<Socket> socket, uint32_t port_index) {
-  if (handshakes_.size() * context_.options.io_reactors.size() >= max_handshake_count) {
-    handshakes_.begin()->second->fail(
-        fmt::format("oldest of max_handshake_count={} connections without a Connect command",
-                    max_handshake_count));
-    handshakes_.erase(handshakes_.begin());
-  }
-  const uint64_t id = next_handshake_id_++;
-  auto& handshake = handshakes_[id];
-  handshake = std::make_unique<Handshake>(context_, std::move(socket), id, port_index);
-  return *handshake;
 }
 
 Worker::LocalQueues* Worker::find_queues(AssociationId association_id) {

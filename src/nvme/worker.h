@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "frontend/handshake_set.h"
 #include "nvme/admin_queue.h"
 #include "nvme/handshake.h"
 #include "nvme/io_queue.h"
@@ -20,7 +21,7 @@ class Worker {
 
   void start_handshake(std::unique_ptr<Socket> socket, uint32_t port_index);
   void refuse_connect(ConnectRequest& request, const ConnectRefusal& refusal);
-  void destroy_handshake(uint64_t handshake_id) { handshakes_.erase(handshake_id); }
+  void destroy_handshake(uint64_t handshake_id) { handshakes_.destroy_handshake(handshake_id); }
 
   void start_queue(ConnectRequest& request, const std::shared_ptr<Association>& association);
   void close_queues(AssociationId association_id, EndMode mode);
@@ -36,13 +37,11 @@ class Worker {
     std::map<uint16_t, std::unique_ptr<IoQueue>> io_queues;
   };
 
-  Handshake& add_handshake(std::unique_ptr<Socket> socket, uint32_t port_index);
   LocalQueues* find_queues(AssociationId association_id);
 
   WorkerContext context_;
   std::shared_ptr<const CatalogIndex> catalog_;
-  std::map<uint64_t, std::unique_ptr<Handshake>> handshakes_;  // Oldest first.
-  uint64_t next_handshake_id_ = 0;
+  HandshakeSet<Handshake> handshakes_{max_handshake_count};
   std::map<AssociationId, LocalQueues> queues_;
 };
 

@@ -1,0 +1,2 @@
+dyad_add_module(iscsi DEPENDS dyad_scsi)
+target_link_libraries(dyad_iscsi PRIVATE OpenSSL::Crypto)

@@ -1,0 +1,1 @@
+dyad_add_module(scsi DEPENDS dyad_frontend)
