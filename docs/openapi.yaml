@@ -207,7 +207,12 @@ paths:
   /v1/upgrade/start:
     post:
       summary: Stage an image and start a rolling upgrade
-      parameters: [*only_controller, {name: pause_at, in: query, schema: {type: string}}, *key]
+      parameters:
+        - *only_controller
+        - {name: pause_at, in: query, schema: {type: string}}
+        - {name: if_revision, in: query, schema: {type: string}}
+        - {name: note, in: query, schema: {type: string}}
+        - *key
       requestBody: *image_body
       x-example-status: 400
       responses: *upgrade_responses
@@ -218,25 +223,42 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {controller: *slot, pause_at: {type: string}}}
+            schema:
+              type: object
+              properties:
+                controller: *slot
+                pause_at: {type: string}
+                if_revision: {type: string}
+                note: {type: string}
       x-example-status: 409
       responses: *upgrade_responses
   /v1/upgrade/pause:
     post:
       summary: Pause before the next step
       parameters: [*key]
+      requestBody: &upgrade_command
+        content:
+          application/json:
+            schema: {type: object, properties: {if_revision: {type: string}, note: {type: string}}}
       x-example-status: 409
       responses: *upgrade_responses
   /v1/upgrade/resume:
     post:
       summary: Continue after a pause
       parameters: [*key]
-      x-example-status: 409
+      requestBody: *upgrade_command
       responses: *upgrade_responses
   /v1/upgrade/activate:
     post:
       summary: Start to use the new firmware's formats
       parameters: [*key]
+      requestBody: *upgrade_command
+      responses: *upgrade_responses
+  /v1/upgrade/note:
+    post:
+      summary: Store a client's note with the upgrade state
+      parameters: [*key]
+      requestBody: *upgrade_command
       responses: *upgrade_responses
 
   /v1/controllers/{controller}:
@@ -387,6 +409,9 @@ components:
         source: *image
         target: *image
         running: {type: object, properties: {a: *image, b: *image}}
+        assigned: {type: object, properties: {a: {type: string}, b: {type: string}}}
+        revision: {type: string}
+        note: {type: string}
         on_trial: {type: boolean}
         format_level: {type: integer}
         steps: *strings
