@@ -63,7 +63,7 @@ class CacheFile {
   const RecordDescriptor& get_descriptor(FrameIndex frame) const { return descriptors_[frame]; }
   MutableBytes get_data(FrameIndex frame, const RecordDescriptor& descriptor) const {
     return {pages_ + uint64_t{frame} * page_bytes + descriptor.get_data_offset(),
-            descriptor.get_data_bytes()};
+            descriptor.get_payload_bytes()};
   }
   // The frame's data must already be in place.
   void store_descriptor(FrameIndex frame, const RecordDescriptor& descriptor);

@@ -96,7 +96,7 @@ void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descr
   CachedRecord& record = cache_.frames.allocate();
   record = {.descriptor = descriptor, .data_state = DataState::missing};
   link_record(position, record);
-  if (data || descriptor.kind == RecordKind::zero_range) {
+  if (data || descriptor.kind != RecordKind::data) {
     restore_data(record, data.value_or(Bytes()));
   }
   if (descriptor.lsn <= commit_lsn_) {
@@ -109,6 +109,9 @@ void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
   records_.insert_after(position, record);
   if (record.descriptor.kind == RecordKind::data) {
     cache_.index.insert(record);
+  } else if (record.descriptor.kind == RecordKind::pattern) {
+    cache_.index.insert(record);
+    last_pattern_lsn_ = std::max(last_pattern_lsn_, record.descriptor.lsn);
   } else {
     last_zero_range_lsn_ = std::max(last_zero_range_lsn_, record.descriptor.lsn);
   }
@@ -132,7 +135,7 @@ void VolumeLog::free_record(CachedRecord& record) {
     cache_.file.clear_descriptor(cache_.pool.get_frame(record));
     store_record_count(entry_.record_count, false);
   }
-  if (record.descriptor.kind == RecordKind::data) {
+  if (record.descriptor.has_sectors()) {
     cache_.index.erase(record);
   } else {
     zero_ranges_.remove(record.descriptor);
@@ -212,8 +215,7 @@ void VolumeLog::free_superseded_records(const RecordDescriptor& successor) {
   }
   for (CachedRecord* next = records_.front(); next->descriptor.lsn < successor.lsn;) {
     CachedRecord& record = *std::exchange(next, next->next);
-    if (record.descriptor.kind == RecordKind::data &&
-        record.descriptor.page_index >= successor.page_index &&
+    if (record.descriptor.has_sectors() && record.descriptor.page_index >= successor.page_index &&
         record.descriptor.page_index < end_page_index) {
       free_record(record);
     }
@@ -265,7 +267,7 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output) {
         return {.data_state = record->data_state};
       }
       const size_t skipped_bytes = sector * sector_bytes - record->descriptor.get_data_offset();
-      std::memcpy(output.data(), &get_data(*record)[skipped_bytes], byte_count);
+      copy_sectors(*record, skipped_bytes, output.first(byte_count));
     } else if (zero_lsn != 0) {
       std::memset(output.data(), 0, byte_count);
     } else {

@@ -14,6 +14,7 @@
 #include "base/intrusive_list.h"
 #include "cache/shard_cache.h"
 #include "cache/zero_range_map.h"
+#include "wire/pattern.h"
 #include "wire/recovery_record.h"
 
 namespace dyad {
@@ -43,6 +44,8 @@ class VolumeLog {
   Lsn get_last_lsn() const {
     return records_.empty() ? commit_lsn_ : std::max(commit_lsn_, records_.back()->descriptor.lsn);
   }
+  // Returns an LSN above which the log has no pattern record.
+  Lsn get_last_pattern_lsn() const { return std::min(last_pattern_lsn_, get_last_lsn()); }
   size_t get_record_count() const { return records_.size(); }
   bool is_damaged() const { return entry_.is_damaged; }
   // Returns whether the cache file holds every live committed record.
@@ -79,6 +82,14 @@ class VolumeLog {
   Bytes get_data(const CachedRecord& record) const {
     return cache_.file.get_data(cache_.pool.get_frame(record), record.descriptor);
   }
+  // Fills `output` from the record's sectors, without their first `skipped_bytes`.
+  void copy_sectors(const CachedRecord& record, size_t skipped_bytes, MutableBytes output) const {
+    if (record.descriptor.kind == RecordKind::pattern) {
+      fill_with_pattern(output, record.descriptor.argument);
+    } else {
+      std::memcpy(output.data(), &get_data(record)[skipped_bytes], output.size());
+    }
+  }
   // Returns whether the record's data is present and matches its checksum. If not, it reports the
   // record to on_data_missing.
   bool verify_data(CachedRecord& record);
@@ -112,6 +123,7 @@ class VolumeLog {
   Lsn checkpoint_lsn_ = 0;
   Lsn commit_lsn_ = 0;
   Lsn last_zero_range_lsn_ = 0;
+  Lsn last_pattern_lsn_ = 0;
   bool is_backfilling_ = false;
 };
 

@@ -42,7 +42,7 @@ void VolumeDestager::submit_batch() {
       log_error("volume {}: record lsn={} lies outside the volume", descriptor.volume_id,
                 descriptor.lsn);
       submitted_.advance();
-    } else if (descriptor.kind == RecordKind::data) {
+    } else if (descriptor.has_sectors()) {
       submit_adjacent_records();
     } else {
       submit_zero_range();
@@ -72,15 +72,15 @@ void VolumeDestager::submit_adjacent_records() {
     ++batch_record_count_;
     submitted_.advance();
     next = next->next;
-  } while (next != nullptr && next->descriptor.kind == RecordKind::data &&
+  } while (next != nullptr && next->descriptor.has_sectors() &&
            next->descriptor.get_volume_offset() == start_offset + length_bytes &&
            (address + length_bytes) % stripe_unit_bytes != 0 && can_destage(next));
 
   std::byte* output =
       port_.begin_write(address, length_bytes, Durability::volatile_cache, home_write).data();
   for (const CachedRecord* record = first; record != next; record = record->next) {
-    const Bytes data = log_.get_data(*record);
-    output = std::copy_n(data.data(), data.size(), output);
+    log_.copy_sectors(*record, 0, {output, record->descriptor.get_data_bytes()});
+    output += record->descriptor.get_data_bytes();
   }
   ++batch_command_count_;
 }

@@ -55,6 +55,10 @@ ShardSetEvents Coordinator::make_shard_events() {
                 if (session_id == partnership_->get_session_id()) {
                   get_session()->close(cause);
                 }
+              },
+          .store_reservations =
+              [this](ReservationChange change) {
+                host_reservations_.enqueue_change(std::move(change));
               }};
 }
 
@@ -65,6 +69,9 @@ Task<Status> Coordinator::start_serving(CacheFile cache_file, ShardSet& shards,
 
   const wire::ArrayConfig& config = *store_.get_state().config;
   options_.shard_options.shard_count = config.shard_count();
+  // An image may declare fewer protocols than its code has.
+  options_.shard_options.mirror_protocols.max = static_cast<uint16_t>(std::min<uint32_t>(
+      mirror_protocol_versions.max, options_.get_firmware_report().max_mirror_protocol()));
   cache_file_ = cache_file;
   shards_ = &shards;
   partnership_.emplace(
@@ -142,7 +149,9 @@ Task<Transition> Coordinator::plan_next_transition() {
   statistics_ = report.statistics;
   feed_.note_statistics(statistics_);
   Observations observations = observe();
+  record_format_level_ = 0;
   for (const VolumeProgress& progress : report.volumes) {
+    record_format_level_ = std::max(record_format_level_, progress.record_format_level);
     observations.progress[progress.volume_id] = progress;
     if (progress.milestone == Milestone::recovery_failed) {
       recovery_failure_times_[progress.volume_id] = reactor_.get_time();
@@ -205,6 +214,7 @@ bool Coordinator::assign_volumes() {
   if (std::exchange(assigned_, inputs) == inputs) {
     return false;
   }
+  record_format_level_ = format_levels.max;
   auto assignments = make_assignments(store_.get_state(), observe(), may_hand_over);
   feed_.note_assignments(store_.get_state(), observe(), assignments);
   shards_->apply_assignments(std::move(assignments));

@@ -11,6 +11,7 @@
 #include "failover/heartbeat_monitor.h"
 #include "failover/observer_feed.h"
 #include "failover/partnership.h"
+#include "failover/reservation_store.h"
 #include "failover/state_store.h"
 #include "failover/transition.h"
 #include "frontend/front_end.h"
@@ -80,6 +81,7 @@ class Coordinator : public ControlPlane {
   StateStore store_;
   HeartbeatMonitor heartbeats_;
   ConfigUpdates config_updates_;
+  ReservationStore host_reservations_{reactor_, *this};
   std::vector<Callback<void()>> observers_;
   ObserverFeed feed_{options_.failover_observer};
 
@@ -97,6 +99,7 @@ class Coordinator : public ControlPlane {
   uint64_t applied_generation_ = 0;
 
   CacheStatistics statistics_;
+  uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.
   std::map<VolumeId, TimePoint> recovery_failure_times_;
   Duration partner_deficit_duration_{};
   TimePoint next_report_time_ = TimePoint::min();

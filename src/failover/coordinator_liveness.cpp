@@ -213,6 +213,7 @@ ArrayView Coordinator::get_view() const {
       .online = session != nullptr || heartbeats_.get_live_partner_boot_id() != 0,
       .report =
           has_session_report ? *session->get_partner_report() : heartbeats_.get_partner_report()};
+  view.record_format_level = record_format_level_;
   describe_volumes(state, observations, view);
   view.balanced &= get_common_generation() >= state.generation;
   return view;

@@ -17,7 +17,7 @@ constexpr uint32_t max_control_bytes = 64 * kib;
 ChannelOptions make_channel_options(const ShardOptions& options, CacheId cache_id) {
   return {.service = LinkService::mirror,
           .secret = options.access.secret,
-          .versions = mirror_protocol_versions,
+          .versions = options.mirror_protocols,
           .identity = {.slot = options.access.slot,
                        .boot_id = options.access.boot_id,
                        .cache_id = cache_id},

@@ -1,5 +1,6 @@
 #include "failover/projections.h"
 
+#include "config/feature_use.h"
 #include "config/volume_edits.h"
 
 namespace dyad {
@@ -18,6 +19,16 @@ PathState get_path_state(VolumeRole role) {
     return PathState::inaccessible;
   }
   return role == VolumeRole::owner ? PathState::optimized : PathState::non_optimized;
+}
+
+VolumePolicy make_policy(const wire::ArrayConfig& config, const wire::VolumeConfig& volume) {
+  // For normal, low and high priority. A host write queues behind at most this many records.
+  constexpr std::array<uint32_t, wire::ResyncPriority_ARRAYSIZE> resync_windows{64, 8, 512};
+  return {.format_level = get_usable_format_level(config),
+          .limits = {.operations_per_second = volume.max_operations_per_second(),
+                     .bytes_per_second = volume.max_bytes_per_second()},
+          .resync_window_record_count = resync_windows.at(config.resync_priority()),
+          .reservations = get_host_reservations(volume)};
 }
 
 Uuid to_uuid(const std::string& bytes) {
@@ -113,6 +124,7 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
         .session_id = session_id,
         .should_hand_over = may_hand_over && !is_resyncing &&
                             get_target_slot(*state.config, *volume.config) != observations.slot,
+        .policy = make_policy(*state.config, *volume.config),
     });
   }
   return assignments;

@@ -32,6 +32,8 @@ class CommandExecutor {
         return set_key_if(true);
       case Action::register_new_key:
         return set_key_if(current_key_ == 0 || current_key_ == command_.argument_key);
+      case Action::replace_key:
+        return set_key_if(has_valid_key());
       case Action::replace_any_key:
         return set_key_if(current_key_ != 0);
       case Action::reserve:

@@ -68,7 +68,8 @@ enum class ReservationAction : uint8_t {
   // These two change nothing. They fail with a conflict if a read or a write would.
   check_read = 9,
   check_write = 10,
-  max = check_write,
+  replace_key = 11,  // As register_key, but there must be a current key.
+  max = replace_key,
 };
 
 struct Registration {

@@ -80,7 +80,7 @@ void JournalReplay::on_drive_completion(uint64_t tag, DriveStatus status, Bytes 
   } else if (phase_ == Phase::scanning) {
     scan_descriptors(tag, data);
   } else if (phase_ == Phase::reading_tail) {
-    insert_tail_record(tail_[tag], data.first(tail_[tag].get_data_bytes()));
+    insert_tail_record(tail_[tag], data.first(tail_[tag].get_payload_bytes()));
   } else {
     const size_t committed_count = (log_.get_commit_lsn() + 1) % descriptors_per_sector;
     std::memcpy(commit_sector_.data(), data.data(), committed_count * descriptor_bytes);

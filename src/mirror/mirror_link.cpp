@@ -18,8 +18,8 @@ MirrorLink::MirrorLink(Reactor& reactor, DetachedChannel channel, SessionId sess
       handler_(handler) {}
 
 bool MirrorLink::can_send_backlog() const {
-  return get_credit_count() > 0 && backlog_window_[sent_backlog_count_ % backlog_window_.size()] <=
-                                       remote_.received_record_count;
+  const size_t oldest_index = (sent_backlog_count_ - backlog_window_size_) % backlog_window_.size();
+  return get_credit_count() > 0 && backlog_window_[oldest_index] <= remote_.received_record_count;
 }
 
 void MirrorLink::send_live_record(const RecordDescriptor& descriptor, Bytes data) {

@@ -27,11 +27,17 @@ class MirrorLink : private ChannelHandler {
              FrameAllocator& frames, DeferredCall& on_activity, MirrorLinkHandler& handler);
 
   SessionId get_session_id() const { return session_id_; }
+  bool supports_shared_access() const {
+    return channel_->get_version() >= shared_access_mirror_protocol;
+  }
 
   bool does_partner_need_space() const { return remote_.needs_space != 0; }
   size_t get_credit_count() const { return remote_.granted_record_count - sent_record_count_; }
   // The backlog has a small window of its own, so that live records never queue behind much of it.
   bool can_send_backlog() const;
+  void set_backlog_window(size_t record_count) {
+    backlog_window_size_ = std::min(record_count, backlog_window_.size());
+  }
   void send_live_record(const RecordDescriptor& descriptor, Bytes data);
   void send_backlog_record(const RecordDescriptor& descriptor, Bytes data);
   uint64_t get_sent_backlog_count() const { return sent_backlog_count_; }
@@ -71,7 +77,8 @@ class MirrorLink : private ChannelHandler {
   LinkProgress remote_;
   uint64_t sent_record_count_ = 0;
   uint64_t sent_backlog_count_ = 0;
-  std::array<uint64_t, 64> backlog_window_{};  // sent_record_count_ after each backlog record.
+  std::array<uint64_t, 512> backlog_window_{};  // sent_record_count_ after each backlog record.
+  size_t backlog_window_size_ = 1;
   bool has_unwatched_traffic_ = false;
   uint64_t watched_probe_sequence_ = 0;
   Duration answer_delay_{};

@@ -2,6 +2,7 @@
 
 #include "nvme/features.h"
 #include "nvme/identify.h"
+#include "nvme/reservation_commands.h"
 #include "nvme/supported_commands.h"
 
 namespace dyad::nvme {
@@ -20,7 +21,8 @@ AdminQueue::AdminQueue(WorkerContext& context, ConnectRequest& request,
     : Queue(context, request, std::move(association)),
       notices_(get_supported_notices(association_->is_discovery)),
       log_pages_(HostView(std::move(catalog), association_->host_id), notices_,
-                 association_->is_discovery, context.options.firmware_version),
+                 association_->is_discovery, context.options.firmware_version,
+                 get_initiator_id(*association_)),
       prover_(association_->initial_proof),
       keep_alive_timer_(context.reactor.create_timer([this] { check_keep_alive(); })) {
   keep_alive_timer_->start({});
@@ -69,7 +71,14 @@ void AdminQueue::execute_request(Request& request) {
 
 std::optional<Reply> AdminQueue::execute_admin_command(const Command& command,
                                                        MutableBytes buffer) {
-  switch (static_cast<AdminOpcode>(command.opcode)) {
+  const auto opcode = static_cast<AdminOpcode>(command.opcode);
+  if (opcode == AdminOpcode::get_features || opcode == AdminOpcode::set_features) {
+    ReservationLog& log = log_pages_.get_reservation_log();
+    if (const auto reply = log.execute_feature_command(command, log_pages_.get_view())) {
+      return reply;
+    }
+  }
+  switch (opcode) {
     case AdminOpcode::keep_alive:
       if (!association_->renew_deadline(context_.reactor.get_time())) {
         close_on_deadline();

@@ -46,6 +46,16 @@ void add_io_controller_fields(IdentifyController& data, uint32_t transfer_limit_
   data.msdbd = 1;
 }
 
+void add_feature_fields(IdentifyController& data, const Catalog& catalog) {
+  if (catalog.has_feature(Feature::compare_and_write)) {
+    data.oncs |= 1U << 0;  // Compare.
+    data.fuses = 1;        // ACWU is 0: one block is atomic.
+  }
+  if (catalog.has_feature(Feature::host_reservations)) {
+    data.oncs |= 1U << 5;
+  }
+}
+
 IdentifyController describe_controller(const FrontEndOptions& options,
                                        const Association& association, const Catalog& catalog) {
   IdentifyController data;
@@ -66,11 +76,12 @@ IdentifyController describe_controller(const FrontEndOptions& options,
   data.sgls = 1U << 0 | 1U << 20 | 1U << 21;  // Any alignment, offsets and transport descriptors.
   if (!association.is_discovery) {
     add_io_controller_fields(data, options.transfer_limit_bytes);
+    add_feature_fields(data, catalog);
   }
   return data;
 }
 
-IdentifyNamespace describe_namespace(const CatalogVolume& volume) {
+IdentifyNamespace describe_namespace(const CatalogVolume& volume, const Catalog& catalog) {
   IdentifyNamespace data;
   data.nsze = data.ncap = volume.size_bytes / volume.block_bytes;
   data.nuse = volume.path_state == PathState::inaccessible ? 0 : data.nsze;
@@ -79,6 +90,8 @@ IdentifyNamespace describe_namespace(const CatalogVolume& volume) {
       static_cast<uint16_t>(page_bytes / volume.block_bytes - 1);
   data.nmic = 1;         // Shared between controllers.
   data.dlfeat = 0b1001;  // Deallocated blocks read as zeros, and Write Zeroes may deallocate.
+  // Persistence through power loss, all six types, and the current meaning of IEKEY.
+  data.rescap = catalog.has_feature(Feature::host_reservations) ? 0xFF : 0;
   data.anagrpid = volume.nsid;
   data.nguid = volume.uuid;
   data.lbaf[0].lbads = static_cast<uint8_t>(std::countr_zero(volume.block_bytes));
@@ -90,8 +103,10 @@ Reply identify_namespace(uint32_t nsid, const HostView& view, MutableBytes buffe
     return {.status = CommandStatus::invalid_namespace};
   }
   const CatalogVolume* volume = view.find_volume(nsid);
-  return volume == nullptr ? reply_with_data({}, buffer)
-                           : reply_with_data(view_struct(describe_namespace(*volume)), buffer);
+  return volume == nullptr
+             ? reply_with_data({}, buffer)
+             : reply_with_data(view_struct(describe_namespace(*volume, view.get_catalog())),
+                               buffer);
 }
 
 Reply list_namespaces_after(uint32_t nsid, const HostView& view, MutableBytes buffer) {

@@ -1,5 +1,6 @@
 #include "nvme/io_queue.h"
 
+#include "nvme/reservation_commands.h"
 #include "nvme/supported_commands.h"
 
 namespace dyad::nvme {
@@ -21,9 +22,10 @@ CommandStatus check_block_range(const CatalogVolume& volume, uint64_t first_bloc
 }
 
 // `volume` is nullptr if the host sees none with the command's NSID.
-CommandStatus check_command(const Command& command, const CatalogVolume* volume) {
+CommandStatus check_command(const Command& command, const Catalog& catalog,
+                            const CatalogVolume* volume) {
   const IoOpcode opcode = get_opcode(command);
-  if (std::ranges::find(io_opcodes, opcode) == io_opcodes.end()) {
+  if (!is_opcode_supported(opcode, catalog)) {
     return CommandStatus::invalid_opcode;
   }
   if (opcode == IoOpcode::flush && (volume != nullptr || command.nsid == broadcast_nsid)) {
@@ -31,6 +33,9 @@ CommandStatus check_command(const Command& command, const CatalogVolume* volume)
   }
   if (volume == nullptr) {
     return CommandStatus::invalid_namespace;
+  }
+  if (is_reservation_opcode(opcode)) {
+    return check_reservation_command(command);
   }
   if (opcode == IoOpcode::dataset_management) {
     return command.sgl.length < get_range_count(command) * sizeof(DatasetRange)
@@ -50,6 +55,7 @@ IoQueue::IoQueue(WorkerContext& context, ConnectRequest& request,
                  std::shared_ptr<Association> association,
                  std::shared_ptr<const CatalogIndex> catalog)
     : Queue(context, request, std::move(association)),
+      initiator_(get_initiator_id(*association_)),
       view_(std::move(catalog), association_->host_id),
       proof_tracker_(context.reactor, *this, association_->initial_proof) {}
 
@@ -58,29 +64,42 @@ void IoQueue::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
 }
 
 CommandStatus IoQueue::check_transfer(const Command& command) const {
-  return check_command(command, view_.find_volume(command.nsid));
+  return check_command(command, view_.get_catalog(), view_.find_volume(command.nsid));
 }
 
-// A write is durable when it completes, so neither Flush nor FUA has anything to do.
+// A write is durable when it completes, so FUA has nothing to do.
 void IoQueue::execute_request(Request& request) {
   const Command& command = request.command;
   const IoOpcode opcode = get_opcode(command);
   const CatalogVolume* volume = view_.find_volume(command.nsid);
-  const CommandStatus status = check_command(command, volume);
-  if (status != CommandStatus::success || opcode == IoOpcode::flush) {
+  const CommandStatus status = check_command(command, view_.get_catalog(), volume);
+  const bool is_fused = (command.flags & command_flags_fused) != 0;
+  if (status != CommandStatus::success) {
     complete_request(request, {.status = status});
+    return;
+  }
+  if (volume == nullptr) {  // A Flush of all namespaces.
+    complete_request(request, {.status = is_fused ? CommandStatus::invalid_field : status});
     return;
   }
   request.volume_id = volume->id;
   request.block_bytes = volume->block_bytes;
-  if (opcode == IoOpcode::dataset_management) {
+  if (is_fused) {
+    execute_fused_command(request);
+  } else if (opcode == IoOpcode::read || opcode == IoOpcode::write) {
+    submit_blocks(request, opcode == IoOpcode::read ? IoOperation::read : IoOperation::write,
+                  command.get_first_block(), command.get_block_count());
+  } else if (opcode == IoOpcode::write_zeroes) {
+    submit_blocks(request, IoOperation::zero, command.get_first_block(), command.get_block_count());
+  } else if (opcode == IoOpcode::dataset_management) {
     start_deallocate(request, *volume);
-    return;
+  } else if (opcode == IoOpcode::flush) {
+    start_flush(request, *volume);
+  } else if (opcode == IoOpcode::compare) {
+    start_compare(request);
+  } else {
+    start_reservation_command(request);
   }
-  const IoOperation operation = opcode == IoOpcode::read    ? IoOperation::read
-                                : opcode == IoOpcode::write ? IoOperation::write
-                                                            : IoOperation::zero;
-  submit_blocks(request, operation, command.get_first_block(), command.get_block_count());
 }
 
 void IoQueue::on_stop() {
@@ -133,11 +152,18 @@ void IoQueue::deallocate_next_range(Request& request) {
 
 void IoQueue::submit_blocks(Request& request, IoOperation operation, uint64_t first_block,
                             uint64_t block_count) {
+  submit_range(request, operation, first_block * request.block_bytes,
+               block_count * request.block_bytes, request.buffer);
+}
+
+void IoQueue::submit_range(Request& request, IoOperation operation, uint64_t offset_bytes,
+                           uint64_t length_bytes, const Buffer& buffer) {
   request.operation = operation;
-  request.offset_bytes = first_block * request.block_bytes;
-  request.length_bytes = block_count * request.block_bytes;
-  request.data = request.buffer.data();
-  request.host_id = association_->host_id;
+  request.offset_bytes = offset_bytes;
+  request.length_bytes = length_bytes;
+  request.data = buffer.data();
+  request.host_id = initiator_.host_id;
+  request.initiator_port_id = initiator_.port_id;
   request.association_id = association_->id;
   request.deadline = association_->deadline.get_atomic();
   request.origin = &context_.reactor;
@@ -175,6 +201,8 @@ void IoQueue::handle_volume_completion(Request& request) {
   }
   if (get_opcode(request.command) == IoOpcode::dataset_management) {
     deallocate_next_range(request);
+  } else if (request.scratch.size() > 0) {
+    complete_request(request, build_reply_from_scratch(request));
   } else {
     complete_request(request, {.has_data = request.operation == IoOperation::read});
   }
@@ -184,9 +212,24 @@ void IoQueue::handle_volume_completion(Request& request) {
 // layer that disagrees with the catalog, since one of the two is about to change. In particular a
 // host told "inaccessible" reads the ANA log, which must say the same.
 CommandStatus IoQueue::translate_status(const Request& request) const {
-  if (request.status == IoStatus::media_error) {
-    return request.operation == IoOperation::read ? CommandStatus::unrecovered_read_error
-                                                  : CommandStatus::write_fault;
+  switch (request.status) {
+    case IoStatus::media_error:
+      return request.operation == IoOperation::write || request.operation == IoOperation::zero
+                 ? CommandStatus::write_fault
+                 : CommandStatus::unrecovered_read_error;
+    case IoStatus::miscompare:
+      return CommandStatus::compare_failure;
+    case IoStatus::reservation_conflict:
+      return CommandStatus::reservation_conflict;
+    case IoStatus::invalid_reservation_parameter:
+    case IoStatus::wrong_release_type:
+      return CommandStatus::invalid_field;
+    case IoStatus::too_many_registrations:
+      return CommandStatus::internal_error;
+    case IoStatus::unsupported:
+      return CommandStatus::invalid_opcode;
+    default:
+      break;
   }
   const CatalogVolume* volume = view_.find_volume(request.command.nsid);
   const bool is_inaccessible = volume != nullptr && volume->path_state == PathState::inaccessible;

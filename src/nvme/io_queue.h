@@ -2,6 +2,7 @@
 
 #include "frontend/host_view.h"
 #include "frontend/liveness.h"
+#include "host_reservations/commands.h"
 #include "nvme/queue.h"
 
 namespace dyad::nvme {
@@ -29,10 +30,23 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
   void deallocate_next_range(Request& request);
   void submit_blocks(Request& request, IoOperation operation, uint64_t first_block,
                      uint64_t block_count);
+  void submit_range(Request& request, IoOperation operation, uint64_t offset_bytes,
+                    uint64_t length_bytes, const Buffer& buffer);
   void submit_to_volume(IoRequest& request);
   void handle_volume_completion(Request& request);
   CommandStatus translate_status(const Request& request) const;
 
+  // Defined in io_queue_sharing.cpp.
+  void execute_fused_command(Request& request);
+  void start_compare(Request& request);
+  void start_reservation_command(Request& request);
+  void start_flush(Request& request, const CatalogVolume& volume);
+  void submit_reservation_command(Request& request, const ReservationCommand& command);
+  // Completes the request if it fails.
+  bool acquire_scratch(Request& request, size_t byte_count);
+  static Reply build_reply_from_scratch(Request& request);
+
+  const InitiatorId initiator_;
   HostView view_;
   ProofTracker proof_tracker_;
 };

@@ -73,9 +73,9 @@ LogBytes build_discovery_log(const Catalog& catalog, uint64_t generation) {
 
 std::array<uint32_t, 256> build_supported_logs() {
   std::array<uint32_t, 256> log{};
-  for (const LogId id :
-       {LogId::supported_logs, LogId::error_information, LogId::health, LogId::firmware_slots,
-        LogId::changed_namespaces, LogId::command_effects, LogId::ana}) {
+  for (const LogId id : {LogId::supported_logs, LogId::error_information, LogId::health,
+                         LogId::firmware_slots, LogId::changed_namespaces, LogId::command_effects,
+                         LogId::ana, LogId::reservation_notification}) {
     log[static_cast<size_t>(id)] = 1;
   }
   return log;
@@ -95,12 +95,16 @@ FirmwareSlotLog build_firmware_log(std::string_view firmware_version) {
   return log;
 }
 
-CommandEffectsLog build_effects_log() {
+CommandEffectsLog build_effects_log(const Catalog& catalog) {
   constexpr uint32_t is_supported = 1U << 0;
   constexpr uint32_t changes_blocks = 1U << 1;
   CommandEffectsLog log;
   for (const AdminOpcode opcode : admin_opcodes) {
     log.acs[static_cast<size_t>(opcode)] = is_supported;
+  }
+  for (size_t opcode = 0; opcode < log.iocs.size(); ++opcode) {
+    log.iocs[opcode] =
+        is_opcode_supported(static_cast<IoOpcode>(opcode), catalog) ? is_supported : 0;
   }
   for (const IoOpcode opcode : io_opcodes) {
     const bool is_write = opcode != IoOpcode::read && opcode != IoOpcode::flush;
@@ -130,11 +134,12 @@ struct LogPages::LogRead {
 };
 
 LogPages::LogPages(HostView view, Notices& notices, bool is_discovery,
-                   std::string_view firmware_version)
+                   std::string_view firmware_version, const InitiatorId& initiator)
     : view_(std::move(view)),
       notices_(notices),
       is_discovery_(is_discovery),
-      firmware_version_(firmware_version) {}
+      firmware_version_(firmware_version),
+      reservation_log_(initiator) {}
 
 void LogPages::update_view(HostView view) {
   NsidSet changed_nsids;
@@ -144,6 +149,9 @@ void LogPages::update_view(HostView view) {
     const bool is_new = previous == nullptr || previous->id != volume->id;
     changed_nsids[volume->nsid] = is_new || previous->size_bytes != volume->size_bytes;
     has_ana_change |= is_new || previous->path_state != volume->path_state;
+    if (!is_new && !is_discovery_ && reservation_log_.record_change(*previous, *volume)) {
+      notices_.raise_notice(reservation_log_notice);
+    }
   }
   for (const CatalogVolume* previous : view_.list_volumes()) {
     if (view.find_volume(previous->nsid) == nullptr) {
@@ -193,7 +201,7 @@ Reply LogPages::execute_get_log_page(const Command& command, MutableBytes buffer
     case LogId::firmware_slots:
       return read.copy_from(view_struct(build_firmware_log(firmware_version_)));
     case LogId::command_effects:
-      return read.copy_from(view_struct(build_effects_log()));
+      return read.copy_from(view_struct(build_effects_log(view_.get_catalog())));
     case LogId::changed_namespaces:
       return read_changed_namespaces(read);
     case LogId::ana:
@@ -201,7 +209,7 @@ Reply LogPages::execute_get_log_page(const Command& command, MutableBytes buffer
     case LogId::discovery:
       return read_discovery_log(read);
     case LogId::reservation_notification:
-      break;
+      return read_reservation_log(read);
   }
   return {.status = CommandStatus::invalid_log_page};
 }
@@ -243,6 +251,14 @@ Reply LogPages::read_discovery_log(const LogRead& read) {
       read.copy_from(build_discovery_log(view_.get_catalog(), discovery_generation_));
   if (read.clears_event(reply)) {
     notices_.unmask_notice(event_mask_discovery_change, read.offset_bytes == 0);
+  }
+  return reply;
+}
+
+Reply LogPages::read_reservation_log(const LogRead& read) {
+  const Reply reply = read.copy_from(view_struct(reservation_log_.take_notification()));
+  if (read.clears_event(reply)) {
+    notices_.unmask_notice(reservation_log_notice, reservation_log_.is_empty());
   }
   return reply;
 }

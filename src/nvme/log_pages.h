@@ -6,16 +6,19 @@
 #include "frontend/host_view.h"
 #include "nvme/notices.h"
 #include "nvme/reply.h"
+#include "nvme/reservation_log.h"
 
 namespace dyad::nvme {
 
 // An association's log pages. Raises a notice when a catalog change alters one of them.
 class LogPages {
  public:
-  LogPages(HostView view, Notices& notices, bool is_discovery, std::string_view firmware_version);
+  LogPages(HostView view, Notices& notices, bool is_discovery, std::string_view firmware_version,
+           const InitiatorId& initiator);
 
   const HostView& get_view() const { return view_; }
   void update_view(HostView view);
+  ReservationLog& get_reservation_log() { return reservation_log_; }
 
   Reply execute_get_log_page(const Command& command, MutableBytes buffer);
 
@@ -32,6 +35,7 @@ class LogPages {
   Reply read_ana_log(const LogRead& read);
   Reply read_changed_namespaces(const LogRead& read);
   Reply read_discovery_log(const LogRead& read);
+  Reply read_reservation_log(const LogRead& read);
 
   HostView view_;
   Notices& notices_;
@@ -43,6 +47,7 @@ class LogPages {
   std::optional<AnaSnapshot> ana_snapshot_;
   NsidSet changed_nsids_;
   uint64_t discovery_generation_ = 1;
+  ReservationLog reservation_log_;
 };
 
 }  // namespace dyad::nvme

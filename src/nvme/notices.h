@@ -7,6 +7,9 @@
 
 namespace dyad::nvme {
 
+// Not a bit of the Asynchronous Event Configuration feature: hosts cannot disable it there.
+constexpr uint32_t reservation_log_notice = 1U << 30;
+
 constexpr uint32_t get_supported_notices(bool is_discovery) {
   return is_discovery ? event_mask_discovery_change
                       : event_mask_ana_change | event_mask_namespace_change;
@@ -29,9 +32,10 @@ class Notices {
   std::optional<uint32_t> take_event() {
     constexpr std::array events{std::pair(event_mask_ana_change, event_ana_change),
                                 std::pair(event_mask_namespace_change, event_namespace_change),
-                                std::pair(event_mask_discovery_change, event_discovery_change)};
+                                std::pair(event_mask_discovery_change, event_discovery_change),
+                                std::pair(reservation_log_notice, event_reservation_log)};
     for (const auto& [notice, event] : events) {
-      if ((pending_ & enabled_ & ~masked_ & notice) != 0) {
+      if ((pending_ & (enabled_ | reservation_log_notice) & ~masked_ & notice) != 0) {
         pending_ &= ~notice;
         masked_ |= notice;
         return event;

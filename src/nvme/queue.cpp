@@ -25,9 +25,11 @@ size_t compute_charge_bytes(size_t data_bytes) {
 }
 
 CommandStatus check_capsule(const Command& command, size_t capsule_data_bytes,
-                            uint32_t transfer_limit_bytes) {
+                            uint32_t transfer_limit_bytes, bool allows_fused) {
   const uint32_t data_bytes = get_data_bytes(command);
-  if ((command.flags & command_flags_fused) != 0 || data_bytes > transfer_limit_bytes) {
+  const int max_fused_flags = allows_fused ? command_flag_fused_second : 0;
+  if ((command.flags & command_flags_fused) > max_fused_flags ||
+      data_bytes > transfer_limit_bytes) {
     return CommandStatus::invalid_field;
   }
   if (data_bytes == 0 || command.sgl.type == SglType::transport) {
@@ -119,6 +121,9 @@ void Queue::send_completion(uint16_t cid, const Reply& reply) {
                                       .cid = cid}};
   response.completion.set_status(reply.status, forbids_retry(reply.status));
   send_pdu(response);
+  if (fused_commands_ != nullptr) {
+    fused_commands_->note_completion(cid, reply.status);
+  }
 }
 
 void Queue::on_stop() {
@@ -127,6 +132,9 @@ void Queue::on_stop() {
   capsule_account_.cancel_wait();
   transfer_account_.cancel_wait();
   progress_timer_->cancel();
+  if (fused_commands_ != nullptr) {
+    fused_commands_->abort_requests();
+  }
   for (Request* request : receiver_.take_requests()) {
     release_request(*request);
   }
@@ -207,7 +215,8 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
   const Command command = layout.get_header<CommandPdu>(input).command;
   CommandStatus status =
       layout.is_data_digest_valid(input)
-          ? check_capsule(command, layout.data_bytes, context_.options.transfer_limit_bytes)
+          ? check_capsule(command, layout.data_bytes, context_.options.transfer_limit_bytes,
+                          !is_admin_queue())
           : report_digest_error(command);
   const uint32_t data_bytes = get_data_bytes(command);
   const bool needs_transfer = data_bytes > 0 && command.sgl.type == SglType::transport;
@@ -221,6 +230,9 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
   }
 
   sqhd_ = sqhd_ == last_sqhd_ ? uint16_t{0} : static_cast<uint16_t>(sqhd_ + 1);
+  if (fused_commands_ != nullptr || (command.flags & command_flags_fused) != 0) {
+    note_fused_arrival(command);
+  }
   if (status != CommandStatus::success) {
     send_completion(command.cid, {.status = status});
   } else if (needs_transfer) {
@@ -233,6 +245,16 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
     execute_request(request);
   }
   return true;
+}
+
+void Queue::note_fused_arrival(const Command& command) {
+  if (fused_commands_ == nullptr) {
+    fused_commands_ = std::make_unique<FusedCommands>(
+        context_.reactor, [this](Request& request, CommandStatus status) {
+          complete_request(request, {.status = status});
+        });
+  }
+  fused_commands_->note_arrival(command);
 }
 
 bool Queue::try_charge_backlog(size_t byte_count) {

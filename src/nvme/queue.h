@@ -11,6 +11,7 @@
 
 #include "nvme/connection.h"
 #include "nvme/data_receiver.h"
+#include "nvme/fused_commands.h"
 #include "nvme/reply.h"
 
 namespace dyad::nvme {
@@ -36,6 +37,7 @@ class Queue : public Connection {
   void close_on_deadline();
 
   const std::shared_ptr<Association> association_;
+  std::unique_ptr<FusedCommands> fused_commands_;  // Null until the first fused command.
 
  private:
   struct WaitingCommand {
@@ -54,6 +56,7 @@ class Queue : public Connection {
 
   // Returns false if the command must be offered again.
   bool receive_command(const PduLayout& layout, Bytes input);
+  void note_fused_arrival(const Command& command);
   bool try_charge_backlog(size_t byte_count);
   size_t receive_host_data(Bytes input);
   CommandStatus report_digest_error(const Command& command);

@@ -14,7 +14,8 @@ class Queue;
 struct Request : IoRequest {
   Queue* queue = nullptr;
   Command command;
-  Buffer buffer;  // As long as the command's SGL.
+  Buffer buffer;   // As long as the command's SGL.
+  Buffer scratch;  // What the volume layer takes or fills, if that is not `buffer`.
   MemoryAccount* account = nullptr;
 
   // The state of an R2T transfer.

@@ -2,12 +2,26 @@
 
 #include <array>
 
+#include "frontend/catalog.h"
 #include "wire/nvme.h"
 
 namespace dyad::nvme {
 
 constexpr std::array io_opcodes{IoOpcode::write, IoOpcode::read, IoOpcode::flush,
                                 IoOpcode::write_zeroes, IoOpcode::dataset_management};
+
+constexpr std::array reservation_opcodes{
+    IoOpcode::reservation_register, IoOpcode::reservation_report, IoOpcode::reservation_acquire,
+    IoOpcode::reservation_release};
+
+inline bool is_opcode_supported(IoOpcode opcode, const Catalog& catalog) {
+  if (std::ranges::find(io_opcodes, opcode) != io_opcodes.end()) {
+    return true;
+  }
+  return opcode == IoOpcode::compare ? catalog.has_feature(Feature::compare_and_write)
+                                     : catalog.has_feature(Feature::host_reservations) &&
+                                           std::ranges::count(reservation_opcodes, opcode) > 0;
+}
 
 constexpr std::array admin_opcodes{AdminOpcode::get_log_page, AdminOpcode::identify,
                                    AdminOpcode::abort,        AdminOpcode::set_features,

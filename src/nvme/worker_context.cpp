@@ -27,4 +27,13 @@ WorkerContext::WorkerContext(const FrontEndOptions& target_options, Router& targ
       io_transfer_budget(compute_limits(io_transfer_budget_bytes, options)),
       admin_transfer_budget(compute_limits(admin_transfer_budget_bytes, options)) {}
 
+bool WorkerContext::try_acquire_scratch(Request& request, size_t byte_count) {
+  if (scratch_bytes_ >= max_transfer_bytes) {
+    return false;
+  }
+  scratch_bytes_ += byte_count;
+  request.scratch = buffers.acquire(byte_count);
+  return true;
+}
+
 }  // namespace dyad::nvme

@@ -31,7 +31,13 @@ class WorkerContext {
   WorkerContext(const FrontEndOptions& target_options, Router& target_router, size_t index);
 
   Request& acquire_request() { return requests_.acquire(); }
-  void release_request(Request& request) { requests_.release(request); }
+  void release_request(Request& request) {
+    scratch_bytes_ -= request.scratch.size();
+    request.scratch.reset();
+    requests_.release(request);
+  }
+  // Sets request.scratch, unless the worker's scratch buffers are at their limit.
+  bool try_acquire_scratch(Request& request, size_t byte_count);
 
   void log_host_error(std::string_view source, std::string_view message) {
     error_log_.log_error(source, message);
@@ -57,6 +63,7 @@ class WorkerContext {
 
  private:
   RequestPool<Request> requests_;
+  size_t scratch_bytes_ = 0;
   HostErrorLog error_log_{reactor, "nvme"};
 };
 

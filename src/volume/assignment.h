@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "drives/drive_port.h"
+#include "volume/volume_policy.h"
 #include "wire/recovery_record.h"
 
 namespace dyad {
@@ -23,6 +24,7 @@ struct VolumeAssignment {
   VolumeRole role = VolumeRole::none;
   SessionId session_id = 0;  // The current mirror session, or 0.
   bool should_hand_over = false;
+  VolumePolicy policy;
 
   bool is_established() const { return record.get_established_epoch() == target.epoch; }
   // A volume that is still `mirrored` from an earlier session must be evicted first.
@@ -46,6 +48,7 @@ struct VolumeProgress {
   Lsn commit_lsn = 0;
   Lsn last_lsn = 0;
   bool is_cache_damaged = false;
+  uint32_t record_format_level = 0;  // See ArrayView.
 };
 
 // See wire::ControllerReport.

@@ -1,10 +1,34 @@
 #include "volume/forward_server.h"
 
+#include "host_reservations/commands.h"
+
 namespace dyad {
+namespace {
+
+bool has_valid_range(const ForwardRequest& message, uint32_t transfer_limit_bytes) {
+  const uint64_t offset_bytes = message.offset_bytes;
+  const uint64_t length_bytes = message.length_bytes;
+  const bool has_sectors = length_bytes > 0 && (offset_bytes | length_bytes) % sector_bytes == 0;
+  switch (static_cast<IoOperation>(message.operation)) {
+    case IoOperation::zero:
+      return has_sectors && length_bytes <= uint64_t{UINT32_MAX} * page_bytes;
+    case IoOperation::compare_and_write:
+      return has_sectors && length_bytes <= page_bytes - offset_bytes % page_bytes;
+    case IoOperation::change_reservations:
+      return offset_bytes == 0 && length_bytes == sizeof(ReservationCommand);
+    case IoOperation::report_reservations:
+      return offset_bytes == 0 && length_bytes == max_encoded_reservations_bytes;
+    default:
+      return has_sectors && length_bytes <= transfer_limit_bytes;
+  }
+}
+
+}  // namespace
 
 StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   const auto message = take_struct<ForwardRequest>(body);
-  if (!message) {
+  const auto port_id = shard_.link->supports_shared_access() ? take_struct<uint64_t>(body) : 0;
+  if (!message || !port_id) {
     return make_input_error("forward_request is truncated");
   }
   RETURN_IF_ERROR(validate_request(*message, body));
@@ -26,6 +50,7 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   request.data = request.buffer.data();
   std::copy_n(body.data(), body.size(), request.data);
   request.host_id = message->host_id;
+  request.initiator_port_id = *port_id;
   request.association_id = message->association_id;
   request.deadline = &request.session_deadline;
   request.can_prove_liveness = message->can_prove_liveness != 0;
@@ -44,15 +69,12 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
 
 Status ForwardServer::validate_request(const ForwardRequest& message, Bytes data) const {
   const auto operation = static_cast<IoOperation>(message.operation);
-  const uint64_t max_length_bytes =
-      operation == IoOperation::zero
-          ? uint64_t{UINT32_MAX} * page_bytes
-          : std::min<uint64_t>(shard_.options.transfer_limit_bytes,
-                               get_max_forwarded_bytes(shard_.options) - outstanding_bytes_);
-  if (message.operation > static_cast<uint16_t>(IoOperation::zero) || message.length_bytes == 0 ||
-      message.length_bytes > max_length_bytes ||
-      (message.offset_bytes | message.length_bytes) % sector_bytes != 0 ||
-      data.size() != (operation == IoOperation::write ? message.length_bytes : 0) ||
+  const uint64_t input_bytes = get_input_bytes(operation, message.length_bytes);
+  const uint64_t transfer_bytes = input_bytes + get_output_bytes(operation, message.length_bytes);
+  if (message.operation > static_cast<uint16_t>(IoOperation::max) ||
+      !has_valid_range(message, shard_.options.transfer_limit_bytes) ||
+      data.size() != input_bytes ||
+      outstanding_bytes_ + transfer_bytes > get_max_forwarded_bytes(shard_.options) ||
       outstanding_count_ >= max_forwarded_request_count) {
     return make_input_error(
         "invalid forward_request: operation={} offset_bytes={} length_bytes={} "
@@ -69,9 +91,13 @@ void ForwardServer::send_reply(ForwardedRequest& request) {
                              .status = static_cast<uint32_t>(request.status),
                              .challenge = {.boot_id = challenge.boot_id,
                                            .time_ns = challenge.time.time_since_epoch().count()}};
-    const bool has_data = request.operation == IoOperation::read && request.status == IoStatus::ok;
-    shard_.link->send(MirrorMessage::forward_reply, reply,
-                      {request.data, has_data ? request.length_bytes : 0});
+    Bytes payload;
+    if (request.status == IoStatus::ok) {
+      payload = {request.data, get_output_bytes(request.operation, request.length_bytes)};
+    } else if (request.status == IoStatus::miscompare) {
+      payload = view_struct(request.miscompare_offset);
+    }
+    shard_.link->send(MirrorMessage::forward_reply, reply, payload);
     --outstanding_count_;
     outstanding_bytes_ -= get_transfer_bytes(request);
   }

@@ -15,6 +15,11 @@ void Forwarder::forward_request(IoRequest& request) {
     complete_request(request, IoStatus::aborted);
     return;
   }
+  const bool is_extended = shard_.link->supports_shared_access();
+  if (!is_extended && request.operation > IoOperation::zero) {
+    complete_request(request, IoStatus::unsupported);
+    return;
+  }
   const uint32_t request_index = requests_.allocate();
   requests_[request_index] = &request;
   outstanding_bytes_ += get_transfer_bytes(request);
@@ -32,22 +37,30 @@ void Forwarder::forward_request(IoRequest& request) {
       .keep_alive_remaining_ns =
           static_cast<uint64_t>((std::min(deadline, now + max_hold_duration) - now).count()),
       .proof = {.boot_id = proof.boot_id, .time_ns = proof.time.time_since_epoch().count()}};
-  const uint64_t payload_bytes = request.operation == IoOperation::write ? request.length_bytes : 0;
-  shard_.link->send(MirrorMessage::forward_request, message, {request.data, payload_bytes});
+  const Bytes payload(request.data, get_input_bytes(request.operation, request.length_bytes));
+  if (is_extended) {
+    shard_.link->send(MirrorMessage::forward_request,
+                      ExtendedForwardRequest{message, request.initiator_port_id}, payload);
+  } else {
+    shard_.link->send(MirrorMessage::forward_request, message, payload);
+  }
 }
 
 StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
   const auto reply = take_struct<ForwardReply>(body);
   if (!reply || reply->request_index >= requests_.size() ||
       requests_[reply->request_index] == nullptr ||
-      reply->status > static_cast<uint32_t>(IoStatus::media_error)) {
+      reply->status > static_cast<uint32_t>(IoStatus::max)) {
     return make_input_error(
         "forward_reply is truncated, or has an unknown request_index or status");
   }
   IoRequest& request = *requests_[reply->request_index];
   const auto status = static_cast<IoStatus>(reply->status);
-  const bool has_data = request.operation == IoOperation::read && status == IoStatus::ok;
-  if (body.size() != (has_data ? request.length_bytes : 0)) {
+  if (status == IoStatus::miscompare) {
+    request.miscompare_offset = take_struct<uint32_t>(body).value_or(0);
+  }
+  const uint64_t output_bytes = get_output_bytes(request.operation, request.length_bytes);
+  if (body.size() != (status == IoStatus::ok ? output_bytes : 0)) {
     return make_input_error("forward_reply has {} data bytes for length_bytes={}", body.size(),
                             request.length_bytes);
   }

@@ -12,7 +12,8 @@ constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
 }
 
 inline uint64_t get_transfer_bytes(const IoRequest& request) {
-  return request.operation == IoOperation::zero ? 0 : request.length_bytes;
+  return get_input_bytes(request.operation, request.length_bytes) +
+         get_output_bytes(request.operation, request.length_bytes);
 }
 
 // Sends the requests that arrive on a non-preferred path to the volume's owner.

@@ -28,7 +28,9 @@ size_t count_records(const IoRequest& request) {
   return record_count;
 }
 
-void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request) {
+void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, bool allows_patterns) {
+  const uint64_t compared_bytes =
+      request.operation == IoOperation::compare_and_write ? request.length_bytes : 0;
   for (uint64_t position = 0; position < request.length_bytes;) {
     const uint64_t offset_bytes = request.offset_bytes + position;
     const uint64_t record_bytes = get_record_bytes(request, position);
@@ -43,15 +45,17 @@ void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request) {
       descriptor.kind = RecordKind::zero_range;
       descriptor.argument = static_cast<uint32_t>(record_bytes / page_bytes);
     } else {
-      data = {request.operation == IoOperation::zero ? zero_page.data() : request.data + position,
+      data = {request.operation == IoOperation::zero ? zero_page.data()
+                                                     : request.data + compared_bytes + position,
               record_bytes};
-      descriptor.kind = RecordKind::data;
+      const auto pattern = allows_patterns ? find_pattern(data) : std::nullopt;
+      descriptor.kind = pattern ? RecordKind::pattern : RecordKind::data;
       descriptor.first_sector = offset_bytes % page_bytes / sector_bytes;
       descriptor.sector_count = record_bytes / sector_bytes;
-      descriptor.argument = compute_crc32c(data);
+      descriptor.argument = pattern ? *pattern : compute_crc32c(data);
     }
     descriptor.update_checksum();
-    log.append(descriptor, data);
+    log.append(descriptor, data.first(descriptor.get_payload_bytes()));
     position += record_bytes;
   }
 }

@@ -10,6 +10,6 @@ size_t count_records(const IoRequest& request);
 
 // Gives a write or zero request its LSNs: one record for each page that it writes, and one for all
 // whole pages that it zeroes. The caller has made the frames available.
-void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request);
+void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, bool allows_patterns);
 
 }  // namespace dyad

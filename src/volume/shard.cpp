@@ -10,6 +10,7 @@ constexpr Duration exhausted_tick_interval = 2ms;
 // threads on an overloaded machine, so it gets longer.
 constexpr int slow_shard_timeout_factor = 4;
 constexpr uint32_t nearly_full_percent = 97;
+constexpr uint32_t nearly_full_exit_percent = 94;
 constexpr size_t scrub_slice_record_count = 128;
 
 }  // namespace
@@ -32,6 +33,7 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                .background_drives{reactor, options.access, shard_index, DrivePriority::background,
                                   *poll_call_},
                .destage = DestageScheduler(urgent_shard_count)} {
+  context_.store_reservations = std::move(events_.store_reservations);
   context_.foreground_drives.set_request_byte_limit(uint64_t{2} * options.transfer_limit_bytes);
 }
 
@@ -218,6 +220,9 @@ void Shard::tick() {
       is_trimming |= owner->tick(!is_trimming);
     }
   }
+  context_.is_cache_nearly_full =
+      context_.cache.get_usage_percent() >=
+      (context_.is_cache_nearly_full ? nearly_full_exit_percent : nearly_full_percent);
   const bool is_dirty = context_.destage.tick(now, get_cache_pressure());
   const bool is_watching =
       watch_link(std::min(now - std::exchange(last_tick_time_, now), tick_interval));
@@ -246,7 +251,7 @@ CachePressure Shard::get_cache_pressure() const {
   const uint32_t usage_percent = context_.cache.get_usage_percent();
   const bool does_partner_need_space =
       context_.link != nullptr && context_.link->does_partner_need_space();
-  if (frames.is_exhausted() || does_partner_need_space || usage_percent >= nearly_full_percent) {
+  if (frames.is_exhausted() || does_partner_need_space || context_.is_cache_nearly_full) {
     return CachePressure::nearly_full;
   }
   return usage_percent >= context_.options.tuning.destage_threshold_percent
@@ -256,8 +261,9 @@ CachePressure Shard::get_cache_pressure() const {
 
 void Shard::start_tick_timer() {
   if (!tick_timer_->is_pending()) {
-    tick_timer_->start(context_.cache.frames.is_exhausted() ? exhausted_tick_interval
-                                                            : tick_interval);
+    const bool needs_space = context_.cache.frames.is_exhausted() ||
+                             (context_.is_cache_nearly_full && !active_volumes_.empty());
+    tick_timer_->start(needs_space ? exhausted_tick_interval : tick_interval);
   }
 }
 

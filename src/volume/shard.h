@@ -14,6 +14,7 @@ namespace dyad {
 struct ShardEvents {
   Callback<void()> on_milestone;
   Callback<void(SessionId, const Status&)> on_link_failure;
+  Callback<void(ReservationChange)> store_reservations;
 };
 
 class Shard : private MirrorLinkHandler {

@@ -8,6 +8,7 @@
 #include "volume/ghost_write_guard.h"
 #include "volume/retry_seniority.h"
 #include "volume/shard_options.h"
+#include "volume/volume_policy.h"
 
 namespace dyad {
 
@@ -25,6 +26,8 @@ struct ShardContext {
   std::unique_ptr<MirrorLink> link;
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;
+  Callback<void(ReservationChange)> store_reservations;
+  bool is_cache_nearly_full = false;  // As of the last tick.
 };
 
 }  // namespace dyad

@@ -3,6 +3,7 @@
 #include "base/time.h"
 #include "enclosure_client/access.h"
 #include "volume/tuning.h"
+#include "wire/versions.h"
 
 namespace dyad {
 
@@ -12,6 +13,7 @@ struct ShardOptions {
   uint32_t transfer_limit_bytes = 0;
   Duration failure_timeout{};
   Tuning tuning;
+  VersionRange mirror_protocols = mirror_protocol_versions;
 };
 
 }  // namespace dyad

@@ -68,9 +68,21 @@ void ShardSet::start_shard(uint32_t shard_index) {
             control_reactor_.post(
                 [this, session_id, cause] { events_.on_link_failure(session_id, cause); });
           }};
+  events.store_reservations = [this, shard_index](ReservationChange change) {
+    post_reservation_change(get_reactor(shard_index), std::move(change));
+  };
   shards_[shard_index] =
       std::make_unique<Shard>(get_reactor(shard_index), options_, shard_index, file_, pool_,
                               urgent_shard_count_, std::move(events));
+}
+
+void ShardSet::post_reservation_change(Reactor& origin, ReservationChange change) {
+  change.on_done = [&origin, on_done = std::move(change.on_done)](IoStatus status) mutable {
+    origin.post([on_done = std::move(on_done), status]() mutable { on_done(status); });
+  };
+  control_reactor_.post([this, change = std::move(change)]() mutable {
+    events_.store_reservations(std::move(change));
+  });
 }
 
 std::vector<std::vector<VolumeAssignment>> ShardSet::split_assignments(

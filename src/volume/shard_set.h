@@ -15,6 +15,7 @@ class Shard;
 struct ShardSetEvents {
   Callback<void()> on_milestone;
   Callback<void(SessionId, const Status&)> on_link_failure;
+  Callback<void(ReservationChange)> store_reservations;
 };
 
 // The volume layer as the rest of the controller sees it. Except for submit, its functions run on
@@ -47,6 +48,7 @@ class ShardSet : public VolumeService {
   std::vector<std::vector<VolumeAssignment>> split_assignments(
       std::vector<VolumeAssignment> assignments) const;
   void start_shard(uint32_t shard_index);
+  void post_reservation_change(Reactor& origin, ReservationChange change);
   // Runs `work` for each shard index on that shard's reactor, and then `on_done` here.
   void run_on_shards(const std::function<void(uint32_t)>& work, Callback<void()> on_done = nullptr);
 

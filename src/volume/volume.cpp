@@ -30,6 +30,7 @@ void Volume::apply_assignment(VolumeAssignment assignment) {
     log_.release_through(assignment_.checkpoint_lsn);
   }
   assume_role();
+  apply_policy();
   request_poll_(*this);
 }
 
@@ -50,6 +51,23 @@ void Volume::assume_role() {
   }
 }
 
+void Volume::apply_policy() {
+  if (shard_.link != nullptr) {
+    shard_.link->set_backlog_window(assignment_.policy.resync_window_record_count);
+  }
+  const bool has_limits = assignment_.policy.limits != RateLimits();
+  if (has_limits && limiter_ == nullptr) {
+    limiter_ = std::make_unique<RateLimiter>(shard_.reactor,
+                                             [this](IoRequest& request) { add_to_queue(request); });
+  }
+  if (limiter_ != nullptr) {
+    limiter_->set_limits(assignment_.policy.limits);
+  }
+  if (!has_limits) {
+    limiter_.reset();
+  }
+}
+
 void Volume::detach_link() {
   attach_.reset();
   receiver_.reset();
@@ -60,6 +78,9 @@ void Volume::detach_link() {
 }
 
 void Volume::abandon_requests(IoStatus status) {
+  if (limiter_ != nullptr) {
+    limiter_->abandon_requests(status);
+  }
   complete_requests(queued_reads_, status);
   complete_requests(queued_writes_, status);
   if (owner_ != nullptr) {
@@ -69,13 +90,22 @@ void Volume::abandon_requests(IoStatus status) {
 
 void Volume::enqueue_request(IoRequest& request) {
   const uint64_t size_bytes = assignment_.target.size_bytes;
-  if (request.offset_bytes > size_bytes ||
-      request.length_bytes > size_bytes - request.offset_bytes) {
+  const bool has_range = !is_reservation_operation(request.operation);
+  if ((request.offset_bytes > size_bytes ||
+       request.length_bytes > size_bytes - request.offset_bytes) &&
+      has_range) {
     complete_request(request, IoStatus::out_of_range);
-    return;
+  } else if (limiter_ != nullptr && has_range) {
+    limiter_->submit_request(request);
+  } else {
+    add_to_queue(request);
   }
+}
+
+void Volume::add_to_queue(IoRequest& request) {
   shard_.cache.index.prefetch(request.volume_id, request.offset_bytes / page_bytes);
-  if (request.operation == IoOperation::read) {
+  if (request.operation == IoOperation::read ||
+      request.operation == IoOperation::report_reservations) {
     queued_reads_.push_back(request);
   } else {
     shard_.seniority.enqueue_write(queued_writes_, request);
@@ -152,11 +182,15 @@ Milestone Volume::get_milestone() const {
 }
 
 VolumeProgress Volume::get_progress() const {
+  const bool has_patterns = log_.get_last_pattern_lsn() > log_.get_checkpoint_lsn();
   return {.volume_id = log_.get_volume_id(),
           .milestone = get_milestone(),
           .commit_lsn = log_.get_commit_lsn(),
           .last_lsn = log_.get_last_lsn(),
-          .is_cache_damaged = log_.is_damaged()};
+          .is_cache_damaged = log_.is_damaged(),
+          .record_format_level =
+              std::max(assignment_.policy.format_level,
+                       has_patterns ? get_feature_level(Feature::pattern_records) : 0)};
 }
 
 }  // namespace dyad

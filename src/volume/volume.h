@@ -2,6 +2,7 @@
 
 #include "mirror/mirror_receiver.h"
 #include "volume/forwarder.h"
+#include "volume/rate_limiter.h"
 #include "volume/volume_owner.h"
 #include "volume/volume_takeover.h"
 
@@ -47,6 +48,8 @@ class Volume {
 
  private:
   void assume_role();
+  void apply_policy();
+  void add_to_queue(IoRequest& request);
   Status accept_attach();
   void route_to_partner(RequestList& requests, Forwarder& forwarder);
 
@@ -54,6 +57,7 @@ class Volume {
   Callback<void(Volume&)> request_poll_;
   VolumeAssignment assignment_;
   VolumeLog log_;
+  std::unique_ptr<RateLimiter> limiter_;  // Null without limits.
   RequestList queued_reads_;
   RequestList queued_writes_;
   std::optional<VolumeLsn> attach_;

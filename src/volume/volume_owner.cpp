@@ -38,7 +38,18 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
   update_mode();
 }
 
+SharedAccess& VolumeOwner::get_shared_access() {
+  if (shared_access_ == nullptr) {
+    shared_access_ = std::make_unique<SharedAccess>(shard_, log_, assignment_,
+                                                    write_through_.get_requests(), on_progress_);
+  }
+  return *shared_access_;
+}
+
 void VolumeOwner::update_mode() {
+  if (assignment_.policy.reservations.type != ReservationType::none) {
+    get_shared_access();
+  }
   const RecoveryRecord& record = assignment_.record;
   if (record.mode == VolumeMode::mirrored) {
     journal_.reset();
@@ -96,24 +107,33 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
     request.progress.requires_record = true;  // The block is hot, so it belongs in the cache.
     return Admission::blocked;
   }
+  if (needs_shared_access(request)) {
+    if (const auto admission = get_shared_access().check_write(queued_writes_)) {
+      return *admission;
+    }
+  }
 
   if (can_write_through(request)) {
     write_through_.start_write(queued_writes_.pop_front());
   } else {
     const size_t record_count = count_records(request);
-    if (!has_log_space(request, record_count)) {
+    if (!has_log_space(request, record_count) || !is_within_cache_share(now)) {
       return Admission::blocked;
     }
     if (!may_use_cache || !reserve_cache_space(record_count)) {
       shard_.conditions.report_condition(ConditionLog::cache_full, request.volume_id, now);
       return Admission::needs_cache_space;
     }
-    append_records(log_, assignment_.target.epoch, request);
+    append_records(log_, assignment_.target.epoch, request,
+                   assignment_.policy.allows_pattern_records());
     request.progress.awaited_sequence = log_.get_last_lsn();
     uncommitted_writes_.push_back(queued_writes_.pop_front());
     if (sender_) {
       sender_->poll();  // Spends the credits before another volume counts them.
     }
+  }
+  if (shared_access_ != nullptr) {
+    shared_access_->note_started_write();
   }
   shard_.ghost_write_guard.record_write(request, now);
   return Admission::dequeued;
@@ -202,6 +222,15 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
          unreadable->descriptor.get_volume_offset() < request.offset_bytes + request.length_bytes;
 }
 
+// In solo, urgent records take all of destage, so a volume might never replace its own.
+bool VolumeOwner::is_within_cache_share(TimePoint now) {
+  if (shard_.is_cache_nearly_full && journal_ == nullptr) {
+    return cache_share_.allows_write(log_.get_record_count(), now);
+  }
+  cache_share_.reset();
+  return true;
+}
+
 bool VolumeOwner::reserve_cache_space(size_t record_count) {
   return shard_.cache.frames.ensure_available(record_count) &&
          (!is_partner_required() || shard_.link->get_credit_count() >= record_count);
@@ -240,6 +269,9 @@ bool VolumeOwner::tick(bool may_trim) {
     urgent_lsn = std::max(assignment_.record.journal_start_lsn - 1,
                           subtract_saturating(log_.get_last_lsn(), retained_count));
   }
+  if (!assignment_.policy.allows_pattern_records()) {
+    urgent_lsn = std::max(urgent_lsn, log_.get_last_pattern_lsn());  // A rollback waits for them.
+  }
   destager_.set_urgent_lsn(urgent_lsn);
   return may_trim && journal_space_.trim();
 }
@@ -248,6 +280,9 @@ void VolumeOwner::abandon_requests() {
   complete_requests(uncommitted_writes_, IoStatus::busy);
   write_through_.abandon_requests();
   reads_.abandon_requests();
+  if (shared_access_ != nullptr) {
+    shared_access_->abandon_requests();
+  }
 }
 
 Milestone VolumeOwner::get_milestone() const {
@@ -258,7 +293,8 @@ Milestone VolumeOwner::get_milestone() const {
     return is_in_sync ? Milestone::in_sync : Milestone::none;
   }
   const bool is_drained = assignment_.should_hand_over &&
-                          log_.get_commit_lsn() == log_.get_last_lsn() && reads_.is_idle();
+                          log_.get_commit_lsn() == log_.get_last_lsn() && reads_.is_idle() &&
+                          (shared_access_ == nullptr || shared_access_->is_idle());
   return is_drained ? Milestone::drained : Milestone::none;
 }
 

@@ -10,17 +10,13 @@
 #include "journal/journal_space.h"
 #include "journal/journal_writer.h"
 #include "mirror/mirror_sender.h"
+#include "volume/cache_share.h"
 #include "volume/read_path.h"
 #include "volume/record_loader.h"
+#include "volume/shared_access.h"
 #include "volume/write_through.h"
 
 namespace dyad {
-
-enum class Admission : uint8_t {
-  dequeued,           // The write has started, or has been answered.
-  blocked,            // It waits for something of its own volume.
-  needs_cache_space,  // It waits for frames or credits, which the shard's volumes share.
-};
 
 class VolumeOwner {
  public:
@@ -36,7 +32,11 @@ class VolumeOwner {
   RecordLoader& get_loader() { return loader_; }
 
   bool is_accepting_requests() const;
-  void start_read(IoRequest& request) { reads_.start_read(request); }
+  void start_read(IoRequest& request) {
+    if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
+      reads_.start_read(request);
+    }
+  }
   // Tries to start the first queued write. Without `may_use_cache`, only if it needs no record.
   Admission admit_write(bool may_use_cache);
   // Completes the writes that have become committed.
@@ -56,11 +56,16 @@ class VolumeOwner {
     return journal_ == nullptr || (sender_ && sender_->is_required_for_commit());
   }
   bool is_partner_attached() const { return sender_ && sender_->get_link() != nullptr; }
+  bool needs_shared_access(const IoRequest& request) const {
+    return shared_access_ != nullptr || request.operation > IoOperation::zero;
+  }
+  SharedAccess& get_shared_access();
   IoStatus check_origin(IoRequest& request, TimePoint now) const;
   void reserve_turn(const IoRequest& request, TimePoint now);
   bool is_behind_reserved_turn(const IoRequest& request, TimePoint now);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;
+  bool is_within_cache_share(TimePoint now);
   bool reserve_cache_space(size_t record_count);
 
   ShardContext& shard_;
@@ -77,6 +82,7 @@ class VolumeOwner {
     TimePoint expiry_time = TimePoint::min();
   } reserved_turn_;
   RequestList uncommitted_writes_;
+  CacheShare cache_share_;
   std::unique_ptr<JournalWriter> journal_;
   std::optional<LogCursor> journal_start_;  // It follows the records that the journal lacks.
   JournalSpace journal_space_;
@@ -85,6 +91,7 @@ class VolumeOwner {
   ReadPath reads_;
   RecordLoader loader_;
   VolumeDestager destager_;
+  std::unique_ptr<SharedAccess> shared_access_;
 };
 
 }  // namespace dyad

@@ -75,6 +75,15 @@ struct ForwardRequest {
   WireClockStamp proof;  // On the owner's clock.
 };
 
+// Protocol 2 adds pattern records, the operations and statuses of format level 2, and this header
+// of forward_request. A reply with the status `miscompare` carries the offset, as uint32_t.
+constexpr uint16_t shared_access_mirror_protocol = 2;
+
+struct ExtendedForwardRequest {
+  ForwardRequest request;
+  uint64_t initiator_port_id;
+};
+
 struct ForwardReply {
   uint32_t request_index;
   uint32_t status;

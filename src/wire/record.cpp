@@ -19,14 +19,14 @@ bool RecordDescriptor::is_well_formed() const {
       lsn >= lsn_limit) {
     return false;
   }
-  if (kind == RecordKind::data) {
+  if (kind == RecordKind::data || kind == RecordKind::pattern) {
     return sector_count > 0 && get_data_offset() + get_data_bytes() <= page_bytes;
   }
   return kind == RecordKind::zero_range && first_sector == 0 && sector_count == 0 && argument > 0;
 }
 
 bool RecordDescriptor::matches_data(Bytes data) const {
-  return data.size() == get_data_bytes() &&
+  return data.size() == get_payload_bytes() &&
          (kind != RecordKind::data || compute_crc32c(data) == argument);
 }
 

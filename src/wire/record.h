@@ -21,6 +21,7 @@ constexpr SectorMask make_sector_mask(uint32_t first_sector, uint32_t sector_cou
 enum class RecordKind : uint64_t {
   data = 1,        // Consecutive sectors of one page.
   zero_range = 2,  // Whole pages that read as zeros.
+  pattern = 3,     // As `data`, but they repeat `argument` and are not stored. Format level 2.
 };
 
 struct RecordDescriptor {
@@ -37,8 +38,11 @@ struct RecordDescriptor {
 
   uint32_t get_data_offset() const { return first_sector * sector_bytes; }
   uint32_t get_data_bytes() const { return sector_count * sector_bytes; }
+  // Returns how many bytes accompany the descriptor.
+  uint32_t get_payload_bytes() const { return kind == RecordKind::data ? get_data_bytes() : 0; }
+  bool has_sectors() const { return kind != RecordKind::zero_range; }
   uint64_t get_volume_offset() const { return page_index * page_bytes + get_data_offset(); }
-  uint64_t get_page_count() const { return kind == RecordKind::data ? 1 : argument; }
+  uint64_t get_page_count() const { return has_sectors() ? 1 : argument; }
   uint64_t get_end_page_index() const { return page_index + get_page_count(); }
   SectorMask get_sector_mask() const { return make_sector_mask(first_sector, sector_count); }
   // Returns an LSN that was committed before this record existed.

@@ -2,6 +2,7 @@
 // partner (safety rule 13), during the session or after it.
 #include "fuzz/shard_fixture.h"
 #include "fuzz/targets.h"
+#include "host_reservations/commands.h"
 #include "mirror/mirror_session.h"
 #include "wire/mirror_messages.h"
 
@@ -13,6 +14,7 @@ class FaultyController {
  public:
   FaultyController(Input& input, ShardFixture& fixture, VolumeRole shard_role)
       : input_(input), fixture_(fixture), is_owner_(shard_role == VolumeRole::partner) {
+    fixture.assignment.policy.format_level = 1 + input.take_index(2);
     fixture.open_link(peer_, shard_role);
     exchange_messages(round_trip_duration);
     is_resyncing_ = is_owner_ && fixture.assignment.record.mode == VolumeMode::solo;
@@ -126,7 +128,7 @@ class FaultyController {
   }
 
   std::string generate_forward_request() {
-    const IoRequest request = generate_request(input_);
+    const IoRequest request = generate_forwarded_operation();
     const ForwardRequest message{
         .volume_id = test_volume_id,
         .offset_bytes = input_.mutate_number(request.offset_bytes),
@@ -137,13 +139,39 @@ class FaultyController {
         .keep_alive_remaining_ns = input_.mutate_number<uint64_t>(100'000'000),
         .proof = {shard_boot_id,
                   input_.mutate_number(get_time_ns() - input_.take_index(2) * 5'000'000L)}};
-    const bool has_data = request.operation == IoOperation::write;
-    return encode_message(message, std::string(has_data ? request.length_bytes : 0, 'f'));
+    return encode_message(ExtendedForwardRequest{message, input_.take_index(2)},
+                          generate_payload(request));
+  }
+
+  IoRequest generate_forwarded_operation() {
+    IoRequest request = generate_request(input_);
+    const uint32_t kind = input_.take_index(8);
+    if (kind == 1) {
+      request.operation = IoOperation::compare_and_write;
+      request.length_bytes = sector_bytes;
+    } else if (kind == 2) {
+      request = {.operation = IoOperation::change_reservations,
+                 .length_bytes = sizeof(ReservationCommand)};
+    } else if (kind == 3) {
+      request = {.operation = IoOperation::report_reservations,
+                 .length_bytes = max_encoded_reservations_bytes};
+    }
+    return request;
+  }
+
+  std::string generate_payload(const IoRequest& request) {
+    if (request.operation == IoOperation::change_reservations) {
+      return encode_message(input_.mutate_struct(ReservationCommand{.argument_key = 1}));
+    }
+    std::string payload(get_input_bytes(request.operation, request.length_bytes), 'f');
+    return payload;
   }
 
   std::string generate_forward_reply() {
-    const ForwardReply reply{.request_index = input_.mutate_number(last_request_.request_index),
-                             .status = input_.take_bool() ? input_.take_index(8) : 0};
+    const ForwardReply reply{
+        .request_index = input_.mutate_number(last_request_.request_index),
+        .status =
+            input_.take_bool() ? input_.take_index(static_cast<size_t>(IoStatus::max) + 2) : 0};
     const bool has_data =
         reply.status == 0 && static_cast<IoOperation>(last_request_.operation) == IoOperation::read;
     return encode_message(reply, std::string(has_data ? last_request_.length_bytes : 0, 'r'));

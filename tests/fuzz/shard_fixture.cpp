@@ -70,8 +70,10 @@ bool ShardFixture::boot_shard() {
   const ShardOptions options{.access = enclosure.get_access(shard_boot_id),
                              .transfer_limit_bytes = volume_bytes,
                              .failure_timeout = 200ms};
-  shards_ = std::make_unique<ShardSet>(reactor, std::vector{&reactor}, options, *file,
-                                       ShardSetEvents{[] {}, [](SessionId, const Status&) {}});
+  shards_ = std::make_unique<ShardSet>(
+      reactor, std::vector{&reactor}, options, *file,
+      ShardSetEvents{[] {}, [](SessionId, const Status&) {},
+                     [](ReservationChange change) { change.on_done(IoStatus::unsupported); }});
   Task<> recovery = shards_->recover_cache({assignment});
   recovery.start();
   environment.run_for(4 * round_trip_duration);
