@@ -161,6 +161,32 @@ paths:
       summary: Remove a host and end its access
       parameters: [*key]
       responses: *deletion_responses
+  /v1/hosts/{host}/iqn:
+    post:
+      summary: Set a host's IQN. An empty one removes it, with the host's CHAP credentials
+      parameters: [*host, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [iqn], properties: {iqn: {type: string}}}
+            example: {iqn: "iqn.2025-01.com.example:db1"}
+      responses: *host_responses
+  /v1/hosts/{host}/chap:
+    post:
+      summary: Replace a host's CHAP credentials. Omitted ones are removed
+      parameters: [*host, *key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                user: {type: string}
+                secret: {type: string, minLength: 12, maxLength: 255}
+                mutual_user: {type: string}
+                mutual_secret: {type: string, minLength: 12, maxLength: 255}
+            example: {user: db1, secret: replace-this-secret}
+      responses: *host_responses
   /v1/hosts/{host}/map:
     post:
       summary: Give a host access to volumes
@@ -270,6 +296,16 @@ paths:
           description: The controller. A drain is complete once `safe_to_remove` is true.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controller"}}}
         default: *error
+  /v1/controllers/{controller}/iscsi-portals:
+    post:
+      summary: Replace a controller's iSCSI portals, each of the form ADDRESS:PORT
+      parameters: [*controller, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [listen], properties: {listen: *strings, advertised: *strings}}
+            example: {listen: []}
+      responses: *controller_responses
   /v1/controllers/{controller}/drain:
     post:
       summary: Hand over a controller's volumes, and let its partner run solo
@@ -386,6 +422,8 @@ components:
         name: {type: string}
         nqn: {type: string}
         iqn: {type: string}
+        chap_user: {type: string, description: Empty without CHAP.}
+        mutual_chap_user: {type: string}
         all_volumes: {type: boolean}
         volume_count: {type: integer}
         paths:
@@ -394,6 +432,7 @@ components:
             type: object
             properties:
               controller: *slot
+              protocol: {enum: [nvme, iscsi]}
               portal: {type: string}
         volumes: {type: array, items: {type: string}, x-optional: true, description: Not in the status.}
     Upgrade:
