@@ -110,6 +110,11 @@ class FaultyController {
                         ? ++last_lsn_
                         : commit_lsn_ - input_.take_index(std::clamp<Lsn>(commit_lsn_, 1, 32));
     last_record_ = generate_record(input_, lsn, std::min(commit_lsn_, lsn - 1));
+    if (last_record_.descriptor.kind == RecordKind::data && input_.take_index(4) == 1) {
+      last_record_.descriptor.kind = RecordKind::pattern;
+      last_record_.descriptor.update_checksum();
+      last_record_.data.clear();
+    }
     ++sent_record_count_;
   }
 

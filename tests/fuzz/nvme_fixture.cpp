@@ -29,12 +29,17 @@ NvmeFixture::NvmeFixture()
 
 void NvmeFixture::submit(IoRequest& request) {
   CHECK(request.volume_id == request.host_id && request.length_bytes > 0);
-  CHECK((request.offset_bytes | request.length_bytes) % sector_bytes == 0);
+  CHECK((request.offset_bytes | request.length_bytes) % sector_bytes == 0 ||
+        is_reservation_operation(request.operation));
+  CHECK(request.operation != IoOperation::compare_and_write ||
+        request.offset_bytes % page_bytes + request.length_bytes <= page_bytes);
   CHECK(request.offset_bytes <= namespace_bytes &&
         request.length_bytes <= namespace_bytes - request.offset_bytes);
   if (request.operation != IoOperation::zero) {
     CHECK(request.length_bytes <= max_transfer_bytes);
-    std::memset(request.data, 'r', request.length_bytes);
+    std::memset(
+        request.data, 'r',
+        std::max(request.length_bytes, get_input_bytes(request.operation, request.length_bytes)));
   }
   request.challenge = {};
   IoStatus status = request.host_id == 1 ? first_host_status : IoStatus::ok;

@@ -11,6 +11,7 @@ namespace dyad::fuzz {
 bool fuzz_cache_file(Input& input);
 bool fuzz_enclosure_client(Input& input);
 bool fuzz_enclosure_server(Input& input);
+bool fuzz_host_reservations(Input& input);
 bool fuzz_image(Input& input);
 bool fuzz_journal(Input& input);
 bool fuzz_link(Input& input);
@@ -28,6 +29,7 @@ struct Target {
 constexpr std::array all_targets{Target{"cache_file", fuzz_cache_file},
                                  Target{"enclosure_client", fuzz_enclosure_client},
                                  Target{"enclosure_server", fuzz_enclosure_server},
+                                 Target{"host_reservations", fuzz_host_reservations},
                                  Target{"image", fuzz_image},
                                  Target{"journal", fuzz_journal},
                                  Target{"link", fuzz_link},

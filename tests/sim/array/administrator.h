@@ -20,6 +20,9 @@ class Administrator {
   CommandResult delete_volume(VolumeId volume_id);
   CommandResult drain_controller(Slot slot);
   CommandResult rejoin_controllers();
+  CommandResult submit_edit(const std::string& description,
+                            Callback<Status(wire::ArrayConfig&)> edit,
+                            Callback<void()> on_success = nullptr);
 
   CommandResult start_upgrade(const std::string& version, const upgrade::RollOptions& options = {});
   CommandResult start_rollback();
@@ -36,9 +39,6 @@ class Administrator {
   using Command = Callback<void(ControllerNode&, OnDone)>;
 
   CommandResult submit_command(const std::string& description, Command command);
-  CommandResult submit_edit(const std::string& description,
-                            Callback<Status(wire::ArrayConfig&)> edit,
-                            Callback<void()> on_success = nullptr);
   CommandResult submit_agent_command(const std::string& description,
                                      void (upgrade::Agent::*function)(OnDone));
 

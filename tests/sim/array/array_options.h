@@ -22,6 +22,10 @@ constexpr std::array<uint16_t, 2> nvme_ports{4420, 4421};
 
 inline std::string get_volume_name(VolumeId volume_id) { return "vol" + std::to_string(volume_id); }
 
+inline std::string get_host_nqn(size_t host_index) {
+  return "nqn.2025-01.example.dyad:host" + std::to_string(host_index);
+}
+
 struct EnclosureOptions {
   ProcessOptions process{.reactor_count = 2};
   Duration max_storage_delay = 1ms;  // Of a sync, a commit or a read that is not cached.
@@ -59,6 +63,8 @@ struct ArrayOptions {
   uint64_t initial_generation = 1;
   // The array starts on firmware that has only format level 1 and mirror protocol 1.
   bool starts_on_previous_release = false;
+  // Further hosts, for a ClusterWorkload. If there are any, the last volume is theirs.
+  uint32_t cluster_host_count = 0;
 };
 
 }  // namespace dyad::sim

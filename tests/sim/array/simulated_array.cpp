@@ -13,10 +13,6 @@ constexpr Duration planned_pause_limit = 1s;
 constexpr Duration poll_interval = 10ms;
 constexpr Duration settle_timeout = 60s;
 
-std::string get_host_nqn(size_t host_index) {
-  return fmt::format("nqn.2025-01.example.dyad:host{}", host_index);
-}
-
 }  // namespace
 
 SimulatedArray::SimulatedArray(ArrayOptions options)
@@ -61,7 +57,7 @@ wire::ArrayConfig SimulatedArray::build_config() {
                                  .journal_record_capacity = options_.journal_record_capacity};
     CHECK(create_volume(config, simulated_drive_bytes, volume_spec, fill_random).ok());
   }
-  for (size_t index = 0; index < options_.hosts.size(); ++index) {
+  for (size_t index = 0; index < options_.hosts.size() + options_.cluster_host_count; ++index) {
     const HostSpec host_spec{
         .name = fmt::format("host{}", index), .nqn = get_host_nqn(index), .volumes = {.all = true}};
     CHECK(add_host(config, host_spec).ok());

@@ -10,6 +10,9 @@ Workload::Workload(SimulatedArray& array, const WorkloadOptions& options)
   for (const VolumeOptions& volume : array.get_options().volumes) {
     set_volume(static_cast<VolumeId>(volumes_.size() + 1), volume);
   }
+  if (array.get_options().cluster_host_count > 0) {
+    volumes_.erase(std::prev(volumes_.end()));
+  }
   run_background_stream();
 }
 

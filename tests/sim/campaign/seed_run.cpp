@@ -1,5 +1,6 @@
 #include "sim/campaign/seed_run.h"
 
+#include "sim/array/cluster_workload.h"
 #include "sim/campaign/fault_injector.h"
 
 namespace dyad::sim {
@@ -65,6 +66,10 @@ ArrayOptions draw_array_options(Random& random) {
   for (host::InitiatorOptions& host : options.hosts) {
     host = draw_host_options(random);
   }
+  if (random.draw_percent(10)) {
+    options.cluster_host_count = random.draw_between(3, 5);
+    options.volumes.emplace_back();
+  }
   return options;
 }
 
@@ -85,7 +90,11 @@ class SeedRun {
       : array_(array),
         random_(array.get_simulation().get_random()),
         workload_(array, draw_workload_options(random_)),
-        injector_(array, workload_) {}
+        injector_(array, workload_) {
+    if (array.get_options().cluster_host_count > 0) {
+      cluster_.emplace(array, 200ms);
+    }
+  }
 
   Status run_episodes() {
     RETURN_IF_ERROR(injector_.heal());
@@ -95,6 +104,7 @@ class SeedRun {
     if (random_.draw_percent(20)) {
       RETURN_IF_ERROR(run_corruption_episode());
     }
+    RETURN_IF_ERROR(cluster_ ? cluster_->wait_for_progress() : Status());
     return workload_.stop_and_verify();
   }
 
@@ -165,6 +175,7 @@ class SeedRun {
   Random& random_;
   Workload workload_;
   FaultInjector injector_;
+  std::optional<ClusterWorkload> cluster_;
 };
 
 }  // namespace

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "host/association.h"
+#include "sim/array/simulated_array.h"
+
+namespace dyad::sim {
+
+// A host that sends single NVMe commands to one volume, each through a random controller. It never
+// retries: a path error means that the command's outcome is unknown.
+class ClusterHost {
+ public:
+  ClusterHost(SimulatedArray& array, uint32_t host_index, VolumeId volume_id);
+
+  // Sets the command's NSID.
+  dyad::Task<nvme::CommandStatus> execute_command(nvme::Command command, MutableBytes data);
+  // `opcode` is a read or a write of one block.
+  dyad::Task<nvme::CommandStatus> transfer_block(nvme::IoOpcode opcode, uint32_t block_index,
+                                                 MutableBytes data);
+  // Returns the status of the Compare command.
+  dyad::Task<nvme::CommandStatus> compare_and_write(uint32_t block_index, MutableBytes expected,
+                                                    MutableBytes data);
+
+  // Sleeps for a random time of up to `max_duration`.
+  dyad::Task<> sleep(Duration max_duration);
+  void interrupt_sleep();
+
+ private:
+  class Path final : public host::Association {
+   public:
+    Path(Reactor& reactor, const host::InitiatorOptions& options, Endpoint portal)
+        : Association(reactor, options, std::move(portal), options.subsystem_nqn) {}
+
+    // Returns null while the path is down.
+    host::QueuePair* get_io_queue() const { return is_live_ ? &get_queue(1) : nullptr; }
+
+   private:
+    dyad::Task<> use_controller() override;
+    void handle_failure() override { is_live_ = false; }
+    void request_event();
+
+    bool is_live_ = false;
+  };
+
+  dyad::Task<host::QueuePair*> select_queue();
+
+  Simulation& simulation_;
+  const VolumeId volume_id_;
+  const host::InitiatorOptions options_;
+  Process process_;
+  std::deque<Path> paths_;
+  std::unique_ptr<Timer> sleep_timer_;
+  Callback<void()> resume_;
+};
+
+}  // namespace dyad::sim

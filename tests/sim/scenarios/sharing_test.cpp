@@ -1,0 +1,275 @@
+// The features of format level 2: reservations, compare-and-write, limits and pattern records.
+#include "config/volume_edits.h"
+#include "sim/array/cluster_workload.h"
+#include "sim/scenarios/scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+using Edit = Callback<Status(wire::ArrayConfig&)>;
+
+Status edit_config(Scenario& scenario, Edit edit) {
+  Administrator& administrator = scenario.administrator;
+  return administrator.wait_for_result(administrator.submit_edit("edit", std::move(edit)));
+}
+
+Status set_limits(Scenario& scenario, const VolumeLimitChange& change) {
+  return edit_config(scenario, [change](wire::ArrayConfig& config) {
+    return set_volume_limits(config, get_volume_name(1), change);
+  });
+}
+
+Status run_operation(Scenario& scenario, const CommandResult& command) {
+  RETURN_IF_ERROR(scenario.administrator.wait_for_result(command));
+  return scenario.array.wait_until_settled();
+}
+
+ArrayView get_view(ControllerNode& controller) {
+  return controller.get_control_plane()->get_view();
+}
+
+uint64_t get_dirty_bytes(ControllerNode& controller) {
+  const ArrayView view = get_view(controller);
+  return view.controllers[to_index(view.local_slot)].report.dirty_bytes();
+}
+
+// A closed loop over the pages of one volume. It must stay alive while the simulation runs.
+class RequestLoop {
+ public:
+  RequestLoop(SimulatedArray& array, size_t host_index, const HostIo& io, size_t depth,
+              Duration think_time = {})
+      : array_(array), host_(array.get_hosts()[host_index]), io_(io), think_time_(think_time) {
+    for (size_t index = 0; index < depth; ++index) {
+      submit_request();
+    }
+  }
+
+  void stop() { is_stopped_ = true; }
+
+  // Returns the waits of the requests that complete in the next `duration`, in ascending order.
+  std::vector<Duration> measure_waits(Duration duration) {
+    waits_.clear();
+    EXPECT_OK(array_.run_for(duration));
+    std::ranges::sort(waits_);
+    return waits_;
+  }
+
+ private:
+  void submit_request() {
+    if (is_stopped_) {
+      return;
+    }
+    Simulation& simulation = array_.get_simulation();
+    io_.offset_bytes += io_.length_bytes;
+    io_.offset_bytes %= array_.get_options().volumes[io_.volume_id - 1].size_bytes;
+    host_.submit_io(io_, [this, &simulation, start_time = simulation.get_time()](history::WriteId) {
+      waits_.push_back(simulation.get_time() - start_time);
+      simulation.schedule_event(think_time_, [this] { submit_request(); });
+    });
+  }
+
+  SimulatedArray& array_;
+  HostNode& host_;
+  HostIo io_;
+  Duration think_time_;
+  std::vector<Duration> waits_;
+  bool is_stopped_ = false;
+};
+
+Duration get_percentile(const std::vector<Duration>& waits, size_t percent) {
+  return waits.at((waits.size() - 1) * percent / 100);
+}
+
+class EightHostCluster : public testing::Test, protected Scenario {
+ protected:
+  EightHostCluster()
+      : Scenario({.volumes = std::vector<VolumeOptions>(3), .cluster_host_count = 9}) {}
+
+  void SetUp() override { ASSERT_OK(cluster_.wait_for_progress()); }
+
+  Status heal_and_verify() {
+    RETURN_IF_ERROR(cluster_.wait_for_progress());
+    RETURN_IF_ERROR(verify_and_heal());
+    return cluster_.wait_for_progress();
+  }
+
+  ClusterWorkload cluster_{array, 10ms};  // Controller a owns its volume.
+};
+
+TEST_F(EightHostCluster, KeepsFencingAndItsCounterThroughATakeover) {
+  a.kill();
+  EXPECT_OK(heal_and_verify());
+}
+
+TEST_F(EightHostCluster, KeepsFencingAndItsCounterWhenADeposedOwnerWakes) {
+  array.pause_controller(Slot::a);
+  EXPECT_OK(heal_and_verify());
+}
+
+TEST_F(EightHostCluster, KeepsFencingAndItsCounterThroughTheReplacementOfBothControllers) {
+  for (ControllerNode* controller : {&a, &b}) {
+    controller->replace_with_spare(make_image(factory_version));
+    ASSERT_OK(heal_and_verify());
+  }
+}
+
+TEST_F(EightHostCluster, KeepsFencingAndItsCounterThroughADoubleKill) {
+  a.kill();
+  b.kill();
+  b.start();
+  EXPECT_OK(heal_and_verify());
+}
+
+TEST_F(EightHostCluster, KeepsFencingAndItsCounterThroughAnUpgradeAndARollback) {
+  ASSERT_OK(run_operation(*this, administrator.start_upgrade("1.1.0")));
+  EXPECT_TRUE(do_both_run("1.1.0"));
+  ASSERT_OK(run_operation(*this, administrator.start_rollback()));
+  EXPECT_TRUE(do_both_run(factory_version));
+  EXPECT_OK(heal_and_verify());
+}
+
+class UpgradeFromLevel1 : public testing::Test, protected Scenario {
+ protected:
+  UpgradeFromLevel1() : Scenario({.starts_on_previous_release = true}) {}
+
+  void SetUp() override {
+    ASSERT_EQ(get_view(a).mirror_protocol, 1);
+    ASSERT_OK(run_operation(*this, administrator.start_upgrade("1.1.0")));
+    ASSERT_EQ(get_view(a).mirror_protocol, 2);
+  }
+};
+
+TEST_F(UpgradeFromLevel1, FeatureIsRefusedBeforeActivationAndNamedByARollback) {
+  const Status refusal = set_limits(*this, {.operations_per_second = 5000});
+  EXPECT_NE(refusal.message().find("'volume limits' needs format level 2"), std::string::npos);
+  ASSERT_OK(run_operation(*this, administrator.start_activation()));
+  ASSERT_OK(set_limits(*this, {.operations_per_second = 5000}));
+
+  const Status obstacle = administrator.wait_for_result(administrator.start_rollback());
+  EXPECT_NE(obstacle.message().find("volume limits (volume 'vol1')"), std::string::npos);
+  ASSERT_OK(set_limits(*this, {.operations_per_second = 0}));
+  ASSERT_OK(run_operation(*this, administrator.start_rollback()));
+  EXPECT_TRUE(do_both_run(previous_release_version));
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_F(UpgradeFromLevel1, LevelFallsOnlyAfterACheckpointPastThePatternRecords) {
+  ASSERT_OK(run_operation(*this, administrator.start_activation()));
+  ASSERT_OK(workload.stop_and_verify());
+  array.get_enclosure().get_storage_faults().failing_extent = array.get_reservation(1).extents[0];
+  ASSERT_OK(array.run_io({.type = OperationType::write_zeroes, .length_bytes = sector_bytes}));
+
+  ASSERT_OK(administrator.wait_for_result(administrator.start_rollback()));
+  ASSERT_OK(array.run_for(3s));
+  EXPECT_EQ(array.get_stored_config().format_level(), 2);
+  EXPECT_OK(verify_and_heal());
+  EXPECT_EQ(array.get_stored_config().format_level(), 1);
+}
+
+class VolumeLimits : public testing::Test, protected Scenario {
+ protected:
+  void SetUp() override { ASSERT_OK(workload.stop_and_verify()); }
+};
+
+TEST_F(VolumeLimits, OperationLimitCoversAllPathsAndIsSharedByReadsAndWrites) {
+  RequestLoop reads(array, 0, {.type = OperationType::read, .path_index = 0}, 4);
+  RequestLoop writes(array, 1, {.type = OperationType::write, .path_index = nvme_ports.size()}, 4);
+  ASSERT_OK(set_limits(*this, {.operations_per_second = 400}));
+  ASSERT_OK(array.run_for(200ms));
+  EXPECT_NEAR(reads.measure_waits(1s).size(), 200, 10);
+  EXPECT_NEAR(writes.measure_waits(1s).size(), 200, 10);
+}
+
+TEST_F(VolumeLimits, BandwidthLimitChangesAndEndsOnline) {
+  RequestLoop reads(array, 0, {.length_bytes = 16 * kib}, 2);
+  ASSERT_OK(set_limits(*this, {.bytes_per_second = mib}));
+  EXPECT_NEAR(reads.measure_waits(1s).size(), 64, 8);
+  ASSERT_OK(set_limits(*this, {.bytes_per_second = 4 * mib}));
+  EXPECT_NEAR(reads.measure_waits(1s).size(), 256, 16);
+  ASSERT_OK(set_limits(*this, {.bytes_per_second = 0}));
+  EXPECT_GT(reads.measure_waits(100ms).size(), 100);
+}
+
+TEST_F(VolumeLimits, RequestThatIsSentBackKeepsItsTurn) {
+  ASSERT_OK(set_limits(*this, {.operations_per_second = 100}));
+  RequestLoop reads(array, 0, {.length_bytes = sector_bytes}, 50);
+  const auto waits = reads.measure_waits(4s);
+  EXPECT_NEAR(waits.size(), 400, 10);
+  EXPECT_LT(waits.back(), 600ms);  // 50 requests at 100 a second take 500 ms.
+}
+
+TEST(NoisyNeighbor, QuietVolumeDoesNotWaitForTheSpaceOfAFloodedCache) {
+  Scenario scenario({.enclosure = {.write_bytes_per_second = 8 * mib},
+                     .volumes = {{.size_bytes = 64 * mib}, {}, {.size_bytes = mib}},
+                     .cache_bytes = 16 * mib,
+                     .shard_count = 1});
+  scenario.workload.stop();
+  RequestLoop quiet(scenario.array, 0, {.type = OperationType::write, .volume_id = 3}, 1, 4ms);
+  const Duration idle_p99 = get_percentile(quiet.measure_waits(1s), 99);
+
+  RequestLoop flood(scenario.array, 1, {.type = OperationType::write, .length_bytes = 16 * kib}, 8);
+  ASSERT_OK(scenario.array.poll_until([&] { return get_dirty_bytes(scenario.a) > 15 * mib; }, 5s));
+  EXPECT_LT(get_percentile(quiet.measure_waits(1s), 99), 2 * idle_p99);
+}
+
+// A resync has never ended in other systems while new writes congested the link. Here hosts write
+// faster than the mirror link carries.
+Duration measure_congested_resync(const std::string& priority) {
+  constexpr uint64_t volume_bytes = 4 * mib;
+  const ControllerNodeOptions controller{.tuning = {.solo_write_through = false}};
+  Scenario scenario({.network = {.max_delay = 4ms, .window_bytes = 128 * kib},
+                     .controllers = {controller, controller},
+                     .volumes = {{.size_bytes = volume_bytes}},
+                     .cache_bytes = 4 * volume_bytes,
+                     .transfer_limit_bytes = mib,
+                     .journal_record_capacity = 65536});
+  scenario.workload.stop();
+  EXPECT_OK(edit_config(
+      scenario, [&](wire::ArrayConfig& config) { return set_resync_priority(config, priority); }));
+  RequestLoop writes(scenario.array, 0, {.type = OperationType::write}, 24);
+  const auto is_filled = [&] { return get_dirty_bytes(scenario.a) >= volume_bytes; };
+  EXPECT_OK(scenario.array.poll_until(is_filled, 10s));
+
+  scenario.b.replace_with_spare(make_image(factory_version));
+  scenario.b.start();
+  RequestLoop more_writes(scenario.array, 1, {.type = OperationType::write}, 24);
+  const Duration start_time = scenario.array.get_simulation().get_time();
+  EXPECT_OK(scenario.array.poll_until([&] { return scenario.array.is_redundant(); }, 5s));
+  const Duration duration = scenario.array.get_simulation().get_time() - start_time;
+  writes.stop();
+  more_writes.stop();
+  scenario.a.kill();
+  EXPECT_OK(scenario.workload.stop_and_verify());
+  return duration;
+}
+
+TEST(FieldFailureCongestion, ResyncEndsOnACongestedLinkAtEveryPriority) {
+  const Duration low_duration = measure_congested_resync("low");
+  EXPECT_LT(measure_congested_resync("normal"), low_duration);
+  EXPECT_LT(measure_congested_resync("high"), low_duration);
+}
+
+// Other arrays have become slow for hours after they fell back to write-through.
+TEST(FieldFailureWriteThrough, WritesDoNotWaitForTheDirtyCacheAndWriteBackReturns) {
+  Scenario scenario({.enclosure = {.write_bytes_per_second = 4 * mib},
+                     .volumes = {{.size_bytes = 8 * mib}, {}, {.size_bytes = 4 * mib}},
+                     .cache_bytes = 8 * mib});
+  scenario.workload.stop();
+  RequestLoop fill(scenario.array, 1, {.type = OperationType::write, .length_bytes = 16 * kib}, 8);
+  ASSERT_OK(scenario.array.poll_until([&] { return get_dirty_bytes(scenario.a) > 6 * mib; }, 5s));
+  fill.stop();
+  RequestLoop writes(scenario.array, 0, {.type = OperationType::write, .volume_id = 3}, 1, 5ms);
+  const Duration write_back_median = get_percentile(writes.measure_waits(200ms), 50);
+
+  scenario.b.kill();
+  EXPECT_LT(writes.measure_waits(500ms).back(), 50ms);
+  EXPECT_GT(get_dirty_bytes(scenario.a), 2 * mib);
+  scenario.b.start();
+  ASSERT_OK(scenario.array.wait_until_settled());
+  EXPECT_LT(get_percentile(writes.measure_waits(200ms), 50), write_back_median * 3 / 2);
+  writes.stop();
+  EXPECT_OK(scenario.workload.stop_and_verify());
+}
+
+}  // namespace
+}  // namespace dyad::sim
