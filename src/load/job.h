@@ -41,6 +41,7 @@ struct JobSpec {
   bool is_random = false;
   uint64_t read_percent = 50;
   bool writes_zeroes = false;
+  bool has_zero_buffers = false;
   ByDirection<std::vector<SizeClass>> sizes{std::vector<SizeClass>(1), std::vector<SizeClass>(1),
                                             std::vector<SizeClass>(1)};
   ByDirection<uint64_t> alignment_bytes{};  // 0: the smallest size.

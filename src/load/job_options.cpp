@@ -244,6 +244,8 @@ const std::map<std::string, Setter>& get_setters() {
        [](JobSpec& job, Text text) {
          return parse_choice(text == "all" ? "io" : text, "none", "io", job.continues_on_error);
        }},
+      {"zero_buffers",
+       [](JobSpec& job, Text text) { return parse_flag(text, job.has_zero_buffers); }},
       {"verify", set_verify},
       {"do_verify", [](JobSpec& job, Text text) { return parse_flag(text, job.does_verify); }},
   };
@@ -267,7 +269,8 @@ std::string_view describe_valid_values(Text name) {
       {{"runtime", "ramp_time", "startdelay"}, "an integer time such as 30, 500ms or 10m"},
       {{"rate_process"}, "linear or poisson"},
       {{"continue_on_error"}, "none, io or all"},
-      {{"norandommap", "time_based", "stonewall", "do_verify"}, "0, 1 or no value"}};
+      {{"norandommap", "time_based", "stonewall", "do_verify", "zero_buffers"},
+       "0, 1 or no value"}};
   for (const auto& [names, description] : descriptions) {
     if (names.contains(name)) {
       return description;

@@ -127,6 +127,7 @@ void JobStream::issue_request(OperationType type, const BlockRange& range, TimeP
     request.buffer.resize(job_.get_buffer_bytes());
     request.data = request.buffer.data();
     request.queue_index = stream_index_;
+    request.has_zero_buffer = job_.has_zero_buffers;
     request.on_complete = [](host::Request& completed) {
       auto& own_request = static_cast<StreamRequest&>(completed);
       own_request.stream->finish_request(own_request);

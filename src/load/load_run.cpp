@@ -78,7 +78,7 @@ class LoadRun {
     VerificationOptions verification = options_.verification;
     verification.first_write_id = history::make_first_write_id(loop_.generate_id());
     verification.has_zeroing_writes = std::ranges::any_of(options_.jobs, [](const JobSpec& job) {
-      return job.writes_zeroes || job.directions[trim_direction];
+      return job.writes_zeroes || job.has_zero_buffers || job.directions[trim_direction];
     });
     if (!options_.history_path.empty()) {
       history::HistoryHeader header{.first_write_id = verification.first_write_id,

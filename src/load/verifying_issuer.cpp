@@ -20,6 +20,10 @@ uint64_t hash_address(const TrackedRequest& request, uint64_t offset_bytes) {
   return mix_bits(request.volume_key + offset_bytes);
 }
 
+bool is_write_of_zeros(const TrackedRequest& request) {
+  return request.has_zero_buffer && request.type == OperationType::write;
+}
+
 uint64_t get_next_page_offset(uint64_t offset_bytes) {
   return round_up(offset_bytes + 1, page_bytes);
 }
@@ -43,7 +47,9 @@ void VerifyingIssuer::issue_request(TrackedRequest& request, OperationType type,
   request.offset_bytes = range.offset_bytes;
   request.length_bytes = range.length_bytes;
   request.write_id = next_write_id_;
-  if (type == OperationType::write) {
+  if (is_write_of_zeros(request)) {
+    std::memset(request.data, 0, request.length_bytes);
+  } else if (type == OperationType::write) {
     history::generate_sectors(get_address(request), next_write_id_++,
                               {request.data, request.length_bytes});
   }
@@ -77,7 +83,7 @@ void VerifyingIssuer::abandon_requests() {
 
 history::Operation VerifyingIssuer::make_operation(const TrackedRequest& request,
                                                    Outcome outcome) const {
-  return {.type = request.type,
+  return {.type = is_write_of_zeros(request) ? OperationType::write_zeroes : request.type,
           .outcome = outcome,
           .nvme_status = static_cast<uint16_t>(request.status),
           .volume_index = request.volume->history_index,

@@ -12,6 +12,7 @@ struct TrackedRequest : host::Request {
   TimePoint scheduled_time;
   TimePoint issue_time;
   bool is_measured = false;
+  bool has_zero_buffer = false;   // A write carries zeros, and is recorded as write_zeroes.
   history::WriteId write_id = 0;  // For other operations, the ID of the next write.
   // This run's writes with lower IDs had completed when the operation was issued.
   history::WriteId first_concurrent_write_id = 0;
