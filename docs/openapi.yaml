@@ -117,6 +117,61 @@ paths:
             schema: {type: object, required: [owner], properties: {owner: *slot}}
             example: {owner: b}
       responses: *volume_responses
+  /v1/volumes/{volume}/limits:
+    post:
+      summary: Change a volume's limits
+      description: An absent member keeps that limit, and 0 removes it.
+      parameters: [*volume, *key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {max_iops: {type: integer}, max_bytes_per_second: {type: integer}}
+            example: {max_iops: 5000, max_bytes_per_second: 200000000}
+      responses: *volume_responses
+  /v1/volumes/{volume}/reservations:
+    get:
+      summary: Show the hosts' persistent reservations of a volume
+      parameters: [*volume]
+      responses: &reservation_responses
+        "200":
+          description: The reservation's type, and every registration.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  type: {type: string}
+                  generation: {type: integer}
+                  registrations:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        host: {type: [string, "null"]}
+                        protocol: {enum: [nvme, iscsi]}
+                        key: {type: string}
+                        holder: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{volume}/clear-reservations:
+    post:
+      summary: Remove a volume's persistent reservation and all registrations
+      parameters: [*volume, *key]
+      responses: *reservation_responses
+  /v1/resync-priority:
+    post:
+      summary: Set how much of the mirror link a resync takes from host writes
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema: &resync_priority
+              {type: object, required: [priority], properties: {priority: {enum: [low, normal, high]}}}
+            example: {priority: high}
+      responses:
+        "200": {description: The new priority., content: {application/json: {schema: *resync_priority}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/hosts:
     get:
@@ -368,6 +423,7 @@ components:
         mirror_connected: {type: boolean}
         mirror_protocol: {type: integer}
         format_level: {type: integer}
+        resync_priority: {enum: [low, normal, high]}
         takeover_count: {type: integer}
         cache_bytes: {type: integer}
         dirty_bytes: {type: integer}
@@ -410,6 +466,8 @@ components:
         uuid: {type: string}
         size_bytes: {type: integer}
         block_bytes: {enum: [512, 4096]}
+        max_iops: {type: integer, description: 0 means no limit.}
+        max_bytes_per_second: {type: integer, description: 0 means no limit.}
         owner: &optional_slot {enum: [a, b, null]}
         preferred_owner: *slot
         epoch: {type: integer}

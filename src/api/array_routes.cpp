@@ -6,6 +6,7 @@
 #include "config/host_edits.h"
 #include "config/node_config.h"
 #include "config/volume_edits.h"
+#include "host_reservations/state.h"
 #include "provision/credentials.h"
 
 namespace dyad::api {
@@ -68,6 +69,74 @@ StatusOr<Json> handle_move_volume(RequestContext& context, const std::string& na
     return check_move_target(view, slot);
   }));
   return handle_get_volume(context, name);
+}
+
+StatusOr<std::optional<uint64_t>> get_limit(const RequestFields& fields, const std::string& name) {
+  // The two defaults agree only if the field is present.
+  ASSIGN_OR_RETURN(const uint64_t value, fields.get_value<uint64_t>(name, 0));
+  return value == *fields.get_value<uint64_t>(name, 1) ? std::optional(value) : std::nullopt;
+}
+
+StatusOr<Json> handle_limit_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"max_iops", "max_bytes_per_second"}));
+  VolumeLimitChange change;
+  ASSIGN_OR_RETURN(change.operations_per_second, get_limit(fields, "max_iops"));
+  ASSIGN_OR_RETURN(change.bytes_per_second, get_limit(fields, "max_bytes_per_second"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_volume_limits(config, name, change);
+  }));
+  return handle_get_volume(context, name);
+}
+
+Json describe_registration(const wire::ArrayConfig& config, const Registration& registration) {
+  Json host_name;  // It stays null if the host has been removed.
+  for (const wire::HostConfig& host : config.hosts()) {
+    if (host.id() == registration.initiator.host_id) {
+      host_name = host.name();
+    }
+  }
+  return {{"host", std::move(host_name)},
+          {"protocol", registration.protocol == HostProtocol::nvme ? "nvme" : "iscsi"},
+          {"key", fmt::format("{:#x}", registration.key)},
+          {"holder", registration.is_holder}};
+}
+
+StatusOr<Json> handle_get_reservations(RequestContext& context, const std::string& name) {
+  constexpr std::array type_names{"none",
+                                  "write-exclusive",
+                                  "exclusive-access",
+                                  "write-exclusive-registrants-only",
+                                  "exclusive-access-registrants-only",
+                                  "write-exclusive-all-registrants",
+                                  "exclusive-access-all-registrants"};
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(*view.config, name));
+  const HostReservations state = get_host_reservations(*volume);
+  Json registrations = Json::array();
+  for (const Registration& registration : state.registrations) {
+    registrations.push_back(describe_registration(*view.config, registration));
+  }
+  return Json{{"type", type_names.at(static_cast<size_t>(state.type))},
+              {"generation", state.generation},
+              {"registrations", std::move(registrations)}};
+}
+
+StatusOr<Json> handle_clear_reservations(RequestContext& context, const std::string& name) {
+  RETURN_IF_ERROR(context.read_fields({}).status());
+  RETURN_IF_ERROR(context.update_config([name](const ArrayView&, wire::ArrayConfig& config) {
+    return clear_volume_reservations(config, name);
+  }));
+  return handle_get_reservations(context, name);
+}
+
+StatusOr<Json> handle_set_resync_priority(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"priority"}));
+  ASSIGN_OR_RETURN(const std::string priority, fields.get_value<std::string>("priority"));
+  RETURN_IF_ERROR(context.update_config([priority](const ArrayView&, wire::ArrayConfig& config) {
+    return set_resync_priority(config, priority);
+  }));
+  return Json{{"priority", priority}};
 }
 
 StatusOr<Json> handle_delete_volume(RequestContext& context, const std::string& name) {
@@ -219,6 +288,10 @@ constexpr auto routes = std::to_array<Route>({
     {"DELETE", "/v1/volumes/*", handle_delete_volume},
     {"POST", "/v1/volumes/*/resize", handle_resize_volume},
     {"POST", "/v1/volumes/*/move", handle_move_volume},
+    {"POST", "/v1/volumes/*/limits", handle_limit_volume},
+    {"GET", "/v1/volumes/*/reservations", handle_get_reservations},
+    {"POST", "/v1/volumes/*/clear-reservations", handle_clear_reservations},
+    {"POST", "/v1/resync-priority", handle_set_resync_priority},
     {"GET", "/v1/hosts", handle_list_hosts},
     {"POST", "/v1/hosts", handle_add_host},
     {"GET", "/v1/hosts/*", handle_get_host},

@@ -57,6 +57,17 @@ void set_controller_action(const Command& command,
   });
 }
 
+void add_resync_priority_command(const Command& parent) {
+  const Command command = parent.add_subcommand(
+      "resync-priority", "Set how much of the mirror link a resync takes from host writes");
+  const std::string& priority = command.add_argument("PRIORITY", "low, normal or high");
+  set_array_action(command, [&](ArraySession& session) {
+    return session.print_result(
+        session.post_change("/v1/resync-priority", {{"priority", priority}}),
+        [&](const Json&) { return fmt::format("The resync priority is {}.\n", priority); });
+  });
+}
+
 void add_iscsi_portals_command(const Command& parent) {
   const Command command = parent.add_subcommand("set-iscsi-portals", "Replace its iSCSI portals");
   const std::string& slot_name = command.add_argument("CONTROLLER", "a or b");
@@ -91,6 +102,7 @@ void add_controller_commands(const Command& program) {
       parent.add_subcommand("rejoin", "End its drain, and wait until the array is redundant"),
       run_rejoin);
   add_iscsi_portals_command(parent);
+  add_resync_priority_command(parent);
 }
 
 }  // namespace dyad::cli

@@ -2,6 +2,7 @@
 #include "base/units.h"
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
+#include "cli/option_set.h"
 #include "config/names.h"
 
 namespace dyad::cli {
@@ -14,13 +15,24 @@ StatusOr<std::string> get_volume_path(const std::string& name) {
   return "/v1/volumes/" + name;
 }
 
+// Firmware 1.0 reports no limits.
+std::string format_limits(const Json& volume) {
+  const auto max_iops = volume.value("max_iops", uint64_t{0});
+  const auto max_bytes = volume.value("max_bytes_per_second", uint64_t{0});
+  return fmt::format("{}{}{}", max_iops != 0 ? fmt::format("{} IOPS", max_iops) : "",
+                     max_iops != 0 && max_bytes != 0 ? ", " : "",
+                     max_bytes != 0 ? format_size(max_bytes) + "/s" : "");
+}
+
 std::string format_volumes(const Json& volumes) {
-  TextTable table{{"NAME", "NSID", "LUN", "SIZE", "BLOCK", "OWNER", "PREFERRED", "STATE"}};
+  TextTable table{
+      {"NAME", "NSID", "LUN", "SIZE", "BLOCK", "OWNER", "PREFERRED", "STATE", "LIMITS"}};
   for (const Json& volume : volumes) {
     table.push_back({format_member(volume, "name"), format_member(volume, "nsid"),
                      format_member(volume, "lun"), format_size_member(volume, "size_bytes"),
                      format_member(volume, "block_bytes"), format_member(volume, "owner"),
-                     format_member(volume, "preferred_owner"), format_member(volume, "state")});
+                     format_member(volume, "preferred_owner"), format_member(volume, "state"),
+                     format_limits(volume)});
   }
   return format_table(table);
 }
@@ -87,6 +99,62 @@ void add_move_command(const Command& parent) {
   });
 }
 
+// Returns null, which keeps the limit, if the option is absent.
+StatusOr<Json> parse_limit(const char* option_name, const std::string& text,
+                           const StatusOr<uint64_t>& value) {
+  if (text.empty() || text == "none") {
+    return text.empty() ? Json() : Json(0);
+  }
+  if (!value.ok()) {
+    return make_input_error("{}: {}", option_name, get_message(value.status()));
+  }
+  return Json(*value);
+}
+
+void add_limit_command(const Command& parent) {
+  const Command command = parent.add_subcommand("limit", "Limit a volume's IOPS and bandwidth");
+  const std::string& name = command.add_argument("NAME", "The volume");
+  const std::string& iops = command.add_option("--iops", "Reads and writes per second, or none");
+  const std::string& bandwidth =
+      command.add_option("--bandwidth", "Bytes per second, such as 200MB, or none");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    if (iops.empty() && bandwidth.empty()) {
+      return make_input_error("expected --iops or --bandwidth");
+    }
+    Json body;
+    ASSIGN_OR_RETURN(body["max_iops"],
+                     parse_limit("--iops", iops, parse_integer<uint64_t, 0, UINT32_MAX>(iops)));
+    ASSIGN_OR_RETURN(body["max_bytes_per_second"],
+                     parse_limit("--bandwidth", bandwidth, parse_size(bandwidth)));
+    return session.print_result(session.post_change(path + "/limits", body), format_volume);
+  });
+}
+
+std::string format_reservations(const Json& reservations) {
+  TextTable table{{"HOST", "PROTOCOL", "KEY", "HOLDER"}};
+  for (const Json& entry : reservations.at("registrations")) {
+    table.push_back({format_member(entry, "host"), format_member(entry, "protocol"),
+                     format_member(entry, "key"), entry.at("holder") == true ? "yes" : "no"});
+  }
+  return fmt::format("reservation: {}\n{}", format_member(reservations, "type"),
+                     format_table(table));
+}
+
+void add_reservations_command(const Command& parent) {
+  const Command command =
+      parent.add_subcommand("reservations", "Show the hosts' persistent reservations of a volume");
+  const std::string& name = command.add_argument("NAME", "The volume");
+  const bool& should_clear =
+      command.add_flag("--clear", "Remove them all, after which fenced hosts can write again");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    return session.print_result(should_clear ? session.post_change(path + "/clear-reservations")
+                                             : session.client.get_document(path + "/reservations"),
+                                format_reservations);
+  });
+}
+
 void add_delete_command(const Command& parent) {
   const Command command = parent.add_subcommand("delete", "Delete a volume and its data");
   const std::string& name = command.add_argument("NAME", "The volume");
@@ -107,6 +175,8 @@ void add_volume_commands(const Command& program) {
   set_array_action(parent.add_subcommand("list", "List the volumes"), list_volumes);
   add_resize_command(parent);
   add_move_command(parent);
+  add_limit_command(parent);
+  add_reservations_command(parent);
   add_delete_command(parent);
 }
 
