@@ -48,7 +48,11 @@ Endpoint get_local_endpoint(int descriptor) {
   return to_endpoint(address);
 }
 
-// Accepted sockets inherit both options. Outgoing connections set SO_REUSEADDR too, so that their
+// BBR, the default of some kernels, paces a burst at the rate that it last measured, and cuts the
+// window to 4 segments for 200 ms every 10 s. Reno is the one algorithm that is always permitted.
+constexpr std::string_view congestion_control = "reno";
+
+// Accepted sockets inherit the options. Outgoing connections set SO_REUSEADDR too, so that their
 // ephemeral ports never keep a restarted server from binding its own.
 FileDescriptor create_socket(const SocketAddress& address) {
   FileDescriptor socket(
@@ -57,6 +61,8 @@ FileDescriptor create_socket(const SocketAddress& address) {
     const int enabled = 1;
     ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
     ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(),
+                 congestion_control.size());
   }
   return socket;
 }
