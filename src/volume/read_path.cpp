@@ -21,7 +21,16 @@ void ReadPath::start_read(IoRequest& request) {
   continue_read(request);
 }
 
+void ReadPath::resume_queued_reads() {
+  while (!queued_.empty() && port_.can_start_request()) {
+    continue_read(queued_.pop_front());
+  }
+}
+
 bool ReadPath::poll() {
+  while (!queued_.empty() && has_expired(*queued_.front(), port_.get_time())) {
+    stalled_.push_back(queued_.pop_front());
+  }
   for (size_t count = stalled_.size(); count > 0; --count) {
     IoRequest& request = stalled_.pop_front();
     if (request.progress.drive_command_count == 0 && has_expired(request, port_.get_time())) {
@@ -30,23 +39,32 @@ bool ReadPath::poll() {
       continue_read(request);
     }
   }
-  return !stalled_.empty();
+  if (!unconfirmed_.empty() &&
+      unconfirmed_.back()->progress.awaited_sequence == next_confirmation_tag_) {
+    if (!port_.can_submit(1)) {
+      return true;
+    }
+    port_.confirm_epoch(next_confirmation_tag_);
+    next_confirmation_tag_ += 2;
+  }
+  return !stalled_.empty() || !queued_.empty();
 }
 
 void ReadPath::abandon_requests() {
   port_.cancel_completions();
-  complete_requests(stalled_, IoStatus::busy);
-  complete_requests(in_flight_, IoStatus::busy);
+  for (RequestList* requests : {&queued_, &stalled_, &in_flight_, &unconfirmed_}) {
+    complete_requests(*requests, IoStatus::busy);
+  }
 }
 
 bool ReadPath::conflicts_with(const IoRequest& write) const {
-  return !stalled_.empty() || in_flight_.size() > max_overlap_check_count ||
-         overlaps_any(in_flight_, write);
+  return !queued_.empty() || stalled_.size() + in_flight_.size() > max_overlap_check_count ||
+         overlaps_any(stalled_, write) || overlaps_any(in_flight_, write);
 }
 
 void ReadPath::continue_read(IoRequest& request) {
   if (!gather_sectors(request) || !confirm_epoch(request)) {
-    stalled_.push_back(request);
+    (port_.can_start_request() ? stalled_ : queued_).push_back(request);
   }
 }
 
@@ -111,8 +129,9 @@ bool ReadPath::confirm_epoch(IoRequest& request) {
     if (!port_.can_start_request()) {
       return false;
     }
-    port_.confirm_epoch(to_drive_tag(request));
-    ++request.progress.drive_command_count;
+    request.progress.awaited_sequence = next_confirmation_tag_;
+    unconfirmed_.push_back(request);
+    return true;
   }
   if (request.progress.drive_command_count > 0) {
     in_flight_.push_back(request);
@@ -122,7 +141,20 @@ bool ReadPath::confirm_epoch(IoRequest& request) {
   return true;
 }
 
+// A confirmation covers every read that was gathered before it was sent.
+void ReadPath::complete_confirmed_reads(uint64_t tag, IoStatus status) {
+  while (!unconfirmed_.empty() && unconfirmed_.front()->progress.awaited_sequence <= tag) {
+    IoRequest& request = unconfirmed_.pop_front();
+    complete_request(request, status == IoStatus::ok ? request.status : status);
+  }
+  on_progress_();
+}
+
 void ReadPath::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
+  if (tag % 2 == 1) {
+    complete_confirmed_reads(tag, status == DriveStatus::ok ? IoStatus::ok : IoStatus::busy);
+    return;
+  }
   IoRequest& request = from_drive_tag(tag);
   if (status != DriveStatus::ok) {
     request.status = status == DriveStatus::media_error ? IoStatus::media_error : IoStatus::busy;

@@ -18,11 +18,15 @@ class ReadPath : private DriveCompletionHandler {
            const RequestList& blocking_writes, Callback<void()> on_progress);
 
   void start_read(IoRequest& request);
-  // Continues the stalled reads. Returns whether any are left.
+  // Continues the reads that wait for the drive queue, oldest first, while it has room.
+  void resume_queued_reads();
+  // Continues the stalled reads and sends a confirmation. Returns whether any read is left waiting.
   bool poll();
   void abandon_requests();
 
-  bool is_idle() const { return stalled_.empty() && in_flight_.empty(); }
+  bool is_idle() const {
+    return queued_.empty() && stalled_.empty() && in_flight_.empty() && unconfirmed_.empty();
+  }
   // Returns whether a write that bypasses the log could disturb or starve a read.
   bool conflicts_with(const IoRequest& write) const;
 
@@ -38,6 +42,7 @@ class ReadPath : private DriveCompletionHandler {
   bool gather_page(IoRequest& request, Run& run);
   void read_from_drives(IoRequest& request, const Run& run);
   bool confirm_epoch(IoRequest& request);
+  void complete_confirmed_reads(uint64_t tag, IoStatus status);
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
 
   ShardContext& shard_;
@@ -46,8 +51,12 @@ class ReadPath : private DriveCompletionHandler {
   const RequestList& blocking_writes_;
   Callback<void()> on_progress_;
   DrivePort port_;
-  RequestList stalled_;    // Not fully issued. They may have drive commands in flight.
-  RequestList in_flight_;  // Fully issued.
+  // These two are not fully issued, and may have drive commands in flight.
+  RequestList queued_;       // They wait for room in the drive queue.
+  RequestList stalled_;      // They wait for a record's data or for a blocking write.
+  RequestList in_flight_;    // Fully issued.
+  RequestList unconfirmed_;  // Cache hits, which share one confirm_epoch command per poll.
+  uint64_t next_confirmation_tag_ = 1;  // It is odd, unlike a request's tag.
 };
 
 }  // namespace dyad

@@ -87,6 +87,7 @@ Status Volume::route_requests(Forwarder& forwarder) {
   if (owner_ != nullptr) {
     RETURN_IF_ERROR(accept_attach());
     owner_->commit_writes();
+    owner_->resume_queued_reads();
     while (!queued_reads_.empty() && owner_->is_accepting_requests()) {
       owner_->start_read(queued_reads_.pop_front());
     }

@@ -36,6 +36,7 @@ class VolumeOwner {
   RecordLoader& get_loader() { return loader_; }
 
   bool is_accepting_requests() const;
+  void resume_queued_reads() { reads_.resume_queued_reads(); }
   void start_read(IoRequest& request) { reads_.start_read(request); }
   // Tries to start the first queued write. Without `may_use_cache`, only if it needs no record.
   Admission admit_write(bool may_use_cache);
