@@ -43,13 +43,7 @@ void JournalWriter::submit_batch() {
   const uint64_t sequence = submitted_batch_count_++;
   Batch batch;
   do {
-    const CachedRecord& record = *submitted_.get_next();
-    submitted_.advance();
-    batch.last_lsn = record.descriptor.lsn;
-    batch.command_count +=
-        port_.write(layout.get_journal_page_address(batch.last_lsn), log_.get_data(record),
-                    Durability::force_unit_access, sequence);
-    add_descriptor(submitted_sector_, record.descriptor);
+    batch.last_lsn = submit_adjacent_records(sequence, batch.command_count);
   } while (submitted_.get_next() != nullptr && (batch.last_lsn + 1) % descriptors_per_sector != 0);
 
   const Lsn sector_lsn = round_down(batch.last_lsn, descriptors_per_sector);
@@ -57,6 +51,33 @@ void JournalWriter::submit_batch() {
       port_.write(layout.get_descriptor_address(sector_lsn), view_struct(submitted_sector_),
                   Durability::force_unit_access, sequence);
   get_batch(sequence) = batch;
+}
+
+// Writes the next record together with those whose data continues it, within its stripe unit and
+// its descriptor sector. Returns the LSN of the last.
+Lsn JournalWriter::submit_adjacent_records(uint64_t batch_sequence, uint32_t& command_count) {
+  const CachedRecord* last = submitted_.get_next();
+  const uint64_t address = port_.get_layout().get_journal_page_address(last->descriptor.lsn);
+  uint64_t length_bytes = last->descriptor.get_data_bytes();
+  while (last->descriptor.get_data_bytes() == page_bytes && last->next != nullptr &&
+         last->next->descriptor.lsn % descriptors_per_sector != 0 &&
+         (address + length_bytes) % stripe_unit_bytes != 0) {
+    last = last->next;
+    length_bytes += last->descriptor.get_data_bytes();
+  }
+
+  std::byte* output = nullptr;
+  if (length_bytes > 0) {
+    output = port_.begin_write(address, length_bytes, Durability::force_unit_access, batch_sequence)
+                 .data();
+    ++command_count;
+  }
+  for (; submitted_.get_previous() != last; submitted_.advance()) {
+    const Bytes data = log_.get_data(*submitted_.get_next());
+    output = std::copy_n(data.data(), data.size(), output);
+    add_descriptor(submitted_sector_, submitted_.get_next()->descriptor);
+  }
+  return last->descriptor.lsn;
 }
 
 void JournalWriter::on_drive_completion(uint64_t batch_sequence, DriveStatus status,

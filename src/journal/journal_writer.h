@@ -41,6 +41,7 @@ class JournalWriter : private DriveCompletionHandler {
   };
 
   void submit_batch();
+  Lsn submit_adjacent_records(uint64_t batch_sequence, uint32_t& command_count);
   void on_drive_completion(uint64_t batch_sequence, DriveStatus status, Bytes data) override;
   Batch& get_batch(uint64_t sequence) { return batches_[sequence % batches_.size()]; }
 
