@@ -10,12 +10,15 @@ class Path : public Association {
  public:
   // `on_change` runs when liveness, namespaces or ANA states change. `on_retry` gets a request that
   // needs another command. `on_timeout` runs before the requests of a silent path are retried.
+  // `on_promotion` runs when this live path has become optimized for more namespaces.
   Path(Reactor& reactor, const InitiatorOptions& options, const Endpoint& portal,
-       Callback<void()> on_change, Callback<void(Request&)> on_retry, Callback<void()> on_timeout)
+       Callback<void()> on_change, Callback<void(Request&)> on_retry, Callback<void()> on_timeout,
+       Callback<void()> on_promotion)
       : Association(reactor, options, portal, options.subsystem_nqn),
         on_change_(std::move(on_change)),
         on_retry_(std::move(on_retry)),
-        on_timeout_(std::move(on_timeout)) {}
+        on_timeout_(std::move(on_timeout)),
+        on_promotion_(std::move(on_promotion)) {}
 
   bool is_live() const { return is_live_; }
   PathStatus get_status() const;
@@ -32,11 +35,20 @@ class Path : public Association {
   void submit_request(Request& request);
   // Makes the path unusable until it has answered a new Keep Alive.
   void probe_controller();
+  // Ends the association if its I/O has had no answer for half of io_timeout.
+  void reset_if_silent();
 
  private:
+  struct ScannedNamespace {
+    uint32_t nsid = 0;
+    nvme::Completion completion;
+    nvme::IdentifyNamespace data;
+  };
+
   Task<> use_controller() override;
   Task<> connect_io_queues();
   Task<> scan_namespaces();
+  Task<> identify_namespaces(std::span<ScannedNamespace> results);
   Task<> read_ana_log();
   void request_async_event();
   void wake_event_loop();
@@ -51,6 +63,7 @@ class Path : public Association {
   Callback<void()> on_change_;
   Callback<void(Request&)> on_retry_;
   Callback<void()> on_timeout_;
+  Callback<void()> on_promotion_;
   nvme::IdentifyController controller_;
   uint32_t queue_depth_ = 0;
   std::vector<Namespace> namespaces_;

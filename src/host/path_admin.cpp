@@ -7,6 +7,8 @@ namespace dyad::host {
 namespace {
 
 constexpr uint32_t max_nsid = 65535;
+constexpr size_t scan_batch_size =
+    24;  // The admin queue also holds keep-alives and an event request.
 constexpr uint8_t cmic_ana_reporting = 1U << 3;
 
 nvme::Command make_identify(nvme::IdentifyCns cns, uint32_t nsid = 0) {
@@ -38,8 +40,12 @@ Task<> Path::use_controller() {
       co_await scan_namespaces();
     }
     needs_ana_log_ = false;
+    const auto optimized_count = std::ranges::count(ana_states_, nvme::AnaState::optimized);
     co_await read_ana_log();
-    is_live_ = true;
+    if (std::exchange(is_live_, true) &&
+        std::ranges::count(ana_states_, nvme::AnaState::optimized) > optimized_count) {
+      on_promotion_();
+    }
     on_change_();
     if (!needs_scan_ && !needs_ana_log_) {
       co_await await_callback([&](auto resume) { resume_event_loop_ = resume; });
@@ -70,14 +76,26 @@ Task<> Path::scan_namespaces() {
   co_await run_admin_command(make_identify(nvme::IdentifyCns::active_namespaces),
                              view_output(nsids));
 
-  std::vector<Namespace> namespaces;
+  std::vector<ScannedNamespace> results;
   for (const uint32_t nsid : nsids) {
     if (nsid == 0 || nsid > max_nsid) {
       break;
     }
-    nvme::IdentifyNamespace data;
-    const auto completion = co_await try_admin_command(
-        make_identify(nvme::IdentifyCns::namespace_data, nsid), view_output(data));
+    results.push_back({.nsid = nsid});
+  }
+  for (size_t index = 0; index < results.size(); index += scan_batch_size) {
+    co_await identify_namespaces(
+        std::span(results).subspan(index, std::min(scan_batch_size, results.size() - index)));
+  }
+
+  std::vector<Namespace> namespaces;
+  for (const auto& [nsid, completion, data] : results) {
+    // As in Linux, only a failure with DNR removes the namespace.
+    if (completion.get_status() != nvme::CommandStatus::success && !completion.has_do_not_retry()) {
+      fail(make_error(StatusCode::kUnavailable, "Identify of nsid={} failed with status {:#x}",
+                      nsid, static_cast<int>(completion.get_status())));
+      co_await std::suspend_always();
+    }
     const uint32_t block_shift = data.lbaf[data.flbas & 0xF].lbads;
     if (completion.get_status() == nvme::CommandStatus::success && data.nsze > 0 &&
         block_shift >= 9 && block_shift <= 16) {
@@ -94,6 +112,22 @@ Task<> Path::scan_namespaces() {
     sizes_bytes_.resize(std::max<size_t>(sizes_bytes_.size(), scanned.nsid + 1));
     sizes_bytes_[scanned.nsid] = scanned.size_bytes;
   }
+}
+
+Task<> Path::identify_namespaces(std::span<ScannedNamespace> results) {
+  size_t pending_count = results.size();
+  co_await await_callback([&](auto resume) {
+    for (ScannedNamespace& result : results) {
+      get_queue(0).submit_command(
+          make_identify(nvme::IdentifyCns::namespace_data, result.nsid), view_output(result.data),
+          true, [&result, &pending_count, resume](const nvme::Completion& completion) {
+            result.completion = completion;
+            if (--pending_count == 0) {
+              resume();
+            }
+          });
+    }
+  });
 }
 
 Task<> Path::read_ana_log() {
@@ -153,6 +187,15 @@ void Path::probe_controller() {
       is_probing_ = false;
       on_change_();
     });
+  }
+}
+
+void Path::reset_if_silent() {
+  for (size_t queue_id = 1; is_live_ && queue_id <= backlogs_.size(); ++queue_id) {
+    if (get_queue(queue_id).get_silence() >= options_.io_timeout / 2) {
+      fail(make_error(StatusCode::kDeadlineExceeded,
+                      "it is silent, and another path has become optimized"));
+    }
   }
 }
 

@@ -60,6 +60,7 @@ Duration QueuePair::advance_age(Duration elapsed) {
 
 size_t QueuePair::on_receive(Bytes input) {
   const size_t input_bytes = input.size();
+  input_age_ = age_;
   while (stream_ != nullptr) {
     nvme::PduLayout layout;
     Status status;

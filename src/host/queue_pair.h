@@ -33,6 +33,12 @@ class QueuePair : private StreamHandler {
 
   // Ages the outstanding commands by `elapsed`, and returns the age of the oldest.
   Duration advance_age(Duration elapsed);
+  // Returns how long commands have been outstanding without any input.
+  Duration get_silence() const {
+    return timed_commands_.empty()
+               ? Duration()
+               : age_ - std::max(timed_commands_.front()->submit_age, input_age_);
+  }
 
  private:
   struct PendingCommand {
@@ -65,6 +71,7 @@ class QueuePair : private StreamHandler {
   IndexTable<PendingCommand> commands_;
   IntrusiveList<PendingCommand, std::identity> timed_commands_;
   Duration age_{};
+  Duration input_age_{};
 };
 
 }  // namespace dyad::host
