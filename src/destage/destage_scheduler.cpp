@@ -46,10 +46,15 @@ void DestageScheduler::poll() {
   if (!std::exchange(may_submit_, false)) {
     return;
   }
-  for (size_t count = 0; count < selected_.size() && in_flight_record_count_ < window_record_count;
+  // One batch at a time, so that host requests are served in between.
+  for (size_t count = 0;
+       count < selected_.size() && in_flight_record_count_ < window_record_count && !may_submit_;
        ++count) {
+    const uint32_t previous_count = in_flight_record_count_;
     turn_ = (turn_ + 1) % selected_.size();
     selected_[turn_]->submit_batch();
+    may_submit_ =
+        in_flight_record_count_ >= previous_count + VolumeDestager::max_batch_record_count;
   }
 }
 

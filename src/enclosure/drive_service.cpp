@@ -18,6 +18,16 @@ std::optional<Access> find_access(const ReservationTable& table, VolumeId volume
                 .extents = ExtentSet(reservation.extents)};
 }
 
+// The core depends only on what identifies a replaced connection. Background connections get a
+// third of the cores to themselves, so that no host command waits behind a batch of destage.
+size_t select_core(Slot slot, uint32_t channel_index, size_t core_count) {
+  const size_t index = get_shard_index(channel_index) + to_index(slot);
+  const size_t background_count = (core_count + 1) / 3;
+  return get_connection_kind(channel_index) == ConnectionKind::background && background_count > 0
+             ? index % background_count
+             : background_count + index % (core_count - background_count);
+}
+
 }  // namespace
 
 DriveService::DriveService(const ServerOptions& options, StateCommitter& committer)
@@ -65,12 +75,8 @@ void DriveService::run_on_all_cores(const Work& work, Callback<void()> on_done) 
 }
 
 void DriveService::add_connection(DetachedChannel channel) {
-  // The core depends only on what identifies a replaced connection. The sum spreads the
-  // connections of each kind evenly, and separates a shard's two kinds.
-  const uint32_t channel_index = channel.peer.channel_index;
-  const size_t index = get_shard_index(channel_index) + to_index(channel.peer.slot) +
-                       static_cast<size_t>(get_connection_kind(channel_index));
-  DriveCore& core = *cores_[index % cores_.size()];
+  DriveCore& core =
+      *cores_[select_core(channel.peer.slot, channel.peer.channel_index, cores_.size())];
   channel.max_body_bytes = max_drive_message_bytes;
   core.reactor.post([&core, channel = std::move(channel)]() mutable {
     core.connections.add_connection(std::make_unique<DriveConnection>(core, std::move(channel)));
