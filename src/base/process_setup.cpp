@@ -3,6 +3,9 @@
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -29,22 +32,48 @@ void raise_descriptor_limit() {
   }
 }
 
-Status bind_to_cpus(uint32_t first_cpu, uint32_t cpu_count) {
+cpu_set_t make_cpu_set(uint32_t first_cpu, uint32_t cpu_count) {
   cpu_set_t cpus;
   CPU_ZERO(&cpus);
   for (uint32_t cpu = first_cpu; cpu < first_cpu + cpu_count; ++cpu) {
     CPU_SET(cpu, &cpus);
   }
+  return cpus;
+}
+
+Status bind_to_cpus(uint32_t first_cpu, uint32_t cpu_count) {
+  const cpu_set_t cpus = make_cpu_set(first_cpu, cpu_count);
   return ::sched_setaffinity(0, sizeof(cpus), &cpus) == 0
              ? Status()
              : make_errno_error(fmt::format("cannot run on CPU {}", first_cpu));
 }
 
-void raise_thread_priority() {
+StatusOr<FileDescriptor> claim_cpu(uint32_t cpu) {
+  // An abstract socket address is a lock that needs no file and ends with its process.
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format("dyad-cpu-{}", cpu).copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
+  FileDescriptor claim(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::bind(claim.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return make_errno_error(fmt::format("cannot claim CPU {}", cpu));
+  }
+  RETURN_IF_ERROR(bind_to_cpus(cpu, 1));
+  return claim;
+}
+
+void unbind_thread() {
+  if (cpu_set_t cpus; ::sched_getaffinity(::getpid(), sizeof(cpus), &cpus) == 0) {
+    ::sched_setaffinity(0, sizeof(cpus), &cpus);
+  }
+}
+
+void raise_thread_priority(int thread_id) {
   constexpr int nice_value = -10;
-  const sched_param parameters{};
-  ::sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters);
-  ::setpriority(PRIO_PROCESS, 0, nice_value);
+  constexpr sched_param real_time{.sched_priority = 1};
+  constexpr sched_param time_shared{};
+  if (::sched_setscheduler(thread_id, SCHED_RR | SCHED_RESET_ON_FORK, &real_time) != 0) {
+    ::sched_setscheduler(thread_id, SCHED_OTHER | SCHED_RESET_ON_FORK, &time_shared);
+    ::setpriority(PRIO_PROCESS, thread_id, nice_value);
+  }
 }
 
 }  // namespace dyad

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sched.h>
+
 #include <initializer_list>
 
 #include "base/file.h"
@@ -13,11 +15,19 @@ StatusOr<FileDescriptor> open_signal_descriptor(std::initializer_list<int> signa
 // Raises the limit on open files to its maximum.
 void raise_descriptor_limit();
 
+cpu_set_t make_cpu_set(uint32_t first_cpu, uint32_t cpu_count);
 // Restricts the calling thread, and the threads and processes that it starts, to these CPUs.
 Status bind_to_cpus(uint32_t first_cpu, uint32_t cpu_count);
 
-// Lets the calling thread, but not the threads that it starts, preempt busy ones, so that overload
-// does not delay heartbeats. Without CAP_SYS_NICE or RLIMIT_NICE it has no effect.
-void raise_thread_priority();
+// Binds the calling thread to `cpu`, unless a thread of another array on this machine has claimed
+// it. The claim lasts while the result is open.
+StatusOr<FileDescriptor> claim_cpu(uint32_t cpu);
+// Gives the calling thread the CPUs of the main thread, instead of those that it inherited.
+void unbind_thread();
+
+// Lets a thread (0 is the caller), but not the threads that it starts, preempt busy ones, so that
+// overload delays neither heartbeats nor a takeover. It needs CAP_SYS_NICE or RLIMIT_RTPRIO. With
+// only RLIMIT_NICE its effect is weaker.
+void raise_thread_priority(int thread_id = 0);
 
 }  // namespace dyad

@@ -53,8 +53,9 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
                &Options::host_iqns);
   set.add_option("--firmware", "An image file, or the build's 'current' (default) or 'previous'",
                  &Options::firmware_path, lab::resolve_firmware_path);
-  set.add_flag("--dedicated-cpus", "Bind each I/O thread to a CPU of its own, from CPU 0 on",
-               &Options::has_dedicated_cpus, true);
+  set.add_flag("--shared-cpus",
+               "Do not give each I/O thread a CPU of its own, even on a large machine",
+               &Options::has_dedicated_cpus, false);
   set.add_flag("--link-faults", "Route the links through a proxy, so that they can be cut",
                &Options::has_link_faults, true);
   set.add_option("--io-backend", "auto (default), io_uring or epoll", &Options::io_backend,

@@ -119,6 +119,10 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
   OptionSet<Options> set(command);
   set.add_option("--scale", "1 is 60 hosts, 150,000 op/s and 8 GB dirty (default: 0.05)",
                  &Options::scale, parse_number);
+  set.add_option("--volumes", "Divide the data among this many volumes (default: 96)",
+                 &Options::volume_count, parse_count<max_volume_count>);
+  set.add_option("--hosts", "Divide the load among this many hosts (default: 60 at scale 1)",
+                 &Options::host_count, parse_count<max_host_count>);
   set.add_option("--cycles", "Cycles of each kind of event (default: 2)", &Options::cycle_count,
                  parse_count<10'000>);
   set.add_option(
@@ -128,7 +132,7 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
                  &Options::event_duration, parse_duration);
   set.add_flag("--uniform-writes", "Issue only writes, without skew", &Options::has_uniform_writes,
                true);
-  set.add_flag("--dedicated-cpus", "As for 'lab up'", &Options::has_dedicated_cpus, true);
+  set.add_flag("--shared-cpus", "As for 'lab up'", &Options::has_dedicated_cpus, false);
   set.add_flag("--no-fill", "Do not fill the cache before each event", &Options::fills_cache,
                false);
   set.add_option("--cores", "As for 'lab up'", &Options::core_count, parse_count<max_core_count>);

@@ -53,7 +53,7 @@ Status run_enclosure(const std::string& config_path) {
            to_string(server->get_endpoint()), config.cores,
            to_string(control_loop->get_loop(0).get_backend()));
   drive_loops->start(config.first_cpu);
-  control_loop->get_loop(0).post(raise_thread_priority);
+  control_loop->get_loop(0).post([] { raise_thread_priority(); });
   control_loop->start();
 
   int signal_number = 0;

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "base/process_setup.h"
+
 namespace dyad::enclosure {
 
 WorkerPool::~WorkerPool() {
@@ -28,6 +30,7 @@ void WorkerPool::submit_work(Callback<void()> work) {
 
 void WorkerPool::run_worker() {
   ::pthread_setname_np(::pthread_self(), "worker");
+  unbind_thread();  // A reactor started this thread, and must keep its CPU to itself.
   std::unique_lock lock(mutex_);
   while (true) {
     work_available_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });

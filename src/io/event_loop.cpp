@@ -79,24 +79,27 @@ class CallbackJobs {
   std::list<CallbackJob> jobs_;
 };
 
-// Spins for up to max_spin in an idle period if the previous idle period was shorter than that.
+// Spins instead of sleeping while the mean idle period is shorter than max_spin. Arrivals are
+// random, so a single period may be several times longer.
 class SpinPolicy {
  public:
-  explicit SpinPolicy(Duration max_spin) : max_spin_(max_spin) {}
+  explicit SpinPolicy(Duration max_spin) : max_spin_(max_spin), mean_idle_duration_(max_spin) {}
 
   // Call it whenever the loop has no work.
   bool should_spin(TimePoint now) {
     idle_start_time_ = idle_start_time_.value_or(now);
-    return was_idle_period_short_ && now - *idle_start_time_ < max_spin_;
+    return mean_idle_duration_ < max_spin_ && now - *idle_start_time_ < sample_count * max_spin_;
   }
 
   void record_activity(TimePoint now) {
     if (idle_start_time_) {
-      if (was_idle_period_short_) {
-        spin_time_.store(get_spin_time() + std::min(now - *idle_start_time_, max_spin_),
-                         std::memory_order_relaxed);
+      if (mean_idle_duration_ < max_spin_) {
+        spin_time_.store(
+            get_spin_time() + std::min(now - *idle_start_time_, sample_count * max_spin_),
+            std::memory_order_relaxed);
       }
-      was_idle_period_short_ = now - *idle_start_time_ < max_spin_;
+      const Duration deviation = now - *idle_start_time_ - mean_idle_duration_;
+      mean_idle_duration_ = std::min(mean_idle_duration_ + deviation / sample_count, 4 * max_spin_);
       idle_start_time_.reset();
     }
   }
@@ -104,10 +107,12 @@ class SpinPolicy {
   Duration get_spin_time() const { return spin_time_.load(std::memory_order_relaxed); }
 
  private:
+  static constexpr int sample_count = 16;  // Of the exponential moving average.
+
   Duration max_spin_;
   std::atomic<Duration> spin_time_{};
+  Duration mean_idle_duration_;
   std::optional<TimePoint> idle_start_time_;
-  bool was_idle_period_short_ = false;
 };
 
 class PollingLoop;

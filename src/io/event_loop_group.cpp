@@ -34,9 +34,9 @@ void EventLoopGroup::start(std::optional<uint32_t> first_cpu) {
     threads_.emplace_back([this, index, first_cpu] {
       // Linux limits a thread's name to 15 characters.
       ::pthread_setname_np(::pthread_self(), fmt::format("{:.11}-{}", name_, index).c_str());
-      if (const Status status = first_cpu ? bind_to_cpus(*first_cpu + index, 1) : Status();
-          !status.ok()) {
-        log_warning("{}", get_message(status));
+      const auto claim = first_cpu ? claim_cpu(*first_cpu + index) : FileDescriptor();
+      if (!claim.ok()) {
+        log_warning("{}", get_message(claim.status()));
       }
       loops_[index]->run();
     });

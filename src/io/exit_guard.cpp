@@ -26,6 +26,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/file.h"
+#include "base/process_setup.h"
 #include "base/time.h"
 
 namespace dyad {
@@ -69,6 +70,8 @@ void reset_all_tcp_sockets() {
 // Nice value 10 yields to a takeover, yet frees the memory soon on a busy machine. Where the
 // scheduler groups processes by session, only the group's value counts.
 void lower_priority() {
+  static constexpr sched_param time_shared{};
+  ::syscall(SYS_sched_setscheduler, 0, SCHED_OTHER | SCHED_RESET_ON_FORK, &time_shared);
   ::syscall(SYS_setpriority, PRIO_PROCESS, 0, 10);
   ::syscall(SYS_write, ::syscall(SYS_openat, AT_FDCWD, "/proc/self/autogroup", O_WRONLY), "10",
             2UL);
@@ -141,6 +144,7 @@ Status start_exit_guard() {
     }
     std::this_thread::sleep_for(100us);
   }
+  raise_thread_priority(guard_pid);
   owner_pidfd.release();
   return {};
 }

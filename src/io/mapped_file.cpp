@@ -150,6 +150,8 @@ StatusOr<std::unique_ptr<MappedFile>> MappedFile::map_file(FileDescriptor file, 
     // On a disk, one store to a huge page would make the kernel write all of it back.
     if (is_on_tmpfs(file)) {
       ::madvise(address, size_bytes, MADV_HUGEPAGE);
+      // Unmapping then leaves the LRU lists, and their lock, alone.
+      ::madvise(address, size_bytes, MADV_RANDOM);
     }
   }
   return std::unique_ptr<MappedFile>(

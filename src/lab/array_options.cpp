@@ -18,11 +18,19 @@ bool is_build_image(std::string_view name) { return name == "current" || name ==
 
 }  // namespace
 
+uint32_t ArrayOptions::get_dedicated_cpu_count() const {
+  // The hosts and the control threads need a quarter of the CPUs.
+  return has_dedicated_cpus && std::max(4 * core_count, 8U) <= std::thread::hardware_concurrency()
+             ? 3 * core_count
+             : 0;
+}
+
 ArrayOptions make_default_options(uint32_t array_count) {
   // Each controller and the enclosure get a fifth of the CPUs, which leaves two fifths for hosts.
   const uint32_t core_count = std::thread::hardware_concurrency() / (5 * array_count);
   return {.core_count = std::clamp(core_count, 1U, 8U),
-          .firmware_path = get_firmware_path("current.img")};
+          .firmware_path = get_firmware_path("current.img"),
+          .has_dedicated_cpus = array_count == 1};
 }
 
 StatusOr<std::string> resolve_firmware_path(const std::string& name) {

@@ -24,13 +24,12 @@ struct ArrayOptions {
   std::string firmware_path;
   bool has_link_faults = false;
   IoBackend io_backend = IoBackend::automatic;
-  // Gives each reactor a CPU of its own, on which it polls while it is busy. That cuts the p99 by
-  // a factor of four (journal/dedicated-cpus.md). It is off by default because two such labs would
-  // take the same CPUs: turn it on for one lab on a large machine.
-  bool has_dedicated_cpus = false;
+  // On a machine with enough CPUs, gives each reactor one of its own, on which it polls while it is
+  // busy (journal/dedicated-cpus.md).
+  bool has_dedicated_cpus = true;
 
   // Controller a's CPUs come first, then b's, then the enclosure's.
-  uint32_t get_dedicated_cpu_count() const { return has_dedicated_cpus ? 3 * core_count : 0; }
+  uint32_t get_dedicated_cpu_count() const;
 };
 
 // Sets the firmware path, and a core count for `array_count` arrays on this machine.

@@ -15,6 +15,7 @@
 #include "base/bytes.h"
 #include "base/file.h"
 #include "base/pointer_array.h"
+#include "base/process_setup.h"
 #include "lab/file_tree.h"
 
 namespace dyad::lab {
@@ -65,6 +66,10 @@ void execute_program(const ProcessSpec& spec, char* const* arguments, char* cons
   if (spec.dies_with_parent &&
       (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_id)) {
     return;
+  }
+  if (spec.cpu) {
+    const cpu_set_t cpus = make_cpu_set(*spec.cpu, 1);
+    ::sched_setaffinity(0, sizeof(cpus), &cpus);
   }
   if (::setsid() >= 0 && ::chdir(spec.working_directory.c_str()) == 0 &&
       ::dup2(input_descriptor, STDIN_FILENO) >= 0 && ::dup2(log_descriptor, STDOUT_FILENO) >= 0 &&

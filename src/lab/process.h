@@ -34,6 +34,7 @@ struct ProcessSpec {
   std::string working_directory;
   std::string log_path;  // Standard output and standard error are appended to it.
   bool dies_with_parent = false;
+  std::optional<uint32_t> cpu;  // The only one that it may run on.
 };
 
 // Starts the leader of a new session and process group. It inherits no file descriptor.

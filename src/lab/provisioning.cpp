@@ -54,14 +54,11 @@ StatusOr<wire::FirmwareImage> install_firmware(const ArrayLayout& layout) {
 
 Status write_node_configs(const ArrayLayout& layout) {
   const ArrayOptions& options = layout.options;
-  if (options.get_dedicated_cpu_count() >= std::thread::hardware_concurrency()) {
-    return make_input_error("dedicated CPUs with cores={} need more than {} CPUs",
-                            options.core_count, options.get_dedicated_cpu_count());
-  }
-  const Duration poll_duration = options.has_dedicated_cpus ? 300us : 0us;
+  const bool has_dedicated_cpus = options.get_dedicated_cpu_count() > 0;
+  const Duration poll_duration = has_dedicated_cpus ? 300us : 0us;
   const auto get_first_cpu = [&](size_t node_index) {
-    return options.has_dedicated_cpus ? std::optional<uint32_t>(node_index * options.core_count)
-                                      : std::nullopt;
+    return has_dedicated_cpus ? std::optional<uint32_t>(node_index * options.core_count)
+                              : std::nullopt;
   };
   for (const Slot slot : all_slots) {
     const ControllerConfig config{

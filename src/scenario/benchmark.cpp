@@ -16,9 +16,9 @@ namespace {
 enum class EventKind : uint8_t { none, crash, hang, swap, cold_restart, drain, upgrade, rollback };
 
 // At scale 1.
-constexpr uint64_t host_count = 60;
+constexpr uint64_t default_host_count = 60;
 constexpr uint64_t stream_count = 400;
-constexpr uint64_t volume_mib = 256;
+constexpr uint64_t total_volume_mib = uint64_t{96} * 256;
 constexpr uint64_t cache_megabytes = 8000;
 constexpr uint64_t drive_megabytes_per_second = 1000;
 
@@ -36,7 +36,7 @@ steps = [
 {steps}]
 
 [array]
-volumes = 96
+volumes = {volumes}
 volume_size = "{volume_mib}MiB"
 cache_size = "{cache_megabytes}MB"
 drive_write_rate = "{drive_megabytes}MB"
@@ -150,21 +150,28 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
   const auto apply_scale = [&](uint64_t value) {
     return std::max<uint64_t>(std::llround(options.scale * static_cast<double>(value)), 1);
   };
+  const uint64_t host_count =
+      options.host_count > 0 ? options.host_count : apply_scale(default_host_count);
+  if (host_count > apply_scale(stream_count)) {
+    return make_input_error("hosts={} exceeds the {} streams of scale={}", host_count,
+                            apply_scale(stream_count), options.scale);
+  }
   const std::string description = fmt::format(
       "Reference load at scale {}: {} hosts, {} streams, {} {} op/s, cores={}", options.scale,
-      apply_scale(host_count), apply_scale(stream_count), stream_rate * apply_scale(stream_count),
+      host_count, apply_scale(stream_count), stream_rate * apply_scale(stream_count),
       options.has_uniform_writes ? "uniform write" : "skewed", options.core_count);
   return fmt::format(
       fmt::runtime(scenario_template), fmt::arg("description", description),
       fmt::arg("steps", format_steps(options, kinds)),
-      fmt::arg("volume_mib", apply_scale(volume_mib)),
+      fmt::arg("volume_mib", divide_round_up(apply_scale(total_volume_mib), options.volume_count)),
+      fmt::arg("volumes", options.volume_count),
       fmt::arg("cache_megabytes", apply_scale(cache_megabytes)),
       fmt::arg("drive_megabytes", apply_scale(drive_megabytes_per_second)),
       fmt::arg("data_directory", format_toml_string(options.data_directory)),
       fmt::arg("cores", options.core_count), fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
       fmt::arg("firmware", kinds.contains(EventKind::upgrade) ? "previous" : "current"),
-      fmt::arg("hosts", apply_scale(host_count)), fmt::arg("streams", apply_scale(stream_count)),
+      fmt::arg("hosts", host_count), fmt::arg("streams", apply_scale(stream_count)),
       fmt::arg("job_options",
                options.has_uniform_writes ? uniform_job_options : skewed_job_options));
 }

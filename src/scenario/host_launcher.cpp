@@ -23,6 +23,16 @@ std::string get_host_nqn(size_t index) {
   return fmt::format("nqn.2025-01.example.dyad:lab-host-{}", index % max_host_count);
 }
 
+// Real hosts do not wait for each other's CPUs, but a scheduler that packs tasks makes them. So the
+// load is spread over the last CPUs. A fifth of those without a reactor is left for all else.
+std::optional<uint32_t> select_host_cpu(const lab::ArrayOptions& options, size_t host_index) {
+  if (options.get_dedicated_cpu_count() == 0) {
+    return std::nullopt;
+  }
+  const uint32_t cpu_count = std::thread::hardware_concurrency();
+  return cpu_count - 1 - host_index % ((cpu_count - options.get_dedicated_cpu_count()) * 4 / 5);
+}
+
 }  // namespace
 
 std::vector<std::string> list_host_nqns(const Load& load) {
@@ -113,6 +123,7 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
         .working_directory = output_directory_,
         .log_path = stem + ".log"};
     if (run.is_load) {
+      spec.cpu = select_host_cpu(layout_.options, index);
       std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));
     }
     RETURN_IF_ERROR(group.start_child(std::move(spec)));
