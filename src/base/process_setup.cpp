@@ -1,5 +1,6 @@
 #include "base/process_setup.h"
 
+#include <malloc.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -30,6 +31,11 @@ void raise_descriptor_limit() {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &limit);
   }
+}
+
+void retain_freed_memory() {
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The maximum.
+  ::mallopt(M_TRIM_THRESHOLD, 256 << 20);
 }
 
 cpu_set_t make_cpu_set(uint32_t first_cpu, uint32_t cpu_count) {

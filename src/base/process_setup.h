@@ -15,6 +15,10 @@ StatusOr<FileDescriptor> open_signal_descriptor(std::initializer_list<int> signa
 // Raises the limit on open files to its maximum.
 void raise_descriptor_limit();
 
+// Keeps freed memory in the process. Otherwise every burst that grows a queue pays for its page
+// faults again, which lengthens the burst.
+void retain_freed_memory();
+
 cpu_set_t make_cpu_set(uint32_t first_cpu, uint32_t cpu_count);
 // Restricts the calling thread, and the threads and processes that it starts, to these CPUs.
 Status bind_to_cpus(uint32_t first_cpu, uint32_t cpu_count);

@@ -50,6 +50,7 @@ Status run_controller(const std::string& config_path) {
   ASSIGN_OR_RETURN(const FileDescriptor signals, open_signal_descriptor({SIGTERM, SIGINT}));
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
+  retain_freed_memory();
   RETURN_IF_ERROR(start_exit_guard());
 
   ASSIGN_OR_RETURN(const auto control_loop, create_event_loop(config.io_backend));

@@ -27,6 +27,7 @@ Status run_enclosure(const std::string& config_path) {
   const sigset_t stop_signals = block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  retain_freed_memory();
   ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(config_path));
   ASSIGN_OR_RETURN(const std::string secret, read_secret_file(config.secret_file));
   ASSIGN_OR_RETURN(const auto control_loop,

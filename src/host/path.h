@@ -48,7 +48,8 @@ class Path : public Association {
   Task<> use_controller() override;
   Task<> connect_io_queues();
   Task<> scan_namespaces();
-  Task<> identify_namespaces(std::span<ScannedNamespace> results);
+  Task<> identify_namespaces(std::span<ScannedNamespace> results,
+                             std::vector<Namespace>& namespaces);
   Task<> read_ana_log();
   void request_async_event();
   void wake_event_loop();

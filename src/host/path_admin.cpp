@@ -76,19 +76,40 @@ Task<> Path::scan_namespaces() {
   co_await run_admin_command(make_identify(nvme::IdentifyCns::active_namespaces),
                              view_output(nsids));
 
-  std::vector<ScannedNamespace> results;
-  for (const uint32_t nsid : nsids) {
-    if (nsid == 0 || nsid > max_nsid) {
-      break;
-    }
-    results.push_back({.nsid = nsid});
-  }
-  for (size_t index = 0; index < results.size(); index += scan_batch_size) {
-    co_await identify_namespaces(
-        std::span(results).subspan(index, std::min(scan_batch_size, results.size() - index)));
-  }
-
   std::vector<Namespace> namespaces;
+  std::vector<ScannedNamespace> batch;
+  batch.reserve(scan_batch_size);
+  const auto* end =
+      std::ranges::find_if(nsids, [](uint32_t nsid) { return nsid == 0 || nsid > max_nsid; });
+  for (const auto* nsid = nsids.cbegin(); nsid != end; batch.clear()) {
+    while (nsid != end && batch.size() < scan_batch_size) {
+      batch.push_back({.nsid = *nsid++});
+    }
+    co_await identify_namespaces(batch, namespaces);
+  }
+  namespaces_ = std::move(namespaces);
+  sizes_bytes_.clear();
+  for (const Namespace& scanned : namespaces_) {
+    sizes_bytes_.resize(std::max<size_t>(sizes_bytes_.size(), scanned.nsid + 1));
+    sizes_bytes_[scanned.nsid] = scanned.size_bytes;
+  }
+}
+
+Task<> Path::identify_namespaces(std::span<ScannedNamespace> results,
+                                 std::vector<Namespace>& namespaces) {
+  size_t pending_count = results.size();
+  co_await await_callback([&](auto resume) {
+    for (ScannedNamespace& result : results) {
+      get_queue(0).submit_command(
+          make_identify(nvme::IdentifyCns::namespace_data, result.nsid), view_output(result.data),
+          true, [&result, &pending_count, resume](const nvme::Completion& completion) {
+            result.completion = completion;
+            if (--pending_count == 0) {
+              resume();
+            }
+          });
+    }
+  });
   for (const auto& [nsid, completion, data] : results) {
     // As in Linux, only a failure with DNR removes the namespace.
     if (completion.get_status() != nvme::CommandStatus::success && !completion.has_do_not_retry()) {
@@ -106,28 +127,6 @@ Task<> Path::scan_namespaces() {
                             .block_bytes = 1U << block_shift});
     }
   }
-  namespaces_ = std::move(namespaces);
-  sizes_bytes_.clear();
-  for (const Namespace& scanned : namespaces_) {
-    sizes_bytes_.resize(std::max<size_t>(sizes_bytes_.size(), scanned.nsid + 1));
-    sizes_bytes_[scanned.nsid] = scanned.size_bytes;
-  }
-}
-
-Task<> Path::identify_namespaces(std::span<ScannedNamespace> results) {
-  size_t pending_count = results.size();
-  co_await await_callback([&](auto resume) {
-    for (ScannedNamespace& result : results) {
-      get_queue(0).submit_command(
-          make_identify(nvme::IdentifyCns::namespace_data, result.nsid), view_output(result.data),
-          true, [&result, &pending_count, resume](const nvme::Completion& completion) {
-            result.completion = completion;
-            if (--pending_count == 0) {
-              resume();
-            }
-          });
-    }
-  });
 }
 
 Task<> Path::read_ana_log() {

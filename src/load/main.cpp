@@ -111,6 +111,7 @@ StatusOr<bool> run_host(Arguments& arguments) {
   }
   ASSIGN_OR_RETURN(const std::string job_text, read_file(arguments.job_path, mib));
   ASSIGN_OR_RETURN(options.jobs, parse_job_file(job_text, arguments.job_path));
+  retain_freed_memory();
   ASSIGN_OR_RETURN(const FileDescriptor signals, open_signal_descriptor({SIGINT, SIGTERM}));
   ASSIGN_OR_RETURN(const auto loop, create_event_loop());
   raise_descriptor_limit();
