@@ -20,7 +20,12 @@ void VolumeLog::adopt_stored_records(std::span<CachedRecord* const> stored_recor
 
   is_backfilling_ = true;
   store_record_count(static_cast<uint32_t>(stored_records.size()), false);
-  for (CachedRecord* record : stored_records) {
+  for (auto remaining = stored_records; !remaining.empty(); remaining = remaining.subspan(1)) {
+    if (constexpr size_t distance = 8; remaining.size() > 2 * distance) {
+      __builtin_prefetch(remaining[2 * distance]);
+      cache_.index.prefetch(get_volume_id(), remaining[distance]->descriptor.page_index);
+    }
+    CachedRecord* record = remaining.front();
     link_record(records_.back(), *record);
     commit_through(std::min(record->descriptor.lsn, entry_.complete_lsn));
   }
