@@ -126,6 +126,11 @@ void Volume::expire_requests(TimePoint now) {
   while (!queued_reads_.empty() && has_expired(*queued_reads_.front(), now)) {
     complete_request(queued_reads_.pop_front(), IoStatus::busy);
   }
+  // Retries leave the writes unordered. Scanning a long queue in every tick would slow its drain.
+  if (now < next_expiry_scan_time_) {
+    return;
+  }
+  next_expiry_scan_time_ = now + std::min<Duration>(queued_writes_.size() * 10us, 40ms);
   for (IoRequest* next = queued_writes_.front(); next != nullptr;) {
     IoRequest& request = *std::exchange(next, next->progress.next);
     if (has_expired(request, now)) {

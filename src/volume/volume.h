@@ -56,6 +56,7 @@ class Volume {
   VolumeLog log_;
   RequestList queued_reads_;
   RequestList queued_writes_;
+  TimePoint next_expiry_scan_time_ = TimePoint::min();
   std::optional<VolumeLsn> attach_;
   std::unique_ptr<VolumeTakeover> takeover_;
   std::unique_ptr<VolumeOwner> owner_;
