@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -9,6 +10,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <memory>
+#include <vector>
 
 namespace dyad {
 
@@ -38,20 +41,33 @@ void retain_freed_memory() {
   ::mallopt(M_TRIM_THRESHOLD, 256 << 20);
 }
 
-cpu_set_t make_cpu_set(uint32_t first_cpu, uint32_t cpu_count) {
+void prefault_pages(MutableBytes range) {
+  const size_t offset = std::bit_cast<uintptr_t>(range.data()) % ::sysconf(_SC_PAGESIZE);
+  ::madvise(range.data() - offset, range.size() + offset, MADV_POPULATE_WRITE);
+}
+
+void prefault_heap(size_t byte_count) {
+  std::vector<std::unique_ptr<std::byte[]>> blocks(byte_count / mib);
+  for (auto& block : blocks) {
+    block = std::make_unique_for_overwrite<std::byte[]>(mib);
+    prefault_pages({block.get(), mib});
+  }
+}
+
+cpu_set_t make_cpu_set(CpuRange range) {
   cpu_set_t cpus;
   CPU_ZERO(&cpus);
-  for (uint32_t cpu = first_cpu; cpu < first_cpu + cpu_count; ++cpu) {
-    CPU_SET(cpu, &cpus);
+  for (uint32_t index = 0; index < range.cpu_count; ++index) {
+    CPU_SET(range.first_cpu + index, &cpus);
   }
   return cpus;
 }
 
-Status bind_to_cpus(uint32_t first_cpu, uint32_t cpu_count) {
-  const cpu_set_t cpus = make_cpu_set(first_cpu, cpu_count);
+Status bind_to_cpus(CpuRange range) {
+  const cpu_set_t cpus = make_cpu_set(range);
   return ::sched_setaffinity(0, sizeof(cpus), &cpus) == 0
              ? Status()
-             : make_errno_error(fmt::format("cannot run on CPU {}", first_cpu));
+             : make_errno_error(fmt::format("cannot run on CPU {}", range.first_cpu));
 }
 
 StatusOr<FileDescriptor> claim_cpu(uint32_t cpu) {
@@ -62,7 +78,7 @@ StatusOr<FileDescriptor> claim_cpu(uint32_t cpu) {
   if (::bind(claim.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
     return make_errno_error(fmt::format("cannot claim CPU {}", cpu));
   }
-  RETURN_IF_ERROR(bind_to_cpus(cpu, 1));
+  RETURN_IF_ERROR(bind_to_cpus({cpu, 1}));
   return claim;
 }
 

@@ -4,6 +4,7 @@
 
 #include <initializer_list>
 
+#include "base/bytes.h"
 #include "base/file.h"
 
 namespace dyad {
@@ -18,10 +19,19 @@ void raise_descriptor_limit();
 // Keeps freed memory in the process. Otherwise every burst that grows a queue pays for its page
 // faults again, which lengthens the burst.
 void retain_freed_memory();
+// Backs the range with memory, and leaves its contents unchanged.
+void prefault_pages(MutableBytes range);
+// Adds resident memory to the heap of the calling thread. It needs retain_freed_memory.
+void prefault_heap(size_t byte_count);
 
-cpu_set_t make_cpu_set(uint32_t first_cpu, uint32_t cpu_count);
+struct CpuRange {
+  uint32_t first_cpu = 0;
+  uint32_t cpu_count = 0;
+};
+
+cpu_set_t make_cpu_set(CpuRange range);
 // Restricts the calling thread, and the threads and processes that it starts, to these CPUs.
-Status bind_to_cpus(uint32_t first_cpu, uint32_t cpu_count);
+Status bind_to_cpus(CpuRange range);
 
 // Binds the calling thread to `cpu`, unless a thread of another array on this machine has claimed
 // it. The claim lasts while the result is open.

@@ -132,6 +132,7 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
                  &Options::event_duration, parse_duration);
   set.add_flag("--uniform-writes", "Issue only writes, without skew", &Options::has_uniform_writes,
                true);
+  set.add_list("--setting", "As for 'lab up'", &Options::controller_settings);
   set.add_flag("--shared-cpus", "As for 'lab up'", &Options::has_dedicated_cpus, false);
   set.add_flag("--no-fill", "Do not fill the cache before each event", &Options::fills_cache,
                false);

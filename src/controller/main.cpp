@@ -42,6 +42,15 @@ ControllerOptions make_options(const ControllerConfig& config) {
                      .destage_threshold_percent = config.destage_threshold_percent}};
 }
 
+// An array with a small cache keeps its memory small instead.
+void prefault_loops(const EventLoopGroup& loops, uint32_t loop_count, uint64_t cache_bytes) {
+  const size_t heap_bytes = std::min<size_t>(cache_bytes / 64 / loop_count, 32 * mib);
+  for (size_t index = 0; index < loop_count && heap_bytes >= 8 * mib; ++index) {
+    EventLoop& loop = loops.get_loop(index);
+    loop.post([&loop, heap_bytes] { loop.prefault_memory(heap_bytes); });
+  }
+}
+
 // Returns only if the controller cannot start.
 Status run_controller(const std::string& config_path) {
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
@@ -78,6 +87,7 @@ Status run_controller(const std::string& config_path) {
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };
   options.on_progress = [&] { platform->report_progress(controller->is_serving()); };
   options.on_configured = [&](ControlPlane& control_plane) {
+    prefault_loops(*io_loops, config.cores, control_plane.get_view().config->cache_bytes());
     agent.attach_control_plane(control_plane);
     auto started = api::Server::start(*control_loop, control_plane, &agent);
     if (!started.ok()) {

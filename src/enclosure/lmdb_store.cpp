@@ -1,4 +1,5 @@
 #include "enclosure/lmdb_store.h"
+#include "base/process_setup.h"
 
 #include "wire/enclosure_codec.h"
 
@@ -137,7 +138,10 @@ void LmdbStore::commit_update(std::shared_ptr<const StateUpdate> update, Reactor
   if (database_.is_in_memory()) {
     work();
   } else {
-    commit_worker_.submit_work(std::move(work));
+    commit_worker_.submit_work([work = std::move(work)]() mutable {
+      raise_thread_priority();  // A takeover may be waiting for this commit.
+      work();
+    });
   }
 }
 

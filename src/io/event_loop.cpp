@@ -10,6 +10,7 @@
 #include <list>
 #include <mutex>
 
+#include "base/process_setup.h"
 #include "io/job_queue.h"
 #include "io/tcp_listener.h"
 #include "io/tcp_stream.h"
@@ -143,6 +144,11 @@ class PollingLoop final : public EventLoop {
   void stop() override {
     is_stop_requested_.store(true);
     wake_up();
+  }
+
+  void prefault_memory(size_t heap_bytes) override {
+    context_.poller->prefault_buffers();
+    prefault_heap(heap_bytes);
   }
 
   IoBackend get_backend() const override { return backend_; }

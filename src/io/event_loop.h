@@ -40,14 +40,19 @@ class EventLoop : public Reactor {
   virtual std::unique_ptr<DescriptorWatch> watch_readable(int descriptor,
                                                           Callback<void()> on_readable) = 0;
 
+  // Takes the page faults of the loop's buffers and of `heap_bytes` of its thread's heap now.
+  // Faults during a burst slow the loop, which lengthens its queues and causes more. Call it on the
+  // loop.
+  virtual void prefault_memory(size_t heap_bytes) = 0;
+
   // Never returns `automatic`.
   virtual IoBackend get_backend() const = 0;
   // Returns the total time for which the loop has polled while idle. It is safe in any thread.
   virtual Duration get_spin_time() const = 0;
 };
 
-// While its idle periods are shorter than `max_spin`, the loop polls instead of sleeping. That
-// saves a wake-up per request and costs the idle CPU time, so it is off by default: use it only
+// While its mean idle period is shorter than `max_spin`, the loop polls instead of sleeping. That
+// saves a wake-up per request and costs the idle CPU time, so use it only
 // when every loop has a core of its own (journal/event-loop.md).
 StatusOr<std::unique_ptr<EventLoop>> create_event_loop(IoBackend backend = IoBackend::automatic,
                                                        Duration max_spin = 0us);
@@ -61,7 +66,6 @@ class EventLoopGroup {
                                                           Duration max_spin = 0us);
   ~EventLoopGroup() { stop(); }
 
-  size_t get_loop_count() const { return loops_.size(); }
   EventLoop& get_loop(size_t index) const { return *loops_.at(index); }
   std::vector<Reactor*> get_reactors() const;
 

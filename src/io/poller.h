@@ -53,6 +53,8 @@ class Poller {
  public:
   virtual ~Poller() = default;
 
+  virtual void prefault_buffers() {}
+
   // Registers `descriptor`, with no interest. Remove it before closing it.
   virtual void add(int descriptor, InputMode mode, PollHandler& handler) = 0;
   virtual void remove(int descriptor) = 0;

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/process_setup.h"
 #include "io/poller.h"
 
 namespace dyad {
@@ -74,6 +75,10 @@ class ReceiveBuffers {
 
   std::byte* get_buffer(uint16_t index) { return &storage_[index * receive_buffer_bytes]; }
 
+  void prefault() {
+    prefault_pages({storage_.get(), size_t{receive_buffer_count} * receive_buffer_bytes});
+  }
+
   void provide_buffer(uint16_t index) {
     auto* ring = reinterpret_cast<io_uring_buf_ring*>(ring_.get());
     io_uring_buf_ring_add(ring, get_buffer(index), receive_buffer_bytes, index,
@@ -112,6 +117,8 @@ class UringPoller final : public Poller {
     is_created_ = true;
     return buffers_.register_with(ring_);
   }
+
+  void prefault_buffers() override { buffers_.prefault(); }
 
   void add(int descriptor, InputMode mode, PollHandler& handler) override {
     table_.add(descriptor, mode, handler);

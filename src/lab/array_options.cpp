@@ -58,6 +58,8 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .core_count = get_count("cores", max_core_count, defaults.core_count),
       .host_nqns = table.contains("host_nqn") ? table.get_strings("host_nqn") : defaults.host_nqns,
       .host_iqns = table.contains("host_iqn") ? table.get_strings("host_iqn") : defaults.host_iqns,
+      .controller_settings =
+          table.contains("setting") ? table.get_strings("setting") : defaults.controller_settings,
       .firmware_path = read_firmware_path(table, defaults.firmware_path),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
       .io_backend = table.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
@@ -75,6 +77,7 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           fmt::format("cores = {}", options.core_count),
           "host_nqn = " + format_toml_strings(options.host_nqns),
           "host_iqn = " + format_toml_strings(options.host_iqns),
+          "setting = " + format_toml_strings(options.controller_settings),
           format_path_line("firmware", options.firmware_path),
           fmt::format("link_faults = {}", options.has_link_faults),
           "io_backend = " + format_toml_string(to_string(options.io_backend)),

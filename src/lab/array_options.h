@@ -21,6 +21,8 @@ struct ArrayOptions {
   uint32_t core_count = 1;                    // For each controller and for the enclosure.
   std::vector<std::string> host_nqns;
   std::vector<std::string> host_iqns;
+  // Lines of TOML that replace or add to those of both controllers' configuration files.
+  std::vector<std::string> controller_settings;
   std::string firmware_path;
   bool has_link_faults = false;
   IoBackend io_backend = IoBackend::automatic;

@@ -15,7 +15,6 @@
 #include "base/bytes.h"
 #include "base/file.h"
 #include "base/pointer_array.h"
-#include "base/process_setup.h"
 #include "lab/file_tree.h"
 
 namespace dyad::lab {
@@ -67,8 +66,8 @@ void execute_program(const ProcessSpec& spec, char* const* arguments, char* cons
       (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_id)) {
     return;
   }
-  if (spec.cpu) {
-    const cpu_set_t cpus = make_cpu_set(*spec.cpu, 1);
+  if (spec.cpus.cpu_count > 0) {
+    const cpu_set_t cpus = make_cpu_set(spec.cpus);
     ::sched_setaffinity(0, sizeof(cpus), &cpus);
   }
   if (::setsid() >= 0 && ::chdir(spec.working_directory.c_str()) == 0 &&

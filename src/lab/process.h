@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/process_setup.h"
 #include "base/status.h"
 #include "base/time.h"
 
@@ -34,7 +35,7 @@ struct ProcessSpec {
   std::string working_directory;
   std::string log_path;  // Standard output and standard error are appended to it.
   bool dies_with_parent = false;
-  std::optional<uint32_t> cpu;  // The only one that it may run on.
+  CpuRange cpus;  // If it is empty, the process inherits its CPUs.
 };
 
 // Starts the leader of a new session and process group. It inherits no file descriptor.

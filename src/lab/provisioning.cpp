@@ -1,5 +1,8 @@
 #include "lab/provisioning.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <set>
 
 #include "config/host_edits.h"
@@ -52,6 +55,23 @@ StatusOr<wire::FirmwareImage> install_firmware(const ArrayLayout& layout) {
   return manifest;
 }
 
+Status apply_controller_settings(const std::string& path,
+                                 const std::vector<std::string>& settings) {
+  const auto get_key = [](const std::string& line) {
+    return line.substr(0, line.find_first_of(" ="));
+  };
+  for (const std::string& setting : settings) {
+    ASSIGN_OR_RETURN(const std::string text, read_file(path, mib));
+    std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipEmpty());
+    std::erase_if(lines,
+                  [&](const std::string& line) { return get_key(line) == get_key(setting); });
+    lines.push_back(setting + "\n");
+    RETURN_IF_ERROR(write_file(path, absl::StrJoin(lines, "\n")));
+    RETURN_IF_ERROR(load_controller_config(path).status());
+  }
+  return {};
+}
+
 Status write_node_configs(const ArrayLayout& layout) {
   const ArrayOptions& options = layout.options;
   const bool has_dedicated_cpus = options.get_dedicated_cpu_count() > 0;
@@ -74,6 +94,8 @@ Status write_node_configs(const ArrayLayout& layout) {
         .poll_duration = poll_duration,
         .first_cpu = get_first_cpu(to_index(slot))};
     RETURN_IF_ERROR(save_controller_config(layout.get_config_path(to_node(slot)), config));
+    RETURN_IF_ERROR(apply_controller_settings(layout.get_config_path(to_node(slot)),
+                                              options.controller_settings));
   }
   if (options.has_link_faults) {
     RETURN_IF_ERROR(link_proxy::save_proxy_config(layout.get_config_path(Node::proxy),

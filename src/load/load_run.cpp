@@ -27,6 +27,7 @@ class LoadRun {
         })) {}
 
   StatusOr<LoadResult> run_jobs() {
+    loop_.prefault_memory(4 * mib);
     RETURN_IF_ERROR(connect_paths());
     RETURN_IF_ERROR(create_streams());
     fmt::print(stderr, "running: {} volumes on {} paths\n", volumes_.size(),

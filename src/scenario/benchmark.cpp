@@ -44,6 +44,7 @@ cache_dir = {data_directory}
 drive_dir = {data_directory}
 cores = {cores}
 dedicated_cpus = {dedicated_cpus}
+setting = {settings}
 io_backend = {io_backend}
 firmware = "{firmware}"
 
@@ -169,6 +170,7 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("drive_megabytes", apply_scale(drive_megabytes_per_second)),
       fmt::arg("data_directory", format_toml_string(options.data_directory)),
       fmt::arg("cores", options.core_count), fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
+      fmt::arg("settings", format_toml_strings(options.controller_settings)),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
       fmt::arg("firmware", kinds.contains(EventKind::upgrade) ? "previous" : "current"),
       fmt::arg("hosts", host_count), fmt::arg("streams", apply_scale(stream_count)),

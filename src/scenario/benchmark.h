@@ -25,6 +25,7 @@ struct BenchmarkOptions {
   bool fills_cache = true;
   uint32_t core_count = 1;
   IoBackend io_backend = IoBackend::automatic;
+  std::vector<std::string> controller_settings;
   std::string data_directory = "/dev/shm";
 };
 

@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "history/history_reader.h"
 #include "lab/file_tree.h"
+#include "scenario/cpu_plan.h"
 
 namespace dyad::scenario {
 namespace {
@@ -21,16 +22,6 @@ uint32_t get_auxiliary_host_count() {
 // At the array's limit, an auxiliary host shares its identity with a host of the load.
 std::string get_host_nqn(size_t index) {
   return fmt::format("nqn.2025-01.example.dyad:lab-host-{}", index % max_host_count);
-}
-
-// Real hosts do not wait for each other's CPUs, but a scheduler that packs tasks makes them. So the
-// load is spread over the last CPUs. A fifth of those without a reactor is left for all else.
-std::optional<uint32_t> select_host_cpu(const lab::ArrayOptions& options, size_t host_index) {
-  if (options.get_dedicated_cpu_count() == 0) {
-    return std::nullopt;
-  }
-  const uint32_t cpu_count = std::thread::hardware_concurrency();
-  return cpu_count - 1 - host_index % ((cpu_count - options.get_dedicated_cpu_count()) * 4 / 5);
 }
 
 }  // namespace
@@ -110,6 +101,7 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
     RETURN_IF_ERROR(lab::write_file(job_path, run.job_text));
   }
   const uint64_t seed = next_seed_++;
+  const CpuPlan plan(layout_.options);
   last_path_stems_.clear();
   for (size_t index = 0; index < run.variables.size(); ++index) {
     const std::string& stem = last_path_stems_.emplace_back(fmt::format("{}-{}", prefix, index));
@@ -121,9 +113,9 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
                       fmt::format("--ready-file={}.ready", stem)},
         .variables = {run.variables[index]},
         .working_directory = output_directory_,
-        .log_path = stem + ".log"};
+        .log_path = stem + ".log",
+        .cpus = run.is_load ? plan.get_load_host_cpus(index) : plan.auxiliary_hosts};
     if (run.is_load) {
-      spec.cpu = select_host_cpu(layout_.options, index);
       std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));
     }
     RETURN_IF_ERROR(group.start_child(std::move(spec)));

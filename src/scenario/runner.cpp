@@ -3,7 +3,6 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include "base/process_setup.h"
 #include "base/units.h"
 #include "enclosure/write_audit_file.h"
 #include "history/history_reader.h"
@@ -11,6 +10,7 @@
 #include "lab/file_tree.h"
 #include "lab/lab.h"
 #include "lab/provisioning.h"
+#include "scenario/cpu_plan.h"
 
 namespace dyad::scenario {
 namespace {
@@ -124,10 +124,9 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
   lab::LabSpec spec{.directory = player_options.output_directory + "/array",
                     .lifetime = lab::ProcessLifetime::tied_to_caller};
   ASSIGN_OR_RETURN(spec.options, choose_array_options(scenario, report));
-  if (const uint32_t count = spec.options.get_dedicated_cpu_count(); count > 0) {
-    // The hosts and all other threads inherit this, and so stay off the reactors' CPUs.
-    RETURN_IF_ERROR(
-        bind_to_cpus(count, subtract_saturating(std::thread::hardware_concurrency(), count)));
+  const CpuRange service_cpus = CpuPlan(spec.options).services;
+  if (service_cpus.cpu_count > 0) {
+    RETURN_IF_ERROR(bind_to_cpus(service_cpus));
   }
   player_options.report_progress("starting the array in " + spec.directory);
   ASSIGN_OR_RETURN(const std::vector<lab::LabArray> arrays, lab::start_lab(spec));
@@ -151,6 +150,9 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
     return status;
   }
 
+  if (service_cpus.cpu_count > 0) {
+    RETURN_IF_ERROR(bind_to_cpus({0, std::thread::hardware_concurrency()}));
+  }
   player_options.report_progress("checking the histories");
   if (const auto& samples = recording.timeline.samples; !samples.empty()) {
     report.takeover_count =
