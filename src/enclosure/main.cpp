@@ -28,6 +28,7 @@ Status run_enclosure(const std::string& config_path) {
   const sigset_t stop_signals = block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  retain_freed_memory();
   ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(config_path));
   ASSIGN_OR_RETURN(const ArraySecret secret, load_array_secret(config.secret_file));
   const std::jthread secret_watcher = watch_array_secret(config.secret_file, secret);
@@ -55,7 +56,7 @@ Status run_enclosure(const std::string& config_path) {
            to_string(server->get_endpoint()), config.cores,
            to_string(control_loop->get_loop(0).get_backend()));
   drive_loops->start(config.first_cpu);
-  control_loop->get_loop(0).post(raise_thread_priority);
+  control_loop->get_loop(0).post([] { raise_thread_priority(); });
   control_loop->start();
 
   int signal_number = 0;

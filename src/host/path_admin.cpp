@@ -7,6 +7,8 @@ namespace dyad::host {
 namespace {
 
 constexpr uint32_t max_nsid = 65535;
+constexpr size_t scan_batch_size =
+    24;  // The admin queue also holds keep-alives and an event request.
 constexpr uint8_t cmic_ana_reporting = 1U << 3;
 
 nvme::Command make_identify(nvme::IdentifyCns cns, uint32_t nsid = 0) {
@@ -38,8 +40,12 @@ Task<> Path::use_controller() {
       co_await scan_namespaces();
     }
     needs_ana_log_ = false;
+    const auto optimized_count = std::ranges::count(ana_states_, nvme::AnaState::optimized);
     co_await read_ana_log();
-    is_live_ = true;
+    if (std::exchange(is_live_, true) &&
+        std::ranges::count(ana_states_, nvme::AnaState::optimized) > optimized_count) {
+      on_promotion_();
+    }
     on_change_();
     if (!needs_scan_ && !needs_ana_log_) {
       co_await await_callback([&](auto resume) { resume_event_loop_ = resume; });
@@ -71,13 +77,46 @@ Task<> Path::scan_namespaces() {
                              view_output(nsids));
 
   std::vector<Namespace> namespaces;
-  for (const uint32_t nsid : nsids) {
-    if (nsid == 0 || nsid > max_nsid) {
-      break;
+  std::vector<ScannedNamespace> batch;
+  batch.reserve(scan_batch_size);
+  const auto* end =
+      std::ranges::find_if(nsids, [](uint32_t nsid) { return nsid == 0 || nsid > max_nsid; });
+  for (const auto* nsid = nsids.cbegin(); nsid != end; batch.clear()) {
+    while (nsid != end && batch.size() < scan_batch_size) {
+      batch.push_back({.nsid = *nsid++});
     }
-    nvme::IdentifyNamespace data;
-    const auto completion = co_await try_admin_command(
-        make_identify(nvme::IdentifyCns::namespace_data, nsid), view_output(data));
+    co_await identify_namespaces(batch, namespaces);
+  }
+  namespaces_ = std::move(namespaces);
+  sizes_bytes_.clear();
+  for (const Namespace& scanned : namespaces_) {
+    sizes_bytes_.resize(std::max<size_t>(sizes_bytes_.size(), scanned.nsid + 1));
+    sizes_bytes_[scanned.nsid] = scanned.size_bytes;
+  }
+}
+
+Task<> Path::identify_namespaces(std::span<ScannedNamespace> results,
+                                 std::vector<Namespace>& namespaces) {
+  size_t pending_count = results.size();
+  co_await await_callback([&](auto resume) {
+    for (ScannedNamespace& result : results) {
+      get_queue(0).submit_command(
+          make_identify(nvme::IdentifyCns::namespace_data, result.nsid), view_output(result.data),
+          true, [&result, &pending_count, resume](const nvme::Completion& completion) {
+            result.completion = completion;
+            if (--pending_count == 0) {
+              resume();
+            }
+          });
+    }
+  });
+  for (const auto& [nsid, completion, data] : results) {
+    // As in Linux, only a failure with DNR removes the namespace.
+    if (completion.get_status() != nvme::CommandStatus::success && !completion.has_do_not_retry()) {
+      fail(make_error(StatusCode::kUnavailable, "Identify of nsid={} failed with status {:#x}",
+                      nsid, static_cast<int>(completion.get_status())));
+      co_await std::suspend_always();
+    }
     const uint32_t block_shift = data.lbaf[data.flbas & 0xF].lbads;
     if (completion.get_status() == nvme::CommandStatus::success && data.nsze > 0 &&
         block_shift >= 9 && block_shift <= 16) {
@@ -87,12 +126,6 @@ Task<> Path::scan_namespaces() {
                             .size_bytes = data.nsze << block_shift,
                             .block_bytes = 1U << block_shift});
     }
-  }
-  namespaces_ = std::move(namespaces);
-  sizes_bytes_.clear();
-  for (const Namespace& scanned : namespaces_) {
-    sizes_bytes_.resize(std::max<size_t>(sizes_bytes_.size(), scanned.nsid + 1));
-    sizes_bytes_[scanned.nsid] = scanned.size_bytes;
   }
 }
 
@@ -153,6 +186,15 @@ void Path::probe_controller() {
       is_probing_ = false;
       on_change_();
     });
+  }
+}
+
+void Path::reset_if_silent() {
+  for (size_t queue_id = 1; is_live_ && queue_id <= backlogs_.size(); ++queue_id) {
+    if (get_queue(queue_id).get_silence() >= options_.io_timeout / 2) {
+      fail(make_error(StatusCode::kDeadlineExceeded,
+                      "it is silent, and another path has become optimized"));
+    }
   }
 }
 

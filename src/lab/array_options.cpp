@@ -18,11 +18,19 @@ bool is_build_image(std::string_view name) { return name == "current" || name ==
 
 }  // namespace
 
+uint32_t ArrayOptions::get_dedicated_cpu_count() const {
+  // The hosts and the control threads need a quarter of the CPUs.
+  return has_dedicated_cpus && std::max(4 * core_count, 8U) <= std::thread::hardware_concurrency()
+             ? 3 * core_count
+             : 0;
+}
+
 ArrayOptions make_default_options(uint32_t array_count) {
   // Each controller and the enclosure get a fifth of the CPUs, which leaves two fifths for hosts.
   const uint32_t core_count = std::thread::hardware_concurrency() / (5 * array_count);
   return {.core_count = std::clamp(core_count, 1U, 8U),
-          .firmware_path = get_firmware_path("current.img")};
+          .firmware_path = get_firmware_path("current.img"),
+          .has_dedicated_cpus = array_count == 1};
 }
 
 StatusOr<std::string> resolve_firmware_path(const std::string& name) {
@@ -50,6 +58,8 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .core_count = get_count("cores", max_core_count, defaults.core_count),
       .host_nqns = table.contains("host_nqn") ? table.get_strings("host_nqn") : defaults.host_nqns,
       .host_iqns = table.contains("host_iqn") ? table.get_strings("host_iqn") : defaults.host_iqns,
+      .controller_settings =
+          table.contains("setting") ? table.get_strings("setting") : defaults.controller_settings,
       .firmware_path = read_firmware_path(table, defaults.firmware_path),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
       .io_backend = table.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
@@ -67,6 +77,7 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           fmt::format("cores = {}", options.core_count),
           "host_nqn = " + format_toml_strings(options.host_nqns),
           "host_iqn = " + format_toml_strings(options.host_iqns),
+          "setting = " + format_toml_strings(options.controller_settings),
           format_path_line("firmware", options.firmware_path),
           fmt::format("link_faults = {}", options.has_link_faults),
           "io_backend = " + format_toml_string(to_string(options.io_backend)),

@@ -66,6 +66,10 @@ void execute_program(const ProcessSpec& spec, char* const* arguments, char* cons
       (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_id)) {
     return;
   }
+  if (spec.cpus.cpu_count > 0) {
+    const cpu_set_t cpus = make_cpu_set(spec.cpus);
+    ::sched_setaffinity(0, sizeof(cpus), &cpus);
+  }
   if (::setsid() >= 0 && ::chdir(spec.working_directory.c_str()) == 0 &&
       ::dup2(input_descriptor, STDIN_FILENO) >= 0 && ::dup2(log_descriptor, STDOUT_FILENO) >= 0 &&
       ::dup2(log_descriptor, STDERR_FILENO) >= 0) {

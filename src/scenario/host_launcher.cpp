@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "history/history_reader.h"
 #include "lab/file_tree.h"
+#include "scenario/cpu_plan.h"
 
 namespace dyad::scenario {
 namespace {
@@ -100,6 +101,7 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
     RETURN_IF_ERROR(lab::write_file(job_path, run.job_text));
   }
   const uint64_t seed = next_seed_++;
+  const CpuPlan plan(layout_.options);
   last_path_stems_.clear();
   for (size_t index = 0; index < run.variables.size(); ++index) {
     const std::string& stem = last_path_stems_.emplace_back(fmt::format("{}-{}", prefix, index));
@@ -111,7 +113,8 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
                       fmt::format("--ready-file={}.ready", stem)},
         .variables = {run.variables[index]},
         .working_directory = output_directory_,
-        .log_path = stem + ".log"};
+        .log_path = stem + ".log",
+        .cpus = run.is_load ? plan.get_load_host_cpus(index) : plan.auxiliary_hosts};
     if (run.is_load) {
       std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));
     }

@@ -117,6 +117,7 @@ Status Volume::route_requests(Forwarder& forwarder) {
   if (owner_ != nullptr) {
     RETURN_IF_ERROR(accept_attach());
     owner_->commit_writes();
+    owner_->resume_queued_reads();
     while (!queued_reads_.empty() && owner_->is_accepting_requests()) {
       owner_->start_read(queued_reads_.pop_front());
     }
@@ -155,6 +156,11 @@ void Volume::expire_requests(TimePoint now) {
   while (!queued_reads_.empty() && has_expired(*queued_reads_.front(), now)) {
     complete_request(queued_reads_.pop_front(), IoStatus::busy);
   }
+  // Retries leave the writes unordered. Scanning a long queue in every tick would slow its drain.
+  if (now < next_expiry_scan_time_) {
+    return;
+  }
+  next_expiry_scan_time_ = now + std::min<Duration>(queued_writes_.size() * 10us, 40ms);
   for (IoRequest* next = queued_writes_.front(); next != nullptr;) {
     IoRequest& request = *std::exchange(next, next->progress.next);
     if (has_expired(request, now)) {

@@ -37,6 +37,7 @@ class VolumeOwner {
       reads_.start_read(request);
     }
   }
+  void resume_queued_reads() { reads_.resume_queued_reads(); }
   // Tries to start the first queued write. Without `may_use_cache`, only if it needs no record.
   Admission admit_write(bool may_use_cache);
   // Completes the writes that have become committed.
