@@ -74,21 +74,23 @@ def measure_resync(arguments):
     # The volumes fit below the destage threshold, so all their data stays dirty.
     volume_mib, rate = 240 // arguments.scale_down, 10_000 // arguments.scale_down
     job = f"rw=randrw iodepth=128 rate_iops={2 * rate},{3 * rate} rate_process=poisson"
-    with start_lab(
-        volumes=16, volume_size=f"{volume_mib}MiB", cache_size=f"{34 * volume_mib}MiB"
-    ) as lab:
-        with lab.run_load("load", job):
+    with (
+        start_lab(
+            volumes=16, volume_size=f"{volume_mib}MiB", cache_size=f"{34 * volume_mib}MiB"
+        ) as lab,
+        lab.run_load("load", job),
+    ):
+        lab.run_job("fill", "rw=write bs=64k iodepth=8")
+        for priority in ["low", "normal", "high"] * arguments.repeats:
+            lab.run_command("controller", "resync-priority", priority)
             lab.run_job("fill", "rw=write bs=64k iodepth=8")
-            for priority in ["low", "normal", "high"] * arguments.repeats:
-                lab.run_command("controller", "resync-priority", priority)
-                lab.run_job("fill", "rw=write bs=64k iodepth=8")
-                lab.inject_fault("replace", "b")
-                dirty_mib = lab.wait_for_state("resyncing")["dirty_bytes"] >> 20
-                start_time = time.monotonic()
-                lab.wait_for_state("redundant")
-                duration = time.monotonic() - start_time
-                print(f"{priority}: {dirty_mib} MiB resynced in {duration:.2f} s", flush=True)
-                lab.wait_until_balanced()
+            lab.inject_fault("replace", "b")
+            dirty_mib = lab.wait_for_state("resyncing")["dirty_bytes"] >> 20
+            start_time = time.monotonic()
+            lab.wait_for_state("redundant")
+            duration = time.monotonic() - start_time
+            print(f"{priority}: {dirty_mib} MiB resynced in {duration:.2f} s", flush=True)
+            lab.wait_until_balanced()
 
 
 def main():
