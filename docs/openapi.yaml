@@ -47,6 +47,95 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: *error
 
+  /v1/events:
+    get:
+      summary: List the latest events of both controllers
+      parameters: [{name: limit, in: query, schema: {type: integer}, example: 100}]
+      responses:
+        "200":
+          description: The events in order of time. See monitoring.md.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        default: *error
+  /v1/statistics:
+    get:
+      summary: Get this controller's I/O counters
+      responses:
+        "200":
+          description: Totals since its boot, for the volumes and hosts that have had a request.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  controller: *slot
+                  boot_id: {type: string}
+                  uptime_us: {type: integer}
+                  total: &counters {$ref: "#/components/schemas/Counters"}
+                  volumes: {type: array, items: *counters}
+                  hosts: {type: array, items: *counters}
+        default: *error
+  /v1/timeline:
+    get:
+      summary: Get the array's load in each second
+      responses:
+        "200":
+          description: The last five minutes, or the time since this controller's boot.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  samples:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        time_ms: &unix_time {type: number, description: Unix time.}
+                        reads_per_second: {type: number}
+                        writes_per_second: {type: number}
+                        latency_p50_ms: &latency {type: [number, "null"]}
+                        latency_p99_ms: *latency
+                        longest_pause_ms: {type: number}
+                        dirty_bytes: {type: integer}
+                        single_copy_bytes: {type: integer}
+        default: *error
+  /v1/log:
+    get:
+      summary: Get this controller's log
+      responses:
+        "200":
+          description: The last 1,000 lines since its boot.
+          content:
+            application/json:
+              schema: {type: object, properties: {lines: {type: array, items: {type: string}}}}
+        default: *error
+  /metrics:
+    get:
+      summary: Get this controller's Prometheus metrics
+      responses:
+        "200": {description: See monitoring.md., content: {text/plain: {}}}
+        default: *error
+  /:
+    get:
+      summary: Get the web console
+      security: []
+      responses:
+        "200": {description: See console.md., content: {text/html: {}}}
+        default: *error
+  /console/{file}:
+    get:
+      summary: Get a file of the web console
+      security: []
+      parameters: [{name: file, in: path, required: true, schema: {type: string}, example: dom.js}]
+      responses:
+        "200": {description: The file., content: {"*/*": {}}}
+        default: *error
+
   /v1/volumes:
     get:
       summary: List the volumes
@@ -358,6 +447,11 @@ components:
         state: *state
         cause: {type: string}
         remedy: {type: string}
+        warnings:
+          type: array
+          items:
+            type: object
+            properties: {code: {type: string}, cause: {type: string}, remedy: {type: string}}
         name: {type: string}
         nqn: {type: string}
         iqn: {type: string}
@@ -374,10 +468,66 @@ components:
         single_copy_bytes: {type: integer}
         capacity_bytes: {type: integer}
         allocated_bytes: {type: integer}
+        io: &io {$ref: "#/components/schemas/RecentIo"}
+        resync:
+          type: [object, "null"]
+          properties:
+            elapsed_seconds: {type: number}
+            copied_bytes: {type: integer}
+            remaining_bytes: {type: integer}
+            bytes_per_second: {type: integer}
+            eta_seconds: {type: [number, "null"]}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         volumes: *volumes
         hosts: *hosts
         upgrade: {$ref: "#/components/schemas/Upgrade"}
+    RecentIo:
+      type: [object, "null"]
+      description: The last 10 s. Null for a controller that is offline or runs release 1.0.0.
+      properties:
+        window_seconds: {type: number}
+        operation_count: {type: integer}
+        retry_count: {type: integer}
+        error_count: {type: integer}
+        ops_per_second: {type: number}
+        reads_per_second: {type: number}
+        writes_per_second: {type: number}
+        read_bytes_per_second: {type: number}
+        write_bytes_per_second: {type: number}
+        latency_p50_ms: *latency
+        latency_p99_ms: *latency
+        longest_pause_ms: {type: number}
+    Event:
+      type: object
+      properties:
+        id: {type: string}
+        revision: {type: integer, description: Rises when the event is amended.}
+        time_ms: *unix_time
+        controller: *slot
+        kind: {type: string}
+        severity: {enum: [info, warning]}
+        message: {type: string}
+        volume_count: {type: integer, x-optional: true}
+        pause_ms: {type: number, x-optional: true}
+        phases_ms: {type: object, additionalProperties: {type: number}, x-optional: true}
+    Counters:
+      type: object
+      properties:
+        id: {type: integer, x-optional: true}
+        name: {type: string, x-optional: true}
+        read: &operation_counters
+          type: object
+          properties:
+            count: {type: integer}
+            bytes: {type: integer}
+            latency_sum_ns: {type: integer}
+            latency_bucket_counts:
+              type: array
+              items: {type: integer}
+              description: Bucket i begins at i us if i < 4, else at (4 + i % 4) << (i / 4 - 1) us.
+        write: *operation_counters
+        retry_count: {type: integer}
+        error_count: {type: integer}
     Controller:
       type: object
       properties:
@@ -397,6 +547,7 @@ components:
         dirty_bytes: {type: integer}
         single_copy_bytes: {type: integer}
         unjournaled_bytes: {type: integer}
+        io: *io
         read_count: &since_boot {type: integer, description: Since the controller's boot.}
         write_count: *since_boot
         resync_sent_bytes: *since_boot

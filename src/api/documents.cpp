@@ -4,9 +4,11 @@
 #include <nlohmann/json.hpp>
 
 #include "api/health.h"
+#include "api/warnings.h"
 #include "base/limits.h"
 #include "config/host_edits.h"
 #include "config/volume_edits.h"
+#include "telemetry/documents.h"
 #include "upgrade/upgrade_status.h"
 
 namespace dyad::api {
@@ -16,12 +18,6 @@ namespace {
 std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
 
 Json describe_slot(std::optional<Slot> slot) { return slot ? Json(to_string(*slot)) : Json(); }
-
-// The last report of an offline controller does not describe the present.
-const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot) {
-  const ControllerView& controller = view.controllers[to_index(slot)];
-  return controller.online ? controller.report : wire::ControllerReport::default_instance();
-}
 
 Json describe_portals(const google::protobuf::RepeatedPtrField<wire::PortConfig>& ports) {
   Json portals = Json::array();
@@ -68,14 +64,6 @@ Json summarize_hosts(const ArrayView& view) {
   return hosts;
 }
 
-uint64_t get_allocated_bytes(const wire::ArrayConfig& config) {
-  uint64_t allocated_bytes = 0;
-  for (const wire::VolumeConfig& volume : config.volumes()) {
-    allocated_bytes += get_extent_bytes(volume) * drive_count;
-  }
-  return allocated_bytes;
-}
-
 }  // namespace
 
 Json describe_array(const ArrayView& view) {
@@ -86,6 +74,7 @@ Json describe_array(const ArrayView& view) {
   return {{"state", to_string(get_array_state(view))},
           {"cause", diagnosis.cause},
           {"remedy", diagnosis.remedy},
+          {"warnings", describe_obstacles(find_warnings(view))},
           {"name", config.name()},
           {"nqn", config.nqn()},
           {"iqn", config.iqn()},
@@ -102,6 +91,8 @@ Json describe_array(const ArrayView& view) {
           {"single_copy_bytes", report_a.single_copy_bytes() + report_b.single_copy_bytes()},
           {"capacity_bytes", view.drive_bytes * drive_count},
           {"allocated_bytes", get_allocated_bytes(config)},
+          {"io", telemetry::describe_recent_io(view, all_slots)},
+          {"resync", telemetry::describe_resync(view)},
           {"controllers",
            Json::array({describe_controller(view, Slot::a), describe_controller(view, Slot::b)})},
           {"volumes", describe_volumes(view)},
@@ -132,6 +123,7 @@ Json describe_controller(const ArrayView& view, Slot slot) {
           {"dirty_bytes", report.dirty_bytes()},
           {"single_copy_bytes", report.single_copy_bytes()},
           {"unjournaled_bytes", report.unjournaled_bytes()},
+          {"io", telemetry::describe_recent_io(view, std::array{slot})},
           {"read_count", report.read_count()},
           {"write_count", report.write_count()},
           {"resync_sent_bytes", report.resync_sent_bytes()}};

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "config/array_config.h"
+#include "config/volume_edits.h"
 
 namespace dyad::api {
 namespace {
@@ -98,6 +100,25 @@ Diagnosis diagnose_array(const ArrayView& view) {
   }
   return {"A controller is rejoining and copying its partner's cache.",
           "Keep both controllers running until the array is redundant."};
+}
+
+const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot) {
+  const ControllerView& controller = view.controllers[to_index(slot)];
+  return controller.online ? controller.report : wire::ControllerReport::default_instance();
+}
+
+size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id) {
+  const auto& paths = get_live_report(view, slot).host_paths();
+  return std::count_if(paths.begin(), paths.end(),
+                       [&](const wire::HostPath& path) { return path.host_id() == host_id; });
+}
+
+uint64_t get_allocated_bytes(const wire::ArrayConfig& config) {
+  uint64_t allocated_bytes = 0;
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    allocated_bytes += get_extent_bytes(volume) * drive_count;
+  }
+  return allocated_bytes;
 }
 
 const VolumeView& get_volume_view(const ArrayView& view, VolumeId volume_id) {

@@ -17,6 +17,11 @@ struct Diagnosis {
 RedundancyState get_array_state(const ArrayView& view);
 Diagnosis diagnose_array(const ArrayView& view);
 
+// Returns an empty report for an offline controller, whose last one does not describe the present.
+const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot);
+size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id);
+uint64_t get_allocated_bytes(const wire::ArrayConfig& config);
+
 // A volume that has no reservation yet is offline.
 const VolumeView& get_volume_view(const ArrayView& view, VolumeId volume_id);
 

@@ -5,6 +5,9 @@
 #include "api/request_fields.h"
 #include "control/control_plane.h"
 
+namespace dyad::telemetry {
+class Monitor;
+}
 namespace dyad::upgrade {
 class Agent;
 }
@@ -16,6 +19,7 @@ struct Services {
   ControlBridge bridge;
   ControlPlane* control_plane = nullptr;
   upgrade::Agent* upgrade_agent = nullptr;
+  telemetry::Monitor* monitor = nullptr;
   std::mutex upload_mutex;  // Limits the memory of uploads to one image.
 };
 
@@ -43,16 +47,26 @@ class RequestContext {
 
   template <typename Result>
   Result call_agent(Callback<void(upgrade::Agent&, Callback<void(Result)>)> operation) {
-    if (services_.upgrade_agent == nullptr) {
-      return make_error(StatusCode::kFailedPrecondition, "this controller has no upgrade agent");
-    }
-    return services_.bridge.run_operation<Result>(
-        request_.get_deadline(),
-        [agent = services_.upgrade_agent, operation = std::move(operation)](
-            Callback<void(Result)> on_done) mutable { operation(*agent, std::move(on_done)); });
+    return call_service<Result>(services_.upgrade_agent, "upgrade agent", std::move(operation));
+  }
+  template <typename Result>
+  Result call_monitor(Callback<void(telemetry::Monitor&, Callback<void(Result)>)> operation) {
+    return call_service<Result>(services_.monitor, "telemetry", std::move(operation));
   }
 
  private:
+  template <typename Result, typename Service, typename Operation>
+  Result call_service(Service* service, std::string_view name, Operation operation) {
+    if (service == nullptr) {
+      return make_error(StatusCode::kFailedPrecondition, "this controller has no {}", name);
+    }
+    return services_.bridge.run_operation<Result>(
+        request_.get_deadline(),
+        [service, operation = std::move(operation)](Callback<void(Result)> on_done) mutable {
+          operation(*service, std::move(on_done));
+        });
+  }
+
   std::optional<uint64_t> compute_request_id() const;
 
   const Request& request_;

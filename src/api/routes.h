@@ -27,6 +27,8 @@ std::optional<RouteMatch> find_route(const Request& request);
 
 // The tables that find_route searches.
 std::span<const Route> get_array_routes();  // Status, volumes, hosts and controllers.
+std::span<const Route> get_console_routes();
+std::span<const Route> get_telemetry_routes();
 std::span<const Route> get_upgrade_routes();
 
 }  // namespace dyad::api

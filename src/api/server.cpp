@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/console_routes.h"
 #include "api/routes.h"
 #include "base/log.h"
 #include "config/array_config.h"
@@ -57,10 +58,12 @@ StatusOr<Response> dispatch_request(RequestContext& context,
 
 class RunningServer final : public Server {
  public:
-  RunningServer(Reactor& reactor, ControlPlane& control_plane, upgrade::Agent* upgrade_agent)
+  RunningServer(Reactor& reactor, ControlPlane& control_plane, upgrade::Agent* upgrade_agent,
+                telemetry::Monitor* monitor)
       : services_{.bridge = ControlBridge(reactor),
                   .control_plane = &control_plane,
-                  .upgrade_agent = upgrade_agent} {}
+                  .upgrade_agent = upgrade_agent,
+                  .monitor = monitor} {}
   ~RunningServer() override { services_.bridge.stop(); }
 
   Status start_listening(const ArrayView& view) {
@@ -70,7 +73,8 @@ class RunningServer final : public Server {
     ASSIGN_OR_RETURN(const Endpoint endpoint, parse_endpoint(port.listen_address()));
     ASSIGN_OR_RETURN(TlsContext context,
                      create_tls_context(access.certificate_pem(), access.private_key_pem()));
-    const auto on_request = [this](const Request& request) { return handle_request(request); };
+    const auto on_request = allow_cross_origin_requests(
+        [this](const Request& request) { return handle_request(request); });
     ASSIGN_OR_RETURN(https_server_,
                      HttpsServer::start(endpoint, [context] { return context; }, on_request));
     return {};
@@ -107,8 +111,10 @@ class RunningServer final : public Server {
 
 StatusOr<std::unique_ptr<Server>> Server::start(Reactor& control_reactor,
                                                 ControlPlane& control_plane,
-                                                upgrade::Agent* upgrade_agent) {
-  auto server = std::make_unique<RunningServer>(control_reactor, control_plane, upgrade_agent);
+                                                upgrade::Agent* upgrade_agent,
+                                                telemetry::Monitor* monitor) {
+  auto server =
+      std::make_unique<RunningServer>(control_reactor, control_plane, upgrade_agent, monitor);
   RETURN_IF_ERROR(server->start_listening(control_plane.get_view()));
   return server;
 }

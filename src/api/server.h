@@ -5,6 +5,9 @@
 #include "control/control_plane.h"
 #include "io/reactor.h"
 
+namespace dyad::telemetry {
+class Monitor;
+}
 namespace dyad::upgrade {
 class Agent;
 }
@@ -20,10 +23,11 @@ class Server {
  public:
   // Listens on the local slot's management port, with the configuration's certificate and token.
   // Call it on the control reactor, after Agent::attach_control_plane. Without
-  // `upgrade_agent`, upgrade commands are refused.
+  // `upgrade_agent`, upgrade commands are refused, and without `monitor`, telemetry queries.
   static StatusOr<std::unique_ptr<Server>> start(Reactor& control_reactor,
                                                  ControlPlane& control_plane,
-                                                 upgrade::Agent* upgrade_agent);
+                                                 upgrade::Agent* upgrade_agent,
+                                                 telemetry::Monitor* monitor = nullptr);
   virtual ~Server() = default;
 
   virtual Endpoint get_endpoint() const = 0;

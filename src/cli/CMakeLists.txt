@@ -4,6 +4,7 @@ dyad_add_module(cli DEPENDS
                 dyad_history
                 dyad_lab
                 dyad_scenario
+                dyad_telemetry
                 dyad_upgrade
                 dyad_config)
 dyad_add_program(dyad DEPENDS dyad_cli)

@@ -3,6 +3,7 @@
 #include "base/text_table.h"
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
+#include "cli/monitoring_commands.h"
 #include "config/names.h"
 #include "config/node_config.h"
 
@@ -125,6 +126,7 @@ void add_host_commands(const Command& program) {
   set_array_action(parent.add_subcommand("list", "List the hosts and their paths"), list_hosts);
   add_iqn_commands(parent);
   add_chap_commands(parent);
+  add_paths_command(parent);
   add_mapping_command(parent, "map", "Give a host access to volumes");
   add_mapping_command(parent, "unmap", "End a host's access to volumes");
   add_remove_command(parent);

@@ -2,6 +2,7 @@
 #include "cli/check_command.h"
 #include "cli/command.h"
 #include "cli/lab_command.h"
+#include "cli/monitoring_commands.h"
 
 namespace dyad::cli {
 namespace {
@@ -9,6 +10,9 @@ namespace {
 void add_commands(const Command& program) {
   // Commands that operate an array.
   add_status_command(program);
+  add_iostat_command(program);
+  add_events_command(program);
+  add_support_bundle_command(program);
   add_volume_commands(program);
   add_host_commands(program);
   add_controller_commands(program);

@@ -15,8 +15,7 @@ std::string format_line(std::string_view label, std::string_view value) {
 std::string format_state(const Json& status) {
   return format_line("state", format_member(status, "state")) +
          format_line("cause", format_member(status, "cause")) +
-         format_line("remedy", format_member(status, "remedy")) +
-         format_line("nqn", format_member(status, "nqn"));
+         format_line("remedy", format_member(status, "remedy"));
 }
 
 std::string format_controller_state(const Json& controller) {
@@ -68,9 +67,44 @@ std::string summarize_upgrade(const Json& upgrade) {
   return phase == "none" ? "" : phase;
 }
 
+std::string format_warnings(const Json& warnings) {
+  std::string text;
+  for (const Json& warning : warnings) {
+    text += format_line("warning", format_member(warning, "cause")) +
+            format_line("remedy", format_member(warning, "remedy"));
+  }
+  return text;
+}
+
+std::string summarize_resync(const Json& resync) {
+  if (resync.is_null()) {
+    return "";
+  }
+  const Json& eta_seconds = resync.at("eta_seconds");
+  return fmt::format(
+      "{} copied at {}/s, {} to go, ETA {}", format_size_member(resync, "copied_bytes"),
+      format_size_member(resync, "bytes_per_second"), format_size_member(resync, "remaining_bytes"),
+      eta_seconds.is_null() ? "unknown" : fmt::format("{:.1f} s", eta_seconds.get<double>()));
+}
+
+std::string summarize_io(const Json& io) {
+  if (io.is_null() || io.at("latency_p99_ms").is_null()) {
+    return "";
+  }
+  return fmt::format("{:.0f} op/s, p99 {:.2f} ms, longest pause {:.1f} ms in the last {:.0f} s",
+                     io.at("ops_per_second").get<double>(), io.at("latency_p99_ms").get<double>(),
+                     io.at("longest_pause_ms").get<double>(),
+                     io.at("window_seconds").get<double>());
+}
+
+// Release 1.0.0 sends no warnings, resync or io.
 std::string format_status(const Json& status) {
-  return format_state(status) + format_line("volumes", summarize_volumes(status.at("volumes"))) +
+  return format_state(status) + format_warnings(status.value("warnings", Json())) +
+         format_line("resync", summarize_resync(status.value("resync", Json()))) +
+         format_line("nqn", format_member(status, "nqn")) +
+         format_line("volumes", summarize_volumes(status.at("volumes"))) +
          format_line("hosts", summarize_hosts(status.at("hosts"))) +
+         format_line("io", summarize_io(status.value("io", Json()))) +
          format_line("cache", fmt::format("{} of {} dirty, {} with a single copy",
                                           format_size_member(status, "dirty_bytes"),
                                           format_size_member(status, "cache_bytes"),

@@ -15,6 +15,7 @@
 #include "image/image.h"
 #include "io/exit_guard.h"
 #include "io/mapped_cache_medium.h"
+#include "telemetry/monitor.h"
 #include "upgrade/agent.h"
 #include "upgrade/local_platform.h"
 
@@ -70,17 +71,26 @@ Status run_controller(const std::string& config_path) {
   upgrade::Agent agent(*control_loop, *platform, {.secret = options.secret, .get_busy_time = [&] {
                                                     return io_loops->get_busy_time();
                                                   }});
+  const auto monitor =
+      telemetry::Monitor::create({.slot = config.slot,
+                                  .firmware_version = agent.get_firmware_report().version(),
+                                  .event_file_path = config.cache_file + ".events",
+                                  .control_reactor = control_loop.get(),
+                                  .io_reactors = io_loops->get_reactors()});
   std::unique_ptr<api::Server> api_server;
   std::unique_ptr<Controller> controller;
 
   options.control_reactor = control_loop.get();
   options.io_reactors = io_loops->get_reactors();
   options.cache_medium = medium.get();
+  options.failover_observer = monitor.get();
+  options.wrap_volumes = [&](VolumeService* volumes) { return monitor->wrap_volumes(volumes); };
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };
   options.on_progress = [&] { platform->report_progress(controller->is_serving()); };
   options.on_configured = [&](ControlPlane& control_plane) {
     agent.attach_control_plane(control_plane);
-    auto started = api::Server::start(*control_loop, control_plane, &agent);
+    monitor->attach_control_plane(control_plane);
+    auto started = api::Server::start(*control_loop, control_plane, &agent, monitor.get());
     if (!started.ok()) {
       exit_process(started.status());
     }

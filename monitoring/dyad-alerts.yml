@@ -1,0 +1,125 @@
+# Prometheus alert rules for Dyad arrays. Both controllers report the array's state, so the rules
+# aggregate by the target label `array`. An upgrade that goes well fires none of them.
+groups:
+  - name: dyad
+    rules:
+      - alert: DyadArrayUnreachable
+        expr: max by (array) (up{job=~"dyad.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller of {{ $labels.array }} answers.
+          remedy: Check the management network, the token and both controllers.
+
+      - alert: DyadArrayOffline
+        # An isolated controller reports `offline` while its partner serves every volume.
+        expr: min by (array) (dyad_array_state{state="offline"}) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Host I/O is waiting on {{ $labels.array }}.
+          remedy: &see_status Run 'dyad status' for the cause and its remedy.
+
+      - alert: DyadSingleCopyData
+        expr: sum by (array) (dyad_single_copy_bytes) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Acknowledged writes on {{ $labels.array }} are in only one cache.
+          remedy: Keep the running controller up, and check the drives' write rate.
+
+      - alert: DyadDestageStalled
+        expr: sum by (array) (dyad_destage_stalled_volumes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Cached writes on {{ $labels.array }} cannot reach the drives.
+          remedy: &check_drives Read the logs of the enclosure and the controllers.
+
+      - alert: DyadMediaErrors
+        expr: sum by (array, volume) (increase(dyad_volume_media_errors_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Volume {{ $labels.volume }} on {{ $labels.array }} returned a media error.
+          remedy: *check_drives
+
+      - alert: DyadNotRedundant
+        expr: max by (array) (dyad_array_state{state="redundant"}) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Array {{ $labels.array }} is not redundant.
+          remedy: *see_status
+
+      - alert: DyadControllerUnreachable
+        expr: up{job=~"dyad.*"} == 0 and on (array) max by (array) (up{job=~"dyad.*"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Controller {{ $labels.instance }} of {{ $labels.array }} does not answer.
+          remedy: *see_status
+
+      - alert: DyadTakeover
+        expr: max by (array) (increase(dyad_array_takeovers_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A controller of {{ $labels.array }} took over from its partner.
+          remedy: &see_events Run 'dyad events' for the cause and the phases.
+
+      - alert: DyadLongPause
+        expr: max by (array) (max_over_time(dyad_array_longest_pause_seconds[10m])) > 1
+        labels: {severity: warning}
+        annotations:
+          summary: Host I/O on {{ $labels.array }} paused for more than 1 s.
+          remedy: *see_events
+
+      - alert: DyadHighLatency
+        expr: >
+          histogram_quantile(0.99,
+            sum by (array, le) (rate(dyad_request_duration_seconds_bucket[5m]))) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 latency of {{ $labels.array }} is above 10 ms.
+          remedy: &see_iostat Run 'dyad iostat --by volume' to find the load.
+
+      - alert: DyadCacheFull
+        expr: sum by (array) (dyad_dirty_bytes) / max by (array) (dyad_array_cache_bytes) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Hosts write to {{ $labels.array }} faster than its drives do.
+          remedy: *see_iostat
+
+      - alert: DyadHostPathsNotRedundant
+        expr: >
+          count by (array, host) (dyad_host_paths > 0) == 1
+          and on (array) sum by (array) (dyad_controller_serving) == 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} reaches only one controller of {{ $labels.array }}.
+          remedy: Run 'dyad host paths', and connect the missing paths.
+
+      - alert: DyadUpgradeFailed
+        expr: max by (array) (dyad_upgrade_failed) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Array {{ $labels.array }} reversed its upgrade.
+          remedy: &see_upgrade Run 'dyad upgrade status'.
+
+      - alert: DyadUpgradeStalled
+        expr: max by (array) (dyad_upgrade_in_progress) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: An upgrade or rollback of {{ $labels.array }} has run for 15 minutes.
+          remedy: *see_upgrade
+
+      - alert: DyadMixedFirmware
+        expr: count by (array) (count by (array, firmware) (dyad_controller_info)) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The controllers of {{ $labels.array }} run different firmware.
+          remedy: *see_upgrade

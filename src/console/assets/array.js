@@ -1,0 +1,152 @@
+// The console of one array: sign-in, polling and the upgrade commands.
+
+import { createCharts } from "./charts.js";
+import { ArrayClient } from "./client.js";
+import { createBadge, createElement, createNotice, refreshPeriodically, setContent } from "./dom.js";
+import * as panels from "./panels.js";
+
+const refreshIntervalMs = 1000;
+const timelineDurationMs = 300_000;
+const tokenKey = "dyad-token";
+
+const getElement = (id) => document.getElementById(id);
+const main = document.querySelector("main");
+
+// Null while signed out.
+let session = null;
+
+function setToken(token) {
+  if (token) {
+    sessionStorage.setItem(tokenKey, token);
+    session = { client: new ArrayClient(token), status: null, role: null, samples: [], events: [] };
+  } else {
+    sessionStorage.removeItem(tokenKey);
+    session = null;
+  }
+  main.hidden = true;
+  getElement("sign-in").hidden = session !== null;
+  getElement("sign-out").hidden = session === null;
+  for (const id of ["state", "source", "connection-error", "command-error"]) {
+    setContent(id);
+  }
+}
+
+function renderUpgrade(upgrade, isReadOnly) {
+  setContent("upgrade-summary", panels.summarizeUpgrade(upgrade));
+  setContent("upgrade", panels.createUpgradeProgress(upgrade));
+  const canResume = upgrade.paused || upgrade.phase === "failed";
+  const canRollBack = upgrade.source && !["rolling-back", "rolled-back"].includes(upgrade.phase);
+  getElement("pause").disabled = isReadOnly || !upgrade.in_progress || upgrade.paused;
+  getElement("resume").disabled = isReadOnly || !canResume;
+  getElement("rollback").disabled = isReadOnly || !canRollBack;
+}
+
+function renderSession() {
+  const { status, role, samples, events } = session;
+  const filter = getElement("filter").value.trim().toLowerCase();
+  const matchesFilter = ({ name }) => name.toLowerCase().includes(filter);
+  const createController = (controller) => panels.createController(controller, status.volumes);
+
+  document.title = `${status.name}: ${status.state}`;
+  setContent("name", status.name);
+  setContent("state", createBadge(status.state));
+  setContent("source", `Reported by controller ${status.reported_by}`, role && `, ${role} token`);
+  setContent("notices", panels.createNotices(status));
+  setContent("figures", panels.createFigures(status));
+  setContent("controllers", status.controllers.map(createController));
+  setContent("charts", createCharts(samples, events));
+  renderUpgrade(status.upgrade, role === "read-only");
+  setContent("events", panels.createEventTable(events));
+  setContent("volumes", panels.createVolumeTable(status.volumes.filter(matchesFilter)));
+  setContent("hosts", panels.createHostTable(status.hosts.filter(matchesFilter), status.controllers));
+  setContent("connection-error");
+  main.hidden = main.inert = false;
+}
+
+function renderFailure(error) {
+  if (error.code === "unauthenticated") {
+    setToken(null);
+    setContent("connection-error", createNotice("error", "Sign-in failed:", error.message));
+    return;
+  }
+  const links = session.client.origins.map((origin) =>
+    createElement("a", { href: origin, target: "_blank" }, origin),
+  );
+  const advice =
+    "The figures below are outdated. If a controller is running, open it once so that the " +
+    "browser accepts its certificate:";
+  const title = `No controller answers (${error.message}).`;
+  setContent("connection-error", createNotice("error", title, advice, links));
+  setContent("state", createBadge("unreachable"));
+  document.title = `${session.status?.name ?? "Dyad"}: unreachable`;
+  main.inert = true;
+}
+
+// A controller's timeline begins at its boot, so older samples from its partner are kept.
+function mergeSamples(known, received) {
+  if (received.length === 0) {
+    return known;
+  }
+  const startMs = received.at(-1).time_ms - timelineDurationMs;
+  const isOlder = ({ time_ms }) => time_ms >= startMs && time_ms < received[0].time_ms;
+  return [...known.filter(isOlder), ...received];
+}
+
+async function updateSession(target) {
+  const { client } = target;
+  target.status = await client.fetchStatus();
+  const [timeline, log] = await Promise.all([
+    client.fetchOptionalDocument("/v1/timeline"),
+    client.fetchOptionalDocument("/v1/events?limit=100"),
+  ]);
+  target.samples = mergeSamples(target.samples, timeline?.samples ?? []);
+  target.events = log?.events ?? target.events;
+  target.role ??= (await client.fetchOptionalDocument("/v1/ping"))?.role ?? null;
+}
+
+async function refresh() {
+  const target = session;
+  if (target === null) {
+    return;
+  }
+  // The user may sign out while a request is outstanding.
+  try {
+    await updateSession(target);
+    if (session === target) {
+      renderSession();
+    }
+  } catch (error) {
+    if (session === target) {
+      renderFailure(error);
+    }
+  }
+}
+
+async function sendUpgradeCommand(command) {
+  setContent("command-error");
+  try {
+    renderUpgrade(await session.client.sendChange(`/v1/upgrade/${command}`), false);
+  } catch (error) {
+    setContent("command-error", createNotice("error", `The ${command} command failed:`, error.message));
+  }
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  setToken(getElement("token").value.trim());
+  event.target.reset();
+  refresh();
+});
+getElement("sign-out").addEventListener("click", () => setToken(null));
+getElement("filter").addEventListener("input", renderSession);
+getElement("pause").addEventListener("click", () => sendUpgradeCommand("pause"));
+getElement("resume").addEventListener("click", () => sendUpgradeCommand("resume"));
+getElement("rollback").addEventListener("click", () => {
+  const { name, upgrade } = session.status;
+  if (confirm(`Roll array ${name} back to firmware ${upgrade.source.version}?`)) {
+    sendUpgradeCommand("rollback");
+  }
+});
+
+setToken(sessionStorage.getItem(tokenKey));
+refreshPeriodically(refresh, refreshIntervalMs);

@@ -1,0 +1,27 @@
+// Formats figures. One that the array does not report, null or undefined, becomes a dash.
+
+const missingFigure = "–";
+
+export function formatNumber(value) {
+  const options = value < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 0 };
+  return value?.toLocaleString("en-US", options) ?? missingFigure;
+}
+
+export function formatMilliseconds(value) {
+  return typeof value === "number" ? `${formatNumber(value)} ms` : missingFigure;
+}
+
+export function formatSize(byteCount) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
+  const exponent = Math.floor(Math.log2(Math.max(byteCount, 1)) / 10);
+  return `${formatNumber(byteCount / 1024 ** exponent)} ${units[exponent]}`;
+}
+
+// Both use UTC, as the logs and `dyad events` do.
+export function formatTime(unixTimeMs) {
+  return new Date(unixTimeMs).toISOString().slice(11, 19);
+}
+
+export function formatDateTime(unixTimeMs) {
+  return new Date(unixTimeMs).toISOString().slice(0, 23).replace("T", " ");
+}

@@ -1,0 +1,174 @@
+"""The web console and the fleet grid in Chromium.
+
+Each test leaves screenshots in its temporary directory: see pytest's --basetemp.
+"""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+from api_harness import load_profile, read_token
+from lab_harness import CURRENT_IMAGE, DYAD, wait_until
+from test_upgrade import NEW_VERSION, pack_image
+
+CHROMIUM_FLAGS = [
+    "--headless",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-dev-shm-usage",
+    "--disable-gpu",
+    "--disable-quic",
+    "--disable-sync",
+    "--no-first-run",
+    "--no-proxy-server",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    "--window-size=1400,1470",
+]
+MARKUP = "\"'><img/src=x/onerror=alert(1)><script>alert(2)</script>&amp;"
+# The array refuses markup in a volume's name. These are the worst names that it accepts.
+VOLUME_NAMES = ["constructor", "javascript:alert.call", "W" * 64]
+# So this script puts markup into the replies, as a defective controller might.
+INJECT_MARKUP_SCRIPT = """
+    const markup = arguments[0];
+    const keys = ["name", "message", "firmware", "cause", "remedy", "failure"];
+    Response.prototype.json = async function () {
+        return JSON.parse(await this.text(), (key, value) => keys.includes(key) ? markup : value);
+    };
+"""
+
+
+class Browser:
+    def __init__(self, driver, screenshot_directory):
+        self.driver = driver
+        self.screenshot_directory = screenshot_directory
+
+    def find_element(self, selector):
+        return self.driver.find_element(By.CSS_SELECTOR, selector)
+
+    def list_texts(self, selector):
+        """Reads all matches in one step, since the page replaces its elements."""
+        script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)"
+        return self.driver.execute_script(script, selector)
+
+    def wait_for_text(self, selector, text):
+        wait_until(lambda: text in "".join(self.list_texts(selector)), f"'{text}' in {selector}")
+
+    def sign_in(self, lab, token):
+        self.driver.get(f"https://{load_profile(lab)['controller']['a']['management_address']}/")
+        self.find_element("#token").send_keys(token + "\n")
+
+    def click_when_enabled(self, selector):
+        wait_until(self.find_element(selector).is_enabled, f"{selector} to be enabled")
+        self.find_element(selector).click()
+
+    def save_screenshot(self, name):
+        self.driver.save_screenshot(str(self.screenshot_directory / f"{name}.png"))
+
+
+@pytest.fixture(scope="module")
+def driver():
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    options.accept_insecure_certs = True
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+        options.add_argument(flag)
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as chrome:
+        yield chrome
+
+
+@pytest.fixture
+def browser(driver, tmp_path):
+    """Fails after a script error or a violation of the content security policy."""
+    yield Browser(driver, tmp_path)
+    driver.get("about:blank")
+    assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
+
+
+def test_console_follows_a_takeover_from_the_controller_that_served_it(lab, browser):
+    lab.create(volumes=12)
+    with lab.run_load("load", "rw=randrw bs=4k iodepth=16 rate_iops=200,300") as history:
+        browser.sign_in(lab, read_token(lab))
+        browser.wait_for_text("#state", "redundant")
+        browser.wait_for_text("#charts", "Operations per second")
+
+        lab.inject_fault("kill", "a")
+        browser.wait_for_text("#state", "solo")
+        browser.wait_for_text("#source", "Reported by controller b")
+        browser.wait_for_text("#notices", "Restart or replace controller a")
+        browser.wait_for_text("#events", "host_retry")
+        browser.wait_for_text("#charts .event text", "takeover")
+        assert len(browser.list_texts("#controller-b .marker.solo")) == 12
+        assert len(browser.list_texts("#hosts td:nth-child(3) .marker.missing")) == 2
+        browser.save_screenshot("takeover")
+
+        lab.inject_fault("restart", "a")
+        browser.wait_for_text("#state", "redundant")
+    subprocess.run([DYAD, "check", history], check=True)
+
+    lab.inject_fault("kill", "both")
+    browser.wait_for_text("#state", "unreachable")
+    browser.save_screenshot("unreachable")
+
+
+def test_console_shows_hostile_names_as_text(lab, browser):
+    lab.create()
+    refusal = lab.run_command("volume", "create", MARKUP, "--size=1MiB", check=False)
+    assert "invalid volume name" in refusal.stderr
+    for name in VOLUME_NAMES:
+        lab.run_command("volume", "create", name, "--size=1MiB")
+    lab.run_command("host", "add", "db1", "--nqn", f"nqn.2025-01.{MARKUP}")
+
+    browser.sign_in(lab, read_token(lab))
+    browser.wait_for_text("#hosts", MARKUP)
+    assert browser.list_texts("#volumes td:first-child")[-3:] == VOLUME_NAMES
+    browser.save_screenshot("accepted-names")
+
+    browser.driver.execute_script(INJECT_MARKUP_SCRIPT, MARKUP)
+    lab.inject_fault("kill", "a")
+    browser.wait_for_text("#state", "solo")
+    for selector in ["#name", "#notices", "#controllers", "#upgrade", "#events", "#volumes"]:
+        browser.wait_for_text(selector, MARKUP)
+    assert browser.list_texts("h1 *, main img, body script") == []
+    browser.save_screenshot("injected-names")
+
+
+def test_console_shows_nothing_for_a_wrong_token(lab, browser):
+    lab.create()
+    browser.sign_in(lab, "0" * 64)
+    browser.wait_for_text("#connection-error", "Sign-in failed")
+    assert browser.find_element("#token").is_displayed()
+    assert browser.list_texts("td") == []
+
+
+def test_console_resumes_pauses_and_rolls_back_an_upgrade(lab, browser, tmp_path):
+    lab.create(firmware=CURRENT_IMAGE)
+    old_version = lab.get_status()["controllers"][0]["firmware"]
+    browser.sign_in(lab, read_token(lab))
+    browser.wait_for_text("#state", "redundant")
+    lab.run_command("upgrade", "start", pack_image(tmp_path), "--pause-at=restore-paths")
+    browser.wait_for_text("#upgrade [aria-current=step]", "restore-paths")
+    browser.wait_for_text("#controllers", NEW_VERSION)
+    browser.save_screenshot("upgrade")
+
+    # A host with paths only to the other controller keeps the upgrade from restarting it.
+    controllers = lab.get_status()["controllers"]
+    (portals,) = [
+        entry["nvme_portals"] for entry in controllers if entry["firmware"] == old_version
+    ]
+    with lab.run_load("load", "rw=randread rate_iops=10", "--portal", portals[0]):
+        browser.wait_for_text("#notices", "have paths only to controller")
+        browser.click_when_enabled("#resume")
+        browser.click_when_enabled("#pause")
+        lab.wait_for_status(lambda status: status["upgrade"]["paused"], "the upgrade to pause")
+
+    browser.click_when_enabled("#rollback")
+    browser.driver.switch_to.alert.accept()
+    browser.wait_for_text("#upgrade-summary", "rolled-back")
+    assert [entry["firmware"] for entry in lab.get_status()["controllers"]] == [old_version] * 2
+    browser.save_screenshot("rolled-back")
