@@ -366,7 +366,7 @@ paths:
   /v1/upgrade/activate:
     post:
       summary: Start to use the new firmware's formats
-      parameters: [*key]
+      parameters: [*key, {name: pause_at, in: query, schema: {type: string}}]
       requestBody: *upgrade_command
       responses: *upgrade_responses
   /v1/upgrade/note:

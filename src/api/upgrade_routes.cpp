@@ -109,8 +109,19 @@ StatusOr<Json> handle_rollback(RequestContext& context, const std::string&) {
   return run_command(context, std::move(arguments), command);
 }
 
-Status start_activation(const ArrayView& view, const CommandArguments&, State& state) {
-  return upgrade::start_activation(view, state);
+StatusOr<Json> handle_activate(RequestContext& context, const std::string&) {
+  const auto command = [](const ArrayView& view, const CommandArguments& arguments, State& state) {
+    RETURN_IF_ERROR(upgrade::start_activation(view, state));
+    // An activation that does not raise the format level has no steps.
+    if (state.step() != State::IDLE) {
+      state.set_pause_step(arguments.roll_options.pause_step);
+    }
+    return Status();
+  };
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"pause_at", "if_revision", "note"}));
+  ASSIGN_OR_RETURN(CommandArguments arguments, get_arguments(fields));
+  return run_command(context, std::move(arguments), command);
 }
 
 Status pause_operation(const ArrayView&, const CommandArguments&, State& state) {
@@ -135,7 +146,7 @@ constexpr auto routes = std::to_array<Route>({
     {"POST", "/v1/upgrade/check", handle_check},
     {"POST", "/v1/upgrade/start", handle_start},
     {"POST", "/v1/upgrade/rollback", handle_rollback},
-    {"POST", "/v1/upgrade/activate", handle_command<start_activation>},
+    {"POST", "/v1/upgrade/activate", handle_activate},
     {"POST", "/v1/upgrade/pause", handle_command<pause_operation>},
     {"POST", "/v1/upgrade/resume", handle_command<resume_operation>},
     {"POST", "/v1/upgrade/note", handle_command<keep_state>},

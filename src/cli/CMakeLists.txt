@@ -1,6 +1,7 @@
 dyad_add_module(cli DEPENDS
                 CLI11::CLI11
                 dyad_api_client
+                dyad_fleet
                 dyad_history
                 dyad_lab
                 dyad_scenario

@@ -1,6 +1,7 @@
 #include "cli/array_commands.h"
 #include "cli/check_command.h"
 #include "cli/command.h"
+#include "cli/fleet_command.h"
 #include "cli/lab_command.h"
 #include "cli/monitoring_commands.h"
 
@@ -17,6 +18,7 @@ void add_commands(const Command& program) {
   add_host_commands(program);
   add_controller_commands(program);
   add_upgrade_commands(program);
+  add_fleet_commands(program);
 
   // Commands that test one.
   add_check_command(program);

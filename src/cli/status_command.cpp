@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "api_client/offline_status.h"
 #include "base/text_table.h"
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
@@ -117,41 +118,12 @@ std::string format_status(const Json& status) {
          format_controllers(status.at("controllers"));
 }
 
-// A figure that only a controller knows is null.
-Json describe_unreachable_array(const Profile& profile, const Status& cause) {
-  Json controllers = Json::array();
-  for (const Slot slot : all_slots) {
-    Json nvme_portals = Json::array();
-    for (const Endpoint& portal : profile.nvme_portals[to_index(slot)]) {
-      nvme_portals.push_back(to_string(portal));
-    }
-    controllers.push_back({{"slot", to_string(slot)},
-                           {"online", false},
-                           {"serving", false},
-                           {"firmware", ""},
-                           {"nvme_portals", std::move(nvme_portals)},
-                           {"iscsi_portals", Json::array()}});
-  }
-  return {{"state", "offline"},
-          {"cause", get_message(cause)},
-          {"remedy", "Check the management network, and start the enclosure and a controller."},
-          {"nqn", profile.nqn},
-          {"iqn", nullptr},
-          {"reported_by", nullptr},
-          {"balanced", false},
-          {"mirror_protocol", nullptr},
-          {"takeover_count", nullptr},
-          {"dirty_bytes", nullptr},
-          {"single_copy_bytes", nullptr},
-          {"controllers", std::move(controllers)},
-          {"volumes", Json::array()}};
-}
-
 Status print_status(ArraySession& session) {
   const StatusOr<Json> document = session.client.get_document("/v1/status");
   if (absl::IsUnavailable(document.status())) {
     RETURN_IF_ERROR(session.print_result(
-        describe_unreachable_array(session.client.get_profile(), document.status()), format_state));
+        api::describe_unreachable_array(session.client.get_profile(), document.status()),
+        format_state));
   }
   return session.print_result(document, format_status);
 }

@@ -159,12 +159,15 @@ const std::string& add_timeout_option(const Command& command) {
   return command.add_option("--timeout", "How long to wait", "30m");
 }
 
+const std::string& add_pause_option(const Command& command, const std::string& example_step) {
+  return command.add_option("--pause-at", "Pause on entering this step, such as " + example_step);
+}
+
 void set_roll_action(const Command& command, const std::string& wait_description,
                      std::function<Status(ArraySession&, const RollOptions&)> action) {
   const std::string& slot_name =
       command.add_option("--controller", "Only this controller: a or b (default: both)");
-  const std::string& pause_step =
-      command.add_option("--pause-at", "Pause on entering this step, such as restart");
+  const std::string& pause_step = add_pause_option(command, "restart");
   const bool& wait = command.add_flag("--wait", wait_description);
   const std::string& timeout = add_timeout_option(command);
   set_array_action(command, [&, action = std::move(action)](ArraySession& session) -> Status {
@@ -191,11 +194,14 @@ void set_image_action(const Command& command, const std::string& wait_descriptio
 void add_activate_command(const Command& parent) {
   const Command command =
       parent.add_subcommand("activate", "End the trial, and wait until the new formats are in use");
+  const std::string& pause_step = add_pause_option(command, "raise-format");
   const std::string& timeout_text = add_timeout_option(command);
   set_array_action(command, [&](ArraySession& session) -> Status {
     ASSIGN_OR_RETURN(const Duration timeout, parse_duration(timeout_text));
-    RETURN_IF_ERROR(session.post_change("/v1/upgrade/activate").status());
-    return wait_for_operation(session, timeout).status();
+    RETURN_IF_ERROR(pause_step.empty() ? Status() : upgrade::parse_step(pause_step).status());
+    const std::string path = build_roll_path("activate", {.pause_step = pause_step});
+    RETURN_IF_ERROR(session.post_change(path).status());
+    return wait_for_operation(session, timeout, pause_step).status();
   });
 }
 

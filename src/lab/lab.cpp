@@ -29,10 +29,12 @@ std::string get_inventory_path(const std::string& directory) {
 }
 
 Status write_inventory(const std::string& directory, size_t array_count) {
+  constexpr size_t arrays_per_rack = 10;
   std::string text;
   for (size_t index = 0; index < array_count; ++index) {
-    text += fmt::format("[[array]]\nname = \"{0}\"\nprofile = \"{0}/{1}\"\n\n",
-                        get_array_name(index), profile_file_name);
+    text += fmt::format(
+        "[[array]]\nname = \"{0}\"\nprofile = \"{0}/{1}\"\nfailure_domain = \"rack{2}\"\n\n",
+        get_array_name(index), profile_file_name, index / arrays_per_rack + 1);
   }
   return write_file_atomically(get_inventory_path(directory), text, 0644);
 }

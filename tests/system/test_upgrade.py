@@ -2,66 +2,26 @@
 
 import os
 import signal
-import sys
-from pathlib import Path
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, DYAD, DYAD_IMAGE, run_program, wait_until
-
-CONTROLLER = BUILD_DIRECTORY / "dyad-controller.stripped"
-SIGNING_KEY = BUILD_DIRECTORY / "keys/signing-key.pem"
-NEW_VERSION = "99.0.0"
-
-
-def pack_image(directory, program=CONTROLLER, key=SIGNING_KEY, describing_program=CONTROLLER):
-    image = directory / "new.img"
-    flags = ["--describe-with", describing_program, "--firmware-version", NEW_VERSION]
-    run_program(DYAD_IMAGE, "pack", program, "--key", key, "-o", image, *flags)
-    return image
-
-
-def write_script(directory, body):
-    script = directory / "script"
-    script.write_text(f"#!/bin/sh\n{body}\n")
-    script.chmod(0o700)
-    return script
+from firmware_images import (
+    NEW_VERSION,
+    make_corrupt_image,
+    make_crashing_image,
+    make_too_new_image,
+    make_untrusted_image,
+    pack_image,
+    write_script,
+)
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program, wait_until
+from upgrade_harness import ARRAY_OPTIONS, get_versions, run_verified_load, wait_for_versions
 
 
-def make_corrupt_image(directory):
-    image = pack_image(directory)
-    contents = bytearray(image.read_bytes())
-    contents[len(contents) // 2] ^= 1
-    image.write_bytes(contents)
-    return image
-
-
-def make_untrusted_image(directory):
-    key = directory / "other.pem"
-    run_program(DYAD_IMAGE, "keygen", "--key", key, "--public-key", directory / "other.pub")
-    return pack_image(directory, key=key)
-
-
-def make_too_new_image(directory):
-    body = f"'{CONTROLLER}' --describe | sed -E 's/(format_level.:)[0-9]+/\\199/g'"
-    return pack_image(directory, describing_program=write_script(directory, body))
-
-
-def get_versions(status):
-    return [controller["firmware"] for controller in status["controllers"]]
-
-
-def wait_for_versions(lab, versions):
-    lab.wait_for_status(
-        lambda status: status["state"] == "redundant" and get_versions(status) == versions,
-        f"a redundant array with firmware {versions}",
-    )
-
-
-@pytest.fixture
-def old_version(lab):
+@pytest.fixture(params=["previous", "current"])
+def old_version(lab, request):
     """Starts the lab, and returns the version that it runs."""
-    lab.create(firmware=CURRENT_IMAGE)
+    lab.create(firmware=request.param)
     return get_versions(lab.get_status())[0]
 
 
@@ -116,9 +76,7 @@ def test_failure_on_trial_rolls_both_back(lab, old_version, tmp_path, signal_num
 
 @pytest.mark.parametrize("load_start", ["before_upgrade", "after_upgrade"])
 def test_image_that_crashes_under_load_is_rolled_back(lab, old_version, tmp_path, load_start):
-    wrapper = Path(__file__).with_name("crash_under_load.py")
-    body = f"exec '{sys.executable}' '{wrapper}' '{DYAD}' '{CONTROLLER}' \"$@\""
-    image = pack_image(tmp_path, program=write_script(tmp_path, body))
+    image = make_crashing_image(tmp_path)
     if load_start == "after_upgrade":
         lab.run_command("upgrade", "start", image, "--wait")
         assert get_versions(lab.get_status()) == [NEW_VERSION] * 2
@@ -146,3 +104,40 @@ def test_machine_failures_and_spares_keep_the_new_firmware(lab, old_version, tmp
         wait_for_versions(lab, [NEW_VERSION] * 2)
     lab.run_command("upgrade", "rollback", "--wait")
     assert get_versions(lab.get_status()) == [old_version] * 2
+
+
+def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab):
+    def replace_controllers(image):
+        versions = get_versions(lab.get_status())
+        for slot in "ab":
+            lab.inject_fault("kill", slot)
+            lab.wait_for_state("solo")
+            lab.inject_fault("replace", slot, "--firmware", image)
+            wait_for_versions(lab, versions)
+
+    lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
+    with run_verified_load(lab):
+        replace_controllers(CURRENT_IMAGE)
+        lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+        lab.run_command("upgrade", "activate")
+        replace_controllers(PREVIOUS_IMAGE)  # These cannot read the format level.
+        lab.run_command("upgrade", "rollback", "--wait")
+
+
+def test_check_names_each_obstacle_and_its_remedy(lab, old_version, tmp_path):
+    def check_upgrade():
+        result = lab.run_command("upgrade", "check", image, check=False)
+        assert (result.returncode == 0) == ("ready: yes" in result.stdout)
+        return result.stdout
+
+    image = pack_image(tmp_path)
+    assert "ready: yes" in check_upgrade()
+    portal = lab.get_status()["controllers"][0]["nvme_portals"][0]
+    with lab.run_load("load", "rw=randread bs=4k rate_iops=10", "--portal", portal):
+        wait_until(
+            lambda: "a restarts\n      remedy: connect it to controller b" in check_upgrade(),
+            "the check to name the host with one path",
+        )
+    lab.inject_fault("kill", "b")
+    lab.wait_for_status(lambda status: not status["controllers"][1]["online"], "b to be offline")
+    assert "not redundant\n      remedy: unless it is restarting, start it" in check_upgrade()

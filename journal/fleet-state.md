@@ -1,0 +1,38 @@
+# Where a fleet rollout keeps its state
+
+The problem: the fleet command can be killed at any time, rerun on another machine, or run twice at
+once. A state file or a lock on the operator's machine fails the second case. The options below were
+compared on paper; only the chosen ones were built.
+
+## Derive everything, or store a record in each array
+
+The first design stored nothing, and derived progress from each array's image assignment. That tells
+which arrays are done, but a rerun loses four things: whether an array has soaked, its baseline, its
+duration and pause for the report, and whether a rolled-back array means "halted, do not try again"
+or "the operator reversed the night". The last one would reinstall a bad image after a kill.
+
+So the array stores an opaque note, atomically with the command. The assignment still decides
+whether an operation has started; the note only adds to it.
+
+## Fixed waves, or waves that fill as arrays become ready
+
+Waves computed from the inventory alone need no state, but an unreachable canary leaves wave 1 empty,
+and four arrays then get an untested image. The wave number is therefore in the note, and a wave
+takes the first ready arrays until it has its size.
+
+## A lease, or conditional commands
+
+A lease needs a clock, and blocks the rerun until it expires. Idempotent commands are not enough
+either: a `start` that was decided before another command's rollback would undo that rollback. The
+same held for a `start` that was retried after a lost reply and an automatic rollback. Commands now
+carry a request ID and the revision that they were decided on.
+
+The limit per failure domain survives two commands because each starts a domain's arrays in order,
+and counts an array as running until it has seen it finish. The total limit has no such proof: a
+command skips a full domain, so two commands with different views can briefly exceed it.
+
+## What is a regression
+
+A takeover alone is not one, because machines fail. The supervisor already distinguishes a crash of
+the image from the loss of the machine, so the fleet reads that verdict. A falling path count alone
+is not one either, because hosts shut down; the connected hosts must also lack more paths than before.

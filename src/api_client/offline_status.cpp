@@ -1,0 +1,38 @@
+#include "api_client/offline_status.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/ids.h"
+
+namespace dyad::api {
+
+Json describe_unreachable_array(const Profile& profile, const Status& cause) {
+  Json controllers = Json::array();
+  for (const Slot slot : all_slots) {
+    Json nvme_portals = Json::array();
+    for (const Endpoint& portal : profile.nvme_portals[to_index(slot)]) {
+      nvme_portals.push_back(to_string(portal));
+    }
+    controllers.push_back({{"slot", to_string(slot)},
+                           {"online", false},
+                           {"serving", false},
+                           {"firmware", ""},
+                           {"nvme_portals", std::move(nvme_portals)},
+                           {"iscsi_portals", Json::array()}});
+  }
+  return {{"state", "offline"},
+          {"cause", get_message(cause)},
+          {"remedy", "Check the management network, and start the enclosure and a controller."},
+          {"nqn", profile.nqn},
+          {"iqn", nullptr},
+          {"reported_by", nullptr},
+          {"balanced", false},
+          {"mirror_protocol", nullptr},
+          {"takeover_count", nullptr},
+          {"dirty_bytes", nullptr},
+          {"single_copy_bytes", nullptr},
+          {"controllers", std::move(controllers)},
+          {"volumes", Json::array()}};
+}
+
+}  // namespace dyad::api
