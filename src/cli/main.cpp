@@ -1,7 +1,9 @@
 #include "cli/array_commands.h"
 #include "cli/check_command.h"
 #include "cli/command.h"
+#include "cli/fleet_command.h"
 #include "cli/lab_command.h"
+#include "cli/monitoring_commands.h"
 
 namespace dyad::cli {
 namespace {
@@ -9,10 +11,14 @@ namespace {
 void add_commands(const Command& program) {
   // Commands that operate an array.
   add_status_command(program);
+  add_iostat_command(program);
+  add_events_command(program);
+  add_support_bundle_command(program);
   add_volume_commands(program);
   add_host_commands(program);
   add_controller_commands(program);
   add_upgrade_commands(program);
+  add_fleet_commands(program);
 
   // Commands that test one.
   add_check_command(program);
