@@ -148,6 +148,9 @@ dyad::Task<CommandStatus> ClusterWorkload::increment_counter(Member& member) {
   const uint64_t min_read_value = min_counter_value_;
   Block current = co_await read_block(member, counter_block_index);
   observe_counter(current, min_read_value);
+  if (simulation_.get_random().draw_percent(10)) {
+    current = {};  // An outdated value, which must miscompare even if no other host competes.
+  }
 
   Block next{.value = current.value + 1, .attempt_id = values_by_attempt_.size()};
   values_by_attempt_.push_back(next.value);
