@@ -10,24 +10,34 @@ bool is_refusal(IoStatus status) {
          status == IoStatus::out_of_range;
 }
 
-void count_request(IoCounters& counters, const IoRequest& request, Duration latency) {
-  if (is_refusal(request.status)) {
-    counters.retry_count += 1;
-    return;
+void count_completion(const std::array<IoCounters*, 3>& scopes, const Completion& completion,
+                      Duration latency) {
+  if (completion.status != IoStatus::ok) [[unlikely]] {
+    for (IoCounters* counters : scopes) {
+      counters->retry_count += is_refusal(completion.status) ? 1 : 0;
+      counters->error_count += completion.status == IoStatus::media_error ? 1 : 0;
+    }
+    if (is_refusal(completion.status)) {
+      return;
+    }
   }
-  const bool is_read = request.operation == IoOperation::read;
-  OperationCounters& operation = is_read ? counters.read : counters.write;
-  operation.latency.add_sample(latency);
-  operation.latency_sum_ns += static_cast<uint64_t>(latency.count());
-  if (request.status == IoStatus::media_error) {
-    counters.error_count += 1;
-  } else if (request.status == IoStatus::ok &&
-             (is_read || request.operation == IoOperation::write)) {
-    operation.bytes += request.length_bytes;
+  const bool is_read = completion.operation == IoOperation::read;
+  const bool has_data =
+      completion.status == IoStatus::ok && (is_read || completion.operation == IoOperation::write);
+  const uint64_t byte_count = has_data ? completion.length_bytes : 0;
+  const auto member = is_read ? &IoCounters::read : &IoCounters::write;
+  for (IoCounters* counters : scopes) {
+    OperationCounters& operation = counters->*member;
+    operation.bytes += byte_count;
+    operation.latency_sum_ns += static_cast<uint64_t>(latency.count());
+    operation.latency.add_sample(latency);
   }
 }
 
 }  // namespace
+
+IoMeter::IoMeter(Reactor& reactor)
+    : reactor_(reactor), record_call_(reactor.create_deferred_call([this] { record_batch(); })) {}
 
 void IoMeter::track_request(IoRequest& request) {
   request.metering = {
@@ -35,36 +45,56 @@ void IoMeter::track_request(IoRequest& request) {
       .on_complete = request.on_complete,
       .start_time = request.start_time != TimePoint() ? request.start_time : reactor_.get_time()};
   request.on_complete = [](IoRequest& completed) {
-    auto& meter = *static_cast<IoMeter*>(completed.metering.meter);
-    meter.record_completion(completed, completed.metering.start_time, meter.reactor_.get_time());
+    static_cast<IoMeter*>(completed.metering.meter)->enqueue_completion(completed);
     completed.on_complete = completed.metering.on_complete;
     completed.on_complete(completed);
   };
 }
 
-void IoMeter::record_completion(const IoRequest& request, TimePoint start_time, TimePoint now) {
-  if (request.status == IoStatus::proof_required) {
+void IoMeter::enqueue_completion(const IoRequest& request) {
+  batch_[batch_size_++] = {.start_time = request.metering.start_time,
+                           .length_bytes = request.length_bytes,
+                           .volume_id = request.volume_id,
+                           .host_id = request.host_id,
+                           .operation = request.operation,
+                           .status = request.status};
+  if (batch_size_ == 1) {
+    record_call_->schedule();
+  } else if (batch_size_ == batch_.size()) {
+    record_batch();
+  }
+}
+
+void IoMeter::record_batch() {
+  const TimePoint now = reactor_.get_time();
+  for (const Completion& completion : std::span(batch_).first(std::exchange(batch_size_, 0))) {
+    record_completion(completion, now);
+  }
+}
+
+void IoMeter::record_completion(const Completion& completion, TimePoint now) {
+  if (completion.status == IoStatus::proof_required) {
     return;  // The front end submits it again, with the same start_time.
   }
-  VolumeEntry& volume = volumes_[request.volume_id];
-  HostEntry& host = hosts_[request.host_id];
-  for (IoCounters* counters : {&total_, volume.counters.get(), host.counters.get()}) {
-    count_request(*counters, request, now - start_time);
-  }
+  VolumeEntry& volume = volumes_[completion.volume_id];
+  HostEntry& host = hosts_[completion.host_id];
+  const TimePoint start_time = completion.start_time;
+  count_completion({&total_, volume.counters.get(), host.counters.get()}, completion,
+                   now - start_time);
 
   // A long stall appears as a run of refusals, each of which has a short latency.
   const bool is_retry = start_time - max_retry_delay <= volume.last_refusal_time;
   volume.stall_start_time = is_retry ? std::min(volume.stall_start_time, start_time) : start_time;
   const Duration pause = now - volume.stall_start_time;
   longest_pause_.add_sample(pause);
-  if (is_refusal(request.status)) {
+  if (is_refusal(completion.status)) {
     volume.last_refusal_time = now;
     return;
   }
   volume.last_refusal_time = TimePoint::min();
   last_success_time_.store(now, std::memory_order_relaxed);
   if (probe_ != nullptr) {
-    update_probe(request.volume_id, host, start_time, now, pause);
+    update_probe(completion.volume_id, host, start_time, now, pause);
   }
 }
 

@@ -14,13 +14,13 @@ class IoMeterTest : public ::testing::Test {
  protected:
   void complete_write(Duration start, Duration end, IoStatus status = IoStatus::ok,
                       VolumeId volume_id = 1, HostId host_id = 1) {
-    IoRequest request;
-    request.operation = IoOperation::write;
-    request.length_bytes = 4096;
-    request.volume_id = volume_id;
-    request.host_id = host_id;
-    request.status = status;
-    meter_.record_completion(request, base_time + start, base_time + end);
+    meter_.record_completion({.start_time = base_time + start,
+                              .length_bytes = 4096,
+                              .volume_id = volume_id,
+                              .host_id = host_id,
+                              .operation = IoOperation::write,
+                              .status = status},
+                             base_time + end);
   }
 
   IoStatistics get_statistics() const {
