@@ -8,6 +8,7 @@
 #include "base/text_table.h"
 #include "base/units.h"
 #include "cli/array_session.h"
+#include "cli/fleet_console_command.h"
 #include "cli/option_set.h"
 #include "fleet/runner.h"
 #include "image/image.h"
@@ -286,6 +287,8 @@ void add_fleet_commands(const Command& program) {
   status.set_action([&inventory_path = add_inventory_option(status)](const GlobalOptions& global) {
     return print_fleet_status(inventory_path, global.json);
   });
+  const Command console = parent.add_subcommand("console", "Serve a web page with all arrays");
+  set_fleet_console_action(console, add_inventory_option(console));
   set_image_action(parent.add_subcommand("check", "Stage an image everywhere, and list obstacles"),
                    fleet::Scope::check);
   set_image_action(parent.add_subcommand("upgrade", "Install an image on a canary, then in waves"),

@@ -6,6 +6,7 @@ Each test leaves screenshots in its temporary directory: see pytest's --basetemp
 import os
 import shutil
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 from selenium import webdriver
@@ -13,8 +14,8 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from api_harness import load_profile, read_token
+from firmware_images import NEW_VERSION, pack_image
 from lab_harness import CURRENT_IMAGE, DYAD, wait_until
-from test_upgrade import NEW_VERSION, pack_image
 
 CHROMIUM_FLAGS = [
     "--headless",
@@ -172,3 +173,44 @@ def test_console_resumes_pauses_and_rolls_back_an_upgrade(lab, browser, tmp_path
     browser.wait_for_text("#upgrade-summary", "rolled-back")
     assert [entry["firmware"] for entry in lab.get_status()["controllers"]] == [old_version] * 2
     browser.save_screenshot("rolled-back")
+
+
+@contextmanager
+def run_fleet_console(inventory_path):
+    """Yields the address of the grid."""
+    command = [DYAD, "fleet", "console", "--inventory", inventory_path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stdout.readline().strip()
+        finally:
+            process.terminate()
+
+
+def test_grid_groups_arrays_by_version_and_follows_a_takeover(make_lab, browser, tmp_path):
+    labs = [make_lab(f"array{index}") for index in range(2)]
+    for lab in labs:
+        lab.create(firmware=CURRENT_IMAGE)
+    labs[1].run_command("upgrade", "start", pack_image(tmp_path), "--wait")
+    inventory_path = tmp_path / "fleet.toml"
+    inventory_path.write_text(
+        "".join(
+            f"[[array]]\nname = '{name}'\nprofile = '''{profile}'''\n"
+            for name, profile in zip(VOLUME_NAMES, ["array0", "array1", MARKUP], strict=True)
+        )
+    )
+    with run_fleet_console(inventory_path) as address:
+        browser.driver.get(address.partition("#")[0])
+        browser.wait_for_text("#connection-error", "Open the whole address")
+        browser.driver.get(address)
+        browser.wait_for_text("#summary", "2 redundant")
+        assert browser.list_texts("#versions h2")[1:] == [
+            f"Firmware {NEW_VERSION}",
+            "Firmware unknown",
+        ]
+
+        labs[0].inject_fault("kill", "a")
+        browser.wait_for_text("#versions .array.solo", VOLUME_NAMES[0])
+        browser.wait_for_text("#attention", MARKUP)
+        assert browser.list_texts("main img, body script") == []
+        browser.save_screenshot("grid")
+    browser.wait_for_text("#connection-error", "No update")

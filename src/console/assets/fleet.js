@@ -1,0 +1,107 @@
+// The grid of all arrays, by firmware version and state.
+
+import {
+  createBadge,
+  createElement,
+  createNotice,
+  createTable,
+  createText,
+  refreshPeriodically,
+  setContent,
+} from "./dom.js";
+import { formatTime } from "./format.js";
+
+const refreshIntervalMs = 1000;
+const queryTimeoutMs = 120_000;
+const main = document.querySelector("main");
+
+// Returns [key, arrays] pairs in order of the key.
+function groupArrays(arrays, getKey) {
+  const keys = [...new Set(arrays.map(getKey))];
+  keys.sort((left, right) => left.localeCompare(right, "en", { numeric: true }));
+  return keys.map((key) => [key, arrays.filter((array) => getKey(array) === key)]);
+}
+
+function createStateCounts(arrays) {
+  return groupArrays(arrays, (array) => array.state).map(([state, group]) =>
+    createBadge(state, `${group.length} ${state}`),
+  );
+}
+
+function createCell(array) {
+  const attributes = {
+    class: `array ${array.state}`,
+    title: [array.name, array.failure_domain, array.cause].filter(Boolean).join("\n"),
+    ...(array.management_address && { href: `https://${array.management_address}/` }),
+    target: "_blank",
+  };
+  return createElement(
+    "a",
+    attributes,
+    createElement("strong", {}, array.name),
+    createElement("span", {}, array.state),
+    array.upgrade_phase ? createElement("span", { class: "muted" }, array.upgrade_phase) : null,
+  );
+}
+
+function createVersionPanel([versions, arrays]) {
+  const title = createElement("h2", {}, `Firmware ${versions}`);
+  return createElement(
+    "section",
+    { class: "panel" },
+    createElement("div", { class: "heading" }, title, createStateCounts(arrays)),
+    createElement("div", { class: "arrays" }, arrays.map(createCell)),
+  );
+}
+
+function createAttentionPanel(arrays) {
+  const rows = arrays
+    .filter((array) => array.cause)
+    .map((array) => [
+      createText(array.name),
+      createText(array.failure_domain),
+      createBadge(array.state),
+      createText(array.cause),
+    ]);
+  if (rows.length === 0) {
+    return null;
+  }
+  const table = createTable(["Array", "Failure domain", "State", "Cause"], rows);
+  return createElement(
+    "section",
+    { class: "panel" },
+    createElement("h2", {}, "Arrays with a problem"),
+    createElement("div", { class: "scrolling" }, table),
+  );
+}
+
+async function fetchGrid() {
+  const response = await fetch("/v1/grid", {
+    headers: { Authorization: `Bearer ${location.hash.slice(1)}` },
+    signal: AbortSignal.timeout(queryTimeoutMs),
+  });
+  if (!response.ok) {
+    throw new Error(await response.text());
+  }
+  return response.json();
+}
+
+async function refresh() {
+  try {
+    const { arrays } = await fetchGrid();
+    const formatVersions = (array) => array.versions.join(" and ") || "unknown";
+    setContent("summary", createStateCounts(arrays));
+    setContent("source", `${arrays.length} arrays at ${formatTime(Date.now())} UTC`);
+    setContent("attention", createAttentionPanel(arrays));
+    setContent("versions", groupArrays(arrays, formatVersions).map(createVersionPanel));
+    setContent("connection-error");
+    main.inert = false;
+  } catch (error) {
+    const title = "No update from 'dyad fleet console':";
+    setContent("connection-error", createNotice("error", title, error.message));
+    setContent("summary");
+    main.inert = true;
+  }
+}
+
+refreshPeriodically(refresh, refreshIntervalMs);
