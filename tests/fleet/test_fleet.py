@@ -84,6 +84,18 @@ def test_unreachable_array_is_reported_and_blocks_no_other(fleet, lab, tmp_path)
     assert "<td>array2</td><td>&lt;i&gt;&amp;</td>" in (tmp_path / "report.html").read_text()
 
 
+def test_long_pause_halts_every_rerun_until_retry(fleet, lab):
+    command = ["upgrade", CURRENT_IMAGE, "--soak=0"]
+    with Lab(lab.directory / "array2").run_load("load", "rw=randwrite bs=4k rate_iops=500"):
+        report = fleet.run_json(*command, "--max-pause=1us", expected_exit_code=1)
+
+    assert list_results(report) == ["pending", "rolled-back", "pending"]
+    assert report["arrays"][1]["longest_pause_ms"] is not None
+    assert "paused" in fleet.run_json(*command, expected_exit_code=1)["cause"]
+    assert list_phases(fleet) == ["none", "rolled-back", "none"]
+    assert list_results(fleet.run_json(*command, "--retry")) == ["done"] * 3
+
+
 @pytest.mark.parametrize(
     ("text", "cause"),
     [

@@ -134,6 +134,20 @@ TEST_P(EventLoopTest, LosesNoWakeUpWhileJobMovesBetweenLoops) {
   }
 }
 
+TEST_P(EventLoopTest, BusyTimeIsTheMeanCpuTimeOfTheGroup) {
+  ASSERT_OK_AND_ASSIGN(const auto group, EventLoopGroup::create("test", 2, GetParam()));
+  std::atomic<bool> is_working = true;
+  group->get_loop(0).post([&] {
+    while (is_working) {
+    }
+  });
+  const TimePoint start_time = loop_->get_time();
+  group->start();
+  EXPECT_OK(wait_until([&] { return group->get_busy_time() >= 10ms; }));
+  EXPECT_TRUE(loop_->get_time() - start_time >= 15ms);
+  is_working = false;
+}
+
 TEST_P(EventLoopTest, RunsEachThreadsJobsAndCallbacksInOrder) {
   constexpr size_t job_count = 4000;
   std::array<std::vector<CallbackJob>, 3> jobs;

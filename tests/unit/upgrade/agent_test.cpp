@@ -138,6 +138,16 @@ TEST_F(AgentTest, PrecheckNamesHostThatWouldLoseItsLastPath) {
   EXPECT_TRUE(wait_for_versions(array_, "v2 v2"));
 }
 
+TEST_F(AgentTest, CheckFollowsTheRecentLoad) {
+  for (const auto& [load_percent, obstacle_count] : {std::pair{70, 0U}, {80, 1U}, {70, 0U}}) {
+    for (int count = 0; count < 200; ++count) {
+      faults_.busy_time += load_percent * 1ms;
+      array_.run_for(100ms);
+    }
+    EXPECT_EQ(array_.get_agent().check_upgrade("v1", {})->size(), obstacle_count) << load_percent;
+  }
+}
+
 TEST_F(AgentTest, WaitsForHostToReconnectUnlessItLeavesBothControllers) {
   ASSERT_OK(array_.start_upgrade(make_release(2)));
   ASSERT_TRUE(array_.run_until([&] { return !array_.is_running(Slot::a); }));

@@ -1,0 +1,76 @@
+"""Faults and rollbacks at each step of an upgrade from the previous release, under load.
+
+Each step gets one fault before a resume and another before a rollback. With DYAD_FULL_MATRIX=1,
+each step gets every fault.
+"""
+
+import os
+import subprocess
+
+import pytest
+
+from firmware_images import read_manifest
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, wait_until
+from upgrade_harness import ARRAY_OPTIONS, run_verified_load, wait_for_versions
+
+# The CLI is killed in every case.
+KILLED_NODES = [None, "a", "b", "both", "enclosure"]
+
+
+def run_upgrade_command(lab, *arguments):
+    """Repeats the command while the array is restarting."""
+
+    def try_command():
+        result = lab.run_command("upgrade", *arguments, check=False)
+        assert result.returncode == 0 or "nothing was changed" in result.stderr, result.stderr
+        return result.returncode == 0
+
+    wait_until(try_command, f"the array to accept 'upgrade {arguments[0]}'")
+
+
+def prepare_operation(lab, step):
+    """Returns the command that passes through step, after running those that must precede it."""
+    commands = [["start", CURRENT_IMAGE, "--wait"], ["activate"], ["rollback", "--wait"]]
+    index = {"raise-format": 1, "lower-format": 2}.get(step, 0)
+    for command in commands[:index]:
+        lab.run_command("upgrade", *command)
+        lab.wait_for_writes(50)
+    return commands[index]
+
+
+def pause_and_kill_cli(lab, command, step):
+    """Leaves the operation paused at step, after killing a CLI that waits for its end."""
+    lab.run_command("upgrade", *command, "--pause-at", step)
+    waiting_command = [DYAD, "--array", lab.directory, "upgrade", *command]
+    with subprocess.Popen(waiting_command, stdout=subprocess.PIPE, text=True) as process:
+        progress_line = process.stdout.readline()
+        process.kill()
+    assert f"step: {step}" in progress_line
+
+
+def run_case(lab, step, node, continuation):
+    print(f"step={step} killed_node={node}")
+    previous, current = read_manifest(PREVIOUS_IMAGE), read_manifest(CURRENT_IMAGE)
+    pause_and_kill_cli(lab, prepare_operation(lab, step), step)
+    if node:
+        lab.inject_fault("restart", node)
+    if continuation == "resume" or step == "lower-format":
+        run_upgrade_command(lab, "resume")
+        expected = previous if step == "lower-format" else current
+        status = wait_for_versions(lab, [expected["version"]] * 2)
+        expected = current if step == "raise-format" else previous
+        assert status["format_level"] == expected["max_format_level"]
+    run_upgrade_command(lab, "rollback")
+    status = wait_for_versions(lab, [previous["version"]] * 2)
+    assert status["format_level"] == previous["max_format_level"]
+
+
+@pytest.mark.parametrize("continuation", ["resume", "rollback"])
+def test_operation_continues_after_a_fault_at_each_step(lab, continuation):
+    lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
+    steps = [step for step in lab.get_status()["upgrade"]["steps"] if step != "idle"]
+    with run_verified_load(lab):
+        for index, step in enumerate(steps, start=2 if continuation == "resume" else 0):
+            nodes = [KILLED_NODES[index % len(KILLED_NODES)]]
+            for node in KILLED_NODES if os.environ.get("DYAD_FULL_MATRIX") else nodes:
+                run_case(lab, step, node, continuation)
