@@ -245,7 +245,9 @@ Task<> Coordinator::announce_state() {
 
 void Coordinator::publish_catalog(Callback<void()> on_applied) {
   Catalog catalog = make_catalog(store_.get_state(), observe(), is_isolated_);
-  catalog.is_restart_pending = is_restart_pending_;
+  catalog.is_restart_pending =
+      is_restart_pending_ ||
+      get_slot_config(*store_.get_state().config, options_.shard_options.access.slot).drained();
   front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
                              std::move(on_applied));
 }

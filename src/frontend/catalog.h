@@ -64,7 +64,7 @@ struct Catalog {
   std::array<std::vector<Endpoint>, 2> nvme_portals;  // The advertised addresses, by slot.
   std::vector<CatalogVolume> volumes;                 // Ascending by nsid.
   std::vector<CatalogHost> hosts;
-  // This controller is about to restart, and every host has a path to its partner.
+  // This controller is drained, or about to restart with every host connected to its partner.
   bool is_restart_pending = false;
   uint32_t format_level = format_levels.max;
   // These three are empty if the format level lacks iSCSI.

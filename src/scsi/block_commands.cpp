@@ -61,7 +61,7 @@ Outcome plan_write_same(Task& task, uint64_t block_count) {
   const bool has_valid_data =
       task.offered_bytes == task.plan.block_bytes ||
       (task.offered_bytes == 0 && (flags & write_same_unmap_or_no_data) != 0);
-  if (!has_valid_data || (flags & write_same_unsupported_bits) != 0 ||
+  if (!has_valid_data || (flags & write_same_unsupported_bits) != 0 || block_count == 0 ||
       block_count > max_write_same_block_count) {
     return outcomes::invalid_field_in_cdb;
   }
@@ -201,12 +201,9 @@ Outcome plan_block_command(Task& task, const CatalogVolume& volume, uint32_t tra
   if ((command.cdb[1] & protection_bits) != 0) {
     return outcomes::invalid_field_in_cdb;
   }
-  BlockRange range{command.first_block, command.length};
+  const BlockRange range{command.first_block, command.length};
   if (!volume.contains_blocks(range.first_block, range.block_count)) {
     return outcomes::lba_out_of_range;
-  }
-  if (command.type == CommandType::write_same && range.block_count == 0) {
-    range.block_count = volume.get_block_count() - range.first_block;
   }
   set_range(task.plan, range);
   return plan_transfer(task, range.block_count, transfer_limit_bytes);

@@ -64,16 +64,15 @@ void add_extended_data(const ReportContext& /*context*/, ParameterData& data) {
 
 void add_block_limits(const ReportContext& context, ParameterData& data) {
   const uint32_t block_bytes = context.volume->block_bytes;
-  const uint32_t page_block_count = page_bytes / block_bytes;
-  data.add_field<1>(0);
+  data.add_field<1>(0x01);  // WSNZ: a WRITE SAME of 0 blocks fails, instead of reaching to the end.
   data.add_field<1>(max_compare_and_write_block_count);
-  data.add_field<2>(page_block_count);  // The optimal transfer granularity.
+  data.add_field<2>(page_bytes / block_bytes);  // The optimal transfer granularity.
   data.add_field<4>(context.options.transfer_limit_bytes / block_bytes);
   data.add_zeros(8);  // No optimal transfer length, and no limit for PRE-FETCH.
   data.add_field<4>(max_unmap_block_count);
   data.add_field<4>(max_unmap_descriptor_count);
-  data.add_field<4>(page_block_count);  // The optimal unmap granularity.
-  data.add_field<4>(0x8000'0000);       // Its alignment is valid, and 0.
+  // No unmap granularity: with one, QEMU sends GET LBA STATUS before each large read.
+  data.add_zeros(8);
   data.add_field<8>(max_write_same_block_count);
   data.resize(64);
 }

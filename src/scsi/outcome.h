@@ -16,7 +16,8 @@ enum class StatusByte : uint8_t {
 struct Outcome {
   StatusByte status = StatusByte::good;
   uint8_t sense_key = 0;
-  uint16_t sense_code = 0;  // ASC, then ASCQ.
+  uint16_t sense_code = 0;       // ASC, then ASCQ.
+  uint8_t cdb_field_offset = 0;  // Of an invalid field. 0: not reported.
 
   bool is_good() const { return status == StatusByte::good; }
   bool operator==(const Outcome&) const = default;
@@ -45,6 +46,7 @@ constexpr Outcome parameter_list_length_error = make_sense(0x5, 0x1A00);
 constexpr Outcome invalid_opcode = make_sense(0x5, 0x2000);
 constexpr Outcome lba_out_of_range = make_sense(0x5, 0x2100);
 constexpr Outcome invalid_field_in_cdb = make_sense(0x5, 0x2400);
+constexpr Outcome invalid_reporting_options{StatusByte::check_condition, 0x5, 0x2400, 2};
 constexpr Outcome lun_not_supported = make_sense(0x5, 0x2500);
 constexpr Outcome invalid_field_in_parameter_list = make_sense(0x5, 0x2600);
 constexpr Outcome invalid_release = make_sense(0x5, 0x2604);
@@ -80,7 +82,11 @@ struct FixedSenseData {
 // `miscompare_offset` is reported only with outcomes::miscompare.
 inline FixedSenseData make_sense_data(const Outcome& outcome, uint32_t miscompare_offset = 0) {
   constexpr uint8_t information_valid = 0x80;
+  constexpr uint32_t field_pointer_into_cdb = 0xC0'0000;
   FixedSenseData data{.sense_key = outcome.sense_key, .sense_code = outcome.sense_code};
+  if (outcome.cdb_field_offset != 0) {
+    data.key_specific = field_pointer_into_cdb | outcome.cdb_field_offset;
+  }
   if (outcome == outcomes::miscompare) {
     data.response_code |= information_valid;
     data.information = miscompare_offset;

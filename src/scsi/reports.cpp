@@ -110,14 +110,14 @@ Outcome report_opcodes(const ReportContext& context, ParameterData& data) {
     return outcomes::good;
   }
   if (selection > Selection::either) {
-    return outcomes::invalid_field_in_cdb;
+    return outcomes::invalid_reporting_options;
   }
   for (const CommandFormat& format : list_command_formats()) {
     if (format.get_opcode() != cdb[3]) {
       continue;
     }
     if (selection == (format.has_service_action ? Selection::opcode : Selection::service_action)) {
-      return outcomes::invalid_field_in_cdb;
+      return outcomes::invalid_reporting_options;
     }
     if (selection == Selection::opcode ||
         format.get_service_action() == load_field<2>(view_struct(cdb), 4)) {
