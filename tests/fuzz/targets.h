@@ -13,6 +13,7 @@ bool fuzz_enclosure_client(Input& input);
 bool fuzz_enclosure_server(Input& input);
 bool fuzz_host_reservations(Input& input);
 bool fuzz_image(Input& input);
+bool fuzz_iscsi(Input& input);
 bool fuzz_journal(Input& input);
 bool fuzz_link(Input& input);
 bool fuzz_mirror_owner(Input& input);
@@ -31,6 +32,7 @@ constexpr std::array all_targets{Target{"cache_file", fuzz_cache_file},
                                  Target{"enclosure_server", fuzz_enclosure_server},
                                  Target{"host_reservations", fuzz_host_reservations},
                                  Target{"image", fuzz_image},
+                                 Target{"iscsi", fuzz_iscsi},
                                  Target{"journal", fuzz_journal},
                                  Target{"link", fuzz_link},
                                  Target{"mirror_owner", fuzz_mirror_owner},
