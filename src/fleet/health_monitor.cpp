@@ -4,6 +4,7 @@ namespace dyad::fleet {
 namespace {
 
 constexpr Duration fault_window = 15s;
+constexpr double default_pause_limit_ms = 1000;
 // A failed machine causes one takeover. An image that keeps being fenced causes many.
 constexpr uint64_t max_takeover_count = 5;
 // Longer than the reconnect delay of a Linux host with default settings, 10 s.
@@ -85,6 +86,13 @@ Duration HealthMonitor::get_remaining_soak() const {
   return std::max(options_->get_soak_duration() - soaked_duration_, Duration{});
 }
 
+// A volume limit or a full cache can delay requests for longer than the default on any firmware.
+double HealthMonitor::get_pause_limit_ms(const Health& baseline) const {
+  return options_->max_pause
+             ? to_milliseconds(*options_->max_pause)
+             : std::max(default_pause_limit_ms, 2 * baseline.longest_pause_ms.value_or(0));
+}
+
 double HealthMonitor::get_latency_limit_ms(const Health& baseline) const {
   if (options_->max_latency) {
     return to_milliseconds(*options_->max_latency);
@@ -97,9 +105,9 @@ double HealthMonitor::get_latency_limit_ms(const Health& baseline) const {
 std::string HealthMonitor::find_regression(const Health& health, const Health& baseline,
                                            Time now) const {
   const double pause_ms = find_new_pause_ms(health, baseline).value_or(0);
-  if (pause_ms > to_milliseconds(options_->max_pause) && now >= pause_limit_start_time_) {
+  if (pause_ms > get_pause_limit_ms(baseline) && now >= pause_limit_start_time_) {
     return fmt::format("host I/O paused for {:.1f} ms without a fault; the limit is {:g} ms",
-                       pause_ms, to_milliseconds(options_->max_pause));
+                       pause_ms, get_pause_limit_ms(baseline));
   }
   if (health.takeover_count > baseline.takeover_count + max_takeover_count) {
     return fmt::format("{} takeovers since the upgrade began; the limit is {}",

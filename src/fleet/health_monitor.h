@@ -25,6 +25,7 @@ class HealthMonitor {
 
  private:
   void advance_milestone(const Snapshot& snapshot, Time now, RolloutRecord& record);
+  double get_pause_limit_ms(const Health& baseline) const;
   double get_latency_limit_ms(const Health& baseline) const;
   std::string find_regression(const Health& health, const Health& baseline, Time now) const;
 

@@ -35,7 +35,8 @@ struct RolloutOptions {
 
   // For an upgrade.
   Duration soak_duration = 10min;
-  Duration max_pause = 1s;
+  // By default, these two depend on each array's baseline.
+  std::optional<Duration> max_pause;
   std::optional<Duration> max_latency;
   bool ignores_load = false;
   bool ignores_earlier_regression = false;

@@ -214,6 +214,15 @@ TEST_F(RolloutTest, EachKindOfRegressionRollsBackItsWaveOnly) {
   }
 }
 
+TEST_F(RolloutTest, ArrayThatWasAlreadySlowIsNoRegression) {
+  arrays_[0].snapshot.health = {.latency_p99_ms = 900, .longest_pause_ms = 1500};
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 0);
+  arrays_[0].snapshot.health = {.latency_p99_ms = 1000, .longest_pause_ms = 1700};
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 10);
+}
+
 TEST_F(RolloutTest, CrashInEarlierWaveAlsoRollsBackWaveInProgress) {
   Rollout rollout(inventory_, options_);
   run_until_upgraded(rollout, 9);
