@@ -37,6 +37,8 @@ paths:
                 properties:
                   reported_by: &slot {$ref: "#/components/schemas/Slot"}
                   state: &state {$ref: "#/components/schemas/State"}
+                  token: {type: string, description: The name of the caller's token.}
+                  role: &role {enum: [administrator, read-only]}
         default: *error
   /v1/status:
     get:
@@ -248,6 +250,25 @@ paths:
       summary: Remove a volume's persistent reservation and all registrations
       parameters: [*volume, *key]
       responses: *reservation_responses
+  /v1/volumes/{volume}/recover:
+    post:
+      summary: Bring back a volume whose only eligible cache file is destroyed
+      description: Without `accept_data_loss`, the error says what may be lost.
+      parameters: [*volume, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {accept_data_loss: {type: boolean}}}
+      x-example-status: 409
+      responses:
+        "200":
+          description: The consent is stored. Poll the volume until `served` is true.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {name: {type: string}, possible_loss: {type: string}}
+        default: *error
   /v1/resync-priority:
     post:
       summary: Set how much of the mirror link a resync takes from host writes
@@ -430,6 +451,136 @@ paths:
       parameters: [*key]
       requestBody: *upgrade_command
       responses: *upgrade_responses
+
+  /v1/tokens:
+    get:
+      summary: List the tokens
+      responses: &token_responses
+        "200":
+          description: All tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  tokens:
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, role: *role}}
+        default: *error
+    post:
+      summary: Add a token that the client has generated
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, read_only, secret_sha256]
+              properties:
+                name: {type: string}
+                read_only: {type: boolean}
+                secret_sha256: &token_hash {type: string, pattern: "^[0-9a-fA-F]{64}$"}
+            example:
+              name: metrics
+              read_only: true
+              secret_sha256: aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa
+      responses: *token_responses
+  /v1/tokens/{token}:
+    delete:
+      summary: Revoke a token other than `admin`
+      parameters: &token_parameters
+        - {name: token, in: path, required: true, schema: {type: string}, example: metrics}
+        - *key
+      responses: *deletion_responses
+  /v1/tokens/{token}/rotate:
+    post:
+      summary: Replace a token's value
+      parameters: *token_parameters
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [secret_sha256], properties: {secret_sha256: *token_hash}}
+            example:
+              secret_sha256: bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb
+      responses: *token_responses
+  /v1/certificate:
+    get:
+      summary: Get the certificates that a client should trust
+      responses: &certificate_responses
+        "200":
+          description: Both are PEM. `staged` is empty outside a rotation.
+          content:
+            application/json:
+              schema: {type: object, properties: {current: {type: string}, staged: {type: string}}}
+        default: *error
+  /v1/certificate/commit:
+    post:
+      summary: Present the staged certificate on new connections
+      parameters: [*key]
+      x-example-status: 409
+      responses: *certificate_responses
+  /v1/certificate/stage:
+    post:
+      summary: Generate the next certificate, unless one is staged
+      parameters: [*key]
+      responses: *certificate_responses
+  /v1/audit:
+    get:
+      summary: Get the audit log
+      responses:
+        "200":
+          description: The latest changes, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        sequence: {type: integer}
+                        time: {type: string, format: date-time}
+                        token: {type: string}
+                        client_address: {type: string}
+                        request: {type: string}
+        default: *error
+
+  /v1/shutdown:
+    get:
+      summary: Get the progress of a shutdown
+      responses: &shutdown_responses
+        "200":
+          description: In the phase `destaged`, the drives alone hold every volume.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  phase: {enum: [none, destaging, destaged]}
+                  dirty_bytes: {type: integer}
+        default: *error
+  /v1/shutdown/confirm:
+    post:
+      summary: In the phase `destaged`, stop the last controller
+      parameters: [*key]
+      x-example-status: 409
+      responses: *shutdown_responses
+  /v1/shutdown/start:
+    post:
+      summary: Stop host I/O, destage everything, and stop controller b
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {force: {type: boolean}}}
+      responses: *shutdown_responses
+  /v1/shutdown/cancel:
+    post:
+      summary: Resume host I/O
+      parameters: [*key]
+      responses: *shutdown_responses
 
   /v1/controllers/{controller}:
     get:

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "api/access_control.h"
 #include "api/documents.h"
 #include "api/health.h"
 #include "api/routes.h"
@@ -15,7 +16,9 @@ namespace {
 StatusOr<Json> handle_ping(RequestContext& context, const std::string&) {
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
   return Json{{"reported_by", to_string(view.local_slot)},
-              {"state", to_string(get_array_state(view))}};
+              {"state", to_string(get_array_state(view))},
+              {"token", context.get_token().name()},
+              {"role", get_role_name(context.get_token())}};
 }
 
 StatusOr<Json> handle_get_status(RequestContext& context, const std::string&) {
@@ -139,11 +142,28 @@ StatusOr<Json> handle_set_resync_priority(RequestContext& context, const std::st
   return Json{{"priority", priority}};
 }
 
+// delete_volume itself refuses a volume that a host maps by name.
+Status check_no_host_uses_all_volumes(const ArrayView& view, const std::string& volume_name) {
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    const auto has_path = [&](const ControllerView& controller) {
+      return controller.online && std::ranges::count(controller.report.host_paths(), host.id(),
+                                                     &wire::HostPath::host_id) > 0;
+    };
+    if (host.maps_all_volumes() && std::ranges::any_of(view.controllers, has_path)) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "host '{}' is connected to volume '{}': unmap it first, or use --force",
+                        host.name(), volume_name);
+    }
+  }
+  return {};
+}
+
 StatusOr<Json> handle_delete_volume(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
   ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
-  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
-    return delete_volume(config, name, force);
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
+    RETURN_IF_ERROR(delete_volume(config, name, force));
+    return force ? Status() : check_no_host_uses_all_volumes(view, name);
   }));
   return Json{{"name", name}, {"deleted", true}};
 }

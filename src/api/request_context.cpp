@@ -1,5 +1,8 @@
 #include "api/request_context.h"
 
+#include <absl/strings/escaping.h>
+
+#include "config/access_edits.h"
 #include "config/array_config.h"
 #include "provision/credentials.h"
 
@@ -11,9 +14,10 @@ constexpr size_t max_json_body_bytes = 128 * kib;
 // A repeated request still commits, with no edit: its reply too must wait until the partner has
 // applied the change (safety rule 10).
 ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> request_id,
-                              TimePoint deadline) {
-  return [mutation = std::move(mutation), request_id, deadline](
-             const ArrayView& view, wire::ArrayConfig& config) mutable -> Status {
+                              TimePoint deadline, wire::AuditEntry audit_entry) {
+  return [mutation = std::move(mutation), request_id, deadline,
+          audit_entry = std::move(audit_entry)](const ArrayView& view,
+                                                wire::ArrayConfig& config) mutable -> Status {
     if (request_id && is_request_applied(config, *request_id)) {
       return {};
     }
@@ -22,6 +26,7 @@ ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> r
       return make_error(StatusCode::kUnavailable, "the request timed out before it was applied");
     }
     RETURN_IF_ERROR(mutation(view, config));
+    append_audit_entry(config, audit_entry);
     if (request_id) {
       record_request(config, *request_id);
     }
@@ -33,7 +38,22 @@ ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> r
 
 StatusOr<RequestFields> RequestContext::read_fields(FieldNames known_names) {
   ASSIGN_OR_RETURN(body_, request_.read_body(max_json_body_bytes));
-  return RequestFields::parse(request_.parameters, body_, known_names);
+  ASSIGN_OR_RETURN(RequestFields fields,
+                   RequestFields::parse(request_.parameters, body_, known_names));
+  field_text_ = fields.format_public_fields();
+  return fields;
+}
+
+void RequestContext::set_upload_id(std::string upload_id) {
+  body_ = std::move(upload_id);
+  field_text_ = " upload=" + body_;
+  for (const auto& [name, value] : request_.parameters) {
+    field_text_ += fmt::format(" {}={}", name, value);
+  }
+}
+
+std::string RequestContext::describe_request() const {
+  return absl::CHexEscape(fmt::format("{} {}{}", request_.method, request_.path, field_text_));
 }
 
 StatusOr<ArrayView> RequestContext::get_view() {
@@ -50,11 +70,17 @@ StatusOr<ArrayView> RequestContext::get_view() {
 }
 
 Status RequestContext::update_config(ConfigMutation mutation) {
+  wire::AuditEntry audit_entry;
+  audit_entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  audit_entry.set_token_name(token_.name());
+  audit_entry.set_client_address(request_.peer.host);
+  audit_entry.set_request(describe_request());
   const TimePoint deadline = request_.get_deadline();
   return services_.bridge.run_operation<Status>(
-      deadline, [control_plane = services_.control_plane,
-                 mutation = guard_mutation(std::move(mutation), compute_request_id(), deadline)](
-                    Callback<void(Status)> on_done) mutable {
+      deadline,
+      [control_plane = services_.control_plane,
+       mutation = guard_mutation(std::move(mutation), compute_request_id(), deadline,
+                                 std::move(audit_entry))](Callback<void(Status)> on_done) mutable {
         control_plane->update_config(std::move(mutation), std::move(on_done));
       });
 }

@@ -26,13 +26,18 @@ struct Services {
 // What a route's handler may do. It lives on a server thread, for one authenticated request.
 class RequestContext {
  public:
-  RequestContext(const Request& request, Services& services)
-      : request_(request), services_(services) {}
+  RequestContext(const Request& request, Services& services, wire::TokenConfig token)
+      : request_(request), services_(services), token_(std::move(token)) {}
+
+  // Returns the caller's token, which is empty on a public route.
+  const wire::TokenConfig& get_token() const { return token_; }
+  // Returns the method, the path and the fields, in printable ASCII and without secrets.
+  std::string describe_request() const;
 
   const Request& get_request() const { return request_; }
   StatusOr<RequestFields> read_fields(FieldNames known_names);
   // Stands for the contents of an upload in update_config.
-  void set_upload_id(std::string upload_id) { body_ = std::move(upload_id); }
+  void set_upload_id(std::string upload_id);
   std::unique_lock<std::mutex> try_lock_upload() {
     return {services_.upload_mutex, std::try_to_lock};
   }
@@ -71,7 +76,9 @@ class RequestContext {
 
   const Request& request_;
   Services& services_;
+  wire::TokenConfig token_;
   std::string body_;
+  std::string field_text_;
   std::optional<uint64_t> current_generation_;
 };
 

@@ -1,5 +1,7 @@
 #include "api/request_fields.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -76,6 +78,23 @@ StatusOr<std::optional<Slot>> RequestFields::get_optional_slot(const std::string
     ASSIGN_OR_RETURN(slot, parse_slot(text));
   }
   return slot;
+}
+
+std::string RequestFields::format_public_fields() const {
+  const auto format_value = [](const auto& value) {
+    if constexpr (std::is_same_v<decltype(value), const std::vector<std::string>&>) {
+      return absl::StrJoin(value, ",");
+    } else {
+      return fmt::format("{}", value);
+    }
+  };
+  std::string text;
+  for (const auto& [name, value] : values_) {
+    if (name.find("secret") == std::string::npos) {
+      text += fmt::format(" {}={}", name, std::visit(format_value, value));
+    }
+  }
+  return text;
 }
 
 std::string_view RequestFields::describe_type(const Value& value) {

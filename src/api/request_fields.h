@@ -39,6 +39,9 @@ class RequestFields {
 
   StatusOr<std::optional<Slot>> get_optional_slot(const std::string& name) const;
 
+  // Returns " name=value" for each field, except one whose name contains "secret".
+  std::string format_public_fields() const;
+
  private:
   static std::string_view describe_type(const Value& value);
   Status add_members(const std::string& body);

@@ -1,31 +1,16 @@
 #include "api/server.h"
 
-#include <absl/strings/match.h>
-#include <openssl/crypto.h>
-
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/access_control.h"
 #include "api/console_routes.h"
 #include "api/routes.h"
 #include "base/log.h"
 #include "config/array_config.h"
-#include "provision/credentials.h"
 
 namespace dyad::api {
 namespace {
-
-Status authenticate_request(const Request& request, const std::string& token_hash) {
-  const std::string scheme = "Bearer ";
-  if (absl::StartsWithIgnoreCase(request.authorization, scheme)) {
-    const std::string hash = hash_token(request.authorization.substr(scheme.size()));
-    if (hash.size() == token_hash.size() &&
-        CRYPTO_memcmp(hash.data(), token_hash.data(), hash.size()) == 0) {
-      return {};
-    }
-  }
-  return make_error(StatusCode::kUnauthenticated, "the token is missing, or is not this array's");
-}
 
 Response build_response(int http_status, const Json& document) {
   return {.http_status = http_status,
@@ -45,8 +30,9 @@ Response build_error_response(const Status& error) {
 
 StatusOr<Response> dispatch_request(RequestContext& context,
                                     const std::optional<RouteMatch>& match) {
+  const Request& request = context.get_request();
+  RETURN_IF_ERROR(authorize_request(request, context.get_token()));
   if (!match) {
-    const Request& request = context.get_request();
     return make_error(StatusCode::kNotFound, "no route for {} {}", request.method, request.path);
   }
   if (match->route->handle_raw != nullptr) {
@@ -54,6 +40,12 @@ StatusOr<Response> dispatch_request(RequestContext& context,
   }
   ASSIGN_OR_RETURN(const Json document, match->route->handle(context, match->name));
   return build_response(200, document);
+}
+
+void log_change(const RequestContext& context, const Status& outcome) {
+  log_info("audit: token={} client={} outcome={} request={:.4096}", context.get_token().name(),
+           context.get_request().peer.host, absl::StatusCodeToString(outcome.code()),
+           context.describe_request());
 }
 
 class RunningServer final : public Server {
@@ -67,16 +59,16 @@ class RunningServer final : public Server {
   ~RunningServer() override { services_.bridge.stop(); }
 
   Status start_listening(const ArrayView& view) {
-    const wire::AccessConfig& access = view.config->access();
     const wire::PortConfig& port = get_slot_config(*view.config, view.local_slot).management_port();
-    token_hash_ = access.admin_token_sha256();
     ASSIGN_OR_RETURN(const Endpoint endpoint, parse_endpoint(port.listen_address()));
-    ASSIGN_OR_RETURN(TlsContext context,
-                     create_tls_context(access.certificate_pem(), access.private_key_pem()));
+    access_control_.set_config(view.config);
+    RETURN_IF_ERROR(access_control_.get_tls_context().status());
+    const auto get_tls_context = [this] { return *access_control_.get_tls_context(); };
     const auto on_request = allow_cross_origin_requests(
         [this](const Request& request) { return handle_request(request); });
-    ASSIGN_OR_RETURN(https_server_,
-                     HttpsServer::start(endpoint, [context] { return context; }, on_request));
+    ASSIGN_OR_RETURN(https_server_, HttpsServer::start(endpoint, get_tls_context, on_request));
+    services_.control_plane->add_observer(
+        [this] { access_control_.set_config(services_.control_plane->get_view().config); });
     return {};
   }
 
@@ -85,15 +77,16 @@ class RunningServer final : public Server {
  private:
   Response handle_request(const Request& request) {
     const std::optional<RouteMatch> match = find_route(request);
-    if (const Status status = authenticate_request(request, token_hash_);
-        !status.ok() && !(match && match->route->is_public)) {
-      return build_error_response(status);
+    const bool is_public = match && match->route->is_public;
+    StatusOr<wire::TokenConfig> token =
+        is_public ? wire::TokenConfig() : access_control_.authenticate_request(request);
+    if (!token.ok()) {
+      return build_error_response(token.status());
     }
-    RequestContext context(request, services_);
+    RequestContext context(request, services_, *std::move(token));
     StatusOr<Response> result = dispatch_request(context, match);
-    if (result.ok() && request.method != "GET") {
-      log_info("management request from {}: {} {}", to_string(request.peer), request.method,
-               request.path);
+    if (!is_public && request.method != "GET") {
+      log_change(context, result.status());
     }
     Response response = result.ok() ? *std::move(result) : build_error_response(result.status());
     if (const std::optional<uint64_t> generation = context.get_current_generation()) {
@@ -103,7 +96,7 @@ class RunningServer final : public Server {
   }
 
   Services services_;
-  std::string token_hash_;
+  AccessControl access_control_;
   std::unique_ptr<HttpsServer> https_server_;  // Last, so that its threads end first.
 };
 

@@ -4,6 +4,7 @@ dyad_add_module(cli DEPENDS
                 dyad_console
                 dyad_fleet
                 dyad_history
+                dyad_install
                 dyad_lab
                 dyad_scenario
                 dyad_telemetry
@@ -11,3 +12,9 @@ dyad_add_module(cli DEPENDS
                 dyad_config)
 target_link_libraries(dyad_cli PRIVATE PkgConfig::httplib)
 dyad_add_program(dyad DEPENDS dyad_cli)
+
+set(connect_options_path ${PROJECT_SOURCE_DIR}/host-settings/nvme-connect-options)
+file(STRINGS ${connect_options_path} connect_options)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${connect_options_path})
+set_property(SOURCE connect_command.cpp
+             PROPERTY COMPILE_DEFINITIONS "DYAD_NVME_CONNECT_OPTIONS=\"${connect_options}\"")

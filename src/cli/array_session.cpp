@@ -19,6 +19,8 @@ std::string format_value(const Json& value) {
   return text;
 }
 
+}  // namespace
+
 Status run_array_action(const GlobalOptions& options,
                         const std::function<Status(ArraySession&)>& action) {
   ASSIGN_OR_RETURN(Profile profile, load_profile(options.array));
@@ -31,8 +33,6 @@ Status run_array_action(const GlobalOptions& options,
                       error.what());
   }
 }
-
-}  // namespace
 
 StatusOr<Json> ArraySession::post_change(const std::string& path, const Json& body) {
   return client.send_change("POST", path,

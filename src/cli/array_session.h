@@ -24,7 +24,10 @@ struct ArraySession {
   std::string last_progress_text;
 };
 
-// Sets an action that first loads the profile of --array.
+// Loads the profile of `options.array`, and runs `action`.
+Status run_array_action(const GlobalOptions& options,
+                        const std::function<Status(ArraySession&)>& action);
+// Makes that the command's action.
 void set_array_action(const Command& command, std::function<Status(ArraySession&)> action);
 
 // Return a member of `document` as text. Null is empty, and an array is joined with commas.

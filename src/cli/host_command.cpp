@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/text_table.h"
+#include "cli/administration_commands.h"
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
 #include "cli/monitoring_commands.h"
@@ -123,6 +124,7 @@ void add_remove_command(const Command& parent) {
 void add_host_commands(const Command& program) {
   const Command parent = program.add_subcommand("host", "Control which hosts see which volumes");
   add_add_command(parent);
+  add_connect_command(parent);
   set_array_action(parent.add_subcommand("list", "List the hosts and their paths"), list_hosts);
   add_iqn_commands(parent);
   add_chap_commands(parent);

@@ -1,3 +1,4 @@
+#include "cli/administration_commands.h"
 #include "cli/array_commands.h"
 #include "cli/check_command.h"
 #include "cli/command.h"
@@ -19,6 +20,12 @@ void add_commands(const Command& program) {
   add_controller_commands(program);
   add_upgrade_commands(program);
   add_fleet_commands(program);
+  add_access_commands(program);
+  add_shutdown_command(program);
+
+  // Commands that work on an array's machines.
+  add_install_commands(program);
+  add_node_commands(program);
 
   // Commands that test one.
   add_check_command(program);

@@ -1,5 +1,6 @@
 #include "base/text_table.h"
 #include "base/units.h"
+#include "cli/administration_commands.h"
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
 #include "cli/option_set.h"
@@ -158,7 +159,8 @@ void add_reservations_command(const Command& parent) {
 void add_delete_command(const Command& parent) {
   const Command command = parent.add_subcommand("delete", "Delete a volume and its data");
   const std::string& name = command.add_argument("NAME", "The volume");
-  const bool& force = command.add_flag("--force", "Delete it even if a host maps it by name");
+  const bool& force =
+      command.add_flag("--force", "Delete it even if a host maps it by name or is connected to it");
   set_array_action(command, [&](ArraySession& session) -> Status {
     ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
     return session.print_result(
@@ -178,6 +180,7 @@ void add_volume_commands(const Command& program) {
   add_limit_command(parent);
   add_reservations_command(parent);
   add_delete_command(parent);
+  add_recover_command(parent);
 }
 
 }  // namespace dyad::cli

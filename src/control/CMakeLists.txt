@@ -1,1 +1,1 @@
-dyad_add_module(control DEPENDS dyad_wire)
+dyad_add_module(control DEPENDS dyad_io dyad_wire)

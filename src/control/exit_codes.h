@@ -6,4 +6,7 @@ namespace dyad {
 // to change its firmware. The supervisor does not count it as a failure of the image.
 constexpr int restart_exit_code = 75;
 
+// It exits with this code after `dyad shutdown`, and the supervisor then exits too.
+constexpr int shutdown_exit_code = 80;
+
 }  // namespace dyad

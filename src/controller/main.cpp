@@ -11,6 +11,7 @@
 #include "config/node_config.h"
 #include "config/secret_watcher.h"
 #include "control/exit_codes.h"
+#include "control/shutdown.h"
 #include "controller/controller.h"
 #include "image/image.h"
 #include "io/exit_guard.h"
@@ -23,9 +24,9 @@ namespace dyad {
 namespace {
 
 // The cache file recovers from a kill at any instant, so nothing needs to be unwound.
-[[noreturn]] void exit_process(const Status& cause) {
+[[noreturn]] void exit_process(const Status& cause, int success_exit_code = EXIT_SUCCESS) {
   if (cause.ok()) {
-    ::_exit(EXIT_SUCCESS);
+    ::_exit(success_exit_code);
   }
   if (absl::IsAborted(cause)) {
     log_warning("restarting: {}", get_message(cause));
@@ -89,6 +90,8 @@ Status run_controller(const std::string& config_path) {
                                   .io_reactors = io_loops->get_reactors()});
   std::unique_ptr<api::Server> api_server;
   std::unique_ptr<Controller> controller;
+  std::optional<ShutdownSequencer> shutdown_sequencer;
+  int exit_code = EXIT_SUCCESS;
 
   options.control_reactor = control_loop.get();
   options.io_reactors = io_loops->get_reactors();
@@ -106,6 +109,10 @@ Status run_controller(const std::string& config_path) {
       exit_process(started.status());
     }
     api_server = *std::move(started);
+    shutdown_sequencer.emplace(*control_loop, control_plane, [&] {
+      exit_code = shutdown_exit_code;
+      control_loop->stop();
+    });
   };
   options.on_exit = [&](const Status& cause) {
     // If a hung core is why this controller was fenced, this blocks until the watchdog kills the
@@ -121,12 +128,12 @@ Status run_controller(const std::string& config_path) {
   raise_thread_priority();
   control_loop->run();
 
-  log_info("stopping on a signal");
+  log_info("stopping on {}", exit_code == shutdown_exit_code ? "a shutdown command" : "a signal");
   io_loops->stop();
   api_server.reset();
   std::optional<CacheFile> cache_file = controller->get_cache_file();
   controller.reset();  // The partner takes over while the cache is synced.
-  exit_process(cache_file ? cache_file->sync() : Status());
+  exit_process(cache_file ? cache_file->sync() : Status(), exit_code);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "control/shutdown.h"
 #include "failover/coordinator.h"
 #include "failover/projections.h"
 
@@ -82,7 +83,9 @@ void Coordinator::check_isolation() {
   }
   // Isolation ends only once this controller knows that it was not fenced meanwhile.
   const bool has_session = get_session() != nullptr && get_session()->is_open();
-  const bool is_isolated = !has_session && (!is_reachable || (is_isolated_ && store_.is_stale()));
+  const bool is_isolated =
+      (!has_session && (!is_reachable || (is_isolated_ && store_.is_stale()))) ||
+      is_shutting_down(*store_.get_state().config, options_.shard_options.access.boot_id);
   if (std::exchange(is_isolated_, is_isolated) != is_isolated) {
     log_warning("isolation {}", is_isolated ? "began: refusing I/O" : "ended");
     shards_->set_isolated(is_isolated);

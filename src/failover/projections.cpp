@@ -2,6 +2,7 @@
 
 #include "config/feature_use.h"
 #include "config/volume_edits.h"
+#include "failover/data_loss.h"
 
 namespace dyad {
 namespace {
@@ -73,7 +74,8 @@ void add_iscsi_target(const wire::ArrayConfig& config, Slot local_slot, Catalog&
 
 VolumeView make_volume_view(const VolumeState& volume, const Observations& self,
                             const ArrayView& array) {
-  VolumeView view{.epoch = volume.reservation.epoch};
+  VolumeView view{.epoch = volume.reservation.epoch,
+                  .required_record_count = count_cache_only_records(volume)};
   const Slot slot = volume.reservation.holder_slot;
   const ControllerView& holder = array.controllers[to_index(slot)];
   const bool is_isolated = !array.enclosure_reachable && !self.session;

@@ -1,5 +1,7 @@
 #include "failover/transition.h"
 
+#include "failover/data_loss.h"
+
 namespace dyad {
 namespace {
 
@@ -50,7 +52,8 @@ class FailoverPlanner {
   std::optional<Transition::Step> choose_step(const VolumeState& volume,
                                               const VolumeProgress& progress) const {
     if (!volume.is_held_by(self_.boot_id)) {
-      return should_take_over(volume) && is_eligible(volume, progress)
+      return should_take_over(volume) && (is_eligible(volume, progress) ||
+                                          has_data_loss_consent(volume, self_.cache_id))
                  ? std::optional(Transition::fenced)
                  : std::nullopt;
     }
@@ -76,6 +79,9 @@ class FailoverPlanner {
                          const VolumeProgress& progress) const {
     switch (step) {
       case Transition::fenced:
+        if (!is_eligible(volume, progress) && has_data_loss_consent(volume, self_.cache_id)) {
+          abandon_lost_records(volume, self_.cache_id);
+        }
         change_holder(volume, self_.slot, self_.boot_id);
         break;
       case Transition::recovered:

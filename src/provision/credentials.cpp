@@ -14,12 +14,6 @@
 namespace dyad {
 namespace {
 
-std::string generate_secret() {
-  std::array<std::byte, 32> bytes{};
-  fill_secure_random(bytes);
-  return absl::BytesToHexString(std::string(view_text(bytes)));
-}
-
 bool add_extension(X509* certificate, int nid, const std::string& value) {
   X509V3_CTX context{};
   X509V3_set_ctx(&context, certificate, certificate, nullptr, nullptr, 0);
@@ -34,7 +28,9 @@ bool sign_certificate(X509* certificate, EVP_PKEY* key, const std::string& alter
   uint64_t serial_number = 0;
   fill_secure_random(std::as_writable_bytes(std::span(&serial_number, 1)));
   X509_NAME* subject = X509_get_subject_name(certificate);
-  const auto* common_name = reinterpret_cast<const unsigned char*>("Dyad array");
+  // During a rotation a client trusts two certificates, which OpenSSL looks up by subject.
+  const std::string unique_name = fmt::format("Dyad array {:016x}", serial_number);
+  const auto* common_name = reinterpret_cast<const unsigned char*>(unique_name.c_str());
   return X509_set_version(certificate, X509_VERSION_3) == 1 &&
          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number) == 1 &&
          ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
@@ -84,6 +80,12 @@ StatusOr<Credentials> generate_credentials(const std::vector<Endpoint>& manageme
   credentials.access.set_private_key_pem(read_pending_text(pem.get()));
   credentials.access.set_admin_token_sha256(hash_token(credentials.admin_token));
   return credentials;
+}
+
+std::string generate_secret() {
+  std::array<std::byte, 32> bytes{};
+  fill_secure_random(bytes);
+  return absl::BytesToHexString(std::string(view_text(bytes)));
 }
 
 std::string hash_token(std::string_view token) {

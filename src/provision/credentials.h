@@ -20,6 +20,9 @@ struct Credentials {
 // The certificate lists the hosts of `management_addresses`, for clients that check its names.
 StatusOr<Credentials> generate_credentials(const std::vector<Endpoint>& management_addresses);
 
+// Returns 256 random bits as hexadecimal digits.
+std::string generate_secret();
+
 // Returns the SHA-256 of `token`, as AccessConfig stores it.
 std::string hash_token(std::string_view token);
 

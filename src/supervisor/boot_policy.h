@@ -15,6 +15,7 @@ namespace dyad::supervisor {
 
 enum class ExitKind : uint8_t {
   restart,        // The controller exited with restart_exit_code.
+  shutdown,       // It exited with shutdown_exit_code.
   failure,        // It crashed, exited with another code, or was killed by the watchdog.
   killed,         // Something else terminated it: an operator or the out-of-memory killer.
   unloadable,     // The image file is missing or fails verification.

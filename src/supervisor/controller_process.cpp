@@ -66,6 +66,8 @@ ControllerExit classify_exit(int wait_status) {
   switch (const int exit_code = WEXITSTATUS(wait_status)) {
     case restart_exit_code:
       return {ExitKind::restart, "requested a restart"};
+    case shutdown_exit_code:
+      return {ExitKind::shutdown, "shut down"};
     case exec_failure_exit_code:
       return {ExitKind::failure, "could not be executed"};
     default:

@@ -36,7 +36,7 @@ class Supervisor {
       const ControllerExit exit = boot_primary();
       // A signal to the whole process group is a shutdown, not a failure of the image.
       wait_for_signal(get_time());
-      if (stopping_) {
+      if (stopping_ || exit.kind == ExitKind::shutdown) {
         return;
       }
       const TimePoint next_boot_time = get_time() + record_exit(exit);

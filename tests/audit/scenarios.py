@@ -314,7 +314,7 @@ def reuse_extents(array):
         array.workload.access_volume("write", volume)
         array.inject_fault(fault, slot)
         array.workload.access_volume("write", volume)
-        array.run_command("volume", "delete", volume.name)
+        array.run_command("volume", "delete", volume.name, "--force")
         volume = create_extra_volume(array, f"--block-size={array.random.choice([512, 4096])}")
         array.run_command("volume", "resize", volume.name, "--size=2MiB")
         volume = array.get_volumes()[volume.name]

@@ -20,9 +20,11 @@ class FailoverPlan : public testing::Test {
                                 .session_id = session_id,
                                 .epoch_starts = {{1, 1}}};
     state_.volumes[1] = {
+        .config = &wire::VolumeConfig::default_instance(),
         .reservation = {.epoch = 1, .holder_slot = Slot::a, .holder_boot_id = boot_a},
         .record = record};
     state_.volumes[2] = {
+        .config = &wire::VolumeConfig::default_instance(),
         .reservation = {.epoch = 1, .holder_slot = Slot::b, .holder_boot_id = boot_b},
         .record = record};
     for (const VolumeId volume_id : {1, 2}) {
