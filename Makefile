@@ -3,7 +3,7 @@
 PYTHON := /usr/bin/python3
 DYAD := build/bin/dyad
 
-.PHONY: build firmware demo benchmark test build-tests test-asan test-tsan fuzz lint clean
+.PHONY: build firmware package demo benchmark test build-tests test-asan test-tsan fuzz lint clean
 .NOTPARALLEL:
 
 # Puts the programs in build/bin/.
@@ -15,6 +15,10 @@ build:
 # Writes build/firmware/current.img and previous.img.
 firmware: build
 	scripts/build-firmware
+
+# Writes build/dyad_VERSION_ARCHITECTURE.deb.
+package: firmware
+	packaging/build-package build build
 
 # Runs verified load through a crash, a swap, an upgrade and a rollback.
 demo: firmware

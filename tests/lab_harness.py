@@ -91,6 +91,13 @@ class Lab:
         """Runs `dyad --array DIRECTORY ARGUMENTS`."""
         return run_program(DYAD, "--array", self.directory, *arguments, check=check)
 
+    def expect_failure(self, expected_text, *arguments):
+        """Runs a command that must fail with expected_text in its message."""
+        result = self.run_command(*arguments, check=False)
+        assert result.returncode in (1, 2), arguments
+        assert expected_text in result.stderr, (arguments, result.stderr)
+        return result
+
     def write_job(self, name, job_options):
         """Returns the dyad-host command for space-separated fio options, and its history's path."""
         job_path = self.directory.parent / f"{name}.fio"

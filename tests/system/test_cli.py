@@ -13,13 +13,6 @@ def run_json(lab, *arguments):
     return json.loads(lab.run_command(*arguments, "--json").stdout)
 
 
-def expect_failure(lab, expected_text, *arguments):
-    result = lab.run_command(*arguments, check=False)
-    assert result.returncode in (1, 2), arguments
-    assert expected_text in result.stderr, arguments
-    return result
-
-
 def list_volume_names(lab):
     return [volume["name"] for volume in run_json(lab, "volume", "list")["volumes"]]
 
@@ -49,7 +42,7 @@ def test_mapped_volume_is_deleted_only_after_unmap_or_with_force(lab):
     lab.create()
     lab.run_command("host", "add", "db1", "--nqn", HOST_NQN)
     lab.run_command("host", "map", "db1", "vol1", "vol2", "vol3")
-    expect_failure(lab, "mapped to host 'db1'", "volume", "delete", "vol1")
+    lab.expect_failure("mapped to host 'db1'", "volume", "delete", "vol1")
 
     lab.run_command("host", "unmap", "db1", "vol1")
     lab.run_command("volume", "delete", "vol1")
@@ -87,10 +80,10 @@ def test_bad_command_names_its_cause_and_changes_nothing(lab, tmp_path):
         "upgrade pause": "no upgrade or rollback is in progress",
     }
     for command, expected_text in expected_errors.items():
-        expect_failure(lab, expected_text, *command.split())
+        lab.expect_failure(expected_text, *command.split())
     truncated_image = tmp_path / "truncated.img"
     truncated_image.write_bytes(CURRENT_IMAGE.read_bytes()[:-1])
-    expect_failure(lab, "image", "upgrade", "start", truncated_image)
+    lab.expect_failure("image", "upgrade", "start", truncated_image)
 
     assert (run_json(lab, "volume", "list"), run_json(lab, "host", "list")) == (volumes, hosts)
     assert run_json(lab, "upgrade", "status")["phase"] == "none"
@@ -101,8 +94,8 @@ def test_drained_controller_can_be_replaced_with_no_single_copy_data(lab):
     write_history = lab.run_job("write", "rw=write bs=64k size=16m")
 
     assert run_json(lab, "controller", "drain", "a")["safe_to_remove"]
-    expect_failure(lab, "controller a is drained", "controller", "drain", "b")
-    expect_failure(lab, "it is drained", "volume", "move", "vol1", "a")
+    lab.expect_failure("controller a is drained", "controller", "drain", "b")
+    lab.expect_failure("it is drained", "volume", "move", "vol1", "a")
     lab.inject_fault("kill", "a")
     status = lab.get_status()
     assert (status["state"], status["single_copy_bytes"]) == ("solo", 0)
@@ -123,14 +116,14 @@ def test_commands_work_while_a_controller_is_paused(lab):
 
     assert "Controller a is offline" in lab.wait_for_state("solo")["cause"]
     assert "remedy: Restart or replace controller a" in lab.run_command("status").stdout
-    expect_failure(lab, "controller a is offline", "controller", "drain", "b")
+    lab.expect_failure("controller a is offline", "controller", "drain", "b")
 
 
 def test_status_prints_a_document_and_fails_when_no_controller_answers(lab):
     lab.create()
     lab.inject_fault("kill", "both")
 
-    status = json.loads(expect_failure(lab, "cannot reach the array", "status", "--json").stdout)
+    status = json.loads(lab.expect_failure("cannot reach the array", "status", "--json").stdout)
 
     assert status["state"] == "offline"
     assert [controller["online"] for controller in status["controllers"]] == [False, False]
@@ -141,7 +134,7 @@ def test_change_is_refused_while_the_enclosure_is_down(lab):
     lab.inject_fault("kill", "enclosure")
     assert "cannot reach the enclosure" in lab.wait_for_state("offline")["cause"]
 
-    expect_failure(lab, "nothing was changed", "volume", "delete", "vol1")
+    lab.expect_failure("nothing was changed", "volume", "delete", "vol1")
 
     lab.inject_fault("restart", "enclosure")
     lab.wait_until_balanced()
@@ -181,7 +174,7 @@ def test_upgrade_can_be_paused_resumed_activated_and_rolled_back(lab):
 
     lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller", "b", "--wait")
     assert get_firmware_versions(lab) == [old_version, new_version]
-    expect_failure(lab, "same firmware", "upgrade", "activate")
+    lab.expect_failure("same firmware", "upgrade", "activate")
 
     upgrade = run_json(lab, "upgrade", "start", CURRENT_IMAGE, "--pause-at", "restart", "--wait")
     assert (upgrade["paused"], upgrade["step"], upgrade["controller"]) == (True, "restart", "a")

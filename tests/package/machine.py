@@ -1,0 +1,72 @@
+"""A test machine: a mount namespace in which changes to /etc, /usr and /var are private."""
+
+import subprocess
+import uuid
+from pathlib import Path
+
+from lab_harness import SOURCE_DIRECTORY, run_program
+
+SETUP_SCRIPT = """
+mount -t tmpfs tmpfs "$1"
+for name in etc usr var; do
+  mkdir "$1/$name" "$1/$name.work"
+  mount -t overlay overlay -o "lowerdir=/$name,upperdir=$1/$name,workdir=$1/$name.work" "/$name"
+done
+install "$2/tests/package/systemctl" /usr/local/bin/
+for directory in /run /srv; do mount -t tmpfs -o mode=755 tmpfs "$directory"; done
+[ ! -d "$2" ] || mount -t tmpfs tmpfs "$2"  # Hides the checkout.
+echo ready
+read -r _
+"""
+SYSTEM_PATH = "/usr/local/bin:/usr/sbin:/usr/bin"
+CONTROLLER_UNIT = "dyad-controller.service"
+ENCLOSURE_UNIT = "dyad-enclosure.service"
+
+
+class MachineUnavailableError(Exception):
+    """This user or kernel cannot create the mounts."""
+
+
+class Machine:
+    def __init__(self, directory):
+        directory.mkdir()
+        self.holder = subprocess.Popen(
+            ["unshare", "--mount", "sh", "-ec", SETUP_SCRIPT, "sh", directory, SOURCE_DIRECTORY],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
+        if (line := self.holder.stdout.readline()) != "ready\n":
+            self.holder.communicate()
+            raise MachineUnavailableError(line)
+        self.remote_shell = ["nsenter", f"--target={self.holder.pid}", "--mount"]
+        self.remote_shell += ["env", "--ignore-environment", f"PATH={SYSTEM_PATH}"]
+
+    def get_path(self, path):
+        return Path(f"/proc/{self.holder.pid}/root{path}")
+
+    def run_program(self, *arguments, **options):
+        return run_program(*self.remote_shell, *arguments, **options)
+
+    def install_package(self, path):
+        self.run_program("dpkg", "--no-triggers", "--path-include=*", "--install", path)
+
+    def get_process_id(self, unit):
+        return int(self.get_path(f"/run/{unit}.pid").read_text())
+
+    def change_boot_id(self):
+        """Makes programs that start later conclude that the machine has rebooted."""
+        boot_id = uuid.uuid4()
+        self.get_path(f"/run/{boot_id}").write_text(f"{boot_id}\n")
+        self.run_program("mount", "--bind", f"/run/{boot_id}", "/proc/sys/kernel/random/boot_id")
+
+    def cut_power(self):
+        for unit in (CONTROLLER_UNIT, ENCLOSURE_UNIT):
+            self.run_program("SKIP_STOP_POST=1", "systemctl", "kill", unit)
+
+    def destroy(self):
+        self.cut_power()
+        for path in self.get_path("/var/log").glob("dyad-*.log"):
+            print(f"==> {path}", *path.read_text().splitlines()[-30:], sep="\n")
+        self.holder.communicate()

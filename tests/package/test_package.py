@@ -1,0 +1,234 @@
+"""The Debian package, and arrays that `dyad init` installs from it on three test machines."""
+
+import json
+import socket
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from lab_harness import BUILD_DIRECTORY, DYAD, SOURCE_DIRECTORY, Lab, run_program
+from package.machine import CONTROLLER_UNIT, ENCLOSURE_UNIT, Machine, MachineUnavailableError
+
+HOST_NQN = "nqn.2025-01.com.example:db1"
+HOST_FLAG = f"--host-nqn={HOST_NQN}"
+NODE_NAMES = ["enclosure", "a", "b"]
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    script = SOURCE_DIRECTORY / "packaging/build-package"
+    directory = tmp_path_factory.mktemp("package")
+    return run_program(script, BUILD_DIRECTORY, directory, "--depends=libc6").stdout.strip()
+
+
+@pytest.fixture
+def create_machine(tmp_path, package):
+    machines = []
+
+    def add_machine():
+        try:
+            machines.append(Machine(tmp_path / f"machine{len(machines)}"))
+        except MachineUnavailableError as error:
+            pytest.skip(f"cannot create a test machine: {error}")
+        machines[-1].install_package(package)
+        return machines[-1]
+
+    yield add_machine
+    for machine in machines:
+        machine.destroy()
+
+
+def find_free_addresses(address_count):
+    """Outgoing connections use 127.0.0.1, so none of them can take one of these addresses."""
+    with ExitStack() as stack:
+        servers = [socket.create_server(("127.0.7.1", 0)) for _ in range(address_count)]
+        return ["{}:{}".format(*stack.enter_context(server).getsockname()) for server in servers]
+
+
+class InstalledArray(Lab):
+    """Three machines and the administrator's directory. Lab faults do not apply."""
+
+    def __init__(self, directory, machines):
+        super().__init__(directory)
+        directory.mkdir()
+        self.machines = machines
+        self.controllers = [machines["a"], machines["b"]]
+        self.file = directory / "array.toml"
+        self.addresses = find_free_addresses(9)
+        self.write_array_file()
+
+    def write_array_file(self, manual_nodes=()):
+        def format_shell(name):
+            return json.dumps([] if name in manual_nodes else self.machines[name].remote_shell)
+
+        addresses = iter(self.addresses)
+        text = f"""
+            name = "ledger-01"
+            cache_size = "32MiB"
+            cores = 1
+            [enclosure]
+            remote_shell = {format_shell("enclosure")}
+            address = "{next(addresses)}"
+            drive_directory = "/srv/drives"
+            drive_size = "1GiB"
+        """
+        for slot in "ab":
+            text += f"""
+                [controller.{slot}]
+                remote_shell = {format_shell(slot)}
+                management_address = "{next(addresses)}"
+                mirror_address = "{next(addresses)}"
+                image_address = "{next(addresses)}"
+                nvme_portals = ["{next(addresses)}"]
+                cache_directory = "/srv/cache"
+            """
+        self.file.write_text(text, encoding="utf-8-sig", newline="\r\n")
+
+    def initialize(self):
+        run_program(DYAD, "init", self.file, "--timeout=60s")
+        self.run_command("volume", "create", "ledger", "--size=8MiB")
+        self.run_command("host", "add", "db1", "--nqn", HOST_NQN)
+        self.run_command("host", "map", "db1", "ledger")
+
+    def boot_controllers(self):
+        for machine in self.controllers:
+            machine.change_boot_id()
+            machine.run_program("systemctl", "start", CONTROLLER_UNIT)
+
+    def get_boot_ids(self):
+        return [controller["boot_id"] for controller in self.get_status()["controllers"]]
+
+    def verify_data(self, history):
+        run_program(DYAD, "check", history, self.run_job("verify", "rw=read bs=128k", HOST_FLAG))
+
+
+@pytest.fixture
+def array(tmp_path, create_machine):
+    return InstalledArray(tmp_path / "array", {name: create_machine() for name in NODE_NAMES})
+
+
+def get_error(result):
+    assert result.returncode != 0
+    return result.stderr
+
+
+def test_package_works_without_the_checkout(create_machine):
+    machine = create_machine()
+    lab_flags = ["--volumes=4", "--volume-size=8MiB", "--cache-size=32MiB", "--link-faults"]
+    machine.run_program("dyad", "lab", "up", "/srv/lab", *lab_flags)
+    try:
+        for job, fault in [("prefill", "replace"), ("read-back", "kill")]:
+            job_path = f"/usr/share/dyad/examples/{job}.fio"
+            machine.run_program("dyad-host", "--array=/srv/lab", job_path, f"--history=/srv/{job}")
+            machine.run_program("dyad", "lab", "fault", "/srv/lab", fault, "a")
+        machine.run_program("dyad", "check", "/srv/prefill", "/srv/read-back")
+    finally:
+        machine.run_program("dyad", "lab", "down", "/srv/lab", "--remove")
+
+    manual = machine.run_program("man", "--warnings", "dyad")
+    assert "--accept-data-loss" in manual.stdout and not manual.stderr
+    script = """. /usr/share/bash-completion/completions/dyad
+        COMP_WORDS=(dyad --array x volume rec) COMP_CWORD=4
+        _dyad_complete_word dyad rec volume; echo "${COMPREPLY[@]}" """
+    assert machine.run_program("bash", "-c", script).stdout == "recover\n"
+    verification = machine.run_program("systemd-analyze", "verify", CONTROLLER_UNIT, ENCLOSURE_UNIT)
+    assert "dyad" not in verification.stderr
+
+
+def test_initialization_never_overwrites_data_and_can_be_repeated(array):
+    data_path = array.machines["enclosure"].get_path("/srv/drives/drive-00.img")
+    data_path.parent.mkdir()
+    data_path.write_text("ledger")
+    assert "holds data" in get_error(run_program(DYAD, "init", array.file, check=False))
+    assert data_path.read_text() == "ledger"
+
+    data_path.unlink()
+    array.write_array_file(manual_nodes=["b"])
+    error = get_error(run_program(DYAD, "init", array.file, "--timeout=0s", check=False))
+    assert "dyad node install b.bundle" in error
+    install_command = ["dyad", "node", "install", array.directory / "b.bundle"]
+    assert "already controller a" in get_error(
+        array.machines["a"].run_program(*install_command, check=False)
+    )
+    array.machines["b"].run_program(*install_command)
+    array.initialize()
+    assert {path.name: path.stat().st_mode & 0o077 != 0 for path in array.directory.iterdir()} == {
+        "array.toml": True,
+        "profile.toml": True,
+        "certificate.pem": True,
+        "secret": False,
+        "token": False,
+    }
+
+    assert "already initialized" in get_error(run_program(DYAD, "init", array.file, check=False))
+    second_array = InstalledArray(array.directory.with_name("second"), array.machines)
+    assert "another array" in get_error(run_program(DYAD, "init", second_array.file, check=False))
+    assert array.get_status()["volumes"][0]["name"] == "ledger"
+
+
+def test_hosts_run_through_a_package_upgrade_a_secret_rotation_and_a_replacement(
+    array, package, create_machine
+):
+    array.initialize()
+    boot_ids = array.get_boot_ids()
+    secrets = [(array.directory / "secret").read_text()]
+    with array.run_load("load", "rw=randrw rate_iops=200", HOST_FLAG) as history:
+        for name, unit in [("enclosure", ENCLOSURE_UNIT), ("a", CONTROLLER_UNIT)]:
+            machine = array.machines[name]
+            process_directory = Path(f"/proc/{machine.get_process_id(unit)}")
+            machine.install_package(package)
+            assert "is running" in get_error(
+                machine.run_program("dpkg", "--no-triggers", "--remove", "dyad", check=False)
+            )
+            assert (process_directory / "exe").readlink().name.endswith("(deleted)")
+            assert process_directory.stat().st_uid != 0
+
+        run_program(DYAD, "secret", "rotate", array.file)
+        secrets.append((array.directory / "secret").read_text())
+        assert secrets[0] != secrets[1]
+        assert array.get_boot_ids() == boot_ids
+
+        assert "is online" in get_error(run_program(DYAD, "enroll", array.file, "b", check=False))
+        array.machines["b"].cut_power()
+        array.machines["b"] = create_machine()
+        array.write_array_file()
+        array.wait_for_status(lambda status: not status["controllers"][1]["online"], "b to fail")
+        assert "is redundant" in run_program(DYAD, "enroll", array.file, "b").stdout
+        array.wait_for_writes(50)
+    array.verify_data(history)
+
+    for machine in array.machines.values():
+        assert machine.get_path("/etc/dyad/secret").read_text() == secrets[1]
+        assert not machine.run_program(
+            "find", "/etc/dyad/secret", "/srv", "-type", "f", "-perm", "/o=rw"
+        ).stdout
+        for path in machine.get_path("/var/log").glob("dyad-*.log"):
+            assert not any(secret in path.read_text() for secret in secrets)
+
+
+def test_caches_survive_reboots_but_not_a_power_loss_of_both_machines(array):
+    array.initialize()
+    histories = []
+    for verb in ("stop", "kill"):
+        histories.append(array.run_job(verb, "rw=write bs=64k", HOST_FLAG))
+        # Without the enclosure, neither controller can destage or record its partner's exit.
+        array.machines["enclosure"].run_program("systemctl", "stop", ENCLOSURE_UNIT)
+        for machine in array.controllers:
+            machine.run_program("systemctl", verb, CONTROLLER_UNIT)
+        array.machines["enclosure"].run_program("systemctl", "start", ENCLOSURE_UNIT)
+        array.boot_controllers()
+        array.wait_until_balanced()
+        histories.append(array.run_job(f"read-{verb}", "rw=read bs=128k", HOST_FLAG))
+    run_program(DYAD, "check", *histories)
+
+    for machine in array.machines.values():
+        machine.cut_power()
+    array.machines["enclosure"].run_program("systemctl", "start", ENCLOSURE_UNIT)
+    array.boot_controllers()
+    array.wait_for_status(
+        lambda status: all(entry.get("serving") for entry in status["controllers"]), "both to boot"
+    )
+    assert array.get_status()["state"] == "offline"
+    array.run_command("volume", "recover", "ledger", "--accept-data-loss")
+    array.wait_until_balanced()

@@ -1,0 +1,174 @@
+"""Tokens, certificates, the array secret and the audit log, on real processes."""
+
+import json
+import shutil
+import uuid
+
+import pytest
+
+from api_harness import read_token, send_request
+from lab_harness import DYAD, PREVIOUS_IMAGE, Lab, run_program, wait_until
+
+HOST_NQN = "nqn.2025-01.com.example:db1"
+LIGHT_LOAD = ("load", "rw=randrw rate_iops=200", f"--host-nqn={HOST_NQN}")
+
+
+def copy_profile(lab, name, token_path=None):
+    """Returns another client of the lab's array."""
+    client = Lab(lab.directory.with_name(name))
+    client.directory.mkdir()
+    for file_name in ("profile.toml", "certificate.pem"):
+        shutil.copy(lab.directory / file_name, client.directory)
+    shutil.copy(token_path or lab.directory / "token", client.directory / "token")
+    return client
+
+
+def create_client(lab, name, *flags):
+    token_path = lab.directory.with_name(f"{name}.token")
+    lab.run_command("token", "create", name, "--output", token_path, *flags)
+    assert token_path.stat().st_mode & 0o077 == 0
+    return copy_profile(lab, name, token_path)
+
+
+def get_ping_statuses(client):
+    return [send_request(client, slot, "GET", "/v1/ping")[0] for slot in "ab"]
+
+
+def list_audit_entries(lab):
+    return json.loads(lab.run_command("audit", "--json").stdout)["entries"]
+
+
+def read_logs(lab):
+    return "".join(path.read_text() for path in lab.directory.glob("*.log"))
+
+
+def test_read_only_token_is_refused_on_every_change_route(lab):
+    lab.create()
+    client = create_client(lab, "metrics", "--read-only")
+    assert client.get_status()["state"] == "redundant"
+    routes = send_request(client, "b", "GET", "/v1/routes")[1]["routes"]
+    for route in routes:
+        status, _ = send_request(client, "b", route["method"], route["path"].replace("*", "a"))
+        assert (status == 403) == (route["method"] != "GET"), route
+    assert len(list_audit_entries(lab)) == 1
+    assert "token=metrics client=127.0.0.1 outcome=PERMISSION_DENIED" in read_logs(lab)
+
+
+def test_rotated_and_revoked_tokens_are_refused_by_both_controllers(lab):
+    lab.create()
+    operator = create_client(lab, "operator")
+    old_administrator = copy_profile(lab, "old")
+    lab.run_command("token", "rotate")
+    assert get_ping_statuses(old_administrator) == [401, 401]
+    assert get_ping_statuses(lab) == get_ping_statuses(operator) == [200, 200]
+
+    operator.expect_failure("not revoked", "token", "revoke", "admin")
+    lab.expect_failure(
+        "already exists", "token", "create", "x", "--output", lab.directory / "token"
+    )
+    lab.run_command("token", "revoke", "operator")
+    assert get_ping_statuses(operator) == [401, 401]
+
+
+def test_interrupted_token_rotation_is_completed_by_repeating_it(lab):
+    lab.create()
+    client = copy_profile(lab, "client")
+    lab.run_command("token", "rotate")
+    shutil.copy(lab.directory / "token", client.directory / "token.next")
+    client.run_command("token", "rotate")
+    assert read_token(client) == read_token(lab)
+
+
+def test_array_secret_replaces_a_lost_token(lab):
+    lab.create()
+    token_path = lab.directory / "token"
+    token_path.unlink()
+    run_program(
+        DYAD, "node", "reset-token", "--config", lab.directory / "a.toml", "--output", token_path
+    )
+    wait_until(lambda: get_ping_statuses(lab) == [200, 200], "both controllers to accept the token")
+    assert list_audit_entries(lab)[-1]["request"] == "dyad node reset-token"
+
+
+def test_certificate_rotation_keeps_only_clients_that_fetched_the_staged_certificate(lab):
+    lab.create(host_nqn=HOST_NQN)
+    prepared_client = create_client(lab, "prepared", "--read-only")
+    outdated_client = copy_profile(lab, "outdated")
+    with lab.run_load(*LIGHT_LOAD):
+        lab.run_command("certificate", "stage")
+        prepared_client.run_command("certificate", "fetch")
+        lab.run_command("certificate", "stage")
+        outdated_client.expect_failure("lacks the staged certificate", "certificate", "commit")
+        lab.run_command("certificate", "commit")
+    assert get_ping_statuses(lab) == get_ping_statuses(prepared_client) == [200, 200]
+    assert prepared_client.get_status()["takeover_count"] == 0
+    outdated_client.expect_failure("certificate is not the profile's", "volume", "list")
+
+
+def test_links_reconnect_in_every_step_of_a_secret_rotation(lab):
+    lab.create(host_nqn=HOST_NQN)
+    lab.stop()
+    for node in ("a", "b", "enclosure"):
+        shutil.copy(lab.directory / "secret", lab.directory / f"{node}.secret")
+        path = lab.directory / f"{node}.toml"
+        path.write_text(path.read_text().replace('"secret"', f'"{node}.secret"'))
+    lab.start()
+    new_path = lab.directory / "new-secret"
+    new_path.touch(0o600)
+    new_path.write_text(uuid.uuid4().hex)
+
+    def run_step(step, node, secret_path=new_path, check=True):
+        config_flag = f"--config={lab.directory}/{node}.toml"
+        return run_program(DYAD, "node", step, secret_path, config_flag, check=check)
+
+    with lab.run_load(*LIGHT_LOAD) as history:
+        run_step("stage-secret", "enclosure")
+        run_step("stage-secret", "a")
+        assert "controller b" in run_step("commit-secret", "enclosure", check=False).stderr
+        run_step("stage-secret", "b")
+        for node, restarted_node in [("enclosure", "enclosure"), ("b", "a"), ("a", "b")]:
+            run_step("commit-secret", node)
+            lab.inject_fault("restart", restarted_node)
+            lab.wait_until_balanced()
+            lab.wait_for_writes(20)
+    run_program(DYAD, "check", history)
+    old_secret_result = run_step("commit-secret", "a", lab.directory / "secret", check=False)
+    assert "different array secret" in old_secret_result.stderr
+
+
+def test_change_retried_across_a_takeover_is_applied_and_audited_once(lab):
+    lab.create()
+    operator = create_client(lab, "operator")
+    body = {"name": "ledger", "size_bytes": 4096}
+    request = ("POST", "/v1/volumes", body, {"Idempotency-Key": "1"})
+    assert send_request(operator, "a", *request)[0] == 200
+    lab.inject_fault("kill", "a")
+    lab.wait_for_state("solo")
+    assert send_request(operator, "b", *request)[0] == 200
+
+    assert [(entry["token"], entry["request"]) for entry in list_audit_entries(lab)] == [
+        ("admin", "POST /v1/tokens name=operator read_only=false"),
+        ("operator", "POST /v1/volumes name=ledger size_bytes=4096"),
+    ]
+
+
+def test_logs_have_no_secrets_and_no_lines_from_a_client(lab):
+    lab.create()
+    operator = create_client(lab, "operator")
+    body = {"name": "x\nforged", "read_only": True, "secret_sha256": "c" * 64}
+    assert send_request(operator, "a", "POST", "/v1/tokens", body)[0] == 400
+    logs = read_logs(lab)
+    assert "name=x\\nforged" in logs
+    for secret in (read_token(lab), read_token(operator), "c" * 64, "PRIVATE KEY"):
+        assert secret not in logs
+
+
+def test_commands_that_the_previous_release_would_ignore_are_refused_beside_it(lab):
+    lab.create(firmware=PREVIOUS_IMAGE)
+    if lab.get_status()["format_level"] != 1:
+        pytest.skip("previous.img is a substitute, which supports these commands")
+    lab.run_command(
+        "upgrade", "start", PREVIOUS_IMAGE.with_name("current.img"), "--controller=a", "--wait"
+    )
+    for path in ("/v1/certificate/stage", "/v1/shutdown/start"):
+        assert "upgrade it first" in send_request(lab, "a", "POST", path)[1]["error"]["message"]
