@@ -16,8 +16,13 @@ class RetrySeniority {
   void remember_write(const IoRequest& request) {
     entries_.resize(entry_count);
     const uint64_t hash = hash_write(request);
-    entries_[hash % entry_count] = {hash, request.progress.first_arrival_time,
-                                    request.progress.arrival_time + retention};
+    Entry& entry = entries_[hash % entry_count];
+    // If the newer of two colliding requests won, they could take each other's turn without end.
+    if (request.progress.arrival_time < entry.expiry_time && entry.hash != hash &&
+        entry.first_arrival_time <= request.progress.first_arrival_time) {
+      return;
+    }
+    entry = {hash, request.progress.first_arrival_time, request.progress.arrival_time + retention};
     expiry_time_ = std::max(expiry_time_, request.progress.arrival_time + retention);
   }
 
