@@ -37,12 +37,24 @@ Task<> Association::run_attempt() {
   co_await access_property({.fctype = nvme::FabricsType::property_set,
                             .offset = nvme::Property::cc,
                             .value = nvme::cc_enable | nvme::cc_queue_entry_sizes});
-  while ((co_await access_property({.offset = nvme::Property::csts}) & nvme::csts_ready) == 0) {
-  }
+  // CAP.TO counts units of 500 ms. Linux also adds one.
+  co_await wait_until_ready(500ms * (static_cast<uint8_t>(capabilities >> 24) + 1));
   if (options_.keep_alive_timeout > Duration()) {
     send_keep_alive();
   }
   co_await use_controller();
+}
+
+Task<> Association::wait_until_ready(Duration timeout) {
+  const TimePoint deadline = reactor_.get_time() + timeout;
+  while ((co_await access_property({.offset = nvme::Property::csts}) & nvme::csts_ready) == 0) {
+    if (reactor_.get_time() >= deadline) {
+      fail(make_error(StatusCode::kDeadlineExceeded, "CSTS.RDY is still 0 after {} ms",
+                      timeout / 1ms));
+      co_await std::suspend_always();
+    }
+    co_await await_callback([&](auto resume) { on_next_tick_ = resume; });
+  }
 }
 
 Task<> Association::connect_queue(uint16_t entry_count) {
@@ -91,6 +103,7 @@ Task<uint64_t> Association::run_admin_command(nvme::Command command, MutableByte
 
 void Association::disconnect() {
   tick_timer_->cancel();
+  on_next_tick_ = nullptr;
   for (const auto& queue : queues_) {
     queue->close();
   }
@@ -121,6 +134,8 @@ void Association::tick() {
     fail(make_error(StatusCode::kDeadlineExceeded, "a command timed out"));
   } else if (reactor_.get_time() >= keep_alive_time_) {
     send_keep_alive();
+  } else if (on_next_tick_) {
+    std::exchange(on_next_tick_, nullptr)();
   }
 }
 

@@ -41,6 +41,7 @@ class Association {
 
  private:
   Task<> run_attempt();
+  Task<> wait_until_ready(Duration timeout);
   Task<uint64_t> access_property(nvme::PropertyCommand command) {
     return run_admin_command(std::bit_cast<nvme::Command>(command));
   }
@@ -56,6 +57,7 @@ class Association {
   uint32_t max_entry_count_ = 0;
   TimePoint keep_alive_time_ = TimePoint::max();
   std::optional<Duration> initialization_age_;
+  Callback<void()> on_next_tick_;
   Status last_error_;
   uint64_t protocol_error_count_ = 0;
 };

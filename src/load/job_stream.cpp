@@ -133,7 +133,7 @@ void JobStream::issue_request(OperationType type, const BlockRange& range, TimeP
     };
   }
   request.scheduled_time = scheduled_time;
-  request.issue_time = now;
+  request.issue_time = last_issue_time_ = now;
   request.is_measured = scheduled_time >= start_time_ + job_.ramp_time;
   issuer_.issue_request(request, type, range);
 }
@@ -144,6 +144,12 @@ void JobStream::finish_request(StreamRequest& request) {
   }
   requests_.release(request.index);
   issue_due_requests();
+}
+
+// A job without a runtime would never reach its end behind requests that do not complete.
+TimePoint JobStream::get_drain_start_time() const {
+  return end_time_ == TimePoint::max() && requests_.get_used_count() > 0 ? last_issue_time_
+                                                                         : end_time_;
 }
 
 void JobStream::stop_issuing() {

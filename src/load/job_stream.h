@@ -18,8 +18,8 @@ class JobStream {
   void stop_issuing();
 
   bool is_finished() const { return !is_issuing_ && requests_.get_used_count() == 0; }
-  // Returns when it stopped scheduling operations, or TimePoint::max().
-  TimePoint get_end_time() const { return end_time_; }
+  // Returns the time from which the drain timeout counts, or TimePoint::max().
+  TimePoint get_drain_start_time() const;
 
  private:
   struct StreamRequest : TrackedRequest {
@@ -50,6 +50,7 @@ class JobStream {
   IndexTable<StreamRequest> requests_;
 
   TimePoint start_time_;
+  TimePoint last_issue_time_;
   TimePoint end_time_ = TimePoint::max();
   ByDirection<TimePoint> arrival_times_;
   bool is_open_loop_ = false;

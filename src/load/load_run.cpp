@@ -126,7 +126,7 @@ class LoadRun {
     }
     const auto is_over = [this](const auto& stream) {
       return stream->is_finished() ||
-             loop_.get_time() - options_.drain_timeout > stream->get_end_time();
+             loop_.get_time() - options_.drain_timeout > stream->get_drain_start_time();
     };
     while (signal_count_ < 2 && !std::ranges::all_of(group, is_over)) {
       run_loop_briefly();

@@ -110,6 +110,21 @@ TEST_F(InitiatorTest, SpreadsHostsOverOptimizedPaths) {
   EXPECT_EQ(partner_.io_command_count, 1);
 }
 
+TEST_F(InitiatorTest, TimesOutAControllerThatNeverBecomesReady) {
+  owner_.is_ready = false;
+  connect_initiator();
+  EXPECT_EQ(get_message(get_owner_path().last_error), "CSTS.RDY is still 0 after 500 ms");
+}
+
+TEST_F(InitiatorTest, KeepsANamespaceAfterATransientIdentifyFailure) {
+  connect_initiator();
+  owner_.fails_next_namespace_identify = true;
+  ASSERT_TRUE(owner_.send_event(nvme::event_namespace_change));
+  wait_until([&] { return get_owner_path().reset_count == 1 && get_owner_path().is_live; });
+  run_request(OperationType::read);
+  EXPECT_EQ(owner_.io_command_count, 1);
+}
+
 TEST_F(InitiatorTest, RetriesPathStatusesWithoutLimit) {
   connect_initiator();
   script_owner({CommandStatus::internal_path_error}, 100);

@@ -51,6 +51,8 @@ class ScriptedPort {
   nvme::AnaState ana_state = nvme::AnaState::optimized;
   uint8_t namespace_identifier = 1;
   std::vector<Endpoint> discovered_portals;
+  bool is_ready = true;  // CSTS.RDY.
+  bool fails_next_namespace_identify = false;
   size_t io_command_count = 0;
   size_t log_read_count = 0;
 
@@ -135,6 +137,14 @@ class ScriptedPort {
       connection.event_cid = command.cid;
       return;
     }
+    if (opcode == nvme::AdminOpcode::identify &&
+        static_cast<nvme::IdentifyCns>(command.cdw10) == nvme::IdentifyCns::namespace_data &&
+        std::exchange(fails_next_namespace_identify, false)) {
+      nvme::Completion completion{.cid = command.cid};
+      completion.set_status(nvme::CommandStatus::internal_error, false);
+      connection.send_response(completion);
+      return;
+    }
     if (opcode == nvme::AdminOpcode::identify || opcode == nvme::AdminOpcode::get_log_page) {
       std::string data =
           opcode == nvme::AdminOpcode::identify ? build_identify(command) : build_log(command);
@@ -145,7 +155,7 @@ class ScriptedPort {
                              command.get_fabrics_type() == nvme::FabricsType::connect &&
                              std::bit_cast<nvme::ConnectCommand>(command).qid != 0;
     // This result is valid as the CNTLID, CAP.MQES, CSTS.RDY and the queue count.
-    connection.send_response({.result = 7, .cid = command.cid});
+    connection.send_response({.result = is_ready ? 7U : 4U, .cid = command.cid});
   }
 
   template <typename... Structs>

@@ -130,6 +130,12 @@ TEST_F(LoadTest, IoThatNeverCompletesIsAHostError) {
   EXPECT_EQ(check_history().get_count(ViolationKind::host_error), 1);
 }
 
+TEST_F(LoadTest, JobWithoutRuntimeEndsWhenItsQueueIsStuck) {
+  options_.drain_timeout = 10ms;
+  script_reply(0, {.is_withheld = true});
+  EXPECT_EQ(run_job("number_ios=5").host_error_count, 1);
+}
+
 TEST_F(LoadTest, UnreachableRateEndsAtTheRuntimeWithoutErrors) {
   const LoadTotals totals = run_job("rate_iops=90m\ntime_based\nruntime=200ms");
   EXPECT_EQ(totals.host_error_count, 0);
