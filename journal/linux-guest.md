@@ -30,7 +30,7 @@ first I/O queue, and `nvme connect-all` left those paths out. Each setup step no
 and then exited, which cost Linux 60 s on those paths in most of the cycles inspected. New connections
 now wait 500 ms after a stall. The guest then failed at ICResp and was connected again 4 s later.
 
-**Open: silent loss.** The kernel log shows the owner's second portal timing out about 1.3 s after the
+**Silent loss.** The kernel log shows the owner's second portal timing out about 1.3 s after the
 first. The `round-robin` I/O policy should overlap the two, but its runs were abandoned: at a load
 average of 20 on 2 cores, the guest timed out on healthy paths. In one 6.12 run at that load, writes made
 no progress for 180 s after the owner was paused. The array's logs and fio's output were not kept, so
@@ -47,3 +47,32 @@ the cause is unknown; the measurement now prints both when it fails.
 
 The prober did not fix 6.1, so it is not shipped. Connecting one portal per controller is untried. The 180 s stall did
 not recur in about 400 cycles.
+
+## Why 6.1 waited twice
+
+From the source of 6.1.197:
+
+- `blk_add_timer` arms a queue's timer 1,024 ms after the deadline. But when that timer finds a request outstanding,
+  `blk_mq_timeout_work` arms it for that request's exact deadline.
+- Error recovery first waits for an outstanding Keep Alive. If that command's own timeout started the recovery, it
+  completes only at its second timeout, 1 s later. A retry that has just moved to that path waits with it.
+
+So every path of the silent controller must leave `live` within 1 s, before its Keep Alive expires. The prober's short
+timeout was noticed too late for that.
+
+| Option | Outcome |
+|---|---|
+| Reset the sibling when one path leaves `live` | Rejected from the source: the first path itself takes up to 1.3 s |
+| Reset both paths at the survivor's ANA change | Rejected from the source: a reset sends Property Set to the silent controller, with a timeout of 60 s |
+| A watchdog that destroys the sockets | Not built: it needs `CONFIG_INET_DIAG_DESTROY`, and its own delays look like silence |
+| Keep one admin command outstanding, so that the kernel's timer stays exact | Chosen: `dyad-nvme-monitor` and the Long Poll command |
+
+Linux 6.1 on a 32-core VM that also ran simulator seeds, worst cycle of a hang and of a cut:
+
+| Monitor | Writers | Cycles of each | Hang, cut |
+|---|---|---|---|
+| No | 1 | 8 | 2.73, 2.76 s |
+| Yes | 1 | 16 | 1.26, 1.41 s |
+| Yes | 4 | 8 | 1.21, 1.22 s |
+
+The bound is now the outstanding Keep Alive: half a second until it is sent, and its timeout of 1 s.

@@ -22,7 +22,8 @@ AdminQueue::AdminQueue(WorkerContext& context, ConnectRequest& request,
       log_pages_(HostView(std::move(catalog), association_->host_id), notices_,
                  association_->is_discovery, context.options.firmware_version),
       prover_(association_->initial_proof),
-      keep_alive_timer_(context.reactor.create_timer([this] { check_keep_alive(); })) {
+      keep_alive_timer_(context.reactor.create_timer([this] { check_keep_alive(); })),
+      long_poll_timer_(context.reactor.create_timer([this] { complete_long_poll(); })) {
   keep_alive_timer_->start({});
 }
 
@@ -87,6 +88,8 @@ std::optional<Reply> AdminQueue::execute_admin_command(const Command& command,
     case AdminOpcode::set_features:
       keep_alive_timer_->start({});  // The command may shorten the timeout.
       return execute_set_features(command, *association_, notices_, context_.reactor.get_time());
+    case AdminOpcode::long_poll:
+      return start_long_poll(command);
     case AdminOpcode::abort:
       return Reply{.result = abort_not_performed};
   }
@@ -159,6 +162,23 @@ void AdminQueue::send_pending_event() {
     prover_.begin_round_trip();
     send_completion(*event_request_cid_, {.result = event.value_or(event_liveness_probe)});
     event_request_cid_.reset();
+  }
+}
+
+// Linux times a queue's commands out on time only while one is always outstanding (docs/hosts.md).
+std::optional<Reply> AdminQueue::start_long_poll(const Command& command) {
+  if (long_poll_cid_) {
+    return Reply{.status = CommandStatus::command_sequence_error};
+  }
+  long_poll_cid_ = command.cid;
+  long_poll_timer_->start(1ms * command.cdw10);
+  return std::nullopt;
+}
+
+void AdminQueue::complete_long_poll() {
+  const uint16_t cid = *std::exchange(long_poll_cid_, std::nullopt);
+  if (!association_->deadline.has_ended()) {
+    send_completion(cid, {});
   }
 }
 

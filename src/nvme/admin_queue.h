@@ -14,7 +14,7 @@ namespace dyad::nvme {
 constexpr uint32_t event_liveness_probe = 0x00FF05;
 
 // An association's admin queue: its properties, keep-alive timer and asynchronous events. Every
-// command but Asynchronous Event Request completes at once.
+// command but Asynchronous Event Request and Long Poll completes at once.
 class AdminQueue final : public Queue {
  public:
   AdminQueue(WorkerContext& context, ConnectRequest& request,
@@ -36,6 +36,8 @@ class AdminQueue final : public Queue {
   std::optional<Reply> accept_event_request(uint16_t cid);
   void send_pending_event();
   void check_keep_alive();
+  std::optional<Reply> start_long_poll(const Command& command);
+  void complete_long_poll();
 
   uint32_t configuration_ = 0;  // The property CC.
   Notices notices_;
@@ -43,6 +45,8 @@ class AdminQueue final : public Queue {
   LivenessProver prover_;
   std::optional<uint16_t> event_request_cid_;
   std::unique_ptr<Timer> keep_alive_timer_;
+  std::optional<uint16_t> long_poll_cid_;
+  std::unique_ptr<Timer> long_poll_timer_;
 };
 
 }  // namespace dyad::nvme

@@ -12,6 +12,6 @@ constexpr std::array io_opcodes{IoOpcode::write, IoOpcode::read, IoOpcode::flush
 constexpr std::array admin_opcodes{AdminOpcode::get_log_page, AdminOpcode::identify,
                                    AdminOpcode::abort,        AdminOpcode::set_features,
                                    AdminOpcode::get_features, AdminOpcode::async_event_request,
-                                   AdminOpcode::keep_alive};
+                                   AdminOpcode::keep_alive,   AdminOpcode::long_poll};
 
 }  // namespace dyad::nvme

@@ -46,6 +46,7 @@ enum class AdminOpcode : uint8_t {
   get_features = 0x0A,
   async_event_request = 0x0C,
   keep_alive = 0x18,
+  long_poll = 0xC0,  // Vendor specific: it completes after CDW10 milliseconds.
 };
 
 enum class IoOpcode : uint8_t {

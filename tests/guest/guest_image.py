@@ -15,7 +15,17 @@ HOST_SETTINGS_DIRECTORY = SOURCE_DIRECTORY.parents[1] / "host-settings"
 CACHE_DIRECTORY = BUILD_DIRECTORY / "guest"
 
 KERNEL_METAPACKAGES = {"6.1": "linux-image-cloud-amd64", "6.12": "linux-image-6.12-cloud-amd64"}
-PACKAGES = ["busybox-static", "dash", "e2fsprogs", "fio", "kmod", "nftables", "nvme-cli", "udev"]
+PACKAGES = [
+    "busybox-static",
+    "dash",
+    "e2fsprogs",
+    "fio",
+    "kmod",
+    "nftables",
+    "nvme-cli",
+    "python3",
+    "udev",
+]
 BOOT_MODULES = ["virtio_pci", "virtio_blk", "ext4"]
 # The initramfs copies overlay/ into the root file system.
 SOURCE_BY_INITRAMFS_PATH = {
@@ -23,6 +33,7 @@ SOURCE_BY_INITRAMFS_PATH = {
     "overlay/init": SOURCE_DIRECTORY / "root-init.sh",
     "overlay/etc/udev/rules.d/71-dyad-nvme.rules": HOST_SETTINGS_DIRECTORY / "71-dyad-nvme.rules",
     "overlay/lib/udev/dyad-nvme-timeout": HOST_SETTINGS_DIRECTORY / "dyad-nvme-timeout",
+    "overlay/usr/sbin/dyad-nvme-monitor": HOST_SETTINGS_DIRECTORY / "dyad-nvme-monitor",
 }
 
 

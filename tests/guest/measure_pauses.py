@@ -16,6 +16,7 @@ from guest.nvme_initiator import (
     connect_all,
     find_disk,
     list_live_paths,
+    start_path_monitor,
     wait_for_all_paths,
 )
 from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, Lab
@@ -75,6 +76,8 @@ def measure_pause_ms(guest: Guest, lab: Lab, event: str, queue_depth: int) -> fl
 def measure_events(guest: Guest, lab: Lab, arguments: argparse.Namespace) -> None:
     if arguments.linux_defaults:
         guest.run_command("rm /etc/udev/rules.d/71-dyad-nvme.rules; udevadm control --reload")
+    elif not arguments.no_monitor:
+        start_path_monitor(guest)
     connect_all(guest, lab, "" if arguments.linux_defaults else arguments.connect_options)
     io_timeout_ms = DEFAULT_IO_TIMEOUT_MS if arguments.linux_defaults else IO_TIMEOUT_MS
     guest.run_command(f"udevadm settle; {arguments.guest_command}")
@@ -102,6 +105,7 @@ def main() -> None:
     parser.add_argument("--cycles", type=int, default=5)
     parser.add_argument("--queue-depth", type=int, default=4)
     parser.add_argument("--linux-defaults", action="store_true", help="omit the host settings")
+    parser.add_argument("--no-monitor", action="store_true", help="omit dyad-nvme-monitor")
     parser.add_argument("--connect-options", default=CONNECT_OPTIONS)
     parser.add_argument(
         "--guest-command", default="", help="runs in the guest once it is connected"

@@ -39,6 +39,10 @@ def connect_all(guest: Guest, lab: Lab, options: str = CONNECT_OPTIONS) -> None:
     run_connect(guest, "connect-all", portals[0], options)
 
 
+def start_path_monitor(guest: Guest) -> None:
+    guest.run_command("setsid dyad-nvme-monitor >/dev/console 2>&1 &")
+
+
 def wait_for_all_paths(guest: Guest, lab: Lab, io_timeout_ms: int = IO_TIMEOUT_MS) -> None:
     """Waits until each volume has four live paths, of which the owner's are optimized."""
 

@@ -9,9 +9,10 @@ from guest.nvme_initiator import (
     connect_all,
     find_disk,
     list_live_paths,
+    start_path_monitor,
     wait_for_all_paths,
 )
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, wait_until
 
 KERNEL_ERROR_PATTERN = re.compile(
     r".*(?:error, dev nvme|I/O error|EXT4-fs error|failing I/O|async event result|WARNING:).*"
@@ -55,6 +56,22 @@ def test_ext4_has_no_error_through_crash_swap_and_upgrade(guest, lab):
     status = lab.get_status()
     assert status["takeover_count"] >= 2
     assert old_versions.isdisjoint(controller["firmware"] for controller in status["controllers"])
+
+
+def test_monitor_makes_the_kernel_leave_idle_silent_paths(guest, lab):
+    lab.create(volumes=1, host_nqn=HOST_NQN, link_faults=True)
+    # Without I/O or Keep Alive commands, only the monitor's command can time out.
+    connect_all(guest, lab, "--keep-alive-tmo=3600 --reconnect-delay=1")
+    wait_for_all_paths(guest, lab)
+    guest.run_command("udevadm settle")
+    start_path_monitor(guest)
+    expected_portals = sorted(lab.get_status()["controllers"][1]["nvme_portals"])
+
+    lab.inject_fault("cut", "hosts-a")
+    wait_until(
+        lambda: [path.portal for path in list_live_paths(guest)] == expected_portals,
+        "only the paths to controller b",
+    )
 
 
 def test_host_with_digests_follows_volume_changes(guest, lab):

@@ -54,6 +54,21 @@ TEST_F(NvmeAdmin, RefusesInvalidConnectsWithoutDoNotRetry) {
   EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
 }
 
+TEST_F(NvmeAdmin, HoldsOneLongPollForItsDelay) {
+  Command command = make_command(AdminOpcode::long_poll, 0, 320);
+  command.cid = 41;
+  host_.admin.send_command(command);
+  command.cid = 42;
+  EXPECT_EQ(host_.admin.execute_command(command).get_status(),
+            CommandStatus::command_sequence_error);
+  target_.advance_time(319ms);
+  EXPECT_TRUE(host_.admin.collect_responses().empty());
+  target_.advance_time(2ms);
+  const Response response = host_.admin.receive_response();
+  EXPECT_EQ(response.completion.cid, 41);
+  EXPECT_EQ(response.get_status(), CommandStatus::success);
+}
+
 TEST_F(NvmeAdmin, DiscoveryListsThePortalsOfBothControllers) {
   TestQueue discovery(target_.get_port(1), {.subsystem_nqn = discovery_nqn});
   ASSERT_EQ(discovery.connect_queue(0).get_status(), CommandStatus::success);
