@@ -27,15 +27,22 @@ failback, conflicting partial-page writes, and state that accumulates over many 
 In the second run the player's own `run 61ms` step took 1.4 s, so CPU starvation is the probable cause. That is
 unconfirmed until both seeds have run on an idle machine.
 
-## Open: a takeover waits for drives that reject writes
+## A takeover waited for drives that reject writes
 
 With the drives' file system full, controller a was restarted under write load. b fenced a's two volumes but did not
 recover them, because safety rule 7 first journals the records that may lack a second copy. a returned after 0.3 s, and
 the volumes were still offline 50 s later. Once space is freed they recover, with no host error and nothing lost.
 
-The returned partner could hold that second copy instead, which changes rule 7. The test first required both service
-during the fault and intact data after it. It is now two tests, and the one for service is an expected failure. It
-passes in some runs, presumably when no record is uncertain at the kill.
+| Option | Outcome |
+|---|---|
+| Resync the partner before the epoch is persisted | Rejected on paper: the partner cannot know which of its records are cut off |
+| Start the journal above the tail, and unlist the partner | Rejected on paper: until the cutover, one cache loss would strand data that the other has |
+| A restarted owner discards its unacknowledged tail | Rejected on paper: it trusts `complete_lsn`, which has no checksum, and does not cover `solo` |
+| The last two departures in ownership.md | Chosen |
+
+The cutover also required a journal that was not waiting to retry, so with failing drives it happened only by chance. It
+now requires only a drive connection. The directed test then found that the new owner refused a partner that had
+committed more than it had itself. The system test is no longer an expected failure, and requires `redundant`.
 
 ## Results on a 32-core VM
 

@@ -10,7 +10,7 @@ reservation table, and every change is a compare-and-swap on the table's generat
 plans the next transaction from the table, the shards' progress and the partner's health. After any
 failure the loop reads the table and plans again.
 
-This departs from the model-checked rules in five places. The argument for each follows; the evidence
+This departs from the model-checked rules in seven places. The argument for each follows; the evidence
 is the simulator (simulator-findings.md).
 
 | Departure | Why it is safe | Gain |
@@ -20,6 +20,8 @@ is the simulator (simulator-findings.md).
 | Reads are confirmed per session, not per volume | A record names the session that made it `mirrored`; no fence happens while a link of it is open | One probe per loop iteration |
 | The configuration has no owner | Each change is validated on the generation that it replaces | No forwarding of management calls, and no takeover of the system volume |
 | A journal-only record frees its cached predecessors | It is committed, and stays in the journal until a checkpoint passes it; `complete_lsn` stands still until it is loaded | A replay needs no more frames than the old owner had |
+| The partner of a `mirrored` volume journals nothing when it takes over | The record lists the owner's cache first, and the owner stored each record before it sent it. So both listed caches hold the whole log, and the journal starts above it | The usual takeover needs no drive write |
+| Any other takeover whose journal write fails persists its epoch with the tail uncommitted | From `mirrored` that tail was never acknowledged, as in an eviction. From `solo` it is already in the journal, whose start does not move. Nothing is served until it commits | A rejoined partner can be the second copy |
 
 **A fenced controller reboots.** The alternative was to demote each owned volume in place, with
 requests and drive commands in flight. Rebooting uses the path that every crash already tests, and it

@@ -37,6 +37,12 @@ void enter_mirrored(VolumeState& volume, const Observations& observations) {
   volume.record.session_id = observations.session->session_id;
 }
 
+// In `mirrored`, the owner's cache is listed first.
+void assign_to_partner(VolumeState& volume, const Observations& self) {
+  change_holder(volume, get_partner(self.slot), self.session->boot_id);
+  volume.record.cache_ids = {self.session->cache_id, self.cache_id};
+}
+
 class FailoverPlanner {
  public:
   FailoverPlanner(const ArrayState& state, const Observations& observations) : self_(observations) {
@@ -92,7 +98,7 @@ class FailoverPlanner {
         enter_mirrored(volume, self_);
         break;
       default:
-        change_holder(volume, get_partner(self_.slot), self_.session->boot_id);
+        assign_to_partner(volume, self_);
         begin_epoch(volume, progress.last_lsn);
     }
     return volume;
@@ -139,7 +145,7 @@ VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeCon
   if (is_mirrored) {
     enter_mirrored(volume, self);
   }
-  change_holder(volume, slot, slot == self.slot ? self.boot_id : self.session->boot_id);
+  slot == self.slot ? change_holder(volume, slot, self.boot_id) : assign_to_partner(volume, self);
   begin_epoch(volume, initial_lsn);
   return volume;
 }

@@ -21,6 +21,8 @@ class JournalWriter : private DriveCompletionHandler {
                 const DescriptorSector& first_sector, Callback<void()> on_progress);
 
   Lsn get_durable_lsn() const { return durable_lsn_; }
+  bool has_had_drive_error() const { return failed_lsn_ != 0; }
+  bool is_connected() const { return port_.can_submit(1); }
   // Returns whether a record appended now would be submitted without delay.
   bool is_ready() const {
     return !retry_time_ && port_.can_start_request() &&

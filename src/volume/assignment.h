@@ -25,6 +25,8 @@ struct VolumeAssignment {
   bool should_hand_over = false;
 
   bool is_established() const { return record.get_established_epoch() == target.epoch; }
+  // Returns the end of the log at the start of the established epoch.
+  Lsn get_inherited_lsn() const { return record.epoch_starts.back().first_lsn - 1; }
   // A volume that is still `mirrored` from an earlier session must be evicted first.
   bool can_attach() const {
     return is_established() && (record.mode == VolumeMode::solo || record.session_id == session_id);
@@ -34,7 +36,7 @@ struct VolumeAssignment {
 // Once reported, a milestone holds until the next assignment.
 enum class Milestone : uint8_t {
   none,
-  recovered,        // Every record up to last_lsn has a second copy.
+  recovered,        // The log ends at last_lsn, and has a second copy up to commit_lsn.
   recovery_failed,  // This controller cannot rebuild the log.
   in_sync,          // Both caches hold every live committed record, and commits wait for both.
   drained,          // Every record is committed, and no request will start.

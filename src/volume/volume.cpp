@@ -160,7 +160,7 @@ Milestone Volume::get_milestone() const {
 VolumeProgress Volume::get_progress() const {
   return {.volume_id = log_.get_volume_id(),
           .milestone = get_milestone(),
-          .commit_lsn = log_.get_commit_lsn(),
+          .commit_lsn = takeover_ != nullptr ? takeover_->get_commit_lsn() : log_.get_commit_lsn(),
           .last_lsn = log_.get_last_lsn(),
           .is_cache_damaged = log_.is_damaged()};
 }

@@ -33,8 +33,9 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
           sender_->send_position();
         }
       }) {
-  // The recovery record of this epoch has made the whole log durable.
-  log_.commit_through(assignment.record.epoch_starts.back().first_lsn - 1);
+  // Without a takeover's journal, both caches hold the records of earlier epochs.
+  log_.commit_through(journal_ != nullptr ? journal_->get_durable_lsn()
+                                          : assignment.get_inherited_lsn());
   update_mode();
 }
 
@@ -63,7 +64,7 @@ void VolumeOwner::update_mode() {
 
 Status VolumeOwner::attach_partner(Lsn partner_lsn) {
   const VolumeMode mode = assignment_.record.mode;
-  if (sender_ || partner_lsn > log_.get_commit_lsn() ||
+  if (sender_ || partner_lsn > std::max(log_.get_commit_lsn(), assignment_.get_inherited_lsn()) ||
       (mode == VolumeMode::mirrored && partner_lsn != log_.get_last_lsn())) {
     return make_input_error("volume {}: unexpected attach at lsn={}, with commit_lsn={}",
                             log_.get_volume_id(), partner_lsn, log_.get_commit_lsn());
@@ -75,7 +76,10 @@ Status VolumeOwner::attach_partner(Lsn partner_lsn) {
 }
 
 bool VolumeOwner::is_accepting_requests() const {
-  return !assignment_.should_hand_over && (!is_partner_required() || is_partner_attached());
+  // An inherited record that still lacks a second copy may have been acknowledged.
+  return !assignment_.should_hand_over &&
+         log_.get_commit_lsn() >= assignment_.get_inherited_lsn() &&
+         (!is_partner_required() || is_partner_attached());
 }
 
 Admission VolumeOwner::admit_write(bool may_use_cache) {
@@ -254,7 +258,7 @@ Milestone VolumeOwner::get_milestone() const {
   if (journal_ != nullptr) {
     // A live drive connection shows that no write-through of a lost one can still land.
     const bool is_in_sync = sender_ && sender_->is_in_sync() &&
-                            write_through_.get_requests().empty() && journal_->is_ready();
+                            write_through_.get_requests().empty() && journal_->is_connected();
     return is_in_sync ? Milestone::in_sync : Milestone::none;
   }
   const bool is_drained = assignment_.should_hand_over &&

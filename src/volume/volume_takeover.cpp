@@ -14,11 +14,22 @@ bool VolumeTakeover::poll() {
   if (milestone_ == Milestone::none && journal_ == nullptr) {
     assignment_.record.mode == VolumeMode::solo ? replay_journal() : start_journal({});
   }
-  if (journal_ != nullptr && !journal_->poll(~Lsn{0}) &&
-      journal_->get_durable_lsn() == log_.get_last_lsn()) {
-    milestone_ = Milestone::recovered;
+  if (milestone_ == Milestone::none && journal_ != nullptr) {
+    journal_->poll(~Lsn{0});
+    if (journal_->get_durable_lsn() == log_.get_last_lsn()) {
+      milestone_ = Milestone::recovered;
+    } else if (journal_->has_had_drive_error()) {
+      log_warning("volume {}: the takeover leaves records uncommitted", log_.get_volume_id());
+      milestone_ = Milestone::recovered;
+    }
   }
   return milestone_ == Milestone::none;
+}
+
+bool VolumeTakeover::was_partner() const {
+  const RecoveryRecord& record = assignment_.record;
+  return record.mode == VolumeMode::mirrored &&
+         record.cache_ids[0] != shard_.cache.file.get_identity().cache_id;
 }
 
 void VolumeTakeover::replay_journal() {
@@ -58,14 +69,22 @@ bool VolumeTakeover::make_frame_available() {
 }
 
 void VolumeTakeover::start_journal(const DescriptorSector& first_sector) {
-  const bool has_whole_log = assignment_.record.mode == VolumeMode::solo || log_.is_complete();
-  if (has_whole_log && log_.has_contiguous_tail()) {
-    journal_ = std::make_unique<JournalWriter>(log_, shard_.foreground_drives, assignment_.target,
-                                               first_sector, on_progress_);
-  } else {
+  const bool is_mirrored = assignment_.record.mode == VolumeMode::mirrored;
+  if ((is_mirrored && !log_.is_complete()) || !log_.has_contiguous_tail()) {
     fail_recovery(make_error(StatusCode::kDataLoss, "the cache lacks records up to last_lsn={}",
                              log_.get_last_lsn()));
+    return;
   }
+  if (was_partner()) {
+    milestone_ = Milestone::recovered;
+    return;
+  }
+  if (is_mirrored) {
+    // The receiver of a handover may have ended before it learned that these are committed.
+    log_.commit_through(std::min(assignment_.get_inherited_lsn(), log_.get_last_lsn()));
+  }
+  journal_ = std::make_unique<JournalWriter>(log_, shard_.foreground_drives, assignment_.target,
+                                             first_sector, on_progress_);
 }
 
 void VolumeTakeover::fail_recovery(const Status& cause) {

@@ -10,7 +10,10 @@ namespace dyad {
 // the end of the volume's log, and journals the records that are not known to have a second copy.
 //
 // From `mirrored` the cache already holds the whole log, so the time does not depend on dirty
-// bytes.
+// bytes. The old owner stored each record before it sent it, so its partner journals nothing.
+//
+// If a drive rejects the journal, the epoch begins with those records uncommitted. The owner then
+// serves once the journal or a rejoined partner has them.
 class VolumeTakeover {
  public:
   VolumeTakeover(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
@@ -21,10 +24,14 @@ class VolumeTakeover {
   bool poll();
   Milestone get_milestone() const { return milestone_; }
 
-  // After `recovered`, returns the writer that continues the journal.
+  // Returns the LSN up to which the new recovery record may count the log as committed.
+  Lsn get_commit_lsn() const { return was_partner() ? log_.get_last_lsn() : log_.get_commit_lsn(); }
+
+  // After `recovered`, returns the writer that continues the journal, or null if none was needed.
   std::unique_ptr<JournalWriter> release_journal() { return std::move(journal_); }
 
  private:
+  bool was_partner() const;
   void replay_journal();
   bool make_frame_available();
   void start_journal(const DescriptorSector& first_sector);

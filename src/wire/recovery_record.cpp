@@ -14,7 +14,7 @@ constexpr uint32_t record_version = 1;
 struct StoredHeader {
   uint32_t version;
   VolumeMode mode;
-  std::array<CacheId, 2> cache_ids;
+  std::array<CacheId, 2> cache_ids;  // In `mirrored`, the owner's is first.
   SessionId session_id;
   Lsn journal_start_lsn;
 };

@@ -129,20 +129,14 @@ def test_writes_survive_a_full_drive_file_system(lab, file_system, restarted_nod
 
 def test_service_resumes_when_the_owner_returns_to_a_full_drive_file_system(lab, file_system):
     lab.create(**ARRAY_OPTIONS, drive_dir=file_system)
-    service_timeout = None
     with lab.run_load("load", f"rw=randrw {MIXED_SIZES}", *HOST_FLAGS) as history:
         with fill_file_system(file_system):
             wait_for_log_message(lab, "a drive failed its destage")
             restart_node(lab, "restart", "a")
-            try:
-                lab.wait_for_status(lambda status: status["state"] != "offline", "service", 10)
-            except AssertionError as error:
-                service_timeout = error
+            lab.wait_for_status(lambda status: status["state"] == "redundant", "redundancy", 10)
         lab.wait_until_balanced()
         lab.wait_for_writes(500)
     verify_drives(lab, history)
-    if service_timeout:
-        pytest.xfail(f"{service_timeout}; see journal/fault-campaign.md")
 
 
 @pytest.mark.parametrize("fault", ["", "replace a", "restart both"])
