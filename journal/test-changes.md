@@ -78,5 +78,24 @@ A second review covered `test_storage_faults.py`. Its expected failure (fault-ca
 error or a lost write; it now covers only the wait for service, after the data checks. The match on the NVMe status
 depended on its position in the checker's text, and was replaced with a stricter one.
 
-Not reviewed: `AcceptsAgainAfterDescriptorExhaustion` is skipped under UBSan, whose vptr check opens a pipe and reports
-a valid object as invalid when that fails. The release build still runs it.
+A third review accepted cfa42f1, which skips `AcceptsAgainAfterDescriptorExhaustion` under UBSan. The sanitizer runtime's
+`IsAccessibleMemoryRange` opens a pipe and returns false if that fails, so the vptr check cannot work at a descriptor limit
+of 0. A higher limit would let `accept` succeed too. The release build runs the test with every assertion. The cost is
+that ASan, which shares the build, does not see the listener's retry.
+
+## The backlog of a total outage
+
+In seed 41237 no controller could serve for seconds, while the workload kept issuing. The array resumed about 100 ms after
+the last fault with over 340 requests outstanding, 3.2 MB of them writes, a 64 KiB cache and drives capped at 2 MiB/s. Writing
+that once takes 1.5 s, and through the journal twice that. The backlog has no bound, so no array could pass every such seed.
+
+The first replacement added the time to write that backlog to the limit. It was dropped when two more seeds showed the
+same fault with other bottlenecks: 424 requests behind a 64 KiB cache, and 268 behind a TCP window of 6 KiB.
+
+Now the limits are unchanged, and the workload stops issuing at 128 outstanding requests, but only while no service is
+expected. A backlog that builds while the array should serve is as unbounded as before.
+
+## Thread leaks under TSan
+
+The first run of `make test-tsan` found no data race, and one "thread leak" in each controller: the finished thread that
+populates the cache file is not joined, because a controller deliberately ends with `_exit`. That report is now off.

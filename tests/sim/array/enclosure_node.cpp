@@ -32,7 +32,8 @@ class EnclosureNode::Storage final : public enclosure::Drives,
 
   Status write(const DriveRange& range, Bytes data) override {
     const Extent& failing = node_.faults_.failing_extent;
-    if (range.offset_bytes - failing.offset_bytes < failing.length_bytes) {
+    if (range.offset_bytes - failing.offset_bytes < failing.length_bytes &&
+        range.drive_index != node_.faults_.exempt_drive_index) {
       return absl::DataLossError("the extent has failed");
     }
     Status status = draw_status("write");

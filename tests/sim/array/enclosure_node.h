@@ -14,7 +14,8 @@ struct StorageFaults {
   // because a media error is the correct answer to an unreadable sector.
   uint32_t failure_percent = 0;
   Duration extra_sync_delay{};
-  Extent failing_extent;  // Every write to it fails.
+  Extent failing_extent;                       // Every write to it fails,
+  std::optional<uint32_t> exempt_drive_index;  // except on this drive.
 
   bool operator==(const StorageFaults&) const = default;
 };

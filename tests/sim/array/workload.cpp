@@ -1,6 +1,23 @@
 #include "sim/array/workload.h"
 
 namespace dyad::sim {
+namespace {
+
+// One full queue of dyad-host. No array could absorb an unbounded backlog within the pause limit.
+constexpr size_t max_outage_request_count = 128;
+
+bool is_outage_backlog_full(SimulatedArray& array) {
+  if (array.is_service_expected()) {
+    return false;
+  }
+  size_t request_count = 0;
+  for (const HostNode& host : array.get_hosts()) {
+    host.visit_outstanding_io([&](const HostIo&, Duration /*issue_time*/) { ++request_count; });
+  }
+  return request_count >= max_outage_request_count;
+}
+
+}  // namespace
 
 Workload::Workload(SimulatedArray& array, const WorkloadOptions& options)
     : array_(array),
@@ -103,6 +120,9 @@ HostIo Workload::draw_io(VolumeId volume_id, uint64_t size_bytes) {
 }
 
 void Workload::submit_random_io(HostNode::OnComplete on_complete) {
+  if (is_outage_backlog_full(array_)) {
+    return;
+  }
   HostNode& host = random_.choose_element(array_.get_hosts());
   const VolumeId volume_id =
       random_.draw_percent(30) ? volumes_.begin()->first : random_.choose_element(volumes_).first;

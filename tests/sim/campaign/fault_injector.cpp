@@ -283,13 +283,16 @@ void FaultInjector::restart_enclosure() {
 
 void FaultInjector::degrade_storage() {
   StorageFaults& faults = array_.get_enclosure().get_storage_faults();
-  if (random_.draw_percent(50)) {
+  if (random_.draw_percent(30)) {
+    faults.failing_extent = {.length_bytes = simulated_drive_bytes};
+  } else if (random_.draw_percent(50)) {
     faults.failure_percent = random_.choose_value({5U, 30U, 100U});
   } else {
     faults.extra_sync_delay = random_.draw_duration(5ms, 500ms);
   }
-  simulation_.record_fault("degrade storage: failure_percent={} extra_sync_delay={} ms",
-                           faults.failure_percent, faults.extra_sync_delay / 1ms);
+  simulation_.record_fault(
+      "degrade storage: failing_bytes={} failure_percent={} extra_sync_delay={} ms",
+      faults.failing_extent.length_bytes, faults.failure_percent, faults.extra_sync_delay / 1ms);
   schedule_repair([this, &faults] {
     simulation_.trace_event("restore storage");
     faults = {};

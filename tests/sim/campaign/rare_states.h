@@ -16,6 +16,7 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"takeover from the journal", "solo recovering checkpoint_lsn"},
     {"interrupted takeover, mirrored", "mirrored recovering again"},
     {"interrupted takeover, solo", "solo recovering again"},
+    {"takeover with a failed journal", "leaves records uncommitted"},
     {"full cache", "waits for cache space"},
     {"full journal", "waits for journal space"},
     {"suspected ghost write", "waits for a liveness proof"},

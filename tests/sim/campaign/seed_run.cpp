@@ -79,6 +79,17 @@ WorkloadOptions draw_workload_options(Random& random) {
           .max_think_time = random.draw_duration(20us, 5ms)};
 }
 
+void trace_options(SimulatedArray& array) {
+  const ArrayOptions& options = array.get_options();
+  array.get_simulation().trace_detail(
+      "cache_bytes={} shard_count={} transfer_limit_bytes={} write_bytes_per_second={} "
+      "max_storage_delay={} us max_network_delay={} us delay_spike_permille={} window_bytes={}",
+      options.cache_bytes, options.shard_count, options.transfer_limit_bytes,
+      options.enclosure.write_bytes_per_second, options.enclosure.max_storage_delay / 1us,
+      options.network.max_delay / 1us, options.network.delay_spike_permille,
+      options.network.window_bytes);
+}
+
 class SeedRun {
  public:
   explicit SeedRun(SimulatedArray& array)
@@ -176,6 +187,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   options.trace_level = trace_level;
   SimulatedArray array(std::move(options));
   const Simulation& simulation = array.get_simulation();
+  trace_options(array);
 
   SeedResult result{.verdict = SeedRun(array).run_episodes(),
                     .digest = simulation.get_digest(),

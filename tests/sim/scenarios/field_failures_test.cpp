@@ -58,9 +58,15 @@ TEST(FieldFailureSweep, PartnerTakesOverFromAStalledPlannedRestart) {
   }
 }
 
-TEST(FieldFailureGhostWrite, WriteDelayedOnAnOldPathIsRejected) {
+// The parameter is the volume's owner when the delayed write arrives.
+class FieldFailureGhostWrite : public testing::TestWithParam<Slot> {};
+INSTANTIATE_TEST_SUITE_P(Owner, FieldFailureGhostWrite, testing::ValuesIn(all_slots));
+
+TEST_P(FieldFailureGhostWrite, WriteDelayedOnAnOldPathIsRejected) {
   // The keep-alive timer, which would also reject the write, does not expire during the test.
   SimulatedArray array({.hosts = {{.keep_alive_timeout = 30s}}});
+  Workload idle_workload(array);
+  Administrator administrator(array, idle_workload);
   ASSERT_OK(array.write_block({}));
   const auto connections = array.get_network().get_open_connections();
   const auto admin_connection = *std::ranges::find_if(connections, [](const auto& connection) {
@@ -69,6 +75,11 @@ TEST(FieldFailureGhostWrite, WriteDelayedOnAnOldPathIsRejected) {
   array.cut_link(Link::hosts_a);
   ASSERT_OK(array.run_io({.type = OperationType::write, .path_index = first_path_of_a}));
   ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.write_block({}));
+  if (GetParam() != array.get_owner(1)) {
+    administrator.move_volume(1, GetParam());
+    ASSERT_OK(array.wait_for_message("handed_over="));
+    ASSERT_OK(array.run_for(10ms));
+  }
 
   array.heal();
   // The admin queue's FIN would end the association before the write arrives.

@@ -1,6 +1,7 @@
 // Sequences that random faults reach too rarely. Each is the only defense of a safety rule's clause
 // (journal/mutations.md).
 #include "sim/scenarios/scenario.h"
+#include "wire/volume_layout.h"
 
 namespace dyad::sim {
 namespace {
@@ -24,6 +25,36 @@ Status write_all_blocks(Scenario& scenario) {
     RETURN_IF_ERROR(scenario.array.write_block({.block_index = block_index}).status());
   }
   return {};
+}
+
+// Submits a write of each of the first `count` blocks from the first host.
+void submit_writes(SimulatedArray& array, uint64_t count) {
+  for (uint64_t block_index = 0; block_index < count; ++block_index) {
+    array.get_hosts().front().submit_io(
+        {.type = OperationType::write, .offset_bytes = block_index * page_bytes},
+        [](history::WriteId) {});
+  }
+}
+
+// The first host's retries would hide the state that its interrupted writes left.
+void block_retries(Scenario& scenario) {
+  for (ControllerNode* controller : {&scenario.a, &scenario.b}) {
+    scenario.array.get_network().cut_link(scenario.array.get_hosts().front().get_machine(),
+                                          controller->get_machine());
+  }
+}
+
+// Returns the contents of each block, as the second host reads them.
+StatusOr<std::vector<history::WriteId>> read_all_blocks(SimulatedArray& array) {
+  std::vector<history::WriteId> contents(block_count);
+  for (uint64_t index = 0; index < block_count; ++index) {
+    ASSIGN_OR_RETURN(contents[index], array.run_io({.offset_bytes = index * page_bytes}, 1));
+  }
+  return contents;
+}
+
+void reject_drive_writes(SimulatedArray& array) {
+  array.get_enclosure().get_storage_faults().failing_extent = {0, simulated_drive_bytes};
 }
 
 class SafetyRule : public testing::TestWithParam<uint64_t> {};
@@ -98,6 +129,96 @@ TEST_P(SafetyRule, JournalRecordsBeyondATornOneStayCutOff) {
     ASSERT_OK(written);
     expected = *written;
   }
+}
+
+TEST_P(SafetyRule, TornJournalTailIsNotServed) {
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  scenario.b.kill();
+  ASSERT_OK(write_all_blocks(scenario));
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 100ms;
+  submit_writes(array, 4);
+  ASSERT_OK(array.run_for(20ms));
+  scenario.a.kill();
+  array.get_enclosure().cut_power();
+  array.get_enclosure().get_storage_faults() = {};
+  array.get_enclosure().start();
+  block_retries(scenario);
+  scenario.b.start();
+  EXPECT_OK(read_all_blocks(array));
+}
+
+TEST_P(SafetyRule, HandoverDuringAnUnmirroredWriteLeavesEqualCaches) {
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(write_all_blocks(scenario));
+  // One of these is the link of the volume's shard.
+  auto links = array.get_network().get_open_connections();
+  std::erase_if(links, [](const auto& link) { return link->get_port() != mirror_port; });
+  links[GetParam() % links.size()]->set_cut(Connection::client, true);
+  submit_writes(array, 1);
+  ASSERT_OK(array.run_for(5ms));
+  scenario.administrator.move_volume(1, Slot::b);
+  block_retries(scenario);
+  ASSERT_OK(array.run_for(50ms));
+  links[GetParam() % links.size()]->set_cut(Connection::client, false);
+  ASSERT_OK(array.run_for(500ms));
+  ASSERT_OK(
+      array.poll_until([&] { return array.is_redundant() && array.get_owner(1) == Slot::b; }, 5s));
+
+  ASSERT_OK_AND_ASSIGN(const auto expected_contents, read_all_blocks(array));
+  scenario.b.kill();
+  ASSERT_OK_AND_ASSIGN(const auto contents, read_all_blocks(array));
+  EXPECT_EQ(contents, expected_contents);
+}
+
+TEST_P(SafetyRule, WriteThroughDoesNotOvertakeAnUncommittedRecord) {
+  SimulatedArray array({.seed = GetParam(), .volumes = {{}}});
+  array.get_controller(Slot::b).kill();
+  ASSERT_OK(array.wait_for_message("evicted="));
+  // The failed write-through becomes a record, which the journal rejects too.
+  reject_drive_writes(array);
+  HostNode& host = array.get_hosts().front();
+  host.submit_io({.type = OperationType::write},
+                 [&](history::WriteId) { submit_writes(array, 1); });
+  ASSERT_OK(array.wait_for_message("cannot journal"));
+
+  const VolumeLayout layout{array.get_options().journal_record_capacity,
+                            array.get_reservation(1).extents};
+  array.get_enclosure().get_storage_faults().exempt_drive_index =
+      layout.map_prefix(layout.get_home_address(0), page_bytes).drive_index;
+  ASSERT_OK(array.run_for(500ms));
+  array.get_enclosure().get_storage_faults() = {};
+  ASSERT_OK(array.run_for(500ms));
+  ASSERT_OK(array.wait_until([&] { return host.is_idle(); }));
+  ASSERT_OK(array.read_block({}));
+  EXPECT_OK(array.check_history());
+}
+
+TEST_P(SafetyRule, BothControllersServeAfterATakeoverThatCannotJournal) {
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  const bool starts_solo = GetParam() % 2 == 0;
+  const Slot first_slot = all_slots[GetParam() / 2 % 2];
+  if (starts_solo) {
+    scenario.b.kill();
+  }
+  ASSERT_OK(write_all_blocks(scenario));
+  reject_drive_writes(array);
+  scenario.b.kill(1s);
+  submit_writes(array, 4);
+  ASSERT_OK(array.run_for(2ms));
+  scenario.a.kill();
+  ASSERT_OK(array.run_for(1s));
+
+  array.get_controller(first_slot).start();
+  ASSERT_OK(array.wait_for_message("cannot journal"));
+  array.get_controller(get_partner(first_slot)).start();
+  ASSERT_OK(array.write_block({}));
+  ASSERT_OK(scenario.workload.stop_and_verify());
+  array.get_enclosure().get_storage_faults() = {};
+  array.get_controller(all_slots[GetParam() / 4 % 2]).kill();
+  EXPECT_OK(scenario.verify_and_heal());
 }
 
 }  // namespace
