@@ -104,6 +104,7 @@ void Association::fail(const Status& cause) {
   for (const auto& queue : std::span(queues_).subspan(1)) {
     queue->cancel_commands();
   }
+  retry_unsent_requests();
   reconnect_timer_->start(options_.reconnect_delay);
 }
 

@@ -24,6 +24,8 @@ class Association {
   virtual Task<> use_controller() = 0;
   // Runs after the connections have closed, and before their I/O commands are cancelled.
   virtual void handle_failure() {}
+  // Runs after they are cancelled, so that requests are retried oldest first.
+  virtual void retry_unsent_requests() {}
 
   // Adds an I/O queue. Queue 0 is the admin queue.
   Task<> connect_queue(uint16_t entry_count);

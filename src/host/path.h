@@ -54,6 +54,7 @@ class Path : public Association {
   void request_async_event();
   void wake_event_loop();
   void handle_failure() override;
+  void retry_unsent_requests() override;
 
   size_t get_queue_id(const Request& request) const {
     return 1 + request.queue_index % backlogs_.size();

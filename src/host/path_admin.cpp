@@ -206,6 +206,9 @@ void Path::handle_failure() {
   if (was_live && absl::IsDeadlineExceeded(get_last_error())) {
     on_timeout_();
   }
+}
+
+void Path::retry_unsent_requests() {
   for (RequestQueue& backlog : backlogs_) {
     while (Request* request = backlog.pop()) {
       on_retry_(*request);
