@@ -22,7 +22,8 @@ One failed double kill, in seconds from the kill:
 I/O resumes in time, but the partner returns before the backlog has drained. Five sixths of the cache resync in under a
 second; the rest takes 4 s, while dirty bytes stay constant. Unconfirmed hypothesis: the remainder is the shard with the
 busiest volume, whose writes wait for destage while it also journals and resyncs. It has not been profiled. The worst
-upgrade (822 ms) and failback (667 ms) have not been examined either.
+upgrade (822 ms) and failback (667 ms) have not been examined either. [longest-wait.md](longest-wait.md) has the cause that was
+found later.
 
 ## An unexplained stall on 2 cores
 

@@ -19,7 +19,8 @@ now gets 800 ms. Heartbeats, on a thread with a higher priority, still get 200 m
 | 6 | epoll | yes | yes | 0.28 ms | 0.78 ms |
 | 2 | epoll | yes | no | 1.62 ms | 4.13 ms |
 
-`--dedicated-cpus` does both. It costs the polling CPUs, and two labs would choose the same ones, so it is an option.
+`--dedicated-cpus` does both. It costs the polling CPUs, and two labs would choose the same ones, so it was an option.
+It later became the default, with CPUs claimed at run time ([longest-wait.md](longest-wait.md)).
 
 **The second collapse.** With 4 cores per controller, some upgrades fell to 5,000 op/s for seconds, with waits of 16 s
 and about 170 path resets per host. The enclosure spent 30 to 60% of a core on the first touch of journal pages. The
