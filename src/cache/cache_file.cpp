@@ -38,7 +38,8 @@ uint64_t get_pages_offset(uint64_t frame_count) {
   return round_up(descriptors_offset + frame_count * sizeof(RecordDescriptor), page_bytes);
 }
 
-uint32_t compute_checksum(const StoredVolumeEntry& stored) {
+// It takes a copy, so that the caller can assemble its entry in a register.
+uint32_t compute_checksum(StoredVolumeEntry stored) {
   return compute_crc32c(
       view_struct(stored).first(offsetof(StoredVolumeEntry, volume_id_xor_checksum)));
 }
