@@ -17,7 +17,7 @@ bool FrameAllocator::ensure_available(size_t frame_count) {
 
 CachedRecord& FrameAllocator::allocate() {
   CHECK(get_available_count() > 0);
-  return pop_frame();
+  return pop_frame(free_frames_);
 }
 
 void FrameAllocator::release(CachedRecord& record) {
@@ -27,7 +27,7 @@ void FrameAllocator::release(CachedRecord& record) {
   }
   CachedRecord* batch = nullptr;
   for (size_t index = 0; index < budget_.get_batch_size(); ++index) {
-    CachedRecord& frame = pop_frame();
+    CachedRecord& frame = pop_frame(skip_prefetched_frames());
     frame.next = std::exchange(batch, &frame);
   }
   pool_.push_batch(*batch, budget_.get_batch_size());
@@ -51,13 +51,17 @@ void FrameAllocator::set_exhausted(bool is_exhausted) {
 }
 
 void FrameAllocator::push_frame(CachedRecord& record) {
-  record.next = std::exchange(free_frames_, &record);
+  record.next = std::exchange(skip_prefetched_frames(), &record);
   ++free_count_;
 }
 
-CachedRecord& FrameAllocator::pop_frame() {
+CachedRecord& FrameAllocator::pop_frame(CachedRecord*& link) {
   --free_count_;
-  return *std::exchange(free_frames_, free_frames_->next);
+  return *std::exchange(link, link->next);
+}
+
+CachedRecord*& FrameAllocator::skip_prefetched_frames() {
+  return free_count_ > 2 ? free_frames_->next->next : free_frames_;
 }
 
 }  // namespace dyad

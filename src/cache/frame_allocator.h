@@ -39,6 +39,8 @@ class FrameAllocator {
   bool ensure_available(size_t frame_count);
   CachedRecord& allocate();
   void release(CachedRecord& record);
+  // Returns the free list. Releases leave its first two frames in place, so they can be prefetched.
+  const CachedRecord* get_next_frame() const { return free_frames_; }
 
   size_t get_mirror_reserve() const { return mirror_reserve_; }
   bool is_mirror_reserve_full() const {
@@ -56,7 +58,8 @@ class FrameAllocator {
  private:
   size_t get_available_count() const { return free_count_ - mirror_reserve_; }
   void push_frame(CachedRecord& record);
-  CachedRecord& pop_frame();
+  CachedRecord& pop_frame(CachedRecord*& link);
+  CachedRecord*& skip_prefetched_frames();
 
   FramePool& pool_;
   const FrameBudget budget_;

@@ -24,6 +24,14 @@ class LogCursor {
   void advance() { move_to(get_next(), preceding_count_ + 1); }
   void retreat() { move_to(previous_->previous, preceding_count_ - 1); }
 
+  // For a walk that reads each record's data. Call one of them after each step.
+  void prefetch_next() const {
+    log_.cache_.prefetcher.prefetch_list(get_next(), &CachedRecord::next);
+  }
+  void prefetch_previous() const {
+    log_.cache_.prefetcher.prefetch_list(previous_, &CachedRecord::previous);
+  }
+
   void seek(Lsn lsn) {
     if (log_.records_.empty() || log_.records_.front()->descriptor.lsn > lsn) {
       move_to(nullptr, 0);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/large_array.h"
+#include "base/prefetch.h"
 #include "cache/cached_record.h"
 
 namespace dyad {
@@ -13,7 +14,7 @@ namespace dyad {
 class PageIndex {
  public:
   explicit PageIndex(size_t expected_record_count)
-      : bucket_bits_(std::bit_width(expected_record_count)),
+      : bucket_bits_(std::bit_width(std::max(expected_record_count, line_bucket_count))),
         buckets_(allocate_large_array<CachedRecord*>(size_t{1} << bucket_bits_)) {
     std::fill_n(buckets_.get(), size_t{1} << bucket_bits_, nullptr);
   }
@@ -21,6 +22,7 @@ class PageIndex {
   void insert(CachedRecord& record) {
     CachedRecord*& bucket = get_bucket(record.descriptor.volume_id, record.descriptor.page_index);
     record.next_in_bucket = std::exchange(bucket, &record);
+    prefetch_line(record.next_in_bucket);  // The commit will look for superseded records.
   }
 
   void erase(CachedRecord& record) {
@@ -43,13 +45,21 @@ class PageIndex {
   }
 
   void prefetch(VolumeId volume_id, uint64_t page_index) const {
-    __builtin_prefetch(static_cast<const void*>(&get_bucket(volume_id, page_index)));
+    prefetch_line(static_cast<const void*>(&get_bucket(volume_id, page_index)));
+  }
+  void prefetch_first_record(VolumeId volume_id, uint64_t page_index) const {
+    prefetch_line(get_bucket(volume_id, page_index));
   }
 
  private:
+  // Consecutive pages share a cache line of buckets.
+  static constexpr size_t line_bucket_count = 8;
+
   CachedRecord*& get_bucket(VolumeId volume_id, uint64_t page_index) const {
     constexpr uint64_t golden_ratio = 0x9E3779B97F4A7C15;
-    return buckets_[(volume_id * golden_ratio + page_index) * golden_ratio >> (64 - bucket_bits_)];
+    const uint64_t hash =
+        (volume_id * golden_ratio + page_index / line_bucket_count) * golden_ratio;
+    return buckets_[(hash >> (64 - bucket_bits_)) ^ (page_index % line_bucket_count)];
   }
 
   size_t bucket_bits_;

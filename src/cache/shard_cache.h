@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cache/frame_allocator.h"
-#include "cache/page_index.h"
+#include "cache/prefetcher.h"
 
 namespace dyad {
 
@@ -27,6 +27,7 @@ struct ShardCache {
   FramePool& pool;
   FrameAllocator frames;
   PageIndex index;
+  Prefetcher prefetcher{file, pool, index};
   const size_t shared_frame_count;
 };
 

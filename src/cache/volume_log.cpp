@@ -104,6 +104,9 @@ void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descr
   if (data || descriptor.kind == RecordKind::zero_range) {
     restore_data(record, data.value_or(Bytes()));
   }
+  if (data && data->size() == page_bytes) {
+    cache_.prefetcher.prefetch_list(cache_.frames.get_next_frame(), &CachedRecord::next);
+  }
   if (descriptor.lsn <= commit_lsn_) {
     last_committed_ = last_committed_ == position ? &record : last_committed_;
     free_superseded_records(descriptor);
@@ -180,6 +183,10 @@ void VolumeLog::release_through(Lsn lsn) {
     return;
   }
   while (!records_.empty() && records_.front()->descriptor.lsn <= lsn) {
+    if (const CachedRecord* next = records_.front()->next) {
+      prefetch_line(next->next);
+      cache_.index.prefetch(get_volume_id(), next->descriptor.page_index);
+    }
     free_record(*records_.front());
   }
   checkpoint_lsn_ = lsn;
@@ -279,6 +286,7 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output) {
     sector += sector_count;
     output = output.subspan(byte_count);
   }
+  cache_.prefetcher.advance_reads();
   return lookup;
 }
 

@@ -71,6 +71,7 @@ void VolumeDestager::submit_adjacent_records() {
     length_bytes += next->descriptor.get_data_bytes();
     ++batch_record_count_;
     submitted_.advance();
+    submitted_.prefetch_next();
     next = next->next;
   } while (next != nullptr && next->descriptor.kind == RecordKind::data &&
            next->descriptor.get_volume_offset() == start_offset + length_bytes &&

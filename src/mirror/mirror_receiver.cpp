@@ -29,6 +29,7 @@ bool MirrorReceiver::scrub_records(size_t& budget) {
       intact_lsn_ = log_.verify_data(*record) ? intact_lsn_
                                               : std::min(intact_lsn_, record->descriptor.lsn - 1);
       scrubbed_->advance();
+      scrubbed_->prefetch_next();
     } else {
       scrubbed_.reset();
       send_lsn(MirrorMessage::attach, intact_lsn_);

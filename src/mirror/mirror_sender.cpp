@@ -63,7 +63,13 @@ bool MirrorSender::send_backlog() {
       return false;
     }
     link_->send_backlog_record(record->descriptor, log_.get_data(*record));
-    order_ == ResyncOrder::newest_first ? backlog_.retreat() : backlog_.advance();
+    if (order_ == ResyncOrder::newest_first) {
+      backlog_.retreat();
+      backlog_.prefetch_previous();
+    } else {
+      backlog_.advance();
+      backlog_.prefetch_next();
+    }
   }
   return true;
 }

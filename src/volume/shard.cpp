@@ -168,6 +168,7 @@ void Shard::activate_volume(Volume& volume) {
 
 void Shard::poll() {
   polled_volumes_.swap(active_volumes_);
+  prefetch_reads();
   poll_active_volumes();
   polled_volumes_.clear();
   context_.destage.poll();
@@ -180,6 +181,15 @@ void Shard::poll() {
     }
     link->send_progress();
   }
+}
+
+void Shard::prefetch_reads() {
+  Prefetcher& prefetcher = context_.cache.prefetcher;
+  prefetcher.clear_reads();
+  for (const Volume* volume : polled_volumes_) {
+    volume->list_reads(prefetcher);
+  }
+  prefetcher.start_reads();
 }
 
 // A volume stays active while it waits for something that has no event of its own: space, a

@@ -44,6 +44,7 @@ class Shard : private MirrorLinkHandler {
   void route_request(IoRequest& request);
 
   void poll();
+  void prefetch_reads();
   void poll_active_volumes();
   void tick();
   bool watch_link(Duration elapsed);

@@ -83,6 +83,14 @@ void Volume::enqueue_request(IoRequest& request) {
   request_poll_(*this);
 }
 
+void Volume::list_reads(Prefetcher& prefetcher) const {
+  const IoRequest* read = owner_ != nullptr ? queued_reads_.front() : nullptr;
+  while (read != nullptr &&
+         prefetcher.add_read(read->volume_id, read->offset_bytes, read->length_bytes)) {
+    read = read->progress.next;
+  }
+}
+
 Status Volume::route_requests(Forwarder& forwarder) {
   if (owner_ != nullptr) {
     RETURN_IF_ERROR(accept_attach());

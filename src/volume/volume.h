@@ -27,6 +27,8 @@ class Volume {
   void abandon_requests(IoStatus status);
 
   void enqueue_request(IoRequest& request);
+  // Lists the reads that route_requests will start.
+  void list_reads(Prefetcher& prefetcher) const;
   // Commits, and starts, forwards or refuses the queued requests, except for an owner's writes.
   Status route_requests(Forwarder& forwarder);
   // Returns the next write to admit, or null.
