@@ -12,15 +12,14 @@ VolumeDestager::VolumeDestager(DestageScheduler& scheduler, VolumeLog& log, Driv
       port_(queue, target, *this),
       on_checkpoint_(std::move(on_checkpoint)),
       submitted_(log, log.get_checkpoint_lsn()),
-      submitted_lsn_(log.get_checkpoint_lsn()),
-      written_lsn_(submitted_lsn_),
-      flushed_lsn_(submitted_lsn_),
+      written_lsn_(log.get_checkpoint_lsn()),
+      flushed_lsn_(written_lsn_),
       write_loss_count_(port_.get_write_loss_count()) {
   scheduler_.add_volume(*this);
 }
 
 VolumeDestager::~VolumeDestager() {
-  end_batch();
+  abandon_batches();
   scheduler_.remove_volume(*this);
 }
 
@@ -31,7 +30,7 @@ const CachedRecord* VolumeDestager::find_unreadable_record() const {
 
 void VolumeDestager::submit_batch() {
   restart_if_writes_lost();
-  if (batch_command_count_ > 0) {
+  if (begun_batch_count_ - ended_batch_count_ == batches_.size()) {
     return;
   }
   while (port_.can_submit(port_.get_max_deallocate_command_count()) &&
@@ -49,14 +48,18 @@ void VolumeDestager::submit_batch() {
     }
   }
   const CachedRecord* next = submitted_.get_next();
-  submitted_lsn_ =
+  get_new_batch().last_lsn =
       std::min(log_.get_commit_lsn(), next != nullptr ? next->descriptor.lsn - 1 : ~Lsn{0});
-  written_lsn_ = batch_command_count_ == 0 ? submitted_lsn_ : written_lsn_;
-  scheduler_.begin_batch(batch_record_count_);
+  scheduler_.begin_batch(get_new_batch().record_count);
+  if (get_new_batch().command_count > 0) {
+    ++begun_batch_count_;
+  } else if (begun_batch_count_ == ended_batch_count_) {
+    written_lsn_ = get_new_batch().last_lsn;
+  }
 }
 
 bool VolumeDestager::can_destage(CachedRecord* record) {
-  return batch_record_count_ < max_batch_record_count && record != nullptr &&
+  return get_new_batch().record_count < max_batch_record_count && record != nullptr &&
          record->descriptor.lsn <= log_.get_commit_lsn() && log_.verify_data(*record);
 }
 
@@ -69,7 +72,7 @@ void VolumeDestager::submit_adjacent_records() {
   CachedRecord* next = first;
   do {
     length_bytes += next->descriptor.get_data_bytes();
-    ++batch_record_count_;
+    ++get_new_batch().record_count;
     submitted_.advance();
     submitted_.prefetch_next();
     next = next->next;
@@ -78,20 +81,21 @@ void VolumeDestager::submit_adjacent_records() {
            (address + length_bytes) % stripe_unit_bytes != 0 && can_destage(next));
 
   std::byte* output =
-      port_.begin_write(address, length_bytes, Durability::volatile_cache, home_write).data();
+      port_.begin_write(address, length_bytes, Durability::volatile_cache, get_new_batch_tag())
+          .data();
   for (const CachedRecord* record = first; record != next; record = record->next) {
     const Bytes data = log_.get_data(*record);
     output = std::copy_n(data.data(), data.size(), output);
   }
-  ++batch_command_count_;
+  ++get_new_batch().command_count;
 }
 
 void VolumeDestager::submit_zero_range() {
   const RecordDescriptor& descriptor = submitted_.get_next()->descriptor;
-  batch_command_count_ +=
+  get_new_batch().command_count +=
       port_.deallocate(port_.get_layout().get_home_address(descriptor.get_volume_offset()),
-                       descriptor.get_page_count() * page_bytes, home_write);
-  ++batch_record_count_;
+                       descriptor.get_page_count() * page_bytes, get_new_batch_tag());
+  ++get_new_batch().record_count;
   submitted_.advance();
 }
 
@@ -120,19 +124,33 @@ void VolumeDestager::restart_if_writes_lost() {
 // may have been persisted, and then nothing would repair a block that an older record overwrote.
 void VolumeDestager::restart() {
   port_.cancel_completions();
-  end_batch();
+  abandon_batches();
   is_checkpointing_ = false;
   write_loss_count_ = port_.get_write_loss_count();
-  submitted_lsn_ = written_lsn_ = flushed_lsn_;
+  written_lsn_ = flushed_lsn_;
   while (submitted_.get_previous() != nullptr &&
          submitted_.get_previous()->descriptor.lsn > flushed_lsn_) {
     submitted_.retreat();
   }
 }
 
-void VolumeDestager::end_batch() {
-  batch_command_count_ = 0;
-  scheduler_.end_batch(std::exchange(batch_record_count_, 0));
+// A deallocation can complete after a later batch.
+void VolumeDestager::end_written_batches() {
+  while (ended_batch_count_ < begun_batch_count_ &&
+         get_batch(ended_batch_count_).command_count == 0) {
+    written_lsn_ = get_batch(ended_batch_count_).last_lsn;
+    end_oldest_batch();
+  }
+}
+
+void VolumeDestager::end_oldest_batch() {
+  scheduler_.end_batch(std::exchange(get_batch(ended_batch_count_++), {}).record_count);
+}
+
+void VolumeDestager::abandon_batches() {
+  while (ended_batch_count_ < begun_batch_count_) {
+    end_oldest_batch();
+  }
 }
 
 void VolumeDestager::on_drive_completion(uint64_t command, DriveStatus status, Bytes /*data*/) {
@@ -153,9 +171,8 @@ void VolumeDestager::on_drive_completion(uint64_t command, DriveStatus status, B
     has_drive_error_ = false;
     log_.release_through(flushed_lsn_);
     on_checkpoint_();
-  } else if (--batch_command_count_ == 0) {
-    written_lsn_ = submitted_lsn_;
-    end_batch();
+  } else if (--get_batch(command - home_write).command_count == 0) {
+    end_written_batches();
   }
 }
 

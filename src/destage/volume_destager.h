@@ -30,7 +30,14 @@ class VolumeDestager : private DriveCompletionHandler {
  private:
   friend class DestageScheduler;
 
-  enum Command : uint8_t { home_write, flush, checkpoint };
+  // A batch's commands have the tag home_write plus its sequence number.
+  enum Command : uint8_t { flush, checkpoint, home_write };
+
+  struct Batch {
+    Lsn last_lsn = 0;
+    uint32_t record_count = 0;
+    uint32_t command_count = 0;  // In flight.
+  };
 
   bool is_urgent() const { return written_lsn_ < std::min(urgent_lsn_, log_.get_commit_lsn()); }
   bool is_clean() const { return log_.get_checkpoint_lsn() == log_.get_last_lsn(); }
@@ -41,7 +48,12 @@ class VolumeDestager : private DriveCompletionHandler {
   void advance_checkpoint();
   void restart_if_writes_lost();
   void restart();
-  void end_batch();
+  Batch& get_batch(uint64_t sequence) { return batches_[sequence % batches_.size()]; }
+  Batch& get_new_batch() { return get_batch(begun_batch_count_); }
+  uint64_t get_new_batch_tag() const { return home_write + begun_batch_count_; }
+  void end_written_batches();
+  void end_oldest_batch();
+  void abandon_batches();
   void on_drive_completion(uint64_t command, DriveStatus status, Bytes data) override;
 
   DestageScheduler& scheduler_;
@@ -50,13 +62,13 @@ class VolumeDestager : private DriveCompletionHandler {
   Callback<void()> on_checkpoint_;
   LogCursor submitted_;
   Lsn urgent_lsn_ = 0;
-  Lsn submitted_lsn_;
   Lsn written_lsn_;
   Lsn flushing_lsn_ = 0;
   Lsn flushed_lsn_;
   uint64_t write_loss_count_;
-  uint32_t batch_record_count_ = 0;
-  uint32_t batch_command_count_ = 0;
+  std::array<Batch, 2> batches_;  // The drives write one while the next is sent.
+  uint64_t begun_batch_count_ = 0;
+  uint64_t ended_batch_count_ = 0;
   bool is_checkpointing_ = false;
   bool has_drive_error_ = false;
   TimePoint retry_time_ = TimePoint::min();
