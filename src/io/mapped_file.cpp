@@ -23,6 +23,11 @@ constexpr size_t chunk_bytes = 512 * kib;
 constexpr size_t huge_page_bytes = 2 * mib;
 constexpr unsigned max_populate_thread_count = 8;
 
+// Smaller files gain too little to justify the memory compaction that huge pages may need.
+constexpr uint64_t min_collapsed_file_bytes = 512 * mib;
+constexpr size_t collapse_chunk_bytes = 8 * huge_page_bytes;
+constexpr int madv_collapse = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks.
+
 // A deleted file keeps its space until a dead process's mapping of it has been torn down.
 constexpr int space_check_count = 100;
 constexpr Duration space_check_interval = 50ms;
@@ -71,6 +76,27 @@ bool advise_chunk(MutableBytes chunk) {
   return ::madvise(chunk.data(), chunk.size(), Advice) == 0;
 }
 
+// Allocates huge pages, whatever the tmpfs mount's huge= option. Each must replace a small page.
+bool collapse_chunk(MutableBytes chunk) {
+  for (size_t offset = 0; offset < chunk.size(); offset += huge_page_bytes) {
+    advise_chunk<MADV_POPULATE_WRITE>(chunk.subspan(offset, 1));
+  }
+  return advise_chunk<madv_collapse>(chunk) || errno == EAGAIN;
+}
+
+// Maps the file at a multiple of huge_page_bytes. Returns MAP_FAILED with errno set on failure.
+void* map_aligned(const FileDescriptor& file, uint64_t size_bytes) {
+  const size_t range_bytes = size_bytes + huge_page_bytes;
+  void* range = ::mmap(nullptr, range_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* hint = nullptr;
+  if (range != MAP_FAILED) {
+    ::munmap(range, range_bytes);
+    size_t space_bytes = range_bytes;
+    hint = std::align(huge_page_bytes, size_bytes, range, space_bytes);
+  }
+  return ::mmap(hint, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+}
+
 // Unlike madvise, this cannot be descheduled while it holds the mmap lock, which would stall the
 // heartbeats. The file must have no holes. The values read are unused, so races on them are benign.
 [[clang::no_sanitize("thread")]] bool touch_chunk(MutableBytes chunk) {
@@ -83,10 +109,10 @@ bool advise_chunk(MutableBytes chunk) {
 
 // A thread stops at its first error, which only leaves page faults for later.
 void populate_in_parallel(MutableBytes bytes, bool (*populate_chunk)(MutableBytes),
-                          const std::stop_token& stop_token) {
+                          const std::stop_token& stop_token, size_t step_bytes = chunk_bytes) {
   const auto populate_range = [&](MutableBytes range) {
     while (!range.empty() && !stop_token.stop_requested()) {
-      const size_t byte_count = std::min(chunk_bytes, range.size());
+      const size_t byte_count = std::min(step_bytes, range.size());
       if (!populate_chunk(range.first(byte_count))) {
         return;
       }
@@ -125,6 +151,9 @@ StatusOr<std::unique_ptr<MappedFile>> MappedFile::create(const std::string& path
     return make_errno_error("cannot resize " + path);
   }
   ASSIGN_OR_RETURN(auto mapped_file, map_file(std::move(file), size_bytes, path));
+  if (is_on_tmpfs(mapped_file->file_) && size_bytes >= min_collapsed_file_bytes) {
+    populate_in_parallel(mapped_file->bytes_, collapse_chunk, stop_token, collapse_chunk_bytes);
+  }
   // On tmpfs, write faults allocate in parallel, which fallocate does not. On a disk they would
   // dirty every page.
   populate_in_parallel(mapped_file->bytes_,
@@ -142,7 +171,7 @@ StatusOr<std::unique_ptr<MappedFile>> MappedFile::map_file(FileDescriptor file, 
                                                            const std::string& path) {
   void* address = nullptr;
   if (size_bytes > 0) {
-    address = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+    address = map_aligned(file, size_bytes);
     if (address == MAP_FAILED) {
       return make_errno_error("cannot map " + path);
     }
