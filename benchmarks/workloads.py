@@ -61,19 +61,21 @@ def list_peer_workloads() -> list[Workload]:
     shapes = {
         "1x128": (1, f"{MIXED} iodepth=128"),
         "60x3": (60, f"{MIXED} iodepth=3"),
+        "2x30x3": (2, f"{MIXED} iodepth=3 numjobs=30"),
         "write-depth-1": (1, f"{RANDOM} rw=randwrite"),
         "read-depth-1": (1, f"{RANDOM} rw=randread"),
         "write-flush": (1, f"{RANDOM} rw=randwrite fsync=1"),
         "write-128k": (1, "rw=write bs=128k iodepth=16"),
         "read-128k": (1, "rw=read bs=128k iodepth=16"),
     }
+    flags = {"2x30x3": "--io-queues=30"}  # The same 60 connections, from hosts that rarely sleep.
     # A volume without writes is destaged after 1 s, and its reads then miss the cache.
     slow_writer = HostGroup(1, f"{RANDOM} rw=randwrite rate_iops=10", paths="owner")
     return [
         Workload(
             f"peer/{name}",
             PEER_ARRAY,
-            HostGroup(host_count, job_options, paths="owner"),
+            HostGroup(host_count, job_options, flags.get(name, ""), paths="owner"),
             slow_writer if name.startswith("read") else None,
         )
         for name, (host_count, job_options) in shapes.items()

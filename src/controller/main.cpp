@@ -1,4 +1,5 @@
 // dyad-controller: the firmware, on real threads, sockets and files.
+#include <sys/signalfd.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -51,12 +52,26 @@ void prefault_loops(const EventLoopGroup& loops, uint32_t loop_count, uint64_t c
   }
 }
 
+// The CPU time of a controller that polls says little about its load without this figure.
+void report_idle_polling(const FileDescriptor& signals, const EventLoopGroup& loops,
+                         uint32_t loop_count) {
+  if (signalfd_siginfo signal{}; ::read(signals.get(), &signal, sizeof(signal)) <= 0) {
+    return;
+  }
+  Duration total{};
+  for (size_t index = 0; index < loop_count; ++index) {
+    total += loops.get_loop(index).get_spin_time();
+  }
+  log_info("idle_polling_seconds={:.6f}", to_milliseconds(total) / 1000);
+}
+
 // Returns only if the controller cannot start.
 Status run_controller(const std::string& config_path) {
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
   ControllerOptions options = make_options(config);
   ASSIGN_OR_RETURN(options.secret, read_secret_file(config.secret_file));
   ASSIGN_OR_RETURN(const FileDescriptor signals, open_signal_descriptor({SIGTERM, SIGINT}));
+  ASSIGN_OR_RETURN(const FileDescriptor report_signals, open_signal_descriptor({SIGUSR1}));
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   retain_freed_memory();
@@ -105,6 +120,8 @@ Status run_controller(const std::string& config_path) {
   controller = std::make_unique<Controller>(std::move(options));
   const auto signal_watch =
       control_loop->watch_readable(signals.get(), [&] { control_loop->stop(); });
+  const auto report_watch = control_loop->watch_readable(
+      report_signals.get(), [&] { report_idle_polling(report_signals, *io_loops, config.cores); });
   io_loops->start(config.first_cpu);
   raise_thread_priority();
   control_loop->run();
