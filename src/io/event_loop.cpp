@@ -89,16 +89,21 @@ class SpinPolicy {
   // Call it whenever the loop has no work.
   bool should_spin(TimePoint now) {
     idle_start_time_ = idle_start_time_.value_or(now);
-    return mean_idle_duration_ < max_spin_ && now - *idle_start_time_ < sample_count * max_spin_;
+    if (const auto start_time = std::exchange(spin_start_time_, std::nullopt)) {
+      spin_time_.store(get_spin_time() + (now - *start_time), std::memory_order_relaxed);
+    }
+    if (mean_idle_duration_ < max_spin_ && now - *idle_start_time_ < sample_count * max_spin_) {
+      spin_start_time_ = now;
+    }
+    return spin_start_time_.has_value();
   }
 
+  // Only an iteration that does no work counts as spin time.
+  void record_work() { spin_start_time_.reset(); }
+
   void record_activity(TimePoint now) {
+    record_work();
     if (idle_start_time_) {
-      if (mean_idle_duration_ < max_spin_) {
-        spin_time_.store(
-            get_spin_time() + std::min(now - *idle_start_time_, sample_count * max_spin_),
-            std::memory_order_relaxed);
-      }
       const Duration deviation = now - *idle_start_time_ - mean_idle_duration_;
       mean_idle_duration_ = std::min(mean_idle_duration_ + deviation / sample_count, 4 * max_spin_);
       idle_start_time_.reset();
@@ -114,6 +119,7 @@ class SpinPolicy {
   std::atomic<Duration> spin_time_{};
   Duration mean_idle_duration_;
   std::optional<TimePoint> idle_start_time_;
+  std::optional<TimePoint> spin_start_time_;  // Of the current iteration.
 };
 
 class PollingLoop;
@@ -233,9 +239,12 @@ class PollingLoop final : public EventLoop {
       spin_policy_.record_activity(poll_time);
     }
     publish_outgoing_jobs();
+    const bool has_due_timer = timers_.get_next_deadline() < poll_time;
     timers_.fire_timers_before(poll_time);
 
-    inbox_.move_jobs_to(jobs_);
+    if (inbox_.move_jobs_to(jobs_) || has_due_timer) {
+      spin_policy_.record_work();
+    }
     do {
       jobs_.run_all();
     } while (context_.deferred_calls.run_next());
