@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -118,6 +119,11 @@ class Lab:
             busy_seconds += read_cpu_seconds([self.get_controller_id(slot)])
         return busy_seconds
 
+    def print_warnings(self) -> None:
+        for path in sorted(self.directory.glob("*.log")):
+            for line in re.findall(r".*\b(?:warning|error)\b.*", path.read_text())[-5:]:
+                print(f"{path.name}: {line}", file=sys.stderr)
+
     def wait_until_clean(self) -> None:
         wait_until(lambda: self.query_json("status")["dirty_bytes"] == 0, "the destage")
 
@@ -143,5 +149,8 @@ def start_lab(options: LabOptions, spec: ArraySpec) -> Iterator[Lab]:
         try:
             lab.nqn, lab.portals = array["nqn"], array["nvme_portals"]
             yield lab
+        except OSError:
+            lab.print_warnings()
+            raise
         finally:
             lab.run_cli("lab", "down", lab.directory, "--remove")

@@ -55,6 +55,8 @@ def measure_workload(
         all_summaries = hosts.collect_summaries()
 
     summaries = [all_summaries[index] for index in measured_indexes]
+    if any(host["operations"] == 0 for host in summaries):
+        raise TimeoutError(f"{workload.name}: a host of {target.name} issued no I/O in {seconds} s")
     rate = sum((host["reads"] + host["writes"]) / host["seconds"] for host in summaries)
     host_core_count = sum(host["cpu_seconds"] for host in summaries) / (ramp_seconds + seconds)
     return Measurement(
@@ -156,6 +158,7 @@ def main() -> None:
     for spec, group in itertools.groupby(workloads, lambda workload: workload.array):
         with start_lab(make_lab_options(arguments), spec) as lab:
             write_volumes(arguments.host_program, lab, select_host_cpus(spec.core_count))
+            lab.wait_until_clean()  # The first write of a drive block also allocates it.
             for workload in group:
                 run_workload(arguments, workload, lab)
 
