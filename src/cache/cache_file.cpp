@@ -44,11 +44,15 @@ uint32_t compute_checksum(StoredVolumeEntry stored) {
       view_struct(stored).first(offsetof(StoredVolumeEntry, volume_id_xor_checksum)));
 }
 
+// The compiler would widen the load, which would then wait for all earlier stores, a page of data
+// included, instead of taking its value from the last one.
+bool load_flag(const volatile bool& flag) { return flag; }
+
 StoredVolumeEntry encode_entry(const VolumeEntry& entry) {
   StoredVolumeEntry stored{.complete_lsn = entry.complete_lsn,
                            .record_count = entry.record_count,
-                           .is_changing = entry.is_changing,
-                           .is_damaged = entry.is_damaged};
+                           .is_changing = load_flag(entry.is_changing),
+                           .is_damaged = load_flag(entry.is_damaged)};
   stored.volume_id_xor_checksum = entry.volume_id ^ compute_checksum(stored);
   return stored;
 }

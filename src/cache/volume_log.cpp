@@ -172,7 +172,20 @@ void VolumeLog::commit_through(Lsn lsn) {
     }
     last_committed_ = record;
     commit_lsn_ = descriptor.lsn;
-    free_superseded_records(descriptor);
+    if (const CachedRecord* next = record->next) {
+      prefetch_line(next->next);
+      prefetch_line(next->next_in_bucket);
+      cache_.index.prefetch(get_volume_id(), next->descriptor.page_index);
+    }
+    if (descriptor.sector_count != sectors_per_page) {
+      free_superseded_records(descriptor);
+      continue;
+    }
+    cache_.index.visit_records(get_volume_id(), descriptor.page_index, [&](CachedRecord& other) {
+      if (other.descriptor.lsn < descriptor.lsn) {
+        free_record(other);
+      }
+    });
   }
   commit_lsn_ = lsn;
   store_complete_lsn(lsn);  // The last journal-only record may just have been freed.
