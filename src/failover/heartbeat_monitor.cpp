@@ -82,8 +82,11 @@ void HeartbeatMonitor::receive_reply(StatusOr<HeartbeatReply> reply) {
     const Duration interval =
         std::min(std::exchange(partner_silence_, {}),
                  mailbox.boot_id == mailbox_.boot_id ? failure_timeout_ / 2 : Duration());
-    partner_lateness_ = std::clamp(partner_lateness_ + interval - tolerated_heartbeat_interval,
-                                   Duration(), failure_timeout_ * 5 / 4);
+    // While the controllers' ticks coincide, jitter shows no heartbeat and then two.
+    const int heartbeat_count = mailbox.heartbeat_count > mailbox_.heartbeat_count + 1 ? 2 : 1;
+    partner_lateness_ =
+        std::clamp(partner_lateness_ + interval - heartbeat_count * tolerated_heartbeat_interval,
+                   Duration(), failure_timeout_ * 5 / 4);
     if (!partner_report_.ParseFromString(mailbox.payload)) {
       partner_report_.Clear();
     }

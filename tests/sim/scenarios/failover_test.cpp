@@ -14,6 +14,24 @@ TEST(Failover, PreservesAcknowledgedWriteAfterOwnerCrash) {
   EXPECT_EQ(contents, expected_contents);
 }
 
+TEST(Failover, HeartbeatJitterCausesNoTakeover) {
+  SimulatedArray array({.network = {.max_delay = 2ms}});
+  // A common pause puts both controllers' ticks in phase.
+  for (const Slot slot : all_slots) {
+    array.get_controller(slot).get_process()->pause();
+  }
+  ASSERT_OK(array.run_for(30ms));
+  for (const Slot slot : all_slots) {
+    array.get_controller(slot).get_process()->resume();
+  }
+  ASSERT_OK(array.run_for(10s));
+  for (const TraceEvent& event : array.get_simulation().get_trace()) {
+    const std::string line = format_trace_event(event);
+    ASSERT_EQ(line.find("mirror session closed"), std::string::npos) << line;
+  }
+  EXPECT_TRUE(array.is_redundant());
+}
+
 // The parameter is the controller that fails first.
 class EitherController : public testing::TestWithParam<Slot>, protected Scenario {
  protected:
