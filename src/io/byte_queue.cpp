@@ -10,14 +10,21 @@ namespace {
 constexpr size_t min_capacity = 8 * kib;
 constexpr size_t max_shrunk_bytes = 32 * kib;
 // A free list accepts a buffer while it holds less than this.
-constexpr size_t free_list_bytes = 2 * mib;
-constexpr size_t max_pooled_capacity = 8 * mib;
+constexpr size_t free_list_bytes = mib;
+constexpr size_t max_pooled_capacity = mib;
+
+// Rounding the largest message and its header to a power of two would double its memory.
+size_t compute_capacity(size_t required_bytes) {
+  return required_bytes > max_pooled_capacity
+             ? round_up(required_bytes, max_pooled_capacity / 4)
+             : std::bit_ceil(std::max(required_bytes, min_capacity));
+}
 
 }  // namespace
 
 ByteQueuePool::Buffer ByteQueuePool::acquire(size_t capacity) {
   std::vector<Buffer>& free_list = free_buffers_[std::countr_zero(capacity)];
-  if (free_list.empty()) {
+  if (capacity > max_pooled_capacity || free_list.empty()) {
     return std::make_unique_for_overwrite<std::byte[]>(capacity);
   }
   Buffer buffer = std::move(free_list.back());
@@ -75,13 +82,13 @@ void ByteQueue::make_space(size_t byte_count) {
     begin_ = 0;
     end_ = size;
   } else {
-    reallocate(std::max(size + byte_count, 2 * capacity_));
+    reallocate(size + std::max(byte_count, size));
   }
 }
 
 void ByteQueue::reallocate(size_t required_bytes) {
   ByteQueue replacement(pool_);
-  replacement.capacity_ = std::bit_ceil(std::max(required_bytes, min_capacity));
+  replacement.capacity_ = compute_capacity(required_bytes);
   replacement.buffer_ = pool_.acquire(replacement.capacity_);
   replacement.append(get_bytes());
   swap(replacement);

@@ -10,6 +10,7 @@ constexpr size_t capsule_budget_bytes = 32 * mib;
 constexpr size_t backlog_budget_bytes = 24 * mib;
 constexpr size_t io_transfer_budget_bytes = 64 * mib;
 constexpr size_t admin_transfer_budget_bytes = 8 * mib;
+constexpr size_t retained_buffer_bytes = 16 * mib;
 // With more workers than this, a worker's share stays the same and the total grows.
 constexpr size_t max_budget_share_count = 8;
 
@@ -32,6 +33,7 @@ WorkerContext::WorkerContext(const FrontEndOptions& target_options, Router& targ
       router(target_router),
       worker_index(index),
       reactor(*options.io_reactors[index]),
+      buffers(retained_buffer_bytes / options.io_reactors.size()),
       capsule_budget(compute_limits(capsule_budget_bytes, options)),
       backlog_budget(compute_limits(backlog_budget_bytes, options)),
       io_transfer_budget(compute_limits(io_transfer_budget_bytes, options)),
