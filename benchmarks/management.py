@@ -101,7 +101,9 @@ def measure_check(options: LabOptions, scale: float) -> None:
         for _ in range(3):
             start_time = time.monotonic()
             lab.run_cli("check", *lab.directory.parent.glob("*.history"))
-            print(f"check of {host_count * count} operations: {time.monotonic() - start_time:.1f} s")
+            print(
+                f"check of {host_count * count} operations: {time.monotonic() - start_time:.1f} s"
+            )
 
 
 def main() -> None:

@@ -92,7 +92,9 @@ def run_workload(arguments: argparse.Namespace, workload: Workload, lab: Lab) ->
     targets: list[Lab | Peer] = [lab]
     if arguments.peer and workload.name.startswith("peer/"):
         targets.append(
-            Peer(arguments.peer, arguments.peer_nqn, arguments.peer_pid, arguments.peer_busy_command)
+            Peer(
+                arguments.peer, arguments.peer_nqn, arguments.peer_pid, arguments.peer_busy_command
+            )
         )
     spec = workload.array
     is_cached = spec.volume_count * spec.volume_mib < spec.cache_mib
