@@ -45,6 +45,9 @@ Task<> Path::use_controller() {
     if (std::exchange(is_live_, true) &&
         std::ranges::count(ana_states_, nvme::AnaState::optimized) > optimized_count) {
       on_promotion_();
+      if (!is_live_) {  // Its own I/O queues were silent.
+        co_await std::suspend_always();
+      }
     }
     on_change_();
     if (!needs_scan_ && !needs_ana_log_) {
