@@ -59,7 +59,7 @@ void Path::send_command(Request& request) {
 }
 
 void Path::handle_completion(Request& request, const nvme::Completion& completion) {
-  if (Request* next = backlogs_[get_queue_id(request) - 1].pop()) {
+  if (Request* next = is_live_ ? backlogs_[get_queue_id(request) - 1].pop() : nullptr) {
     send_command(*next);
   }
   Request::Progress& progress = request.progress;
