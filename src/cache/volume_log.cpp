@@ -104,6 +104,9 @@ void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descr
   if (data || descriptor.kind != RecordKind::data) {
     restore_data(record, data.value_or(Bytes()));
   }
+  if (data && data->size() == page_bytes) {
+    cache_.prefetcher.prefetch_list(cache_.frames.get_next_frame(), &CachedRecord::next);
+  }
   if (descriptor.lsn <= commit_lsn_) {
     last_committed_ = last_committed_ == position ? &record : last_committed_;
     free_superseded_records(descriptor);
@@ -172,7 +175,20 @@ void VolumeLog::commit_through(Lsn lsn) {
     }
     last_committed_ = record;
     commit_lsn_ = descriptor.lsn;
-    free_superseded_records(descriptor);
+    if (const CachedRecord* next = record->next) {
+      prefetch_line(next->next);
+      prefetch_line(next->next_in_bucket);
+      cache_.index.prefetch(get_volume_id(), next->descriptor.page_index);
+    }
+    if (descriptor.sector_count != sectors_per_page) {
+      free_superseded_records(descriptor);
+      continue;
+    }
+    cache_.index.visit_records(get_volume_id(), descriptor.page_index, [&](CachedRecord& other) {
+      if (other.descriptor.lsn < descriptor.lsn) {
+        free_record(other);
+      }
+    });
   }
   commit_lsn_ = lsn;
   store_complete_lsn(lsn);  // The last journal-only record may just have been freed.
@@ -183,6 +199,10 @@ void VolumeLog::release_through(Lsn lsn) {
     return;
   }
   while (!records_.empty() && records_.front()->descriptor.lsn <= lsn) {
+    if (const CachedRecord* next = records_.front()->next) {
+      prefetch_line(next->next);
+      cache_.index.prefetch(get_volume_id(), next->descriptor.page_index);
+    }
     free_record(*records_.front());
   }
   checkpoint_lsn_ = lsn;
@@ -281,6 +301,7 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output) {
     sector += sector_count;
     output = output.subspan(byte_count);
   }
+  cache_.prefetcher.advance_reads();
   return lookup;
 }
 

@@ -24,6 +24,8 @@ class Association {
   virtual Task<> use_controller() = 0;
   // Runs after the connections have closed, and before their I/O commands are cancelled.
   virtual void handle_failure() {}
+  // Runs after they are cancelled, so that requests are retried oldest first.
+  virtual void retry_unsent_requests() {}
 
   // Adds an I/O queue. Queue 0 is the admin queue.
   Task<> connect_queue(uint16_t entry_count);
@@ -41,6 +43,7 @@ class Association {
 
  private:
   Task<> run_attempt();
+  Task<> wait_until_ready(Duration timeout);
   Task<uint64_t> access_property(nvme::PropertyCommand command) {
     return run_admin_command(std::bit_cast<nvme::Command>(command));
   }
@@ -56,6 +59,7 @@ class Association {
   uint32_t max_entry_count_ = 0;
   TimePoint keep_alive_time_ = TimePoint::max();
   std::optional<Duration> initialization_age_;
+  Callback<void()> on_next_tick_;
   Status last_error_;
   uint64_t protocol_error_count_ = 0;
 };

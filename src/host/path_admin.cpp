@@ -45,6 +45,9 @@ Task<> Path::use_controller() {
     if (std::exchange(is_live_, true) &&
         std::ranges::count(ana_states_, nvme::AnaState::optimized) > optimized_count) {
       on_promotion_();
+      if (!is_live_) {  // Its own I/O queues were silent.
+        co_await std::suspend_always();
+      }
     }
     on_change_();
     if (!needs_scan_ && !needs_ana_log_) {
@@ -206,6 +209,9 @@ void Path::handle_failure() {
   if (was_live && absl::IsDeadlineExceeded(get_last_error())) {
     on_timeout_();
   }
+}
+
+void Path::retry_unsent_requests() {
   for (RequestQueue& backlog : backlogs_) {
     while (Request* request = backlog.pop()) {
       on_retry_(*request);

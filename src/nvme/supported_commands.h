@@ -26,6 +26,6 @@ inline bool is_opcode_supported(IoOpcode opcode, const Catalog& catalog) {
 constexpr std::array admin_opcodes{AdminOpcode::get_log_page, AdminOpcode::identify,
                                    AdminOpcode::abort,        AdminOpcode::set_features,
                                    AdminOpcode::get_features, AdminOpcode::async_event_request,
-                                   AdminOpcode::keep_alive};
+                                   AdminOpcode::keep_alive,   AdminOpcode::long_poll};
 
 }  // namespace dyad::nvme

@@ -8,6 +8,7 @@ constexpr size_t capsule_budget_bytes = 32 * mib;
 constexpr size_t backlog_budget_bytes = 24 * mib;
 constexpr size_t io_transfer_budget_bytes = 64 * mib;
 constexpr size_t admin_transfer_budget_bytes = 8 * mib;
+constexpr size_t retained_buffer_bytes = 16 * mib;
 
 MemoryLimits compute_limits(size_t budget_bytes, const FrontEndOptions& options) {
   return divide_budget(budget_bytes, options.io_reactors.size(),
@@ -22,6 +23,7 @@ WorkerContext::WorkerContext(const FrontEndOptions& target_options, Router& targ
       router(target_router),
       worker_index(index),
       reactor(*options.io_reactors[index]),
+      buffers(retained_buffer_bytes / options.io_reactors.size()),
       capsule_budget(compute_limits(capsule_budget_bytes, options)),
       backlog_budget(compute_limits(backlog_budget_bytes, options)),
       io_transfer_budget(compute_limits(io_transfer_budget_bytes, options)),

@@ -113,6 +113,14 @@ void Volume::add_to_queue(IoRequest& request) {
   request_poll_(*this);
 }
 
+void Volume::list_reads(Prefetcher& prefetcher) const {
+  const IoRequest* read = owner_ != nullptr ? queued_reads_.front() : nullptr;
+  while (read != nullptr &&
+         prefetcher.add_read(read->volume_id, read->offset_bytes, read->length_bytes)) {
+    read = read->progress.next;
+  }
+}
+
 Status Volume::route_requests(Forwarder& forwarder) {
   if (owner_ != nullptr) {
     RETURN_IF_ERROR(accept_attach());
@@ -191,7 +199,7 @@ VolumeProgress Volume::get_progress() const {
   const bool has_patterns = log_.get_last_pattern_lsn() > log_.get_checkpoint_lsn();
   return {.volume_id = log_.get_volume_id(),
           .milestone = get_milestone(),
-          .commit_lsn = log_.get_commit_lsn(),
+          .commit_lsn = takeover_ != nullptr ? takeover_->get_commit_lsn() : log_.get_commit_lsn(),
           .last_lsn = log_.get_last_lsn(),
           .is_cache_damaged = log_.is_damaged(),
           .record_format_level =
