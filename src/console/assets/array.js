@@ -6,10 +6,12 @@ import { createBadge, createElement, createNotice, refreshPeriodically, setConte
 import * as panels from "./panels.js";
 
 const refreshIntervalMs = 1000;
+const partnerCheckIntervalMs = 5000;
 const timelineDurationMs = 300_000;
 const tokenKey = "dyad-token";
 
 const getElement = (id) => document.getElementById(id);
+const createLink = (origin) => createElement("a", { href: origin, target: "_blank" }, origin);
 const main = document.querySelector("main");
 
 // Null while signed out.
@@ -58,7 +60,8 @@ function renderSession() {
   renderUpgrade(status.upgrade, role === "read-only");
   setContent("events", panels.createEventTable(events));
   setContent("volumes", panels.createVolumeTable(status.volumes.filter(matchesFilter)));
-  setContent("hosts", panels.createHostTable(status.hosts.filter(matchesFilter), status.controllers));
+  const hosts = status.hosts.filter(matchesFilter);
+  setContent("hosts", panels.createHostTable(hosts, status.controllers));
   setContent("connection-error");
   main.hidden = main.inert = false;
 }
@@ -69,9 +72,7 @@ function renderFailure(error) {
     setContent("connection-error", createNotice("error", "Sign-in failed:", error.message));
     return;
   }
-  const links = session.client.origins.map((origin) =>
-    createElement("a", { href: origin, target: "_blank" }, origin),
-  );
+  const links = session.client.origins.map(createLink);
   const advice =
     "The figures below are outdated. If a controller is running, open it once so that the " +
     "browser accepts its certificate:";
@@ -122,12 +123,23 @@ async function refresh() {
   }
 }
 
+// A browser accepts a self-signed certificate for one address at a time. The user must learn of
+// that before a takeover.
+async function checkPartnerAccess() {
+  const origin = session?.status && (await session.client.findUnreachableOrigin(session.status));
+  const title = "This browser cannot reach the other controller.";
+  const advice = "To follow a takeover, open it once and accept its certificate:";
+  const notice = origin ? createNotice("info", title, advice, createLink(origin)) : null;
+  setContent("partner-access", notice);
+}
+
 async function sendUpgradeCommand(command) {
   setContent("command-error");
   try {
     renderUpgrade(await session.client.sendChange(`/v1/upgrade/${command}`), false);
   } catch (error) {
-    setContent("command-error", createNotice("error", `The ${command} command failed:`, error.message));
+    const title = `The ${command} command failed:`;
+    setContent("command-error", createNotice("error", title, error.message));
   }
 }
 
@@ -137,7 +149,10 @@ getElement("sign-in").addEventListener("submit", (event) => {
   event.target.reset();
   refresh();
 });
-getElement("sign-out").addEventListener("click", () => setToken(null));
+getElement("sign-out").addEventListener("click", () => {
+  setToken(null);
+  location.reload(); // Discards the array's data.
+});
 getElement("filter").addEventListener("input", renderSession);
 getElement("pause").addEventListener("click", () => sendUpgradeCommand("pause"));
 getElement("resume").addEventListener("click", () => sendUpgradeCommand("resume"));
@@ -150,3 +165,4 @@ getElement("rollback").addEventListener("click", () => {
 
 setToken(sessionStorage.getItem(tokenKey));
 refreshPeriodically(refresh, refreshIntervalMs);
+refreshPeriodically(checkPartnerAccess, partnerCheckIntervalMs);

@@ -14,6 +14,10 @@ function isTransient(error) {
   return !(error instanceof ApiError) || ["unavailable", "outcome_unknown"].includes(error.code);
 }
 
+function getOrigin(controller) {
+  return `https://${controller.management_address}`;
+}
+
 export class ArrayClient {
   #token;
   // The first is the controller that gave the latest status.
@@ -41,7 +45,7 @@ export class ArrayClient {
     if (best === null) {
       throw lastError;
     }
-    const advertised = best.body.controllers.map((entry) => `https://${entry.management_address}`);
+    const advertised = best.body.controllers.map(getOrigin);
     this.origins = [...new Set([best.origin, location.origin, ...advertised])];
     return best.body;
   }
@@ -50,6 +54,18 @@ export class ArrayClient {
   async fetchOptionalDocument(path) {
     const reply = await this.#sendRequest(this.origins[0], "GET", path).catch(() => null);
     return reply?.body ?? null;
+  }
+
+  // Returns the origin of the other controller if it is serving and the browser cannot reach it.
+  async findUnreachableOrigin({ controllers, reported_by }) {
+    const partner = controllers.find(({ slot, serving }) => serving && slot !== reported_by);
+    if (!partner) {
+      return null;
+    }
+    const origin = getOrigin(partner);
+    const options = { mode: "no-cors", signal: AbortSignal.timeout(queryTimeoutMs) };
+    const response = await fetch(`${origin}/console/icon.svg`, options).catch(() => null);
+    return response === null ? origin : null;
   }
 
   // Every attempt has the same key, so the change is applied at most once.
