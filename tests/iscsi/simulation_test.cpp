@@ -1,6 +1,7 @@
 // Multipath iSCSI hosts on a simulated array, beside its NVMe hosts and under its random faults.
 #include <gtest/gtest.h>
 
+#include "io/task.h"
 #include "config/host_edits.h"
 #include "config/volume_edits.h"
 #include "io/task.h"
