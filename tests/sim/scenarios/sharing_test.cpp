@@ -212,32 +212,38 @@ TEST(NoisyNeighbor, QuietVolumeDoesNotWaitForTheSpaceOfAFloodedCache) {
   EXPECT_LT(get_percentile(quiet.measure_waits(1s), 99), 2 * idle_p99);
 }
 
-// A resync has never ended in other systems while new writes congested the link. Here hosts write
-// faster than the mirror link carries.
+// A resync has never ended in other systems while new writes congested the link. Here the hosts
+// have more in flight than the link's window. The backlog can be neither destaged nor overwritten.
 Duration measure_congested_resync(const std::string& priority) {
-  constexpr uint64_t volume_bytes = 4 * mib;
+  constexpr uint64_t backlog_bytes = 4 * mib;
   const ControllerNodeOptions controller{.tuning = {.solo_write_through = false}};
-  Scenario scenario({.network = {.max_delay = 4ms, .window_bytes = 128 * kib},
+  Scenario scenario({.network = {.max_delay = 4ms, .window_bytes = 64 * kib},
                      .controllers = {controller, controller},
-                     .volumes = {{.size_bytes = volume_bytes}},
-                     .cache_bytes = 4 * volume_bytes,
-                     .transfer_limit_bytes = mib,
+                     .volumes = {{.size_bytes = backlog_bytes}, {}, {.size_bytes = mib}},
+                     .cache_bytes = 4 * backlog_bytes,
+                     .shard_count = 1,
+                     .transfer_limit_bytes = 512 * kib,
                      .journal_record_capacity = 65536});
+  SimulatedArray& array = scenario.array;
   scenario.workload.stop();
   EXPECT_OK(edit_config(
       scenario, [&](wire::ArrayConfig& config) { return set_resync_priority(config, priority); }));
-  RequestLoop writes(scenario.array, 0, {.type = OperationType::write}, 24);
-  const auto is_filled = [&] { return get_dirty_bytes(scenario.a) >= volume_bytes; };
-  EXPECT_OK(scenario.array.poll_until(is_filled, 10s));
+  array.get_enclosure().get_storage_faults().failing_extent = array.get_reservation(1).extents[0];
+  for (uint64_t offset = 0; offset < backlog_bytes; offset += 64 * kib) {
+    EXPECT_OK(array.run_io(
+        {.type = OperationType::write, .offset_bytes = offset, .length_bytes = 64 * kib}));
+  }
+  RequestLoop writes(array, 0, {.type = OperationType::write, .volume_id = 3}, 24);
+  RequestLoop more_writes(array, 1, {.type = OperationType::write, .volume_id = 3}, 24);
 
   scenario.b.replace_with_spare(make_image(factory_version));
   scenario.b.start();
-  RequestLoop more_writes(scenario.array, 1, {.type = OperationType::write}, 24);
-  const Duration start_time = scenario.array.get_simulation().get_time();
-  EXPECT_OK(scenario.array.poll_until([&] { return scenario.array.is_redundant(); }, 5s));
-  const Duration duration = scenario.array.get_simulation().get_time() - start_time;
+  const Duration start_time = array.get_simulation().get_time();
+  EXPECT_OK(array.poll_until([&] { return array.is_redundant(); }, 5s));
+  const Duration duration = array.get_simulation().get_time() - start_time;
   writes.stop();
   more_writes.stop();
+  array.heal();
   scenario.a.kill();
   EXPECT_OK(scenario.workload.stop_and_verify());
   return duration;
@@ -245,8 +251,8 @@ Duration measure_congested_resync(const std::string& priority) {
 
 TEST(FieldFailureCongestion, ResyncEndsOnACongestedLinkAtEveryPriority) {
   const Duration low_duration = measure_congested_resync("low");
-  EXPECT_LT(measure_congested_resync("normal"), low_duration);
-  EXPECT_LT(measure_congested_resync("high"), low_duration);
+  EXPECT_LT(measure_congested_resync("normal"), low_duration * 3 / 4);
+  EXPECT_LT(measure_congested_resync("high"), low_duration * 3 / 4);
 }
 
 // Other arrays have become slow for hours after they fell back to write-through.
