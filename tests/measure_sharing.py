@@ -47,6 +47,11 @@ def print_quiet_waits(lab, label, runtime):
     print(f"{label}: p99 in ms on {', on '.join(results)}; {dirty_mib} MiB dirty", flush=True)
 
 
+def is_cache_full(status):
+    # Each shard keeps 4 MiB that other shards cannot use.
+    return status["dirty_bytes"] > 0.9 * (status["cache_bytes"] - CORE_COUNT * (4 << 20))
+
+
 def measure_noisy_neighbor(arguments):
     cache_mib = 1024 // arguments.scale_down
     with start_lab(
@@ -60,10 +65,7 @@ def measure_noisy_neighbor(arguments):
             print_quiet_waits(lab, "alone", arguments.runtime)
             for flood_index, (name, job) in enumerate(FLOODS.items()):
                 with lab.run_load(f"flood-{index}-{flood_index}", f"filename=vol1 {job}"):
-                    lab.wait_for_status(
-                        lambda status: status["dirty_bytes"] > 0.85 * status["cache_bytes"],
-                        "a full cache",
-                    )
+                    lab.wait_for_status(is_cache_full, "a full cache")
                     print_quiet_waits(lab, name, arguments.runtime)
                     lab.run_command("volume", "limit", "vol1", "--bandwidth=100MB")
                     print_quiet_waits(lab, f"{name} at 100 MB/s", arguments.runtime)
