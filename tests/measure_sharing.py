@@ -78,7 +78,10 @@ def measure_resync(arguments):
     job = f"rw=randrw iodepth=128 rate_iops={2 * rate},{3 * rate} rate_process=poisson"
     with (
         start_lab(
-            volumes=16, volume_size=f"{volume_mib}MiB", cache_size=f"{34 * volume_mib}MiB"
+            volumes=16,
+            drive_write_rate="250MB",
+            volume_size=f"{volume_mib}MiB",
+            cache_size=f"{34 * volume_mib}MiB",
         ) as lab,
         lab.run_load("load", job),
     ):
@@ -86,8 +89,11 @@ def measure_resync(arguments):
         for priority in ["low", "normal", "high"] * arguments.repeats:
             lab.run_command("controller", "resync-priority", priority)
             lab.run_job("fill", "rw=write bs=64k iodepth=8")
+            lab.inject_fault("kill", "b")
+            lab.wait_for_state("solo")
             lab.inject_fault("replace", "b")
-            dirty_mib = lab.wait_for_state("resyncing")["dirty_bytes"] >> 20
+            status = lab.wait_for_status(lambda status: status["mirror_connected"], "a session")
+            dirty_mib = status["dirty_bytes"] >> 20
             start_time = time.monotonic()
             lab.wait_for_state("redundant")
             duration = time.monotonic() - start_time
