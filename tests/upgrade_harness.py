@@ -1,5 +1,6 @@
 """The load and the checks of the tests that change an array's firmware."""
 
+import json
 from contextlib import contextmanager
 
 from lab_harness import DYAD, run_program
@@ -30,11 +31,16 @@ def wait_for_versions(lab, versions):
 
 @contextmanager
 def run_verified_load(lab):
-    """Sends every kind of I/O through all paths during the block. Then checks data and logs."""
+    """Sends every kind of I/O through all paths during the block. Then checks data and logs.
+
+    Yields a dictionary that gets the result of `dyad check` after the block.
+    """
+    check_result = {}
     with lab.run_load("load", LOAD_JOBS, "--path-policy=all-paths") as history:
         lab.wait_for_writes(50)
-        yield
+        yield check_result
         lab.wait_for_writes(50)
-    run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
+    read_history = lab.run_job("read", "rw=read bs=128k")
+    check_result |= json.loads(run_program(DYAD, "check", "--json", history, read_history).stdout)
     for slot in "ab":
         assert " error supervisor: " not in (lab.directory / f"{slot}.log").read_text()

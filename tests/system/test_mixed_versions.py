@@ -103,7 +103,7 @@ def test_objects_of_one_version_are_changed_and_deleted_by_the_other(lab):
         read_history = lab.run_job(f"{name}-read", f"rw=read bs=64k filename={name}")
         run_program(DYAD, "check", history, read_history)
         lab.run_command("host", "unmap", name, name)
-        lab.run_command("volume", "delete", name)
+        lab.run_command("volume", "delete", name, "--force")
         lab.run_command("host", "remove", name)
 
     lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)

@@ -4,6 +4,7 @@ Each step gets one fault before a resume and another before a rollback. With DYA
 each step gets every fault.
 """
 
+import itertools
 import os
 import subprocess
 
@@ -14,7 +15,7 @@ from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, wait_until
 from upgrade_harness import ARRAY_OPTIONS, run_verified_load, wait_for_versions
 
 # The CLI is killed in every case.
-KILLED_NODES = [None, "a", "b", "both", "enclosure"]
+KILLED_NODES = ["a", "b", "both", "enclosure"]
 
 
 def run_upgrade_command(lab, *arguments):
@@ -48,29 +49,48 @@ def pause_and_kill_cli(lab, command, step):
     assert f"step: {step}" in progress_line
 
 
-def run_case(lab, step, node, continuation):
-    print(f"step={step} killed_node={node}")
+def run_case(lab, step, node, continuation, is_second_controller):
+    print(f"{step=} {node=} {is_second_controller=}")
     previous, current = read_manifest(PREVIOUS_IMAGE), read_manifest(CURRENT_IMAGE)
+    if is_second_controller:
+        lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller=a", "--wait")
     pause_and_kill_cli(lab, prepare_operation(lab, step), step)
     if node:
         lab.inject_fault("restart", node)
     if continuation == "resume" or step == "lower-format":
         run_upgrade_command(lab, "resume")
-        expected = previous if step == "lower-format" else current
-        status = wait_for_versions(lab, [expected["version"]] * 2)
-        expected = current if step == "raise-format" else previous
-        assert status["format_level"] == expected["max_format_level"]
+        expected_image = previous if step == "lower-format" else current
+        status = wait_for_versions(lab, [expected_image["version"]] * 2)
+        activated_image = current if step == "raise-format" else previous
+        assert status["format_level"] == activated_image["max_format_level"]
     run_upgrade_command(lab, "rollback")
     status = wait_for_versions(lab, [previous["version"]] * 2)
     assert status["format_level"] == previous["max_format_level"]
 
 
-@pytest.mark.parametrize("continuation", ["resume", "rollback"])
-def test_operation_continues_after_a_fault_at_each_step(lab, continuation):
+@pytest.fixture
+def steps(lab):
+    """Starts the lab, and returns the steps that its state machine lists."""
     lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
-    steps = [step for step in lab.get_status()["upgrade"]["steps"] if step != "idle"]
+    upgrade = lab.get_status()["upgrade"]
+    unreachable_steps = {"idle"}
+    if upgrade["format_level"] == read_manifest(CURRENT_IMAGE)["max_format_level"]:
+        unreachable_steps |= {"raise-format", "lower-format"}
+    return [step for step in upgrade["steps"] if step not in unreachable_steps]
+
+
+def test_rollback_at_each_step_pauses_no_volume_for_a_second(lab, steps):
+    with run_verified_load(lab) as check_result:
+        for step in steps:
+            run_case(lab, step, None, "rollback", is_second_controller=False)
+    assert check_result["longest_wait_ms"] < 1000
+
+
+@pytest.mark.parametrize("continuation", ["resume", "rollback"])
+def test_operation_continues_after_a_fault_at_each_step(lab, steps, continuation):
+    all_faults = list(itertools.product([False, True], KILLED_NODES))
     with run_verified_load(lab):
-        for index, step in enumerate(steps, start=2 if continuation == "resume" else 0):
-            nodes = [KILLED_NODES[index % len(KILLED_NODES)]]
-            for node in KILLED_NODES if os.environ.get("DYAD_FULL_MATRIX") else nodes:
-                run_case(lab, step, node, continuation)
+        for index, step in enumerate(steps, start=5 if continuation == "resume" else 0):
+            faults = [all_faults[index % len(all_faults)]]
+            for is_second, node in all_faults if os.environ.get("DYAD_FULL_MATRIX") else faults:
+                run_case(lab, step, node, continuation, is_second)
