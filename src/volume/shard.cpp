@@ -10,7 +10,9 @@ constexpr Duration exhausted_tick_interval = 2ms;
 // threads on an overloaded machine, so it gets longer.
 constexpr int slow_shard_timeout_factor = 4;
 constexpr uint32_t nearly_full_percent = 97;
-constexpr uint32_t nearly_full_exit_percent = 94;
+// The rest of the cache is the reserve for quiet volumes.
+constexpr uint32_t reserve_entry_percent = 99;
+constexpr uint32_t reserve_exit_percent = 98;
 constexpr size_t scrub_slice_record_count = 128;
 
 }  // namespace
@@ -232,7 +234,7 @@ void Shard::tick() {
   }
   context_.is_cache_nearly_full =
       context_.cache.get_usage_percent() >=
-      (context_.is_cache_nearly_full ? nearly_full_exit_percent : nearly_full_percent);
+      (context_.is_cache_nearly_full ? reserve_exit_percent : reserve_entry_percent);
   const bool is_dirty = context_.destage.tick(now, get_cache_pressure());
   const bool is_watching =
       watch_link(std::min(now - std::exchange(last_tick_time_, now), tick_interval));
@@ -261,7 +263,7 @@ CachePressure Shard::get_cache_pressure() const {
   const uint32_t usage_percent = context_.cache.get_usage_percent();
   const bool does_partner_need_space =
       context_.link != nullptr && context_.link->does_partner_need_space();
-  if (frames.is_exhausted() || does_partner_need_space || context_.is_cache_nearly_full) {
+  if (frames.is_exhausted() || does_partner_need_space || usage_percent >= nearly_full_percent) {
     return CachePressure::nearly_full;
   }
   return usage_percent >= context_.options.tuning.destage_threshold_percent
