@@ -61,13 +61,15 @@ def measure_nvme(
         controller = lab.get_status()["controllers"][0]
         return controller["read_count"] + controller["write_count"]
 
-    job = f"filename=vol1 rw=randrw rwmixwrite=60 bs=4k numjobs={shape[0]} iodepth={shape[1]}"
+    job = f"filename=vol3 rw=randrw rwmixwrite=60 bs=4k numjobs={shape[0]} iodepth={shape[1]}"
     with lab.run_load(f"load-{time.monotonic_ns()}", job, f"--io-queues={shape[0]}"):
         return measure_interval(wait_for_count, pids, seconds)
 
 
 def compare_targets(lab: Lab, arguments: argparse.Namespace) -> None:
     status = lab.wait_until_balanced()
+    # Controller a owns both vol1, for iSCSI, and vol3, for NVMe.
+    lab.run_job("fill", "filename=vol3 rw=write bs=4k iodepth=32")
     processes = [process for slot in "ab" for process in lab.list_processes(slot)]
     pids = [process.pid for process in processes]
     targets = {
@@ -105,11 +107,12 @@ def main() -> None:
         lab = Lab(Path(directory) / "lab")
         try:
             lab.create(
-                volumes=1,
+                volumes=3,
                 volume_size="64MiB",
                 block_size=512,
                 cache_size="512MiB",
                 cores=1,
+                host_iqn=HOST_IQN,
                 cache_dir="/dev/shm",
                 drive_dir="/dev/shm",
             )

@@ -1,7 +1,6 @@
 // Multipath iSCSI hosts on a simulated array, beside its NVMe hosts and under its random faults.
 #include <gtest/gtest.h>
 
-#include "io/task.h"
 #include "config/host_edits.h"
 #include "config/volume_edits.h"
 #include "io/task.h"
@@ -56,7 +55,7 @@ class IscsiHost {
   }
 
  private:
-  Task<> run_rounds() {
+  dyad::Task<> run_rounds() {
     for (;; ++round_count_) {
       co_await change_own_blocks();
       co_await change_own_blocks();
@@ -69,7 +68,7 @@ class IscsiHost {
     }
   }
 
-  Task<> change_own_blocks() {
+  dyad::Task<> change_own_blocks() {
     const uint32_t block_count = random_.draw_between(1, blocks_per_host);
     const uint32_t block_index = random_.draw_between(0, blocks_per_host - block_count);
     const uint64_t first_block = 1 + index_ * blocks_per_host + block_index;
@@ -92,14 +91,14 @@ class IscsiHost {
     }
   }
 
-  Task<> check_own_blocks() {
+  dyad::Task<> check_own_blocks() {
     std::vector<std::byte> actual(expected_.size());
     co_await execute_command(make_block_cdb(0x88, 1 + index_ * blocks_per_host, blocks_per_host),
                              {}, actual);
     check_property(actual == expected_, "a read differs from the acknowledged writes");
   }
 
-  Task<> increment_counter() {
+  dyad::Task<> increment_counter() {
     const CounterBlock min_counts = acknowledged_counts_;
     std::array<CounterBlock, 2> blocks{};
     co_await execute_command(make_block_cdb(0x88, 0, 1), {},
@@ -115,7 +114,7 @@ class IscsiHost {
     max_own_count_ = has_matched || was_retried_ ? new_count : new_count - 1;
   }
 
-  Task<> register_key() {
+  dyad::Task<> register_key() {
     const uint64_t key = (round_count_ + 1) * host_count + index_;
     const std::array<scsi::BigEndian<8>, 3> parameters{0, key, 0};
     const scsi::Cdb register_ignoring_key{0x5F, 6, 0, 0, 0, 0, 0, 0, sizeof(parameters)};
@@ -127,7 +126,7 @@ class IscsiHost {
   }
 
   // Retries as a multipath driver does. Returns false after a miscompare.
-  Task<bool> execute_command(scsi::Cdb cdb, Bytes data_out, MutableBytes data_in = {}) {
+  dyad::Task<bool> execute_command(scsi::Cdb cdb, Bytes data_out, MutableBytes data_in = {}) {
     iscsi::InitiatorCommand command{shared_lun, cdb, data_out, data_in};
     for (was_retried_ = false;; was_retried_ = true) {
       iscsi::InitiatorSession* session = co_await select_session();
@@ -152,7 +151,7 @@ class IscsiHost {
            outcome.sense_key == outcomes::power_on_or_reset.sense_key;
   }
 
-  Task<iscsi::InitiatorSession*> select_session() {
+  dyad::Task<iscsi::InitiatorSession*> select_session() {
     for (;;) {
       iscsi::InitiatorSession& session = sessions_[random_.draw_index(sessions_.size())];
       if (session.is_logged_in()) {
@@ -166,7 +165,7 @@ class IscsiHost {
     }
   }
 
-  Task<> sleep_for(Duration duration) {
+  dyad::Task<> sleep_for(Duration duration) {
     timer_->start(duration);
     co_await await_callback([&](auto on_expiry) { on_timer_ = on_expiry; });
   }
@@ -188,7 +187,7 @@ class IscsiHost {
   uint64_t max_own_count_ = 0;
   uint64_t round_count_ = 0;
   bool was_retried_ = false;  // Of the last command.
-  Task<> task_ = run_rounds();
+  dyad::Task<> task_ = run_rounds();
 };
 
 class IscsiCampaign {
