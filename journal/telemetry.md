@@ -35,7 +35,12 @@ that limit, a refusal that the host retried on the other controller would count 
 
 Requests that wait at a dead controller are invisible, so the phases of the takeover stand in for them.
 The partner's last heartbeat dates its failure only to within 25 ms, which is half the target. But
-every mirrored request needs a round trip to the partner, so under load the last success dates it closely.
+a mirrored write succeeds only if the partner works after its arrival, which dates the failure closely.
+
+The first version used the completion of any request, and reported `detect` as 131 to 147 ms for a hang
+under a 200 ms timeout. The first guess was late completions, but using arrival times changed nothing.
+Comparing with the time of the SIGSTOP showed successes about 25 ms after it: reads that miss the cache
+are confirmed by the enclosure, not by the partner.
 
 ## Where events live
 

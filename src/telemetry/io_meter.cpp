@@ -92,7 +92,10 @@ void IoMeter::record_completion(const Completion& completion, TimePoint now) {
     return;
   }
   volume.last_refusal_time = TimePoint::min();
-  last_success_time_.store(now, std::memory_order_relaxed);
+  if (completion.status == IoStatus::ok && completion.operation == IoOperation::write) {
+    last_write_start_time_.store(std::max(start_time, get_last_write_start_time()),
+                                 std::memory_order_relaxed);
+  }
   if (probe_ != nullptr) {
     update_probe(completion.volume_id, host, start_time, now, pause);
   }

@@ -42,7 +42,7 @@ class alignas(64) IoMeter {
 
   // Any thread may call these three.
   const IoCounters& get_total() const { return total_; }
-  TimePoint get_last_success_time() const { return last_success_time_; }
+  TimePoint get_last_write_start_time() const { return last_write_start_time_; }
   LongestDuration& get_longest_pause() { return longest_pause_; }
 
  private:
@@ -69,7 +69,7 @@ class alignas(64) IoMeter {
   absl::flat_hash_map<VolumeId, VolumeEntry> volumes_;
   absl::flat_hash_map<HostId, HostEntry> hosts_;
   std::shared_ptr<const ResumeProbe> probe_;
-  std::atomic<TimePoint> last_success_time_ = TimePoint::min();
+  std::atomic<TimePoint> last_write_start_time_ = TimePoint::min();
   LongestDuration longest_pause_;
   std::array<Completion, 32> batch_;
   IoCounters total_;

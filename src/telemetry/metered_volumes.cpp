@@ -30,10 +30,10 @@ IoCounters MeteredVolumes::sum_totals() const {
   return sum;
 }
 
-TimePoint MeteredVolumes::get_last_success_time() const {
+TimePoint MeteredVolumes::get_last_write_start_time() const {
   TimePoint time = TimePoint::min();
   for (const auto& meter : meters_) {
-    time = std::max(time, meter->get_last_success_time());
+    time = std::max(time, meter->get_last_write_start_time());
   }
   return time;
 }

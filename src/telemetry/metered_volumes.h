@@ -18,7 +18,8 @@ class MeteredVolumes final : public VolumeService {
   void submit(IoRequest& request) override;
 
   IoCounters sum_totals() const;
-  TimePoint get_last_success_time() const;
+  // Returns the latest arrival of a write that succeeded.
+  TimePoint get_last_write_start_time() const;
   // Both cover the time since the last call of take_longest_pause.
   Duration get_longest_pause() const;
   Duration take_longest_pause();

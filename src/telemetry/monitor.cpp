@@ -54,13 +54,13 @@ class RunningMonitor final : public Monitor {
     }
   }
 
-  // In mirrored mode every request needs a round trip to the partner (safety rules 1 and 5). So
-  // under load, the last success dates the partner's failure better than its last heartbeat does.
+  // In mirrored mode a write succeeds only if the partner answers after its arrival (safety rule
+  // 1). Under load, that dates the partner's failure better than its last heartbeat does.
   void on_session_closed(const Status& cause, TimePoint last_message_time) override {
     events_.reset_exchange();
-    interruptions_.note_session_loss(get_message(cause),
-                                     std::max(last_message_time, meters_.get_last_success_time()),
-                                     reactor_.get_time());
+    interruptions_.note_session_loss(
+        get_message(cause), std::max(last_message_time, meters_.get_last_write_start_time()),
+        reactor_.get_time());
   }
 
   void on_transaction_start() override {

@@ -82,6 +82,12 @@ TEST_F(IoMeterTest, ARefusalThatIsRetriedElsewhereStartsNoPause) {
   EXPECT_EQ(meter_.get_longest_pause().get_value(), 2ms);
 }
 
+TEST_F(IoMeterTest, ALateCompletionDoesNotProveThatThePartnerStillWorks) {
+  complete_write(5ms, 6ms);
+  complete_write(4ms, 60ms);
+  EXPECT_EQ(meter_.get_last_write_start_time(), base_time + 5ms);
+}
+
 TEST_F(IoMeterTest, TheProbeWaitsForTheLastHostAndIgnoresLaterRequests) {
   const auto figures = std::make_shared<ResumeFigures>();
   meter_.start_probe(std::make_shared<ResumeProbe>(
