@@ -147,15 +147,31 @@ def test_console_shows_nothing_for_a_wrong_token(lab, browser):
     assert browser.list_texts("td") == []
 
 
+def test_console_warns_if_the_browser_cannot_reach_the_partner(lab, browser):
+    lab.create()
+    address = load_profile(lab)["controller"]["b"]["management_address"]
+    browser.driver.execute_cdp_cmd("Network.enable", {})
+    browser.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": [f"https://{address}/*"]})
+    browser.sign_in(lab, read_token(lab))
+    browser.wait_for_text("#partner-access", address)
+
+    browser.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
+    wait_until(lambda: browser.list_texts("#partner-access") == [""], "the warning to end")
+
+
 def test_console_resumes_pauses_and_rolls_back_an_upgrade(lab, browser, tmp_path):
     lab.create(firmware=CURRENT_IMAGE)
     old_version = lab.get_status()["controllers"][0]["firmware"]
-    browser.sign_in(lab, read_token(lab))
-    browser.wait_for_text("#state", "redundant")
+    lab.run_command("token", "create", "viewer", "--read-only", "--output", tmp_path / "token")
+    browser.sign_in(lab, (tmp_path / "token").read_text().strip())
+    browser.wait_for_text("#source", "read-only token")
     lab.run_command("upgrade", "start", pack_image(tmp_path), "--pause-at=restore-paths")
     browser.wait_for_text("#upgrade [aria-current=step]", "restore-paths")
     browser.wait_for_text("#controllers", NEW_VERSION)
+    assert browser.list_texts("main button:enabled") == []
     browser.save_screenshot("upgrade")
+    browser.find_element("#sign-out").click()
+    browser.sign_in(lab, read_token(lab))
 
     # A host with paths only to the other controller keeps the upgrade from restarting it.
     controllers = lab.get_status()["controllers"]

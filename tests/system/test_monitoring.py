@@ -167,6 +167,9 @@ def test_host_with_paths_to_one_controller_gets_a_warning(lab):
 
 def test_support_bundle_has_the_survivors_log_and_no_secret(lab, tmp_path):
     lab.create()
+    lab.run_command("host", "add", "db1", "--iqn", "iqn.2025-01.com.example:db1")
+    chap = {"user": "db1", "secret": "chap-secret-of-db1"}
+    assert send_request(lab, "b", "POST", "/v1/hosts/db1/chap", chap)[0] == 200
     lab.inject_fault("kill", "a")
     lab.wait_for_state("solo")
     path = tmp_path / "bundle.json"
@@ -176,10 +179,12 @@ def test_support_bundle_has_the_survivors_log_and_no_secret(lab, tmp_path):
     controllers = json.loads(text)["controllers"]
     assert controllers["a"] == {}
     assert any("mirror session closed" in line for line in controllers["b"]["log"]["lines"])
-    for secret in [read_token(lab), (lab.directory / "secret").read_text().strip(), "PRIVATE KEY"]:
+    assert "/v1/hosts/db1/chap" in json.dumps(controllers["b"]["audit"])
+    array_secret = (lab.directory / "secret").read_text().strip()
+    for secret in [read_token(lab), array_secret, chap["secret"], "PRIVATE KEY"]:
         assert secret not in text
     assert path.stat().st_mode & 0o077 == 0
-    assert "already exists" in lab.run_command("support-bundle", path, check=False).stderr
+    lab.expect_failure("already exists", "support-bundle", path)
 
 
 def test_invalid_argument_is_named(lab):
@@ -190,5 +195,4 @@ def test_invalid_argument_is_named(lab):
         ("events --limit=0", "--limit: expected an integer"),
         ("host paths db9", "no host is named 'db9'"),
     ]:
-        result = lab.run_command(*arguments.split(), check=False)
-        assert (result.returncode, expected_text in result.stderr) == (1, True), result.stderr
+        lab.expect_failure(expected_text, *arguments.split())

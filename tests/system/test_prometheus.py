@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 
 import yaml
 
-from api_harness import load_profile, read_token, send_request
+from api_harness import load_profile, send_request
 from lab_harness import SOURCE_DIRECTORY, run_program, wait_until
 
 RULES_PATH = SOURCE_DIRECTORY / "monitoring/dyad-alerts.yml"
@@ -86,7 +86,8 @@ def write_prometheus_config(lab, directory):
     """Adapts the shipped example to the lab, and returns its path."""
     profile = load_profile(lab)
     (directory / "array1").mkdir(parents=True)
-    (directory / "array1/read-only-token").write_text(read_token(lab) + "\n")
+    token_path = directory / "array1/read-only-token"
+    lab.run_command("token", "create", "metrics", "--read-only", "--output", token_path)
     shutil.copy(lab.directory / profile["certificate_file"], directory / "array1/certificate.pem")
     shutil.copy(RULES_PATH, directory)
     config = yaml.safe_load((SOURCE_DIRECTORY / "monitoring/prometheus.yml").read_text())

@@ -2,7 +2,13 @@
 
 import { createCharts } from "./charts.js";
 import { ArrayClient } from "./client.js";
-import { createBadge, createElement, createNotice, refreshPeriodically, setContent } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createNotice,
+  refreshPeriodically,
+  setContent,
+} from "./dom.js";
 import * as panels from "./panels.js";
 
 const refreshIntervalMs = 1000;
@@ -129,7 +135,8 @@ async function checkPartnerAccess() {
   const origin = session?.status && (await session.client.findUnreachableOrigin(session.status));
   const title = "This browser cannot reach the other controller.";
   const advice = "To follow a takeover, open it once and accept its certificate:";
-  const notice = origin ? createNotice("info", title, advice, createLink(origin)) : null;
+  const shouldWarn = origin && !main.inert;
+  const notice = shouldWarn ? createNotice("info", title, advice, createLink(origin)) : null;
   setContent("partner-access", notice);
 }
 
