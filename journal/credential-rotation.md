@@ -31,3 +31,6 @@ The log is therefore part of the configuration. That value travels in each takeo
 The server had eight threads, so eight clients that each sent one byte held it for the request timeout of 5 s. More threads
 only raise that count, and a shorter timeout breaks slow links when nothing else waits. Now a connection is closed early only
 if no thread is idle and it has kept its thread waiting for 200 ms.
+
+The test under a memory cap also found that a chunked upload of 128 MiB raised the resident size by 162 MiB, because its buffer grew by
+doubling. The buffer is now reserved once.

@@ -120,6 +120,9 @@ class Exchange final : private httplib::Server {
     body.reserve(is_too_long ? 0 : declared_bytes);
     const auto append_data = [&](const char* data, size_t byte_count) {
       is_too_long = body.size() + byte_count > max_bytes;
+      if (body.size() + byte_count > body.capacity()) {
+        body.reserve(max_bytes);  // Growing a chunked body in steps would need two copies at once.
+      }
       body.append(data, is_too_long ? 0 : byte_count);
       connection_.set_deadline(start_time + get_request_timeout(body.size()));
       return !is_too_long;

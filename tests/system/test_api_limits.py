@@ -87,6 +87,14 @@ def test_stalled_clients_are_replaced_by_a_new_one(capped_lab, phase):
         assert 0 < sum(map(is_open, sockets)) < MAX_CONNECTION_COUNT
 
 
+def test_lone_stalled_client_is_closed_at_the_request_timeout(capped_lab):
+    start_time = time.monotonic()
+    with socket.create_connection(get_address(capped_lab), timeout=60) as connection:
+        connection.send(b"\x16")
+        assert connection.recv(1) == b""
+    assert time.monotonic() - start_time >= 5
+
+
 def test_connection_rate_is_limited(capped_lab):
     address = get_address(capped_lab)
     start_time = time.monotonic()
@@ -105,6 +113,7 @@ def test_oversized_requests_are_refused(capped_lab):
     assert "limit of 131072 bytes" in send_oversized_body("/v1/volumes")
     assert f"limit of {MAX_IMAGE_BYTES} bytes" in send_oversized_body("/v1/upgrade/check")
     assert send_request(capped_lab, "a", "GET", "/v1/ping", headers={"X": "x" * 4096})[0] == 400
+    assert "512 brackets" in str(send_request(capped_lab, "a", "POST", "/v1/volumes", b"[" * 513))
 
     chunks = (bytes(MIB) for _ in range(MAX_IMAGE_BYTES // MIB + 1))
     _, reply = send_request(capped_lab, "a", "POST", "/v1/upgrade/check", chunks)
