@@ -39,6 +39,7 @@ StatusOr<std::string> format_nvme_commands(const Json& status, const std::string
       "\n# NVMe/TCP. It needs the package nvme-cli.\n"
       "grep -qxF {} /etc/nvme/hostnqn || {{ echo 'This host has another NQN.' >&2; exit 1; }}\n"
       "modprobe nvme-tcp\n"
+      "systemctl enable --now dyad-nvme-monitor.service\n"
       "nvme connect-all {}\n"
       "# Connect at each boot.\n"
       "echo nvme-tcp >/etc/modules-load.d/dyad.conf\n",

@@ -183,6 +183,9 @@ def test_hosts_run_through_a_package_upgrade_a_secret_rotation_and_a_replacement
             )
             assert (process_directory / "exe").readlink().name.endswith("(deleted)")
             assert process_directory.stat().st_uid != 0
+            assert machine.get_path(
+                f"/etc/systemd/system/multi-user.target.wants/{unit}"
+            ).is_symlink()
 
         run_program(DYAD, "secret", "rotate", array.file)
         secrets.append((array.directory / "secret").read_text())
