@@ -22,12 +22,14 @@ def list_events(lab, slot, kind):
     return [event for event in events if event["kind"] == kind]
 
 
-def wait_for_phases(lab, slot, kind, expected_names):
-    """Returns the first event of this kind that has exactly these phases."""
+def wait_for_phases(lab, slot, kind, volume_count, expected_names):
+    """Returns the first event of this kind and volume_count that has exactly these phases."""
 
     def find_event():
-        events = list_events(lab, slot, kind)
-        return next((event for event in events if [*event["phases_ms"]] == expected_names), None)
+        for event in list_events(lab, slot, kind):
+            if (event["volume_count"], [*event["phases_ms"]]) == (volume_count, expected_names):
+                return event
+        return None
 
     return wait_until(find_event, f"a {kind} with the phases {expected_names}")
 
@@ -75,7 +77,7 @@ def test_hang_appears_in_the_takeover_phases_and_in_the_status(lab):
         lab.wait_for_status(lambda status: status["io"]["latency_p99_ms"], "a latency figure")
         lab.inject_fault("pause", "a")
         names = ["detect", "fence", "recover", "host_retry", "backlog"]
-        event = wait_for_phases(lab, "b", "takeover", names)
+        event = wait_for_phases(lab, "b", "takeover", 2, names)
         status = lab.get_status()
         status_text = lab.run_command("status").stdout
         wait_until(
@@ -84,7 +86,7 @@ def test_hang_appears_in_the_takeover_phases_and_in_the_status(lab):
         )
         lab.inject_fault("kill", "a")
 
-    assert (event["controller"], event["volume_count"]) == ("b", 2)
+    assert event["controller"] == "b"
     # The failure timeout is 200 ms, counted in ticks of 25 ms.
     assert 150 <= event["phases_ms"]["detect"] < event["pause_ms"]
     assert status["io"]["longest_pause_ms"] >= event["pause_ms"]
@@ -100,13 +102,14 @@ def test_event_survives_the_replacement_of_its_controller_and_a_restart_of_both(
     owner = lab.get_status()["volumes"][0]["owner"]
     partner = "a" if owner == "b" else "b"
     lab.run_command("volume", "move", "vol1", partner)
-    event = wait_for_phases(lab, partner, "handover", ["drain", "fence", "recover", "backlog"])
+    event = wait_for_phases(lab, partner, "handover", 1, ["drain", "fence", "recover", "backlog"])
     assert event["controller"] == owner
 
     lab.inject_fault("replace", owner)
+    stored_id = int(event["id"], 16).to_bytes(8, "little")
     wait_until(
         lambda: (
-            [b"handover" in path.read_bytes() for path in lab.directory.rglob("cache.events")]
+            [stored_id in path.read_bytes() for path in lab.directory.rglob("cache.events")]
             == [True, True]
         ),
         "both controllers to store the event",
