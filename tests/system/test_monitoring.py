@@ -22,12 +22,14 @@ def list_events(lab, slot, kind):
     return [event for event in events if event["kind"] == kind]
 
 
-def wait_for_phases(lab, slot, kind, expected_names):
-    """Returns the first event of this kind that has exactly these phases."""
+def wait_for_phases(lab, slot, kind, volume_count, expected_names):
+    """Returns the first event of this kind and volume_count that has exactly these phases."""
 
     def find_event():
-        events = list_events(lab, slot, kind)
-        return next((event for event in events if [*event["phases_ms"]] == expected_names), None)
+        for event in list_events(lab, slot, kind):
+            if (event["volume_count"], [*event["phases_ms"]]) == (volume_count, expected_names):
+                return event
+        return None
 
     return wait_until(find_event, f"a {kind} with the phases {expected_names}")
 
@@ -75,7 +77,7 @@ def test_hang_appears_in_the_takeover_phases_and_in_the_status(lab):
         lab.wait_for_status(lambda status: status["io"]["latency_p99_ms"], "a latency figure")
         lab.inject_fault("pause", "a")
         names = ["detect", "fence", "recover", "host_retry", "backlog"]
-        event = wait_for_phases(lab, "b", "takeover", names)
+        event = wait_for_phases(lab, "b", "takeover", 2, names)
         status = lab.get_status()
         status_text = lab.run_command("status").stdout
         wait_until(
@@ -84,7 +86,7 @@ def test_hang_appears_in_the_takeover_phases_and_in_the_status(lab):
         )
         lab.inject_fault("kill", "a")
 
-    assert (event["controller"], event["volume_count"]) == ("b", 2)
+    assert event["controller"] == "b"
     # The failure timeout is 200 ms, counted in ticks of 25 ms.
     assert 150 <= event["phases_ms"]["detect"] < event["pause_ms"]
     assert status["io"]["longest_pause_ms"] >= event["pause_ms"]
@@ -100,13 +102,14 @@ def test_event_survives_the_replacement_of_its_controller_and_a_restart_of_both(
     owner = lab.get_status()["volumes"][0]["owner"]
     partner = "a" if owner == "b" else "b"
     lab.run_command("volume", "move", "vol1", partner)
-    event = wait_for_phases(lab, partner, "handover", ["drain", "fence", "recover", "backlog"])
+    event = wait_for_phases(lab, partner, "handover", 1, ["drain", "fence", "recover", "backlog"])
     assert event["controller"] == owner
 
     lab.inject_fault("replace", owner)
+    stored_id = int(event["id"], 16).to_bytes(8, "little")
     wait_until(
         lambda: (
-            [b"handover" in path.read_bytes() for path in lab.directory.rglob("cache.events")]
+            [stored_id in path.read_bytes() for path in lab.directory.rglob("cache.events")]
             == [True, True]
         ),
         "both controllers to store the event",
@@ -167,6 +170,9 @@ def test_host_with_paths_to_one_controller_gets_a_warning(lab):
 
 def test_support_bundle_has_the_survivors_log_and_no_secret(lab, tmp_path):
     lab.create()
+    lab.run_command("host", "add", "db1", "--iqn", "iqn.2025-01.com.example:db1")
+    chap = {"user": "db1", "secret": "chap-secret-of-db1"}
+    assert send_request(lab, "b", "POST", "/v1/hosts/db1/chap", chap)[0] == 200
     lab.inject_fault("kill", "a")
     lab.wait_for_state("solo")
     path = tmp_path / "bundle.json"
@@ -176,10 +182,12 @@ def test_support_bundle_has_the_survivors_log_and_no_secret(lab, tmp_path):
     controllers = json.loads(text)["controllers"]
     assert controllers["a"] == {}
     assert any("mirror session closed" in line for line in controllers["b"]["log"]["lines"])
-    for secret in [read_token(lab), (lab.directory / "secret").read_text().strip(), "PRIVATE KEY"]:
+    assert "/v1/hosts/db1/chap" in json.dumps(controllers["b"]["audit"])
+    array_secret = (lab.directory / "secret").read_text().strip()
+    for secret in [read_token(lab), array_secret, chap["secret"], "PRIVATE KEY"]:
         assert secret not in text
     assert path.stat().st_mode & 0o077 == 0
-    assert "already exists" in lab.run_command("support-bundle", path, check=False).stderr
+    lab.expect_failure("already exists", "support-bundle", path)
 
 
 def test_invalid_argument_is_named(lab):
@@ -190,5 +198,4 @@ def test_invalid_argument_is_named(lab):
         ("events --limit=0", "--limit: expected an integer"),
         ("host paths db9", "no host is named 'db9'"),
     ]:
-        result = lab.run_command(*arguments.split(), check=False)
-        assert (result.returncode, expected_text in result.stderr) == (1, True), result.stderr
+        lab.expect_failure(expected_text, *arguments.split())
