@@ -25,3 +25,4 @@ home extents. So a recovery keeps all that exists, by listing the new cache in t
 
 Continuing a mirrored volume at `checkpoint_lsn + 1` would be wrong. A lost cache that reappears holds committed records with those
 LSNs, and a rejoin discards only uncommitted ones. The new log starts 2^48 above the checkpoint, so its first checkpoint releases them.
+With a gap of 1, the test of that case fails: the array never becomes redundant again.
