@@ -30,7 +30,10 @@ WorkerContext::WorkerContext(const FrontEndOptions& target_options, Router& targ
       admin_transfer_budget(compute_limits(admin_transfer_budget_bytes, options)) {}
 
 bool WorkerContext::try_acquire_scratch(Request& request, size_t byte_count) {
-  if (scratch_bytes_ >= max_transfer_bytes) {
+  // Large Compare commands hold less than two transfers, which leaves one for reservation commands
+  // and compare-and-write.
+  const size_t limit_bytes = size_t{max_transfer_bytes} * (byte_count <= 8 * kib ? 3 : 1);
+  if (scratch_bytes_ >= limit_bytes) {
     return false;
   }
   scratch_bytes_ += byte_count;

@@ -1,6 +1,16 @@
 #include "volume/volume.h"
 
 namespace dyad {
+namespace {
+
+// A request waits in at most one queue, since a retry keeps its turn only in the one that sent it
+// back. So the partner forwards at once, and the many ranges of a deallocate are exempt.
+bool is_limited(const IoRequest& request, VolumeRole role) {
+  return role == VolumeRole::owner && request.operation != IoOperation::zero &&
+         !is_reservation_operation(request.operation);
+}
+
+}  // namespace
 
 Volume::Volume(ShardContext& shard, const VolumeAssignment& assignment,
                Callback<void(Volume&)> request_poll)
@@ -95,7 +105,7 @@ void Volume::enqueue_request(IoRequest& request) {
        request.length_bytes > size_bytes - request.offset_bytes) &&
       has_range) {
     complete_request(request, IoStatus::out_of_range);
-  } else if (limiter_ != nullptr && has_range) {
+  } else if (limiter_ != nullptr && is_limited(request, assignment_.role)) {
     limiter_->submit_request(request);
   } else {
     add_to_queue(request);

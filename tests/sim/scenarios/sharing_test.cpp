@@ -198,6 +198,13 @@ TEST_F(VolumeLimits, RequestThatIsSentBackKeepsItsTurn) {
   EXPECT_LT(waits.back(), 600ms);  // 50 requests at 100 a second take 500 ms.
 }
 
+TEST_F(VolumeLimits, DeallocateDoesNotWaitBehindLimitedRequests) {
+  ASSERT_OK(set_limits(*this, {.operations_per_second = 100}));
+  RequestLoop reads(array, 0, {.length_bytes = sector_bytes}, 50);
+  RequestLoop deallocations(array, 1, {.type = OperationType::deallocate}, 1, 5ms);
+  EXPECT_GT(deallocations.measure_waits(200ms).size(), 20);
+}
+
 TEST(NoisyNeighbor, QuietVolumeDoesNotWaitForTheSpaceOfAFloodedCache) {
   Scenario scenario({.enclosure = {.write_bytes_per_second = 8 * mib},
                      .volumes = {{.size_bytes = 64 * mib}, {}, {.size_bytes = mib}},
