@@ -43,8 +43,7 @@ void RateLimiter::release_requests() {
   while (!waiting_.empty() && get_ready_time() <= now) {
     IoRequest& request = waiting_.pop_front();
     operations_.charge(1, limits_.operations_per_second, now);
-    bytes_.charge(request.operation == IoOperation::zero ? 0 : request.length_bytes,
-                  limits_.bytes_per_second, now);
+    bytes_.charge(request.length_bytes, limits_.bytes_per_second, now);
     on_release_(request);
   }
   if (now >= next_expiry_time_) {
