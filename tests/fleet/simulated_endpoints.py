@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import copy
 import json
+import multiprocessing
 import os
 import resource
 import ssl
@@ -94,29 +95,42 @@ def create_credentials(directory):
     run_program(*command.split(), "-keyout", "key.pem", "-out", "certificate.pem", cwd=directory)
     (directory / "token").touch(0o600)
     (directory / "token").write_text(os.urandom(16).hex())
+
+
+async def serve_arrays(directory, arrays, pipe):
+    """Serves each array on two loopback ports, until pipe asks for the arrays' final states."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
-    return context
-
-
-async def start_servers(directory, arrays):
-    """Listens on two loopback ports per array, and writes the profiles and the inventory."""
-    context = create_credentials(directory)
-    servers = []
-    inventory = ""
-    for index, array in enumerate(arrays):
-        name = f"simulated{index + 1}"
+    for name, array in arrays:
         profile = f'nqn = "{name}"\ncertificate_file = "certificate.pem"\ntoken_file = "token"\n'
         for slot in "ab":
             server = await asyncio.start_server(array.serve_connection, "127.0.0.1", 0, ssl=context)
-            servers.append(server)
             port = server.sockets[0].getsockname()[1]
             profile += f'[controller.{slot}]\nmanagement_address = "127.0.0.1:{port}"\n'
         (directory / f"{name}.toml").write_text(profile)
-        inventory += f'[[array]]\nname = "{name}"\nprofile = "{name}.toml"\n'
-        inventory += f'failure_domain = "rack{index // ARRAYS_PER_DOMAIN + 1}"\n'
-    (directory / "fleet.toml").write_text(inventory)
-    return servers
+    pipe.send("ready")
+    await asyncio.to_thread(pipe.recv)
+    pipe.send({(array.command_count, array.upgrade["phase"]) for _, array in arrays})
+
+
+def start_server_process(directory, arrays):
+    """Returns the pipe to a process that runs serve_arrays."""
+    pipe, server_pipe = multiprocessing.Pipe()
+    multiprocessing.get_context("fork").Process(
+        target=lambda: asyncio.run(serve_arrays(directory, arrays, server_pipe)), daemon=True
+    ).start()
+    server_pipe.close()
+    assert pipe.recv() == "ready"
+    return pipe
+
+
+def write_inventory(directory, names):
+    tables = [
+        f'[[array]]\nname = "{name}"\nprofile = "{name}.toml"\n'
+        f'failure_domain = "rack{index // ARRAYS_PER_DOMAIN + 1}"\n'
+        for index, name in enumerate(names)
+    ]
+    (directory / "fleet.toml").write_text("".join(tables))
 
 
 def measure_command(fleet, *arguments):
@@ -132,22 +146,27 @@ def measure_command(fleet, *arguments):
     }
 
 
-async def run_simulation(directory, array_count, operation_seconds):
+def run_simulation(directory, array_count, operation_seconds):
     directory.mkdir(parents=True)
     status = record_real_status(directory)
     new_image = read_manifest(CURRENT_IMAGE)
-    arrays = [SimulatedArray(status, new_image, operation_seconds) for _ in range(array_count)]
-    servers = await start_servers(directory, arrays)
-    result = {}
-    for arguments in [("upgrade", CURRENT_IMAGE, "--soak=0"), ("rollback",)]:
-        result[arguments[0]] = await asyncio.to_thread(
-            measure_command, Fleet(directory), *arguments
-        )
-    for server in servers:
-        server.close()
-    assert {(array.command_count, array.upgrade["phase"]) for array in arrays} == {
-        (2, "rolled-back")
+    names = [f"simulated{number}" for number in range(1, array_count + 1)]
+    arrays = [(name, SimulatedArray(status, new_image, operation_seconds)) for name in names]
+    create_credentials(directory)
+    write_inventory(directory, names)
+    # One process cannot keep up with the TLS handshakes of a large fleet.
+    process_count = min(os.cpu_count(), array_count)
+    pipes = [
+        start_server_process(directory, arrays[index::process_count])
+        for index in range(process_count)
+    ]
+    result = {
+        "upgrade": measure_command(Fleet(directory), "upgrade", CURRENT_IMAGE, "--soak=0"),
+        "rollback": measure_command(Fleet(directory), "rollback"),
     }
+    for pipe in pipes:
+        pipe.send("stop")
+        assert pipe.recv() == {(2, "rolled-back")}
     return result
 
 
@@ -160,7 +179,7 @@ def main():
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     directory = arguments.directory.resolve() / "simulated"
-    result = asyncio.run(run_simulation(directory, arguments.arrays, arguments.operation_seconds))
+    result = run_simulation(directory, arguments.arrays, arguments.operation_seconds)
     print(json.dumps(result, indent=2))
 
 

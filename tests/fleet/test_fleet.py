@@ -1,6 +1,5 @@
 """`dyad fleet` on a few real arrays."""
 
-import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -33,7 +32,7 @@ def test_upgrade_and_rollback_under_load_and_kills_lose_nothing(lab):
 
 
 def test_simulated_arrays_get_each_command_once(tmp_path):
-    result = asyncio.run(run_simulation(tmp_path / "fleet", array_count=6, operation_seconds=0))
+    result = run_simulation(tmp_path / "fleet", array_count=6, operation_seconds=0)
     assert [entry["simulated_arrays"] for entry in result.values()] == [6, 6]
 
 
