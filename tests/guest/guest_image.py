@@ -14,23 +14,20 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 HOST_SETTINGS_DIRECTORY = SOURCE_DIRECTORY.parents[1] / "host-settings"
 CACHE_DIRECTORY = BUILD_DIRECTORY / "guest"
 
-KERNEL_METAPACKAGES = {"6.1": "linux-image-cloud-amd64", "6.12": "linux-image-6.12-cloud-amd64"}
+# The iSCSI tests use 6.1, since the smaller cloud kernel lacks the ALUA device handler.
+KERNEL_METAPACKAGES = {"6.1": "linux-image-amd64", "6.12": "linux-image-6.12-cloud-amd64"}
 PACKAGES = [
-    "busybox-static",
-    "dash",
-    "e2fsprogs",
-    "fio",
-    "kmod",
-    "nftables",
-    "nvme-cli",
-    "python3",
-    "udev",
+    *("busybox-static", "dash", "e2fsprogs", "fio", "kmod", "nftables", "nvme-cli", "udev"),
+    *("multipath-tools", "open-iscsi", "postgresql-15", "python3", "util-linux"),
 ]
 BOOT_MODULES = ["virtio_pci", "virtio_blk", "ext4"]
 # The initramfs copies overlay/ into the root file system.
 SOURCE_BY_INITRAMFS_PATH = {
     "init": SOURCE_DIRECTORY / "initramfs-init.sh",
     "overlay/init": SOURCE_DIRECTORY / "root-init.sh",
+    "overlay/etc/multipath/conf.d/dyad.conf": HOST_SETTINGS_DIRECTORY / "dyad-multipath.conf",
+    "overlay/etc/udev/rules.d/71-dyad-iscsi.rules": HOST_SETTINGS_DIRECTORY / "71-dyad-iscsi.rules",
+    "overlay/usr/sbin/dyad-iscsi-login": HOST_SETTINGS_DIRECTORY / "dyad-iscsi-login",
     "overlay/etc/udev/rules.d/71-dyad-nvme.rules": HOST_SETTINGS_DIRECTORY / "71-dyad-nvme.rules",
     "overlay/lib/udev/dyad-nvme-timeout": HOST_SETTINGS_DIRECTORY / "dyad-nvme-timeout",
     "overlay/usr/sbin/dyad-nvme-monitor": HOST_SETTINGS_DIRECTORY / "dyad-nvme-monitor",
@@ -73,7 +70,7 @@ def build_cache_entry(kernel_series: str, work_directory: Path) -> Path:
     copy_boot_modules(root, kernel_release, entry / "initramfs" / "modules")
     shutil.copy(root / "bin/busybox", entry / "initramfs")
     kernel.rename(entry / "vmlinuz")
-    run_tool("mke2fs", "-t", "ext4", "-O", "^has_journal", "-d", root, entry / "root.ext4", "1G")
+    run_tool("mke2fs", "-t", "ext4", "-O", "^has_journal", "-d", root, entry / "root.ext4", "2G")
     return entry
 
 

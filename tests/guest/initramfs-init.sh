@@ -6,7 +6,7 @@ set -e
 /busybox mkdir -p /dev /root
 /busybox mount -t devtmpfs devtmpfs /dev
 for module in /modules/*; do
-  /busybox insmod "$module"
+  /busybox insmod "$module" || true # The CPU may lack the instructions of an optional module.
 done
 /busybox mount -t ext4 /dev/vda /root
 /busybox cp -R /overlay/. /root

@@ -21,15 +21,18 @@ EXIT_PATTERN = re.compile(rf"(.*){EXIT_MARKER}(\d+)\n".encode(), re.DOTALL)
 class Guest:
     """A running guest. Kernel messages go to console_log. Root disk changes are discarded."""
 
-    def __init__(self, image: GuestImage, console_log: Path) -> None:
+    def __init__(self, image: GuestImage, console_log: Path, cpu_count: int = 2) -> None:
         self.console_log = console_log
         self._process = subprocess.Popen(
             [
                 *("qemu-system-x86_64", "-nodefaults", "-no-reboot", "-display", "none"),
                 *("-accel", os.environ.get("DYAD_GUEST_ACCELERATOR", "tcg")),
-                *("-smp", "2", "-m", "512"),
+                *("-smp", str(cpu_count), "-m", str(256 * cpu_count)),
                 *("-kernel", image.kernel, "-initrd", image.initramfs),
-                *("-append", "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests"),
+                *(
+                    "-append",
+                    "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests no_timer_check",
+                ),
                 *("-drive", f"file={image.root_disk},format=raw,if=virtio,snapshot=on"),
                 *("-nic", "user,model=virtio-net-pci,ipv6=off"),
                 *("-serial", f"file:{console_log}", "-serial", "stdio"),

@@ -5,6 +5,7 @@ import json
 import random
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from guest.guest_image import KERNEL_METAPACKAGES, build_guest_image
@@ -40,21 +41,19 @@ def wait_for_writes(guest: Guest) -> None:
     """)
 
 
-def measure_pause_ms(guest: Guest, lab: Lab, event: str, queue_depth: int) -> float:
-    """Runs event under load on a volume of controller a, and then reverses it."""
-    nsid = next(item["nsid"] for item in lab.get_status()["volumes"] if item["owner"] == "a")
+def measure_latency_ms(
+    guest: Guest, disks: str, queue_depth: int, run_event: Callable[[], None]
+) -> float:
+    """Returns the longest write latency on disks, a colon-separated list, around run_event."""
     guest.run_command(f"""
-        fio --name=pause --thread --filename={find_disk(guest, nsid)} --rw=randwrite --direct=1 \\
+        fio --name=pause --thread --filename={disks} --rw=randwrite --direct=1 \\
           --ioengine=psync --numjobs={queue_depth} --rate_iops={max(1, 120 // queue_depth)} \\
           --time_based --runtime=1h --group_reporting --output-format=json >/run/fio.json 2>&1 &
         echo $! >/run/fio.pid
     """)
     wait_for_writes(guest)
     time.sleep(random.uniform(0, 1.3))  # Varies the phase of the kernel's request timer.
-    if event == "upgrade":
-        lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
-    elif event in FAULTS:
-        lab.inject_fault(*FAULTS[event][0])
+    run_event()
     time.sleep(1)
     wait_for_writes(guest)
     output = guest.run_command("""
@@ -63,14 +62,28 @@ def measure_pause_ms(guest: Guest, lab: Lab, event: str, queue_depth: int) -> fl
         while [ -e /proc/$pid/exe ]; do sleep 0.2; done
         cat /run/fio.json
     """)
+    (job,) = json.loads(output[output.index("{") :])["jobs"]
+    if job["error"] != 0:
+        raise RuntimeError(f"fio failed with error={job['error']}")
+    return job["write"]["lat_ns"]["max"] / 1e6
+
+
+def measure_pause_ms(guest: Guest, lab: Lab, event: str, queue_depth: int) -> float:
+    """Runs event under load on a volume of controller a, and then reverses it."""
+    nsid = next(item["nsid"] for item in lab.get_status()["volumes"] if item["owner"] == "a")
+
+    def run_event() -> None:
+        if event == "upgrade":
+            lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+        elif event in FAULTS:
+            lab.inject_fault(*FAULTS[event][0])
+
+    pause_ms = measure_latency_ms(guest, find_disk(guest, nsid), queue_depth, run_event)
     if event == "upgrade":
         lab.run_command("upgrade", "rollback", "--wait")
     elif event in FAULTS:
         lab.inject_fault(*FAULTS[event][1])
-    (job,) = json.loads(output[output.index("{") :])["jobs"]
-    if job["error"] != 0:
-        raise RuntimeError(f"fio failed with error={job['error']} in event={event}")
-    return job["write"]["lat_ns"]["max"] / 1e6
+    return pause_ms
 
 
 def measure_events(guest: Guest, lab: Lab, arguments: argparse.Namespace) -> None:
