@@ -60,6 +60,8 @@ StatusOr<std::string> format_iscsi_commands(const Json& status) {
       "\n# iSCSI. It needs the packages open-iscsi and multipath-tools. For CHAP, first edit\n"
       "# /etc/iscsi/iscsid.conf.\n"
       "install -D -m 644 {0}/dyad-multipath.conf /etc/multipath/conf.d/dyad.conf\n"
+      "install -m 644 {0}/71-dyad-iscsi.rules /etc/udev/rules.d/\n"
+      "udevadm control --reload\n"
       "multipathd reconfigure\n"
       "{0}/dyad-iscsi-login '{1}'\n",
       "/usr/share/dyad/host-settings", to_string(portals.front()));

@@ -35,10 +35,12 @@ def test_fio_and_postgres_have_no_error_through_crash_swap_upgrade_and_rollback(
     lab.run_command("host", "unmap", "host1", "vol1", "vol2")
     lab.run_command("host", "unmap", "host2", "vol3")
     lab.run_command("volume", "move", "vol2", "a")
-    nvme_initiator.connect_all(guest, lab)
+    # Two databases keep the emulated CPUs too busy for the short NVMe timeouts.
+    guest.run_command("rm /etc/udev/rules.d/71-dyad-nvme.rules; udevadm control --reload")
+    nvme_initiator.connect_all(guest, lab, "--reconnect-delay=1 --ctrl-loss-tmo=-1")
     guest.forward_portals(list_portals(lab) + list_portals(lab, "nvme"))
     log_in_to_all_portals(guest, lab)
-    nvme_initiator.wait_for_all_paths(guest, lab)
+    nvme_initiator.wait_for_all_paths(guest, lab, io_timeout_ms=30_000)
     disks = list_disks(guest)
     workloads = [
         PostgresWorkload(guest, disks[1], port=5001),

@@ -1,0 +1,37 @@
+# The iSCSI front end
+
+**What is shared with NVMe.** Both targets use the volume service, the liveness proof, the memory
+budgets, the worker group, the handshake set and the catalog index of `src/frontend`. Their task
+lifecycles stay apart. An NVMe association spans reactors, and has a status that Linux retries on any
+path. A SCSI session is one connection, and every status either fails the path or retries on it. So the
+SCSI layer resubmits a busy request itself, for up to 5 s. If a resubmitted COMPARE AND WRITE then
+miscompares, the first submission may have caused that, and the host gets BUSY instead.
+
+**No paused input.** NVMe pauses a connection that is out of memory. An iSCSI host pings on the same
+connection, and with the host settings it drops the path after a second. So iSCSI answers TASK SET FULL.
+
+**A replacement timeout of 0.** multipathd overwrites open-iscsi's timeout with `fast_io_fail_tmo`, whose
+minimum is 1 s. With `fast_io_fail_tmo off` it leaves the timeout alone, and 0 becomes possible.
+
+**Confirmed paths.** A login does not make a path usable: multipathd must check it and reinstate it. An
+upgrade that restarted the second controller in between would leave a default host with no path, which
+is an I/O error. The target cannot see the reinstatement, only the check. multipathd 0.9.4 may collect
+a check's result a tick later, hence the 2 s.
+
+**Wrong guesses.**
+
+- Debian's cloud kernel has no `scsi_dh_alua`, so the 6.1 guest now has the generic kernel.
+- With an unmap granularity in the Block Limits page, QEMU 7.2 sent GET LBA STATUS before large reads, and
+  failed an alignment assertion of its own on 4096-byte blocks. The page now reports none.
+- GET LBA STATUS could only say "mapped or unknown". libiscsi 1.19 expects its reply to start at the next
+  physical block, not at the requested one. It is not implemented.
+- WRITE SAME of 0 blocks first meant "to the end". libiscsi's WriteSame10.UnmapUntilEnd then failed: it sends
+  a block of 0xFF with the UNMAP bit and expects zeros, while the array writes the block that it was given.
+  The array still does, but now sets WSNZ and refuses a count of 0, which that test checks instead.
+- A drained controller was assumed to stay unavailable. It reopens its mirror session and forwards, so a
+  host without failback would have stayed until the controller was pulled. It now reports standby.
+
+**Limits of the conformance suite.** Version 1.19 reports a skip as a pass, and skips some tests silently.
+LUNResetSimpleAsync is one: the test before it destroys the session. MultipathIO.Reset covers the reset.
+It also takes INVALID FIELD IN CDB without a field pointer for an unimplemented command, which hid
+ReportSupportedOpcodes.OneCommand until the array sent one.
