@@ -4,8 +4,10 @@
 budgets, the worker group, the handshake set and the catalog index of `src/frontend`. Their task
 lifecycles stay apart. An NVMe association spans reactors, and has a status that Linux retries on any
 path. A SCSI session is one connection, and every status either fails the path or retries on it. So the
-SCSI layer resubmits a busy request itself, for up to 5 s. If a resubmitted COMPARE AND WRITE then
-miscompares, the first submission may have caused that, and the host gets BUSY instead.
+SCSI layer resubmits a busy request itself, for up to 5 s. That first included COMPARE AND WRITE and reservation
+changes, which could then take effect twice. They now get ABORTED COMMAND. Since a request that merely
+expires in a volume's queue looks the same, libiscsi's CompareAndWriteAsync then failed, so a session
+submits only 8 of them at a time.
 
 **No paused input.** NVMe pauses a connection that is out of memory. An iSCSI host pings on the same
 connection, and with the host settings it drops the path after a second. So iSCSI answers TASK SET FULL.

@@ -1,6 +1,7 @@
 #include "scsi/nexus.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "scsi/block_commands.h"
 #include "scsi/reports.h"
@@ -17,6 +18,15 @@ constexpr uint32_t max_parameter_data_bytes = 64 * kib;
 // path every 5 s, so a host that takes twice as long does not check its paths.
 constexpr Duration confirmation_delay_after_probe = 2s;
 constexpr Duration confirmation_delay_without_probe = 10s;
+
+constexpr Outcome aborted_command = outcomes::make_sense(0xB, 0x0000);
+
+// Further ones wait in the nexus, since one that expires in a volume's queue must be aborted.
+constexpr uint32_t max_non_idempotent_request_count = 8;
+
+bool is_idempotent(CommandType type) {
+  return type != CommandType::compare_and_write && type != CommandType::reserve_out;
+}
 
 // Returns the access that a reservation must allow, for a command that reaches no block.
 std::optional<ReservationAction> get_access_check(CommandType type) {
@@ -290,20 +300,29 @@ void Nexus::submit_task(Task& task) {
     transport_.complete_task(task, outcomes::busy);
   } else if (find_task_volume(task) == nullptr) {
     transport_.complete_task(task, outcomes::lun_not_supported);
+  } else if (!is_idempotent(task.command.type) &&
+             non_idempotent_request_count_ == max_non_idempotent_request_count) {
+    delay_task(task);
   } else {
+    non_idempotent_request_count_ += is_idempotent(task.command.type) ? 0 : 1;
     task.proof = proof_tracker_.get_proof();
     options_.volumes->submit(task);
   }
 }
 
 void Nexus::handle_volume_completion(Task& task) {
+  non_idempotent_request_count_ -= is_idempotent(task.command.type) ? 0 : 1;
   if (task.plan.is_aborted || state_.deadline.has_ended()) {
     transport_.complete_task(task, outcomes::busy);
   } else if (task.status == IoStatus::ok) {
     if (task.challenge.stamp.boot_id != 0) {
       proof_tracker_.request_proof(task.challenge);
     }
-    complete_or_submit(task, continue_task(task));
+    const std::optional<Outcome> outcome = continue_task(task);
+    if (!outcome) {
+      task.start_time = reactor_.get_time();  // Each step may be held for the whole duration.
+    }
+    complete_or_submit(task, outcome);
   } else if (task.status == IoStatus::proof_required) {
     proof_tracker_.hold_write(task, task.start_time + max_task_hold_duration);
   } else if (const auto failure = translate_failure(task)) {
@@ -311,19 +330,27 @@ void Nexus::handle_volume_completion(Task& task) {
     const bool is_uncertain = task.plan.is_resubmitted && task.status != IoStatus::media_error;
     transport_.complete_task(task, is_uncertain ? outcomes::busy : *failure);
   } else {
-    delay_task(task);
+    handle_transient_failure(task);
   }
 }
 
 // Unlike NVMe, SCSI has no status that moves a command to another path without failing this one.
-void Nexus::delay_task(Task& task) {
+void Nexus::handle_transient_failure(Task& task) {
   const CatalogVolume* volume = find_task_volume(task);
-  if (volume != nullptr && volume->path_state == PathState::inaccessible) {
+  if (!is_idempotent(task.command.type)) {
+    transport_.complete_task(task, aborted_command);  // It may have taken effect.
+  } else if (volume != nullptr && volume->path_state == PathState::inaccessible) {
     transport_.complete_task(task, outcomes::port_unavailable);
-  } else if (reactor_.get_time() - task.start_time >= max_task_hold_duration) {
-    transport_.complete_task(task, outcomes::busy);
   } else {
     task.plan.is_resubmitted = true;
+    delay_task(task);
+  }
+}
+
+void Nexus::delay_task(Task& task) {
+  if (reactor_.get_time() - task.start_time >= max_task_hold_duration) {
+    transport_.complete_task(task, outcomes::busy);
+  } else {
     delayed_tasks_.push_back(&task);
     if (!resubmit_timer_->is_pending()) {
       resubmit_timer_->start(resubmit_delay);
@@ -332,10 +359,9 @@ void Nexus::delay_task(Task& task) {
 }
 
 void Nexus::resubmit_delayed_tasks() {
-  for (Task* task : delayed_tasks_) {
+  for (Task* task : std::exchange(delayed_tasks_, {})) {
     submit_task(*task);
   }
-  delayed_tasks_.clear();
 }
 
 }  // namespace dyad::scsi

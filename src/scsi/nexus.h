@@ -78,6 +78,7 @@ class Nexus final : private ProofTracker::Handler {
   void complete_or_submit(Task& task, const std::optional<Outcome>& outcome);
   void submit_task(Task& task);
   void handle_volume_completion(Task& task);
+  void handle_transient_failure(Task& task);
   void delay_task(Task& task);
   void resubmit_delayed_tasks();
 
@@ -87,6 +88,7 @@ class Nexus final : private ProofTracker::Handler {
   NexusState& state_;
   LogicalUnits units_;
   ProofTracker proof_tracker_;
+  uint32_t non_idempotent_request_count_ = 0;  // In the volume layer.
   std::vector<Task*> delayed_tasks_;
   std::unique_ptr<Timer> resubmit_timer_;
 };

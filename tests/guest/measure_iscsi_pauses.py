@@ -72,7 +72,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         lab = Lab(Path(directory, "lab"))
         try:
-            lab.create(volumes=arguments.volumes, host_iqn=HOST_IQN, link_faults=True)
+            link_options = {"link_faults": True} if "cut" in arguments.events else {}
+            lab.create(volumes=arguments.volumes, host_iqn=HOST_IQN, **link_options)
             image = build_guest_image("6.1", Path(directory))
             with Guest(image, Path(directory, "console.log"), arguments.guest_cpus) as guest:
                 measure_events(guest, lab, arguments)

@@ -32,8 +32,6 @@ def test_fio_and_postgres_have_no_error_through_crash_swap_upgrade_and_rollback(
     guest, lab, tmp_path
 ):
     lab.create(volumes=3, volume_size="256MiB", host_iqn=HOST_IQN, host_nqn=nvme_initiator.HOST_NQN)
-    lab.run_command("host", "unmap", "host1", "vol1", "vol2")
-    lab.run_command("host", "unmap", "host2", "vol3")
     lab.run_command("volume", "move", "vol2", "a")
     # Two databases keep the emulated CPUs too busy for the short NVMe timeouts.
     guest.run_command("rm /etc/udev/rules.d/71-dyad-nvme.rules; udevadm control --reload")

@@ -17,7 +17,7 @@ SECURITY_TO_OPERATIONAL, OPERATIONAL_TO_FULL_FEATURE = 0x81, 0x87
 
 # An outcome is a status byte, or the sense key, ASC and ASCQ of a CHECK CONDITION.
 GOOD, BUSY, RESERVATION_CONFLICT = 0x00, 0x08, 0x18
-POWER_ON, ACCESS_STATE_CHANGED = 0x062900, 0x062A06
+POWER_ON, ACCESS_STATE_CHANGED, ABORTED_COMMAND = 0x062900, 0x062A06, 0x0B0000
 TEST_UNIT_READY = bytes(6)
 
 
@@ -147,11 +147,11 @@ class Session:
                 return int.from_bytes(sense[2:3] + sense[12:14]) or pdu.header[3], data_in
 
     def execute(self, lun, cdb, data_out=b"", data_in_bytes=0):
-        """Returns the outcome and the Data-In. Repeats the command after BUSY and POWER_ON."""
+        """Returns the outcome and the Data-In. Retries as a host would, on this path."""
         while True:
             self.send_command(lun, cdb, data_out, data_in_bytes)
             outcome, data_in = self.finish_command(data_out)
-            if outcome not in (BUSY, POWER_ON):
+            if outcome not in (BUSY, POWER_ON, ABORTED_COMMAND):
                 return outcome, data_in
 
     def read_data(self, lun, cdb, byte_count):

@@ -146,8 +146,9 @@ class IscsiHost {
   }
 
   static bool is_retryable(const scsi::Outcome& outcome) {
-    return outcome == outcomes::busy || outcome == outcomes::port_in_standby ||
-           outcome == outcomes::port_unavailable ||
+    const scsi::Outcome aborted_command = outcomes::make_sense(0xB, 0x0000);
+    return outcome == aborted_command || outcome == outcomes::busy ||
+           outcome == outcomes::port_in_standby || outcome == outcomes::port_unavailable ||
            outcome.sense_key == outcomes::power_on_or_reset.sense_key;
   }
 
