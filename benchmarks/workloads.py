@@ -91,6 +91,20 @@ def list_scaling_workloads() -> list[Workload]:
     ]
 
 
+def list_handoff_workloads() -> list[Workload]:
+    """A lone connection runs on core 0, as does ns1. ns3 has the same owner, and runs on core 1."""
+    array = replace(PEER_ARRAY, core_count=2, volume_count=3, volume_mib=384)
+    return [
+        Workload(
+            f"handoff/{core}-{depth}",
+            array,
+            HostGroup(1, f"{MIXED} iodepth={depth} filename={namespace}", paths="owner"),
+        )
+        for depth in (128, 1)
+        for core, namespace in (("same-core", "ns1"), ("other-core", "ns3"))
+    ]
+
+
 def list_sequential_workloads() -> list[Workload]:
     return [
         Workload(
@@ -119,6 +133,7 @@ def list_workloads() -> list[Workload]:
             PEER_ARRAY,
             HostGroup(1, f"{RANDOM} rw=randwrite", paths="partner"),
         ),
+        *list_handoff_workloads(),
         *list_scaling_workloads(),
         Workload("peak/uniform", CACHED_ARRAY, PEAK_HOSTS),
         Workload("peak/skewed", CACHED_ARRAY, HostGroup(12, f"{SKEWED} iodepth=128")),
