@@ -125,7 +125,7 @@ class Lab:
                 print(f"{path.name}: {line}", file=sys.stderr)
 
     def wait_until_clean(self) -> None:
-        wait_until(lambda: self.query_json("status")["dirty_bytes"] == 0, "the destage")
+        wait_until(lambda: not self.query_json("status")["dirty_bytes"], "the destage")
 
 
 @contextmanager
