@@ -21,11 +21,14 @@ std::optional<Access> find_access(const ReservationTable& table, VolumeId volume
 // The core depends only on what identifies a replaced connection. Background connections get a
 // third of the cores to themselves, so that no host command waits behind a batch of destage.
 size_t select_core(Slot slot, uint32_t channel_index, size_t core_count) {
-  const size_t index = get_shard_index(channel_index) + to_index(slot);
   const size_t background_count = (core_count + 1) / 3;
-  return get_connection_kind(channel_index) == ConnectionKind::background && background_count > 0
-             ? index % background_count
-             : background_count + index % (core_count - background_count);
+  const bool is_background =
+      get_connection_kind(channel_index) == ConnectionKind::background && background_count > 0;
+  const size_t group_count = is_background ? background_count : core_count - background_count;
+  // The controllers count from opposite ends, which evens out their remainders.
+  const size_t index = get_shard_index(channel_index) % group_count;
+  return (is_background ? 0 : background_count) +
+         (slot == Slot::a ? index : group_count - 1 - index);
 }
 
 }  // namespace
