@@ -66,10 +66,9 @@ std::string select_answer(const std::string& key, const std::string& offer,
     return negotiate_length(offer, max_first_burst_bytes, first_burst_bytes);
   }
   if (key == "MaxRecvDataSegmentLength") {
-    return negotiate_length(offer, max_transfer_bytes, parameters.max_send_segment_bytes) ==
-                   rejected
-               ? rejected
-               : "";
+    // An invalid value is ignored: a rejection would repeat the key of the target's declaration.
+    negotiate_length(offer, max_transfer_bytes, parameters.max_send_segment_bytes);
+    return "";
   }
   if (key == "ImmediateData") {
     return offer == "Yes" || offer == "No" ? offer : rejected;
