@@ -37,3 +37,12 @@ a check's result a tick later, hence the 2 s.
 LUNResetSimpleAsync is one: the test before it destroys the session. MultipathIO.Reset covers the reset.
 It also takes INVALID FIELD IN CDB without a field pointer for an unimplemented command, which hid
 ReportSupportedOpcodes.OneCommand until the array sent one.
+
+**Open: a session that did not reconnect.** With the lab's link proxy, which accepts a connection and closes it
+while the controller is down, both series of crashes ended with the guest's paths incomplete after 300 s. In
+the one inspected, a session logged four connection errors and then nothing more, while the other port's
+session recovered. The array logged no refusal. This resembles open-iscsi issue 387, but the cause is not
+confirmed. Without the proxy, all 11 crashes and swaps recovered.
+
+**Open: 96 volumes.** An emulated guest with 12 CPUs assembled all 384 paths, but fio then wrote less than 400 KiB
+in 180 s. The guest logged RT throttling. The cause is not known, and there is no pause figure at that scale.

@@ -27,6 +27,7 @@ class Guest:
             [
                 *("qemu-system-x86_64", "-nodefaults", "-no-reboot", "-display", "none"),
                 *("-accel", os.environ.get("DYAD_GUEST_ACCELERATOR", "tcg")),
+                *("-cpu", "qemu64,+rdrand"),  # Without it, the guest waits minutes for entropy.
                 *("-smp", str(cpu_count), "-m", str(256 * cpu_count)),
                 *("-kernel", image.kernel, "-initrd", image.initramfs),
                 *(
