@@ -36,3 +36,10 @@ command skips a full domain, so two commands with different views can briefly ex
 A takeover alone is not one, because machines fail. The supervisor already distinguishes a crash of
 the image from the loss of the machine, so the fleet reads that verdict. A falling path count alone
 is not one either, because hosts shut down; the connected hosts must also lack more paths than before.
+
+## The cost of polling
+
+The first run of 1,000 simulated endpoints failed: every query timed out. One Python process served
+them all, on two cores that it shared with the command and with other work. With one server process
+per CPU on 32 cores, no array was reported unreachable. The command then used 241 CPU seconds in 83 s.
+That has not been profiled; the guess is the TLS connection that each query opens.
