@@ -105,8 +105,7 @@ Status Connection::get_close_cause(Side side) const {
 }
 
 void Connection::close_socket(Side side) {
-  ends_[side].closed = true;
-  if (established_) {
+  if (!std::exchange(ends_[side].closed, true) && established_) {
     simulation_.trace_detail("{} closed by {}", name_, ends_[side].machine->name);
     send_terminator(side, has_input(side) ? Terminator::reset : Terminator::fin);
   }

@@ -68,11 +68,15 @@ TEST_P(FieldFailureGhostWrite, WriteDelayedOnAnOldPathIsRejected) {
   Workload idle_workload(array);
   Administrator administrator(array, idle_workload);
   ASSERT_OK(array.write_block({}));
-  const auto connections = array.get_network().get_open_connections();
-  const auto admin_connection = *std::ranges::find_if(connections, [](const auto& connection) {
-    return connection->get_name().ends_with("to a:4420)");
+  auto old_connections = array.get_network().get_open_connections();
+  std::erase_if(old_connections, [](const auto& connection) {
+    return !connection->get_name().ends_with("to a:4420)");
   });
   array.cut_link(Link::hosts_a);
+  // A FIN or a reset would end the association before the write gets its LSN.
+  for (const auto& connection : old_connections) {
+    connection->abandon_socket(Connection::client);
+  }
   ASSERT_OK(array.run_io({.type = OperationType::write, .path_index = first_path_of_a}));
   ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.write_block({}));
   if (GetParam() != array.get_owner(1)) {
@@ -82,8 +86,9 @@ TEST_P(FieldFailureGhostWrite, WriteDelayedOnAnOldPathIsRejected) {
   }
 
   array.heal();
-  // The admin queue's FIN would end the association before the write arrives.
-  admin_connection->set_cut(Connection::client, true);
+  for (const auto& connection : old_connections) {
+    connection->set_cut(Connection::server, true);
+  }
   ASSERT_OK(array.wait_for_message("delivers bytes after their sender closed"));
   ASSERT_OK(array.run_for(1s));
 

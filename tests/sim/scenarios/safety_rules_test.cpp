@@ -152,7 +152,8 @@ TEST_P(SafetyRule, HandoverDuringAnUnmirroredWriteLeavesEqualCaches) {
   Scenario scenario(make_options(GetParam()));
   SimulatedArray& array = scenario.array;
   ASSERT_OK(write_all_blocks(scenario));
-  // One of these is the link of the volume's shard.
+  reject_drive_writes(array);  // A checkpoint would make the caches equal.
+                               // One of these is the link of the volume's shard.
   auto links = array.get_network().get_open_connections();
   std::erase_if(links, [](const auto& link) { return link->get_port() != mirror_port; });
   links[GetParam() % links.size()]->set_cut(Connection::client, true);
@@ -170,6 +171,48 @@ TEST_P(SafetyRule, HandoverDuringAnUnmirroredWriteLeavesEqualCaches) {
   scenario.b.kill();
   ASSERT_OK_AND_ASSIGN(const auto contents, read_all_blocks(array));
   EXPECT_EQ(contents, expected_contents);
+}
+
+TEST_P(SafetyRule, TailThatOneControllerServedSurvivesOnTheOther) {
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(write_all_blocks(scenario));
+  ControllerNode& first = GetParam() % 2 == 0 ? scenario.a : scenario.b;
+  ControllerNode& second = GetParam() % 2 == 0 ? scenario.b : scenario.a;
+  array.get_network().cut_link(first.get_machine(), second.get_machine());
+  submit_writes(array, 1);
+  ASSERT_OK(array.run_for(5ms));
+  first.kill();
+  second.kill();
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 300ms;  // Delays the checkpoint.
+
+  first.start();
+  ASSERT_OK(array.wait_for_message("fenced="));
+  block_retries(scenario);
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.run_io({}, 1));
+  first.kill();
+  second.start();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.run_io({}, 1));
+  EXPECT_EQ(contents, expected_contents);
+}
+
+TEST_P(SafetyRule, HandedOverWriteSurvivesATakeoverThatCannotJournal) {
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(write_all_blocks(scenario));
+  array.pause_controller(Slot::b);
+  scenario.administrator.select_controller(Slot::a);
+  scenario.administrator.move_volume(1, Slot::b);
+  ASSERT_OK(array.wait_for_message("handed_over="));
+  scenario.a.kill();
+  reject_drive_writes(array);
+  scenario.b.crash();
+  ASSERT_OK(array.wait_for_message("recovered="));
+  scenario.b.kill();
+  ASSERT_OK(array.run_for(10ms));
+  array.get_enclosure().get_storage_faults() = {};
+  scenario.b.start();
+  EXPECT_OK(scenario.verify_and_heal());
 }
 
 TEST_P(SafetyRule, WriteThroughDoesNotOvertakeAnUncommittedRecord) {
@@ -213,6 +256,9 @@ TEST_P(SafetyRule, BothControllersServeAfterATakeoverThatCannotJournal) {
 
   array.get_controller(first_slot).start();
   ASSERT_OK(array.wait_for_message("cannot journal"));
+  array.get_hosts().back().submit_io({.offset_bytes = (block_count - 1) * page_bytes},
+                                     [](history::WriteId) {});
+  ASSERT_OK(array.run_for(300ms));
   array.get_controller(get_partner(first_slot)).start();
   ASSERT_OK(array.write_block({}));
   ASSERT_OK(scenario.workload.stop_and_verify());
