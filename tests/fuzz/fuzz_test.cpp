@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
 
@@ -32,6 +33,13 @@ TEST_P(SeededInputs, PreserveTheTargetsProperties) {
 
 INSTANTIATE_TEST_SUITE_P(, SeededInputs, testing::ValuesIn(all_targets),
                          [](const auto& test) { return std::string(test.param.name); });
+
+TEST(FuzzRegression, UnreadableRecordOutsideTheVolumeDoesNotStallDestage) {
+  const std::string bytes = absl::HexStringToBytes(
+      "283eadadadffffffffffffffffadadacadadadad43697068651d7253ffff3d20247afaad2fadadad25");
+  Input input(view_bytes(bytes));
+  EXPECT_TRUE(fuzz_cache_file(input));
+}
 
 TEST(PartnerThatFloodsRequests, LosesItsLink) {
   constexpr size_t request_count = 500'000;
