@@ -48,4 +48,7 @@ committed more than it had itself. The system test is no longer an expected fail
 
 Seeds 1 to 8, 144 cycles each, 3 hosts, each campaign on 4 CPUs, at 96fe8f4: 1,263 rejoins and 48 million operations,
 with no host error, lost write, stale read or second writer. The longest wait was 447 ms. Seeds 1 and 2 passed, so the
-failures above came from CPU starvation. The fixes that the simulator prompted later have not had a campaign of this size.
+failures above came from CPU starvation.
+
+Seeds 11 to 17, 136 cycles each, on 3 CPUs each, at e9400e2: 1,211 rejoins and 24 million operations, with every promise
+kept. The longest wait was 478 ms.

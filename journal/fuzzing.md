@@ -21,6 +21,7 @@ The cost is speed. A stateful target takes 5 to 18 ms per input under ASan on a 
 | Seeded `mirror_partner` and `recovery_record` | An LSN near 2^64 from the owner or a recovery record made the takeover livelock. | `lsn_limit` in descriptors, cache entries and recovery records. One session may advance a log by 2^52 at most. |
 | Seeded `image` | `1e99` in a manifest was an undefined conversion. Negative and large numbers were truncated. | Numbers must be 32-bit unsigned integers. |
 | libFuzzer `cache_file` | A valid header with `frame_count=0` shifted by 64 in the page index. | The boot fails if the file is below the shards' frame floor. |
+| libFuzzer `cache_file` and `recovery_record`, in a run of 2 x 240 s per target | A record with a valid descriptor outside the volume and corrupt data stalled destage forever, since no write could supersede it. | Destage skips it without reading its data. |
 | Reading | `resync_start` on a mirrored volume left the partner's log incomplete, so it could not take over. | The first message must match the mode. |
 | Reading | Replies to `repair_request` and forwarded reads were bounded only by the failure timeout. | The link closes at 64 MiB of unsent output. |
 | Reading | A recovery record's epoch starts were not checked for order or range. | The decoder checks them. |

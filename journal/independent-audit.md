@@ -49,5 +49,6 @@ keep-alive timer, and then waits for `reconnect_delay` as well: one 1.3 s stall 
 On a 32-core VM, 31 of 32 scenarios passed. The other found a defect: a rollback was refused while
 the partner was booting, because the heartbeats sent during the cache check carried an empty report.
 c208b3e fixed it. On that code all 32 passed in one run on 2 cores, with seed 1 and one pass per
-scenario. No longer run has been made. The resync scenarios see `resyncing` before their kill, but do
+scenario. At e9400e2 all 32 passed on 4 CPUs of a VM, with seed 2 and at least 6 s per scenario.
+The resync scenarios see `resyncing` before their kill, but do
 not prove that the kill preceded the cutover.

@@ -76,3 +76,6 @@ Linux 6.1 on a 32-core VM that also ran simulator seeds, worst cycle of a hang a
 | Yes | 4 | 8 | 1.21, 1.22 s |
 
 The bound is now the outstanding Keep Alive: half a second until it is sent, and its timeout of 1 s.
+
+In that run, 4 of 8 crashes took 0.4 to 1.0 s with the monitor. Their kernel log was not kept, and the cause is unknown. In
+76 more crashes with the monitor, without simulator seeds beside them, the worst took 78 ms.

@@ -4,18 +4,19 @@
 
 Each row breaks one clause of a safety rule in a scratch copy of the production code, at the commit "Fix the last
 starvation and replay stalls that 100,000 seeds found". Each mutant ran a few thousand seeds and the directed tests of
-`safety_rules_test.cpp`. **49 of 55 were caught.** A single pause failure was not counted, since
+`safety_rules_test.cpp`. That caught 49 of 55. The named tests were added for four more, and two are equivalent.
+A single pause failure was not counted, since
 the unchanged code has a few too.
 
 | Rule | Mutation | Result |
 |---|---|---|
 | 1 | Acknowledge before the second sink has the record | Seed 3: stale_read |
-| 1 | Count a journal batch as durable when a later one is | **Not caught** |
+| 1 | Count a journal batch as durable when a later one is | Equivalent, see below |
 | 1 | Commit past a failed journal write | Seed 227: lost_write |
 | 1 | Read uncommitted records | Seed 43: stale_read |
 | 1 | Destage uncommitted records | Seed 124: lost_write |
 | 1 | Commit in `solo` without waiting for the journal | Seed 1: Aborted |
-| 1 | Journal data without FUA | **Not caught** |
+| 1 | Journal data without FUA | Equivalent, see below |
 | 1 | Journal descriptors without FUA | Seed 226: lost_write |
 | 2 | Free a record when an uncommitted successor arrives | Seed 1: lost_write |
 | 2 | Free a record that is only partly covered | Seed 1: lost_write |
@@ -40,10 +41,10 @@ the unchanged code has a few too.
 | 7 | Keep cached records that a later epoch cut off | Seed 12: lost_write |
 | 7 | Replay journal records that a later epoch cut off | Directed test |
 | 7 | A `solo` takeover ignores the journal | Seed 1: lost_write |
-| 7 | Treat the journal's tail as committed, unread | **Not caught** |
+| 7 | Treat the journal's tail as committed, unread | `TornJournalTailIsNotServed` |
 | 7 | A `mirrored` takeover ends the log at the known `commit_lsn` | Seed 3: lost_write |
 | 7 | A `solo` takeover commits the cache's tail | Seed 2222: lost_write |
-| 7 | Hand over with uncommitted records | **Not caught** |
+| 7 | Hand over with uncommitted records | `HandoverDuringAnUnmirroredWriteLeavesEqualCaches` |
 | 7 | Keep accepting writes during a handover | Seed 5: stale_read |
 | 8 | Commit through the journal before `solo` is persisted | Seed 76: lost_write |
 | 9 | Cut over before the backlog is sent | Seed 1: lost_write |
@@ -59,12 +60,44 @@ the unchanged code has a few too.
 | 11 | Ignore a destroyed descriptor | Seed 713: lost_write |
 | 11 | Skip a cached record's checksum | Seed 2: corrupt_data |
 | 12 | Never challenge a write | Seed 5493: lost_write |
-| 12 | A new owner trusts old proofs | **Not caught** |
+| 12 | A new owner trusts old proofs | `WriteDelayedOnAnOldPathIsRejected` |
 | write-through | Write through over a cached record | Seed 3: lost_write |
-| write-through | Write through over an uncommitted record | **Not caught** |
+| write-through | Write through over an uncommitted record | `WriteThroughDoesNotOvertakeAnUncommittedRecord` |
 | write-through | Write through without FUA | Seed 10: lost_write |
 | write-through | Let reads overlap a write-through | Seed 1542: read_inversion |
 
-The enclosure appears to complete one connection's FUA writes in order, so the out-of-order journal mutant may be
-equivalent to the real code. The other survivors need directed tests, or faults aimed at them: most need the enclosure's
-power loss or a handover at one exact moment. Rule 13 is covered by fuzzing, not here.
+Rule 13 is covered by fuzzing, not here.
+
+## The two equivalent mutants
+
+- **Out-of-order batches.** One connection's FUA writes complete in order: sync rounds and the throttle are FIFO, and only a
+  deallocation, which the journal's connection never carries, can delay a write. A failure cancels all later completions. An
+  assertion of that order held for 6,000 seeds.
+- **Data without FUA.** A batch ends with its descriptors' FUA write, whose sync covers every drive that the connection has
+  changed. The batch is durable only after that.
+
+The journal relies on neither property of the enclosure.
+
+## The model's 41 mutations
+
+Of these, 32 correspond to rows above. The other nine were added, with four for the takeover's newer clauses. Their seeds refer
+to an unpublished state shortly before e9400e2.
+
+| Rule | Mutation | Result |
+|---|---|---|
+| 1 | Send a record before the local cache has it | `TailThatOneControllerServedSurvivesOnTheOther` |
+| 3 | A recovery record overwrites a concurrent checkpoint | Seed 17: lost_write |
+| 5 | Any mirror link confirms reads | **Not caught** |
+| 7 | Serve before the new recovery record is persisted | Seed 476: lost_write |
+| 7 | Fence before checking eligibility | `CacheThatLostPagesDoesNotServeAlone` |
+| 7 | A cache file ends at its first LSN gap | Seed 1: lost_write |
+| 9 | A resync skips records that are destaged but not checkpointed | Seed 30: lost_write |
+| 9 | List the joiner's cache before its resync | Seed 1863: Aborted |
+| write-through | Write through over a record that is destaged but not checkpointed | Seed 12: stale_read |
+| 7 | A restarted owner assumes that its partner has its tail | `TailThatOneControllerServedSurvivesOnTheOther` |
+| 7 | Serve while inherited records are uncommitted | `BothControllersServeAfterATakeoverThatCannotJournal` |
+| 7 | Wait for a failed journal | The same test |
+| 7 | A takeover treats handed-over records as uncommitted | `HandedOverWriteSurvivesATakeoverThatCannotJournal` |
+
+The rule 5 survivor needs a deposed owner to open a session. The coordinator opens none while its state is stale, and 6,000 seeds
+did not get past that; it is not proved equivalent.

@@ -39,12 +39,23 @@ over its limit or an array that did not settle.
 | 6 of 100,000 | Two replays overflowed a cache that a resync had partly filled: they now restart without the journaled records |
 | 22 of 3,000 | A regression in the initiator: a limit of 4 MiB outstanding per connection, meant to keep large commands from timing each other out, held requests back from a slow controller. It was removed |
 
+## Backlogs
+
+Seeds 7239, 30856, 41797 and 46563 exceeded 2 s at 4da577b, with 28 to 156 requests outstanding and 50 to 120 writes
+completing a second. The guess was that a checkpoint's flush and marker update, which do not overlap with the next one's,
+limit a tiny cache. It was wrong. With the limit lowered to 1.4 s, 9 of 25,000 seeds failed, and 11 with the two overlapped and
+started without waiting for a tick. A shard with room for one write has nothing to overlap, so the change was dropped.
+
+Seed 41237 was a fault of the test (test-changes.md). The next run found two crashes in the initiator, both after a path
+failed with requests queued.
+
 ## Open
 
-Seeds 7239, 30856, 41797 and 46563 still exceed 2 s at 4da577b. In each, overlapping faults leave 28 to 156 requests
-outstanding, and the array completes 50 to 120 writes a second. Three have an outage of about a second first, from the
-enclosure's reply timeout, the 500 ms reconnect allowance or the host's admin timeout. A checkpoint's flush and marker
-update do not overlap with the next one's, which probably limits a tiny cache; that is the next thing to try.
+At e9400e2, 4 of 100,000 seeds exceed a pause limit. None has a data violation.
 
-The last run of 100,000 seeds, after the initiator's limit was removed, had one failure: seed 41237, also a pause, not
-yet examined. The four above passed in it, but nothing addressed their cause; c208b3e probably changed their timing.
+| Seed | Bottleneck | Before the queue formed |
+|---|---|---|
+| 5690 | Drives at 2 MiB/s | A drain. Forwarded commands then keep timing out, perhaps because each controller can hold one for 150 ms |
+| 9852 | Drives at 2 MiB/s, a 64 KiB cache | The hosts' first write arrived 0.7 s after the array served |
+| 23093 | A 64 KiB cache in 3 shards, syncs of up to 7 ms | Two handovers and their bursts of load |
+| 30650 | Drives at 2 MiB/s, a 64 KiB cache | A silent cut of one drive connection stopped destage for 1 s |

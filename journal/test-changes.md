@@ -93,9 +93,15 @@ The first replacement added the time to write that backlog to the limit. It was 
 same fault with other bottlenecks: 424 requests behind a 64 KiB cache, and 268 behind a TCP window of 6 KiB.
 
 Now the limits are unchanged, and the workload stops issuing at 128 outstanding requests, but only while no service is
-expected. A backlog that builds while the array should serve is as unbounded as before.
+expected. A backlog that builds while the array should serve is as unbounded as before. A reviewer who did not write
+the change rejected the first replacement and accepted this one.
 
 ## Thread leaks under TSan
 
 The first run of `make test-tsan` found no data race, and one "thread leak" in each controller: the finished thread that
 populates the cache file is not joined, because a controller deliberately ends with `_exit`. That report is now off.
+
+## The simulator's ghost write
+
+With the guard removed, `WriteDelayedOnAnOldPathIsRejected` still passed: the write arrived with its own connection's FIN.
+The old connections now lose their FINs and resets, and the test fails without the guard, on either owner.
