@@ -2,7 +2,8 @@
 
 2027-01-08. Later measurements compare with **c208b3ea95396352b71f7fe6560b32a6458106b3**.
 
-Its run of 20 cycles of each event (seed 4217815790) is in docs/performance.md. Crash, swap, upgrade and rollback kept
+Its run of 20 cycles of each event (seed 4217815790) is in docs/performance.md of release 1.0.0.
+Crash, swap, upgrade and rollback kept
 every promise. Hangs and double kills did not keep the pause limits, although an earlier run of 3 cycles had passed with
 worst waits of 1.1 s and 1.7 s. Three cycles were too few: the outcome is bimodal.
 
