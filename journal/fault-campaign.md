@@ -52,3 +52,6 @@ failures above came from CPU starvation.
 
 Seeds 11 to 17, 136 cycles each, on 3 CPUs each, at e9400e2: 1,211 rejoins and 24 million operations, with every promise
 kept. The longest wait was 478 ms.
+
+At cc48dbc (1.1.0, with the real 1.0.0 as the previous image), seeds 701 to 707 ran 150 cycles each: 1,018 takeovers and
+26 million operations. Every promise held.

@@ -59,3 +59,17 @@ At e9400e2, 4 of 100,000 seeds exceed a pause limit. None has a data violation.
 | 9852 | Drives at 2 MiB/s, a 64 KiB cache | The hosts' first write arrived 0.7 s after the array served |
 | 23093 | A 64 KiB cache in 3 shards, syncs of up to 7 ms | Two handovers and their bursts of load |
 | 30650 | Drives at 2 MiB/s, a 64 KiB cache | A silent cut of one drive connection stopped destage for 1 s |
+
+## Version 1.1.0
+
+At cc48dbc, 2 of 100,000 seeds exceeded a pause limit. Each showed a real delay:
+
+- Seed 45153: after the enclosure's power loss, a reservation call waited out its 1 s timeout, although the heartbeats had
+  already reconnected. That connection is now replaced with the drive connections.
+- Seed 48615: a retry lost its seniority, probably to a hash collision. The table is now 8-way associative, and keeps an
+  entry for 2 s.
+
+With both fixes, 5 seeds fail: 1985, 48615, 54657, 68447 and 84919. Any change reshuffles the seeds, and these counts are
+too small to show a gain or a loss. In each, 1 to 2 MB of writes are outstanding while the array, with drives capped at
+2 MiB/s or a 64 KiB cache, completes about 1 MB/s or less. None has a data violation. The check and the workload were left
+as they are. Seed 84919 is the one to examine first: its drives allow 16 MiB/s.

@@ -105,3 +105,11 @@ populates the cache file is not joined, because a controller deliberately ends w
 
 With the guard removed, `WriteDelayedOnAnOldPathIsRejected` still passed: the write arrived with its own connection's FIN.
 The old connections now lose their FINs and resets, and the test fails without the guard, on either owner.
+
+## The congested resync
+
+`ResyncEndsOnACongestedLinkAtEveryPriority` first let destage remove the backlog that it meant to resync. Its backlog now
+cannot be destaged, and a higher priority must be a quarter faster. A review accepted that as stricter.
+
+Not reviewed: the simulator's compare-and-write workload waited for a chance miscompare, which failed seed 303. It now
+causes miscompares on purpose.

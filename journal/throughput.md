@@ -83,3 +83,9 @@ reserved for destage (3fe666e): the busiest core now serves 4 of the 12 foregrou
 - Prefetching a write's data on its arrival at the shard gave +7% on a hot volume and -28% at the peak, in one run each. Reads
   of 480 instead of 224 KiB changed nothing beyond the noise. Nor did delaying a mirror acknowledgement while a record is half
   received (4.25 and 4.19 us). None was kept.
+
+## Cache-miss reads
+
+Giving destage a third of the enclosure's cores is the likely cause of their fall from 1.01 to 0.55 million op/s: it put 4
+of the 12 foreground connections on one core. Spreading them 3 to a core (cc48dbc) gave 607,000, on another VM and not
+alternately. So most of the regression remains, and the split's own gain in latency has not been isolated.
