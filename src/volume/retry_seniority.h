@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
 #include "base/checksum.h"
@@ -17,7 +16,12 @@ class RetrySeniority {
   void remember_write(const IoRequest& request) {
     entries_.resize(entry_count);
     const uint64_t hash = hash_write(request);
-    Entry& entry = select_entry(hash);
+    Entry& entry = entries_[hash % entry_count];
+    // If the newer of two colliding requests won, they could take each other's turn without end.
+    if (request.progress.arrival_time < entry.expiry_time && entry.hash != hash &&
+        entry.first_arrival_time <= request.progress.first_arrival_time) {
+      return;
+    }
     entry = {hash, request.progress.first_arrival_time, request.progress.arrival_time + retention};
     expiry_time_ = std::max(expiry_time_, request.progress.arrival_time + retention);
   }
@@ -42,9 +46,7 @@ class RetrySeniority {
  private:
   static constexpr size_t entry_count = 4096;
   static constexpr size_t max_search_count = 128;
-  static constexpr size_t set_size = 8;
-  // A retry can wait this long in a congested path.
-  static constexpr Duration retention = 2s;
+  static constexpr Duration retention = 4 * max_hold_duration;
 
   struct Entry {
     uint64_t hash = 0;
@@ -61,21 +63,13 @@ class RetrySeniority {
                     request.length_bytes);
   }
 
-  // Returns the entry of `hash`, or else the one of its set that expires first.
-  Entry& select_entry(uint64_t hash) {
-    const auto set = std::span(entries_).subspan(hash * set_size % entry_count, set_size);
-    return *std::ranges::min_element(set, {}, [&](const Entry& entry) {
-      return std::pair(entry.hash != hash, entry.expiry_time);
-    });
-  }
-
   TimePoint take_first_arrival_time(const IoRequest& request) {
     const TimePoint now = request.progress.arrival_time;
     if (now >= expiry_time_) {
       return now;
     }
     const uint64_t hash = hash_write(request);
-    Entry& entry = select_entry(hash);
+    Entry& entry = entries_[hash % entry_count];
     return entry.hash == hash && now < entry.expiry_time
                ? std::exchange(entry, {}).first_arrival_time
                : now;
