@@ -146,6 +146,7 @@ TEST_P(EventLoopTest, BusyTimeIsTheMeanCpuTimeOfTheGroup) {
   EXPECT_OK(wait_until([&] { return group->get_busy_time() >= 10ms; }));
   EXPECT_TRUE(loop_->get_time() - start_time >= 15ms);
   is_working = false;
+  group->stop();
 }
 
 TEST_P(EventLoopTest, RunsEachThreadsJobsAndCallbacksInOrder) {
