@@ -33,10 +33,14 @@ def run_mixed_array(lab, new_slot):
         yield get_versions(status)
 
 
+@pytest.fixture(scope="module", autouse=True)
+def refuse_substitute_image():
+    if read_manifest(PREVIOUS_IMAGE)["substitute"]:
+        pytest.skip("previous.img is a substitute: copy the real release's image over it")
+
+
 def test_releases_differ_in_mirror_protocol_and_format_level():
     previous, current = read_manifest(PREVIOUS_IMAGE), read_manifest(CURRENT_IMAGE)
-    if previous["substitute"]:
-        pytest.skip("the git history lacks the previous release")
     for key in ("max_mirror_protocol", "max_format_level"):
         assert current[key] == previous[key] + 1
 
