@@ -352,6 +352,20 @@ paths:
                 mutual_secret: {type: string, minLength: 12, maxLength: 255}
             example: {user: db1, secret: replace-this-secret}
       responses: *host_responses
+  /v1/hosts/{host}/dhchap:
+    post:
+      summary: Replace a host's NVMe DH-HMAC-CHAP secrets. Omitted ones are removed
+      parameters: [*host, *key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                host_secret: {type: string, description: From nvme gen-dhchap-key.}
+                controller_secret: {type: string}
+            example: {host_secret: "DHHC-1:00:AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACtVQoZ:"}
+      responses: *host_responses
   /v1/hosts/{host}/map:
     post:
       summary: Give a host access to volumes
@@ -784,6 +798,8 @@ components:
         iqn: {type: string}
         chap_user: {type: string, description: Empty without CHAP.}
         mutual_chap_user: {type: string}
+        has_dhchap_host_secret: {type: boolean}
+        has_dhchap_controller_secret: {type: boolean}
         all_volumes: {type: boolean}
         volume_count: {type: integer}
         paths:

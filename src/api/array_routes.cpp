@@ -4,6 +4,7 @@
 #include "api/documents.h"
 #include "api/health.h"
 #include "api/routes.h"
+#include "config/host_authentication.h"
 #include "config/host_edits.h"
 #include "config/node_config.h"
 #include "config/volume_edits.h"
@@ -245,6 +246,18 @@ StatusOr<Json> handle_set_chap(RequestContext& context, const std::string& name)
   return handle_get_host(context, name);
 }
 
+StatusOr<Json> handle_set_dhchap(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"host_secret", "controller_secret"}));
+  ASSIGN_OR_RETURN(const auto host_secret, fields.get_value<std::string>("host_secret", ""));
+  ASSIGN_OR_RETURN(const auto controller_secret,
+                   fields.get_value<std::string>("controller_secret", ""));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_host_dhchap(config, name, host_secret, controller_secret);
+  }));
+  return handle_get_host(context, name);
+}
+
 StatusOr<Json> handle_remove_host(RequestContext& context, const std::string& name) {
   RETURN_IF_ERROR(context.read_fields({}).status());
   RETURN_IF_ERROR(context.update_config(
@@ -318,6 +331,7 @@ constexpr auto routes = std::to_array<Route>({
     {"DELETE", "/v1/hosts/*", handle_remove_host},
     {"POST", "/v1/hosts/*/iqn", handle_set_iqn},
     {"POST", "/v1/hosts/*/chap", handle_set_chap},
+    {"POST", "/v1/hosts/*/dhchap", handle_set_dhchap},
     {"POST", "/v1/hosts/*/map", handle_mapping_change<map_volumes>},
     {"POST", "/v1/hosts/*/unmap", handle_mapping_change<unmap_volumes>},
     {"GET", "/v1/controllers/*", handle_get_controller},

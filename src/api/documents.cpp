@@ -48,6 +48,8 @@ Json summarize_host(const ArrayView& view, const wire::HostConfig& host) {
   return {{"name", host.name()},
           {"nqn", host.nqn()},
           {"iqn", host.iqn()},
+          {"has_dhchap_host_secret", !host.dhchap_host_secret().empty()},
+          {"has_dhchap_controller_secret", !host.dhchap_controller_secret().empty()},
           {"chap_user", host.chap().user()},
           {"mutual_chap_user", host.mutual_chap().user()},
           {"all_volumes", host.maps_all_volumes()},

@@ -96,6 +96,31 @@ void add_chap_commands(const Command& parent) {
   });
 }
 
+void add_dhchap_commands(const Command& parent) {
+  const Command set =
+      parent.add_subcommand("set-dhchap", "Require DH-HMAC-CHAP on a host's NVMe queues");
+  const std::string& name = set.add_argument("HOST", "The host");
+  const std::string& host_path =
+      set.add_argument("--secret-file", "Holds the host's secret, from nvme gen-dhchap-key");
+  const std::string& controller_path =
+      set.add_option("--controller-secret-file", "Holds the array's secret");
+  set_array_action(set, [&](ArraySession& session) -> Status {
+    Json body;
+    ASSIGN_OR_RETURN(body["host_secret"], read_secret_file(host_path));
+    if (!controller_path.empty()) {
+      ASSIGN_OR_RETURN(body["controller_secret"], read_secret_file(controller_path));
+    }
+    return change_host(session, name, "dhchap", body);
+  });
+
+  const Command clear =
+      parent.add_subcommand("clear-dhchap", "Let a host connect without DH-HMAC-CHAP");
+  const std::string& cleared_name = clear.add_argument("HOST", "The host");
+  set_array_action(clear, [&](ArraySession& session) {
+    return change_host(session, cleared_name, "dhchap", Json::object());
+  });
+}
+
 // `action` is "map" or "unmap".
 void add_mapping_command(const Command& parent, const std::string& action,
                          const std::string& description) {
@@ -128,6 +153,7 @@ void add_host_commands(const Command& program) {
   set_array_action(parent.add_subcommand("list", "List the hosts and their paths"), list_hosts);
   add_iqn_commands(parent);
   add_chap_commands(parent);
+  add_dhchap_commands(parent);
   add_paths_command(parent);
   add_mapping_command(parent, "map", "Give a host access to volumes");
   add_mapping_command(parent, "unmap", "End a host's access to volumes");

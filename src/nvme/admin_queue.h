@@ -26,6 +26,7 @@ class AdminQueue final : public Queue {
  private:
   CommandStatus check_transfer(const Command& command) const override;
   void execute_request(Request& request) override;
+  const Catalog& get_catalog() const override { return log_pages_.get_view().get_catalog(); }
 
   // Returns nullopt if the command stays outstanding.
   std::optional<Reply> execute_admin_command(const Command& command, MutableBytes buffer);

@@ -19,6 +19,7 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
  private:
   CommandStatus check_transfer(const Command& command) const override;
   void execute_request(Request& request) override;
+  const Catalog& get_catalog() const override { return view_.get_catalog(); }
   void on_stop() override;
 
   void send_challenges(const ChallengeSet& challenges) override;

@@ -6,11 +6,12 @@ namespace {
 // Output beyond the data that is charged. A host that respects the queue depth stays far below it.
 constexpr size_t max_uncharged_output_bytes = 32 * kib;
 
-// The low two bits of an opcode.
+// The low two bits of an opcode, or of a Fabrics command type.
 enum class Direction : uint8_t { none = 0, to_controller = 1, to_host = 2, both = 3 };
 
 Direction get_direction(const Command& command) {
-  return static_cast<Direction>(command.opcode & 3);
+  return static_cast<Direction>(
+      (is_authentication_command(command) ? command.nsid : command.opcode) & 3);
 }
 
 uint32_t get_data_bytes(const Command& command) {
@@ -27,9 +28,11 @@ size_t compute_charge_bytes(size_t data_bytes) {
 CommandStatus check_capsule(const Command& command, size_t capsule_data_bytes,
                             uint32_t transfer_limit_bytes, bool allows_fused) {
   const uint32_t data_bytes = get_data_bytes(command);
-  const int max_fused_flags = allows_fused ? command_flag_fused_second : 0;
+  const int max_fused_flags =
+      allows_fused && command.opcode != fabrics_opcode ? command_flag_fused_second : 0;
   if ((command.flags & command_flags_fused) > max_fused_flags ||
-      data_bytes > transfer_limit_bytes) {
+      data_bytes >
+          (is_authentication_command(command) ? admin_capsule_data_bytes : transfer_limit_bytes)) {
     return CommandStatus::invalid_field;
   }
   if (data_bytes == 0 || command.sgl.type == SglType::transport) {
@@ -78,7 +81,24 @@ void Queue::answer_connect(const ConnectCommand& command) {
     close();
     return;
   }
-  send_completion(command.cid, {.result = association_->cntlid});
+  begin_authentication();
+  send_completion(command.cid,
+                  {.result = association_->cntlid |
+                             (awaits_authentication_ ? connect_requires_authentication : 0)});
+}
+
+void Queue::end_association(EndMode mode) {
+  if (is_admin_queue() || !awaits_authentication_) {
+    context_.router.end_association(*association_, mode);
+  }
+}
+
+void Queue::dispatch_request(Request& request) {
+  if (is_authentication_command(request.command)) {
+    complete_request(request, execute_authentication(request.command, request.buffer.get_bytes()));
+  } else {
+    execute_request(request);
+  }
 }
 
 void Queue::complete_request(Request& request, const Reply& reply) {
@@ -127,7 +147,7 @@ void Queue::send_completion(uint16_t cid, const Reply& reply) {
 }
 
 void Queue::on_stop() {
-  context_.router.end_association(*association_, EndMode::immediate);
+  end_association(EndMode::immediate);
   waiting_commands_.clear();
   capsule_account_.cancel_wait();
   transfer_account_.cancel_wait();
@@ -172,7 +192,7 @@ size_t Queue::on_receive(Bytes input) {
 }
 
 void Queue::on_close(const Status& cause) {
-  context_.router.end_association(*association_, EndMode::orderly);
+  end_association(EndMode::orderly);
   Connection::on_close(cause);
 }
 
@@ -218,6 +238,9 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
           ? check_capsule(command, layout.data_bytes, context_.options.transfer_limit_bytes,
                           !is_admin_queue())
           : report_digest_error(command);
+  if (awaits_authentication_ && !is_authentication_command(command)) {
+    status = authentication_required;
+  }
   const uint32_t data_bytes = get_data_bytes(command);
   const bool needs_transfer = data_bytes > 0 && command.sgl.type == SglType::transport;
   if (status == CommandStatus::success && !needs_transfer &&
@@ -242,7 +265,7 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
     if (data_bytes > 0) {
       std::memcpy(request.buffer.data(), &layout.get_data(input)[command.sgl.address], data_bytes);
     }
-    execute_request(request);
+    dispatch_request(request);
   }
   return true;
 }
@@ -273,7 +296,7 @@ size_t Queue::receive_host_data(Bytes input) {
     complete_request(*request, {.status = report_digest_error(request->command)});
   } else if (request != nullptr) {
     request->start_time = receive_time_;
-    execute_request(*request);
+    dispatch_request(*request);
   }
   return consumed_bytes;
 }
@@ -299,7 +322,9 @@ Request& Queue::create_request(const Command& command, uint32_t data_bytes,
 }
 
 void Queue::enqueue_transfer(const Command& command) {
-  if (const CommandStatus status = check_transfer(command); status != CommandStatus::success) {
+  if (const CommandStatus status =
+          is_authentication_command(command) ? CommandStatus::success : check_transfer(command);
+      status != CommandStatus::success) {
     send_completion(command.cid, {.status = status});
   } else if (!waiting_commands_.empty() || !try_start_transfer(command)) {
     waiting_commands_.push_back({.command = command, .arrival_time = receive_time_});
@@ -320,7 +345,7 @@ bool Queue::try_start_transfer(const Command& command) {
   if (get_direction(command) == Direction::to_controller) {
     send_pdu(receiver_.start_transfer(request));
   } else {
-    execute_request(request);
+    dispatch_request(request);
   }
   return true;
 }

@@ -3,12 +3,14 @@
 //
 // Invariants:
 // - No input is processed after the association's keep-alive timer has expired.
-// - When the queue stops for any reason, its association ends.
+// - When the queue stops for any reason, its association ends, unless it is an I/O queue that
+//   has not authenticated.
 // - The queue is destroyed only after every request that it passed to execute_request is complete.
 #pragma once
 
 #include <deque>
 
+#include "nvme/authenticator.h"
 #include "nvme/connection.h"
 #include "nvme/data_receiver.h"
 #include "nvme/fused_commands.h"
@@ -27,6 +29,7 @@ class Queue : public Connection {
   virtual CommandStatus check_transfer(const Command& command) const = 0;
   // Executes a command whose data has arrived. complete_request or release_request must follow.
   virtual void execute_request(Request& request) = 0;
+  virtual const Catalog& get_catalog() const = 0;
 
   void complete_request(Request& request, const Reply& reply);
   void release_request(Request& request);
@@ -53,6 +56,12 @@ class Queue : public Connection {
   std::string describe_peer() const override;
 
   bool is_admin_queue() const { return qid_ == 0; }
+  void end_association(EndMode mode);
+  void dispatch_request(Request& request);
+
+  // In queue_authentication.cpp.
+  void begin_authentication();
+  Reply execute_authentication(const Command& command, MutableBytes buffer);
 
   // Returns false if the command must be offered again.
   bool receive_command(const PduLayout& layout, Bytes input);
@@ -77,6 +86,10 @@ class Queue : public Connection {
   uint16_t sqhd_ = 1;  // Connect was the first entry.
   TimePoint receive_time_;
   uint32_t request_count_ = 0;
+
+  bool awaits_authentication_ = false;
+  std::unique_ptr<Authenticator> authenticator_;
+  std::unique_ptr<Timer> authentication_timer_;
 
   std::unique_ptr<DeferredCall> on_memory_granted_;
   MemoryAccount capsule_account_;

@@ -20,6 +20,7 @@ bool fuzz_mirror_owner(Input& input);
 bool fuzz_mirror_partner(Input& input);
 bool fuzz_mirror_session(Input& input);
 bool fuzz_nvme(Input& input);
+bool fuzz_nvme_authentication(Input& input);
 bool fuzz_recovery_record(Input& input);
 
 struct Target {
@@ -39,6 +40,7 @@ constexpr std::array all_targets{Target{"cache_file", fuzz_cache_file},
                                  Target{"mirror_partner", fuzz_mirror_partner},
                                  Target{"mirror_session", fuzz_mirror_session},
                                  Target{"nvme", fuzz_nvme},
+                                 Target{"nvme_authentication", fuzz_nvme_authentication},
                                  Target{"recovery_record", fuzz_recovery_record}};
 
 }  // namespace dyad::fuzz
