@@ -14,6 +14,10 @@ from guest.guest_image import GuestImage
 GUEST_ADDRESS = "10.0.2.15"
 HOST_ALIAS = "10.0.2.2"
 
+# With a thread per CPU, QEMU 7.2 can run a stale translation of code that another CPU has patched,
+# and the guest's kernel panics on an int3 that is no longer in memory.
+DEFAULT_ACCELERATOR = "tcg,thread=single"
+
 EXIT_MARKER = "guest-command-exit-status="
 EXIT_PATTERN = re.compile(rf"(.*){EXIT_MARKER}(\d+)\n".encode(), re.DOTALL)
 
@@ -26,7 +30,7 @@ class Guest:
         self._process = subprocess.Popen(
             [
                 *("qemu-system-x86_64", "-nodefaults", "-no-reboot", "-display", "none"),
-                *("-accel", os.environ.get("DYAD_GUEST_ACCELERATOR", "tcg")),
+                *("-accel", os.environ.get("DYAD_GUEST_ACCELERATOR", DEFAULT_ACCELERATOR)),
                 *("-cpu", "qemu64,+rdrand"),  # Without it, the guest waits minutes for entropy.
                 *("-smp", str(cpu_count), "-m", str(256 * cpu_count)),
                 *("-kernel", image.kernel, "-initrd", image.initramfs),
