@@ -71,6 +71,17 @@ void add_resync_times(const Timeline& timeline, std::vector<EventResult>& result
   }
 }
 
+void add_takeover_counts(const Timeline& timeline, std::vector<EventResult>& results) {
+  uint64_t total_count = timeline.samples.empty() ? 0 : timeline.samples[0].status.takeover_count;
+  for (const Sample& sample : timeline.samples) {
+    if (sample.status.takeover_count > total_count) {
+      results[find_event_index(timeline.events, sample.time)].takeover_count +=
+          sample.status.takeover_count - total_count;
+      total_count = sample.status.takeover_count;
+    }
+  }
+}
+
 }  // namespace
 
 StatusOr<std::vector<EventResult>> analyze_events(const Timeline& timeline,
@@ -89,6 +100,7 @@ StatusOr<std::vector<EventResult>> analyze_events(const Timeline& timeline,
     }
   }
   add_resync_times(timeline, results);
+  add_takeover_counts(timeline, results);
   for (const history::HistorySource* source : sources) {
     RETURN_IF_ERROR(source->read_operations([&](const history::Operation& operation) {
       charge_operation(timeline, {operation.scheduled_time, operation.completion_time}, results);

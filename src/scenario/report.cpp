@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/text_table.h"
@@ -101,6 +102,19 @@ std::string format_timeline(const Report& report) {
   return format_table(rows);
 }
 
+// Attributes the takeovers to events, so that a false one stands out.
+std::string format_takeovers(const Report& report) {
+  std::map<std::string, uint64_t> counts;
+  for (const EventResult& result : report.events) {
+    if (result.takeover_count > 0) {
+      counts[result.event.name] += result.takeover_count;
+    }
+  }
+  return counts.empty() ? std::to_string(report.takeover_count)
+                        : fmt::format("{} ({})", report.takeover_count,
+                                      absl::StrJoin(counts, ", ", absl::PairFormatter(": ")));
+}
+
 std::string format_checks(const Report& report) {
   std::string text;
   if (const auto& check = report.history_check) {
@@ -119,7 +133,7 @@ std::string format_checks(const Report& report) {
     text += fmt::format("CPU pressure: tasks waited for a CPU {:.0f}% of the time\n",
                         *report.cpu_pressure_percent);
   }
-  return text + fmt::format("Takeovers: {}\nSeed: {}\n", report.takeover_count, report.seed);
+  return text + fmt::format("Takeovers: {}\nSeed: {}\n", format_takeovers(report), report.seed);
 }
 
 Json build_event_json(const EventResult& result) {
@@ -133,6 +147,7 @@ Json build_event_json(const EventResult& result) {
           {"p99_ms", to_milliseconds(result.waits.get_percentile(99))},
           {"longest_wait_ms", to_milliseconds(result.waits.get_maximum())},
           {"pause_limit_ms", to_milliseconds(result.event.pause_limit)},
+          {"takeover_count", result.takeover_count},
           {"late_count", result.late_count},
           {"note", result.event.note}};
 }
