@@ -22,7 +22,7 @@ struct ControllerConfig {
   // The number of I/O reactors. A file that omits it gets half the machine's CPUs, from 1 to 8.
   uint32_t cores = 1;
   IoBackend io_backend = IoBackend::automatic;
-  Duration failure_timeout = 200ms;
+  Duration failure_timeout = 125ms;
   // Empty for a controller that runs without a supervisor.
   std::string firmware_directory;
   std::vector<std::string> trusted_key_files;

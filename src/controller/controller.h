@@ -26,7 +26,7 @@ struct ControllerOptions {
   Endpoint enclosure_endpoint;
   ArraySecret secret;
   // A partner that is silent for this long is taken over.
-  Duration failure_timeout = 200ms;
+  Duration failure_timeout = 125ms;
   // The largest read or write. Cache reserves and link windows scale with it.
   uint32_t transfer_limit_bytes = 4 * mib;
   // The checkpoint_lsn of a new volume.

@@ -8,7 +8,7 @@ constexpr Duration tick_interval = 10ms;
 constexpr Duration exhausted_tick_interval = 2ms;
 // Heartbeats find a dead partner. A shard's answers also queue behind data, and behind other
 // threads on an overloaded machine, so it gets longer.
-constexpr int slow_shard_timeout_factor = 4;
+constexpr int slow_shard_timeout_factor = 6;
 constexpr uint32_t nearly_full_percent = 97;
 // The rest of the cache is the reserve for quiet volumes.
 constexpr uint32_t reserve_entry_percent = 99;

@@ -87,8 +87,8 @@ def test_hang_appears_in_the_takeover_phases_and_in_the_status(lab):
         lab.inject_fault("kill", "a")
 
     assert event["controller"] == "b"
-    # The failure timeout is 200 ms, counted in ticks of 25 ms.
-    assert 150 <= event["phases_ms"]["detect"] < event["pause_ms"]
+    # The failure timeout is 125 ms, counted in ticks of 25 ms.
+    assert 75 <= event["phases_ms"]["detect"] < event["pause_ms"]
     assert status["io"]["longest_pause_ms"] >= event["pause_ms"]
     assert status["controllers"][0]["io"] is None
     assert re.search(r"io: \d+ op/s, p99 [\d.]+ ms, longest pause \d{3,}", status_text)
