@@ -19,12 +19,6 @@ std::string make_report_text(std::string_view message) {
   return text;
 }
 
-ConfigMutation make_mutation(Callback<Status(const ArrayView&, State&)> command) {
-  return [command = std::move(command)](const ArrayView& view, wire::ArrayConfig& config) mutable {
-    return command(view, *config.mutable_upgrade());
-  };
-}
-
 }  // namespace
 
 Agent::Agent(Reactor& reactor, FirmwarePlatform& platform, AgentOptions options)
@@ -78,47 +72,10 @@ void Agent::stage_image(std::string contents,
 
 StatusOr<Obstacles> Agent::check_upgrade(const std::string& image_id,
                                          std::optional<Slot> slot) const {
-  ASSIGN_OR_RETURN(const wire::FirmwareImage image, find_staged_image(image_id));
-  return upgrade::check_upgrade(control_plane_->get_view(), options_.format_converter, image, slot);
-}
-
-void Agent::start_upgrade(const std::string& image_id, const RollOptions& options, OnDone on_done) {
-  auto command = [this, image_id, options](const ArrayView& view, State& state) -> Status {
-    ASSIGN_OR_RETURN(const wire::FirmwareImage image, find_staged_image(image_id));
-    return upgrade::start_upgrade(view, options_.format_converter, image, options, state);
-  };
-  control_plane_->update_config(make_mutation(std::move(command)), std::move(on_done));
-}
-
-void Agent::start_rollback(const RollOptions& options, OnDone on_done) {
-  const auto command = [this, options](const ArrayView& view, State& state) {
-    return upgrade::start_rollback(view, options_.format_converter, options, state);
-  };
-  control_plane_->update_config(make_mutation(command), std::move(on_done));
-}
-
-void Agent::start_activation(OnDone on_done) {
-  control_plane_->update_config(make_mutation(upgrade::start_activation), std::move(on_done));
-}
-
-void Agent::pause_operation(OnDone on_done) {
-  const auto command = [](const ArrayView&, State& state) {
-    return upgrade::pause_operation(state);
-  };
-  control_plane_->update_config(make_mutation(command), std::move(on_done));
-}
-
-void Agent::resume_operation(OnDone on_done) {
-  const auto command = [](const ArrayView&, State& state) {
-    return upgrade::resume_operation(state);
-  };
-  control_plane_->update_config(make_mutation(command), std::move(on_done));
-}
-
-StatusOr<wire::FirmwareImage> Agent::find_staged_image(const std::string& image_id) const {
   for (const wire::FirmwareImage& image : platform_.get_stored_images()) {
     if (image.id() == image_id) {
-      return image;
+      return upgrade::check_upgrade(control_plane_->get_view(), options_.format_converter, image,
+                                    slot);
     }
   }
   return make_error(StatusCode::kNotFound, "image {} is not staged on this controller", image_id);

@@ -14,11 +14,10 @@ namespace dyad::upgrade {
 class Driver;
 
 // Runs one controller's part of upgrades, rollbacks and spare convergence, on the control reactor.
+// The operator's commands (commands.h) reach it only as changes of the configuration.
 // Construct it before the Controller, and destroy it after the reactor has stopped.
 class Agent {
  public:
-  using OnDone = Callback<void(Status)>;
-
   Agent(Reactor& reactor, FirmwarePlatform& platform, AgentOptions options);
   ~Agent();
 
@@ -32,20 +31,10 @@ class Agent {
 
   // Verifies an uploaded image and stores it on this controller. Nothing moves.
   void stage_image(std::string contents, Callback<void(StatusOr<wire::FirmwareImage>)> on_done);
-  // These two take the ID of an image that is staged on this controller, or fail with kNotFound.
+  // Fails with kNotFound unless `image_id` is staged on this controller.
   StatusOr<Obstacles> check_upgrade(const std::string& image_id, std::optional<Slot> slot) const;
-  void start_upgrade(const std::string& image_id, const RollOptions& options, OnDone on_done);
-
-  // `on_done` runs when the command is stored; get_status() shows when it has finished. A refusal
-  // is kFailedPrecondition. Other errors are those of ControlPlane::update_config.
-  void start_rollback(const RollOptions& options, OnDone on_done);
-  void start_activation(OnDone on_done);
-  void pause_operation(OnDone on_done);
-  void resume_operation(OnDone on_done);
 
  private:
-  StatusOr<wire::FirmwareImage> find_staged_image(const std::string& image_id) const;
-
   Reactor& reactor_;
   FirmwarePlatform& platform_;
   AgentOptions options_;

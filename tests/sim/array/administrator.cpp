@@ -3,6 +3,23 @@
 #include "config/volume_edits.h"
 
 namespace dyad::sim {
+namespace {
+
+using upgrade::State;
+using Converter = const upgrade::FormatConverter*;
+
+auto make_upgrade_command(std::function<Status(const ArrayView&, Converter, State&)> edit) {
+  return [edit = std::move(edit)](ControllerNode& controller, Callback<void(Status)> on_done) {
+    controller.get_control_plane()->update_config(
+        [edit, converter = controller.get_agent()->get_format_converter()](
+            const ArrayView& view, wire::ArrayConfig& config) {
+          return edit(view, converter, *config.mutable_upgrade());
+        },
+        std::move(on_done));
+  };
+}
+
+}  // namespace
 
 CommandResult Administrator::create_volume(const VolumeOptions& volume) {
   const auto volume_id = std::make_shared<VolumeId>();
@@ -69,35 +86,49 @@ CommandResult Administrator::rejoin_controllers() {
 CommandResult Administrator::start_upgrade(const std::string& version,
                                            const upgrade::RollOptions& options) {
   return submit_command("upgrade to " + version, [=](ControllerNode& controller, OnDone on_done) {
-    upgrade::Agent& agent = *controller.get_agent();
-    agent.stage_image(upgrade::encode_memory_image(make_image(version)),
-                      [&agent, options, on_done = std::move(on_done)](
-                          const StatusOr<wire::FirmwareImage>& image) mutable {
-                        if (image.ok()) {
-                          agent.start_upgrade(image->id(), options, std::move(on_done));
-                        } else {
-                          on_done(image.status());
-                        }
-                      });
+    controller.get_agent()->stage_image(
+        upgrade::encode_memory_image(make_image(version)),
+        [&controller, options,
+         on_done = std::move(on_done)](const StatusOr<wire::FirmwareImage>& image) mutable {
+          if (!image.ok()) {
+            on_done(image.status());
+            return;
+          }
+          const auto edit = [image, options](const ArrayView& view, Converter converter,
+                                             State& state) {
+            return upgrade::start_upgrade(view, converter, *image, options, state);
+          };
+          make_upgrade_command(edit)(controller, std::move(on_done));
+        });
   });
 }
 
 CommandResult Administrator::start_rollback() {
-  return submit_command("roll back", [](ControllerNode& controller, OnDone on_done) {
-    controller.get_agent()->start_rollback({}, std::move(on_done));
-  });
+  const auto edit = [](const ArrayView& view, Converter converter, State& state) {
+    return upgrade::start_rollback(view, converter, {}, state);
+  };
+  return submit_command("roll back", make_upgrade_command(edit));
 }
 
 CommandResult Administrator::start_activation() {
-  return submit_agent_command("activate", &upgrade::Agent::start_activation);
+  const auto edit = [](const ArrayView& view, Converter, State& state) {
+    return upgrade::start_activation(view, state);
+  };
+  return submit_command("activate", make_upgrade_command(edit));
 }
 
 CommandResult Administrator::pause_upgrade() {
-  return submit_agent_command("pause the upgrade", &upgrade::Agent::pause_operation);
+  const auto edit = [](const ArrayView&, Converter, State& state) {
+    return upgrade::pause_operation(state);
+  };
+  return submit_command("pause the upgrade", make_upgrade_command(edit));
 }
 
 CommandResult Administrator::resume_upgrade() {
-  return submit_agent_command("resume the upgrade", &upgrade::Agent::resume_operation);
+  const auto edit = [](const ArrayView&, Converter, State& state) {
+    return upgrade::resume_operation(state);
+  };
+  return submit_command("resume the upgrade", make_upgrade_command(edit));
 }
 
 Status Administrator::wait_for_result(const CommandResult& result) {
@@ -144,13 +175,6 @@ CommandResult Administrator::submit_edit(const std::string& description,
           }
           on_done(status);
         });
-  });
-}
-
-CommandResult Administrator::submit_agent_command(const std::string& description,
-                                                  void (upgrade::Agent::*function)(OnDone)) {
-  return submit_command(description, [function](ControllerNode& controller, OnDone on_done) {
-    (controller.get_agent()->*function)(std::move(on_done));
   });
 }
 

@@ -39,8 +39,6 @@ class Administrator {
   using Command = Callback<void(ControllerNode&, OnDone)>;
 
   CommandResult submit_command(const std::string& description, Command command);
-  CommandResult submit_agent_command(const std::string& description,
-                                     void (upgrade::Agent::*function)(OnDone));
 
   SimulatedArray& array_;
   Workload& workload_;

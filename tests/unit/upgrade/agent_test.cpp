@@ -54,7 +54,7 @@ class AgentTest : public ::testing::Test {
 
   void activate_v2() {
     upgrade_to_v2();
-    ASSERT_OK(array_.run_command(&Agent::start_activation));
+    ASSERT_OK(array_.start_activation());
     ASSERT_TRUE(array_.run_until_idle());
     ASSERT_EQ(array_.get_config().format_level(), 2);
   }
@@ -101,7 +101,7 @@ TEST_F(AgentTest, RollsOneControllerAtATime) {
   ASSERT_OK(array_.start_upgrade(make_release(2), {.slot = Slot::b}));
   ASSERT_TRUE(wait_for_versions(array_, "v1 v2"));
   EXPECT_EQ(array_.get_status().phase, Phase::mixed);
-  EXPECT_TRUE(check_refused(array_.run_command(&Agent::start_activation), "same firmware"));
+  EXPECT_TRUE(check_refused(array_.start_activation(), "same firmware"));
   EXPECT_TRUE(check_refused(array_.start_upgrade(make_manifest("v1.1")), "v1 and v2"));
   upgrade_to_v2();
   ASSERT_OK(array_.start_rollback({.slot = Slot::b}));
@@ -162,7 +162,7 @@ TEST_F(AgentTest, ChecksGatesAgainBeforeRestart) {
   ASSERT_OK(array_.start_upgrade(make_release(2), {.pause_step = State::RESTART}));
   ASSERT_TRUE(check_blocked(array_, "upgrading restart"));
   array_.kill_machine(Slot::b);
-  ASSERT_OK(array_.run_command(&Agent::resume_operation));
+  ASSERT_OK(array_.resume_operation());
   EXPECT_TRUE(check_blocked(array_, "precheck: controller b is offline"));
   EXPECT_EQ(get_restart_count(), 0);
   array_.start_machine(Slot::b);
@@ -241,7 +241,7 @@ TEST_F(AgentTest, SpareBootsFailingImageABoundedNumberOfTimes) {
   EXPECT_TRUE(check_blocked(array_, "failed idle: firmware v1 on controller b crashed"));
   EXPECT_EQ(get_restart_count(), 3);
   faults_ = {};
-  ASSERT_OK(array_.run_command(&Agent::resume_operation));
+  ASSERT_OK(array_.resume_operation());
   EXPECT_TRUE(wait_for_versions(array_, "v1 v1"));
 }
 
@@ -252,7 +252,7 @@ TEST_F(AgentTest, SpareFetchesUntrustedImageABoundedNumberOfTimes) {
   EXPECT_TRUE(check_blocked(array_, "controller b has not fetched firmware v1: untrusted"));
   EXPECT_EQ(firmware.store_count, 3);
   firmware.store_error = {};
-  ASSERT_OK(array_.run_command(&Agent::resume_operation));
+  ASSERT_OK(array_.resume_operation());
   EXPECT_TRUE(wait_for_versions(array_, "v1 v1"));
 }
 
@@ -350,11 +350,11 @@ TEST(UpgradeSteps, PauseAndResumeAtAnyStep) {
   for (size_t step_index = 0; step_index + 1 < step_count; ++step_index) {
     FakeArray array(make_release(1));
     run_upgrade_steps(array, step_index);
-    ASSERT_OK(array.run_command(&Agent::pause_operation));
+    ASSERT_OK(array.pause_operation());
     const Step paused_step = array.get_status().step;
     array.run_for(10s);
     EXPECT_EQ(array.get_status().step, paused_step);
-    ASSERT_OK(array.run_command(&Agent::resume_operation));
+    ASSERT_OK(array.resume_operation());
     EXPECT_TRUE(wait_for_versions(array, "v2 v2")) << step_index;
   }
 }
@@ -372,11 +372,11 @@ Status run_random_action(FakeArray& array, std::mt19937& random) {
     case 3:
       return array.start_rollback(options);
     case 4:
-      return array.run_command(&Agent::start_activation);
+      return array.start_activation();
     case 5:
-      return array.run_command(&Agent::pause_operation);
+      return array.pause_operation();
     case 6:
-      return array.run_command(&Agent::resume_operation);
+      return array.resume_operation();
     default:
       const Fault fault = all_faults[random() % all_faults.size()];
       inject_fault(array, fault, random() % 300 * 1ms);
@@ -392,7 +392,7 @@ TEST(UpgradeSteps, ConvergeAfterRandomCommandsAndFaults) {
       run_random_action(array, random).IgnoreError();
       array.run_for((1U << (random() % 13)) * 1ms);
     }
-    while (!array.run_command(&Agent::resume_operation).ok()) {
+    while (!array.resume_operation().ok()) {
       array.run_for(100ms);
     }
     ASSERT_TRUE(array.run_until_idle()) << "seed=" << seed << " " << describe_status(array);

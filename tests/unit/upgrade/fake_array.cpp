@@ -156,7 +156,7 @@ bool FakeArray::run_until_idle() {
 
 StatusOr<wire::FirmwareImage> FakeArray::stage_image(std::string contents) {
   wire::FirmwareImage image;
-  RETURN_IF_ERROR(wait_for_reply([&](Agent::OnDone on_done) {
+  RETURN_IF_ERROR(wait_for_reply([&](OnDone on_done) {
     get_agent().stage_image(std::move(contents),
                             [&image, on_done = std::move(on_done)](
                                 const StatusOr<wire::FirmwareImage>& result) mutable {
@@ -169,21 +169,41 @@ StatusOr<wire::FirmwareImage> FakeArray::stage_image(std::string contents) {
 
 Status FakeArray::start_upgrade(const wire::FirmwareImage& image, const RollOptions& options) {
   RETURN_IF_ERROR(stage_image(encode_memory_image(image, image_padding_bytes)).status());
-  return wait_for_reply([&](Agent::OnDone on_done) {
-    get_agent().start_upgrade(image.id(), options, std::move(on_done));
+  return run_command([this, image, options](const ArrayView& view, State& state) {
+    return upgrade::start_upgrade(view, this, image, options, state);
   });
 }
 
 Status FakeArray::start_rollback(const RollOptions& options) {
-  return wait_for_reply(
-      [&](Agent::OnDone on_done) { get_agent().start_rollback(options, std::move(on_done)); });
+  return run_command([this, options](const ArrayView& view, State& state) {
+    return upgrade::start_rollback(view, this, options, state);
+  });
 }
 
-Status FakeArray::run_command(void (Agent::*command)(Agent::OnDone)) {
-  return wait_for_reply([&](Agent::OnDone on_done) { (get_agent().*command)(std::move(on_done)); });
+Status FakeArray::start_activation() { return run_command(upgrade::start_activation); }
+
+Status FakeArray::pause_operation() {
+  return run_command(
+      [](const ArrayView&, State& state) { return upgrade::pause_operation(state); });
 }
 
-Status FakeArray::wait_for_reply(Callback<void(Agent::OnDone)> send_command) {
+Status FakeArray::resume_operation() {
+  return run_command(
+      [](const ArrayView&, State& state) { return upgrade::resume_operation(state); });
+}
+
+Status FakeArray::run_command(Callback<Status(const ArrayView&, State&)> command) {
+  return wait_for_reply([&](OnDone on_done) {
+    const Node& node = get_node(is_running(Slot::a) ? Slot::a : Slot::b);
+    node.control_plane->update_config(
+        [command = std::move(command)](const ArrayView& view, wire::ArrayConfig& config) mutable {
+          return command(view, *config.mutable_upgrade());
+        },
+        std::move(on_done));
+  });
+}
+
+Status FakeArray::wait_for_reply(Callback<void(OnDone)> send_command) {
   std::optional<Status> reply;
   if (is_running(Slot::a) || is_running(Slot::b)) {
     send_command([&reply](const Status& status) { reply = status; });

@@ -62,10 +62,13 @@ class FakeArray : private FormatConverter {
   StatusOr<wire::FirmwareImage> stage_image(std::string contents);
   Status start_upgrade(const wire::FirmwareImage& image, const RollOptions& options = {});
   Status start_rollback(const RollOptions& options = {});
-  Status run_command(void (Agent::*command)(Agent::OnDone));
+  Status start_activation();
+  Status pause_operation();
+  Status resume_operation();
 
  private:
   class FakeControlPlane;
+  using OnDone = Callback<void(Status)>;
 
   struct Node {
     sim::Machine* machine = nullptr;
@@ -102,7 +105,8 @@ class FakeArray : private FormatConverter {
   void update_mirror();
   void update_owners();
   void notify_observers();
-  Status wait_for_reply(Callback<void(Agent::OnDone)> send_command);
+  Status run_command(Callback<Status(const ArrayView&, State&)> command);
+  Status wait_for_reply(Callback<void(OnDone)> send_command);
 
   sim::Simulation simulation_;
   sim::Network network_;
