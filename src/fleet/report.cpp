@@ -1,32 +1,17 @@
 #include "fleet/report.h"
 
-#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "fleet/html_report.h"
 
 namespace dyad::fleet {
 namespace {
 
 using api::Json;
-
-constexpr std::string_view html_header = R"(<!DOCTYPE html>
-<html lang="en">
-<meta charset="utf-8">
-<title>Dyad fleet report</title>
-<style>
-body { font: 14px system-ui, sans-serif; margin: 2em; color: #1c2330; }
-table { border-collapse: collapse; margin-bottom: 2em; }
-th, td { padding: 0.3em 0.8em; border-bottom: 1px solid #d5d9e0; text-align: left; }
-th::first-letter { text-transform: uppercase; }
-.number { text-align: right; font-variant-numeric: tabular-nums; }
-.unfinished { background: #fdecea; }
-</style>
-<h1>Dyad fleet report</h1>
-)";
 
 Json round_number(std::optional<double> number, double divisor) {
   return number ? Json(std::round(*number / divisor * 10) / 10) : Json();
@@ -64,42 +49,6 @@ Json describe_report(const Report& report) {
           {"duration_seconds", round_number(duration_ms, 1000)},
           {"soak_seconds", report.options.get_soak_duration() / 1s},
           {"arrays", std::move(arrays)}};
-}
-
-std::string format_heading(const std::string& key) {
-  return fmt::format("<th>{}</th>", absl::StrReplaceAll(
-                                        key, {{"_seconds", " (s)"}, {"_ms", " (ms)"}, {"_", " "}}));
-}
-
-std::string format_html_value(const Json& value) {
-  if (!value.is_string()) {
-    return value.is_null() ? "" : value.dump();
-  }
-  return absl::StrReplaceAll(value.get<std::string>(),
-                             {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
-}
-
-std::string format_html_report(const Json& document) {
-  std::string html = fmt::format("{}<table>\n", html_header);
-  for (const auto& [key, value] : document.items()) {
-    if (key != "arrays" && key != "format_version" && value != "") {
-      html +=
-          fmt::format("<tr>{}<td>{}</td></tr>\n", format_heading(key), format_html_value(value));
-    }
-  }
-  html += "</table>\n<table>\n<tr>";
-  for (const auto& member : document.at("arrays").at(0).items()) {
-    html += format_heading(member.key());
-  }
-  for (const Json& array : document.at("arrays")) {
-    const bool is_finished = array.at("result") == "done" || array.at("result") == "unchanged";
-    html += is_finished ? "</tr>\n<tr>" : "</tr>\n<tr class=\"unfinished\">";
-    for (const Json& value : array) {
-      html += fmt::format("<td{}>{}</td>", value.is_number() ? " class=\"number\"" : "",
-                          format_html_value(value));
-    }
-  }
-  return html + "</tr>\n</table>\n</html>\n";
 }
 
 ArrayResult make_array_result(const ArrayTask& task) {

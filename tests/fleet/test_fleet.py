@@ -80,7 +80,10 @@ def test_unreachable_array_is_reported_and_blocks_no_other(fleet, lab, tmp_path)
     assert canary["version_before"] == read_manifest(PREVIOUS_IMAGE)["version"]
     assert canary["version_after"] == read_manifest(CURRENT_IMAGE)["version"]
     assert canary["duration_seconds"] > 0
-    assert "<td>array2</td><td>&lt;i&gt;&amp;</td>" in (tmp_path / "report.html").read_text()
+    page = (tmp_path / "report.html").read_text()
+    assert "<td>array2</td><td>&lt;i&gt;&amp;</td>" in page
+    assert "2 done, 1 unreachable" in page
+    assert page.count('<tr class="problem">') == 1
 
 
 def test_long_pause_halts_every_rerun_until_retry(fleet, lab):
