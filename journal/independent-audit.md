@@ -5,18 +5,7 @@
 **Problem.** The array and `dyad-host` could share a misreading of NVMe or of a promise.
 `tests/audit` has its own client and checker, in standard-library Python, written from the
 documented behaviour of Linux and of the command line.
-
-| Promise | Check |
-|---|---|
-| Acknowledged writes survive; reads are fresh on every path | Each sector is a linearizable register |
-| Deallocated ranges and reused extents read zeros | The same, with zeros as the initial value |
-| A delayed write never overwrites later data | An aborted command may take effect only until its retry completes |
-| No host error | Linux's retry rules end in success |
-| Pauses of at most 2 s, or 1 s if planned | Each wait of the hosts with the shipped settings |
-| An isolated controller refuses I/O | No command sent to it during the isolation succeeds |
-| One owner | ANA logs against completions, and the enclosure's write audit |
-| Mapping isolation | Unmapped commands fail and have no effect |
-| Rollback at any step | All of the above, and the original image IDs |
+docs/audit.md lists the promises and their checks.
 
 ## Decisions
 
@@ -52,3 +41,26 @@ c208b3e fixed it. On that code all 32 passed in one run on 2 cores, with seed 1 
 scenario. At e9400e2 all 32 passed on 4 CPUs of a VM, with seed 2 and at least 6 s per scenario.
 The resync scenarios see `resyncing` before their kill, but do
 not prove that the kill preceded the cutover.
+
+## iSCSI, reservations and compare-and-write
+
+A model that wrote none of the product added the iSCSI initiator and the cluster. It wrote both before it read any of the
+target's source.
+
+- A general search for a linearization is exponential. Each compare-and-write stores a unique value, so the applied ones
+  form a chain, and one pass over it decides the question exactly.
+- A write whose connection was lost can land at any later time, so its status says nothing about fencing. Each member
+  therefore has its own block, which an arbiter reads just after the preempt and just before the next registration.
+- A write that arrives after the preempt is the easy case. Half of the members withhold their data after the R2T, so the
+  array has accepted the command before the preempt and receives the data after it.
+- A new iSCSI login ends the old session, which alone would drop a delayed write. Those scenarios suspend reconnection.
+
+**Mistakes of the audit.** The first initiator took the target's Asynchronous Message for a protocol error. The second
+found a newly mapped LUN only at its next poll, and charged that second to the array; it now scans on the message. And the
+iSCSI variant of the lost-reset scenario inherited the 1 s limit of planned events, which the host's own ping timers use
+up (1.001 to 1.054 s). A silent path is a failure, so that variant has the 2 s limit. NVMe keeps 1 s.
+
+**A defect: the upgrade never finished.** With iSCSI hosts and about 50 reservation changes a second, every upgrade cycled
+through `precheck`, `evacuate` and `restart` every 3 s. Hosts saw no error. A reservation change is a configuration change,
+and after each one the array is not `balanced` until the partner has applied it. One such sample cancelled the restart,
+which waits up to 3 s for iSCSI hosts to leave.

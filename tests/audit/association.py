@@ -6,8 +6,9 @@ import struct
 import time
 import uuid
 
-from .nvme_tcp import HOST_ABORTED, QUEUE_DEPTH, Completion, ProtocolError, Queue, build_entry
+from .nvme_tcp import HOST_ABORTED, QUEUE_DEPTH, Completion, Queue, build_entry
 from .record import AnaLog
+from .session import OPTIMIZED, ProtocolError, Session
 
 GET_LOG_PAGE, IDENTIFY, SET_FEATURES, EVENT_REQUEST, KEEP_ALIVE = 0x02, 0x06, 0x09, 0x0C, 0x18
 FABRICS, PROPERTY_SET, CONNECT, PROPERTY_GET = 0x7F, 0, 1, 4
@@ -16,54 +17,22 @@ NAMESPACE_CNS, CONTROLLER_CNS, NAMESPACE_LIST_CNS = 0, 1, 2
 QUEUE_COUNT_FEATURE, EVENT_MASK_FEATURE, SUPPORTED_EVENTS = 0x07, 0x0B, 0x900
 CHANGED_NAMESPACES_LOG, ANA_LOG = 0x04, 0x0C
 NAMESPACE_EVENT, ANA_EVENT = 0x0002, 0x0302
-OPTIMIZED, NON_OPTIMIZED = 1, 2
 DO_NOT_RETRY = 0x4000
 ADMIN_TIMEOUT = 60
 
 association_ids = itertools.count(1)
 
 
-class Association:
+class Association(Session):
     def __init__(self, host, path):
+        super().__init__(host, path)
         self.id = next(association_ids)
-        self.host = host
-        self.path = path
         self.admin_queue = Queue(8192, self.close)
         self.io_queue = Queue(0, self.close)
-        self.is_live = False
-        self.closed = asyncio.Event()
+        self.connections = [self.admin_queue, self.io_queue]
         self.ana_log_outdated = asyncio.Event()
         self.namespaces_outdated = asyncio.Event()
         self.ana_log_bytes = 0
-        self.ana_states = {}
-        self.nsids = set()
-        self.tasks = []
-
-    def close(self, error):
-        """Closes every queue before any of its commands can be retried."""
-        if self.closed.is_set():
-            return
-        self.closed.set()
-        self.is_live = False
-        self.log_event(f"closed: {error!r}")
-        if isinstance(error, ProtocolError):
-            self.host.record.protocol_errors.append(f"{self.host.name} {self.path}: {error}")
-        self.io_queue.close()
-        self.admin_queue.close()
-        for task in self.tasks:
-            task.cancel()
-
-    def log_event(self, text):
-        self.host.record.events.append((time.monotonic(), f"{self.host.name} {self.path} {text}"))
-
-    def start_task(self, function, *arguments):
-        async def close_on_error():
-            try:
-                await function(*arguments)
-            except (OSError, EOFError, ProtocolError) as error:
-                self.close(error)
-
-        self.tasks.append(self.host.task_group.create_task(close_on_error()))
 
     async def connect(self, portal):
         controller_id = await self.connect_queue(self.admin_queue, portal, 0, 0xFFFF)
@@ -79,6 +48,8 @@ class Association:
         self.io_queue.in_capsule_bytes = ioccsz * 16 - 64
         await self.execute_admin(SET_FEATURES, 0, [QUEUE_COUNT_FEATURE, 0])
         await self.connect_queue(self.io_queue, portal, 1, controller_id)
+        if data_delay := self.host.settings.data_delay:
+            self.io_queue.in_capsule_bytes, self.io_queue.data_delay = 0, data_delay
         await self.execute_admin(SET_FEATURES, 0, [EVENT_MASK_FEATURE, oaes & SUPPORTED_EVENTS])
         await self.scan_namespaces()
         self.is_live = True
@@ -90,8 +61,9 @@ class Association:
     async def connect_queue(self, queue, portal, queue_id, controller_id):
         await queue.connect(portal)
         host = self.host
-        host_id = uuid.uuid5(uuid.NAMESPACE_OID, host.nqn).bytes
-        nqns = host.subsystem_nqn.encode(), host.nqn.encode()
+        host_nqn = host.format_initiator_name(host.name)
+        host_id = uuid.uuid5(uuid.NAMESPACE_OID, host_nqn).bytes
+        nqns = host.target_name.encode(), host_nqn.encode()
         data = struct.pack("<16sH238x256s256s256x", host_id, controller_id, *nqns)
         keep_alive_ms = 0 if queue_id else host.settings.keep_alive_timeout * 1000
         dwords = [queue_id << 16, QUEUE_DEPTH if queue_id else 31, keep_alive_ms]
@@ -142,14 +114,14 @@ class Association:
         start = time.monotonic()
         log = await self.read_log(ANA_LOG, self.ana_log_bytes)
         change_count, group_count = struct.unpack_from("<QH", log)
-        self.ana_states = {}
+        self.access_states = {}
         offset = 16
         for _ in range(group_count):
             _, nsid_count, _, state = struct.unpack_from("<IIQB", log, offset)
             nsids = struct.unpack_from(f"<{nsid_count}I", log, offset + 32)
-            self.ana_states |= dict.fromkeys(nsids, state & 0xF)
+            self.access_states |= dict.fromkeys(nsids, state & 0xF)
             offset += 32 + 4 * nsid_count
-        optimized = [nsid for nsid, state in self.ana_states.items() if state == OPTIMIZED]
+        optimized = [nsid for nsid, state in self.access_states.items() if state == OPTIMIZED]
         self.host.record.ana_logs.append(
             AnaLog(self.id, self.path[0], start, time.monotonic(), change_count, optimized)
         )

@@ -4,12 +4,20 @@ import itertools
 import math
 from collections import defaultdict
 
+from .counter_checker import check_counters
 from .data_checker import check_data
+from .record import CONFLICT, MISCOMPARE
+from .reservation_checker import check_reservations
 
 
 def check_host_errors(record):
+    """check_reservations and check_counters judge the statuses that this check allows."""
+    reserved_nsids = {request.nsid for request in record.requests if request.kind == "reserve"}
     for request in record.requests:
-        if not request.is_passthrough and request.status != 0:
+        allowed_statuses = [0, MISCOMPARE] if request.kind == "compare-and-write" else [0]
+        if request.nsid in reserved_nsids and request.kind not in ("register", "reserve", "report"):
+            allowed_statuses.append(CONFLICT)
+        if not request.is_passthrough and request.status not in allowed_statuses:
             yield "host-error", str(request)
     for description in record.protocol_errors:
         yield "protocol", description
@@ -95,6 +103,8 @@ def check_drive_writers(record):
 
 CHECKS = (
     check_data,
+    check_counters,
+    check_reservations,
     check_host_errors,
     check_pauses,
     check_refusals,

@@ -6,6 +6,7 @@ zones conflict and no read precedes its write. Zeros are not unique: a read of z
 one possible source, and joins a zone only if it has exactly one.
 
 A failed command may have been applied, but only until its request succeeds on a retry.
+A refused command is never applied.
 """
 
 import bisect
@@ -15,6 +16,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from .record import ZERO_VALUE, Command
+
+ZERO_KINDS = ("write-zeroes", "deallocate")
 
 
 @dataclass
@@ -58,8 +61,10 @@ class ZoneIndex:
 
 def check_sector(writes, reads):
     """Returns a description of the first violation, or None. reads are (command, value) pairs."""
-    data_zones = {write.id: create_zone(write) for write in writes if write.request.kind == "write"}
-    zero_zones = [create_zone(write) for write in writes if write.request.kind != "write"]
+    data_zones = {
+        write.id: create_zone(write) for write in writes if write.request.kind not in ZERO_KINDS
+    }
+    zero_zones = [create_zone(write) for write in writes if write.request.kind in ZERO_KINDS]
     zero_zones.append(Zone(None, *[-math.inf] * 4, is_applied=True))
     zones = [*data_zones.values(), *zero_zones]
     for read, value in reads:
@@ -102,7 +107,7 @@ def check_data(record):
     accesses = defaultdict(list)
     for command in record.commands:
         request = command.request
-        if request.is_unmapped:
+        if request.is_unmapped or command.is_refused:
             continue  # Any effect then appears as a value without a source.
         values = command.values if request.kind == "read" else itertools.repeat(None)
         for sector, value in zip(request.sectors, values, strict=False):

@@ -1,10 +1,11 @@
 """One NVMe/TCP queue, without digests."""
 
 import asyncio
-import contextlib
 import itertools
 import struct
 from dataclasses import dataclass, field
+
+from .session import ProtocolError
 
 IC_REQUEST, IC_RESPONSE, CAPSULE_COMMAND, CAPSULE_RESPONSE = 0, 1, 4, 5
 H2C_DATA, C2H_DATA, READY_TO_TRANSFER = 6, 7, 9
@@ -13,10 +14,6 @@ COMMON_HEADER = struct.Struct("<BBBBI")
 TRANSFER_HEADER = struct.Struct("<HHII4x")
 QUEUE_DEPTH = 127
 HOST_ABORTED = 0x371
-
-
-class ProtocolError(Exception):
-    """The target sent something that the specification forbids."""
 
 
 @dataclass
@@ -48,6 +45,7 @@ class Queue:
     def __init__(self, in_capsule_bytes, on_failure):
         self.in_capsule_bytes = in_capsule_bytes
         self.on_failure = on_failure
+        self.data_delay = 0
         self.pending = {}
         self.free_entries = asyncio.Semaphore(QUEUE_DEPTH)
         self.command_ids = (index % 0xFFFF for index in itertools.count())
@@ -133,10 +131,19 @@ class Queue:
             command.read_data += data
             if flags & SUCCESS_FLAG:
                 self.complete_command(command_id, 0)
+        elif pdu_type == READY_TO_TRANSFER and self.data_delay:
+            asyncio.get_running_loop().call_later(self.data_delay, self.send_delayed_data, header)
         elif pdu_type == READY_TO_TRANSFER:
             self.send_write_data(*TRANSFER_HEADER.unpack_from(header))
         else:
             raise ProtocolError(f"unexpected pdu_type={pdu_type} header={header.hex()}")
+
+    def send_delayed_data(self, header):
+        try:
+            self.send_write_data(*TRANSFER_HEADER.unpack_from(header))
+        except ProtocolError as error:
+            if not self.is_closed:
+                self.on_failure(error)
 
     def send_write_data(self, command_id, transfer_tag, first_offset, length):
         data = self.get_pending(command_id).write_data
@@ -161,30 +168,3 @@ class Queue:
         del self.pending[command_id]
         if not command.future.done():
             command.future.set_result(Completion(status, result, bytes(command.read_data)))
-
-
-class DelayingWriter:
-    """Replaces a queue's writer with a network that delays its output and loses its reset."""
-
-    def __init__(self, queue):
-        self.reader, self.writer = queue.reader, queue.writer
-        self.output = bytearray()
-        self.transport = queue.writer = self
-
-    def write(self, data):
-        self.output += data
-
-    def is_closing(self):
-        return False
-
-    def abort(self):
-        pass
-
-    async def deliver_output(self):
-        self.writer.write(self.output)
-
-    async def wait_for_reply(self):
-        """Returns when the target has answered a delayed command or closed the connection."""
-        with contextlib.suppress(ConnectionError):
-            await self.reader.read(1)
-        self.writer.close()

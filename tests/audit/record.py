@@ -14,6 +14,11 @@ SECTOR_BYTES = 512
 ZERO_VALUE = 0
 CORRUPT_VALUE = -1
 
+# A status is 0 for success, one of these, or the protocol's own positive code.
+CONFLICT, MISCOMPARE = -1, -2
+WRITE_EXCLUSIVE = "write exclusive, registrants only"
+EXCLUSIVE_ACCESS = "exclusive access, all registrants"
+
 SECTOR_HEADER = struct.Struct("<QIQ")
 ZERO_SECTOR = bytes(SECTOR_BYTES)
 BODY_OFFSET_COUNT = 65521
@@ -34,14 +39,33 @@ def decode_sector(data, nsid, sector):
     return command_id if data == encode_sector(command_id, nsid, sector) else CORRUPT_VALUE
 
 
+def encode_sectors(value, request):
+    if value == ZERO_VALUE:
+        return ZERO_SECTOR * request.sector_count
+    return b"".join(encode_sector(value, request.nsid, sector) for sector in request.sectors)
+
+
+def decode_sectors(data, request):
+    """A sector that is missing from data is CORRUPT_VALUE."""
+    return [
+        decode_sector(data[index * SECTOR_BYTES : (index + 1) * SECTOR_BYTES], request.nsid, sector)
+        for index, sector in enumerate(request.sectors)
+    ]
+
+
 @dataclass
 class Request:
     """One I/O of an application. A passthrough request names its path and is never retried."""
 
-    kind: str  # read, write, write-zeroes or deallocate
-    nsid: int
-    first_sector: int
-    sector_count: int
+    # read, write, write-zeroes, deallocate, compare-and-write, register, reserve, preempt or report
+    kind: str
+    nsid: int  # The LUN plus 1.
+    first_sector: int = 0
+    sector_count: int = 0
+    expected_value: int | None = None
+    key: int = 0
+    victim_key: int = 0
+    reservation_type: str | None = None
     host: str = ""
     is_passthrough: bool = False
     is_unmapped: bool = False  # The host has no mapping, so it must fail without any effect.
@@ -56,6 +80,21 @@ class Request:
 
 
 @dataclass
+class Report:
+    """A volume's reservation state. Each list has one key for each registration."""
+
+    generation: int
+    reservation_type: str | None = None
+    keys: list[int] = field(default_factory=list)
+    holder_keys: list[int] = field(default_factory=list)
+
+    def add_registration(self, key, is_holder):
+        self.keys.append(key)
+        if is_holder:
+            self.holder_keys.append(key)
+
+
+@dataclass
 class Command:
     """One attempt of a request on one path. A write's data encodes the command's ID."""
 
@@ -66,6 +105,9 @@ class Command:
     end: float = math.inf
     status: int | None = None
     values: list[int] = field(default_factory=list, repr=False)  # A read's decoded sectors.
+    report: Report | None = None
+    registrant: str = ""  # An NVMe host, or a SCSI I_T nexus.
+    is_refused: bool = False  # Its status guarantees that it had no effect.
 
     @property
     def slot(self):

@@ -1,32 +1,16 @@
 """Fault timelines. Each starts on a recovered array under load, and undoes its faults."""
 
 import functools
-import json
 import time
 
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, wait_until
+from lab_harness import wait_until
 
-from .association import OPTIMIZED
 from .audited_array import FAILURE_LIMIT, NO_LIMIT, PLANNED_LIMIT
-from .multipath import HostSettings, format_host_nqn
-from .nvme_tcp import DelayingWriter
+from .catalog import register_scenario
+from .multipath import HostSettings
+from .nvme_host import NvmeHost
 from .record import Isolation, Request
-
-SCENARIOS = {}
-
-
-def register_scenario(*variants, **lab_options):
-    """Registers function(array), or function(array, variant) for each variant."""
-
-    def add_function(function):
-        for variant in variants:
-            run_variant = functools.partial(lambda value, array: function(array, value), variant)
-            SCENARIOS[f"{function.__name__}-{variant}"] = run_variant, lab_options
-        if not variants:
-            SCENARIOS[function.__name__] = function, lab_options
-        return function
-
-    return add_function
+from .session import OPTIMIZED, DelayingWriter
 
 
 @register_scenario("restart", "replace")
@@ -92,13 +76,23 @@ def kill_during_resync(array, victim):
 
 
 def wait_for_probes(array, slot, command_count=40):
-    """Waits until command_count more commands have been sent to slot, answered or not."""
-    commands = array.record.commands
+    """Waits until command_count more commands have been sent to slot, answered or not.
+
+    A controller that reaches no volume keeps its iSCSI portals closed. So without an NVMe host,
+    three login attempts on each of its two portals also end the wait.
+    """
+    commands, hosts = array.record.commands, array.workload.hosts
     first_index = len(commands)
-    wait_until(
-        lambda: sum(command.slot == slot for command in commands[first_index:]) >= command_count,
-        f"{command_count} commands to controller {slot}",
-    )
+
+    def count_logins():
+        return 0 if "probe" in hosts else hosts["iscsi-probe"].login_counts[slot]
+
+    def is_probed():
+        sent_count = sum(command.slot == slot for command in commands[first_index:])
+        return sent_count >= command_count or count_logins() >= initial_login_count + 6
+
+    initial_login_count = count_logins()
+    wait_until(is_probed, f"{command_count} commands to controller {slot}")
 
 
 @register_scenario()
@@ -200,23 +194,17 @@ def corrupt_live_cache_data(array):
 
 def connect_extra_host(array, settings, volume):
     name = f"extra{len(array.workload.hosts)}"
-    array.run_command("host", "add", name, "--nqn", format_host_nqn(name))
-    array.run_command("host", "map", name, volume.name)
-    host = array.workload.connect_host(name, settings)
+    host = array.add_host(array.host_types[-1], name, settings, volume.name)
     array.wait_for_recovery()
     return host
 
 
-def create_extra_volume(array, *flags):
-    return array.create_volume(f"extra{array.random.getrandbits(32)}", "1MiB", *flags)
-
-
 def connect_delayed_host(array, slot):
     """The keep-alive timeout outlasts the delay, so it cannot be what rejects a delayed write."""
-    volume = create_extra_volume(array, "--block-size=512", f"--owner={slot}")
+    volume = array.create_extra_volume("--block-size=512", f"--owner={slot}")
     host = connect_extra_host(array, HostSettings(keep_alive_timeout=120), volume)
-    wait_until(lambda: len(host.list_associations(volume.nsid, OPTIMIZED)) == 2, "optimized paths")
-    array.workload.access_volume("write", volume, host.name, chunk_sectors=512)
+    wait_until(lambda: len(host.list_sessions(volume.nsid, OPTIMIZED)) == 2, "optimized paths")
+    array.workload.access_volume("write", volume, host, chunk_sectors=512)
     return host, volume
 
 
@@ -242,17 +230,31 @@ def delay_write_in_proxy(array):
     array.workload.access_volume("read", volume)
 
 
+def deliver_delayed_output(array, host, writers):
+    """writers belong to one session. Returns when the array has handled the delayed commands."""
+    for writer in writers:
+        array.workload.run_coroutine(writer.deliver_output())
+    if host.protocol == "nvme":
+        array.workload.run_coroutine(writers[-1].wait_for_reply())
+    else:
+        # The first reply may be a NOP-In, behind which the array holds the write for 5 s.
+        array.workload.run_coroutine(writers[-1].wait_for_close(timeout=10))
+
+
 @register_scenario("other-portal", "partner", "reconnect", "handover", "takeover", "many-writes")
 def delay_write_and_lose_reset(array, variant):
-    """The array never sees the abandoned association close."""
+    """The array never sees the abandoned session close."""
     slot, partner = array.choose_slots()
     host, volume = connect_delayed_host(array, slot)
-    delayed = [host.current_associations[volume.nsid]]
+    delayed = [host.current_sessions[volume.nsid]]
     if variant == "partner":
-        delayed = host.list_associations(volume.nsid, OPTIMIZED)
-    writers = [
-        (DelayingWriter(entry.admin_queue), DelayingWriter(entry.io_queue)) for entry in delayed
-    ]
+        delayed = host.list_sessions(volume.nsid, OPTIMIZED)
+    writers = [list(map(DelayingWriter, session.connections)) for session in delayed]
+    if host.protocol == "iscsi":
+        array.set_pause_limit(FAILURE_LIMIT)  # The host needs 1 s to detect the silent path.
+    if host.protocol == "iscsi" and variant != "reconnect":
+        # A new login would end the abandoned session before its writes arrive.
+        host.suspended_paths = {session.path for session in delayed}
     retry_and_overwrite(array, host, volume)
     if variant == "reconnect":
         array.workload.run_coroutine(host.reset_paths())
@@ -266,20 +268,35 @@ def delay_write_and_lose_reset(array, variant):
         for sector in range(128, volume.sector_count):
             request = Request("write", volume.nsid, sector, 1)
             array.workload.run_coroutine(host.submit_request(request))
-    for admin_writer, io_writer in writers:
-        array.workload.run_coroutine(admin_writer.deliver_output())
-        array.workload.run_coroutine(io_writer.deliver_output())
-        array.workload.run_coroutine(io_writer.wait_for_reply())
+    for session_writers in writers:
+        deliver_delayed_output(array, host, session_writers)
+    host.suspended_paths = set()
     array.workload.access_volume("read", volume)
 
 
+@register_scenario(modes=("mixed",))
+def delay_registration_until_fenced(array):
+    """A Register that was retried elsewhere arrives after the preempt, and must not undo it."""
+    cluster, run_coroutine = array.random.choice(array.clusters), array.workload.run_coroutine
+    nsid, block_index = cluster.volume.nsid, len(array.workload.hosts)
+    settings = HostSettings(keep_alive_timeout=120)
+    host = array.add_host(NvmeHost, f"extra{block_index}", settings, cluster.volume.name)
+    array.wait_for_recovery()
+    writers = list(map(DelayingWriter, run_coroutine(host.select_session(nsid)).connections))
+    run_coroutine(cluster.register_host(host))
+    assert writers[-1].output, "the first Register was not delayed"
+    run_coroutine(cluster.change_reservation(cluster.arbiters[0], "preempt", cluster.keys[host]))
+    deliver_delayed_output(array, host, writers)
+    run_coroutine(host.submit_request(cluster.build_request("write", block_index)))
+
+
 def attempt_unmapped_io(array, host, volume):
-    for path in array.workload.portals:
+    for path in host.sessions:
         for kind in ("read", "write", "write-zeroes", "deallocate"):
             request = Request(kind, volume.nsid, 0, 8, is_unmapped=True)
             array.workload.run_coroutine(host.submit_passthrough(request, path))
     wait_until(
-        lambda: all(volume.nsid not in entry.nsids for entry in host.associations.values()),
+        lambda: all(volume.nsid not in entry.nsids for entry in host.sessions.values()),
         f"namespace lists without nsid={volume.nsid}",
     )
     array.workload.access_volume("read", volume)
@@ -289,12 +306,12 @@ def attempt_unmapped_io(array, host, volume):
 def unmap_volume(array):
     slot, _ = array.choose_slots()
     host = connect_extra_host(array, HostSettings(), array.volumes[0])
-    never_mapped, unmapped, unmapped_while_solo = (create_extra_volume(array) for _ in range(3))
+    never_mapped, unmapped, unmapped_while_solo = (array.create_extra_volume() for _ in range(3))
     host.block_bytes[never_mapped.nsid] = never_mapped.block_bytes
     array.workload.access_volume("write", never_mapped)
     for volume in (unmapped, unmapped_while_solo):
         array.run_command("host", "map", host.name, volume.name)
-        array.workload.access_volume("write", volume, host.name)
+        array.workload.access_volume("write", volume, host)
     array.run_command("host", "unmap", host.name, unmapped.name)
     attempt_unmapped_io(array, host, unmapped)
     array.inject_fault("kill", slot)
@@ -309,13 +326,13 @@ def unmap_volume(array):
 def reuse_extents(array):
     """A solo controller writes to the home extents, so the deleted data is on the drives too."""
     slot, _ = array.choose_slots()
-    volume = create_extra_volume(array)
+    volume = array.create_extra_volume()
     for fault in ("kill", "restart"):
         array.workload.access_volume("write", volume)
         array.inject_fault(fault, slot)
         array.workload.access_volume("write", volume)
         array.run_command("volume", "delete", volume.name, "--force")
-        volume = create_extra_volume(array, f"--block-size={array.random.choice([512, 4096])}")
+        volume = array.create_extra_volume(f"--block-size={array.random.choice([512, 4096])}")
         array.run_command("volume", "resize", volume.name, "--size=2MiB")
         volume = array.get_volumes()[volume.name]
         array.workload.access_volume("read", volume)
@@ -328,57 +345,6 @@ def drain_and_replace(array):
     array.inject_fault("replace", slot, limit=PLANNED_LIMIT)
     array.wait_for_io()
     array.run_command("controller", "rejoin", slot)
-
-
-def get_image_ids(array):
-    return [controller["image_id"] for controller in array.lab.get_status()["controllers"]]
-
-
-@register_scenario(firmware=PREVIOUS_IMAGE)
-def upgrade_activate_and_roll_back(array):
-    original_ids = get_image_ids(array)
-    array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
-    assert set(get_image_ids(array)).isdisjoint(original_ids)
-    array.run_command("upgrade", "activate")
-    array.wait_for_io()
-    array.run_command("upgrade", "rollback", "--wait")
-    assert get_image_ids(array) == original_ids
-
-
-def pause_upgrade(array, step):
-    def is_paused():
-        upgrade = json.loads(array.lab.run_command("upgrade", "status", "--json").stdout)
-        return upgrade["paused"] and upgrade["step"] == step
-
-    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--pause-at={step}")
-    wait_until(is_paused, f"an upgrade paused at step={step}")
-
-
-UPGRADE_STEPS = ("stage", "precheck", "evacuate", "restart", "rejoin", "restore-paths", "rebalance")
-
-
-@register_scenario(firmware=PREVIOUS_IMAGE)
-def roll_back_at_each_step(array):
-    original_ids = get_image_ids(array)
-    for step in UPGRADE_STEPS:
-        pause_upgrade(array, step)
-        array.run_command("upgrade", "rollback", "--wait")
-        array.wait_for_recovery()
-        assert get_image_ids(array) == original_ids
-
-
-@register_scenario(firmware=PREVIOUS_IMAGE)
-def kill_with_mixed_versions(array):
-    original_ids = get_image_ids(array)
-    slot, _ = array.choose_slots()
-    pause_upgrade(array, "restore-paths")
-    wait_until(array.workload.are_paths_live, "four live paths on each host")
-    array.inject_fault("kill", slot)
-    array.wait_for_io()
-    array.inject_fault(array.random.choice(["restart", "replace"]), slot)
-    array.run_command("upgrade", "rollback", "--wait")
-    array.wait_for_recovery()
-    assert get_image_ids(array) == original_ids
 
 
 @register_scenario(cores=2)

@@ -12,7 +12,8 @@ from .record import CORRUPT_VALUE, AnaLog, Isolation, Record, Request, decode_se
 
 def add_command(record, kind, start, end, value=None, status=0, path="a0", **fields):
     """Adds a request with one command on sector 0. Command IDs count from 1."""
-    request = Request(kind, 1, 0, 1, start=start, end=end, status=status, **fields)
+    sector_count = 0 if kind in ("register", "reserve", "preempt", "report") else 1
+    request = Request(kind, 1, 0, sector_count, start=start, end=end, status=status, **fields)
     record.requests.append(request)
     command = record.add_command(request, path, start)
     command.end, command.status = end, status

@@ -1,44 +1,25 @@
-"""Runs each scenario on a real array under load, and checks the hosts' record.
+"""The part of the audit that CI runs. `python3 -m audit` runs all of it."""
 
-DYAD_AUDIT_SEED (1) selects the workload, the slots and the random faults; timing is not repeatable.
-DYAD_AUDIT_SECONDS (0) repeats each scenario on its array for at least that long.
-"""
-
-import gc
 import os
-import time
 
 import pytest
 
-from .audited_array import AuditedArray
-from .scenarios import SCENARIOS
+from .catalog import SCENARIOS
+from .runner import Case, run_case
 
-SEED = os.environ.get("DYAD_AUDIT_SEED", "1")
-DURATION_SECONDS = float(os.environ.get("DYAD_AUDIT_SECONDS", "0"))
+HAS_PAUSE_LIMITS = "--no-pause-limits" not in os.environ.get("DYAD_RUN_FLAGS", "")
+CASES = [
+    Case(name, "nvme", "1", has_pause_limits=HAS_PAUSE_LIMITS)
+    for name, scenario in SCENARIOS.items()
+    if "nvme" in scenario.modes
+]
+# Up to 19 hosts share one Python thread, so on a busy machine their waits measure the client.
+CASES += [
+    Case("kill_both_and_restart_one", "mixed", "1", has_pause_limits=False),
+    Case("clear_reservation_without_recording", "iscsi", "1", has_pause_limits=False),
+]
 
 
-@pytest.fixture(autouse=True)
-def disable_garbage_collector():
-    """A full collection traverses the whole record, and would stall every host."""
-    gc.disable()
-    yield
-    gc.enable()
-
-
-@pytest.mark.parametrize("name", SCENARIOS)
-def test_promises_hold(lab, name):
-    run_scenario, lab_options = SCENARIOS[name]
-    array = AuditedArray(lab, f"{SEED} {name}")
-    try:
-        array.start(**lab_options)
-        deadline = time.monotonic() + DURATION_SECONDS
-        while True:
-            run_scenario(array)
-            array.wait_for_recovery()
-            if time.monotonic() >= deadline:
-                break
-        array.verify_promises()
-    except BaseException:
-        array.disconnect_hosts()
-        array.save_evidence()
-        raise
+@pytest.mark.parametrize("case", CASES, ids=str)
+def test_promises_hold(lab, tmp_path, case):
+    run_case(case, lab, tmp_path)

@@ -6,17 +6,23 @@ import threading
 import time
 from dataclasses import dataclass
 
-from .multipath import STOCK_TIMEOUTS, Host, HostSettings
+from .multipath import STOCK_TIMEOUTS, HostSettings
 from .record import SECTOR_BYTES, Request
 
-LOAD_HOSTS = {
+# A probe host keeps sending on paths that the other hosts have left.
+NVME_HOSTS = {
     "tuned1": HostSettings(),
     "tuned2": HostSettings(),
     "round-robin": HostSettings(is_round_robin=True),
     "stock": STOCK_TIMEOUTS,
+    "probe": STOCK_TIMEOUTS,
 }
-# The probe host keeps sending on paths that the other hosts have left.
-HOSTS = LOAD_HOSTS | {"probe": STOCK_TIMEOUTS}
+ISCSI_HOSTS = {
+    "iscsi-tuned": HostSettings(),
+    "iscsi-round-robin": HostSettings(is_round_robin=True),
+    "iscsi-stock": STOCK_TIMEOUTS,
+    "iscsi-probe": STOCK_TIMEOUTS,
+}
 KIND_WEIGHTS = {"read": 46, "write": 50, "write-zeroes": 2, "deallocate": 2}
 MAX_SECTOR_COUNT_WEIGHTS = {8: 70, 40: 25, 160: 4.5, 1024: 0.5}
 HOT_SECTOR_COUNT = 96
@@ -47,13 +53,10 @@ def generate_request(generator, volume):
 class Workload:
     """Methods that are not coroutines are called from the test's thread."""
 
-    def __init__(self, record, seed, subsystem_nqn, portals):
+    def __init__(self, record, seed):
         self.record = record
         self.seed = seed
-        self.subsystem_nqn = subsystem_nqn
-        self.portals = portals
         self.hosts = {}
-        self.is_generating = False
         self.task_group = asyncio.TaskGroup()
         self.stop_requested = asyncio.Event()
         self.loop = asyncio.new_event_loop()
@@ -95,50 +98,66 @@ class Workload:
 
         self.run_coroutine(create_task())
 
-    def connect_host(self, name, settings):
-        host = Host(name, settings, self.subsystem_nqn, self.record, self.task_group)
+    def connect_host(self, host_type, name, settings, status):
+        """status is the array's, which has the target's name and portals."""
+        portals = {
+            f"{controller['slot']}{index}": portal
+            for controller in status["controllers"]
+            for index, portal in enumerate(controller[f"{host_type.protocol}_portals"])
+        }
+        target_name = status[host_type.name_format]
+        host = host_type(name, settings, target_name, self.record, self.task_group)
+        self.run_coroutine(host.connect_paths(portals))
         self.hosts[name] = host
-        for path, portal in self.portals.items():
-            self.start_task(host.maintain_path(path, portal))
         return host
 
-    def are_paths_live(self, slots="ab"):
-        return all(
-            path in host.associations and host.associations[path].is_live
-            for host in self.hosts.values()
-            for path in self.portals
-            if path[0] in slots
-        )
+    def disconnect_host(self, name):
+        self.run_coroutine(self.hosts.pop(name).disconnect_paths())
 
-    def start_load(self, volumes):
-        self.is_generating = True
-        for name in LOAD_HOSTS:
-            self.start_task(self.generate_load(self.hosts[name], volumes))
-        for path in self.portals:
-            self.start_task(self.generate_probes(self.hosts["probe"], path, volumes))
+    def are_paths_live(self):
+        hosts = self.hosts.values()
+        return all(session.is_live for host in hosts for session in host.sessions.values())
+
+    def start_load(self, host_names, volumes):
+        for name in host_names:
+            host = self.hosts[name]
+            host.is_generating = True
+            if name.endswith("probe"):
+                for path in host.sessions:
+                    self.start_task(self.generate_probes(host, path, volumes))
+            else:
+                self.start_task(self.generate_load(host, volumes))
+
+    async def stop_load(self, host_names):
+        """Returns when the hosts' last requests are in the record."""
+        for name in host_names:
+            self.hosts[name].is_generating = False
+        await asyncio.sleep(0)
 
     async def generate_load(self, host, volumes):
         generator = random.Random(f"{self.seed} {host.name}")
         free_entries = asyncio.Semaphore(MAX_OUTSTANDING_REQUESTS)
-        while await free_entries.acquire() and self.is_generating:
+        while await free_entries.acquire() and host.is_generating:
             request = generate_request(generator, generator.choice(volumes))
             task = self.task_group.create_task(host.submit_request(request))
             task.add_done_callback(lambda _: free_entries.release())
             await asyncio.sleep(generator.expovariate(REQUESTS_PER_SECOND))
 
     async def generate_probes(self, host, path, volumes):
-        generator = random.Random(f"{self.seed} {path}")
-        while self.is_generating:
-            if host.associations[path].is_live:
+        is_nvme = host.protocol == "nvme"
+        generator = random.Random(f"{self.seed} {path}" + ("" if is_nvme else " iscsi"))
+        while host.is_generating:
+            if host.sessions[path].is_live:
                 request = generate_request(generator, generator.choice(volumes))
                 self.task_group.create_task(host.submit_passthrough(request, path))
-                if path.endswith("0"):
-                    host.associations[path].ana_log_outdated.set()
+                if is_nvme and path.endswith("0"):
+                    host.sessions[path].ana_log_outdated.set()
             await asyncio.sleep(PROBE_INTERVAL)
 
-    def access_volume(self, kind, volume, host_name="stock", chunk_sectors=8192):
+    def access_volume(self, kind, volume, host=None, chunk_sectors=8192):
         """Reads or writes the whole volume, by default with the largest transfer size."""
+        host = host or self.hosts.get("stock") or self.hosts["iscsi-stock"]
         for first in range(0, volume.sector_count, chunk_sectors):
             sector_count = min(chunk_sectors, volume.sector_count - first)
             request = Request(kind, volume.nsid, first, sector_count)
-            self.run_coroutine(self.hosts[host_name].submit_request(request))
+            self.run_coroutine(host.submit_request(request))

@@ -1,0 +1,40 @@
+"""The table of scenarios, by name."""
+
+import functools
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from .audited_array import MODES
+
+SCENARIOS = {}
+
+
+@dataclass(frozen=True)
+class Scenario:
+    function: Callable
+    modes: tuple[str, ...]
+    # It starts on the previous release, or with iSCSI on a second image of the current one.
+    needs_older_firmware: bool
+    expected_violation: str | None
+    lab_options: dict
+
+
+def register_scenario(
+    *variants,
+    modes=tuple(MODES),
+    needs_older_firmware=False,
+    expected_violation=None,
+    **lab_options,
+):
+    """Registers function(array), or function(array, variant) for each variant."""
+    settings = modes, needs_older_firmware, expected_violation, lab_options
+
+    def add_function(function):
+        for variant in variants:
+            run_variant = functools.partial(lambda value, array: function(array, value), variant)
+            SCENARIOS[f"{function.__name__}-{variant}"] = Scenario(run_variant, *settings)
+        if not variants:
+            SCENARIOS[function.__name__] = Scenario(function, *settings)
+        return function
+
+    return add_function

@@ -1,0 +1,106 @@
+"""Runs one scenario on a new array, and checks the hosts' record."""
+
+import contextlib
+import gc
+import tempfile
+import time
+import traceback
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from lab_harness import BUILD_DIRECTORY, DYAD_IMAGE, PREVIOUS_IMAGE, Lab, run_program
+
+from .audited_array import AuditedArray
+from .catalog import SCENARIOS
+from .checker import list_waits
+from .record import CONFLICT, MISCOMPARE
+
+OUTCOMES = {0: "success", CONFLICT: "conflict", MISCOMPARE: "miscompare"}
+
+
+@dataclass(frozen=True)
+class Case:
+    scenario_name: str
+    mode: str
+    seed: str  # Selects the workload, the slots and the random faults. Timing is not repeatable.
+    min_duration: float = 0  # The scenario repeats on its array for at least this long.
+    has_pause_limits: bool = True
+
+    def __str__(self):
+        return f"{self.mode}-{self.scenario_name}-{self.seed}"
+
+
+def pack_older_image(directory):
+    """Returns the current controller under an older version. The lab trusts the key beside it."""
+    image, key = directory / "older.img", directory / "signing-key.pem"
+    run_program(DYAD_IMAGE, "keygen", "--key", key, "--public-key", key.with_suffix(".pub"))
+    flags = "--key", key, "--firmware-version=1.0.99", "--output", image
+    run_program(DYAD_IMAGE, "pack", BUILD_DIRECTORY / "bin/dyad-controller", *flags)
+    return image
+
+
+@contextlib.contextmanager
+def open_array(lab, seed, mode, output_directory):
+    """Yields an AuditedArray, and saves its evidence if the block raises an exception."""
+    array = AuditedArray(lab, seed, mode)
+    gc.disable()  # A full collection traverses the whole record, and would stall every host.
+    try:
+        with contextlib.ExitStack() as stack:
+            stack.callback(array.disconnect_hosts)
+            yield array
+    except BaseException:
+        array.save_evidence(output_directory)
+        raise
+    finally:
+        gc.enable()
+
+
+def run_case(case, lab, output_directory, **lab_options):
+    """Returns the record, or raises AssertionError on an unexpected verdict of the checker."""
+    scenario = SCENARIOS[case.scenario_name]
+    if scenario.needs_older_firmware:
+        is_nvme, directory = case.mode == "nvme", lab.directory.parent
+        lab_options["firmware"] = PREVIOUS_IMAGE if is_nvme else pack_older_image(directory)
+    with open_array(lab, f"{case.seed} {case.scenario_name}", case.mode, output_directory) as array:
+        array.start(**lab_options | scenario.lab_options)
+        deadline = time.monotonic() + case.min_duration
+        while True:
+            scenario.function(array)
+            array.wait_for_recovery()
+            if time.monotonic() >= deadline:
+                break
+        array.complete_record()
+        violations = array.report_violations()
+        if not case.has_pause_limits:
+            violations.pop("pause", None)
+        if expected := scenario.expected_violation:
+            assert expected in violations, f"{case} did not violate {expected!r}"
+        else:
+            assert not violations, f"{case} violated {sorted(violations)}"
+    return array.record
+
+
+def run_logged_case(case, output_directory):
+    """Runs case beside other labs. Returns its error or None, command counts and longest waits."""
+    output_directory.mkdir()
+    with (
+        (output_directory / "audit.txt").open("w", buffering=1) as log,
+        contextlib.redirect_stdout(log),
+        tempfile.TemporaryDirectory(prefix="dyad-audit-") as directory,
+    ):
+        lab = Lab(Path(directory) / "lab")
+        try:
+            record = run_case(case, lab, output_directory, shared_cpus=True, cores=2)
+        except Exception as error:
+            traceback.print_exc(file=log)
+            return repr(error), Counter(), Counter()
+        finally:
+            lab.stop("--remove", check=False)
+    command_counts = Counter(
+        (command.request.kind, OUTCOMES.get(command.status, "other")) for command in record.commands
+    )
+    longest_waits = Counter()
+    for duration, limit, _ in list_waits(record):
+        longest_waits[limit] = max(longest_waits[limit], duration)
+    return None, command_counts, longest_waits

@@ -1,0 +1,84 @@
+"""Upgrades and rollbacks under load. Each ends on the firmware that it started with."""
+
+import json
+
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, wait_until
+
+from .catalog import register_scenario
+from .workload import NVME_HOSTS
+
+
+def get_image_ids(array):
+    return [controller["image_id"] for controller in array.lab.get_status()["controllers"]]
+
+
+@register_scenario(needs_older_firmware=True)
+def upgrade_activate_and_roll_back(array):
+    original_ids = get_image_ids(array)
+    array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    assert set(get_image_ids(array)).isdisjoint(original_ids)
+    array.run_command("upgrade", "activate")
+    array.wait_for_io()
+    array.run_command("upgrade", "rollback", "--wait")
+    assert get_image_ids(array) == original_ids
+
+
+@register_scenario(modes=("mixed",), firmware=PREVIOUS_IMAGE)
+def use_iscsi_between_upgrade_and_rollback(array):
+    """The previous release must return what iSCSI hosts wrote, although it has no iSCSI."""
+    original_ids = get_image_ids(array)
+    array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    array.run_command("upgrade", "activate")
+    array.lab.wait_for_status(lambda status: status["format_level"] == 2, "format_level=2")
+    for host_definition in array.list_level_2_hosts():
+        array.add_host(*host_definition)
+    array.start_level_2_load()
+    array.lab.expect_failure("iSCSI", "upgrade", "rollback", "--wait")
+    array.inject_fault("restart", array.choose_slots()[0])
+    array.wait_for_recovery()
+    clusters, host_names = array.clusters, sorted(array.workload.hosts.keys() - NVME_HOSTS.keys())
+    array.stop_load(host_names)
+    for cluster in clusters:
+        array.run_command("volume", "reservations", cluster.volume.name, "--clear")
+    for name in host_names:
+        array.workload.disconnect_host(name)
+        array.run_command("host", "remove", name)
+    array.run_command("upgrade", "rollback", "--wait")
+    assert get_image_ids(array) == original_ids
+    array.access_volumes("read")
+
+
+def pause_upgrade(array, step):
+    def is_paused():
+        upgrade = json.loads(array.lab.run_command("upgrade", "status", "--json").stdout)
+        return upgrade["paused"] and upgrade["step"] == step
+
+    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--pause-at={step}")
+    wait_until(is_paused, f"an upgrade paused at step={step}")
+
+
+UPGRADE_STEPS = ("stage", "precheck", "evacuate", "restart", "rejoin", "restore-paths", "rebalance")
+
+
+@register_scenario(needs_older_firmware=True)
+def roll_back_at_each_step(array):
+    original_ids = get_image_ids(array)
+    for step in UPGRADE_STEPS:
+        pause_upgrade(array, step)
+        array.run_command("upgrade", "rollback", "--wait")
+        array.wait_for_recovery()
+        assert get_image_ids(array) == original_ids
+
+
+@register_scenario(needs_older_firmware=True)
+def kill_with_mixed_versions(array):
+    original_ids = get_image_ids(array)
+    slot, _ = array.choose_slots()
+    pause_upgrade(array, "restore-paths")
+    array.wait_for_paths()
+    array.inject_fault("kill", slot)
+    array.wait_for_io()
+    array.inject_fault(array.random.choice(["restart", "replace"]), slot)
+    array.run_command("upgrade", "rollback", "--wait")
+    array.wait_for_recovery()
+    assert get_image_ids(array) == original_ids
