@@ -18,6 +18,10 @@ someone cleared it.
 A controller syncs its cache on SIGTERM. But when both machines reboot, one may be between boots or waiting for the enclosure at that
 moment, with an unsynced file that no process has open. The unit's `ExecStopPost` therefore syncs the file from outside.
 
+The final sync runs on its own thread, because the main thread must keep reporting to the supervisor's watchdog. A sync of more than
+900 ms otherwise counts as a hang: the supervisor boots the controller again, which cancels a shutdown. A lab's battery-backed cache
+is never synced, so the test turns that setting off and delays `fsync` with a preloaded library.
+
 ## Recovery
 
 Discarding the journal would not give a consistent image: destage skips superseded records, and solo writes go straight to their

@@ -2,7 +2,7 @@
 
 import json
 
-from lab_harness import DYAD, SOURCE_DIRECTORY, run_program, wait_until
+from lab_harness import BUILD_DIRECTORY, DYAD, SOURCE_DIRECTORY, run_program, wait_until
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
 HOST_FLAG = f"--host-nqn={HOST_NQN}"
@@ -57,6 +57,20 @@ def test_solo_controller_shuts_down(lab):
     lab.inject_fault("replace", "a")
     lab.wait_for_state("solo")
     run_program(DYAD, "check", history, read_volumes(lab))
+
+
+def test_cache_sync_longer_than_the_watchdog_timeout_does_not_cancel_a_shutdown(
+    lab, tmp_path, monkeypatch
+):
+    library_path = (BUILD_DIRECTORY / "test/libslow_sync.so").resolve(strict=True)
+    trigger_path = tmp_path / "slow-sync"
+    monkeypatch.setenv("LD_PRELOAD", str(library_path))
+    monkeypatch.setenv("DYAD_SLOW_SYNC_FILE", str(trigger_path))
+    lab.create(**ONE_VOLUME, setting="cache_battery_backed=false")
+    trigger_path.touch()
+    lab.run_command("shutdown")
+    wait_until_controllers_exit(lab)
+    trigger_path.unlink()
 
 
 def test_unfinished_shutdown_is_cancelled_by_a_command_or_a_restart(lab):
