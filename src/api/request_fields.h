@@ -23,6 +23,8 @@ class RequestFields {
   static StatusOr<RequestFields> parse(const std::multimap<std::string, std::string>& parameters,
                                        const std::string& body, FieldNames known_names);
 
+  bool contains(const std::string& name) const { return values_.contains(name); }
+
   // Without `default_value`, the field is required.
   template <typename T>
   StatusOr<T> get_value(const std::string& name, const std::optional<T>& default_value = {}) const {

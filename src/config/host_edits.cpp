@@ -9,6 +9,7 @@
 #include "base/limits.h"
 #include "config/names.h"
 #include "config/volume_edits.h"
+#include "wire/nvme_authentication.h"
 
 namespace dyad {
 namespace {
@@ -108,6 +109,18 @@ Status check_chap_directions(const wire::ArrayConfig& config, HostId host_id, co
   return {};
 }
 
+// An empty `secret` has an empty key.
+StatusOr<std::string> parse_dhchap_key(std::string_view field_name, const std::string& secret) {
+  if (secret.empty()) {
+    return secret;
+  }
+  const auto parsed = nvme::parse_dhchap_secret(secret);
+  if (!parsed.ok()) {
+    return make_input_error("{} is invalid: {}", field_name, get_message(parsed.status()));
+  }
+  return parsed->key;
+}
+
 }  // namespace
 
 StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config,
@@ -179,6 +192,24 @@ Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const Cha
     host.mutable_mutual_chap()->set_user(mutual_chap.user);
     host.mutable_mutual_chap()->set_secret(mutual_chap.secret);
   }
+  return {};
+}
+
+Status set_host_dhchap(wire::ArrayConfig& config, std::string_view name,
+                       const std::string& host_secret, const std::string& controller_secret) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  wire::HostConfig& host = *config.mutable_hosts(index);
+  ASSIGN_OR_RETURN(const std::string host_key, parse_dhchap_key("host_secret", host_secret));
+  ASSIGN_OR_RETURN(const std::string controller_key,
+                   parse_dhchap_key("controller_secret", controller_secret));
+  if (!controller_key.empty() && (host_key.empty() || host_key == controller_key)) {
+    return make_input_error("controller_secret needs a host_secret with a different key");
+  }
+  if (!host_key.empty() && host.nqn().empty()) {
+    return make_error(StatusCode::kFailedPrecondition, "host '{}' has no NQN", name);
+  }
+  host.set_dhchap_host_secret(host_secret);
+  host.set_dhchap_controller_secret(controller_secret);
   return {};
 }
 

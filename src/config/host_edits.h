@@ -39,6 +39,10 @@ Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std:
 Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const ChapSpec& chap,
                      const ChapSpec& mutual_chap);
 
+// Replaces a host's DH-HMAC-CHAP secrets. An empty one is removed.
+Status set_host_dhchap(wire::ArrayConfig& config, std::string_view name,
+                       const std::string& host_secret, const std::string& controller_secret);
+
 // Both are idempotent. A host that maps all volumes and unmaps some keeps the other present ones.
 Status map_volumes(wire::ArrayConfig& config, std::string_view host_name,
                    const VolumeSelection& volumes);
