@@ -2,9 +2,9 @@
 #include <unistd.h>
 
 #include "base/file.h"
-#include "base/text_table.h"
 #include "cli/administration_commands.h"
 #include "cli/array_session.h"
+#include "cli/member_table.h"
 #include "config/names.h"
 #include "config/secret_watcher.h"
 #include "provision/credentials.h"
@@ -18,11 +18,7 @@ std::string format_token_hash(const std::string& token) {
 }
 
 std::string format_tokens(const Json& list) {
-  TextTable table{std::vector<std::string>{"NAME", "ROLE"}};
-  for (const Json& token : list.at("tokens")) {
-    table.push_back({format_member(token, "name"), format_member(token, "role")});
-  }
-  return format_table(table);
+  return format_member_table(list.at("tokens"), {{"NAME", "name"}, {"ROLE", "role"}});
 }
 
 void add_create_token_command(const Command& parent) {
@@ -132,14 +128,11 @@ void add_certificate_commands(const Command& program) {
 }
 
 std::string format_audit_log(const Json& log) {
-  TextTable table{{"SEQUENCE", "TIME", "TOKEN", "CLIENT", "REQUEST"}};
-  for (const Json& entry : log.at("entries")) {
-    std::vector<std::string>& row = table.emplace_back();
-    for (const char* key : {"sequence", "time", "token", "client_address", "request"}) {
-      row.push_back(format_member(entry, key));
-    }
-  }
-  return format_table(table);
+  return format_member_table(log.at("entries"), {{"SEQUENCE", "sequence"},
+                                                 {"TIME", "time"},
+                                                 {"TOKEN", "token"},
+                                                 {"CLIENT", "client_address"},
+                                                 {"REQUEST", "request"}});
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "base/text_table.h"
 #include "cli/array_session.h"
+#include "cli/member_table.h"
 #include "cli/monitoring_commands.h"
 
 namespace dyad::cli {
@@ -38,14 +38,11 @@ void add_host_paths(const Json& host, const Json& controller, Json& paths) {
 }
 
 std::string format_paths(const Json& document) {
-  TextTable table{{"HOST", "CONTROLLER", "PROTOCOL", "PORTAL", "STATE"}};
-  for (const Json& path : document.at("paths")) {
-    std::vector<std::string>& row = table.emplace_back();
-    for (const char* key : {"host", "controller", "protocol", "portal", "state"}) {
-      row.push_back(format_member(path, key));
-    }
-  }
-  return format_table(table);
+  return format_member_table(document.at("paths"), {{"HOST", "host"},
+                                                    {"CONTROLLER", "controller"},
+                                                    {"PROTOCOL", "protocol"},
+                                                    {"PORTAL", "portal"},
+                                                    {"STATE", "state"}});
 }
 
 // Selects all hosts if `names` is empty.
