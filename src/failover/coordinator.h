@@ -9,9 +9,9 @@
 
 #include "failover/config_updates.h"
 #include "failover/heartbeat_monitor.h"
+#include "failover/host_reservation_store.h"
 #include "failover/observer_feed.h"
 #include "failover/partnership.h"
-#include "failover/reservation_store.h"
 #include "failover/state_store.h"
 #include "failover/transition.h"
 #include "frontend/front_end.h"
@@ -81,7 +81,7 @@ class Coordinator : public ControlPlane {
   StateStore store_;
   HeartbeatMonitor heartbeats_;
   ConfigUpdates config_updates_;
-  ReservationStore host_reservations_{reactor_, *this};
+  HostReservationStore host_reservations_{reactor_, *this};
   std::vector<Callback<void()>> observers_;
   ObserverFeed feed_{options_.failover_observer};
 

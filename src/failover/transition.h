@@ -1,8 +1,8 @@
 // Every change of ownership and mode, as pure functions from a state to one transaction.
 //
 // The transaction applies only at the generation of the state that it was planned on. So each check
-// made here still holds when it commits, and of two controllers that race, one wins (safety rule
-// 4).
+// made here still holds when it commits, and of two controllers that race, one wins
+// (safety rule 4).
 #pragma once
 
 #include <optional>

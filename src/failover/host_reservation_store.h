@@ -9,9 +9,9 @@ namespace dyad {
 //
 // All waiting changes share one transaction, and the next begins only after the partner has applied
 // it. So hosts cannot advance the generation fast enough to starve the partner's transactions.
-class ReservationStore {
+class HostReservationStore {
  public:
-  ReservationStore(Reactor& reactor, ControlPlane& control_plane);
+  HostReservationStore(Reactor& reactor, ControlPlane& control_plane);
 
   void enqueue_change(ReservationChange change);
 

@@ -1,4 +1,4 @@
-#include "failover/reservation_store.h"
+#include "failover/host_reservation_store.h"
 
 #include "config/feature_use.h"
 #include "config/volume_edits.h"
@@ -36,18 +36,18 @@ IoStatus apply_change(const ArrayView& view, wire::ArrayConfig& config,
 
 }  // namespace
 
-ReservationStore::ReservationStore(Reactor& reactor, ControlPlane& control_plane)
+HostReservationStore::HostReservationStore(Reactor& reactor, ControlPlane& control_plane)
     : control_plane_(control_plane),
       pause_timer_(reactor.create_timer([this] { start_transaction(); })) {}
 
-void ReservationStore::enqueue_change(ReservationChange change) {
+void HostReservationStore::enqueue_change(ReservationChange change) {
   queued_.push_back(std::move(change));
   if (batch_.empty() && !pause_timer_->is_pending()) {
     start_transaction();
   }
 }
 
-void ReservationStore::start_transaction() {
+void HostReservationStore::start_transaction() {
   for (ReservationChange& change : std::exchange(queued_, {})) {
     batch_.push_back({.change = std::move(change)});
   }
@@ -60,7 +60,7 @@ void ReservationStore::start_transaction() {
   }
 }
 
-Status ReservationStore::apply_batch(const ArrayView& view, wire::ArrayConfig& config) {
+Status HostReservationStore::apply_batch(const ArrayView& view, wire::ArrayConfig& config) {
   for (Entry& entry : batch_) {
     entry.status = apply_change(view, config, entry.change);
   }
@@ -68,7 +68,7 @@ Status ReservationStore::apply_batch(const ArrayView& view, wire::ArrayConfig& c
 }
 
 // Only a later transaction that succeeds shows that one with an unknown outcome can no longer land.
-void ReservationStore::finish_transaction(const Status& status) {
+void HostReservationStore::finish_transaction(const Status& status) {
   if (absl::IsUnknown(status) || absl::IsUnavailable(status)) {
     pause_timer_->start(retry_delay);
     return;
