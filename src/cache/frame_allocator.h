@@ -17,8 +17,8 @@ struct FrameBudget {
   constexpr size_t get_floor() const { return write_frame_count + mirror_window_frame_count; }
 
   // Each shard can hold almost a batch above its floor. That must total less than the mirror
-  // window,
-  // which a journal replay draws on, or records that fit one controller might not fit the other.
+  // window, which a journal replay draws on, or records that fit one controller might not fit the
+  // other.
   constexpr size_t get_batch_size() const { return divide_round_up(mirror_window_frame_count, 64); }
 
   // Returns the size of a cache file that holds `cache_bytes` of dirty data.

@@ -46,15 +46,17 @@ void DestageScheduler::poll() {
   if (!std::exchange(may_submit_, false)) {
     return;
   }
-  // One batch at a time, so that host requests are served in between.
-  for (size_t count = 0;
-       count < selected_.size() && in_flight_record_count_ < window_record_count && !may_submit_;
+  for (size_t count = 0; count < selected_.size() && in_flight_record_count_ < window_record_count;
        ++count) {
     const uint32_t previous_count = in_flight_record_count_;
     turn_ = (turn_ + 1) % selected_.size();
     selected_[turn_]->submit_batch();
-    may_submit_ =
+    const bool is_batch_full =
         in_flight_record_count_ >= previous_count + VolumeDestager::max_batch_record_count;
+    may_submit_ = is_batch_full;
+    if (is_batch_full) {
+      return;  // The next poll continues, so that host requests are served in between.
+    }
   }
 }
 

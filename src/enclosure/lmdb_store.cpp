@@ -114,6 +114,13 @@ StatusOr<StoreContents> load_contents(const LmdbDatabase& database) {
 
 }  // namespace
 
+LmdbStore::LmdbStore(LmdbDatabase database) : database_(std::move(database)) {
+  if (!database_.is_in_memory()) {
+    // The pool keeps its one thread, and a takeover may be waiting for any of its commits.
+    commit_worker_.submit_work([] { raise_thread_priority(); });
+  }
+}
+
 StatusOr<std::optional<MediaIdentity>> LmdbStore::load_identity() const {
   ASSIGN_OR_RETURN(const StoreContents contents, load_contents(database_));
   return contents.identity;
@@ -138,10 +145,7 @@ void LmdbStore::commit_update(std::shared_ptr<const StateUpdate> update, Reactor
   if (database_.is_in_memory()) {
     work();
   } else {
-    commit_worker_.submit_work([work = std::move(work)]() mutable {
-      raise_thread_priority();  // A takeover may be waiting for this commit.
-      work();
-    });
+    commit_worker_.submit_work(std::move(work));
   }
 }
 

@@ -10,7 +10,7 @@ namespace dyad::enclosure {
 // The ReservationStore of the real enclosure. docs/enclosure.md lists its records.
 class LmdbStore final : public ReservationStore {
  public:
-  explicit LmdbStore(LmdbDatabase database) : database_(std::move(database)) {}
+  explicit LmdbStore(LmdbDatabase database);
 
   // Returns nullopt if the store is empty.
   StatusOr<std::optional<MediaIdentity>> load_identity() const;

@@ -1,3 +1,6 @@
+#include <sys/signalfd.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 
@@ -14,18 +17,8 @@
 namespace dyad::enclosure {
 namespace {
 
-// Call it before any thread starts, so that all inherit the mask.
-sigset_t block_stop_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
-
 Status run_enclosure(const std::string& config_path) {
-  const sigset_t stop_signals = block_stop_signals();
+  ASSIGN_OR_RETURN(const FileDescriptor stop_signals, open_signal_descriptor({SIGTERM, SIGINT}));
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   retain_freed_memory();
@@ -59,9 +52,9 @@ Status run_enclosure(const std::string& config_path) {
   control_loop->get_loop(0).post([] { raise_thread_priority(); });
   control_loop->start();
 
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
-  log_info("stopping on signal {}", signal_number);
+  signalfd_siginfo signal{};
+  TEMP_FAILURE_RETRY(::read(stop_signals.get(), &signal, sizeof(signal)));
+  log_info("stopping on signal {}", signal.ssi_signo);
   control_loop->stop();
   drive_loops->stop();
   return {};

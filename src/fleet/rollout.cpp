@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "base/bytes.h"
+
 namespace dyad::fleet {
 namespace {
 
@@ -15,10 +17,6 @@ constexpr Duration default_array_duration = 15s;
 constexpr Duration idle_poll_interval_per_array = 10ms;
 // Prevents the reversal of an old upgrade in place of one that never began.
 constexpr Duration max_implicit_rollback_age = 72h;
-
-size_t divide_rounding_up(size_t dividend, size_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
 
 bool is_active(const ArrayTask& task) {
   return task.get_state() == ArrayState::running || task.get_state() == ArrayState::soaking;
@@ -65,7 +63,7 @@ size_t Rollout::get_wave_size(uint32_t wave) const {
   if (options_.operation == Operation::rollback) {
     return tasks_.size();
   }
-  const size_t limit = std::max(min_wave_size_limit, divide_rounding_up(tasks_.size(), 4));
+  const size_t limit = std::max(min_wave_size_limit, divide_round_up(tasks_.size(), 4));
   size_t size = std::max<size_t>(canary_count_, 1);
   for (; wave > 1 && size < limit; --wave) {
     size = std::min(size * wave_growth_factor, limit);
@@ -126,12 +124,12 @@ Duration Rollout::estimate_array_duration() const {
 }
 
 Duration Rollout::estimate_wave_duration(std::span<const size_t> array_indexes) const {
-  size_t round_count = divide_rounding_up(array_indexes.size(), options_.concurrency);
+  size_t round_count = divide_round_up(array_indexes.size(), options_.concurrency);
   std::map<std::string_view, size_t> domain_sizes;
   for (const size_t index : array_indexes) {
     if (const std::string& domain = tasks_[index].get_entry().failure_domain; !domain.empty()) {
-      round_count = std::max(
-          round_count, divide_rounding_up(++domain_sizes[domain], options_.domain_concurrency));
+      round_count = std::max(round_count,
+                             divide_round_up(++domain_sizes[domain], options_.domain_concurrency));
     }
   }
   return static_cast<int64_t>(round_count) * estimate_array_duration() +

@@ -21,8 +21,6 @@ class ChannelAcceptor {
   ~ChannelAcceptor();
 
   Endpoint get_endpoint() const { return listener_->get_endpoint(); }
-  // Applies to connections that arrive later.
-  void set_options(ChannelOptions options) { options_ = std::move(options); }
 
  private:
   class PendingChannel;

@@ -44,7 +44,6 @@ struct RecordDescriptor {
   uint64_t get_volume_offset() const { return page_index * page_bytes + get_data_offset(); }
   uint64_t get_page_count() const { return has_sectors() ? 1 : argument; }
   uint64_t get_end_page_index() const { return page_index + get_page_count(); }
-  SectorMask get_sector_mask() const { return make_sector_mask(first_sector, sector_count); }
   // Returns an LSN that was committed before this record existed.
   Lsn get_known_commit_lsn() const { return lsn - commit_distance; }
 
