@@ -91,6 +91,10 @@ class Lab:
         """Runs `dyad --array DIRECTORY ARGUMENTS`."""
         return run_program(DYAD, "--array", self.directory, *arguments, check=check)
 
+    def run_json(self, *arguments):
+        """Runs a command with --json, and returns its parsed output."""
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
     def expect_failure(self, expected_text, *arguments):
         """Runs a command that must fail with expected_text in its message."""
         result = self.run_command(*arguments, check=False)
@@ -136,7 +140,7 @@ class Lab:
         )
 
     def get_status(self):
-        return json.loads(self.run_command("status", "--json").stdout)
+        return self.run_json("status")
 
     def wait_for_status(self, predicate, description, timeout=60):
         """Returns the first status that satisfies predicate. The array may be down meanwhile."""

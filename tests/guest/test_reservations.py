@@ -1,6 +1,5 @@
 """Reservations and an online resize, with nvme-cli on an unmodified Linux kernel."""
 
-import json
 import re
 
 from guest.nvme_initiator import HOST_NQN, connect_all, find_disk, wait_for_all_paths
@@ -19,7 +18,7 @@ def test_linux_host_reserves_a_volume_and_sees_it_grow(guest, lab):
     report = guest.run_command(f"nvme resv-report {disk} --eds")
     fields = dict(re.findall(r"(\w+) *: (\w+)", report))
     assert [fields[name] for name in ("gen", "rtype", "rcsts", "rkey")] == ["2", "2", "1", "a1"]
-    document = json.loads(lab.run_command("volume", "reservations", "vol1", "--json").stdout)
+    document = lab.run_json("volume", "reservations", "vol1")
     assert document["type"] == "exclusive-access"
 
     lab.run_command("volume", "resize", "vol1", "--size=32MiB")

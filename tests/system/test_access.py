@@ -1,6 +1,5 @@
 """Tokens, certificates, the array secret and the audit log, on real processes."""
 
-import json
 import shutil
 import uuid
 
@@ -35,7 +34,7 @@ def get_ping_statuses(client):
 
 
 def list_audit_entries(lab):
-    return json.loads(lab.run_command("audit", "--json").stdout)["entries"]
+    return lab.run_json("audit")["entries"]
 
 
 def read_logs(lab):

@@ -9,12 +9,8 @@ from lab_harness import CURRENT_IMAGE, DYAD, run_program
 HOST_NQN = "nqn.2025-01.com.example:db1"
 
 
-def run_json(lab, *arguments):
-    return json.loads(lab.run_command(*arguments, "--json").stdout)
-
-
 def list_volume_names(lab):
-    return [volume["name"] for volume in run_json(lab, "volume", "list")["volumes"]]
+    return [volume["name"] for volume in lab.run_json("volume", "list")["volumes"]]
 
 
 def get_firmware_versions(lab):
@@ -23,16 +19,16 @@ def get_firmware_versions(lab):
 
 def test_new_volume_keeps_its_data_through_a_resize_and_a_move(lab):
     lab.create()
-    volume = run_json(lab, "volume", "create", "ledger", "--size", "8MiB", "--owner", "b")
+    volume = lab.run_json("volume", "create", "ledger", "--size", "8MiB", "--owner", "b")
     assert (volume["owner"], volume["nsid"], volume["lun"]) == ("b", 5, 4)
     lab.run_command("host", "add", "db1", "--nqn", HOST_NQN)
-    assert run_json(lab, "host", "map", "db1", "ledger")["volumes"] == ["ledger"]
+    assert lab.run_json("host", "map", "db1", "ledger")["volumes"] == ["ledger"]
     write_history = lab.run_job("write", "rw=write bs=64k", "--host-nqn", HOST_NQN)
     # The next volume takes the adjacent space, so the resize adds a second extent.
     lab.run_command("volume", "create", "next", "--size", "1MiB", "--block-size", "512")
 
-    assert run_json(lab, "volume", "resize", "ledger", "--size", "32MiB")["size_bytes"] == 32 << 20
-    assert run_json(lab, "volume", "move", "ledger", "a")["owner"] == "a"
+    assert lab.run_json("volume", "resize", "ledger", "--size", "32MiB")["size_bytes"] == 32 << 20
+    assert lab.run_json("volume", "move", "ledger", "a")["owner"] == "a"
 
     read_history = lab.run_job("read", "rw=read bs=64k size=32m", "--host-nqn", HOST_NQN)
     run_program(DYAD, "check", write_history, read_history)
@@ -51,12 +47,12 @@ def test_mapped_volume_is_deleted_only_after_unmap_or_with_force(lab):
     assert list_volume_names(lab) == ["vol3", "vol4"]
     assert lab.run_command("host", "list").stdout.split()[-1] == "vol3"
     lab.run_command("host", "remove", "db1")
-    assert run_json(lab, "host", "list") == {"hosts": []}
+    assert lab.run_json("host", "list") == {"hosts": []}
 
 
 def test_bad_command_names_its_cause_and_changes_nothing(lab, tmp_path):
     lab.create(host_nqn=HOST_NQN)
-    volumes, hosts = run_json(lab, "volume", "list"), run_json(lab, "host", "list")
+    volumes, hosts = lab.run_json("volume", "list"), lab.run_json("host", "list")
     expected_errors = {
         "volume": "a subcommand is required",
         "volume make v": "unexpected argument 'make'",
@@ -85,15 +81,15 @@ def test_bad_command_names_its_cause_and_changes_nothing(lab, tmp_path):
     truncated_image.write_bytes(CURRENT_IMAGE.read_bytes()[:-1])
     lab.expect_failure("image", "upgrade", "start", truncated_image)
 
-    assert (run_json(lab, "volume", "list"), run_json(lab, "host", "list")) == (volumes, hosts)
-    assert run_json(lab, "upgrade", "status")["phase"] == "none"
+    assert (lab.run_json("volume", "list"), lab.run_json("host", "list")) == (volumes, hosts)
+    assert lab.run_json("upgrade", "status")["phase"] == "none"
 
 
 def test_drained_controller_can_be_replaced_with_no_single_copy_data(lab):
     lab.create()
     write_history = lab.run_job("write", "rw=write bs=64k size=16m")
 
-    assert run_json(lab, "controller", "drain", "a")["safe_to_remove"]
+    assert lab.run_json("controller", "drain", "a")["safe_to_remove"]
     lab.expect_failure("controller a is drained", "controller", "drain", "b")
     lab.expect_failure("it is drained", "volume", "move", "vol1", "a")
     lab.inject_fault("kill", "a")
@@ -112,7 +108,7 @@ def test_commands_work_while_a_controller_is_paused(lab):
     lab.create()
     lab.inject_fault("pause", "a")
 
-    assert run_json(lab, "volume", "create", "ledger", "--size", "1GB")["owner"] == "b"
+    assert lab.run_json("volume", "create", "ledger", "--size", "1GB")["owner"] == "b"
 
     assert "Controller a is offline" in lab.wait_for_state("solo")["cause"]
     assert "remedy: Restart or replace controller a" in lab.run_command("status").stdout
@@ -146,7 +142,7 @@ def test_concurrent_changes_are_each_applied_once_across_a_takeover(lab):
     names = [f"new{index:02}" for index in range(40)]
 
     with ThreadPoolExecutor(4) as pool:
-        results = pool.map(lambda name: run_json(lab, "volume", "create", name, "--size=1M"), names)
+        results = pool.map(lambda name: lab.run_json("volume", "create", name, "--size=1M"), names)
         lab.wait_for_status(lambda status: len(status["volumes"]) >= 8, "the first changes")
         lab.inject_fault("kill", "a")
         assert sorted(volume["nsid"] for volume in results) == list(range(5, 45))
@@ -169,18 +165,18 @@ def test_partner_recognizes_a_request_id_after_a_takeover(lab):
 def test_upgrade_can_be_paused_resumed_activated_and_rolled_back(lab):
     lab.create(firmware="previous")
     old_version = get_firmware_versions(lab)[0]
-    new_version = run_json(lab, "upgrade", "check", CURRENT_IMAGE)["image"]["version"]
+    new_version = lab.run_json("upgrade", "check", CURRENT_IMAGE)["image"]["version"]
     assert new_version != old_version
 
     lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller", "b", "--wait")
     assert get_firmware_versions(lab) == [old_version, new_version]
     lab.expect_failure("same firmware", "upgrade", "activate")
 
-    upgrade = run_json(lab, "upgrade", "start", CURRENT_IMAGE, "--pause-at", "restart", "--wait")
+    upgrade = lab.run_json("upgrade", "start", CURRENT_IMAGE, "--pause-at", "restart", "--wait")
     assert (upgrade["paused"], upgrade["step"], upgrade["controller"]) == (True, "restart", "a")
     lab.run_command("upgrade", "resume")
-    assert run_json(lab, "upgrade", "start", CURRENT_IMAGE, "--wait")["phase"] == "complete"
-    assert not run_json(lab, "upgrade", "activate")["on_trial"]
+    assert lab.run_json("upgrade", "start", CURRENT_IMAGE, "--wait")["phase"] == "complete"
+    assert not lab.run_json("upgrade", "activate")["on_trial"]
 
     lab.run_command("upgrade", "rollback", "--wait")
     assert get_firmware_versions(lab) == [old_version, old_version]

@@ -13,10 +13,6 @@ HOST_FLAGS = ["--host-nqn", HOST_NQN]
 STEADY_LOAD = "rw=randrw bs=4k iodepth=16 rate_iops=200,300"
 
 
-def run_json(lab, *arguments):
-    return json.loads(lab.run_command(*arguments, "--json").stdout)
-
-
 def list_events(lab, slot, kind):
     events = send_request(lab, slot, "GET", "/v1/events")[1]["events"]
     return [event for event in events if event["kind"] == kind]
@@ -119,7 +115,7 @@ def test_event_survives_the_replacement_of_its_controller_and_a_restart_of_both(
     lab.inject_fault("restart", owner)
     lab.wait_for_state("solo")
 
-    assert event["id"] in [entry["id"] for entry in run_json(lab, "events")["events"]]
+    assert event["id"] in [entry["id"] for entry in lab.run_json("events")["events"]]
 
 
 def test_controller_boots_with_a_corrupt_event_file(lab):
@@ -159,7 +155,7 @@ def test_host_with_paths_to_one_controller_gets_a_warning(lab):
     with lab.run_load("load", "rw=randread rate_iops=10", *HOST_FLAGS, "--portal", portal):
         lab.wait_for_status(lambda status: status["warnings"], "a warning")
         assert "have paths only to controller b" in lab.run_command("status").stdout
-        states = [path["state"] for path in run_json(lab, "host", "paths")["paths"]]
+        states = [path["state"] for path in lab.run_json("host", "paths")["paths"]]
         assert states == ["disconnected", "disconnected", "live", "disconnected"]
         lab.inject_fault("kill", "a")
         wait_until(

@@ -1,7 +1,6 @@
 """Reservations, compare-and-write, limits and online changes, as an NVMe host sees them."""
 
 import asyncio
-import json
 import struct
 import time
 from contextlib import asynccontextmanager
@@ -127,7 +126,7 @@ def run_with_nodes(node_count):
 
 
 async def run_json(lab, *arguments):
-    return json.loads((await asyncio.to_thread(lab.run_command, *arguments, "--json")).stdout)
+    return await asyncio.to_thread(lab.run_json, *arguments)
 
 
 async def inject_fault(lab, *steps):
