@@ -198,7 +198,10 @@ def get_url(status, slot, lun=0):
 
 
 def log_in(status, slot, host_iqn=HOST_IQN, **keys):
-    session = Session(get_portal(status, slot))
+    return complete_login(Session(get_portal(status, slot)), status, host_iqn, **keys)
+
+
+def complete_login(session, status, host_iqn=HOST_IQN, **keys):
     response = session.exchange_login(
         OPERATIONAL_TO_FULL_FEATURE, InitiatorName=host_iqn, TargetName=status["iqn"], **keys
     )

@@ -2,6 +2,7 @@
 
 import os
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -28,14 +29,15 @@ from lab_harness import wait_until
 
 PORT_IN_STANDBY, LUN_NOT_SUPPORTED, MISCOMPARE = 0x02040B, 0x052500, 0x0E1D00
 REGISTRATIONS_PREEMPTED, CAPACITY_CHANGED, LUNS_CHANGED = 0x062A05, 0x062A09, 0x063F0E
-OPTIMIZED, NON_OPTIMIZED, STANDBY = 0, 1, 2
+OPTIMIZED, NON_OPTIMIZED, STANDBY, TRANSITIONING = 0, 1, 2, 15
+REPORT_PORT_GROUPS = struct.pack(">BB4xI2x", 0xA3, 0x0A, 256)
 REGISTER, RESERVE, PREEMPT_AND_ABORT = 0, 1, 5
 WRITE_EXCLUSIVE_REGISTRANTS_ONLY = 5
 
 
 def read_group_states(session, lun):
     """Returns the access states of controllers a and b."""
-    data = session.read_data(lun, struct.pack(">BB4xI2x", 0xA3, 0x0A, 256), 256)
+    data = session.read_data(lun, REPORT_PORT_GROUPS, 256)
     return list(data[4::16])
 
 
@@ -117,6 +119,59 @@ def test_access_states_follow_a_move_and_a_drain(lab, status):
         PORT_IN_STANDBY,
         GOOD,
     ]
+
+
+def test_96_volumes_stay_on_active_paths_while_they_move(lab):
+    lun_count = 96
+    lab.create(volumes=lun_count, volume_size="1MiB", block_size=512, host_iqn=HOST_IQN)
+    session = log_in(lab.wait_until_balanced(), "b")
+    blocks = [bytes(512)] * lun_count
+
+    def execute_command(lun, cdb, **options):
+        """Repeats a command after the unit attention only: NOT READY would fail a host's path."""
+        while (result := session.execute(lun, cdb, **options))[0] == ACCESS_STATE_CHANGED:
+            pass
+        assert result[0] == GOOD
+        return result[1]
+
+    def access_all_luns():
+        """Returns how many LUNs are optimized on controller b."""
+        optimized_count = 0
+        for lun in range(lun_count):
+            states = execute_command(lun, REPORT_PORT_GROUPS, data_in_bytes=256)[4::16]
+            assert states[0] != TRANSITIONING
+            assert states[1] in (OPTIMIZED, NON_OPTIMIZED)
+            optimized_count += states[1] == OPTIMIZED
+            data = execute_command(lun, make_block_cdb(0x88, 0, 1), data_in_bytes=512)
+            assert data == blocks[lun]
+            blocks[lun] = os.urandom(512)
+            execute_command(lun, make_block_cdb(0x8A, 0, 1), data_out=blocks[lun])
+        return optimized_count
+
+    def access_luns_during(run_event, arguments, expected_count):
+        with ThreadPoolExecutor() as executor:
+            event = executor.submit(run_event, *arguments.split())
+            wait_until(
+                lambda: access_all_luns() == expected_count and event.done() and event.result(),
+                f"{expected_count} optimized LUNs after '{arguments}'",
+            )
+
+    assert access_all_luns() == lun_count // 2
+    access_luns_during(lab.run_command, "controller drain a", lun_count)
+    access_luns_during(lab.run_command, "controller rejoin a", lun_count // 2)
+    access_luns_during(lab.inject_fault, "kill a", lun_count)
+    access_luns_during(lab.inject_fault, "restart a", lun_count // 2)
+
+
+def test_rate_limited_write_same_outlasts_the_hold_timeout(lab, status):
+    # Each step of 128 KiB waits 131 ms, so the limiter returns it once. The command takes 6 s.
+    block, block_count = os.urandom(512), 12_000
+    lab.run_command("volume", "limit", "vol1", "--bandwidth=1MB")
+    session = log_in(status, "a")
+    session.take_attentions(0)
+    session.send_command(0, make_block_cdb(0x93, 0, block_count), block)
+    assert session.finish_command()[0] == GOOD
+    assert session.read_blocks(0, block_count - 1, 2) == block + bytes(512)
 
 
 def test_resize_and_mapping_changes_reach_a_connected_host(lab, status):

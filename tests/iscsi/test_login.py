@@ -1,9 +1,11 @@
 """Discovery, access control, CHAP and the configuration of iSCSI."""
 
 import base64
+import contextlib
 import hashlib
 import os
 import secrets
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -17,11 +19,12 @@ from iscsi.client import (
     TEST_UNIT_READY,
     TEXT_REQUEST,
     Session,
+    complete_login,
     get_portal,
     get_url,
     log_in,
 )
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, run_program
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, run_program, wait_until
 
 AUTHENTICATION_FAILURE, AUTHORIZATION_FAILURE, TARGET_NOT_FOUND = 0x201, 0x202, 0x203
 
@@ -141,6 +144,21 @@ def test_libiscsi_logs_in_with_mutual_chap_and_no_output_has_a_secret(lab, statu
 def test_one_secret_for_both_directions_is_refused(lab, secret_paths):
     arguments = ["host", "set-chap", "host2", "--user=db", "--secret-file", secret_paths[1]]
     assert "must differ" in lab.run_command(*arguments, check=False).stderr
+
+
+def test_restarting_controller_refuses_connections_until_it_serves_them(lab, status):
+    def try_connect():
+        with contextlib.suppress(ConnectionRefusedError):
+            return Session(get_portal(status, "a"))
+
+    lab.inject_fault("kill", "a")
+    lab.wait_for_state("solo")
+    wait_until(lambda: not try_connect(), "a refused connection")
+    with ThreadPoolExecutor() as executor:
+        restart = executor.submit(lab.inject_fault, "restart", "a")
+        session = wait_until(try_connect, "an accepted connection")
+        complete_login(session, status)
+        restart.result()
 
 
 def test_portals_change_online(lab, status):
