@@ -38,11 +38,20 @@ LUNResetSimpleAsync is one: the test before it destroys the session. MultipathIO
 It also takes INVALID FIELD IN CDB without a field pointer for an unimplemented command, which hid
 ReportSupportedOpcodes.OneCommand until the array sent one.
 
-**Open: a session that did not reconnect.** With the lab's link proxy, which accepts a connection and closes it
-while the controller is down, both series of crashes ended with the guest's paths incomplete after 300 s. In
-the one inspected, a session logged four connection errors and then nothing more, while the other port's
-session recovered. The array logged no refusal. This resembles open-iscsi issue 387, but the cause is not
-confirmed. Without the proxy, all 11 crashes and swaps recovered.
+**A session that did not reconnect.** The lab's link proxy accepted a connection and closed it at once while the controller
+was down. Both series of crashes behind it ended with the guest's paths incomplete after 300 s. Without it, all 11 recovered.
+
+The cause is in open-iscsi 2.1.8, and its commit 9f20745, in 2.1.9, fixes it. If the connection closes after `bind_conn` and
+before the first login request, `iscsi_login_eh` reopens it without `stop_conn`. The kernel's cleanup flag stays set, and every
+later `bind_conn` fails with ENOTCONN. A guest reconnected for 40 s to each of two proxies, with no delay between attempts:
+
+| The proxy closes | Connections | Afterwards |
+|---|---|---|
+| 0.03 to 10 ms after the accept | 1,874 | Failed until `iscsid` was restarted, with "can't bind conn" at each attempt |
+| At the client's first byte | 2,060 | Logged in |
+
+A proxy cannot refuse, since it learns the target's state only after the accept. It now closes at the first byte, as a machine
+does that rebooted after the TCP handshake. The login test's own proxy had the same race.
 
 **Open: 96 volumes.** An emulated guest with 12 CPUs assembled all 384 paths, but fio then wrote less than 400 KiB
 in 180 s. The guest logged RT throttling. The cause is not known, and there is no pause figure at that scale.

@@ -46,7 +46,11 @@ class ProxiedLink::Connection {
       } else if (opposite.stream) {
         opposite.stream->write(input);
       }
-      update_flow_control();
+      if (std::exchange(has_received, true)) {
+        update_flow_control();
+      } else {
+        connection.update_state();
+      }
       return input.size();
     }
 
@@ -64,7 +68,8 @@ class ProxiedLink::Connection {
         return;
       }
       stream->write(view_bytes(output));
-      if (!opposite.stream && stream->get_unsent_bytes() == 0) {
+      const bool may_close = has_received || this == &connection.server_;
+      if (!opposite.stream && may_close && stream->get_unsent_bytes() == 0) {
         stream.reset();
       }
     }
@@ -80,6 +85,7 @@ class ProxiedLink::Connection {
     Side& opposite;
     std::unique_ptr<Stream> stream;  // Null before it connects and after it closes.
     std::string held_output;         // What the opposite side sent during the cut.
+    bool has_received = false;
   };
 
   ProxiedLink& link_;

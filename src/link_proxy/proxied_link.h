@@ -4,6 +4,8 @@
 // - While the link is cut, no byte and no close passes in either direction.
 // - Bytes arrive in order and before the close that followed them, however long the cut lasts.
 // - A connection that is opened and closed within one cut never reaches its target.
+// - A client sees no close before it has sent a byte. The proxy cannot refuse a connection for a
+//   dead target, and an immediate close can stop open-iscsi 2.1.8's recovery (docs/iscsi.md).
 #pragma once
 
 #include <list>

@@ -27,6 +27,8 @@ class LoginProxy(socketserver.ThreadingTCPServer):
         self._interruptions[response_index] = action
 
     def finish_request(self, client: socket.socket, _address: object) -> None:
+        # A close before the first request can stop open-iscsi 2.1.8's recovery (docs/iscsi.md).
+        select.select([client], [], [])
         with (
             contextlib.suppress(OSError),
             socket.create_connection(("127.0.0.1", self._target_port)) as target,

@@ -107,10 +107,14 @@ TEST_F(ProxiedLinkTest, BlocksSenderInsteadOfBufferingWithoutLimit) {
   EXPECT_TRUE(servers_[0].received == payload);
 }
 
-TEST_F(ProxiedLinkTest, ClosesClientIfTargetRefuses) {
+TEST_F(ProxiedLinkTest, ClosesClientAtItsFirstByteIfTargetRefuses) {
   listener_.reset();
   Peer client;
   client.stream = loop_->connect(endpoint_, client);
+  run_iterations();
+  ASSERT_FALSE(client.is_closed);
+
+  client.stream->write(view_bytes("login"));
   EXPECT_OK(run_until(*loop_, [&] { return client.is_closed; }));
 }
 
