@@ -169,6 +169,18 @@ TEST_F(AgentTest, ChecksGatesAgainBeforeRestart) {
   EXPECT_TRUE(wait_for_versions(array_, "v2 v2"));
 }
 
+TEST_F(AgentTest, UnappliedConfigurationChangeDelaysRestartWithoutCancellingIt) {
+  ASSERT_OK(array_.start_upgrade(make_release(2), {.pause_step = State::RESTART}));
+  ASSERT_TRUE(check_blocked(array_, "upgrading restart"));
+  array_.get_faults().has_unapplied_generation = true;
+  ASSERT_OK(array_.resume_operation());
+  array_.run_for(5s);
+  EXPECT_EQ(array_.get_status().step, State::RESTART);
+  EXPECT_EQ(get_restart_count(), 0);
+  array_.get_faults().has_unapplied_generation = false;
+  EXPECT_TRUE(wait_for_versions(array_, "v2 v2"));
+}
+
 TEST_F(AgentTest, RollsBackDefectiveImageAndRetriesOnCommand) {
   for (const Slot slot : all_slots) {
     for (const Defect defect :

@@ -279,7 +279,7 @@ ArrayView FakeArray::make_view(Slot slot) const {
                  .config = config_,
                  .generation = generation_,
                  .state = RedundancyState::solo,
-                 .balanced = is_balanced(),
+                 .balanced = is_balanced() && !faults_.has_unapplied_generation,
                  .enclosure_reachable = true,
                  .mirror_connected = mirrored_tick_count_ > 0};
   view.controllers[to_index(slot)] = {true, make_report(slot)};

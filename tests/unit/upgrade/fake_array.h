@@ -23,6 +23,7 @@ class FakeArray : private FormatConverter {
     std::set<std::pair<Slot, HostId>> cut_host_paths;
     bool holds_level_2_data = false;
     bool uses_level_2_feature = false;
+    bool has_unapplied_generation = false;
     Duration busy_time{};
   };
 

@@ -69,7 +69,6 @@ TEST_F(TransitionsTest, EachGateForbidsTheRestart) {
       {"no enclosure", [](ArrayView& view) { view.enclosure_reachable = false; }},
       {"no mirror", [](ArrayView& view) { view.mirror_connected = false; }},
       {"resyncing", [](ArrayView& view) { view.state = RedundancyState::resyncing; }},
-      {"unbalanced", [](ArrayView& view) { view.balanced = false; }},
       {"owns a volume", [](ArrayView& view) { view.volumes[2].owner = Slot::a; }},
       {"last path", [](ArrayView& view) { view.controllers[0].report.add_host_paths(); }},
       {"later boot", [](ArrayView& view) { view.controllers[0].report.set_boot_id(3); }},
