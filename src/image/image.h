@@ -1,5 +1,5 @@
 // The firmware image: a header, a JSON manifest, a signature of both, and the dyad-controller
-// program, whose SHA-256 is in the manifest. docs/upgrade.md gives the layout.
+// program, whose SHA-256 is in the manifest. docs/firmware.md gives the layout.
 #pragma once
 
 #include <string>
