@@ -32,6 +32,17 @@ TEST(Failover, HeartbeatJitterCausesNoTakeover) {
   EXPECT_TRUE(array.is_redundant());
 }
 
+TEST(Failover, TakeoverAfterAnEnclosurePowerLossWaitsForNoStaleConnection) {
+  SimulatedArray array({});
+  array.get_enclosure().cut_power();
+  array.get_enclosure().start();
+  ASSERT_OK(array.run_for(2s));
+  ASSERT_OK(array.wait_until_settled());
+  array.get_controller(Slot::a).kill();
+  EXPECT_OK(array.wait_for_message("recovered=", 100ms));
+  EXPECT_EQ(array.get_simulation().count_messages("transaction failed (fenced"), 0);
+}
+
 // The parameter is the controller that fails first.
 class EitherController : public testing::TestWithParam<Slot>, protected Scenario {
  protected:
