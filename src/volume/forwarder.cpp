@@ -1,6 +1,19 @@
 #include "volume/forwarder.h"
 
 namespace dyad {
+namespace {
+
+TimePoint get_hold_deadline(const IoRequest& request, TimePoint now) {
+  return std::max(request.progress.arrival_time + max_hold_duration, now + min_hold_duration);
+}
+
+bool is_retried_write(const IoRequest& request, IoStatus status) {
+  return get_output_bytes(request.operation, request.length_bytes) == 0 &&
+         (status == IoStatus::busy || status == IoStatus::aborted ||
+          status == IoStatus::proof_required);
+}
+
+}  // namespace
 
 bool Forwarder::can_forward(const IoRequest& request) const {
   return shard_.link != nullptr && requests_.get_used_count() < max_forwarded_request_count &&
@@ -34,8 +47,8 @@ void Forwarder::forward_request(IoRequest& request) {
       .host_id = request.host_id,
       .operation = static_cast<uint16_t>(request.operation),
       .can_prove_liveness = request.can_prove_liveness,
-      .keep_alive_remaining_ns =
-          static_cast<uint64_t>((std::min(deadline, now + max_hold_duration) - now).count()),
+      .keep_alive_remaining_ns = static_cast<uint64_t>(
+          (std::min(deadline, get_hold_deadline(request, now)) - now).count()),
       .proof = {.boot_id = proof.boot_id, .time_ns = proof.time.time_since_epoch().count()}};
   const Bytes payload(request.data, get_input_bytes(request.operation, request.length_bytes));
   if (is_extended) {
@@ -74,6 +87,10 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
   request.challenge = {.slot = get_partner(shard_.options.access.slot),
                        .stamp = {.boot_id = reply->challenge.boot_id,
                                  .time = TimePoint(Duration(reply->challenge.time_ns))}};
+  if (is_retried_write(request, status)) {
+    // The retry also has to pass this controller's queue.
+    shard_.seniority.remember_write(request, status);
+  }
   complete_request(request, status);
   return nullptr;
 }

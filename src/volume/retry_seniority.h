@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/checksum.h"
@@ -9,31 +11,34 @@
 
 namespace dyad {
 
+// A command's waits share max_hold_duration, since their sum must stay below a host's I/O timeout.
+// A later wait, at the owner or after a liveness proof, gets at least this much.
+constexpr Duration min_hold_duration = 25ms;
+
 // Lets a write that was sent back, as `busy` or for a liveness proof, keep its turn. Otherwise
 // every retry would start at the end of the queue, and could be sent back without limit.
 class RetrySeniority {
  public:
-  void remember_write(const IoRequest& request) {
+  void remember_write(const IoRequest& request, IoStatus status = IoStatus::busy) {
     entries_.resize(entry_count);
     const uint64_t hash = hash_write(request);
-    Entry& entry = entries_[hash % entry_count];
-    // If the newer of two colliding requests won, they could take each other's turn without end.
-    if (request.progress.arrival_time < entry.expiry_time && entry.hash != hash &&
-        entry.first_arrival_time <= request.progress.first_arrival_time) {
-      return;
-    }
-    entry = {hash, request.progress.first_arrival_time, request.progress.arrival_time + retention};
+    Entry& entry = select_entry(hash);
+    entry = {hash, request.progress.first_arrival_time, request.progress.arrival_time + retention, status == IoStatus::proof_required};
     expiry_time_ = std::max(expiry_time_, request.progress.arrival_time + retention);
   }
 
   // Queues a new write last, and a retry behind the writes that first arrived before it.
   void enqueue_write(RequestList& writes, IoRequest& request) {
-    const TimePoint first_time = request.progress.first_arrival_time =
-        take_first_arrival_time(request);
-    if (first_time == request.progress.arrival_time) {
+    TimePoint& arrival_time = request.progress.arrival_time;
+const std::optional<Entry> entry = take_entry(request);
+const TimePoint first_time = request.progress.first_arrival_time = entry ? entry->first_arrival_time : arrival_time;
+if (!entry) {
       writes.push_back(request);
       return;
     }
+if (entry->is_same_command) {
+arrival_time = std::max(entry->expiry_time - retention, arrival_time - max_hold_duration + min_hold_duration);
+}
     IoRequest* position = nullptr;
     for (size_t count = std::min(writes.size(), max_search_count);
          count > 0 && writes.get_successor(position)->progress.first_arrival_time <= first_time;
@@ -46,12 +51,15 @@ class RetrySeniority {
  private:
   static constexpr size_t entry_count = 4096;
   static constexpr size_t max_search_count = 128;
-  static constexpr Duration retention = 4 * max_hold_duration;
+  static constexpr size_t set_size = 8;
+  // A retry can wait this long in a congested path.
+  static constexpr Duration retention = 2s;
 
   struct Entry {
     uint64_t hash = 0;
     TimePoint first_arrival_time;
     TimePoint expiry_time = TimePoint::min();
+bool is_same_command = false;  // The front end submits it again, not the host.
   };
 
   static uint64_t hash_write(const IoRequest& request) {
@@ -63,16 +71,23 @@ class RetrySeniority {
                     request.length_bytes);
   }
 
-  TimePoint take_first_arrival_time(const IoRequest& request) {
+  // Returns the entry of `hash`, or else the one of its set that expires first.
+  Entry& select_entry(uint64_t hash) {
+    const auto set = std::span(entries_).subspan(hash * set_size % entry_count, set_size);
+    return *std::ranges::min_element(set, {}, [&](const Entry& entry) {
+      return std::pair(entry.hash != hash, entry.expiry_time);
+    });
+  }
+
+  std::optional<Entry> take_entry(const IoRequest& request) {
     const TimePoint now = request.progress.arrival_time;
     if (now >= expiry_time_) {
-      return now;
+      return std::nullopt;
     }
     const uint64_t hash = hash_write(request);
-    Entry& entry = entries_[hash % entry_count];
+    Entry& entry = select_entry(hash);
     return entry.hash == hash && now < entry.expiry_time
-               ? std::exchange(entry, {}).first_arrival_time
-               : now;
+               ? std::optional(std::exchange(entry, {})) : std::nullopt;
   }
 
   std::vector<Entry> entries_;

@@ -147,8 +147,11 @@ void Shard::reconnect_drives() {
 void Shard::submit_request(IoRequest& request, bool is_from_partner) {
   request.status = IoStatus::ok;
   request.challenge = {};
-  request.progress = {.arrival_time = context_.reactor.get_time(),
-                      .is_from_partner = is_from_partner};
+  // A forwarded request expires at its deadline, which accounts for its wait at the partner.
+  const TimePoint arrival_time =
+      is_from_partner ? request.deadline->load(std::memory_order_relaxed) - max_hold_duration
+                      : context_.reactor.get_time();
+  request.progress = {.arrival_time = arrival_time, .is_from_partner = is_from_partner};
   (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
       is_from_partner ? 0 : 1;
   route_request(request);

@@ -103,7 +103,7 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
     if (status == IoStatus::proof_required) {
       reserve_turn(request, now);
     }
-    shard_.seniority.remember_write(request);
+    shard_.seniority.remember_write(request, status);
     complete_request(queued_writes_.pop_front(), status);
     return Admission::dequeued;
   }
