@@ -196,6 +196,74 @@ TEST_P(SafetyRule, TailThatOneControllerServedSurvivesOnTheOther) {
   EXPECT_EQ(contents, expected_contents);
 }
 
+TEST_P(SafetyRule, JournalRecordThatATakeoverServedSurvivesAPowerLoss) {
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  scenario.b.kill();
+  ASSERT_OK(write_all_blocks(scenario));
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 400ms;
+  submit_writes(array, 1);
+  ASSERT_OK(array.run_for(5ms));
+  scenario.a.kill();
+  array.get_enclosure().get_storage_faults() = {};
+  block_retries(scenario);
+
+  // The fence must wait for the sync that a has started.
+  scenario.b.start();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.run_io({}, 1));
+  scenario.b.kill();
+  array.get_enclosure().cut_power();
+  array.get_enclosure().start();
+  scenario.a.start();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.run_io({}, 1));
+  EXPECT_EQ(contents, expected_contents);
+}
+
+TEST_P(SafetyRule, NewMirrorSessionDoesNotConfirmADeposedOwnersRead) {
+  constexpr size_t a_path_index = 0;
+  constexpr size_t b_path_index = 2;
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  scenario.b.kill();
+  ASSERT_OK(write_all_blocks(scenario));
+  scenario.b.start();
+  ASSERT_OK(array.wait_until([&] {
+    const ControllerView b_view =
+        scenario.a.get_control_plane()->get_view().controllers[to_index(Slot::b)];
+    return b_view.online && b_view.report.serving();
+  }));
+
+  // a is about to dial b. It misses the takeover, and no reply of the enclosure tells it later.
+  scenario.a.get_process()->get_reactor(0).set_hung(true);
+  array.get_network().cut_link(array.get_enclosure().get_machine(), scenario.a.get_machine());
+  array.get_simulation().record_fault("hang reactor 0 of a, and cut enclosure -> a");
+  const host::Initiator& initiator = array.get_hosts()[1].get_initiator();
+  ASSERT_OK(array.wait_until(
+      [&] { return initiator.get_ana_state(b_path_index, 1) == nvme::AnaState::optimized; }));
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents,
+                       array.run_io({.type = OperationType::write, .path_index = b_path_index}, 1));
+
+  scenario.a.resume();
+  ASSERT_OK(array.wait_until([&] {
+    return scenario.a.get_control_plane()->get_view().mirror_connected &&
+           scenario.b.get_control_plane()->get_view().mirror_connected;
+  }));
+  ASSERT_EQ(initiator.get_ana_state(a_path_index, 1), nvme::AnaState::optimized);
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents,
+                       array.run_io({.path_index = a_path_index}, 1));
+  EXPECT_EQ(contents, expected_contents);
+}
+
+TEST_P(SafetyRule, ConfigurationChangeWaitsUntilAPausedPartnerIsEvicted) {
+  Scenario scenario(make_options(GetParam()));
+  scenario.array.pause_controller(Slot::b);
+  Administrator& administrator = scenario.administrator;
+  administrator.select_controller(Slot::a);
+  ASSERT_OK(
+      administrator.wait_for_result(administrator.resize_volume(1, 2 * block_count * page_bytes)));
+  EXPECT_FALSE(scenario.a.get_control_plane()->get_view().mirror_connected);
+}
+
 TEST_P(SafetyRule, HandedOverWriteSurvivesATakeoverThatCannotJournal) {
   Scenario scenario(make_options(GetParam()));
   SimulatedArray& array = scenario.array;
