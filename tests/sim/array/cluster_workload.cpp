@@ -6,6 +6,9 @@
 namespace dyad::sim {
 namespace {
 
+// Fewer hosts may never have two increments in progress at once.
+constexpr size_t min_racing_member_count = 8;
+
 using host::view_output;
 using nvme::AcquireAction;
 using nvme::CommandStatus;
@@ -52,12 +55,15 @@ Status ClusterWorkload::wait_for_progress() {
   counts_ = {};
   const auto has_progressed = [this] {
     return std::min({counts_.increments, counts_.miscompares, counts_.conflicts}) > 0 &&
-           counts_.fencing_rounds > 1;
+           counts_.fencing_rounds > 1 &&
+           (counts_.races > 0 || members_.size() < min_racing_member_count);
   };
   if (absl::IsDeadlineExceeded(array_.wait_until(has_progressed, 60s))) {
     simulation_.report_violation(
-        "the cluster is stuck: increments={} miscompares={} conflicts={} fencing_rounds={}",
-        counts_.increments, counts_.miscompares, counts_.conflicts, counts_.fencing_rounds);
+        "the cluster is stuck: increments={} miscompares={} races={} conflicts={} "
+        "fencing_rounds={}",
+        counts_.increments, counts_.miscompares, counts_.races, counts_.conflicts,
+        counts_.fencing_rounds);
   }
   return simulation_.get_verdict();
 }
@@ -148,7 +154,8 @@ dyad::Task<CommandStatus> ClusterWorkload::increment_counter(Member& member) {
   const uint64_t min_read_value = min_counter_value_;
   Block current = co_await read_block(member, counter_block_index);
   observe_counter(current, min_read_value);
-  if (simulation_.get_random().draw_percent(10)) {
+  const bool uses_outdated_value = simulation_.get_random().draw_percent(10);
+  if (uses_outdated_value) {
     current = {};  // An outdated value, which must miscompare even if no other host competes.
   }
 
@@ -170,6 +177,7 @@ dyad::Task<CommandStatus> ClusterWorkload::increment_counter(Member& member) {
   if (status == CommandStatus::compare_failure) {
     min_counter_value_ = std::max(min_counter_value_, next.value);
     ++counts_.miscompares;
+    counts_.races += uses_outdated_value ? 0 : 1;
   }
   co_return status;
 }

@@ -16,7 +16,8 @@ class ClusterWorkload {
   // It uses the array's last volume, which has 512-byte blocks and no other user.
   ClusterWorkload(SimulatedArray& array, Duration max_think_time);
 
-  // Waits for an increment, a miscompare, a refused write and a whole fencing round.
+  // Waits for an increment, a miscompare, a refused write and a whole fencing round. In a large
+  // cluster, two hosts must also race for the counter.
   Status wait_for_progress();
 
  private:
@@ -62,6 +63,7 @@ class ClusterWorkload {
   struct Counts {
     uint64_t increments = 0;
     uint64_t miscompares = 0;
+    uint64_t races = 0;  // Miscompares of a value that the host had just read.
     uint64_t conflicts = 0;
     uint64_t fencing_rounds = 0;
   } counts_;
