@@ -111,5 +111,43 @@ The old connections now lose their FINs and resets, and the test fails without t
 `ResyncEndsOnACongestedLinkAtEveryPriority` first let destage remove the backlog that it meant to resync. Its backlog now
 cannot be destaged, and a higher priority must be a quarter faster. A review accepted that as stricter.
 
-Not reviewed: the simulator's compare-and-write workload waited for a chance miscompare, which failed seed 303. It now
-causes miscompares on purpose.
+## Deliberate miscompares
+
+The simulator's compare-and-write workload waited for a chance miscompare, which failed seed 303, since no promise makes two
+hosts race. 134b911 causes miscompares on purpose. A review accepted that for random seeds, but not for the directed tests,
+where the old check rightly proved that 8 hosts race. A cluster of that size must again produce a real race.
+
+## Smaller changes
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 3db632a | TSan's thread leak report is off (above) | Accepted: race, lock-order and use-after-free reports are unchanged |
+| 23a11c8 | QEMU emulates the guest's 2 CPUs on one thread | Accepted: no assertion, timeout, workload or queue count changed |
+| 8aea4cd | The lower bound on a takeover's `detect` phase is 75 ms, not 150 | Accepted: it is still the failure timeout less two ticks |
+| fe60685 | The audit's `delay_write_and_lose_reset` has the 2 s limit for iSCSI | Accepted: the variant is new, a silent path is a failure, and the host's own timers take 1 s. NVMe keeps 1 s |
+
+## Queueing is not a pause
+
+**Wrong before.** The check demanded that every command complete within the limit, however many writes the open-loop
+workload had queued before it. In seed 68447, the hosts reconnected 1.0 s after a cut, with 1.8 MB of writes outstanding. The
+drives take 2 MiB/s, and journaled data is written twice, so that backlog needs up to 1.7 s. The array completed writes in every
+200 ms from then on, and the seed failed at 2 s. In seed 84919, 2.2 MB passed through shards of five frames, one checkpoint
+of 11 ms at a time. The promise is that every volume resumes I/O in time. Each product change moved this failure to other seeds.
+
+**The replacement** keeps the workload, the seeds and both limits. docs/simulator.md ("Overload") has the rule.
+
+| Fault | Why it still fails | Test |
+|---|---|---|
+| A volume stalls, for any host | That host must be served within the limit, whatever the backlog | `Backlog.DoesNotPostponeTheDetectionOfAStall` and its two variants |
+| A command starves | Later writes add nothing to its allowance | `DoesNotHideACommandThatLaterOnesOvertake`, `DoesNotGrowWithLaterWrites` |
+| The array is slower than its hardware | A write counts for at most the hardware's time | `DoesNotGrowWhenTheArrayIsSlowerThanItsHardware` |
+| A late command, with under 250 ms of queueing | There is no allowance: this is the old check | `IsZeroWhenTheBacklogDrainsQuickly` |
+| A regression makes long queues common | Every seed that the old check failed is printed, and over 2 plus 1 in 10,000 fail the run | The liveness mutants in mutations.md |
+
+It gives up one thing: behind a backlog, a single command may be late by up to that backlog's drain time, even if it was
+overtaken. And a defect that costs less than the limit no longer fails a seed through the queue that it builds: the stale
+connection of seed 45153 would probably show only as `overloaded`. So those seeds must be read, and docs/promises.md counts them.
+
+A reviewer who did not write the change agreed that the old check was wrong, and accepted the new one on four conditions, all
+applied. The first version let another host's writes excuse a stalled host, applied to the directed tests too, allowed 1 seed in
+5,000, and did not publish the count.

@@ -65,6 +65,8 @@ struct ArrayOptions {
   bool starts_on_previous_release = false;
   // Further hosts, for a ClusterWorkload. If there are any, the last volume is theirs.
   uint32_t cluster_host_count = 0;
+  // A command may exceed its pause limit by the allowance of WriteBacklog.
+  bool allows_overload = false;
 };
 
 }  // namespace dyad::sim

@@ -16,8 +16,9 @@ std::string describe_io(const HostIo& io) {
                      io.offset_bytes / sector_bytes, io.length_bytes / sector_bytes);
 }
 
-HostNode::HostNode(Network& network, const host::InitiatorOptions& options)
+HostNode::HostNode(Network& network, WriteBacklog& backlog, const host::InitiatorOptions& options)
     : simulation_(network.get_simulation()),
+      backlog_(backlog),
       machine_(network.add_machine(fmt::format("host{}", options.host_index), 1h)),
       next_write_id_(history::min_write_id + options.host_index * history::max_writes_per_run),
       history_(machine_.name,
@@ -53,6 +54,7 @@ void HostNode::submit_io(const HostIo& io, OnComplete on_complete) {
     simulation_.trace_detail("submit {} id={:x}", describe_io(request.io), request.write_id);
     // Later than the completion that prompted it: the checker takes equal times as concurrent.
     request.issue_time = simulation_.get_time();
+    backlog_.record_submission(request.io, request.issue_time);
     initiator_.submit(request);
   });
 }
@@ -66,10 +68,25 @@ void HostNode::visit_outstanding_io(
 
 void HostNode::restart_waits_of_advancing_requests() {
   for (OutstandingRequest& request : requests_) {
-    if (std::exchange(request.observed_bytes, request.progress.completed_bytes) !=
-        request.progress.completed_bytes) {
-      request.advance_time = simulation_.get_time();
+    if (request.observed_bytes != request.progress.completed_bytes) {
+      record_progress(request);
     }
+  }
+}
+
+bool HostNode::has_been_served_since(const HostIo& io, Duration time) const {
+  const auto& times = io.is_write() ? last_write_times_ : last_completion_times_;
+  return times.contains(io.volume_id) && times.at(io.volume_id) >= time;
+}
+
+void HostNode::record_progress(OutstandingRequest& request) {
+  const Duration now = simulation_.get_time();
+  const uint32_t completed_bytes = request.progress.completed_bytes;
+  backlog_.record_completion(request.io, std::exchange(request.observed_bytes, completed_bytes),
+                             completed_bytes, now);
+  request.advance_time = last_completion_times_[request.io.volume_id] = now;
+  if (request.io.is_write()) {
+    last_write_times_[request.io.volume_id] = now;
   }
 }
 
@@ -80,6 +97,7 @@ void HostNode::complete_request(OutstandingRequest& request) {
                                  static_cast<uint16_t>(request.status));
     return;
   }
+  record_progress(request);
   std::vector<history::SectorRun> contents;
   if (io.type == OperationType::read) {
     history::identify_sectors(get_first_sector(io), request.buffer, contents);

@@ -5,27 +5,16 @@
 
 #include "history/history.h"
 #include "host/initiator.h"
-#include "sim/array/array_options.h"
+#include "sim/array/write_backlog.h"
 
 namespace dyad::sim {
-
-using history::OperationType;
-
-struct HostIo {
-  OperationType type = OperationType::read;
-  VolumeId volume_id = 1;  // A run creates too few volumes to reuse an NSID, so it is the NSID too.
-  uint64_t offset_bytes = 0;
-  uint32_t length_bytes = page_bytes;
-  // The path of the first attempt: a's ports, then b's.
-  std::optional<size_t> path_index;
-};
 
 class HostNode {
  public:
   // The argument is the ID of a write, or the contents of a read's first sector.
   using OnComplete = Callback<void(history::WriteId)>;
 
-  HostNode(Network& network, const host::InitiatorOptions& options);
+  HostNode(Network& network, WriteBacklog& backlog, const host::InitiatorOptions& options);
 
   // A host error fails the run.
   void submit_io(const HostIo& io, OnComplete on_complete);
@@ -33,6 +22,9 @@ class HostNode {
       absl::FunctionRef<void(const HostIo&, Duration issue_time)> visitor) const;
   // A long request is a series of commands. This makes its wait count from its current command.
   void restart_waits_of_advancing_requests();
+  // Returns whether this host has completed a command on the volume of `io` since `time`. If `io`
+  // is a write, only writes count.
+  bool has_been_served_since(const HostIo& io, Duration time) const;
   bool is_idle() const { return requests_.empty(); }
 
   Machine& get_machine() { return machine_; }
@@ -51,13 +43,17 @@ class HostNode {
     OnComplete callback;
   };
 
+  void record_progress(OutstandingRequest& request);
   void complete_request(OutstandingRequest& request);
 
   Simulation& simulation_;
+  WriteBacklog& backlog_;
   Machine& machine_;
   history::WriteId next_write_id_;
   history::MemoryHistory history_;
   std::list<OutstandingRequest> requests_;
+  std::map<VolumeId, Duration> last_completion_times_;
+  std::map<VolumeId, Duration> last_write_times_;
   Process process_;
   host::Initiator& initiator_;
 };

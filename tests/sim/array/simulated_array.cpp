@@ -75,7 +75,7 @@ void SimulatedArray::add_hosts(const wire::ArrayConfig& config) {
         host_options.portals.push_back({controller.get_machine().address, port});
       }
     }
-    hosts_.emplace_back(network_, host_options);
+    hosts_.emplace_back(network_, backlog_, host_options);
   }
 }
 
@@ -254,22 +254,33 @@ void SimulatedArray::check_pauses() {
     last_outage_time_ = now;
     return;
   }
-  const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
-
   for (HostNode& host : hosts_) {
     host.restart_waits_of_advancing_requests();
-    host.visit_outstanding_io([&](const HostIo& io, Duration issue_time) {
-      const bool follows_failure =
-          last_settled_time_ <= failure_time || issue_time < last_settled_time_;
-      const Duration limit = follows_failure ? failure_pause_limit : planned_pause_limit;
-      if (now - std::max(issue_time, failure_time) > limit + get_keep_alive_allowance(host) &&
-          simulation_.get_verdict().ok()) {
-        simulation_.report_violation("pause limit of {} s: {} issued {} at {:.3f} ms", limit / 1s,
-                                     host.get_machine().name, describe_io(io),
-                                     to_milliseconds(issue_time));
-      }
-    });
+    host.visit_outstanding_io(
+        [&](const HostIo& io, Duration issue_time) { check_pause(host, io, issue_time); });
   }
+}
+
+void SimulatedArray::check_pause(HostNode& host, const HostIo& io, Duration issue_time) {
+  const Duration now = simulation_.get_time();
+  const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
+  const bool follows_failure =
+      last_settled_time_ <= failure_time || issue_time < last_settled_time_;
+  const Duration limit = follows_failure ? failure_pause_limit : planned_pause_limit;
+  const Duration start_time = std::max(issue_time, failure_time);
+  const Duration excess = now - start_time - limit - get_keep_alive_allowance(host);
+  if (excess <= Duration() || !simulation_.get_verdict().ok()) {
+    return;
+  }
+  // No backlog lets a host's I/O on a volume pause for longer than the limit.
+  if (options_.allows_overload && host.has_been_served_since(io, now - limit) &&
+      excess <= backlog_.get_queueing_allowance(start_time)) {
+    max_queueing_excess_ = std::max(max_queueing_excess_, excess);
+    return;
+  }
+  simulation_.report_violation("pause limit of {} s: {} issued {} at {:.3f} ms", limit / 1s,
+                               host.get_machine().name, describe_io(io),
+                               to_milliseconds(issue_time));
 }
 
 void SimulatedArray::pause_controller(Slot slot) {

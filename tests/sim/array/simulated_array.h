@@ -64,6 +64,8 @@ class SimulatedArray {
   // Returns whether the pause limits apply: the enclosure is healthy, and so is a controller that
   // has kept its cache since the array was last redundant, and reaches the enclosure and all hosts.
   bool is_service_expected();
+  // Returns the longest time by which queueing has kept a command beyond its pause limit.
+  Duration get_max_queueing_excess() const { return max_queueing_excess_; }
 
   void pause_controller(Slot slot);
   // Silently drops the link's packets in both directions.
@@ -77,6 +79,7 @@ class SimulatedArray {
   std::string find_unsettled_cause();
   void update_intact_caches();
   void check_pauses();
+  void check_pause(HostNode& host, const HostIo& io, Duration issue_time);
   Duration get_keep_alive_allowance(HostNode& host);
 
   ArrayOptions options_;
@@ -84,9 +87,11 @@ class SimulatedArray {
   Network network_;
   EnclosureNode enclosure_;
   std::array<ControllerNode, 2> controllers_;
+  WriteBacklog backlog_{options_};
   std::deque<HostNode> hosts_;
   Duration last_outage_time_{};  // When is_service_expected() was last false.
   Duration last_settled_time_{};
+  Duration max_queueing_excess_{};
 };
 
 }  // namespace dyad::sim

@@ -24,6 +24,7 @@ struct Progress {
 
   Counter started_count;
   Counter failed_count;
+  Counter overloaded_count;
   Counter fault_count;
   Counter simulated_milliseconds;
   std::array<Counter, rare_states.size()> seed_counts_by_state;
@@ -33,6 +34,13 @@ struct Progress {
 void report_failure(Progress& progress, uint64_t seed, std::string_view cause) {
   ++progress.failed_count;
   fmt::print("seed {} FAILED: {}\n", seed, cause);
+  std::fflush(stdout);
+}
+
+void report_overload(Progress& progress, uint64_t seed, Duration excess) {
+  ++progress.overloaded_count;
+  fmt::print("seed {} is overloaded: a command queued {:.0f} ms beyond its pause limit\n", seed,
+             to_milliseconds(excess));
   std::fflush(stdout);
 }
 
@@ -56,6 +64,9 @@ void run_worker(const CampaignOptions& options, Progress& progress, size_t worke
     progress.simulated_milliseconds += result.simulated_time / 1ms;
     for (size_t index = 0; index < rare_states.size(); ++index) {
       progress.seed_counts_by_state[index] += result.reached_states[index] ? 1 : 0;
+    }
+    if (result.verdict.ok() && result.max_queueing_excess > Duration()) {
+      report_overload(progress, seed, result.max_queueing_excess);
     }
     if (!result.verdict.ok()) {
       report_failure(progress, seed, get_message(result.verdict));
@@ -124,12 +135,21 @@ bool run_campaign(const CampaignOptions& options) {
   if (missed_count > 0) {
     fmt::print("FAILED: {} rare states were never reached\n", missed_count);
   }
+  // The workload alone overloads at most about 1 seed in 20,000. More mean that the array got
+  // slower.
+  const uint64_t seed_count = options.last_seed - options.first_seed + 1;
+  const uint64_t max_overloaded_count = 2 + seed_count / 10000;
+  const uint64_t overloaded_count = progress.overloaded_count;
+  if (overloaded_count > max_overloaded_count) {
+    fmt::print("FAILED: {} seeds are overloaded, expected at most {}\n", overloaded_count,
+               max_overloaded_count);
+  }
   const uint64_t failed_count = progress.failed_count;
-  fmt::print("{} seeds, {} failed, {} faults, {} simulated seconds\n",
-             options.last_seed - options.first_seed + 1, failed_count, progress.fault_count.load(),
+  fmt::print("{} seeds, {} failed, {} overloaded, {} faults, {} simulated seconds\n", seed_count,
+             failed_count, overloaded_count, progress.fault_count.load(),
              progress.simulated_milliseconds / 1000);
   ::munmap(memory, sizeof(Progress));
-  return failed_count == 0 && missed_count == 0;
+  return failed_count == 0 && missed_count == 0 && overloaded_count <= max_overloaded_count;
 }
 
 }  // namespace dyad::sim

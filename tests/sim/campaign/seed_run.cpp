@@ -195,6 +195,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   Random option_random(~seed);
   ArrayOptions options = draw_array_options(option_random);
   options.seed = seed;
+  options.allows_overload = true;
   options.trace_level = trace_level;
   SimulatedArray array(std::move(options));
   const Simulation& simulation = array.get_simulation();
@@ -203,6 +204,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   SeedResult result{.verdict = SeedRun(array).run_episodes(),
                     .digest = simulation.get_digest(),
                     .simulated_time = simulation.get_time(),
+                    .max_queueing_excess = array.get_max_queueing_excess(),
                     .fault_count = simulation.count_messages("fault: ")};
   for (size_t index = 0; index < rare_states.size(); ++index) {
     result.reached_states[index] = simulation.count_messages(rare_states[index].trace_text) > 0;

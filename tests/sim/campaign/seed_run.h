@@ -11,6 +11,7 @@ struct SeedResult {
   Status verdict;
   uint32_t digest = 0;
   Duration simulated_time{};
+  Duration max_queueing_excess{};
   uint64_t fault_count = 0;
   std::bitset<rare_states.size()> reached_states;
 };

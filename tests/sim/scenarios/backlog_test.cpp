@@ -1,0 +1,162 @@
+// The array and the pause check under more writes than the hardware completes within a pause limit.
+#include <gmock/gmock.h>
+
+#include "sim/scenarios/scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+using testing::StartsWith;
+
+constexpr HostIo large_write{.type = OperationType::write, .length_bytes = 16 * kib};
+
+// The drives need 8 ms for a `large_write`, and twice that through the journal.
+ArrayOptions make_slow_options(uint64_t seed = 1) {
+  return {.seed = seed,
+          .enclosure = {.write_bytes_per_second = 2000 * kib},
+          .cache_bytes = 64 * kib,
+          .allows_overload = true};
+}
+
+void submit_writes(HostNode& host, HostIo io, uint32_t count) {
+  for (uint32_t index = 0; index < count; ++index) {
+    io.offset_bytes = uint64_t{index} * io.length_bytes % VolumeOptions().size_bytes;
+    host.submit_io(io, [](history::WriteId) {});
+  }
+}
+
+TEST(Backlog, PassesThePauseCheckWhileItDrainsInOrder) {
+  SimulatedArray array(make_slow_options());
+  HostNode& host = array.get_hosts().front();
+  submit_writes(host, large_write, 400);
+  ASSERT_OK(array.wait_until([&] { return host.is_idle(); }, 10s));
+  EXPECT_GT(array.get_max_queueing_excess(), 1s);
+}
+
+TEST(Backlog, DoesNotPostponeTheDetectionOfAStall) {
+  ArrayOptions options = make_slow_options();
+  options.hosts = {{.io_timeout = 30s, .keep_alive_timeout = 0s}};
+  SimulatedArray array(options);
+  submit_writes(array.get_hosts().front(), large_write, 400);
+  ASSERT_OK(array.run_for(500ms));
+  array.cut_link(Link::hosts_a);
+  EXPECT_THAT(get_message(array.run_for(2020ms)), StartsWith("pause limit of 2 s"));
+}
+
+// host1's read of volume 1 never leaves its silent path, while another path has a write backlog.
+Status run_stuck_read_beside_backlog(size_t writer_index, VolumeId busy_volume_id,
+                                     Duration duration) {
+  ArrayOptions options = make_slow_options();
+  options.hosts[1] = {.io_timeout = 30s, .keep_alive_timeout = 0s};
+  SimulatedArray array(options);
+  RETURN_IF_ERROR(array.run_for(100ms));
+  RETURN_IF_ERROR(array.wait_until_settled());  // From here the limit is 1 s.
+  HostNode& reader = array.get_hosts()[1];
+  for (const auto& connection : array.get_network().get_open_connections()) {
+    if (&connection->get_machine(Connection::client) == &reader.get_machine() &&
+        connection->get_port() == nvme_ports[0]) {
+      connection->set_cut(Connection::client, true);
+    }
+  }
+  HostIo write = large_write;
+  write.volume_id = busy_volume_id;
+  submit_writes(array.get_hosts()[writer_index], write, 64);
+  RETURN_IF_ERROR(array.run_for(1ms));
+  reader.submit_io({.volume_id = 1, .path_index = 0}, [](history::WriteId) {});
+  for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+    RETURN_IF_ERROR(array.run_for(20ms));
+    submit_writes(array.get_hosts()[writer_index], write, 1);
+  }
+  return {};
+}
+
+TEST(Backlog, OfAnotherVolumeDoesNotPostponeTheDetectionOfAStall) {
+  EXPECT_THAT(get_message(run_stuck_read_beside_backlog(1, 2, 1020ms)),
+              StartsWith("pause limit of 1 s: host1 issued read"));
+}
+
+TEST(Backlog, OfAnotherHostDoesNotPostponeTheDetectionOfAStall) {
+  EXPECT_THAT(get_message(run_stuck_read_beside_backlog(0, 1, 1020ms)),
+              StartsWith("pause limit of 1 s: host1 issued read"));
+}
+
+TEST(Backlog, DoesNotHideACommandThatLaterOnesOvertake) {
+  EXPECT_THAT(get_message(run_stuck_read_beside_backlog(1, 1, 1700ms)),
+              StartsWith("pause limit of 1 s: host1 issued read"));
+}
+
+TEST(Backlog, OfForwardedWritesCausesNoHostTimeout) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    ArrayOptions options = make_slow_options(seed);
+    options.hosts = {{.queue_depth = 32}, {.queue_depth = 8}};
+    SimulatedArray array(options);
+    HostNode& forwarding_host = array.get_hosts()[1];
+    const host::Initiator& initiator = forwarding_host.get_initiator();
+    array.get_network().cut_link(forwarding_host.get_machine(),
+                                 array.get_controller(Slot::a).get_machine());
+    ASSERT_OK(array.run_for(2s));
+    ASSERT_FALSE(initiator.list_paths()[0].is_live || initiator.list_paths()[1].is_live);
+
+    submit_writes(array.get_hosts()[0], large_write, 48);
+    for (HostIo write = large_write; write.offset_bytes < VolumeOptions().size_bytes;
+         write.offset_bytes += write.length_bytes) {
+      ASSERT_OK(array.run_for(10ms));
+      forwarding_host.submit_io(write, [](history::WriteId) {});
+    }
+    ASSERT_OK(array.wait_until([&] { return forwarding_host.is_idle(); }));
+    EXPECT_EQ(initiator.list_paths()[2].reset_count + initiator.list_paths()[3].reset_count, 0)
+        << "seed " << seed;
+  }
+}
+
+// 100 writes of 16 ms each are outstanding at time 0.
+class QueueingAllowance : public testing::Test {
+ protected:
+  QueueingAllowance() { submit_writes(100, 0s); }
+
+  void submit_writes(int count, Duration time) {
+    for (int index = 0; index < count; ++index) {
+      backlog_.record_submission(large_write, time);
+    }
+  }
+
+  void complete_writes(int count, Duration interval) {
+    for (int index = 1; index <= count; ++index) {
+      backlog_.record_completion(large_write, 0, large_write.length_bytes, index * interval);
+    }
+  }
+
+  WriteBacklog backlog_{
+      {.network = {.max_delay = 0s},
+       .enclosure = {.max_storage_delay = 0s, .write_bytes_per_second = 2000 * kib}}};
+};
+
+TEST_F(QueueingAllowance, CountsOnlyCompletedWrites) {
+  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 0s);
+  complete_writes(50, 16ms);
+  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 800ms - WriteBacklog::included_queueing_time);
+}
+
+TEST_F(QueueingAllowance, DoesNotGrowWhenTheArrayIsSlowerThanItsHardware) {
+  complete_writes(100, 500ms);
+  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 1600ms - WriteBacklog::included_queueing_time);
+}
+
+TEST_F(QueueingAllowance, IsZeroWhenTheBacklogDrainsQuickly) {
+  complete_writes(100, 2ms);
+  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 0s);
+}
+
+TEST_F(QueueingAllowance, DoesNotGrowWithLaterWrites) {
+  submit_writes(900, 1ms);
+  complete_writes(1000, 8ms);
+  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 800ms - WriteBacklog::included_queueing_time);
+}
+
+TEST_F(QueueingAllowance, ExcludesWritesThatCompletedBeforeTheWait) {
+  complete_writes(100, 16ms);
+  EXPECT_EQ(backlog_.get_queueing_allowance(1400ms), 0s);
+}
+
+}  // namespace
+}  // namespace dyad::sim
