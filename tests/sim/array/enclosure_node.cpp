@@ -51,8 +51,8 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     if (random_.draw_percent(20)) {
       prefix.length_bytes = round_up(1 + random_.draw_index(range.length_bytes), sector_bytes);
     }
-    run_operation(reactor, draw_delay() / 8, std::move(on_done),
-                  [this, prefix]() -> StatusOr<uint64_t> {
+    run_operation(reactor, draw_delay() / 8 + node_.faults_.extra_deallocation_delay,
+                  std::move(on_done), [this, prefix]() -> StatusOr<uint64_t> {
                     RETURN_IF_ERROR(draw_status("deallocation"));
                     node_.drives_.zero_range(prefix);
                     return prefix.length_bytes;

@@ -14,6 +14,7 @@ struct StorageFaults {
   // because a media error is the correct answer to an unreadable sector.
   uint32_t failure_percent = 0;
   Duration extra_sync_delay{};
+  Duration extra_deallocation_delay{};
   Extent failing_extent;                       // Every write to it fails,
   std::optional<uint32_t> exempt_drive_index;  // except on this drive.
 

@@ -7,6 +7,8 @@ namespace dyad::sim {
 namespace {
 
 constexpr uint64_t block_count = 32;
+constexpr size_t a_path_index = 0;
+constexpr size_t b_path_index = 2;
 
 // One volume, owned by a, whose blocks all stay dirty, and whose solo writes all use the journal.
 ArrayOptions make_options(uint64_t seed) {
@@ -57,6 +59,16 @@ void reject_drive_writes(SimulatedArray& array) {
   array.get_enclosure().get_storage_faults().failing_extent = {0, simulated_drive_bytes};
 }
 
+// Hangs a's control reactor, so that its shards still serve, and writes block 0 once b owns it.
+StatusOr<history::WriteId> depose_owner_and_write(SimulatedArray& array) {
+  array.get_simulation().record_fault("hang reactor 0 of a");
+  array.get_controller(Slot::a).get_process()->get_reactor(0).set_hung(true);
+  const host::Initiator& initiator = array.get_hosts()[1].get_initiator();
+  RETURN_IF_ERROR(array.wait_until(
+      [&] { return initiator.get_ana_state(b_path_index, 1) == nvme::AnaState::optimized; }));
+  return array.run_io({.type = OperationType::write, .path_index = b_path_index}, 1);
+}
+
 class SafetyRule : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, SafetyRule, testing::Range<uint64_t>(1, 41));
 
@@ -67,8 +79,10 @@ TEST_P(SafetyRule, CacheThatLostPagesDoesNotServeAlone) {
   ASSERT_OK(write_all_blocks(scenario));
   scenario.b.kill();
   scenario.a.cut_power();
+  const Epoch expected_epoch = scenario.array.get_reservation(1).epoch;
   scenario.a.start();
   ASSERT_OK(scenario.array.run_for(300ms));
+  EXPECT_EQ(scenario.array.get_reservation(1).epoch, expected_epoch);
   scenario.b.start();
   EXPECT_OK(scenario.verify_and_heal());
 }
@@ -196,35 +210,39 @@ TEST_P(SafetyRule, TailThatOneControllerServedSurvivesOnTheOther) {
   EXPECT_EQ(contents, expected_contents);
 }
 
-TEST_P(SafetyRule, JournalRecordThatATakeoverServedSurvivesAPowerLoss) {
+TEST_P(SafetyRule, FenceWaitsForTheOldOwnersDeallocation) {
   Scenario scenario(make_options(GetParam()));
   SimulatedArray& array = scenario.array;
-  scenario.b.kill();
   ASSERT_OK(write_all_blocks(scenario));
-  array.get_enclosure().get_storage_faults().extra_sync_delay = 400ms;
-  submit_writes(array, 1);
-  ASSERT_OK(array.run_for(5ms));
+  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 500ms;
+  ASSERT_OK(array.run_io({.type = OperationType::deallocate}));
+  scenario.b.kill();  // a now destages every record.
+  ASSERT_OK(array.run_for(100ms));
   scenario.a.kill();
   array.get_enclosure().get_storage_faults() = {};
-  block_retries(scenario);
 
-  // The fence must wait for the sync that a has started.
   scenario.b.start();
-  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.run_io({}, 1));
-  scenario.b.kill();
-  array.get_enclosure().cut_power();
-  array.get_enclosure().start();
-  scenario.a.start();
-  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.run_io({}, 1));
-  EXPECT_EQ(contents, expected_contents);
+  ASSERT_OK(array.write_block({}));
+  ASSERT_OK(array.run_for(500ms));
+  EXPECT_OK(scenario.verify_and_heal());
+}
+
+TEST_P(SafetyRule, DeposedOwnerDoesNotServeACacheHit) {
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(write_all_blocks(scenario));
+  ASSERT_OK(depose_owner_and_write(array));
+  array.get_hosts()[1].submit_io({.path_index = a_path_index}, [](history::WriteId) {});
+  ASSERT_OK(array.run_for(10ms));
+  scenario.a.resume();
+  EXPECT_OK(scenario.verify_and_heal());
 }
 
 TEST_P(SafetyRule, NewMirrorSessionDoesNotConfirmADeposedOwnersRead) {
-  constexpr size_t a_path_index = 0;
-  constexpr size_t b_path_index = 2;
   Scenario scenario(make_options(GetParam()));
   SimulatedArray& array = scenario.array;
   scenario.b.kill();
+  ASSERT_OK(array.run_for(100ms));  // Later writes are not destaged, so they are cache hits.
   ASSERT_OK(write_all_blocks(scenario));
   scenario.b.start();
   ASSERT_OK(array.wait_until([&] {
@@ -234,21 +252,16 @@ TEST_P(SafetyRule, NewMirrorSessionDoesNotConfirmADeposedOwnersRead) {
   }));
 
   // a is about to dial b. It misses the takeover, and no reply of the enclosure tells it later.
-  scenario.a.get_process()->get_reactor(0).set_hung(true);
   array.get_network().cut_link(array.get_enclosure().get_machine(), scenario.a.get_machine());
-  array.get_simulation().record_fault("hang reactor 0 of a, and cut enclosure -> a");
-  const host::Initiator& initiator = array.get_hosts()[1].get_initiator();
-  ASSERT_OK(array.wait_until(
-      [&] { return initiator.get_ana_state(b_path_index, 1) == nvme::AnaState::optimized; }));
-  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents,
-                       array.run_io({.type = OperationType::write, .path_index = b_path_index}, 1));
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, depose_owner_and_write(array));
 
   scenario.a.resume();
   ASSERT_OK(array.wait_until([&] {
     return scenario.a.get_control_plane()->get_view().mirror_connected &&
            scenario.b.get_control_plane()->get_view().mirror_connected;
   }));
-  ASSERT_EQ(initiator.get_ana_state(a_path_index, 1), nvme::AnaState::optimized);
+  ASSERT_EQ(array.get_hosts()[1].get_initiator().get_ana_state(a_path_index, 1),
+            nvme::AnaState::optimized);
   ASSERT_OK_AND_ASSIGN(const history::WriteId contents,
                        array.run_io({.path_index = a_path_index}, 1));
   EXPECT_EQ(contents, expected_contents);
