@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "config/names.h"
 #include "config/toml_table.h"
 
 namespace dyad::install {
@@ -75,6 +76,10 @@ StatusOr<ArrayFile> load_array_file(const std::string& path, const std::string& 
       .drive_bytes = round_down(enclosure.get_size("drive_size"), mib),
       .trusted_key_files = root.get_paths("trusted_key_files"),
       .nodes = {read_node(enclosure, enclosure_node_name, "drive_directory")}};
+  if (const Status status = validate_name("array", file.spec.name);
+      root.contains("name") && !status.ok()) {
+    root.reject_value("name", get_message(status));
+  }
   if (enclosure.contains("drive_size") && file.drive_bytes == 0) {
     enclosure.reject_value("drive_size", "expected at least 1MiB");
   }

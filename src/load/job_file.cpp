@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
@@ -114,6 +115,11 @@ StatusOr<std::vector<JobSpec>> parse_job_file(std::string_view text, std::string
   for (const absl::string_view line :
        absl::StrSplit(absl::StripPrefix({text.data(), text.size()}, "\xEF\xBB\xBF"), '\n')) {
     ++line_number;
+    // A comment would otherwise hide the options after it, which an editor shows on other lines.
+    if (absl::StrContains(absl::StripTrailingAsciiWhitespace(line), '\r')) {
+      return make_input_error("{}:{}: a line ends in CR: expected LF or CRLF", file_name,
+                              line_number);
+    }
     if (const Status status = parser.parse_line(line); !status.ok()) {
       return make_input_error("{}:{}: {}", file_name, line_number, get_message(status));
     }

@@ -31,6 +31,7 @@ TEST(JobFile, NamesTheLineAndCauseOfAnError) {
         {"bs=4k", "f:1: option 'bs' is outside a section"},
         {"[a]\niodepth=0", "f:2: unsupported value '0' for option 'iodepth': expected 1 to 65536"},
         {"[a]\nnumjobs=4096\n[b]", "f: the sum of numjobs exceeds the limit of 4096"},
+        {"[a]\n; comment\rrw=write\r", "f:2: a line ends in CR: expected LF or CRLF"},
         {"[global]", "f has no job section"}}) {
     EXPECT_EQ(get_message(parse_job_file(text, "f").status()), expected);
   }
