@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <filesystem>
+#include <utility>
 
 namespace dyad {
 
@@ -41,6 +43,15 @@ StatusOr<FileDescriptor> lock_file(const std::string& path) {
 
 StatusOr<std::string> read_file(const std::string& path, size_t max_bytes) {
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  const auto make_size_error = [&] {
+    return make_input_error("{} exceeds the limit of {} bytes", path, max_bytes);
+  };
+  // Pipes and files in /proc report no size, so the loop checks it too.
+  if (struct stat attributes{}; ::fstat(file.get(), &attributes) == 0 &&
+                                S_ISREG(attributes.st_mode) &&
+                                std::cmp_greater(attributes.st_size, max_bytes)) {
+    return make_size_error();
+  }
   std::string contents;
   std::array<char, 65536> buffer;
   while (const ssize_t byte_count =
@@ -50,7 +61,7 @@ StatusOr<std::string> read_file(const std::string& path, size_t max_bytes) {
     }
     contents.append(buffer.data(), byte_count);
     if (contents.size() > max_bytes) {
-      return make_input_error("{} exceeds the limit of {} bytes", path, max_bytes);
+      return make_size_error();
     }
   }
   return contents;

@@ -343,6 +343,24 @@ TEST_F(Connections, StopExecutingForAClientThatDoesNotRead) {
   wait_until([&] { return client->completion_count == command_count; });
 }
 
+TEST_F(Connections, StopReadingBeyondTheBufferLimit) {
+  constexpr size_t write_count = 20 * mib / stripe_unit_bytes;
+  const std::string data(stripe_unit_bytes, 'x');
+  drives_.deallocation_gate.close();
+  const auto client = connect_raw();
+  client->send_command(Opcode::deallocate, get_page_range(1));
+  // Each write is buffered behind the deallocation. Each confirmation completes once it is read.
+  for (size_t index = 0; index < write_count; ++index) {
+    client->send_command(Opcode::write, {0, extent_bytes, stripe_unit_bytes}, data);
+    client->send_command(Opcode::confirm_epoch, {});
+  }
+  wait_until([&] { return client->completion_count >= 16 * mib / stripe_unit_bytes; });
+  cycle_reactors();
+  EXPECT_EQ(client->completion_count, 16 * mib / stripe_unit_bytes);
+  drives_.deallocation_gate.open();
+  wait_until([&] { return client->completion_count == 1 + 2 * write_count; });
+}
+
 TEST_F(Connections, AbortTheQueuedCommandsOfAReplacedConnection) {
   drives_.deallocation_gate.close();
   const auto replaced = connect_raw();

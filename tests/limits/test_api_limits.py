@@ -1,47 +1,33 @@
 """Exceeds each limit of the management API on a controller whose memory is capped."""
 
-import re
-import resource
 import socket
-import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
-from pathlib import Path
 
 import pytest
 
 from api_harness import open_connection, read_token, send_request
 from lab_harness import DYAD, run_program
+from limits.connections import is_open
+from limits.memory_cap import MIB, cap_memory
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
-MIB = 1 << 20
 MAX_CONNECTION_COUNT = 64
 MAX_IMAGE_BYTES = 128 * MIB
 MAX_RESIDENT_GROWTH_BYTES = MAX_IMAGE_BYTES + 32 * MIB
-
-
-def read_memory_bytes(process_id, field):
-    status = Path(f"/proc/{process_id}/status").read_text()
-    return int(re.search(rf"{field}:\s*(\d+) kB", status)[1]) * 1024
 
 
 @pytest.fixture
 def capped_lab(lab):
     """Afterwards, checks that controller a served a host throughout, in bounded memory."""
     lab.create(host_nqn=HOST_NQN)
-    boot_id = lab.get_status()["controllers"][0]["boot_id"]
-    process_id = int(re.findall(r"as process (\d+)", (lab.directory / "a.log").read_text())[-1])
-    resident_bytes = read_memory_bytes(process_id, "VmHWM")
-    # RLIMIT_DATA also counts the untouched part of each thread's stack.
-    stack_bytes = MAX_CONNECTION_COUNT * max(resource.getrlimit(resource.RLIMIT_STACK)[0], 8 * MIB)
-    cap_bytes = read_memory_bytes(process_id, "VmData") + stack_bytes + MAX_RESIDENT_GROWTH_BYTES
-    resource.prlimit(process_id, resource.RLIMIT_DATA, (cap_bytes, cap_bytes))
-    with lab.run_load("load", "rw=randrw rate_iops=100", f"--host-nqn={HOST_NQN}") as history:
+    with (
+        cap_memory(lab, "a", MAX_RESIDENT_GROWTH_BYTES),
+        lab.run_load("load", "rw=randrw rate_iops=100", f"--host-nqn={HOST_NQN}") as history,
+    ):
         yield lab
     run_program(DYAD, "check", history)
-    assert lab.get_status()["controllers"][0]["boot_id"] == boot_id
-    assert read_memory_bytes(process_id, "VmHWM") - resident_bytes < MAX_RESIDENT_GROWTH_BYTES
 
 
 def get_address(lab):
@@ -57,16 +43,6 @@ def start_request(lab, path, header_name, header_value):
     connection.putheader(header_name, header_value)
     connection.endheaders()
     return connection
-
-
-def is_open(connection):
-    connection.setblocking(False)
-    try:
-        return connection.recv(1) != b""
-    except (BlockingIOError, ssl.SSLWantReadError):
-        return True
-    except OSError:
-        return False
 
 
 @pytest.mark.parametrize("phase", ["handshake", "body"])
