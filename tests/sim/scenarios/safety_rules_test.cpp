@@ -231,6 +231,7 @@ TEST_P(SafetyRule, DeposedOwnerDoesNotServeACacheHit) {
   Scenario scenario(make_options(GetParam()));
   SimulatedArray& array = scenario.array;
   ASSERT_OK(write_all_blocks(scenario));
+  array.cut_link(Link::mirror);  // A closed link would stop a's shard.
   ASSERT_OK(depose_owner_and_write(array));
   array.get_hosts()[1].submit_io({.path_index = a_path_index}, [](history::WriteId) {});
   ASSERT_OK(array.run_for(10ms));
