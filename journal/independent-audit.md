@@ -63,4 +63,19 @@ up (1.001 to 1.054 s). A silent path is a failure, so that variant has the 2 s l
 **A defect: the upgrade never finished.** With iSCSI hosts and about 50 reservation changes a second, every upgrade cycled
 through `precheck`, `evacuate` and `restart` every 3 s. Hosts saw no error. A reservation change is a configuration change,
 and after each one the array is not `balanced` until the partner has applied it. One such sample cancelled the restart,
-which waits up to 3 s for iSCSI hosts to leave.
+which waits up to 3 s for iSCSI hosts to leave. b5002d2 delays the restart instead.
+
+**A defect: a corrupt copy counted as redundancy.** Repeating the corrupt-cache scenario on one array ended in media errors. It
+looked as if the test had destroyed both copies of a record, but the array had reported `redundant` between the two faults, a
+second after it had logged the first copy as corrupt. Only the joiner verified its records. An owner that booted on a corrupt
+cache cut over without repairing those that the joiner already had. `replace_partner_after_corrupt_boot` reproduces the loss
+with one corruption and one replacement.
+
+## Results
+
+The runs are on a 32-core VM that other tests also loaded, with seed 1 and at least 6 s per case. The counts and waits are
+those of the passed cases, without the negative controls.
+
+| Firmware | Cases | Failed | Commands | Preempts | Longest planned wait | Longest wait after a failure |
+|---|---|---|---|---|---|---|
+| b5002d2 | 104 | 1, the corrupt copy | 903,384 | 8,220 | 0.50 s | 1.34 s |

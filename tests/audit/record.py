@@ -39,6 +39,11 @@ def decode_sector(data, nsid, sector):
     return command_id if data == encode_sector(command_id, nsid, sector) else CORRUPT_VALUE
 
 
+def is_sector_of(data, nsids):
+    command_id, nsid, sector = SECTOR_HEADER.unpack_from(data)
+    return nsid in nsids and data == encode_sector(command_id, nsid, sector)
+
+
 def encode_sectors(value, request):
     if value == ZERO_VALUE:
         return ZERO_SECTOR * request.sector_count

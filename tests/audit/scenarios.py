@@ -9,7 +9,7 @@ from .audited_array import FAILURE_LIMIT, NO_LIMIT, PLANNED_LIMIT
 from .catalog import register_scenario
 from .multipath import HostSettings
 from .nvme_host import NvmeHost
-from .record import Isolation, Request
+from .record import SECTOR_BYTES, Isolation, Request, is_sector_of
 from .session import OPTIMIZED, DelayingWriter
 
 
@@ -175,6 +175,34 @@ def restore_stale_cache(array):
 def corrupt_cache_after_double_kill(array):
     slot, partner = array.choose_slots()
     restart_with_cache(array, slot, partner, functools.partial(corrupt_bytes, array.random))
+
+
+def corrupt_volume_data(nsids, contents):
+    """Inverts a byte in each cached sector of these volumes, and nothing else."""
+    offsets = [
+        offset
+        for offset in range(0, len(contents), SECTOR_BYTES)
+        if is_sector_of(contents[offset : offset + SECTOR_BYTES], nsids)
+    ]
+    assert offsets, f"the cache has no data of nsids={nsids}"
+    for offset in offsets:
+        contents[offset] ^= 0xFF
+    return contents
+
+
+@register_scenario(modes=("mixed",))
+def replace_partner_after_corrupt_boot(array):
+    """Once the array reports redundancy, the repaired cache alone must hold every write."""
+    slot, partner = array.choose_slots()
+    volumes = [array.create_extra_volume(f"--owner={owner}") for owner in "ab"]
+    for volume in volumes:
+        array.workload.access_volume("write", volume)
+    nsids = [volume.nsid for volume in volumes]
+    restart_with_cache(array, slot, partner, functools.partial(corrupt_volume_data, nsids))
+    array.lab.wait_until_balanced()
+    array.inject_fault("replace", partner)
+    for volume in volumes:
+        array.workload.access_volume("read", volume)
 
 
 @register_scenario()

@@ -161,3 +161,4 @@ class Workload:
             sector_count = min(chunk_sectors, volume.sector_count - first)
             request = Request(kind, volume.nsid, first, sector_count)
             self.run_coroutine(host.submit_request(request))
+            assert request.status == 0, f"host error: {request}"
