@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/time.h"
 
 namespace dyad {
@@ -13,13 +14,17 @@ class CacheShare {
  public:
   void reset() { max_record_count_ = 0; }
 
-  // Call it only while the cache is nearly full.
-  bool allows_write(size_t record_count, TimePoint now) {
+  // Call it only while the cache is nearly full. A burst or a solo period can use up the reserve.
+  // While `is_reserve_low`, the volume gives up an eighth of what it destages, which restores it.
+  bool allows_write(size_t record_count, bool is_reserve_low, TimePoint now) {
     if (max_record_count_ == 0) {
       max_record_count_ = std::max(record_count, quiet_record_count);
+    } else if (is_reserve_low) {
+      const size_t freed_count = subtract_saturating(last_record_count_, record_count);
+      max_record_count_ -= std::min(freed_count / 8, max_record_count_ - quiet_record_count);
     }
-    if (record_count < max_record_count_ || record_count != blocked_record_count_) {
-      blocked_record_count_ = record_count;
+    if (record_count < max_record_count_ || record_count != last_record_count_) {
+      last_record_count_ = record_count;
       release_time_ = now + max_block_duration;
     }
     return record_count < max_record_count_ || now >= release_time_;
@@ -31,7 +36,7 @@ class CacheShare {
   static constexpr Duration max_block_duration = 10ms;
 
   size_t max_record_count_ = 0;
-  size_t blocked_record_count_ = 0;
+  size_t last_record_count_ = 0;
   TimePoint release_time_;
 };
 

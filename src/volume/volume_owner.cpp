@@ -10,6 +10,11 @@ constexpr uint64_t max_idle_journal_record_count = 16384;
 constexpr Duration max_reserved_turn_duration = 20ms;
 // A volume that cannot destage leaves the rest of the cache to the others.
 constexpr uint32_t stalled_volume_usage_percent = 75;
+// A checkpoint frees hundreds of frames at once. A volume refills them through this window, so that
+// other volumes do not wait behind the whole burst on the core and on the mirror link. If the
+// window admits less than destage frees, the cache stops being nearly full, so it costs no
+// throughput.
+constexpr Lsn full_cache_window_record_count = 16;
 
 }  // namespace
 
@@ -229,7 +234,9 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
 // In solo, urgent records take all of destage, so a volume might never replace its own.
 bool VolumeOwner::is_within_cache_share(TimePoint now) {
   if (shard_.is_cache_nearly_full && journal_ == nullptr) {
-    return cache_share_.allows_write(log_.get_record_count(), now);
+    const bool is_reserve_low = shard_.cache.get_usage_percent() == 100;
+    return log_.get_last_lsn() - log_.get_commit_lsn() < full_cache_window_record_count &&
+           cache_share_.allows_write(log_.get_record_count(), is_reserve_low, now);
   }
   cache_share_.reset();
   return true;

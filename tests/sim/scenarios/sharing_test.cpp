@@ -205,18 +205,38 @@ TEST_F(VolumeLimits, DeallocateDoesNotWaitBehindLimitedRequests) {
   EXPECT_GT(deallocations.measure_waits(200ms).size(), 20);
 }
 
-TEST(NoisyNeighbor, QuietVolumeDoesNotWaitForTheSpaceOfAFloodedCache) {
-  Scenario scenario({.enclosure = {.write_bytes_per_second = 8 * mib},
-                     .volumes = {{.size_bytes = 64 * mib}, {}, {.size_bytes = mib}},
-                     .cache_bytes = 16 * mib,
-                     .shard_count = 1});
+// Returns the ratio of a quiet volume's write p99 beside a flooded volume to its usual value.
+double measure_flood_slowdown(ArrayOptions options, size_t flood_depth) {
+  options.volumes = {{.size_bytes = 64 * mib}, {}, {.size_bytes = mib}};
+  options.cache_bytes = 16 * mib;
+  options.shard_count = 1;
+  Scenario scenario(std::move(options));
   scenario.workload.stop();
   RequestLoop quiet(scenario.array, 0, {.type = OperationType::write, .volume_id = 3}, 1, 4ms);
   const Duration idle_p99 = get_percentile(quiet.measure_waits(1s), 99);
 
-  RequestLoop flood(scenario.array, 1, {.type = OperationType::write, .length_bytes = 16 * kib}, 8);
-  ASSERT_OK(scenario.array.poll_until([&] { return get_dirty_bytes(scenario.a) > 15 * mib; }, 5s));
-  EXPECT_LT(get_percentile(quiet.measure_waits(1s), 99), 2 * idle_p99);
+  RequestLoop flood(scenario.array, 1, {.type = OperationType::write, .length_bytes = 16 * kib},
+                    flood_depth);
+  EXPECT_OK(scenario.array.poll_until([&] { return get_dirty_bytes(scenario.a) > 15 * mib; }, 5s));
+  return to_milliseconds(get_percentile(quiet.measure_waits(1s), 99)) / to_milliseconds(idle_p99);
+}
+
+TEST(NoisyNeighbor, QuietVolumeDoesNotWaitForTheSpaceOfAFloodedCache) {
+  EXPECT_LT(measure_flood_slowdown({.enclosure = {.write_bytes_per_second = 8 * mib}}, 8), 2);
+}
+
+// The large transfer limit widens the mirror window, so the flood overruns the reserve in one tick.
+TEST(NoisyNeighbor, ReserveReturnsAfterABurstHasUsedItUp) {
+  const ArrayOptions options{.enclosure = {.write_bytes_per_second = 16 * mib},
+                             .transfer_limit_bytes = 512 * kib};
+  EXPECT_LT(measure_flood_slowdown(options, 24), 2);
+}
+
+TEST(NoisyNeighbor, QuietVolumeDoesNotWaitBehindAFloodOnTheMirrorLink) {
+  const ArrayOptions options{.network = {.window_bytes = 16 * kib},
+                             .enclosure = {.write_bytes_per_second = 32 * mib},
+                             .transfer_limit_bytes = 512 * kib};
+  EXPECT_LT(measure_flood_slowdown(options, 24), 2);
 }
 
 // A resync has never ended in other systems while new writes congested the link. Here the hosts
