@@ -85,6 +85,21 @@ TEST(Backlog, DoesNotHideACommandThatLaterOnesOvertake) {
               StartsWith("pause limit of 1 s: host1 issued read"));
 }
 
+TEST(Backlog, StarvesNoWriteWhileLaterOnesKeepArriving) {
+  ArrayOptions options = make_slow_options();
+  options.allows_overload = false;
+  SimulatedArray array(options);
+  HostNode& host = array.get_hosts().front();
+  // In FIFO order, each write waits about 0.5 s, and is answered `busy` three times.
+  std::function<void(history::WriteId)> submit_next = [&](history::WriteId) {
+    host.submit_io(large_write, submit_next);
+  };
+  for (int index = 0; index < 48; ++index) {
+    submit_next({});
+  }
+  EXPECT_OK(array.run_for(10s));
+}
+
 TEST(Backlog, OfForwardedWritesCausesNoHostTimeout) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     ArrayOptions options = make_slow_options(seed);

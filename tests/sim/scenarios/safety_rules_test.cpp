@@ -320,6 +320,29 @@ TEST_P(SafetyRule, WriteThroughDoesNotOvertakeAnUncommittedRecord) {
   EXPECT_OK(array.check_history());
 }
 
+TEST_P(SafetyRule, ReadDoesNotSeeAWriteThroughBeforeItIsDurable) {
+  Scenario scenario({.seed = GetParam(), .volumes = {{}}});
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.workload.stop_and_verify());
+  scenario.b.kill();
+  ASSERT_OK(array.run_for(200ms));  // Destage empties the cache.
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 100ms;
+  submit_writes(array, 1);
+  ASSERT_OK(array.run_for(5ms));
+  array.get_hosts()[1].submit_io({}, [](history::WriteId) {});
+  ASSERT_OK(array.run_for(5ms));
+
+  scenario.a.kill();
+  array.get_enclosure().cut_power();
+  array.get_enclosure().get_storage_faults() = {};
+  array.get_enclosure().start();
+  block_retries(scenario);
+  scenario.b.start();
+  ASSERT_OK(array.run_io({}, 1));
+  array.heal();
+  EXPECT_OK(scenario.verify_and_heal());
+}
+
 TEST_P(SafetyRule, BothControllersServeAfterATakeoverThatCannotJournal) {
   Scenario scenario(make_options(GetParam()));
   SimulatedArray& array = scenario.array;
