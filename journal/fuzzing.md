@@ -28,3 +28,8 @@ The cost is speed. A stateful target takes 5 to 18 ms per input under ASan on a 
 
 An absolute limit on the owner's LSNs would not have been enough. A survivor pushed to just below it would pass it
 with its own writes, and then store a recovery record that neither controller can decode.
+
+## Runs on 1.1.0
+
+At 23a11c8, under ASan and UBSan, the 8 crash inputs of the earlier libFuzzer runs pass on all 14 targets.
+`nvme_authentication` ran 10.5 million inputs in 4 x 240 s with no finding.

@@ -77,5 +77,7 @@ Linux 6.1 on a 32-core VM that also ran simulator seeds, worst cycle of a hang a
 
 The bound is now the outstanding Keep Alive: half a second until it is sent, and its timeout of 1 s.
 
-In that run, 4 of 8 crashes took 0.4 to 1.0 s with the monitor. Their kernel log was not kept, and the cause is unknown. In
+In that run, 4 of 8 crashes took 426, 515, 790 and 1,025 ms with the monitor, and the others at most 44 ms. The guest's 8
+cycles without a fault, which came next, took at most 47 ms, so the records do not show that it lacked CPU.
+Their kernel log was not kept, and the cause is unknown. In
 76 more crashes with the monitor, without simulator seeds beside them, the worst took 78 ms.

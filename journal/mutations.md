@@ -87,7 +87,7 @@ to an unpublished state shortly before e9400e2.
 |---|---|---|
 | 1 | Send a record before the local cache has it | `TailThatOneControllerServedSurvivesOnTheOther` |
 | 3 | A recovery record overwrites a concurrent checkpoint | Seed 17: lost_write |
-| 5 | Any mirror link confirms reads | **Not caught** |
+| 5 | Any mirror link confirms reads | `NewMirrorSessionDoesNotConfirmADeposedOwnersRead` |
 | 7 | Serve before the new recovery record is persisted | Seed 476: lost_write |
 | 7 | Fence before checking eligibility | `CacheThatLostPagesDoesNotServeAlone` |
 | 7 | A cache file ends at its first LSN gap | Seed 1: lost_write |
@@ -99,5 +99,41 @@ to an unpublished state shortly before e9400e2.
 | 7 | Wait for a failed journal | The same test |
 | 7 | A takeover treats handed-over records as uncommitted | `HandedOverWriteSurvivesATakeoverThatCannotJournal` |
 
-The rule 5 survivor needs a deposed owner to open a session. The coordinator opens none while its state is stale, and 6,000 seeds
-did not get past that; it is not proved equivalent.
+## The rerun on 1.1.0
+
+All 68 mutants ran again with the pause check of 1a7cc4d, on up to 6,000 seeds and the directed tests. A mutant that one seed in
+thousands catches is lost when the seeds are reshuffled, so these now have a directed test. Each passes all its 40 seeds on
+the unchanged code. With them, every mutant but the two equivalent ones is caught.
+
+| Mutation | Test | Seeds that fail |
+|---|---|---|
+| Send a record before the local cache has it | `TailThatOneControllerServedSurvivesOnTheOther` | 20 |
+| Fence without waiting for the old owner's commands | `FenceWaitsForTheOldOwnersDeallocation` | 40 |
+| Any mirror link confirms reads | `NewMirrorSessionDoesNotConfirmADeposedOwnersRead` | 40 |
+| Serve `solo` cache hits unconfirmed | The same test | 40 |
+| Serve `mirrored` cache hits unconfirmed | `DeposedOwnerDoesNotServeACacheHit` | 40 |
+| Complete a change before the partner applies it | `ConfigurationChangeWaitsUntilAPausedPartnerIsEvicted` | 40 |
+| Trust an unsynced cache file after a reboot | `CacheThatLostPagesDoesNotServeAlone` | 10 |
+| Let reads overlap a write-through | `ReadDoesNotSeeAWriteThroughBeforeItIsDurable` | 34 |
+
+- A deposed owner can open a session: its control reactor hangs just before it dials, and the enclosure's replies are then lost.
+  Its heartbeat still arrives, so the new owner accepts it.
+- The first mutant was itself wrong: it had no effect once the partner had stored `solo`. It now makes a restarted owner lack every
+  record that its partner had not acknowledged.
+- The first test for the fence left a journal write unsynced, and passed on the mutant. A takeover journals its tail again, so
+  only a slow deallocation shows that fault.
+
+"Release records before the checkpoint is persisted" has no directed test, and only seed 2474 caught it.
+
+## Liveness mutants
+
+These compare the pause check with the one that it replaced, which would also fail every `overloaded` seed. No mutant had
+such a seed, so both checks give the same result.
+
+| Mutation | Failed seeds of 3,000 |
+|---|---|
+| Detect a silent partner after 2.1 s | 1,023 |
+| An unreachable owner yields after 1.5 s | 5 |
+| A full cache advances its checkpoint every 20 ms | 1 |
+| Admit writes in LIFO order | 0. `StarvesNoWriteWhileLaterOnesKeepArriving` fails under both checks |
+| A write that was answered `busy` loses its turn | 0. Not caught |

@@ -49,9 +49,9 @@ started without waiting for a tick. A shard with room for one write has nothing 
 Seed 41237 was a fault of the test (test-changes.md). The next run found two crashes in the initiator, both after a path
 failed with requests queued.
 
-## Open
+## Version 1.0.0
 
-At e9400e2, 4 of 100,000 seeds exceed a pause limit. None has a data violation.
+At e9400e2, 4 of 100,000 seeds exceeded a pause limit. None had a data violation.
 
 | Seed | Bottleneck | Before the queue formed |
 |---|---|---|
@@ -71,6 +71,17 @@ At cc48dbc, 2 of 100,000 seeds exceeded a pause limit. Each showed a real delay:
 
 With both changes, 5 seeds failed: 1985, 48615, 54657, 68447 and 84919. Any change reshuffles the seeds, and these counts are
 too small to show a gain or a loss. In each, 1 to 2 MB of writes are outstanding while the array, with drives capped at
-2 MiB/s or a 64 KiB cache, completes about 1 MB/s or less. None has a data violation. The check and the workload were left
-as they are. Both changes were reverted, since they showed no gain and seed 1985 is one that CI runs. That hides those
-seeds without removing their cause. To reproduce them, check out c368075, and start with 84919, whose drives allow 16 MiB/s.
+2 MiB/s or a 64 KiB cache, completes about 1 MB/s or less. None has a data violation. Both changes were reverted at first, which only
+hid those seeds. They are now restored.
+
+The five seeds showed one more defect: hosts reset their paths to a healthy array. The hold limit of 150 ms exists to answer
+before a host's timeout of 250 ms, but it started again at the owner of a forwarded command, and again after a liveness proof.
+A forwarded write also lost its turn at the forwarding controller. Fixing only the forwarding left
+`Backlog.OfForwardedWritesCausesNoHostTimeout` failing; with one limit for all three waits (fe79f65), it passes.
+
+The pause check was also wrong for such a backlog, and was replaced (test-changes.md). On the code of c368075, it reports the five
+seeds as overloaded, by 10 to 510 ms.
+
+| Source | Seeds | Failed | Overloaded |
+|---|---|---|---|
+| 8aea4cd with these fixes | 1 to 100,000 | 0 | 0 |

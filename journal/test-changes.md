@@ -125,6 +125,7 @@ where the old check rightly proved that 8 hosts race. A cluster of that size mus
 | 23a11c8 | QEMU emulates the guest's 2 CPUs on one thread | Accepted: no assertion, timeout, workload or queue count changed |
 | 8aea4cd | The lower bound on a takeover's `detect` phase is 75 ms, not 150 | Accepted: it is still the failure timeout less two ticks |
 | fe60685 | The audit's `delay_write_and_lose_reset` has the 2 s limit for iSCSI | Accepted: the variant is new, a silent path is a failure, and the host's own timers take 1 s. NVMe keeps 1 s |
+| b5002d2 | The "unbalanced" row of `EachGateForbidsTheRestart` is now `UnappliedConfigurationChangeDelaysRestartWithoutCancellingIt` | Accepted: the row required the cancellation that caused a livelock. The new test still forbids the restart, and requires the upgrade to finish |
 
 ## Queueing is not a pause
 
