@@ -101,6 +101,10 @@ the change rejected the first replacement and accepted this one.
 The first run of `make test-tsan` found no data race, and one "thread leak" in each controller: the finished thread that
 populates the cache file is not joined, because a controller deliberately ends with `_exit`. That report is now off.
 
+On 1.1.0 the test failed before its first fault, because `volume delete` now refuses a mapped volume. It passes `--force`.
+One run then reported a race on a `Status` that a shard had posted to the control reactor. Its reference count is atomic, but
+Debian's libabsl, which decrements it, is not instrumented. The shard now posts a deep copy, so nothing is suppressed.
+
 ## The simulator's ghost write
 
 With the guard removed, `WriteDelayedOnAnOldPathIsRejected` still passed: the write arrived with its own connection's FIN.

@@ -65,8 +65,11 @@ void ShardSet::start_shard(uint32_t shard_index) {
       .on_milestone = [this] { control_reactor_.post([this] { events_.on_milestone(); }); },
       .on_link_failure =
           [this](SessionId session_id, const Status& cause) {
+            // A deep copy: ThreadSanitizer cannot see libabsl release a shared Status.
             control_reactor_.post(
-                [this, session_id, cause] { events_.on_link_failure(session_id, cause); });
+                [this, session_id, cause = Status(cause.code(), cause.message())] {
+                  events_.on_link_failure(session_id, cause);
+                });
           }};
   events.store_reservations = [this, shard_index](ReservationChange change) {
     post_reservation_change(get_reactor(shard_index), std::move(change));

@@ -28,7 +28,7 @@ def change_configuration(lab):
         "host add extra --nqn nqn.2026-01.test:extra",
         "host map extra extra",
         "host remove extra",
-        "volume delete extra",
+        "volume delete extra --force",
     ):
         lab.run_command(*command.split())
 
