@@ -69,7 +69,8 @@ which waits up to 3 s for iSCSI hosts to leave. b5002d2 delays the restart inste
 looked as if the test had destroyed both copies of a record, but the array had reported `redundant` between the two faults, a
 second after it had logged the first copy as corrupt. Only the joiner verified its records. An owner that booted on a corrupt
 cache cut over without repairing those that the joiner already had. `replace_partner_after_corrupt_boot` reproduces the loss
-with one corruption and one replacement.
+with one corruption and one replacement. The owner now verifies the records that it kept through its boot, and awaits their
+repair, before it ends a resync. It skips later records, so that an upgrade's rejoin takes no longer.
 
 ## Results
 

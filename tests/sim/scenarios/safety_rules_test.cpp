@@ -98,6 +98,19 @@ TEST_P(SafetyRule, CorruptCacheThatBootsFirstLosesNothing) {
   EXPECT_OK(scenario.verify_and_heal());
 }
 
+TEST_P(SafetyRule, CorruptCacheThatBootsFirstIsRepairedBeforeTheArrayIsRedundant) {
+  Scenario scenario(make_options(GetParam()));
+  ASSERT_OK(write_all_blocks(scenario));
+  scenario.b.kill();
+  scenario.a.corrupt_cache(2);
+  scenario.a.start();
+  ASSERT_OK(scenario.array.run_for(300ms));
+  scenario.b.start();
+  ASSERT_OK(scenario.array.poll_until([&] { return scenario.array.is_redundant(); }, 5s));
+  scenario.b.replace_with_spare(make_image(factory_version));
+  EXPECT_OK(scenario.verify_and_heal());
+}
+
 TEST_P(SafetyRule, OwnerThatReplayedTheJournalServesAloneRightAfterCutover) {
   ArrayOptions options = make_options(GetParam());
   options.enclosure = {.max_storage_delay = 60ms, .cached_read_percent = 0};
