@@ -80,3 +80,5 @@ those of the passed cases, without the negative controls.
 | Firmware | Cases | Failed | Commands | Preempts | Longest planned wait | Longest wait after a failure |
 |---|---|---|---|---|---|---|
 | b5002d2 | 104 | 1, the corrupt copy | 903,384 | 8,220 | 0.50 s | 1.34 s |
+
+With ddc9de9, the failed case and its reproducer passed on 2 cores with 3 seeds each, for at least 8 s, without pause limits.
