@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "upgrade/assignment.h"
 #include "upgrade/gates.h"
+#include "upgrade/load_check.h"
 #include "upgrade/transitions.h"
 
 namespace dyad::upgrade {
@@ -84,22 +85,6 @@ void check_no_other_operation(const State& state, const wire::FirmwareImage& ima
                          fmt::format("the controllers run firmware {} and {}",
                                      state.source().version(), state.target().version()),
                          "finish that upgrade or roll it back"});
-  }
-}
-
-// About a third of the controllers' work is receiving each other's mirror traffic. That ends while
-// one restarts, so the other saturates when their loads add up to 150%.
-void check_load(const ArrayView& view, Obstacles& obstacles) {
-  constexpr uint64_t max_total_load_percent = 150;
-  const uint64_t percent_a = get_firmware(view, Slot::a).load_percent();
-  const uint64_t percent_b = get_firmware(view, Slot::b).load_percent();
-  if (view.mirror_connected && percent_a + percent_b > max_total_load_percent) {
-    obstacles.push_back(
-        {"load_too_high",
-         fmt::format("one controller cannot carry the load: the I/O threads of a are {}% busy, and "
-                     "those of b {}%",
-                     percent_a, percent_b),
-         "wait for a lower load, or start anyway and accept lower throughput during the restarts"});
   }
 }
 

@@ -139,7 +139,7 @@ TEST_F(AgentTest, PrecheckNamesHostThatWouldLoseItsLastPath) {
 }
 
 TEST_F(AgentTest, CheckFollowsTheRecentLoad) {
-  for (const auto& [load_percent, obstacle_count] : {std::pair{70, 0U}, {80, 1U}, {70, 0U}}) {
+  for (const auto& [load_percent, obstacle_count] : {std::pair{33, 0U}, {43, 1U}, {33, 0U}}) {
     for (int count = 0; count < 200; ++count) {
       faults_.busy_time += load_percent * 1ms;
       array_.run_for(100ms);

@@ -107,12 +107,30 @@ TEST_F(TransitionsTest, OwnerThatCannotMirrorRestartsOnlyWithAllDataJournaled) {
   EXPECT_FALSE(should_restart_now(view_, state_));
 }
 
-TEST_F(TransitionsTest, CheckReportsLoadThatOneControllerCannotCarry) {
-  get_report(Slot::a).mutable_firmware()->set_load_percent(90);
-  get_report(Slot::b).mutable_firmware()->set_load_percent(60);
-  EXPECT_TRUE(check_upgrade(view_, nullptr, state_.target(), {}).empty());
-  get_report(Slot::b).mutable_firmware()->set_load_percent(61);
-  EXPECT_EQ(check_upgrade(view_, nullptr, state_.target(), {}).at(0).code, "load_too_high");
+TEST_F(TransitionsTest, CheckReportsLoadOnlyIfThreadsAreBusyAndRatesAreHighOrUnknown) {
+  struct Case {
+    uint32_t shard_count;
+    uint32_t load_percent;
+    uint64_t request_rate;  // Of 4 KiB, 60% writes. 0 is unreported.
+    bool is_reported;
+  };
+  for (const Case& entry :
+       {Case{1, 90, 100'000, true}, Case{1, 30, 100'000, false}, Case{1, 90, 40'000, false},
+        Case{4, 90, 150'000, false}, Case{4, 90, 400'000, true}, Case{4, 90, 0, true}}) {
+    config_->set_shard_count(entry.shard_count);
+    for (const Slot slot : all_slots) {
+      get_report(slot).mutable_firmware()->set_load_percent(entry.load_percent);
+      wire::IoWindow& window = *get_report(slot).mutable_recent_io();
+      window.set_duration_us(entry.request_rate == 0 ? 0 : 10'000'000);
+      window.set_read_count(2 * entry.request_rate);
+      window.set_write_count(3 * entry.request_rate);
+      window.set_read_bytes(4096 * window.read_count());
+      window.set_write_bytes(4096 * window.write_count());
+    }
+    const Obstacles obstacles = check_upgrade(view_, nullptr, state_.target(), {});
+    EXPECT_EQ(obstacles.empty() ? "" : obstacles[0].code, entry.is_reported ? "load_too_high" : "")
+        << "request_rate=" << entry.request_rate << " load_percent=" << entry.load_percent;
+  }
 }
 
 TEST_F(TransitionsTest, RevisionChangesWithNoteAndCommandButNotWithStep) {
