@@ -80,5 +80,8 @@ those of the passed cases, without the negative controls.
 | Firmware | Cases | Failed | Commands | Preempts | Longest planned wait | Longest wait after a failure |
 |---|---|---|---|---|---|---|
 | b5002d2 | 104 | 1, the corrupt copy | 903,384 | 8,220 | 0.50 s | 1.34 s |
+| ddc9de9 | 105 | 3, on pauses only | 796,797 | 6,769 | 0.99 s | 1.47 s |
 
-With ddc9de9, the failed case and its reproducer passed on 2 cores with 3 seeds each, for at least 8 s, without pause limits.
+The three cases had waits of 1.2, 1.8 and 2.5 s against the 1 s limit, as their first violations. At those times another test was
+running 100 arrays on the same CPUs, and the client itself stalled over 20 times in each case, for up to 0.56 s. CPU starvation
+is the likely cause, but that run does not establish the pause limits. The same three passed at b5002d2.
