@@ -4,6 +4,13 @@
 #include "destage/destage_scheduler.h"
 
 namespace dyad {
+namespace {
+
+bool is_outside_volume(const RecordDescriptor& descriptor, const DriveTarget& target) {
+  return descriptor.get_end_page_index() > divide_round_up(target.size_bytes, page_bytes);
+}
+
+}  // namespace
 
 VolumeDestager::VolumeDestager(DestageScheduler& scheduler, VolumeLog& log, DriveQueue& queue,
                                const DriveTarget& target, Callback<void()> on_checkpoint)
@@ -36,8 +43,7 @@ void VolumeDestager::submit_batch() {
   while (port_.can_submit(port_.get_max_deallocate_command_count()) &&
          can_destage(submitted_.get_next())) {
     const RecordDescriptor& descriptor = submitted_.get_next()->descriptor;
-    if (descriptor.get_end_page_index() >
-        divide_round_up(port_.get_target().size_bytes, page_bytes)) {
+    if (is_outside_volume(descriptor, port_.get_target())) {
       log_error("volume {}: record lsn={} lies outside the volume", descriptor.volume_id,
                 descriptor.lsn);
       submitted_.advance();
@@ -60,7 +66,8 @@ void VolumeDestager::submit_batch() {
 
 bool VolumeDestager::can_destage(CachedRecord* record) {
   return get_new_batch().record_count < max_batch_record_count && record != nullptr &&
-         record->descriptor.lsn <= log_.get_commit_lsn() && log_.verify_data(*record);
+         record->descriptor.lsn <= log_.get_commit_lsn() &&
+         (is_outside_volume(record->descriptor, port_.get_target()) || log_.verify_data(*record));
 }
 
 // Writes the next record together with those that continue it within its stripe unit.
@@ -78,7 +85,8 @@ void VolumeDestager::submit_adjacent_records() {
     next = next->next;
   } while (next != nullptr && next->descriptor.kind == RecordKind::data &&
            next->descriptor.get_volume_offset() == start_offset + length_bytes &&
-           (address + length_bytes) % stripe_unit_bytes != 0 && can_destage(next));
+           (address + length_bytes) % stripe_unit_bytes != 0 &&
+           !is_outside_volume(next->descriptor, port_.get_target()) && can_destage(next));
 
   std::byte* output =
       port_.begin_write(address, length_bytes, Durability::volatile_cache, get_new_batch_tag())
