@@ -26,6 +26,9 @@ class ClientConnection {
 
   bool is_ready() const { return ready_; }
 
+  // Abandons the connection for a new one.
+  void fail_connection(const Status& cause);
+
   // Queues a message that expects a reply, and returns its body. Requires is_ready().
   MutableBytes append_request(uint16_t type, size_t body_bytes);
 
@@ -39,7 +42,6 @@ class ClientConnection {
   Status handle_message(uint16_t type, Bytes body);
   void start_reply_timer();
   void check_reply_timeout();
-  void fail_connection(const Status& cause);
 
   Reactor& reactor_;
   ClientConnectionHandler& handler_;

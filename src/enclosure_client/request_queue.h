@@ -18,6 +18,11 @@ class RequestQueue final : private ClientConnectionHandler {
 
   // A request is sent at most once.
   void send_request(const wire::EnclosureRequest& request, ReplyCallback on_reply);
+  void reconnect() {
+    if (connection_.is_ready()) {
+      connection_.fail_connection(absl::UnavailableError("the enclosure may have restarted"));
+    }
+  }
 
  private:
   void on_ready() override;

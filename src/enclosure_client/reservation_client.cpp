@@ -30,6 +30,8 @@ ReservationClient::ReservationClient(Reactor& reactor, const EnclosureAccess& ac
 
 ReservationClient::~ReservationClient() = default;
 
+void ReservationClient::reconnect() { queue_->reconnect(); }
+
 void ReservationClient::read_table(TableCallback on_reply) {
   wire::EnclosureRequest request;
   request.set_read_table(true);

@@ -27,6 +27,9 @@ class ReservationClient {
   // transaction breaks a rule. After any other error the outcome is unknown.
   void compare_and_swap(const ReservationTransaction& transaction, TableCallback on_reply);
 
+  // Replaces an established connection. Its calls fail before this returns.
+  void reconnect();
+
   // Changes the cap on the write rate of all drives together. 0 removes it.
   void set_write_rate(uint64_t bytes_per_second, Callback<void(Status)> on_reply);
 

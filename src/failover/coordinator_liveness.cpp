@@ -79,6 +79,7 @@ void Coordinator::check_isolation() {
   // After the enclosure's power loss, each idle connection would cost a timeout at its next use.
   if (heartbeats_.take_reconnection()) {
     shards_->reconnect_drives();
+    reactor_.post([this] { store_.reconnect(); });  // It may resume the loop.
   }
   // Isolation ends only once this controller knows that it was not fenced meanwhile.
   const bool has_session = get_session() != nullptr && get_session()->is_open();

@@ -32,6 +32,8 @@ class StateStore {
   // Fails as ReservationClient::compare_and_swap does, and the state is then stale.
   Task<Status> commit_transaction(const ReservationTransaction& transaction);
 
+  void reconnect() { client_.reconnect(); }
+
  private:
   Task<Status> receive_table(StatusOr<ReservationTable> table);
   Status adopt_table(ReservationTable table);
