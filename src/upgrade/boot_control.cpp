@@ -30,7 +30,8 @@ void BootControl::apply_view(const ArrayView& view) {
   if (!directive.has_next_image()) {
     host_io_.reset();
   }
-  const bool restart_due = directive.has_next_image() && has_host_io_moved(report);
+  const bool restart_due =
+      directive.has_next_image() && has_host_io_moved(report) && is_ownership_settled(view);
   if (directive.SerializeAsString() != stored_directive_.SerializeAsString()) {
     store_directive(directive);
   } else if (restart_due) {

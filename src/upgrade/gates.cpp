@@ -58,7 +58,7 @@ void check_destage(const ArrayView& view, Obstacles& obstacles) {
 }
 
 void check_evacuated(const ArrayView& view, Slot slot, Obstacles& obstacles) {
-  if (!is_evacuated(view, slot)) {
+  if (count_owned_volumes(view, slot) > 0 || !is_ownership_settled(view)) {
     obstacles.push_back({"handover_pending",
                          fmt::format("controller {} is handing over its volumes ({} remain)",
                                      to_string(slot), count_owned_volumes(view, slot)),
@@ -285,9 +285,8 @@ Obstacles find_restart_obstacles(const ArrayView& view, const State& state, Slot
   return obstacles;
 }
 
-bool is_evacuated(const ArrayView& view, Slot slot) {
-  return count_owned_volumes(view, slot) == 0 &&
-         (view.balanced || view.state != RedundancyState::redundant);
+bool is_ownership_settled(const ArrayView& view) {
+  return view.balanced || view.state != RedundancyState::redundant;
 }
 
 Obstacles find_step_obstacles(const ArrayView& view, const State& state) {
@@ -329,7 +328,8 @@ bool should_restart_now(const ArrayView& view, const State& state) {
   return must_restart_unmirrored(view, state) ||
          (state.step() == State::RESTART && !state.paused() &&
           state.restart_boot_id() == get_controller(view, slot).report.boot_id() &&
-          is_evacuated(view, slot) && find_restart_obstacles(view, state, slot).empty());
+          count_owned_volumes(view, slot) == 0 &&
+          find_restart_obstacles(view, state, slot).empty());
 }
 
 }  // namespace dyad::upgrade

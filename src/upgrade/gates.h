@@ -28,12 +28,16 @@ std::optional<Slot> select_next_slot(const ArrayView& view, const State& state);
 Obstacles find_staging_obstacles(const ArrayView& view, const State& state);
 // Returns what forbids a restart of `slot`, other than the volumes that it owns.
 Obstacles find_restart_obstacles(const ArrayView& view, const State& state, Slot slot);
-bool is_evacuated(const ArrayView& view, Slot slot);
+// False during a handover, and after any configuration change until both controllers have applied
+// it.
+bool is_ownership_settled(const ArrayView& view);
 
 // Returns what state.step() waits for. The step is complete if the result is empty.
 Obstacles find_step_obstacles(const ArrayView& view, const State& state);
 
-// Whether the local controller must now end its boot, to run its required image.
+// Whether the local controller must now end its boot, to run its required image. The exit also
+// waits for is_ownership_settled(), which hosts' reservation commands make false too often to
+// cancel on it.
 bool should_restart_now(const ArrayView& view, const State& state);
 
 }  // namespace dyad::upgrade
