@@ -30,6 +30,7 @@ void VolumeLog::adopt_stored_records(std::span<CachedRecord* const> stored_recor
     commit_through(std::min(record->descriptor.lsn, entry_.complete_lsn));
   }
   commit_through(entry_.complete_lsn);
+  last_suspect_lsn_ = get_last_lsn();
 
   // A takeover copies the tail to the journal, when no second copy is at hand to repair it.
   if (has_contiguous_tail() && get_last_lsn() - commit_lsn_ <= max_uncommitted_record_count) {
@@ -324,6 +325,7 @@ bool VolumeLog::verify_data(CachedRecord& record) {
     }
     log_error("volume {}: cached record lsn={} is corrupt", get_volume_id(), record.descriptor.lsn);
     record.data_state = DataState::missing;
+    last_suspect_lsn_ = std::max(last_suspect_lsn_, record.descriptor.lsn);
   }
   if (on_data_missing) {
     on_data_missing(record);

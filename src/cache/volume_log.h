@@ -83,6 +83,9 @@ class VolumeLog {
   // record to on_data_missing.
   bool verify_data(CachedRecord& record);
   Callback<void(const CachedRecord&)> on_data_missing;
+  // Returns an LSN above which no record is unverified since the boot, or was found corrupt.
+  Lsn get_last_suspect_lsn() const { return last_suspect_lsn_; }
+  void mark_scrubbed() { last_suspect_lsn_ = 0; }
 
  private:
   friend class LogCursor;
@@ -112,6 +115,7 @@ class VolumeLog {
   Lsn checkpoint_lsn_ = 0;
   Lsn commit_lsn_ = 0;
   Lsn last_zero_range_lsn_ = 0;
+  Lsn last_suspect_lsn_ = 0;
   bool is_backfilling_ = false;
 };
 

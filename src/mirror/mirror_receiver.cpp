@@ -81,6 +81,9 @@ Status MirrorReceiver::receive_position(MirrorMessage type, const LogPosition& p
   log_.commit_through(position.commit_lsn);
   log_.release_through(position.checkpoint_lsn);
   if (type == MirrorMessage::resync_end) {
+    if (phase_ == Phase::resyncing) {
+      log_.mark_scrubbed();
+    }
     phase_ = Phase::in_sync;
     received_lsn_ = std::max(received_lsn_, position.commit_lsn);
     log_.end_backfill();

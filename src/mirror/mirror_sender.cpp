@@ -1,6 +1,11 @@
 #include "mirror/mirror_sender.h"
 
 namespace dyad {
+namespace {
+
+constexpr size_t scrub_slice_record_count = 16;
+
+}  // namespace
 
 MirrorSender::MirrorSender(MirrorLink& link, VolumeLog& log, Epoch epoch, VolumeMode mode,
                            Lsn partner_lsn, ResyncOrder order)
@@ -13,6 +18,7 @@ MirrorSender::MirrorSender(MirrorLink& link, VolumeLog& log, Epoch epoch, Volume
       attach_lsn_(log.get_commit_lsn()),
       live_(log, attach_lsn_),
       backlog_(log, order == ResyncOrder::newest_first ? attach_lsn_ : partner_lsn),
+      scrubbed_(log, 0),
       phase_(mode == VolumeMode::solo ? Phase::resyncing : Phase::in_sync),
       sent_lsn_(attach_lsn_),
       acknowledged_lsn_(attach_lsn_),
@@ -29,6 +35,7 @@ size_t MirrorSender::count_unsent_records(size_t record_count) const {
 }
 
 bool MirrorSender::poll() {
+  is_scrubbing_ = false;
   if (link_ == nullptr) {
     return false;
   }
@@ -41,7 +48,7 @@ bool MirrorSender::poll() {
     sent_lsn_ = record.descriptor.lsn;
   }
   // An owner that recovered from the journal must load its own cache before both are listed.
-  if (phase_ == Phase::resyncing && send_backlog() && log_.is_complete()) {
+  if (phase_ == Phase::resyncing && send_backlog() && log_.is_complete() && scrub_records()) {
     phase_ = Phase::awaiting_resync_ack;
     sent_lsn_ = log_.get_last_lsn();
     link_->send(MirrorMessage::resync_end, get_position());
@@ -72,6 +79,25 @@ bool MirrorSender::send_backlog() {
     }
   }
   return true;
+}
+
+// Verifies a slice of the records below the backlog. Returns whether all are intact.
+bool MirrorSender::scrub_records() {
+  const Lsn last_lsn = std::min(partner_lsn_, log_.get_last_suspect_lsn());
+  for (size_t count = 0; count < scrub_slice_record_count; ++count) {
+    CachedRecord* record = scrubbed_.get_next();
+    if (record == nullptr || record->descriptor.lsn > last_lsn) {
+      log_.mark_scrubbed();
+      return true;
+    }
+    if (!log_.verify_data(*record)) {
+      return false;
+    }
+    scrubbed_.advance();
+    scrubbed_.prefetch_next();
+  }
+  is_scrubbing_ = true;
+  return false;
 }
 
 LogPosition MirrorSender::get_position() const {

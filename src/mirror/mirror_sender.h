@@ -11,6 +11,7 @@ enum class ResyncOrder : uint8_t { newest_first, oldest_first };
 //
 // Records above the commit_lsn of the moment of attachment form the live stream. The older ones
 // that the partner lacks form the backlog, which can only shrink, so a resync ends under any load.
+// Before it ends, the owner verifies its suspect copies of the rest, and awaits their repair.
 class MirrorSender {
  public:
   // The partner holds the log up to `partner_lsn`. In `mirrored` that must be all of it.
@@ -32,6 +33,8 @@ class MirrorSender {
 
   // Sends what the link has room for. Returns whether more is left.
   bool poll();
+  // Returns whether the last poll left work that can continue without any event.
+  bool is_scrubbing() const { return is_scrubbing_; }
   // Tells the partner which records it may free.
   void send_position();
 
@@ -42,6 +45,7 @@ class MirrorSender {
 
   CachedRecord* find_next_backlog_record() const;
   bool send_backlog();
+  bool scrub_records();
   LogPosition get_position() const;
 
   MirrorLink* link_;
@@ -53,6 +57,8 @@ class MirrorSender {
   const Lsn attach_lsn_;
   LogCursor live_;
   LogCursor backlog_;
+  LogCursor scrubbed_;
+  bool is_scrubbing_ = false;
   Phase phase_;
   Lsn sent_lsn_;
   Lsn acknowledged_lsn_;

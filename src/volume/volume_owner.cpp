@@ -226,6 +226,9 @@ void VolumeOwner::commit_writes() {
 bool VolumeOwner::poll() {
   bool has_work = reads_.poll();
   has_work |= sender_ && sender_->poll();
+  if (sender_ && sender_->is_scrubbing()) {
+    scrub_timer_->start({});
+  }
   if (journal_ != nullptr) {
     journal_space_.mark_used();
     has_work |= journal_->poll(journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn));
