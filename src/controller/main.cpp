@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <future>
 
 #include "api/server.h"
 #include "base/log.h"
@@ -63,6 +64,17 @@ void report_idle_polling(const FileDescriptor& signals, const EventLoopGroup& lo
     total += loops.get_loop(index).get_spin_time();
   }
   log_info("idle_polling_seconds={:.6f}", to_milliseconds(total) / 1000);
+}
+
+// Syncing a cache file on a disk can take minutes. Without reports, the supervisor's watchdog would
+// kill the controller and boot it again, which cancels a shutdown and fails an image on trial.
+Status sync_with_progress(CacheFile& cache_file, upgrade::LocalPlatform& platform) {
+  constexpr Duration report_interval = 100ms;
+  std::future<Status> result = std::async(std::launch::async, [&] { return cache_file.sync(); });
+  do {
+    platform.report_progress(/*is_serving=*/false);
+  } while (result.wait_for(report_interval) != std::future_status::ready);
+  return result.get();
 }
 
 // Returns only if the controller cannot start.
@@ -131,7 +143,7 @@ Status run_controller(const std::string& config_path) {
   api_server.reset();
   std::optional<CacheFile> cache_file = controller->get_cache_file();
   controller.reset();  // The partner takes over while the cache is synced.
-  exit_process(cache_file ? cache_file->sync() : Status());
+  exit_process(cache_file ? sync_with_progress(*cache_file, *platform) : Status());
 }
 
 }  // namespace
