@@ -9,7 +9,7 @@
 namespace dyad {
 namespace {
 
-constexpr int ticks_per_failure_timeout = 8;
+constexpr int ticks_per_failure_timeout = 5;
 constexpr Duration report_interval = 90ms;
 constexpr Duration recovery_retry_delay = 5s;
 // Without a mirror session, an owner that has had fewer host paths than its partner for this long
