@@ -704,7 +704,7 @@ components:
         upgrade: {$ref: "#/components/schemas/Upgrade"}
     RecentIo:
       type: [object, "null"]
-      description: The last 10 s. Null for a controller that is offline or runs release 1.0.0.
+      description: The last 10 s. Null for a controller that is offline or runs release 1.0.
       properties:
         window_seconds: {type: number}
         operation_count: {type: integer}
