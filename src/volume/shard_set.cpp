@@ -12,12 +12,7 @@ ShardSet::ShardSet(Reactor& control_reactor, std::vector<Reactor*> io_reactors,
       file_(file),
       events_(std::move(events)),
       pool_(file.get_identity().frame_count),
-      submissions_(io_reactors_.size()),
-      shards_(options_.shard_count) {
-  for (size_t index = 0; index < std::max(shards_.size(), io_reactors_.size()); ++index) {
-    shard_reactors_.push_back(create_shared_reactor(*io_reactors_[index % io_reactors_.size()]));
-  }
-}
+      shards_(options_.shard_count) {}
 
 ShardSet::~ShardSet() = default;
 
@@ -28,32 +23,18 @@ uint32_t ShardSet::get_shard_index(VolumeId volume_id) const {
 }
 
 void ShardSet::submit(IoRequest& request) {
-  const size_t reactor_index =
-      std::ranges::find(io_reactors_, request.origin) - io_reactors_.begin();
-  Submissions& submissions = submissions_[reactor_index];
-  if (submissions.run_call == nullptr) {
-    submissions.requests.resize(shards_.size());
-    submissions.run_call = request.origin->create_deferred_call(
-        [this, reactor_index] { run_submissions(reactor_index); });
+  const uint32_t shard_index = get_shard_index(request.volume_id);
+  Reactor& reactor = get_reactor(shard_index);
+  if (&reactor == request.origin) {
+    shards_[shard_index]->submit_request(request, false);
+    return;
   }
-  submissions.requests[get_shard_index(request.volume_id)].push_back(&request);
-  submissions.run_call->schedule();
-}
-
-// The reactors start at different shards, so that they do not queue behind each other.
-void ShardSet::run_submissions(size_t reactor_index) {
-  for (size_t step = 1; step <= shards_.size(); ++step) {
-    const size_t shard_index = (reactor_index + step) % shards_.size();
-    std::vector<IoRequest*>& requests = submissions_[reactor_index].requests[shard_index];
-    if (!requests.empty()) {
-      shard_reactors_[shard_index]->run_locked(*io_reactors_[reactor_index], [&] {
-        for (IoRequest* request : requests) {
-          shards_[shard_index]->submit_request(*request, false);
-        }
-      });
-      requests.clear();
-    }
-  }
+  request.progress.shard = shards_[shard_index].get();
+  request.run = [](Job& job) {
+    auto& posted = static_cast<IoRequest&>(job);
+    static_cast<Shard*>(posted.progress.shard)->submit_request(posted, false);
+  };
+  reactor.post(request);
 }
 
 Task<> ShardSet::recover_cache(std::vector<VolumeAssignment> assignments) {

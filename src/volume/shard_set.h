@@ -2,7 +2,6 @@
 
 #include "cache/frame_pool.h"
 #include "frontend/io_request.h"
-#include "io/shared_reactor.h"
 #include "io/task.h"
 #include "link/channel.h"
 #include "volume/assignment.h"
@@ -42,15 +41,10 @@ class ShardSet : public VolumeService {
   void submit(IoRequest& request) override;
 
  private:
-  // The requests that one reactor has received in its current iteration, by shard.
-  struct alignas(64) Submissions {
-    std::vector<std::vector<IoRequest*>> requests;
-    std::unique_ptr<DeferredCall> run_call;
-  };
-
   uint32_t get_shard_index(VolumeId volume_id) const;
-  Reactor& get_reactor(uint32_t shard_index) const { return *shard_reactors_[shard_index]; }
-  void run_submissions(size_t reactor_index);
+  Reactor& get_reactor(uint32_t shard_index) const {
+    return *io_reactors_[shard_index % io_reactors_.size()];
+  }
   std::vector<std::vector<VolumeAssignment>> split_assignments(
       std::vector<VolumeAssignment> assignments) const;
   void start_shard(uint32_t shard_index);
@@ -65,9 +59,7 @@ class ShardSet : public VolumeService {
   ShardSetEvents events_;
   FramePool pool_;
   std::atomic<int> urgent_shard_count_ = 0;
-  alignas(64) std::vector<std::unique_ptr<SharedReactor>> shard_reactors_;
-  std::vector<Submissions> submissions_;
-  std::vector<std::unique_ptr<Shard>> shards_;
+  alignas(64) std::vector<std::unique_ptr<Shard>> shards_;
 };
 
 }  // namespace dyad
