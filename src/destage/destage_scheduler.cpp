@@ -5,7 +5,8 @@
 namespace dyad {
 namespace {
 
-constexpr uint32_t window_record_count = 2 * VolumeDestager::max_batch_record_count;
+constexpr uint32_t window_record_count =
+    VolumeDestager::max_batch_count * VolumeDestager::max_batch_record_count;
 constexpr Duration idle_delay = 1s;
 
 }  // namespace

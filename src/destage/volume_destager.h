@@ -15,7 +15,9 @@ class DestageScheduler;
 
 class VolumeDestager : private DriveCompletionHandler {
  public:
-  static constexpr uint32_t max_batch_record_count = stripe_unit_bytes / page_bytes;
+  // Host requests wait while the reactor copies and sends a batch (journal/longest-wait.md).
+  static constexpr uint32_t max_batch_record_count = 16;
+  static constexpr uint32_t max_batch_count = 8;  // In flight.
 
   VolumeDestager(DestageScheduler& scheduler, VolumeLog& log, DriveQueue& queue,
                  const DriveTarget& target, Callback<void()> on_checkpoint);
@@ -66,7 +68,7 @@ class VolumeDestager : private DriveCompletionHandler {
   Lsn flushing_lsn_ = 0;
   Lsn flushed_lsn_;
   uint64_t write_loss_count_;
-  std::array<Batch, 2> batches_;  // The drives write one while the next is sent.
+  std::array<Batch, max_batch_count> batches_;
   uint64_t begun_batch_count_ = 0;
   uint64_t ended_batch_count_ = 0;
   bool is_checkpointing_ = false;
