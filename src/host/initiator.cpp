@@ -50,7 +50,7 @@ void Initiator::create_paths() {
 }
 
 void Initiator::submit(Request& request) {
-  request.progress = {};
+  request.progress = {.sequence = ++submitted_count_};
   request.attempt_count = 0;
   dispatch(request);
 }

@@ -80,6 +80,7 @@ class Initiator {
   std::vector<std::unique_ptr<Path>> paths_;
   std::vector<NamespaceRoute> routes_;  // Indexed by nsid.
   bool has_been_live_ = false;
+  uint64_t submitted_count_ = 0;
   RequestQueue waiting_requests_;
   RequestQueue rejected_requests_;
   std::unique_ptr<Timer> rejection_timer_;

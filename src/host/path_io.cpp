@@ -19,10 +19,8 @@ constexpr std::array opcodes{IoOpcode::read, IoOpcode::write, IoOpcode::write_ze
 void Path::submit_request(Request& request) {
   if (get_queue(get_queue_id(request)).get_command_count() < queue_depth_) {
     send_command(request);
-  } else if (request.attempt_count > 0) {
-    backlogs_[get_queue_id(request) - 1].push_front(request);  // It has waited its turn once.
   } else {
-    backlogs_[get_queue_id(request) - 1].push(request);
+    backlogs_[get_queue_id(request) - 1].insert_in_order(request);
   }
 }
 

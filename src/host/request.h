@@ -31,6 +31,7 @@ struct Request {
   // Private to the initiator.
   struct Progress {
     Request* next = nullptr;
+    uint64_t sequence = 0;
     uint32_t completed_bytes = 0;
     uint32_t command_bytes = 0;
     uint32_t error_count = 0;
@@ -51,9 +52,17 @@ class RequestQueue {
     tail_ = &request;
   }
 
-  void push_front(Request& request) {
-    tail_ = is_empty() ? &request : tail_;
-    request.progress.next = std::exchange(head_, &request);
+  // Keeps the queue in submission order, so that no retry overtakes an older request.
+  void insert_in_order(Request& request) {
+    if (is_empty() || tail_->progress.sequence < request.progress.sequence) {
+      push(request);
+      return;
+    }
+    Request** link = &head_;
+    while ((*link)->progress.sequence < request.progress.sequence) {
+      link = &(*link)->progress.next;
+    }
+    request.progress.next = std::exchange(*link, &request);
   }
 
   // Returns nullptr if the queue is empty.

@@ -100,6 +100,19 @@ TEST(Backlog, StarvesNoWriteWhileLaterOnesKeepArriving) {
   EXPECT_OK(array.run_for(10s));
 }
 
+TEST(Backlog, OfAHostKeepsRetriesInSubmissionOrder) {
+  std::array<host::Request, 4> requests;
+  host::RequestQueue queue;
+  for (const size_t sequence : {2, 0, 3, 1}) {
+    requests[sequence].progress.sequence = sequence;
+    queue.insert_in_order(requests[sequence]);
+  }
+  for (const host::Request& request : requests) {
+    EXPECT_EQ(queue.pop(), &request);
+  }
+  EXPECT_TRUE(queue.is_empty());
+}
+
 TEST(Backlog, OfForwardedWritesCausesNoHostTimeout) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     ArrayOptions options = make_slow_options(seed);
