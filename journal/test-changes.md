@@ -156,3 +156,11 @@ connection of seed 45153 would probably show only as `overloaded`. So those seed
 A reviewer who did not write the change agreed that the old check was wrong, and accepted the new one on four conditions, all
 applied. The first version let another host's writes excuse a stalled host, applied to the directed tests too, allowed 1 seed in
 5,000, and did not publish the count.
+
+## Another host's keep-alive timeout
+
+In seed 223040, b lost power and booted, the mirror link was cut, and host1 was cut from the owner, a. An owner yields to a
+controller with more host paths, but each had two: host0 was idle, and with a keep-alive timeout of 5 s it would notice its dead
+paths to b only after 2.5 s. The pause limits assume 1 s. The keep-alive allowance covered only the timeouts of hosts that are cut.
+It now covers any host's, until that timeout has passed since a controller's power loss. It still needs a cut mirror link and
+a cut waiting host, and is still zero with the host settings.

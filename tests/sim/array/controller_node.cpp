@@ -41,6 +41,7 @@ void ControllerNode::crash() {
 }
 
 void ControllerNode::cut_power() {
+  power_loss_time_ = simulation_.get_time();
   simulation_.record_fault("cut power of {}", machine_.name);
   network_.set_powered(machine_, false);
   is_supervised_ = false;

@@ -55,6 +55,7 @@ class ControllerNode {
   upgrade::MemoryFirmware& get_firmware() { return firmware_; }
   const wire::FirmwareImage& get_image() const { return firmware_.policy.get_state().primary(); }
   uint32_t get_boot_count() const { return boot_count_; }
+  bool has_lost_power_since(Duration time) const { return power_loss_time_ >= time; }
   // Returns null while the controller is down.
   Process* get_process() { return process_.get(); }
   // These two return null until the running boot has loaded the configuration.
@@ -86,6 +87,7 @@ class ControllerNode {
   bool is_supervised_ = false;
   uint32_t boot_count_ = 0;
   uint32_t exit_count_ = 0;
+  Duration power_loss_time_ = Duration::min();
 
   // The state of one boot.
   std::unique_ptr<Process> process_;

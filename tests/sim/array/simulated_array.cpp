@@ -231,7 +231,8 @@ bool SimulatedArray::is_service_expected() {
 }
 
 // Without a mirror link, a controller learns of cut hosts only from their keep-alive timeouts,
-// which the pause limits take as 1 s.
+// which the pause limits take as 1 s. An idle host also returns to a controller that lost power
+// only after its next Keep Alive.
 Duration SimulatedArray::get_keep_alive_allowance(HostNode& host) {
   const auto is_cut = [this](auto& node) {
     return std::ranges::any_of(controllers_, [&](ControllerNode& controller) {
@@ -240,8 +241,13 @@ Duration SimulatedArray::get_keep_alive_allowance(HostNode& host) {
   };
   Duration allowance{};
   for (size_t index = 0; index < hosts_.size(); ++index) {
-    if (is_cut(controllers_[0]) && is_cut(host) && is_cut(hosts_[index])) {
-      allowance = std::max<Duration>(allowance, options_.hosts[index].keep_alive_timeout - 1s);
+    const Duration timeout = options_.hosts[index].keep_alive_timeout;
+    const bool may_have_stale_path =
+        std::ranges::any_of(controllers_, [&](const ControllerNode& controller) {
+          return controller.has_lost_power_since(simulation_.get_time() - timeout);
+        });
+    if (is_cut(controllers_[0]) && is_cut(host) && (is_cut(hosts_[index]) || may_have_stale_path)) {
+      allowance = std::max<Duration>(allowance, timeout - 1s);
     }
   }
   return allowance;
