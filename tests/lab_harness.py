@@ -36,6 +36,17 @@ def wait_until(predicate, description, timeout=60):
     return result
 
 
+@contextmanager
+def run_fleet_console(inventory_path):
+    """Yields the address of the grid."""
+    command = [DYAD, "fleet", "console", "--inventory", inventory_path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stdout.readline().strip()
+        finally:
+            process.terminate()
+
+
 def format_flags(options):
     """Converts {"a_b": 1, "c": True, "d": [2, 3]} to --a-b=1 --c --d=2 --d=3."""
     flags = []

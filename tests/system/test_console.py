@@ -5,8 +5,6 @@ Each test leaves screenshots in its temporary directory: see pytest's --basetemp
 
 import os
 import shutil
-import subprocess
-from contextlib import contextmanager
 
 import pytest
 from selenium import webdriver
@@ -15,7 +13,7 @@ from selenium.webdriver.common.by import By
 
 from api_harness import load_profile, read_token
 from firmware_images import NEW_VERSION, pack_image
-from lab_harness import CURRENT_IMAGE, DYAD, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, run_fleet_console, run_program, wait_until
 
 CHROMIUM_FLAGS = [
     "--headless",
@@ -110,7 +108,7 @@ def test_console_follows_a_takeover_from_the_controller_that_served_it(lab, brow
 
         lab.inject_fault("restart", "a")
         browser.wait_for_text("#state", "redundant")
-    subprocess.run([DYAD, "check", history], check=True)
+    run_program(DYAD, "check", history)
 
     lab.inject_fault("kill", "both")
     browser.wait_for_text("#state", "unreachable")
@@ -189,17 +187,6 @@ def test_console_resumes_pauses_and_rolls_back_an_upgrade(lab, browser, tmp_path
     browser.wait_for_text("#upgrade-summary", "rolled-back")
     assert [entry["firmware"] for entry in lab.get_status()["controllers"]] == [old_version] * 2
     browser.save_screenshot("rolled-back")
-
-
-@contextmanager
-def run_fleet_console(inventory_path):
-    """Yields the address of the grid."""
-    command = [DYAD, "fleet", "console", "--inventory", inventory_path]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process.stdout.readline().strip()
-        finally:
-            process.terminate()
 
 
 def test_grid_groups_arrays_by_version_and_follows_a_takeover(make_lab, browser, tmp_path):
