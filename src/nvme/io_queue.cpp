@@ -64,7 +64,15 @@ void IoQueue::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
 }
 
 CommandStatus IoQueue::check_transfer(const Command& command) const {
-  return check_command(command, view_.get_catalog(), view_.find_volume(command.nsid));
+  return retry_if_catalog_is_stale(
+      check_command(command, view_.get_catalog(), view_.find_volume(command.nsid)));
+}
+
+// An admin queue on another worker may already have announced a new namespace, size or opcode.
+CommandStatus IoQueue::retry_if_catalog_is_stale(CommandStatus status) const {
+  return status == CommandStatus::success || context_.router.is_latest_catalog(view_.get_catalog())
+             ? status
+             : CommandStatus::internal_path_error;
 }
 
 // A write is durable when it completes, so FUA has nothing to do.
@@ -72,7 +80,8 @@ void IoQueue::execute_request(Request& request) {
   const Command& command = request.command;
   const IoOpcode opcode = get_opcode(command);
   const CatalogVolume* volume = view_.find_volume(command.nsid);
-  const CommandStatus status = check_command(command, view_.get_catalog(), volume);
+  const CommandStatus status =
+      retry_if_catalog_is_stale(check_command(command, view_.get_catalog(), volume));
   const bool is_fused = (command.flags & command_flags_fused) != 0;
   if (status != CommandStatus::success) {
     complete_request(request, {.status = status});
@@ -129,7 +138,8 @@ void IoQueue::start_deallocate(Request& request, const CatalogVolume& volume) {
   }
   for (uint32_t index = 0; index < get_range_count(request.command); ++index) {
     const DatasetRange range = get_range(request, index);
-    const CommandStatus status = check_block_range(volume, range.first_block, range.block_count);
+    const CommandStatus status =
+        retry_if_catalog_is_stale(check_block_range(volume, range.first_block, range.block_count));
     if (status != CommandStatus::success) {
       complete_request(request, {.status = status});
       return;

@@ -35,6 +35,7 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
                     uint64_t length_bytes, const Buffer& buffer);
   void submit_to_volume(IoRequest& request);
   void handle_volume_completion(Request& request);
+  CommandStatus retry_if_catalog_is_stale(CommandStatus status) const;
   CommandStatus translate_status(const Request& request) const;
 
   // Defined in io_queue_sharing.cpp.

@@ -19,6 +19,7 @@ class Target final : public FrontEnd, private Router {
   void update_catalog(std::shared_ptr<const Catalog> catalog,
                       Callback<void()> on_applied) override {
     catalog_ = std::make_shared<const CatalogIndex>(std::move(catalog));
+    latest_catalog_.store(catalog_->catalog.get());
     for (const auto& association : registry_.list_unauthorized(*catalog_->catalog)) {
       end_association(*association, EndMode::immediate);
     }
@@ -78,6 +79,10 @@ class Target final : public FrontEnd, private Router {
         [id = association.id, proof](Worker& worker) { worker.update_proof(id, proof); });
   }
 
+  bool is_latest_catalog(const Catalog& catalog) const override {
+    return latest_catalog_.load() == &catalog;
+  }
+
   void destroy_handshake(size_t worker_index, uint64_t handshake_id) override {
     workers_.post_to_worker(
         worker_index, [handshake_id](Worker& worker) { worker.destroy_handshake(handshake_id); });
@@ -92,6 +97,7 @@ class Target final : public FrontEnd, private Router {
   }
 
   const FrontEndOptions options_;
+  std::atomic<const Catalog*> latest_catalog_ = nullptr;  // Only compared.
   WorkerGroup<Worker> workers_;
 
   // Only the control reactor uses these.

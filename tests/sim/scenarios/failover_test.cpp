@@ -149,6 +149,28 @@ TEST(Backpressure, EveryShardOfASmallCacheAdmitsTheLargestUnalignedWrite) {
   }
 }
 
+TEST(Resize, CausesNoHostErrorWhileOneCoreIsLate) {
+  constexpr uint64_t old_size_bytes = VolumeOptions().size_bytes;
+  const ControllerNodeOptions controller{
+      .process = {.reactor_count = 4, .preemption_permille = 200}};
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    SimulatedArray array({.seed = seed,
+                          .controllers = {controller, controller},
+                          .volumes = {{}},
+                          .hosts = {{.io_queue_count = 2}}});
+    Workload workload(array);
+    Administrator administrator(array, workload);
+    HostNode& host = array.get_hosts().front();
+    administrator.resize_volume(1, 2 * old_size_bytes);
+    ASSERT_OK(array.wait_until(
+        [&] { return host.get_initiator().find_namespace(1)->size_bytes > old_size_bytes; }));
+    for (size_t index = 0; index < 8; ++index) {
+      host.submit_io({.offset_bytes = old_size_bytes}, [](history::WriteId) {});
+    }
+    ASSERT_OK(array.wait_until([&] { return host.is_idle(); })) << "seed " << seed;
+  }
+}
+
 class Firmware : public testing::Test, protected Scenario {};
 
 TEST_F(Firmware, UpgradesAndRollsBackWithoutTakeover) {
