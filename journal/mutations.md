@@ -137,3 +137,5 @@ such a seed, so both checks give the same result.
 | A full cache advances its checkpoint every 20 ms | 1 |
 | Admit writes in LIFO order | 0. `StarvesNoWriteWhileLaterOnesKeepArriving` fails under both checks |
 | A write that was answered `busy` loses its turn | 0. Not caught |
+| Destage ignores that the partner needs space | 0. Not caught |
+| Destage ignores that a write waits for space | 0. Not caught |

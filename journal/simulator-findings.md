@@ -85,3 +85,16 @@ seeds as overloaded, by 10 to 510 ms.
 | Source | Seeds | Failed | Overloaded |
 |---|---|---|---|
 | 8aea4cd with these fixes | 1 to 100,000 | 0 | 0 |
+| 1b0f9ad | 100,001 to 200,000 | 1 | 0 |
+| bce0913 | 200,001 to about 223,000 | 1 | 0 |
+| 87242a3 | 1 to 60,000 | 1 | 0 |
+
+- **Seed 184084.** The initiator put each retry at the front of its backlog, so the oldest write waited 2.6 s while later ones
+  completed. The backlog now keeps submission order (87242a3). That changes the run, so the seed's passing proves nothing, and a
+  second cause remains. The owner was slowed by up to 10 ms an iteration, behind a 6 KiB window, and completed 0.5 to 1 MB/s
+  of a 1.9 MB backlog. Its partner judged it too slow once, but did not take over. A threshold with hysteresis is untried.
+- **Seed 223040** waited for a host with a 5 s keep-alive timeout (test-changes.md).
+- **Seed 30782: a host error.** Workers apply a new catalog independently. After a resize, an admin queue announced the new size
+  while an I/O queue on a preempted core still answered "LBA out of range". A new namespace or opcode had the same race. An
+  I/O queue whose catalog is not the latest now asks the host to retry instead of rejecting a command. Announcing only after
+  every worker has the catalog was not chosen, since it would delay each takeover's notification.
