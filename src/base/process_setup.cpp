@@ -39,6 +39,7 @@ void raise_descriptor_limit() {
 void retain_freed_memory() {
   ::mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The maximum.
   ::mallopt(M_TRIM_THRESHOLD, 256 << 20);
+  ::mallopt(M_MXFAST, 0);  // Consolidating fast bins delays a change of ownership of many volumes.
 }
 
 void prefault_pages(MutableBytes range) {
