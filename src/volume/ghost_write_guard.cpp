@@ -5,7 +5,8 @@
 namespace dyad {
 namespace {
 
-// How long after a change of association a host's writes are recorded individually.
+// How long after a change of association or a suspect write a host's writes are recorded
+// individually.
 constexpr Duration history_duration = 1s;
 
 }  // namespace
@@ -45,6 +46,12 @@ GhostVerdict GhostWriteGuard::search_history(const HostWrites& host, const IoReq
   return age > history_capacity / 4 ? GhostVerdict::safe_but_proof_is_old : GhostVerdict::safe;
 }
 
+void GhostWriteGuard::record_suspect(const IoRequest& request, TimePoint now) {
+  if (const auto entry = hosts_.find(request.host_id); entry != hosts_.end()) {
+    entry->second.last_suspect_time = now;
+  }
+}
+
 void GhostWriteGuard::record_write(const IoRequest& request, TimePoint now) {
   // Removed hosts leave their entries behind. Forgetting all costs each association one proof.
   if (hosts_.size() > size_t{2} * max_host_count) {
@@ -56,7 +63,7 @@ void GhostWriteGuard::record_write(const IoRequest& request, TimePoint now) {
     host.last_other_write_time = host.last_write_time;
   }
   host.last_write_time = now;
-  if (host.last_other_write_time < now - history_duration) {
+  if (std::max(host.last_other_write_time, host.last_suspect_time) < now - history_duration) {
     host.last_unrecorded_write_time = now;
     return;
   }

@@ -22,6 +22,9 @@ class GhostWriteGuard {
   GhostVerdict check_write(const IoRequest& request, TimePoint proof_time,
                            TimePoint ownership_time) const;
   void record_write(const IoRequest& request, TimePoint now);
+  // Starts the host's history. Without one, any write through another association during the
+  // proof's round trip would make `request` suspect again.
+  void record_suspect(const IoRequest& request, TimePoint now);
 
   // Precedes every proof_time.
   static constexpr TimePoint never = TimePoint::min();
@@ -45,6 +48,7 @@ class GhostWriteGuard {
     TimePoint last_write_time = never;
     TimePoint last_other_write_time = never;  // Through any association but the last.
     TimePoint last_unrecorded_write_time = never;
+    TimePoint last_suspect_time = never;
     std::unique_ptr<std::array<Write, history_capacity>> history;
     size_t recorded_count = 0;
   };

@@ -170,6 +170,7 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
   if (verdict != GhostVerdict::suspect) {
     return IoStatus::ok;
   }
+  shard_.ghost_write_guard.record_suspect(request, now);
   shard_.conditions.report_condition(ConditionLog::ghost_suspected, request.volume_id, now);
   return IoStatus::proof_required;
 }

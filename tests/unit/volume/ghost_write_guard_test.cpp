@@ -38,6 +38,20 @@ TEST(GhostWriteGuard, NeedsAProofAfterAChangeOfOwner) {
             GhostVerdict::safe);
 }
 
+TEST(GhostWriteGuard, OneProofSufficesWhileAnotherAssociationWritesOtherBlocks) {
+  GhostWriteGuard guard;
+  const IoRequest retry = make_write(1, 11, 0);
+  guard.record_write(make_write(1, 10, 1), start_time + 1ms);
+  ASSERT_EQ(guard.check_write(retry, start_time, GhostWriteGuard::never), GhostVerdict::suspect);
+  const TimePoint proof_time = start_time + 2ms;
+  guard.record_suspect(retry, proof_time);
+
+  guard.record_write(make_write(1, 10, 2), start_time + 3ms);
+  EXPECT_EQ(guard.check_write(retry, proof_time, GhostWriteGuard::never), GhostVerdict::safe);
+  guard.record_write(make_write(1, 10, 0), start_time + 4ms);
+  EXPECT_EQ(guard.check_write(retry, proof_time, GhostWriteGuard::never), GhostVerdict::suspect);
+}
+
 TEST(GhostWriteGuard, SuspectsEveryOverlapAndFewOtherWritesOfARoundRobinHost) {
   constexpr int write_count = 100'000;
   std::mt19937 random(1);
