@@ -43,3 +43,10 @@ The first run of 1,000 simulated endpoints failed: every query timed out. One Py
 them all, on two cores that it shared with the command and with other work. With one server process
 per CPU on 32 cores, no array was reported unreachable. The command then used 241 CPU seconds in 83 s.
 That has not been profiled; the guess is the TLS connection that each query opens.
+
+## 200 arrays on one VM
+
+A run from a provisional 1.0.0 upgraded in 27 s, with a worst wait of 235 ms. With the real release it took 92 s, and the worst
+wait was 5.9 s, on a VM with 200 to 500 runnable threads. Two attempts on 24 CPUs failed before the upgrade, because the last
+hosts could not connect within 60 s; the first may also have lacked memory. Other tests used four CPUs of the final run, and the lab
+now configures a 125 ms `failure_timeout`, at which 1.0.0 sends 64 heartbeats a second instead of 40. The share of each is unmeasured.

@@ -10,8 +10,8 @@ benchmarks/solo_capacity.py --cores 4 60-hosts 4-hosts writes writes-64k one-vol
 ```
 
 It offers open-loop load at rates that rise in steps of up to 50%, to both controllers and with one drained. A rate counts
-as carried if the solo p99 stays under 100 ms. These are single runs on a 32-core AMD EPYC VM, most of them two at a time,
-with uncapped drives in memory. Requests are 4 KiB with 60% writes unless the name says otherwise. Rates are in 1,000 op/s.
+as carried if the solo p99 stays under 100 ms. These are single runs on a 32-core AMD EPYC VM, most of them two at a time
+and beside other tests, with uncapped drives in memory. Requests are 4 KiB with 60% writes unless the name says otherwise. Rates are in 1,000 op/s.
 
 | Workload | Cores | Highest carried | Lowest not carried | Utilizations there | Old rule warns from | New rule warns from |
 |---|---|---|---|---|---|---|

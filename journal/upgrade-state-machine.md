@@ -38,3 +38,9 @@ The watchdog counts its own ticks instead of comparing clock readings, so a paus
 tick however long the pause. The only timed wait in an upgrade is for hosts to leave the evacuated
 controller. It is bounded because a host that uses all paths never leaves. Its two values, 120 ms
 and 500 ms, follow from the report interval and have not been tuned.
+
+## A gate that delays, or one that cancels
+
+The independent audit found an upgrade that cycled from `precheck` to `restart` for minutes. The view is unbalanced for a
+moment after each configuration change, hosts' reservation commands are such changes, and one false sample cancelled the
+restart during the 3 s wait for iSCSI hosts. That condition now delays the exit and cancels nothing.
