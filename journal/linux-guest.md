@@ -81,3 +81,14 @@ In that run, 4 of 8 crashes took 426, 515, 790 and 1,025 ms with the monitor, an
 cycles without a fault, which came next, took at most 47 ms, so the records do not show that it lacked CPU.
 Their kernel log was not kept, and the cause is unknown. In
 76 more crashes with the monitor, without simulator seeds beside them, the worst took 78 ms.
+
+## How many emulated CPUs
+
+With two CPUs on two threads, the kernel once panicked at boot on an int3 in a patched jump label. These runs were on a
+2-core machine whose load varied between 2 and 11.
+
+| Option | Result |
+|---|---|
+| Two CPUs on one thread | 7 of 8 tests passed. In the other, keep-alive timeouts kept resetting the paths |
+| One CPU | 15 of 15 passed. The test with two databases was stopped after 12 minutes |
+| **One CPU, and a second after the modules are loaded, for that test only** | Chosen |

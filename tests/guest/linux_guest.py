@@ -14,9 +14,10 @@ from guest.guest_image import GuestImage
 GUEST_ADDRESS = "10.0.2.15"
 HOST_ALIAS = "10.0.2.2"
 
-# With a thread per CPU, QEMU 7.2 can run a stale translation of code that another CPU has patched,
-# and the guest's kernel panics on an int3 that is no longer in memory.
-DEFAULT_ACCELERATOR = "tcg,thread=single"
+# With several CPUs online, QEMU 7.2 can run a stale translation of code that another CPU has
+# patched, and the guest's kernel panics on an int3 that is no longer in memory. The kernel patches
+# itself mostly while it boots and loads modules, hence maxcpus=1.
+KERNEL_OPTIONS = "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests no_timer_check maxcpus=1"
 
 EXIT_MARKER = "guest-command-exit-status="
 EXIT_PATTERN = re.compile(rf"(.*){EXIT_MARKER}(\d+)\n".encode(), re.DOTALL)
@@ -25,19 +26,16 @@ EXIT_PATTERN = re.compile(rf"(.*){EXIT_MARKER}(\d+)\n".encode(), re.DOTALL)
 class Guest:
     """A running guest. Kernel messages go to console_log. Root disk changes are discarded."""
 
-    def __init__(self, image: GuestImage, console_log: Path, cpu_count: int = 2) -> None:
+    def __init__(self, image: GuestImage, console_log: Path, cpu_count: int = 1) -> None:
         self.console_log = console_log
         self._process = subprocess.Popen(
             [
                 *("qemu-system-x86_64", "-nodefaults", "-no-reboot", "-display", "none"),
-                *("-accel", os.environ.get("DYAD_GUEST_ACCELERATOR", DEFAULT_ACCELERATOR)),
+                *("-accel", os.environ.get("DYAD_GUEST_ACCELERATOR", "tcg")),
                 *("-cpu", "qemu64,+rdrand"),  # Without it, the guest waits minutes for entropy.
-                *("-smp", str(cpu_count), "-m", str(256 * cpu_count)),
+                *("-smp", str(cpu_count), "-m", str(256 * max(cpu_count, 2))),
                 *("-kernel", image.kernel, "-initrd", image.initramfs),
-                *(
-                    "-append",
-                    "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests no_timer_check",
-                ),
+                *("-append", KERNEL_OPTIONS),
                 *("-drive", f"file={image.root_disk},format=raw,if=virtio,snapshot=on"),
                 *("-nic", "user,model=virtio-net-pci,ipv6=off"),
                 *("-serial", f"file:{console_log}", "-serial", "stdio"),
@@ -67,6 +65,11 @@ class Guest:
         if exit_status != 0:
             raise self._make_error(f"{command!r} exited with status {exit_status}", output)
         return output
+
+    def start_all_cpus(self) -> None:
+        self.run_command(
+            "for cpu in /sys/devices/system/cpu/cpu[1-9]*; do echo 1 >$cpu/online; done"
+        )
 
     def forward_portals(self, portals: list[str]) -> None:
         """Routes each "127.0.0.1:PORT" to the same address on the host, and drops other traffic."""

@@ -28,6 +28,7 @@ def restart_controller(lab, slot):
     lab.wait_until_balanced()
 
 
+@pytest.mark.parametrize("cpu_count", [2])
 def test_fio_and_postgres_have_no_error_through_crash_swap_upgrade_and_rollback(
     guest, lab, tmp_path
 ):
@@ -40,6 +41,7 @@ def test_fio_and_postgres_have_no_error_through_crash_swap_upgrade_and_rollback(
     log_in_to_all_portals(guest, lab)
     nvme_initiator.wait_for_all_paths(guest, lab, io_timeout_ms=30_000)
     disks = list_disks(guest)
+    guest.start_all_cpus()
     workloads = [
         PostgresWorkload(guest, disks[1], port=5001),
         PostgresWorkload(guest, nvme_initiator.find_disk(guest, nsid=3), port=5002),
