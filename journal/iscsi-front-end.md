@@ -53,5 +53,8 @@ later `bind_conn` fails with ENOTCONN. A guest reconnected for 40 s to each of t
 A proxy cannot refuse, since it learns the target's state only after the accept. It now closes at the first byte, as a machine
 does that rebooted after the TCP handshake. The login test's own proxy had the same race.
 
-**Open: 96 volumes.** An emulated guest with 12 CPUs assembled all 384 paths, but fio then wrote less than 400 KiB
-in 180 s. The guest logged RT throttling. The cause is not known, and there is no pause figure at that scale.
+**96 volumes.** An emulated guest assembled all 384 paths, but fio then wrote less than 400 KiB in 180 s. The guest logged RT
+throttling, so multipathd's checkers were the first suspect. The second was udev, whose stock rules kept four emulated CPUs busy
+for five minutes. But the stall remained after udev had settled. fio had never started: 96 multipath names take 4,415 characters,
+and it refuses more than 4,096. The script now uses `/dev/dm-N`, and prints fio's output if it exits. Replacing udev's
+rules by a minimal set, to start faster, gave no result in three runs of about three minutes. There is no pause figure yet.

@@ -30,10 +30,15 @@ EVENTS = {
 
 
 def measure_events(guest: Guest, lab: Lab, arguments: argparse.Namespace) -> None:
+    guest.start_all_cpus()
     image = pack_image(lab.directory.parent)
     guest.forward_portals(list_portals(lab))
     log_in_to_all_portals(guest, lab, has_host_settings=not arguments.linux_defaults)
-    disks = ":".join(list_disks(guest).values())
+    # multipathd triggers a udev event for each path of each map that it creates.
+    guest.run_command("udevadm settle --timeout=900", timeout_seconds=900)
+    # fio limits its list of files to 4,096 characters, so use the short names: /dev/dm-N.
+    links = " ".join(list_disks(guest).values())
+    disks = ":".join(guest.run_command(f"realpath {links}").split())
 
     def measure_command(command: str, is_recovery: bool) -> int:
         def run_event() -> None:
@@ -66,7 +71,7 @@ def main() -> None:
     parser.add_argument("--cycles", type=int, default=5)
     parser.add_argument("--volumes", type=int, default=2)
     parser.add_argument("--queue-depth", type=int, default=4)
-    parser.add_argument("--guest-cpus", type=int, default=2, help="each comes with 256 MiB")
+    parser.add_argument("--guest-cpus", type=int, default=2, help="at least 2; each has 256 MiB")
     parser.add_argument("--linux-defaults", action="store_true", help="omit the host settings")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

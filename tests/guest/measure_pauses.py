@@ -37,7 +37,12 @@ def wait_for_writes(guest: Guest) -> None:
         read_written_kib() { set -- $(grep pgpgout /proc/vmstat); written_kib=$2; }
         read_written_kib
         expected_kib=$((written_kib + 400))
-        while [ $written_kib -lt $expected_kib ]; do sleep 0.5; read_written_kib; done
+        read pid </run/fio.pid
+        while [ $written_kib -lt $expected_kib ]; do
+          [ -e /proc/$pid/exe ] || { cat /run/fio.json; exit 1; }
+          sleep 0.5
+          read_written_kib
+        done
     """)
 
 
@@ -87,6 +92,7 @@ def measure_pause_ms(guest: Guest, lab: Lab, event: str, queue_depth: int) -> fl
 
 
 def measure_events(guest: Guest, lab: Lab, arguments: argparse.Namespace) -> None:
+    guest.start_all_cpus()
     if arguments.linux_defaults:
         guest.run_command("rm /etc/udev/rules.d/71-dyad-nvme.rules; udevadm control --reload")
     elif not arguments.no_monitor:
@@ -130,7 +136,7 @@ def main() -> None:
         lab = Lab(directory / "lab")
         try:
             lab.create(volumes=2, host_nqn=HOST_NQN, firmware=PREVIOUS_IMAGE, link_faults=True)
-            with Guest(image, directory / "console.log") as guest:
+            with Guest(image, directory / "console.log", cpu_count=2) as guest:
                 try:
                     measure_events(guest, lab, arguments)
                 except (AssertionError, RuntimeError):
