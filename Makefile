@@ -3,7 +3,7 @@
 PYTHON := /usr/bin/python3
 DYAD := build/bin/dyad
 
-.PHONY: build firmware package demo benchmark test build-tests test-asan test-tsan fuzz lint clean
+.PHONY: build firmware package demo benchmark test build-tests test-asan test-tsan test-systemd fuzz lint clean
 .NOTPARALLEL:
 
 # Puts the programs in build/bin/.
@@ -48,6 +48,16 @@ test-tsan: build-tests
 	cmake --preset tsan --log-level=WARNING
 	ninja -C build-tsan dyad-controller dyad-enclosure
 	scripts/run-tsan-test
+
+# Follows the installation guide and the runbooks in QEMU guests with systemd. It needs root.
+test-systemd: firmware
+	scripts/install-packages scripts/packages-test.txt
+	rm -rf build/systemd/run build/systemd/*.deb
+	mkdir -p build/systemd
+	packaging/build-package build build/systemd
+	tests/package/build-root build/systemd/root build/systemd/*.deb
+	PYTHONPATH=tests unshare --net --pid --fork --kill-child --mount-proc \
+	  $(PYTHON) -m package.systemd_check build/systemd/root build/systemd/*.deb build/systemd/run
 
 # Runs libFuzzer. Example: make fuzz FUZZ_SECONDS=600 FUZZ_TARGETS="nvme journal"
 FUZZ_SECONDS := 45
