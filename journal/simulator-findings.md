@@ -88,6 +88,7 @@ seeds as overloaded, by 10 to 510 ms.
 | 1b0f9ad | 100,001 to 200,000 | 1 | 0 |
 | bce0913 | 200,001 to about 223,000 | 1 | 0 |
 | 87242a3 | 1 to 60,000 | 1 | 0 |
+| 441da45 | 1 to 100,000 | 0 | 2 |
 
 - **Seed 184084.** The initiator put each retry at the front of its backlog, so the oldest write waited 2.6 s while later ones
   completed. The backlog now keeps submission order (87242a3). That changes the run, so the seed's passing proves nothing, and a
@@ -98,3 +99,5 @@ seeds as overloaded, by 10 to 510 ms.
   while an I/O queue on a preempted core still answered "LBA out of range". A new namespace or opcode had the same race. An
   I/O queue whose catalog is not the latest now asks the host to retry instead of rejecting a command. Announcing only after
   every worker has the catalog was not chosen, since it would delay each takeover's notification.
+- **Seeds 65743 and 95802** are overloaded by 90 and 51 ms. An enclosure power loss queued 2.0 and 1.5 MB, which one controller
+  then wrote at about 1 MB/s, the limit of 2 MiB/s drives with the journal.
