@@ -47,6 +47,7 @@ StatusOr<scenario::RunOptions> read_run_options(const RunOptionSet& option_set, 
   const scenario::RunOptions defaults{
       .parent_directory = temporary_directory != nullptr ? temporary_directory : "/tmp",
       .seed = std::random_device()(),
+      .allows_substitute_firmware = kind != RunKind::benchmark,
       // Several campaigns may share a machine.
       .check_memory_bytes = kind == RunKind::campaign ? std::optional(2 * gib) : std::nullopt,
       .time_series_path = kind == RunKind::benchmark ? "benchmark.csv" : ""};

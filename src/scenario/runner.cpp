@@ -133,9 +133,17 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
   const lab::ArrayLayout& layout = arrays.front().get_layout();
   if (const auto image = lab::verify_firmware(layout, layout.options.firmware_path);
       image.ok() && image->substitute()) {
-    report.notes.push_back(
+    const std::string note =
         fmt::format("firmware {} is not a release: it is the current source under a lower version",
-                    image->version()));
+                    image->version());
+    if (!options.allows_substitute_firmware) {
+      RETURN_IF_ERROR(stop_array(arrays.front(), false));
+      return make_input_error(
+          "{}; copy previous.img from a build with git history, or omit the upgrade and rollback "
+          "events",
+          note);
+    }
+    report.notes.push_back(note);
   }
 
   lab::FailureMonitor monitor(layout);

@@ -12,6 +12,7 @@ struct RunOptions {
   bool keeps_files = false;
   // Sanitizers and emulators are too slow for the pause limits.
   bool checks_pause_limits = true;
+  bool allows_substitute_firmware = true;
   // For the history check. The default is a quarter of the physical memory.
   std::optional<uint64_t> check_memory_bytes;
   std::string time_series_path;  // Optional.

@@ -3,10 +3,20 @@
 import csv
 import json
 import os
+import shutil
 
 import pytest
 
-from lab_harness import DYAD, SOURCE_DIRECTORY, list_processes, run_program
+from firmware_images import CONTROLLER, SIGNING_KEY, read_manifest
+from lab_harness import (
+    BUILD_DIRECTORY,
+    DYAD,
+    DYAD_IMAGE,
+    PREVIOUS_IMAGE,
+    SOURCE_DIRECTORY,
+    list_processes,
+    run_program,
+)
 
 SCENARIO_PATHS = sorted(SOURCE_DIRECTORY.glob("scenarios/*.toml"))
 # A sanitizer build needs DYAD_RUN_FLAGS=--no-pause-limits.
@@ -23,6 +33,8 @@ def test_scenario_keeps_every_promise(path, tmp_path):
 
 
 def test_benchmark_measures_every_kind_of_event(tmp_path):
+    if read_manifest(PREVIOUS_IMAGE)["substitute"]:
+        pytest.skip("previous.img is a substitute: copy the real release's image over it")
     flags = ["--scale=0.01", "--cycles=1", "--event-duration=500ms", "--no-fill", "--json"]
     result = run_program(DYAD, "lab", "benchmark", *flags, *RUN_FLAGS, cwd=tmp_path)
 
@@ -31,6 +43,22 @@ def test_benchmark_measures_every_kind_of_event(tmp_path):
     assert names >= {"upgrade", "rollback", "rejoin", "failback"}
     rows = csv.DictReader((tmp_path / "benchmark.csv").read_text().splitlines())
     assert {row["state"] for row in rows} >= {"redundant", "solo"}
+
+
+def test_benchmark_refuses_to_upgrade_from_a_substitute_image(tmp_path):
+    for name in ("bin", "firmware"):
+        shutil.copytree(BUILD_DIRECTORY / name, tmp_path / name)
+    image = tmp_path / "firmware/previous.img"
+    run_program(DYAD_IMAGE, "pack", CONTROLLER, "--key", SIGNING_KEY, "--substitute", "-o", image)
+    flags = ["--scale=0.01", "--events=upgrade", "--directory", tmp_path]
+
+    result = run_program(
+        tmp_path / "bin/dyad", "lab", "benchmark", *flags, cwd=tmp_path, check=False
+    )
+
+    assert result.returncode != 0
+    assert "is not a release" in result.stderr
+    assert list_processes(tmp_path) == []
 
 
 def test_campaign_with_every_kind_of_cycle_keeps_every_promise(tmp_path):
