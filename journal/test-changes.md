@@ -164,4 +164,4 @@ controller with more host paths, but each had two: host0 was idle, and with a ke
 paths to b only after 2.5 s. The pause limits assume 1 s. The keep-alive allowance covered only the timeouts of hosts that are cut.
 It now covers any host's, until that timeout has passed since a controller's power loss. It still needs a cut mirror link and
 a cut waiting host, and is still zero with the host settings.
-This change (46bb598) has not been reviewed yet.
+A reviewer who did not write this change (46bb598) accepted it for that reason.

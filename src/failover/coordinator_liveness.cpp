@@ -54,7 +54,7 @@ void Coordinator::check_partner(Duration elapsed) {
   if (session == nullptr) {
     return;
   }
-  if (heartbeats_.has_partner_stalled()) {
+  if (heartbeats_.has_connected_partner_stalled()) {
     session->close(
         make_error(StatusCode::kDeadlineExceeded, "the partner's heartbeat mailbox has stalled"));
   }

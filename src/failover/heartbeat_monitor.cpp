@@ -40,7 +40,11 @@ void HeartbeatMonitor::probe_mailbox(uint32_t repeat_count) {
 }
 
 bool HeartbeatMonitor::has_partner_stalled() const {
-  return partner_silence_ >= failure_timeout_ || partner_lateness_ >= failure_timeout_;
+  return partner_silence_ >= failure_timeout_ || is_partner_slow_;
+}
+
+bool HeartbeatMonitor::has_connected_partner_stalled() const {
+  return partner_silence_ >= 2 * failure_timeout_ || is_partner_slow_;
 }
 
 BootId HeartbeatMonitor::get_live_partner_boot_id() const {
@@ -87,6 +91,9 @@ void HeartbeatMonitor::receive_reply(StatusOr<HeartbeatReply> reply) {
     partner_lateness_ =
         std::clamp(partner_lateness_ + interval - heartbeat_count * tolerated_heartbeat_interval,
                    Duration(), failure_timeout_ * 5 / 4);
+    // Without hysteresis, the verdict could end between closing the session and the takeover.
+    is_partner_slow_ =
+        partner_lateness_ >= (is_partner_slow_ ? failure_timeout_ * 3 / 4 : failure_timeout_);
     if (!partner_report_.ParseFromString(mailbox.payload)) {
       partner_report_.Clear();
     }

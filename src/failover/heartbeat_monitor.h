@@ -36,6 +36,9 @@ class HeartbeatMonitor {
   bool is_partner_unknown() const { return mailbox_.boot_id == 0 && !has_partner_stalled(); }
   // Returns whether the partner's heartbeats have stopped, or have long been far too slow.
   bool has_partner_stalled() const;
+  // The same for a partner that still answers on the mirror link. One lost packet stalls its
+  // mailbox for TCP's retransmission timeout of 200 ms, so it gets twice as long.
+  bool has_connected_partner_stalled() const;
   // Returns the last report in the partner's mailbox.
   const wire::ControllerReport& get_partner_report() const { return partner_report_; }
 
@@ -52,6 +55,7 @@ class HeartbeatMonitor {
   bool is_exchanging_ = false;
   bool has_failed_ = false;
   bool has_reconnected_ = false;
+  bool is_partner_slow_ = false;
   Duration enclosure_silence_{};
   Duration partner_silence_{};
   Duration uncounted_silence_{};

@@ -141,6 +141,28 @@ TEST_P(EachLink, ServesWhileItIsCut) {
   EXPECT_OK(verify_and_heal());
 }
 
+TEST(Failover, RetransmittedHeartbeatCausesNoTakeover) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SimulatedArray array({.seed = seed});
+    ASSERT_OK(array.run_for(200ms));
+    array.cut_link(Link::enclosure_a);
+    ASSERT_OK(array.run_for(25ms));  // The retransmission follows up to 200 ms later.
+    array.get_network().restore_all_links();
+    ASSERT_OK(array.run_for(1s));
+    EXPECT_EQ(array.get_stored_config().takeover_count(), 0) << "seed " << seed;
+  }
+}
+
+TEST(Failover, BarelySlowOwnerLosesItsVolumeOnceItsSessionIsClosed) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SimulatedArray array({.seed = seed, .volumes = {{}}});
+    array.get_controller(array.get_owner(1)).get_process()->slow_down(10ms);
+    ASSERT_OK(array.wait_for_message("mailbox has stalled")) << "seed " << seed;
+    ASSERT_OK(array.run_for(100ms));
+    EXPECT_EQ(array.get_stored_config().takeover_count(), 1) << "seed " << seed;
+  }
+}
+
 TEST(Backpressure, EveryShardOfASmallCacheAdmitsTheLargestUnalignedWrite) {
   SimulatedArray array({.cache_bytes = 64 * kib, .shard_count = 3});
   for (const VolumeId volume_id : {1, 2, 3}) {
