@@ -101,3 +101,5 @@ seeds as overloaded, by 10 to 510 ms.
   every worker has the catalog was not chosen, since it would delay each takeover's notification.
 - **Seeds 65743 and 95802** are overloaded by 90 and 51 ms. An enclosure power loss queued 2.0 and 1.5 MB, which one controller
   then wrote at about 1 MB/s, the limit of 2 MiB/s drives with the journal.
+  In 95802, the controller also stayed isolated for 520 ms after its takeover, probably until its heartbeat connection's
+  1 s timeout. That is within the limit, and is not fixed.
