@@ -108,13 +108,15 @@ Status install_enclosure(const NodeBundle& bundle) {
   }
   RETURN_IF_ERROR(claim_directory(bundle.data_directory));
   RETURN_IF_ERROR(write_file_atomically(secret_path, bundle.secret, secret_file_mode));
-  RETURN_IF_ERROR(
-      save_enclosure_config(enclosure_config_path, {.listen = bundle.enclosure_address,
-                                                    .secret_file = secret_path,
-                                                    .drive_directory = bundle.data_directory,
-                                                    .drive_size = bundle.drive_bytes,
-                                                    .cores = bundle.core_count,
-                                                    .poll_duration = poll_duration}));
+  // A repeated installation keeps the settings that the bundle does not have.
+  EnclosureConfig config =
+      existing.value_or(EnclosureConfig{.drive_directory = bundle.data_directory,
+                                        .drive_size = bundle.drive_bytes,
+                                        .poll_duration = poll_duration});
+  config.listen = bundle.enclosure_address;
+  config.secret_file = secret_path;
+  config.cores = bundle.core_count;
+  RETURN_IF_ERROR(save_enclosure_config(enclosure_config_path, config));
   RETURN_IF_ERROR(start_service("dyad-enclosure.service", bundle.data_directory));
   const Status status = initialize_array(bundle.enclosure_address, bundle.secret, array_config);
   return status.ok() ? Status()
@@ -143,11 +145,7 @@ Status install_firmware(const std::string& factory_image_path) {
 }
 
 Status install_controller(const NodeBundle& bundle, const std::string& factory_image_path) {
-  ControllerConfig config{.enclosure = bundle.enclosure_address,
-                          .secret_file = secret_path,
-                          .cache_file = fs::path(bundle.data_directory) / "cache",
-                          .cache_battery_backed = bundle.cache_battery_backed,
-                          .cores = bundle.core_count,
+  ControllerConfig config{.cache_file = fs::path(bundle.data_directory) / "cache",
                           .firmware_directory = firmware_directory,
                           .poll_duration = poll_duration};
   ASSIGN_OR_RETURN(config.slot, parse_slot(bundle.node_name));
@@ -159,7 +157,12 @@ Status install_controller(const NodeBundle& bundle, const std::string& factory_i
                         "this machine is already controller {} with cache_file={}",
                         to_string(existing->slot), existing->cache_file);
     }
+    config = *existing;
   }
+  config.enclosure = bundle.enclosure_address;
+  config.secret_file = secret_path;
+  config.cache_battery_backed = bundle.cache_battery_backed;
+  config.cores = bundle.core_count;
   RETURN_IF_ERROR(claim_directory(bundle.data_directory));
   RETURN_IF_ERROR(write_file_atomically(secret_path, bundle.secret, secret_file_mode));
   ASSIGN_OR_RETURN(config.trusted_key_files, write_trusted_keys(bundle));

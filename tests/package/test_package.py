@@ -152,6 +152,10 @@ def test_initialization_never_overwrites_data_and_can_be_repeated(array):
         array.machines["a"].run_program(*install_command, check=False)
     )
     array.machines["b"].run_program(*install_command)
+    config_path = array.machines["b"].get_path("/etc/dyad/controller.toml")
+    config_path.write_text(config_path.read_text().replace('"125ms"', '"300ms"'))
+    array.machines["b"].run_program(*install_command)
+    assert 'failure_timeout = "300ms"' in config_path.read_text()
     array.initialize()
     assert {path.name: path.stat().st_mode & 0o077 != 0 for path in array.directory.iterdir()} == {
         "array.toml": True,
