@@ -46,7 +46,13 @@ That has not been profiled; the guess is the TLS connection that each query open
 
 ## 200 arrays on one VM
 
-A run from a provisional 1.0.0 upgraded in 27 s, with a worst wait of 235 ms. With the real release it took 92 s, and the worst
-wait was 5.9 s, on a VM with 200 to 500 runnable threads. Two attempts on 24 CPUs failed before the upgrade, because the last
-hosts could not connect within 60 s; the first may also have lacked memory. Other tests used four CPUs of the final run, and the lab
-now configures a 125 ms `failure_timeout`, at which 1.0.0 sends 64 heartbeats a second instead of 40. The share of each is unmeasured.
+| From release | VM | Upgrade | Rollback | Worst wait |
+|---|---|---|---|---|
+| A provisional 1.0.0 | 32 CPUs | 27 s | 14 s | 235 ms |
+| 1.0.0 | 24 CPUs of a shared VM, twice | did not begin | | |
+| 1.0.0 | All of that VM, with other tests on four CPUs | 92 s | 43 s | 5.9 s |
+| 1.0.1 | Another VM, idle | 29 s | 15 s | 342 ms |
+
+On 24 CPUs, the last hosts could not connect within 60 s; the first attempt may also have lacked memory. The third row had 200 to
+500 runnable threads before the upgrade began. We suspected the 125 ms `failure_timeout`, at which the previous release sends 64
+heartbeats a second instead of 40. The last row shows that an idle VM is enough. No completed run lost data.
