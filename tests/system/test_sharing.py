@@ -6,7 +6,8 @@ import time
 from contextlib import asynccontextmanager
 
 from audit.association import CONTROLLER_CNS, DO_NOT_RETRY, NAMESPACE_CNS, SET_FEATURES
-from audit.multipath import STOCK_TIMEOUTS, Host, format_host_nqn
+from audit.multipath import STOCK_TIMEOUTS
+from audit.nvme_host import NvmeHost, format_host_nqn
 from audit.nvme_tcp import build_entry
 from audit.record import Record
 from lab_harness import DYAD, run_program
@@ -36,15 +37,15 @@ def build_fused_entry(opcode, fused_flag, block_count=1):
     return entry
 
 
-class ClusterNode(Host):
+class ClusterNode(NvmeHost):
     """Alternates between the controllers, so that half of its commands are forwarded."""
 
     command_count = 0
 
     async def select_path(self):
-        await self.select_association(NSID)
+        await self.select_session(NSID)
         self.command_count += 1
-        live_paths = [entry for entry in self.associations.values() if entry.is_live]
+        live_paths = [entry for entry in self.sessions.values() if entry.is_live]
         return live_paths[self.command_count % len(live_paths)]
 
     async def execute(self, opcode, dwords=(), write_data=b"", read_bytes=0):
@@ -82,7 +83,7 @@ class ClusterNode(Host):
 
     async def read_notification_types(self):
         """Takes one notification from each path."""
-        paths = self.associations.values()
+        paths = self.sessions.values()
         return [(await path.read_log(NOTIFICATION_LOG, 64))[8] for path in paths]
 
 
@@ -101,15 +102,13 @@ async def connect_nodes(lab, node_count):
         nodes = [
             ClusterNode(name, STOCK_TIMEOUTS, status["nqn"], Record(), group) for name in names
         ]
-        tasks = [
-            group.create_task(node.maintain_path(controller["slot"], controller["nvme_portals"][0]))
-            for node in nodes
-            for controller in status["controllers"]
-        ]
-        await wait_for(lambda: all(len(node.list_associations(NSID, 1, 2)) == 2 for node in nodes))
+        portals = {entry["slot"]: entry["nvme_portals"][0] for entry in status["controllers"]}
+        for node in nodes:
+            await node.connect_paths(portals)
+        await wait_for(lambda: all(len(node.list_sessions(NSID, 1, 2)) == 2 for node in nodes))
         yield nodes
-        for task in tasks:
-            task.cancel()
+        for node in nodes:
+            await node.disconnect_paths()
 
 
 def run_with_nodes(node_count):
@@ -176,7 +175,7 @@ async def test_keys_change_only_with_the_current_key(lab, node, other):
     document = await run_json(lab, "volume", "reservations", "vol1")
     assert [int(entry["key"], 16) for entry in document["registrations"]] == [2, 0xAB]
     mask = [NOTIFICATION_MASK_FEATURE, 1 << RESERVATION_PREEMPTED]
-    await other.associations["b"].execute_admin(SET_FEATURES, NSID, mask)
+    await other.sessions["b"].execute_admin(SET_FEATURES, NSID, mask)
     await run_json(lab, "volume", "reservations", "vol1", "--clear")
     assert await node.read_report() == (4, 0, {})
     assert await other.read_notification_types() == [RESERVATION_PREEMPTED, 0]
@@ -211,16 +210,16 @@ async def test_fenced_host_writes_nothing_through_faults(lab, survivor, victim):
 @run_with_nodes(1)
 async def test_fused_commands_complete_together(_, node):
     zeros, first, second = encode_block(), encode_block(1), encode_block(2)
-    assert (await node.associations["a"].read_identity(CONTROLLER_CNS))[520:523] == b"\x2d\0\1"
+    assert (await node.sessions["a"].read_identity(CONTROLLER_CNS))[520:523] == b"\x2d\0\1"
     assert await node.compare_and_write(zeros, first) == [0, 0]
     assert await node.compare_and_write(zeros, second) == [MISCOMPARE, FAILED_FUSED]
     assert await node.compare_and_write(first + zeros, second * 2) == [NOT_ATOMIC, FAILED_FUSED]
-    for association in node.associations.values():
+    for association in node.sessions.values():
         association.io_queue.in_capsule_bytes = 0
     assert await node.compare_and_write(first, second) == [0, 0]
     assert (await node.execute(COMPARE, write_data=first)).status == MISCOMPARE
 
-    path = node.associations["a"]
+    path = node.sessions["a"]
     completions = await asyncio.gather(
         path.execute_io(build_fused_entry(COMPARE, 1), second, 0),
         path.execute_io(build_entry(FLUSH, NSID), b"", 0),
@@ -266,7 +265,7 @@ async def test_counter_of_eight_hosts_loses_no_increment_through_faults(lab, *no
 
 @run_with_nodes(1)
 async def test_resize_and_mappings_reach_a_host_without_a_reconnect(lab, node):
-    paths = list(node.associations.values())
+    paths = list(node.sessions.values())
     host_name = (await run_json(lab, "host", "list"))["hosts"][-1]["name"]
 
     await run_json(lab, "volume", "resize", "vol1", "--size=32MiB")
