@@ -23,22 +23,25 @@ class RetrySeniority {
     entries_.resize(entry_count);
     const uint64_t hash = hash_write(request);
     Entry& entry = select_entry(hash);
-    entry = {hash, request.progress.first_arrival_time, request.progress.arrival_time + retention, status == IoStatus::proof_required};
+    entry = {hash, request.progress.first_arrival_time, request.progress.arrival_time + retention,
+             status == IoStatus::proof_required};
     expiry_time_ = std::max(expiry_time_, request.progress.arrival_time + retention);
   }
 
   // Queues a new write last, and a retry behind the writes that first arrived before it.
   void enqueue_write(RequestList& writes, IoRequest& request) {
     TimePoint& arrival_time = request.progress.arrival_time;
-const std::optional<Entry> entry = take_entry(request);
-const TimePoint first_time = request.progress.first_arrival_time = entry ? entry->first_arrival_time : arrival_time;
-if (!entry) {
+    const std::optional<Entry> entry = take_entry(request);
+    const TimePoint first_time = request.progress.first_arrival_time =
+        entry ? entry->first_arrival_time : arrival_time;
+    if (!entry) {
       writes.push_back(request);
       return;
     }
-if (entry->is_same_command) {
-arrival_time = std::max(entry->expiry_time - retention, arrival_time - max_hold_duration + min_hold_duration);
-}
+    if (entry->is_same_command) {
+      arrival_time = std::max(entry->expiry_time - retention,
+                              arrival_time - max_hold_duration + min_hold_duration);
+    }
     IoRequest* position = nullptr;
     for (size_t count = std::min(writes.size(), max_search_count);
          count > 0 && writes.get_successor(position)->progress.first_arrival_time <= first_time;
@@ -59,7 +62,7 @@ arrival_time = std::max(entry->expiry_time - retention, arrival_time - max_hold_
     uint64_t hash = 0;
     TimePoint first_arrival_time;
     TimePoint expiry_time = TimePoint::min();
-bool is_same_command = false;  // The front end submits it again, not the host.
+    bool is_same_command = false;  // The front end submits it again, not the host.
   };
 
   static uint64_t hash_write(const IoRequest& request) {
@@ -86,8 +89,8 @@ bool is_same_command = false;  // The front end submits it again, not the host.
     }
     const uint64_t hash = hash_write(request);
     Entry& entry = select_entry(hash);
-    return entry.hash == hash && now < entry.expiry_time
-               ? std::optional(std::exchange(entry, {})) : std::nullopt;
+    return entry.hash == hash && now < entry.expiry_time ? std::optional(std::exchange(entry, {}))
+                                                         : std::nullopt;
   }
 
   std::vector<Entry> entries_;
