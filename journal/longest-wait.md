@@ -61,10 +61,58 @@ real drives have no such cost.
 - TCP timeouts. The kernel's counters showed none during two collapses.
 - A slow reservation commit on a worker thread. On tmpfs it runs inline.
 
+## Each change by itself
+
+One binary had a switch for each change. The variants alternated on a 32-core VM whose memory had been touched, with one
+cycle per run, and each cell lists its runs in order. Times are in milliseconds.
+
+| Change | Figure | With it | Without it |
+|---|---|---|---|
+| `dyad-host` resets a silent path at a takeover's notice | Hang | 197, 254, 204 | 394, 454, 415 |
+| 24 Identify commands at a time | Cold restart | 428, 582, 444 | 514, 704, 460 |
+| Enclosure cores reserved for destage* | p99 after a crash | 1.0, 2.1 | 10, 7 |
+| | p99 of a blank resync | 1.8, 2.6 | 4, 4 |
+| | Cache misses, thousand op/s | 698, 678, 703 | 1,020, 1,106, 971 |
+| Destage batches of 16 records, not 64* | p99 with no fault | 0.68, 0.88 | 0.79, 0.87 |
+| No fast bins in `malloc` | Drain of 1,024 volumes | 51, 66, 71 | 85, 84, 86 |
+| | Crash with 1,024 volumes | 75, 36, 73 | 107, 34, 38 |
+| Real-time control threads | Hang | 197, 254, 204 | 270, 191, 214 |
+| Reno | Hang | 197, 254, 204 | 199, 180, 242 |
+| Freed memory kept and prefaulted | Hang | 197, 254, 204 | 195, 181, 156 |
+| Adjacent journal pages in one command | Hang | 197, 254, 204 | 172, 160, 189 |
+
+The last four show no gain here, and the last two may cost something. This VM had no slow page faults, which is what the
+prefaulting is for. The smaller batches' gain is within the noise here; without the reserved cores it was
+0.3 ms in both runs. The reserved cores are a real trade-off, and the main job decides it.
+
+\* Two runs. The first of each variant came while the VM waited for its host's CPUs, for 519 and 128 s in all. One timed out.
+In the other, which also had busy loops on the hosts' CPUs, the load fell 13 s behind with no fault. That was not profiled.
+
+## The hang
+
+A hang costs `failure_timeout`, and then the backlog: the shard with the busiest volume gets a third of the load and drains it
+on one core. The wait is about 1.6 times the timeout, so 200 ms gave 316 ms. The default is now 125 ms, with the same 25 ms
+heartbeats. Thirty minutes of overload then gave no false takeover, but [separate machines](separate-machines.md) gave two,
+both from a stalled mailbox. A single lost packet stalls it for TCP's 200 ms, so a partner that still answers on the mirror
+link gets twice the timeout. That adds 125 ms to the takeover of a controller that has lost only the enclosure.
+
 ## What is left
 
-A hang costs the 200 ms of `failure_timeout`, and then the backlog: the shard with the busiest volume gets a third of the
-load and drains it on one core. A shorter timeout would meet the target and risk false takeovers, so it stays.
+**The p99.** In three 10 s windows with no fault, the controllers measured 0.30 to 0.31 ms from a command's arrival to its
+completion, and the hosts 0.79 to 0.82 ms. The rest is the socket path and two wake-ups of the host process. Hosts spent 27% of
+their CPU time in `finish_task_switch` and in interrupt-disabled wake-up and timer code, and reactors 11% in waking them. Idle-priority
+busy loops, meant to keep the hosts' CPUs awake, raised the p99 to 2 to 4 ms.
 
-The p99 includes two wake-ups of the host process. Hosts spent 27% of their CPU time in `finish_task_switch` and in
-interrupt-disabled wake-up and timer code, and reactors 11% in waking them.
+**The p99 of a resync.** Three ways to send less at once did not reach 1 ms, and put the resync's own target at risk:
+
+| | p99, ms | Blank resync, s |
+|---|---|---|
+| Window of 64 records (kept) | 1.8, 2.6 | 1.4, 1.7 |
+| Window of 16, on the same VM | 1.3, 1.4 | 2.2, 2.2 |
+| Window of 16, on a noisier VM | 1.6, 3, 9 | 2.5, 3.7, 3.2 |
+| 16 records per poll, on that VM | 1.9, 7, 5 | 2.7, 4.8, 3.6 |
+| 4 records per poll, on that VM | 1.3, 2.1, 4 | 3.7, 4.5, 4.4 |
+
+**1,024 volumes.** In a profile of idle drains and rejoins, the controllers' control threads had about 45% of the samples and the
+enclosure's 9%. They rebuild the whole state for each transaction, and spent 18 of those 45 points in `malloc` and `free`.
+Sending only the changed reservations would not help a takeover, which changes all of them.

@@ -80,7 +80,8 @@ Loopback round trips are short enough to fit between two writes. The first guess
 suspect write now starts the history (b744982). The enrollments ran with that fix too; the solo row was not repeated.
 
 **Two takeovers had no injected fault**, in 11 minutes. Each came 3 to 5 s after an enclosure restart, when a heartbeat mailbox
-stalled for the 125 ms of `failure_timeout`. They cost 108 and 319 ms. Congestion of the tunnels is a guess; this is not fixed.
+stalled for the 125 ms of `failure_timeout`. They cost 108 and 319 ms. Congestion of the tunnels is a guess. The mailbox now
+[gets twice as long](longest-wait.md#the-hang), which only the simulator has tested.
 
 **Installation.** A controller that starts before the enclosure's installation has finished logs "the drives hold no array" and
 restarts until it has. In a rehearsal, `dyad node install --firmware previous.img` on *both* controllers of a new array left them

@@ -165,3 +165,9 @@ paths to b only after 2.5 s. The pause limits assume 1 s. The keep-alive allowan
 It now covers any host's, until that timeout has passed since a controller's power loss. It still needs a cut mirror link and
 a cut waiting host, and is still zero with the host settings.
 A reviewer who did not write this change (46bb598) accepted it for that reason.
+
+## The systemd test's failure timeout
+
+Before its package upgrade, the test raises `failure_timeout` to 5 s, because emulated machines on an overloaded VM caused a
+takeover. A reviewer who did not write the change accepted it: the step checks that no service restarts, and pauses are not
+checked under emulation.

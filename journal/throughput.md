@@ -55,10 +55,29 @@ samples and 9% of the partner's. Their removal was not measured by itself, and t
 
 ## Trade-offs
 
-**Cores.** Running requests on the connection's core was **not built**. `handoff/*` bounds its gain on one connection, by
-comparing a volume on that core with one on another: 4.4 against 6.1 us per operation at depth 128, and a p50 of 75 against
-78 us at depth 1. Shared ordering state would spend part of that on synchronization. It is what a hot volume needs to pass
-330,000 op/s, which is 11 times the reference load's busiest volume.
+**Cores.** Commit 3b27c9e runs each request on its connection's core, under a lock per shard, and 38a269b removes it again.
+The shard's sockets stay on its own core, so other cores' output takes one more copy. Three alternating runs on two 32-core VMs,
+in thousand op/s:
+
+| | Hand to the shard's core (kept) | Run on the connection's core |
+|---|---|---|
+| `handoff/other-core-128` | 239, 230, 239 | 219, 250, 261 |
+| `handoff/other-core-1`, p50 in us | 74, 78, 76 | 76, 79, 75 |
+| `hot-volume/4` | 341, 393, 304 | 409, 357, 285 |
+| Its CPU per operation, in us | 5.8, 5.2, 6.0 | 8.9, 8.8, 10.2 |
+| `peak/uniform` | 1,331, 1,233, 983 | 881, 775, 728 |
+| `peak/skewed` | 1,053, 1,115, 846 | 863, 832, 628 |
+| `peak/60x3` | 441, 466, 372 | 341, 321, 304 |
+
+The guess was that a hot volume needs this design. It gained nothing: the checksum, copy and index work is still serial, now under
+the lock. The peak fell by a fifth to a third.
+
+**Large buffers.** The excess memory with 4 MiB requests is freed heap that `malloc` keeps. Mapping every buffer above 1 MiB by itself
+took the peak from 757 to 450 MiB, which meets the target, and `sequential/write-4m` from 147 to 62 op/s (one run each). The speed stays.
+
+**Release 1.1.0 against 1.0.1.** The medians of three alternating runs differ by -11 to +5%
+([figures](../docs/throughput.md#against-earlier-versions)). `destage/mixed` was lower in all three pairs, perhaps because of
+the smaller destage batches or the write window of a nearly full cache.
 
 **Reactor.** Medians and ranges of three alternating runs:
 
@@ -70,9 +89,6 @@ comparing a volume on that core with one on another: 4.4 against 6.1 us per oper
 
 Polling halves the latency. The backends are close: epoll leads on one connection, and io_uring cost 7 to 9% less on 60
 connections, in one run of each shape. The main job has hundreds of connections, so `auto` remains io_uring.
-
-**The enclosure's cores.** Cache misses fell from 1,013,000 to 554,000 op/s since the baseline. The likely cause is the cores
-reserved for destage (3fe666e): the busiest core now serves 4 of the 12 foreground connections instead of 2.
 
 ## Failures and wrong guesses
 
@@ -86,6 +102,7 @@ reserved for destage (3fe666e): the busiest core now serves 4 of the 12 foregrou
 
 ## Cache-miss reads
 
-Giving destage a third of the enclosure's cores is the likely cause of their fall from 1.01 to 0.55 million op/s: it put 4
-of the 12 foreground connections on one core. Spreading them 3 to a core (cc48dbc) gave 607,000, on another VM and not
-alternately. So most of the regression remains, and the split's own gain in latency has not been isolated.
+Giving destage a third of the enclosure's cores (3fe666e) took them from 1.01 to 0.55 million op/s. Spreading the foreground
+connections evenly (cc48dbc) recovered part of that. Switching the split off restores the rest, and [multiplies the p99 after a
+crash](longest-wait.md#each-change-by-itself), so it stays. Omitting the size check before each drive read gave 677, 675 and 855
+against 698, 678 and 703 thousand op/s, and was not kept.

@@ -63,9 +63,18 @@ The scenario is the output of `--events none --event-duration 24s --no-fill --pr
 Early destage shortens the exposure about sixfold. Late destage absorbs overwrites: the hosts wrote about 9 GB, and
 2.5 GB was dirty.
 
-The experiment had two mistakes. It assumed that dirty bytes grow at the write rate, so it never reached 50% and cannot
-distinguish 50 from 90. And it recorded neither p99 nor drive writes, which are the cost of early destage. It therefore
-gives no reason to change the default, and does not show that 50 is best.
+That experiment had two mistakes. It assumed that dirty bytes grow at the write rate, so it never reached 50%. And it recorded
+neither p99 nor drive writes, which are the cost of early destage. A second one, on version 1.1.0, filled the cache, let it settle
+at the threshold, and measured 4 s of the skewed load:
+
+| `destage_threshold_percent` | 5 | 50 (default) | 90 |
+|---|---|---|---|
+| Dirty | 0.3 GiB | 3.6 GiB | 6.6 GiB |
+| Drive writes, for 369 MB/s from the hosts | 194, 203, 195 MB/s | 82, 94, 92 MB/s | 90, 85, 89 MB/s |
+| p99 | 0.74, 5.5, 0.88 ms | 0.70, 0.86, 0.97 ms | 0.72, 0.81, 0.80 ms |
+
+50 stays: it halves the drive writes of 5, and 90 saves no more. The cache still held records of the fill, so the long-run rates at
+50 and 90 may differ.
 
 ## CPUs: dedicated, or shared
 
