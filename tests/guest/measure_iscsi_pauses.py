@@ -36,9 +36,10 @@ def measure_events(guest: Guest, lab: Lab, arguments: argparse.Namespace) -> Non
     log_in_to_all_portals(guest, lab, has_host_settings=not arguments.linux_defaults)
     # multipathd triggers a udev event for each path of each map that it creates.
     guest.run_command("udevadm settle --timeout=900", timeout_seconds=900)
-    # fio limits its list of files to 4,096 characters, so use the short names: /dev/dm-N.
+    # fio limits its list of files to 4,096 characters, so use the short names: dm-N.
+    # Copy the device nodes, since udev reruns its rules whenever a writer closes one in /dev.
     links = " ".join(list_disks(guest).values())
-    disks = ":".join(guest.run_command(f"realpath {links}").split())
+    disks = ":".join(guest.run_command(f"cp -a $(realpath {links}) /run; echo /run/dm-*").split())
 
     def measure_command(command: str, is_recovery: bool) -> int:
         def run_event() -> None:

@@ -50,8 +50,10 @@ def measure_latency_ms(
     guest: Guest, disks: str, queue_depth: int, run_event: Callable[[], None]
 ) -> float:
     """Returns the longest write latency on disks, a colon-separated list, around run_event."""
+    # With disk_util, fio searches sysfs for each path, which takes minutes for 96 volumes.
     guest.run_command(f"""
         fio --name=pause --thread --filename={disks} --rw=randwrite --direct=1 \\
+          --invalidate=0 --disk_util=0 \\
           --ioengine=psync --numjobs={queue_depth} --rate_iops={max(1, 120 // queue_depth)} \\
           --time_based --runtime=1h --group_reporting --output-format=json >/run/fio.json 2>&1 &
         echo $! >/run/fio.pid
