@@ -55,3 +55,6 @@ kept. The longest wait was 478 ms.
 
 At cc48dbc (1.1.0, with the real 1.0.0 as the previous image), seeds 701 to 707 ran 150 cycles each: 1,018 takeovers and
 26 million operations. Every promise held.
+
+At 5fe805b (with 1.0.1 as the previous image), seeds 1 to 8 ran 144 cycles each, with 3 hosts, each campaign on 4 CPUs of its own:
+1,400 rejoins, 1,032 takeovers and 29 million operations. Every promise held. The longest wait was 394 ms.

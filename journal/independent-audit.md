@@ -74,14 +74,19 @@ repair, before it ends a resync. It skips later records, so that an upgrade's re
 
 ## Results
 
-The runs are on a 32-core VM that other tests also loaded, with seed 1 and at least 6 s per case. The counts and waits are
+The runs are on a 32-core VM, with seed 1 and at least 6 s per case. Other tests also loaded it in the first two. The counts and waits are
 those of the passed cases, without the negative controls.
 
 | Firmware | Cases | Failed | Commands | Preempts | Longest planned wait | Longest wait after a failure |
 |---|---|---|---|---|---|---|
 | b5002d2 | 104 | 1, the corrupt copy | 903,384 | 8,220 | 0.50 s | 1.34 s |
 | ddc9de9 | 105 | 3, on pauses only | 796,797 | 6,769 | 0.99 s | 1.47 s |
+| 5fe805b, with 1.0.1 as the previous image | 105 | 0 | 1,035,722 | 10,446 | 0.51 s | 1.13 s |
 
 The three cases had waits of 1.2, 1.8 and 2.5 s against the 1 s limit, as their first violations. At those times another test was
 running 100 arrays on the same CPUs, and the client itself stalled over 20 times in each case, for up to 0.56 s. CPU starvation
 is the likely cause, but that run does not establish the pause limits. The same three passed at b5002d2.
+
+**The backport to 1.0.1.** With 1.0.1 in place of the current image, both NVMe `corrupt` cases pass. They do not include
+`replace_partner_after_corrupt_boot`, which is registered only for mixed hosts. So that scenario was also run with NVMe hosts,
+through `run_logged_case`. Seeds 1 to 3 pass on 1.0.1, and all three end in a media error on 1.0.0.

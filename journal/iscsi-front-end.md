@@ -57,4 +57,12 @@ does that rebooted after the TCP handshake. The login test's own proxy had the s
 throttling, so multipathd's checkers were the first suspect. The second was udev, whose stock rules kept four emulated CPUs busy
 for five minutes. But the stall remained after udev had settled. fio had never started: 96 multipath names take 4,415 characters,
 and it refuses more than 4,096. The script now uses `/dev/dm-N`, and prints fio's output if it exits. Replacing udev's
-rules by a minimal set, to start faster, gave no result in three runs of about three minutes. There is no pause figure yet.
+rules by a minimal set, to start faster, gave no result in three runs of about three minutes.
+
+On eight emulated CPUs, fio then took 128 s to start. Device nodes that udev does not watch, with `--invalidate=0`, cut QEMU's
+load from over seven cores to under two, but fio had still not started after 50 s. With `--disk_util=0` it starts in 2 s.
+
+At 5fe805b, five crashes then paused writes for 2.4 to 2.8 s, over the 2 s limit. Of that, 2.3 to 2.7 s passed between the guest's
+`detected conn error` and `session recovery timed out after 0 secs`. `__iscsi_block_session` starts that timer only after it has
+blocked every LUN. With `rcu_expedited` set and nothing else changed, the interval was 20 to 180 ms, and the pause 109 to 421 ms.
+Later kernels, which use `scsi_block_targets` there, and real CPUs have not been measured.

@@ -89,11 +89,15 @@ seeds as overloaded, by 10 to 510 ms.
 | bce0913 | 200,001 to about 223,000 | 1 | 0 |
 | 87242a3 | 1 to 60,000 | 1 | 0 |
 | 441da45 | 1 to 100,000 | 0 | 2 |
+| 5fe805b | 1 to 200,000, with 3.0 million faults | 0 | The same 2 |
 
 - **Seed 184084.** The initiator put each retry at the front of its backlog, so the oldest write waited 2.6 s while later ones
   completed. The backlog now keeps submission order (87242a3). That changes the run, so the seed's passing proves nothing, and a
   second cause remains. The owner was slowed by up to 10 ms an iteration, behind a 6 KiB window, and completed 0.5 to 1 MB/s
-  of a 1.9 MB backlog. Its partner judged it too slow once, but did not take over. A threshold with hysteresis is untried.
+  of a 1.9 MB backlog. Its partner judged it too slow once, but did not take over: the verdict ended between closing the session
+  and fencing. 9858ce2 adds hysteresis. With only that applied to 1b0f9ad, the seed runs identically until the session closes at
+  6,634 ms. The partner then fences 1 ms later, and the seed passes. That replay is the evidence for the fix, since
+  `BarelySlowOwnerLosesItsVolumeOnceItsSessionIsClosed` also passes without it.
 - **Seed 223040** waited for a host with a 5 s keep-alive timeout (test-changes.md).
 - **Seed 30782: a host error.** Workers apply a new catalog independently. After a resize, an admin queue announced the new size
   while an I/O queue on a preempted core still answered "LBA out of range". A new namespace or opcode had the same race. An
@@ -102,4 +106,4 @@ seeds as overloaded, by 10 to 510 ms.
 - **Seeds 65743 and 95802** are overloaded by 90 and 51 ms. An enclosure power loss queued 2.0 and 1.5 MB, which one controller
   then wrote at about 1 MB/s, the limit of 2 MiB/s drives with the journal.
   In 95802, the controller also stayed isolated for 520 ms after its takeover, probably until its heartbeat connection's
-  1 s timeout. That is within the limit, and is not fixed.
+  1 s timeout. Seed 65743 has such a delay of 237 ms. Both are within the limit, and are not fixed.
