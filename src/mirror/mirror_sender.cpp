@@ -3,7 +3,7 @@
 namespace dyad {
 namespace {
 
-constexpr size_t scrub_slice_record_count = 16;
+constexpr size_t scrub_slice_record_count = 4;
 
 }  // namespace
 
