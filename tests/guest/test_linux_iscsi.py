@@ -74,6 +74,7 @@ def test_host_follows_volume_changes(guest, lab):
     lab.create(volumes=1, block_size=512, host_iqn=HOST_IQN)
     guest.forward_portals(list_portals(lab))
     log_in_to_all_portals(guest, lab)
+    assert guest.run_command("cat /sys/kernel/rcu_expedited").strip() == "1"
 
     lab.run_command("volume", "create", "added", "--size", "16MiB")
     iscsi_initiator.wait_for_all_paths(guest, lab)
