@@ -90,3 +90,5 @@ is the likely cause, but that run does not establish the pause limits. The same 
 **The backport to 1.0.1.** With 1.0.1 in place of the current image, both NVMe `corrupt` cases pass. They do not include
 `replace_partner_after_corrupt_boot`, which is registered only for mixed hosts. So that scenario was also run with NVMe hosts,
 through `run_logged_case`. Seeds 1 to 3 pass on 1.0.1, and all three end in a media error on 1.0.0.
+
+Release 1.1.0 (735e4d4) passed all 105 cases again, with 1,025,246 commands.

@@ -96,6 +96,26 @@ heartbeats. Thirty minutes of overload then gave no false takeover, but [separat
 both from a stalled mailbox. A single lost packet stalls it for TCP's 200 ms, so a partner that still answers on the mirror
 link gets twice the timeout. That adds 125 ms to the takeover of a controller that has lost only the enclosure.
 
+## The runs before release 1.1.0
+
+| Median; worst, in ms, at 5fe805b | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Upgrade | 13; 16 | 16; 28 | 18; 25 |
+| Rollback | 16; 24 | 19; 26 | 20; 38 |
+| Crash | 16; 35 | 19; 50 | 18; 39 |
+| Hang | 199; 260 | 260; 266 | 190; 269 |
+| Rejoin | 5; 120 | 6; 127 | 5; 84 |
+| Takeovers counted for 28 injected failures | 29 | 28 | 28 |
+
+The report now attributes takeovers to events. Every extra one was in a cold restart, where the lone controller can fence in two
+transactions.
+
+The rejoins had become worse, from 30 ms. After a double kill, an owner now verifies its whole cache before the resync ends. With
+4 records per volume and poll instead of 16, those rejoins fell from 7-37 to 4-11 ms, and their resync rose from 0.8-1.1 to
+1.2-1.9 s (three alternating runs of 4 cycles; the 127 ms did not recur on either side). In the same runs, `dyad-host` left a silent
+path after a quarter of its timeout instead of a third. That was meant to remove the hangs of 260 ms, and did not: 3 of 12
+remained, against 5 of 12.
+
 ## What is left
 
 **The p99.** In three 10 s windows with no fault, the controllers measured 0.30 to 0.31 ms from a command's arrival to its

@@ -107,3 +107,5 @@ seeds as overloaded, by 10 to 510 ms.
   then wrote at about 1 MB/s, the limit of 2 MiB/s drives with the journal.
   In 95802, the controller also stayed isolated for 520 ms after its takeover, probably until its heartbeat connection's
   1 s timeout. Seed 65743 has such a delay of 237 ms. Both are within the limit, and are not fixed.
+
+At 735e4d4, seeds 1 to 100,000 had no failure, and the same two were overloaded.

@@ -1,6 +1,6 @@
 # The cost of an operation
 
-2027-01-08. The target is twice SPDK's mirrored op/s per core. The result is 1.4 to 1.7 times
+2027-01-08. The target is twice SPDK's mirrored op/s per core. The result is 1.3 to 1.9 times
 ([figures](../docs/throughput.md)). The baseline already exceeded 1,000,000 op/s.
 
 ## What the first profile showed
