@@ -93,7 +93,7 @@ The first replacement added the time to write that backlog to the limit. It was 
 same fault with other bottlenecks: 424 requests behind a 64 KiB cache, and 268 behind a TCP window of 6 KiB.
 
 Now the limits are unchanged, and the workload stops issuing at 128 outstanding requests, but only while no service is
-expected. A backlog that builds while the array should serve is as unbounded as before. A reviewer who did not write
+expected. A backlog that builds while the array should serve is as unbounded as before. A model that did not write
 the change rejected the first replacement and accepted this one.
 
 ## Thread leaks under TSan
@@ -153,7 +153,7 @@ It gives up one thing: behind a backlog, a single command may be late by up to t
 overtaken. And a defect that costs less than the limit no longer fails a seed through the queue that it builds: the stale
 connection of seed 45153 would probably show only as `overloaded`. So those seeds must be read, and docs/promises.md counts them.
 
-A reviewer who did not write the change agreed that the old check was wrong, and accepted the new one on four conditions, all
+A model that did not write the change agreed that the old check was wrong, and accepted the new one on four conditions, all
 applied. The first version let another host's writes excuse a stalled host, applied to the directed tests too, allowed 1 seed in
 5,000, and did not publish the count.
 
@@ -164,10 +164,10 @@ controller with more host paths, but each had two: host0 was idle, and with a ke
 paths to b only after 2.5 s. The pause limits assume 1 s. The keep-alive allowance covered only the timeouts of hosts that are cut.
 It now covers any host's, until that timeout has passed since a controller's power loss. It still needs a cut mirror link and
 a cut waiting host, and is still zero with the host settings.
-A reviewer who did not write this change (46bb598) accepted it for that reason.
+A model that did not write this change (46bb598) accepted it for that reason.
 
 ## The systemd test's failure timeout
 
 Before its package upgrade, the test raises `failure_timeout` to 5 s, because emulated machines on an overloaded VM caused a
-takeover. A reviewer who did not write the change accepted it: the step checks that no service restarts, and pauses are not
+takeover. A model that did not write the change accepted it: the step checks that no service restarts, and pauses are not
 checked under emulation.
