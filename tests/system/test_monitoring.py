@@ -87,7 +87,9 @@ def test_hang_appears_in_the_takeover_phases_and_in_the_status(lab):
     assert 75 <= event["phases_ms"]["detect"] < event["pause_ms"]
     assert status["io"]["longest_pause_ms"] >= event["pause_ms"]
     assert status["controllers"][0]["io"] is None
-    assert re.search(r"io: \d+ op/s, p99 [\d.]+ ms, longest pause \d{3,}", status_text)
+    io_line = re.search(r"io: \d+ op/s, p99 [\d.]+ ms, longest pause ([\d.]+) ms", status_text)
+    assert io_line, status_text
+    assert float(io_line[1]) >= int(event["pause_ms"])
     assert re.search(
         r"Took over 2 .*\n +pause [\d.]+ ms \(detect", lab.run_command("events").stdout
     )
