@@ -171,3 +171,8 @@ A model that did not write this change (46bb598) accepted it for that reason.
 Before its package upgrade, the test raises `failure_timeout` to 5 s, because emulated machines on an overloaded VM caused a
 takeover. A model that did not write the change accepted it: the step checks that no service restarts, and pauses are not
 checked under emulation.
+
+## The pause in the status text
+
+The hang test expected a pause of three digits. With a `failure_timeout` of 125 ms it is 91 to 125 ms, and 6 of 14 runs failed. The
+test now requires at least the event's own pause, and passed 20 of 20. A model that did not write the change accepted it.
