@@ -3,7 +3,8 @@
 PYTHON := /usr/bin/python3
 DYAD := build/bin/dyad
 
-.PHONY: build firmware package demo benchmark test build-tests test-asan test-tsan test-systemd fuzz lint clean
+.PHONY: build firmware package demo benchmark fuzz lint clean
+.PHONY: test build-tests test-firmware test-asan test-tsan test-systemd
 .NOTPARALLEL:
 
 # Puts the programs in build/bin/.
@@ -32,8 +33,12 @@ build-tests: build
 	scripts/install-packages scripts/packages-test.txt
 	ninja -C build unit_tests
 
+# Also writes build/firmware/level-1.img, for the tests of format and protocol changes.
+test-firmware: build
+	scripts/build-firmware --level-1
+
 # Example: make test PYTEST_FLAGS="-k cut"
-test: build-tests firmware
+test: build-tests test-firmware
 	ctest --test-dir build --output-on-failure --no-tests=error --parallel $(shell nproc)
 	$(PYTHON) -m pytest $(PYTEST_FLAGS)
 

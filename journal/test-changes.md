@@ -176,3 +176,24 @@ checked under emulation.
 
 The hang test expected a pause of three digits. With a `failure_timeout` of 125 ms it is 91 to 125 ms, and 6 of 14 runs failed. The
 test now requires at least the event's own pause, and passed 20 of 20. A model that did not write the change accepted it.
+
+## A previous release with the same format level
+
+**Awaiting review.** With version 1.2.0, `previous.img` is 1.1.0, which has the current format level and mirror protocol. Tests
+that relied on it being older would have failed, or passed without converting anything. `make test` now also builds
+`level-1.img`, which is 1.0.1: the image that they used before. No limit, workload, timing or seed changed.
+
+| Test | Before, from 1.0.1 | Now |
+|---|---|---|
+| `test_mixed_versions.py` | Every test | Still 1.0.1. Takeover, double kills, configuration changes and the dirty cache also from 1.1.0 |
+| `test_upgrade_steps.py` | 9 steps, 3 cases each | The 7 reachable steps from 1.1.0, and `restart`, `rejoin`, `raise-format` and `lower-format` from 1.0.1. Each step keeps its faults. The full matrix runs all from both |
+| The spare of another release, iSCSI and authentication at activation, refused access commands, the fleet's fault run | | Still 1.0.1 |
+| Audit, `nvme` mode and `use_iscsi_between_upgrade_and_rollback` | | Still 1.0.1 |
+| Audit upgrades with iSCSI hosts | The current program, relabelled | The real 1.1.0 |
+| The scenarios, the benchmark | Changed the protocol, and two of them the level | 1.1.0. `rollback.toml`, which upgrades, activates and rolls back, also runs from 1.0.1 |
+| The campaign | Its downgrade lowered the level | 1.1.0. A new test downgrades a new array to 1.0.1 under load |
+| The rest of `test_upgrade.py` and `test_fleet.py`, `test_cli.py`, the Linux NVMe guest | | 1.1.0 |
+
+CI gives up faults at `stage`, `precheck`, `evacuate`, `restore-paths` and `rebalance` from 1.0.1 in `test_upgrade_steps.py`. The
+audit still rolls back at each of them from 1.0.1, with pause limits. Without `level-1.img` its tests are skipped; after
+`make test` that happens only in a tree without git history.

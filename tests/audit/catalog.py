@@ -13,7 +13,7 @@ SCENARIOS = {}
 class Scenario:
     function: Callable
     modes: tuple[str, ...]
-    # It starts on the previous release, or with iSCSI on a second image of the current one.
+    # It starts on level-1.img, or on previous.img if it has iSCSI hosts, which need format level 2.
     needs_older_firmware: bool
     expected_violation: str | None
     lab_options: dict

@@ -9,7 +9,7 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from lab_harness import BUILD_DIRECTORY, DYAD_IMAGE, PREVIOUS_IMAGE, Lab, run_program
+from lab_harness import LEVEL_1_IMAGE, PREVIOUS_IMAGE, Lab
 
 from .audited_array import AuditedArray
 from .catalog import SCENARIOS
@@ -29,15 +29,6 @@ class Case:
 
     def __str__(self):
         return f"{self.mode}-{self.scenario_name}-{self.seed}"
-
-
-def pack_older_image(directory):
-    """Returns the current controller under an older version. The lab trusts the key beside it."""
-    image, key = directory / "older.img", directory / "signing-key.pem"
-    run_program(DYAD_IMAGE, "keygen", "--key", key, "--public-key", key.with_suffix(".pub"))
-    flags = "--key", key, "--firmware-version=1.0.99", "--output", image
-    run_program(DYAD_IMAGE, "pack", BUILD_DIRECTORY / "bin/dyad-controller", *flags)
-    return image
 
 
 @contextlib.contextmanager
@@ -60,8 +51,7 @@ def run_case(case, lab, output_directory, **lab_options):
     """Returns the record, or raises AssertionError on an unexpected verdict of the checker."""
     scenario = SCENARIOS[case.scenario_name]
     if scenario.needs_older_firmware:
-        is_nvme, directory = case.mode == "nvme", lab.directory.parent
-        lab_options["firmware"] = PREVIOUS_IMAGE if is_nvme else pack_older_image(directory)
+        lab_options["firmware"] = LEVEL_1_IMAGE if case.mode == "nvme" else PREVIOUS_IMAGE
     with open_array(lab, f"{case.seed} {case.scenario_name}", case.mode, output_directory) as array:
         array.start(**lab_options | scenario.lab_options)
         deadline = time.monotonic() + case.min_duration

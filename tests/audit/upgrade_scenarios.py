@@ -2,7 +2,7 @@
 
 import json
 
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, wait_until
+from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE, wait_until
 
 from .catalog import register_scenario
 from .workload import NVME_HOSTS
@@ -23,9 +23,9 @@ def upgrade_activate_and_roll_back(array):
     assert get_image_ids(array) == original_ids
 
 
-@register_scenario(modes=("mixed",), firmware=PREVIOUS_IMAGE)
+@register_scenario(modes=("mixed",), firmware=LEVEL_1_IMAGE)
 def use_iscsi_between_upgrade_and_rollback(array):
-    """The previous release must return what iSCSI hosts wrote, although it has no iSCSI."""
+    """The level 1 release must return what iSCSI hosts wrote, although it has no iSCSI."""
     original_ids = get_image_ids(array)
     array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     array.run_command("upgrade", "activate")

@@ -9,6 +9,7 @@ from fleet.fault_run import FaultRun
 from fleet.fleet_commands import Fleet
 from fleet.simulated_endpoints import run_simulation
 from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, Lab
+from upgrade_harness import needs_level_1_image
 
 
 @pytest.fixture
@@ -25,6 +26,7 @@ def list_phases(fleet):
     return [status["upgrade"]["phase"] for status in fleet.list_statuses()]
 
 
+@needs_level_1_image
 def test_upgrade_and_rollback_under_load_and_kills_lose_nothing(lab):
     result = FaultRun(lab.directory, array_count=3, seed=1).run_and_verify()
     assert result["operations"] > 0
@@ -64,6 +66,18 @@ def test_concurrent_commands_restart_each_controller_once(fleet, lab):
     assert [list_results(report) for report in reports] == [["done"] * 3] * 2
     logs = lab.directory.glob("array*/[ab].log")
     assert [log.read_text().count("restarting into firmware") for log in logs] == [1] * 6
+
+
+def test_activation_ends_each_trial_and_allows_a_rollback(fleet):
+    def list_trial_flags():
+        return [status["upgrade"]["on_trial"] for status in fleet.list_statuses()]
+
+    fleet.run_json("upgrade", CURRENT_IMAGE, "--soak=0")
+    assert list_trial_flags() == [True] * 3
+    assert list_results(fleet.run_json("activate")) == ["done"] * 3
+    assert list_trial_flags() == [False] * 3
+    assert list_results(fleet.run_json("rollback")) == ["done"] * 3
+    assert fleet.list_versions() == {read_manifest(PREVIOUS_IMAGE)["version"]}
 
 
 def test_unreachable_array_is_reported_and_blocks_no_other(fleet, lab, tmp_path):

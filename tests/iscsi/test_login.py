@@ -24,7 +24,8 @@ from iscsi.client import (
     get_url,
     log_in,
 )
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE, run_program, wait_until
+from upgrade_harness import needs_level_1_image
 
 AUTHENTICATION_FAILURE, AUTHORIZATION_FAILURE, TARGET_NOT_FOUND = 0x201, 0x202, 0x203
 
@@ -169,8 +170,9 @@ def test_portals_change_online(lab, status):
     assert log_in(status, "a").read_blocks(0, 0) == bytes(512)
 
 
+@needs_level_1_image
 def test_iscsi_begins_at_activation_and_a_rollback_names_it(lab):
-    lab.create(volumes=1, block_size=512, firmware=PREVIOUS_IMAGE)
+    lab.create(volumes=1, block_size=512, firmware=LEVEL_1_IMAGE)
     lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     add_host = ["host", "add", "db1", "--iqn", HOST_IQN]
     assert "upgrade activate" in lab.run_command(*add_host, check=False).stderr

@@ -3,10 +3,16 @@
 import shutil
 import uuid
 
-import pytest
-
 from api_harness import read_token, send_request
-from lab_harness import DYAD, PREVIOUS_IMAGE, Lab, run_program, wait_until
+from lab_harness import (
+    CURRENT_IMAGE,
+    DYAD,
+    LEVEL_1_IMAGE,
+    Lab,
+    run_program,
+    wait_until,
+)
+from upgrade_harness import needs_level_1_image
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
 LIGHT_LOAD = ("load", "rw=randrw rate_iops=200", f"--host-nqn={HOST_NQN}")
@@ -162,12 +168,9 @@ def test_logs_have_no_secrets_and_no_lines_from_a_client(lab):
         assert secret not in logs
 
 
-def test_commands_that_the_previous_release_would_ignore_are_refused_beside_it(lab):
-    lab.create(firmware=PREVIOUS_IMAGE)
-    if lab.get_status()["format_level"] != 1:
-        pytest.skip("previous.img is a substitute, which supports these commands")
-    lab.run_command(
-        "upgrade", "start", PREVIOUS_IMAGE.with_name("current.img"), "--controller=a", "--wait"
-    )
+@needs_level_1_image
+def test_commands_that_a_level_1_release_would_ignore_are_refused_beside_it(lab):
+    lab.create(firmware=LEVEL_1_IMAGE)
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller=a", "--wait")
     for path in ("/v1/certificate/stage", "/v1/shutdown/start"):
         assert "upgrade it first" in send_request(lab, "a", "POST", path)[1]["error"]["message"]

@@ -1,4 +1,4 @@
-"""The previous release's controller beside the current one, on the current enclosure."""
+"""An older release's controller beside the current one, on the current enclosure."""
 
 import json
 import re
@@ -8,8 +8,31 @@ from contextlib import contextmanager
 import pytest
 
 from firmware_images import read_manifest
-from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program
-from upgrade_harness import ARRAY_OPTIONS, get_versions, run_verified_load, wait_for_versions
+from lab_harness import (
+    BUILD_DIRECTORY,
+    CURRENT_IMAGE,
+    DYAD,
+    LEVEL_1_IMAGE,
+    PREVIOUS_IMAGE,
+    run_program,
+)
+from upgrade_harness import (
+    ARRAY_OPTIONS,
+    get_versions,
+    needs_level_1_image,
+    parametrize_old_image,
+    run_verified_load,
+    wait_for_versions,
+)
+
+parametrize_mixed_array = pytest.mark.parametrize(
+    ("old_image", "new_slot"),
+    [
+        pytest.param(PREVIOUS_IMAGE, "a", id="previous-a"),
+        pytest.param(LEVEL_1_IMAGE, "a", id="level-1-a", marks=needs_level_1_image),
+        pytest.param(LEVEL_1_IMAGE, "b", id="level-1-b", marks=needs_level_1_image),
+    ],
+)
 
 
 def run_on_controller(lab, slot, command):
@@ -22,14 +45,14 @@ def run_on_controller(lab, slot, command):
 
 
 @contextmanager
-def run_mixed_array(lab, new_slot):
+def run_mixed_array(lab, old_image, new_slot):
     """Yields the versions of an array under load, in which only new_slot is upgraded."""
-    lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
+    lab.create(firmware=old_image, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller", new_slot, "--wait")
         status = lab.wait_until_balanced()
         assert len(set(get_versions(status))) == 2
-        assert status["mirror_protocol"] == read_manifest(PREVIOUS_IMAGE)["max_mirror_protocol"]
+        assert status["mirror_protocol"] == read_manifest(old_image)["max_mirror_protocol"]
         yield get_versions(status)
 
 
@@ -39,30 +62,31 @@ def refuse_substitute_image():
         pytest.skip("previous.img is a substitute: copy the real release's image over it")
 
 
-def test_releases_differ_in_mirror_protocol_and_format_level():
-    previous, current = read_manifest(PREVIOUS_IMAGE), read_manifest(CURRENT_IMAGE)
+@needs_level_1_image
+def test_level_1_image_has_an_older_mirror_protocol_and_format_level():
+    old, current = read_manifest(LEVEL_1_IMAGE), read_manifest(CURRENT_IMAGE)
     for key in ("max_mirror_protocol", "max_format_level"):
-        assert current[key] == previous[key] + 1
+        assert current[key] == old[key] + 1
 
 
-@pytest.mark.parametrize("new_slot", "ab")
-def test_each_version_takes_over_from_and_resyncs_the_other(lab, new_slot):
-    with run_mixed_array(lab, new_slot) as versions:
+@parametrize_mixed_array
+def test_each_version_takes_over_from_and_resyncs_the_other(lab, old_image, new_slot):
+    with run_mixed_array(lab, old_image, new_slot) as versions:
         for slot in "ab":
             for recovery in ("restart", "replace"):
                 takeover_count = lab.wait_until_balanced()["takeover_count"]
                 lab.inject_fault("kill", slot)
                 assert lab.wait_for_state("solo")["takeover_count"] > takeover_count
                 lab.wait_for_writes(50)
-                image = CURRENT_IMAGE if slot == new_slot else PREVIOUS_IMAGE
+                image = CURRENT_IMAGE if slot == new_slot else old_image
                 flags = ["--firmware", image] if recovery == "replace" else []
                 lab.inject_fault(recovery, slot, *flags)
                 wait_for_versions(lab, versions)
 
 
-@pytest.mark.parametrize("new_slot", "ab")
-def test_each_version_recovers_alone_after_both_are_killed(lab, new_slot):
-    with run_mixed_array(lab, new_slot) as versions:
+@parametrize_mixed_array
+def test_each_version_recovers_alone_after_both_are_killed(lab, old_image, new_slot):
+    with run_mixed_array(lab, old_image, new_slot) as versions:
         # From the second round on, the survivor replays the journal that the other version wrote.
         for slot in "aba":
             lab.inject_fault("kill", "both")
@@ -73,9 +97,9 @@ def test_each_version_recovers_alone_after_both_are_killed(lab, new_slot):
         wait_for_versions(lab, versions)
 
 
-@pytest.mark.parametrize("new_slot", "ab")
-def test_each_version_applies_the_configuration_changes_of_the_other(lab, new_slot):
-    with run_mixed_array(lab, new_slot) as versions:
+@parametrize_mixed_array
+def test_each_version_applies_the_configuration_changes_of_the_other(lab, old_image, new_slot):
+    with run_mixed_array(lab, old_image, new_slot) as versions:
         for first, second in ("ab", "ba"):
             for slot, command in [
                 (first, f"volume create extra --size 1MiB --owner {second}"),
@@ -93,6 +117,7 @@ def test_each_version_applies_the_configuration_changes_of_the_other(lab, new_sl
         wait_for_versions(lab, versions)
 
 
+@needs_level_1_image
 def test_objects_of_one_version_are_changed_and_deleted_by_the_other(lab):
     def create_objects(name):
         lab.run_command("volume", "create", name, "--size=1MiB")
@@ -110,7 +135,7 @@ def test_objects_of_one_version_are_changed_and_deleted_by_the_other(lab):
         lab.run_command("volume", "delete", name, "--force")
         lab.run_command("host", "remove", name)
 
-    lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
+    lab.create(firmware=LEVEL_1_IMAGE, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         oldest_history = create_objects("oldest")
         for command in [["start", CURRENT_IMAGE, "--wait"], ["activate"], ["rollback", "--wait"]]:
@@ -120,8 +145,20 @@ def test_objects_of_one_version_are_changed_and_deleted_by_the_other(lab):
         change_and_delete_objects("oldest", oldest_history)
 
 
-def test_current_version_opens_the_dirty_cache_of_the_previous_one(lab):
-    lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
+@needs_level_1_image
+def test_downgrade_lowers_the_format_level_of_a_new_array(lab):
+    lab.create(**ARRAY_OPTIONS)
+    with run_verified_load(lab):
+        lab.run_command("upgrade", "start", LEVEL_1_IMAGE, "--wait")
+        status = wait_for_versions(lab, [read_manifest(LEVEL_1_IMAGE)["version"]] * 2)
+        assert status["format_level"] == 1
+        lab.wait_for_writes(50)
+        lab.run_command("upgrade", "rollback", "--wait")
+
+
+@parametrize_old_image
+def test_current_version_opens_the_dirty_cache_of_an_older_one(lab, old_image):
+    lab.create(firmware=old_image, **ARRAY_OPTIONS)
     lab.run_command("host", "add", "db", "--nqn=nqn.2030-01.example:db")
     lab.run_command("host", "map", "db", "--all")
     run_program(DYAD, "lab", "drive-rate", lab.directory, "100KB")

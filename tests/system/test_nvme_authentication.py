@@ -15,8 +15,8 @@ from audit.nvme_host import READ, WRITE, NvmeHost
 from audit.nvme_tcp import build_entry
 from audit.record import Record
 from firmware_images import NEW_VERSION, pack_image
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE
-from upgrade_harness import get_versions
+from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE
+from upgrade_harness import get_versions, needs_level_1_image
 
 AUTHENTICATION_SEND, AUTHENTICATION_RECEIVE, DHCHAP_PROTOCOL = 5, 6, 0xE9010100
 NEGOTIATE, REPLY, SUCCESS1, SHA256_ID = 0x0000, 0x0201, 0x0301, 1
@@ -95,8 +95,9 @@ def add_host(lab, directory):
     return ["host", "set-dhchap", HOST_NAME, "--secret-file", secret_path]
 
 
+@needs_level_1_image
 def test_authentication_begins_at_activation_and_a_rollback_names_it(lab, tmp_path):
-    lab.create(volumes=1, firmware=PREVIOUS_IMAGE)
+    lab.create(volumes=1, firmware=LEVEL_1_IMAGE)
     lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     set_secret_command = add_host(lab, tmp_path)
     lab.expect_failure("upgrade activate", *set_secret_command)

@@ -12,11 +12,13 @@ from lab_harness import (
     BUILD_DIRECTORY,
     DYAD,
     DYAD_IMAGE,
+    LEVEL_1_IMAGE,
     PREVIOUS_IMAGE,
     SOURCE_DIRECTORY,
     list_processes,
     run_program,
 )
+from upgrade_harness import needs_level_1_image
 
 SCENARIO_PATHS = sorted(SOURCE_DIRECTORY.glob("scenarios/*.toml"))
 # A sanitizer build needs DYAD_RUN_FLAGS=--no-pause-limits.
@@ -30,6 +32,18 @@ def test_scenario_keeps_every_promise(path, tmp_path):
     assert result.stdout.endswith("Verdict: PASS, every promise held\n")
     assert list_processes(tmp_path) == []
     assert list(tmp_path.iterdir()) == []
+
+
+@needs_level_1_image
+def test_activation_and_rollback_of_a_format_level_keep_every_promise(tmp_path):
+    path = shutil.copytree(SOURCE_DIRECTORY / "scenarios", tmp_path / "scenarios") / "rollback.toml"
+    text = path.read_text()
+    assert 'firmware = "previous"' in text
+    path.write_text(text.replace('"previous"', json.dumps(str(LEVEL_1_IMAGE))))
+
+    result = run_program(DYAD, "lab", "run", path, "--directory", tmp_path, *RUN_FLAGS)
+
+    assert result.stdout.endswith("Verdict: PASS, every promise held\n")
 
 
 def test_benchmark_measures_every_kind_of_event(tmp_path):

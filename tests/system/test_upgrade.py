@@ -14,8 +14,14 @@ from firmware_images import (
     pack_image,
     write_script,
 )
-from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program, wait_until
-from upgrade_harness import ARRAY_OPTIONS, get_versions, run_verified_load, wait_for_versions
+from lab_harness import CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, run_program, wait_until
+from upgrade_harness import (
+    ARRAY_OPTIONS,
+    get_versions,
+    needs_level_1_image,
+    run_verified_load,
+    wait_for_versions,
+)
 
 
 @pytest.fixture(params=["previous", "current"])
@@ -106,6 +112,7 @@ def test_machine_failures_and_spares_keep_the_new_firmware(lab, old_version, tmp
     assert get_versions(lab.get_status()) == [old_version] * 2
 
 
+@needs_level_1_image
 def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab):
     def replace_controllers(image):
         versions = get_versions(lab.get_status())
@@ -115,12 +122,12 @@ def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab):
             lab.inject_fault("replace", slot, "--firmware", image)
             wait_for_versions(lab, versions)
 
-    lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
+    lab.create(firmware=LEVEL_1_IMAGE, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         replace_controllers(CURRENT_IMAGE)
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
         lab.run_command("upgrade", "activate")
-        replace_controllers(PREVIOUS_IMAGE)  # These cannot read the format level.
+        replace_controllers(LEVEL_1_IMAGE)  # These cannot read the format level.
         lab.run_command("upgrade", "rollback", "--wait")
 
 

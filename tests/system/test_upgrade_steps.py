@@ -1,7 +1,7 @@
-"""Faults and rollbacks at each step of an upgrade from the previous release, under load.
+"""Faults and rollbacks at each step of an upgrade from an older release, under load.
 
 Each step gets one fault before a resume and another before a rollback. With DYAD_FULL_MATRIX=1,
-each step gets every fault.
+each step gets every fault, from each release.
 """
 
 import itertools
@@ -11,11 +11,19 @@ import subprocess
 import pytest
 
 from firmware_images import read_manifest
-from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, wait_until
-from upgrade_harness import ARRAY_OPTIONS, run_verified_load, wait_for_versions
+from lab_harness import CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, wait_until
+from upgrade_harness import (
+    ARRAY_OPTIONS,
+    parametrize_old_image,
+    run_verified_load,
+    wait_for_versions,
+)
 
 # The CLI is killed in every case.
 KILLED_NODES = ["a", "b", "both", "enclosure"]
+# These negotiate the mirror protocol or convert the formats, so they also run from level-1.img.
+LEVEL_1_STEPS = {"lower-format", "restart", "rejoin", "raise-format"}
+IS_FULL_MATRIX = bool(os.environ.get("DYAD_FULL_MATRIX"))
 
 
 def run_upgrade_command(lab, *arguments):
@@ -49,9 +57,9 @@ def pause_and_kill_cli(lab, command, step):
     assert f"step: {step}" in progress_line
 
 
-def run_case(lab, step, node, continuation, is_second_controller):
+def run_case(lab, old_image, step, node, continuation, is_second_controller):
     print(f"{step=} {node=} {is_second_controller=}")
-    previous, current = read_manifest(PREVIOUS_IMAGE), read_manifest(CURRENT_IMAGE)
+    old, current = read_manifest(old_image), read_manifest(CURRENT_IMAGE)
     if is_second_controller:
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller=a", "--wait")
     pause_and_kill_cli(lab, prepare_operation(lab, step), step)
@@ -59,38 +67,45 @@ def run_case(lab, step, node, continuation, is_second_controller):
         lab.inject_fault("restart", node)
     if continuation == "resume" or step == "lower-format":
         run_upgrade_command(lab, "resume")
-        expected_image = previous if step == "lower-format" else current
+        expected_image = old if step == "lower-format" else current
         status = wait_for_versions(lab, [expected_image["version"]] * 2)
-        activated_image = current if step == "raise-format" else previous
+        activated_image = current if step == "raise-format" else old
         assert status["format_level"] == activated_image["max_format_level"]
     run_upgrade_command(lab, "rollback")
-    status = wait_for_versions(lab, [previous["version"]] * 2)
-    assert status["format_level"] == previous["max_format_level"]
+    status = wait_for_versions(lab, [old["version"]] * 2)
+    assert status["format_level"] == old["max_format_level"]
 
 
 @pytest.fixture
-def steps(lab):
-    """Starts the lab, and returns the steps that its state machine lists."""
-    lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
+def steps(lab, old_image):
+    """Starts the lab, and returns the steps to test, by their index in its state machine's list."""
+    lab.create(firmware=old_image, **ARRAY_OPTIONS)
     upgrade = lab.get_status()["upgrade"]
-    unreachable_steps = {"idle"}
+    all_steps = [step for step in upgrade["steps"] if step != "idle"]
+    selected_steps = set(all_steps)
+    assert selected_steps >= LEVEL_1_STEPS
     if upgrade["format_level"] == read_manifest(CURRENT_IMAGE)["max_format_level"]:
-        unreachable_steps |= {"raise-format", "lower-format"}
-    return [step for step in upgrade["steps"] if step not in unreachable_steps]
+        selected_steps -= {"raise-format", "lower-format"}
+    elif old_image == LEVEL_1_IMAGE and not IS_FULL_MATRIX:
+        selected_steps = LEVEL_1_STEPS
+    return {index: step for index, step in enumerate(all_steps) if step in selected_steps}
 
 
-def test_rollback_at_each_step_pauses_no_volume_for_a_second(lab, steps):
+@parametrize_old_image
+def test_rollback_at_each_step_pauses_no_volume_for_a_second(lab, old_image, steps):
     with run_verified_load(lab) as check_result:
-        for step in steps:
-            run_case(lab, step, None, "rollback", is_second_controller=False)
+        for step in steps.values():
+            run_case(lab, old_image, step, None, "rollback", is_second_controller=False)
     assert check_result["longest_wait_ms"] < 1000
 
 
+@parametrize_old_image
 @pytest.mark.parametrize("continuation", ["resume", "rollback"])
-def test_operation_continues_after_a_fault_at_each_step(lab, steps, continuation):
+def test_operation_continues_after_a_fault_at_each_step(lab, old_image, steps, continuation):
     all_faults = list(itertools.product([False, True], KILLED_NODES))
+    first_fault_index = 5 if continuation == "resume" else 0
     with run_verified_load(lab):
-        for index, step in enumerate(steps, start=5 if continuation == "resume" else 0):
-            faults = [all_faults[index % len(all_faults)]]
-            for is_second, node in all_faults if os.environ.get("DYAD_FULL_MATRIX") else faults:
-                run_case(lab, step, node, continuation, is_second)
+        for index, step in steps.items():
+            faults = [all_faults[(first_fault_index + index) % len(all_faults)]]
+            for is_second, node in all_faults if IS_FULL_MATRIX else faults:
+                run_case(lab, old_image, step, node, continuation, is_second)
