@@ -24,7 +24,8 @@ double estimate_solo_cores(const wire::IoWindow& window) {
   return work_us / static_cast<double>(window.duration_us());
 }
 
-// Returns false if a controller reports no rates, as with release 1.0.0.
+// Returns false if a controller reports no rates, as firmware 1.0 does. Its share of the load may
+// have any size, so CPU utilization decides, as it does when that controller makes the check.
 bool are_request_rates_low(const ArrayView& view) {
   double core_count = 0;
   for (const Slot slot : all_slots) {
