@@ -35,4 +35,28 @@ Json describe_unreachable_array(const Profile& profile, const Status& cause) {
           {"volumes", Json::array()}};
 }
 
+void diagnose_unreadable_format(Json& status) {
+  const auto format_level = status.at("format_level").get<uint32_t>();
+  std::string cause;
+  for (const Json& controller : status.at("controllers")) {
+    if (controller.at("online") != true) {
+      continue;
+    }
+    const auto slot_name = controller.at("slot").get<std::string>();
+    const Json& image = status.at("upgrade").at("running").at(slot_name);
+    if (image.is_null() || image.at("max_format_level") >= format_level) {
+      return;
+    }
+    cause += fmt::format("{}Controller {} runs firmware {}, which cannot read format level {}.",
+                         cause.empty() ? "" : " ", slot_name,
+                         image.at("version").get<std::string>(), format_level);
+  }
+  if (!cause.empty()) {
+    status["cause"] = cause;
+    status["remedy"] =
+        "Start a controller with newer firmware, or reinstall a controller's firmware as "
+        "runbooks.md describes. Its partner then fetches that firmware.";
+  }
+}
+
 }  // namespace dyad::api

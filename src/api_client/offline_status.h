@@ -9,4 +9,8 @@ namespace dyad::api {
 // knows is null.
 Json describe_unreachable_array(const Profile& profile, const Status& cause);
 
+// Replaces the cause and remedy in the status document `status` if no online controller can read
+// the array's format level. The client makes this diagnosis because such firmware predates it.
+void diagnose_unreadable_format(Json& status);
+
 }  // namespace dyad::api

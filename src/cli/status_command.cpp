@@ -119,8 +119,10 @@ std::string format_status(const Json& status) {
 }
 
 Status print_status(ArraySession& session) {
-  const StatusOr<Json> document = session.client.get_document("/v1/status");
-  if (absl::IsUnavailable(document.status())) {
+  StatusOr<Json> document = session.client.get_document("/v1/status");
+  if (document.ok()) {
+    api::diagnose_unreadable_format(*document);
+  } else if (absl::IsUnavailable(document.status())) {
     RETURN_IF_ERROR(session.print_result(
         api::describe_unreachable_array(session.client.get_profile(), document.status()),
         format_state));

@@ -38,20 +38,18 @@ Status run_node_command(const NodeSpec& node, const std::vector<std::string>& ar
   return run_program(command, file_contents);
 }
 
-Status deliver_bundle(const ArrayFile& file, const NodeSpec& node) {
+Status deliver_bundle(const ArrayFile& file, const NodeSpec& node,
+                      const std::string& initial_config) {
   NodeBundle bundle{.node_name = node.name,
                     .enclosure_address = file.enclosure_address,
                     .data_directory = node.data_directory,
                     .core_count = file.spec.shard_count,
+                    .initial_config = initial_config,
                     .drive_bytes = file.drive_bytes,
                     .cache_battery_backed = node.cache_battery_backed};
   ASSIGN_OR_RETURN(bundle.secret, read_secret_file(file.get_path(secret_file_name)));
   for (const std::string& path : file.trusted_key_files) {
     ASSIGN_OR_RETURN(bundle.trusted_key_pems.emplace_back(), read_file(path, 4 * kib));
-  }
-  if (node.name == enclosure_node_name) {
-    ASSIGN_OR_RETURN(bundle.initial_config,
-                     read_file(file.get_path(initial_config_file_name), mib));
   }
   if (!node.remote_shell.empty()) {
     return run_node_command(node, {"install"}, format_node_bundle(bundle));
@@ -143,8 +141,10 @@ Status start_initialization(const ArrayFile& file) {
                    build_initial_config(file.spec, fill_secure_random));
   const bool is_repetition = file_exists(file.get_path(initial_config_file_name));
   RETURN_IF_ERROR(is_repetition ? check_unchanged(file, config) : write_new_array(file, config));
+  ASSIGN_OR_RETURN(const std::string initial_config,
+                   read_file(file.get_path(initial_config_file_name), mib));
   for (const NodeSpec& node : file.nodes) {
-    RETURN_IF_ERROR(deliver_bundle(file, node));
+    RETURN_IF_ERROR(deliver_bundle(file, node, initial_config));
   }
   return {};
 }
@@ -164,7 +164,7 @@ Status start_enrollment(const ArrayFile& file, Slot slot) {
                       to_string(slot));
   }
   RETURN_IF_ERROR(image::load_trusted_keys(file.trusted_key_files).status());
-  return deliver_bundle(file, file.get_controller(slot));
+  return deliver_bundle(file, file.get_controller(slot), /*initial_config=*/"");
 }
 
 void finish_enrollment(const ArrayFile& file, Slot slot) {

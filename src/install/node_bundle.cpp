@@ -48,8 +48,8 @@ StatusOr<NodeBundle> load_node_bundle(const std::string& path) {
       .enclosure_address = file.get_endpoint("enclosure"),
       .data_directory = file.get_path("data_directory"),
       .core_count = static_cast<uint32_t>(file.get_integer("cores", 1, max_core_count)),
-      .drive_bytes = file.get_size("drive_size"),
       .initial_config = file.get_parsed("initial_config", decode_base64),
+      .drive_bytes = file.get_size("drive_size"),
       .cache_battery_backed = file.get_bool("cache_battery_backed"),
       .trusted_key_pems = file.get_strings("trusted_keys")};
   RETURN_IF_ERROR(file.validate());

@@ -14,10 +14,10 @@ struct NodeBundle {
   Endpoint enclosure_address;
   std::string data_directory;
   uint32_t core_count = 1;
+  std::string initial_config;  // A serialized wire::ArrayConfig. Empty for a replacement.
 
   // For the enclosure.
   uint64_t drive_bytes = 0;
-  std::string initial_config;  // A serialized wire::ArrayConfig.
 
   // For a controller.
   bool cache_battery_backed = false;

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "config/node_config.h"
+#include "image/image.h"
 #include "install/array_file.h"
 #include "install/subprocess.h"
 #include "provision/initialize.h"
@@ -88,11 +89,16 @@ Status start_service(const std::string& unit_name, const std::string& data_direc
   return run_program({"systemctl", "enable", "--now", unit_name});
 }
 
-Status install_enclosure(const NodeBundle& bundle) {
+StatusOr<wire::ArrayConfig> parse_initial_config(const NodeBundle& bundle) {
   wire::ArrayConfig array_config;
   if (!array_config.ParseFromString(bundle.initial_config)) {
     return make_input_error("the bundle's initial_config is corrupt");
   }
+  return array_config;
+}
+
+Status install_enclosure(const NodeBundle& bundle) {
+  ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
   const StatusOr<EnclosureConfig> existing = load_enclosure_config(enclosure_config_path);
   if (!absl::IsNotFound(existing.status())) {
     RETURN_IF_ERROR(existing.status());
@@ -133,6 +139,27 @@ StatusOr<std::vector<std::string>> write_trusted_keys(const NodeBundle& bundle) 
   return paths;
 }
 
+// A replacement that cannot read the format level fetches its partner's firmware. In a new array,
+// the partner may be unable to read it too.
+Status check_initial_firmware(const NodeBundle& bundle, const std::string& image_path) {
+  if (bundle.initial_config.empty()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
+  ASSIGN_OR_RETURN(const std::string contents, read_file(image_path, image::max_image_bytes));
+  const StatusOr<image::Image> firmware = image::parse_image(contents);
+  if (!firmware.ok()) {
+    return make_input_error("cannot install {}: {}", image_path, get_message(firmware.status()));
+  }
+  if (!image::can_read_level(firmware->manifest, array_config.format_level())) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "firmware {} in {} cannot read the new array's format level {}: use the "
+                      "package and firmware of the machine that runs 'dyad init'",
+                      firmware->manifest.version(), image_path, array_config.format_level());
+  }
+  return {};
+}
+
 // The supervisor runs as the service user, so that the user owns the files.
 Status install_firmware(const std::string& factory_image_path) {
   RETURN_IF_ERROR(claim_directory(firmware_directory));
@@ -145,6 +172,7 @@ Status install_firmware(const std::string& factory_image_path) {
 }
 
 Status install_controller(const NodeBundle& bundle, const std::string& factory_image_path) {
+  RETURN_IF_ERROR(check_initial_firmware(bundle, factory_image_path));
   ControllerConfig config{.cache_file = fs::path(bundle.data_directory) / "cache",
                           .firmware_directory = firmware_directory,
                           .poll_duration = poll_duration};

@@ -1,14 +1,16 @@
 """The Debian package, and arrays that `dyad init` installs from it on three test machines."""
 
 import json
+import shutil
 import socket
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, DYAD, SOURCE_DIRECTORY, Lab, run_program
+from lab_harness import BUILD_DIRECTORY, DYAD, LEVEL_1_IMAGE, SOURCE_DIRECTORY, Lab, run_program
 from package.machine import CONTROLLER_UNIT, ENCLOSURE_UNIT, Machine, MachineUnavailableError
+from upgrade_harness import needs_level_1_image
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
 HOST_FLAG = f"--host-nqn={HOST_NQN}"
@@ -169,6 +171,18 @@ def test_initialization_never_overwrites_data_and_can_be_repeated(array):
     second_array = InstalledArray(array.directory.with_name("second"), array.machines)
     assert "another array" in get_error(run_program(DYAD, "init", second_array.file, check=False))
     assert array.get_status()["volumes"][0]["name"] == "ledger"
+
+
+@needs_level_1_image
+def test_initialization_refuses_firmware_that_cannot_read_the_format_level(array, package):
+    machine = array.machines["a"]
+    shutil.copyfile(LEVEL_1_IMAGE, machine.get_path("/usr/lib/dyad/firmware/current.img"))
+    error = get_error(run_program(DYAD, "init", array.file, "--timeout=0s", check=False))
+    assert "cannot read the new array's format level 2" in error
+    assert not machine.get_path("/etc/dyad/secret").exists()
+
+    machine.install_package(package)
+    array.initialize()
 
 
 def test_hosts_run_through_a_package_upgrade_a_secret_rotation_and_a_replacement(

@@ -1,6 +1,7 @@
 """Upgrades with real supervisors and images: refusals, defective images and spares."""
 
 import os
+import re
 import signal
 
 import pytest
@@ -129,6 +130,28 @@ def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab):
         lab.run_command("upgrade", "activate")
         replace_controllers(LEVEL_1_IMAGE)  # These cannot read the format level.
         lab.run_command("upgrade", "rollback", "--wait")
+
+
+@needs_level_1_image
+def test_status_names_firmware_that_cannot_read_the_format_level(lab):
+    def wait_for_cause(slot):
+        pattern = rf"Controller {slot} runs firmware \S+, which cannot read format level 2"
+        return lab.wait_for_status(lambda status: re.search(pattern, status["cause"]), pattern)
+
+    lab.create(**ARRAY_OPTIONS)
+    versions = get_versions(lab.get_status())
+    history = lab.run_job("write", "rw=write bs=64k")
+    lab.run_command("shutdown")
+    lab.inject_fault("kill", "both")
+    for slot in "ab":
+        lab.inject_fault("replace", slot, "--firmware", LEVEL_1_IMAGE)
+        status = wait_for_cause(slot)
+        assert status["state"] == "offline"
+        assert "newer firmware" in status["remedy"]
+
+    lab.inject_fault("replace", "a", "--firmware", CURRENT_IMAGE)
+    assert wait_for_versions(lab, versions)["cause"] == ""
+    run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
 
 
 def test_check_names_each_obstacle_and_its_remedy(lab, old_version, tmp_path):
