@@ -5,6 +5,14 @@
 #include "wire/lsn_limit.h"
 
 namespace dyad {
+namespace {
+
+// A journal-only record lacks its data too, but is not stored.
+bool is_corrupt(const CachedRecord& record) {
+  return record.is_stored && record.data_state != DataState::present;
+}
+
+}  // namespace
 
 void VolumeLog::adopt_stored_records(std::span<CachedRecord* const> stored_records) {
   // IDs only rise, so a lower one belongs to a deleted volume and a higher one is corrupt.
@@ -129,6 +137,7 @@ void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
 void VolumeLog::restore_data(CachedRecord& record, Bytes data) {
   const FrameIndex frame = cache_.pool.get_frame(record);
   std::copy_n(data.data(), data.size(), cache_.file.get_data(frame, record.descriptor).data());
+  corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
   record.data_state = DataState::present;
   if (!std::exchange(record.is_stored, true)) {
     store_record_count(entry_.record_count, true);
@@ -140,6 +149,7 @@ void VolumeLog::restore_data(CachedRecord& record, Bytes data) {
 
 void VolumeLog::free_record(CachedRecord& record) {
   if (record.is_stored) {
+    corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
     store_record_count(entry_.record_count - 1, true);
     cache_.file.clear_descriptor(cache_.pool.get_frame(record));
     store_record_count(entry_.record_count, false);
@@ -327,6 +337,7 @@ bool VolumeLog::verify_data(CachedRecord& record) {
     }
     log_error("volume {}: cached record lsn={} is corrupt", get_volume_id(), record.descriptor.lsn);
     record.data_state = DataState::missing;
+    ++corrupt_record_count_;
     last_suspect_lsn_ = std::max(last_suspect_lsn_, record.descriptor.lsn);
   }
   if (on_data_missing) {

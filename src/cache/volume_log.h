@@ -96,7 +96,10 @@ class VolumeLog {
   Callback<void(const CachedRecord&)> on_data_missing;
   // Returns an LSN above which no record is unverified since the boot, or was found corrupt.
   Lsn get_last_suspect_lsn() const { return last_suspect_lsn_; }
-  void mark_scrubbed() { last_suspect_lsn_ = 0; }
+  // Returns whether any record was found corrupt, and has been neither restored nor freed.
+  bool has_corrupt_records() const { return corrupt_record_count_ > 0; }
+  // Every record has been verified since the boot. Corrupt ones stay suspect.
+  void mark_scrubbed() { last_suspect_lsn_ = has_corrupt_records() ? last_suspect_lsn_ : 0; }
 
  private:
   friend class LogCursor;
@@ -128,6 +131,7 @@ class VolumeLog {
   Lsn last_zero_range_lsn_ = 0;
   Lsn last_pattern_lsn_ = 0;
   Lsn last_suspect_lsn_ = 0;
+  uint32_t corrupt_record_count_ = 0;
   bool is_backfilling_ = false;
 };
 

@@ -8,7 +8,8 @@ constexpr Lsn max_session_lsn_count = Lsn{1} << 52;
 
 }  // namespace
 
-MirrorReceiver::MirrorReceiver(MirrorLink& link, VolumeLog& log, Epoch epoch, VolumeMode mode)
+MirrorReceiver::MirrorReceiver(MirrorLink& link, VolumeLog& log, Timer& scrub_timer, Epoch epoch,
+                               VolumeMode mode)
     : link_(link),
       log_(log),
       epoch_(epoch),
@@ -17,25 +18,25 @@ MirrorReceiver::MirrorReceiver(MirrorLink& link, VolumeLog& log, Epoch epoch, Vo
       max_lsn_(log.get_last_lsn() + max_session_lsn_count),
       intact_lsn_(log.get_complete_lsn()) {
   if (mode == VolumeMode::solo) {
-    scrubbed_.emplace(log, 0);
+    scrubber_.emplace(log, scrub_timer);
   } else {
     send_lsn(MirrorMessage::attach, intact_lsn_);
   }
 }
 
-bool MirrorReceiver::scrub_records(size_t& budget) {
-  for (; scrubbed_ && budget > 0; --budget) {
-    if (CachedRecord* record = scrubbed_->get_next()) {
-      intact_lsn_ = log_.verify_data(*record) ? intact_lsn_
-                                              : std::min(intact_lsn_, record->descriptor.lsn - 1);
-      scrubbed_->advance();
-      scrubbed_->prefetch_next();
-    } else {
-      scrubbed_.reset();
-      send_lsn(MirrorMessage::attach, intact_lsn_);
+void MirrorReceiver::scrub_records(size_t& budget) {
+  while (scrubber_) {
+    switch (scrubber_->verify_records(log_.get_last_lsn(), budget)) {
+      case ScrubResult::finished:
+        scrubber_.reset();
+        send_lsn(MirrorMessage::attach, intact_lsn_);
+        return;
+      case ScrubResult::budget_exhausted:
+        return;
+      case ScrubResult::data_missing:
+        intact_lsn_ = std::min(intact_lsn_, scrubber_->skip_record() - 1);
     }
   }
-  return scrubbed_.has_value();
 }
 
 void MirrorReceiver::send_ack() {
@@ -95,7 +96,7 @@ Status MirrorReceiver::receive_position(MirrorMessage type, const LogPosition& p
 bool MirrorReceiver::is_position_expected(MirrorMessage type, Lsn commit_lsn) const {
   if (phase_ == Phase::attaching) {
     // A resync of a mirrored volume would leave this cache unable to take it over.
-    return type == first_message_type_ && !scrubbed_;
+    return type == first_message_type_ && !scrubber_;
   }
   if (phase_ == Phase::resyncing) {
     return type != MirrorMessage::resync_start;

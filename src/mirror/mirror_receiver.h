@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cache/log_cursor.h"
 #include "mirror/mirror_link.h"
+#include "mirror/record_scrubber.h"
 
 namespace dyad {
 
@@ -13,13 +13,14 @@ namespace dyad {
 class MirrorReceiver {
  public:
   // The log must hold no record that is cut off.
-  MirrorReceiver(MirrorLink& link, VolumeLog& log, Epoch epoch, VolumeMode mode);
+  MirrorReceiver(MirrorLink& link, VolumeLog& log, Timer& scrub_timer, Epoch epoch,
+                 VolumeMode mode);
 
   Epoch get_epoch() const { return epoch_; }
 
   // Before a rejoin, verifies up to `budget` of the records that the cache kept, so that the resync
-  // replaces corrupt ones, and attaches after the last. Returns whether any are left.
-  bool scrub_records(size_t& budget);
+  // replaces corrupt ones, and attaches after the last.
+  void scrub_records(size_t& budget);
   void send_ack();
 
   Status receive_record(MirrorMessage type, const RecordDescriptor& descriptor, Bytes data);
@@ -37,7 +38,7 @@ class MirrorReceiver {
   const MirrorMessage first_message_type_;
   const Lsn max_lsn_;
   Phase phase_ = Phase::attaching;
-  std::optional<LogCursor> scrubbed_;
+  std::optional<RecordScrubber> scrubber_;
   Lsn intact_lsn_;
   Lsn received_lsn_ = 0;
   bool is_ack_due_ = false;

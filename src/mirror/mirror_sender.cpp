@@ -7,8 +7,8 @@ constexpr size_t scrub_slice_record_count = 4;
 
 }  // namespace
 
-MirrorSender::MirrorSender(MirrorLink& link, VolumeLog& log, Epoch epoch, VolumeMode mode,
-                           Lsn partner_lsn, ResyncOrder order)
+MirrorSender::MirrorSender(MirrorLink& link, VolumeLog& log, Timer& scrub_timer, Epoch epoch,
+                           VolumeMode mode, Lsn partner_lsn, ResyncOrder order)
     : link_(&link),
       log_(log),
       session_id_(link.get_session_id()),
@@ -18,12 +18,13 @@ MirrorSender::MirrorSender(MirrorLink& link, VolumeLog& log, Epoch epoch, Volume
       attach_lsn_(log.get_commit_lsn()),
       live_(log, attach_lsn_),
       backlog_(log, order == ResyncOrder::newest_first ? attach_lsn_ : partner_lsn),
-      scrubbed_(log, 0),
+      scrubber_(log, scrub_timer),
       phase_(mode == VolumeMode::solo ? Phase::resyncing : Phase::in_sync),
       sent_lsn_(attach_lsn_),
       acknowledged_lsn_(attach_lsn_),
       sent_position_(get_position()) {
-  link.send(is_in_sync() ? MirrorMessage::resync_end : MirrorMessage::resync_start, sent_position_);
+  link.send(phase_ == Phase::in_sync ? MirrorMessage::resync_end : MirrorMessage::resync_start,
+            sent_position_);
 }
 
 size_t MirrorSender::count_unsent_records(size_t record_count) const {
@@ -35,7 +36,6 @@ size_t MirrorSender::count_unsent_records(size_t record_count) const {
 }
 
 bool MirrorSender::poll() {
-  is_scrubbing_ = false;
   if (link_ == nullptr) {
     return false;
   }
@@ -81,23 +81,17 @@ bool MirrorSender::send_backlog() {
   return true;
 }
 
-// Verifies a slice of the records below the backlog. Returns whether all are intact.
+// Verifies a slice of the records below the backlog. Returns whether the whole log is intact.
 bool MirrorSender::scrub_records() {
   const Lsn last_lsn = std::min(partner_lsn_, log_.get_last_suspect_lsn());
-  for (size_t count = 0; count < scrub_slice_record_count; ++count) {
-    CachedRecord* record = scrubbed_.get_next();
-    if (record == nullptr || record->descriptor.lsn > last_lsn) {
-      log_.mark_scrubbed();
-      return true;
-    }
-    if (!log_.verify_data(*record)) {
-      return false;
-    }
-    scrubbed_.advance();
-    scrubbed_.prefetch_next();
+  size_t budget = scrub_slice_record_count;
+  // A read or destage can find a record corrupt after the scrub or the backlog has passed it.
+  if (scrubber_.verify_records(last_lsn, budget) != ScrubResult::finished ||
+      log_.has_corrupt_records()) {
+    return false;
   }
-  is_scrubbing_ = true;
-  return false;
+  log_.mark_scrubbed();
+  return true;
 }
 
 LogPosition MirrorSender::get_position() const {

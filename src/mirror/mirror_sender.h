@@ -2,6 +2,7 @@
 
 #include "cache/log_cursor.h"
 #include "mirror/mirror_link.h"
+#include "mirror/record_scrubber.h"
 
 namespace dyad {
 
@@ -11,12 +12,13 @@ enum class ResyncOrder : uint8_t { newest_first, oldest_first };
 //
 // Records above the commit_lsn of the moment of attachment form the live stream. The older ones
 // that the partner lacks form the backlog, which can only shrink, so a resync ends under any load.
-// Before it ends, the owner verifies its suspect copies of the rest, and awaits their repair.
+// Before it ends, the owner verifies its suspect copies of the rest, and awaits the repair of
+// every record that it has found corrupt.
 class MirrorSender {
  public:
   // The partner holds the log up to `partner_lsn`. In `mirrored` that must be all of it.
-  MirrorSender(MirrorLink& link, VolumeLog& log, Epoch epoch, VolumeMode mode, Lsn partner_lsn,
-               ResyncOrder order);
+  MirrorSender(MirrorLink& link, VolumeLog& log, Timer& scrub_timer, Epoch epoch, VolumeMode mode,
+               Lsn partner_lsn, ResyncOrder order);
 
   SessionId get_session_id() const { return session_id_; }
   // Returns null once the link has closed.
@@ -26,15 +28,13 @@ class MirrorSender {
   // From the end of the backlog on, a commit must wait for get_acknowledged_lsn.
   bool is_required_for_commit() const { return phase_ != Phase::resyncing; }
   Lsn get_acknowledged_lsn() const { return acknowledged_lsn_; }
-  // Returns whether the partner's cache holds every live committed record.
-  bool is_in_sync() const { return phase_ == Phase::in_sync; }
+  // Returns whether both caches hold every live committed record.
+  bool is_in_sync() const { return phase_ == Phase::in_sync && !log_.has_corrupt_records(); }
   // Returns how many of the log's first `record_count` records the partner has not been sent.
   size_t count_unsent_records(size_t record_count) const;
 
   // Sends what the link has room for. Returns whether more is left.
   bool poll();
-  // Returns whether the last poll left work that can continue without any event.
-  bool is_scrubbing() const { return is_scrubbing_; }
   // Tells the partner which records it may free.
   void send_position();
 
@@ -57,8 +57,7 @@ class MirrorSender {
   const Lsn attach_lsn_;
   LogCursor live_;
   LogCursor backlog_;
-  LogCursor scrubbed_;
-  bool is_scrubbing_ = false;
+  RecordScrubber scrubber_;
   Phase phase_;
   Lsn sent_lsn_;
   Lsn acknowledged_lsn_;

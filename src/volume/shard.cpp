@@ -29,6 +29,7 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
       scrub_timer_(reactor.create_timer([this] { scrub_records(); })),
       context_{.reactor = reactor,
                .options = options,
+               .scrub_timer = *scrub_timer_,
                .cache{file, pool, FrameBudget(options.transfer_limit_bytes), options.shard_count},
                .foreground_drives{reactor, options.access, shard_index, DrivePriority::foreground,
                                   *poll_call_},
@@ -285,12 +286,11 @@ void Shard::start_tick_timer() {
 void Shard::scrub_records() {
   size_t budget = scrub_slice_record_count;
   for (const auto& volume : volumes_) {
-    if (MirrorReceiver* receiver = volume->get_receiver();
-        receiver != nullptr && receiver->scrub_records(budget)) {
-      scrub_timer_->start({});
-      return;
+    if (MirrorReceiver* receiver = volume->get_receiver()) {
+      receiver->scrub_records(budget);
     }
   }
+  poll_call_->schedule();  // Senders scrub in poll.
 }
 
 }  // namespace dyad

@@ -16,6 +16,7 @@ namespace dyad {
 struct ShardContext {
   Reactor& reactor;
   const ShardOptions& options;
+  Timer& scrub_timer;  // It continues the scrubs of all senders and receivers.
   ShardCache cache;
   DriveQueue foreground_drives;  // Reads, the journal and write-through.
   DriveQueue background_drives;  // Destage and checkpoints.

@@ -57,7 +57,7 @@ void Volume::assume_role() {
     takeover_ = std::make_unique<VolumeTakeover>(shard_, log_, assignment_, on_progress);
   } else if (assignment_.role == VolumeRole::partner && assignment_.can_attach() && !receiver_ &&
              shard_.link != nullptr) {
-    receiver_.emplace(*shard_.link, log_, get_epoch(), assignment_.record.mode);
+    receiver_.emplace(*shard_.link, log_, shard_.scrub_timer, get_epoch(), assignment_.record.mode);
   }
 }
 

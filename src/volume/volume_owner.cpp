@@ -86,7 +86,8 @@ Status VolumeOwner::attach_partner(Lsn partner_lsn) {
                             log_.get_volume_id(), partner_lsn, log_.get_commit_lsn());
   }
   const bool is_newest_first = shard_.options.tuning.resync_newest_first;
-  sender_.emplace(*shard_.link, log_, assignment_.target.epoch, mode, partner_lsn,
+  sender_.emplace(*shard_.link, log_, shard_.scrub_timer, assignment_.target.epoch, mode,
+                  partner_lsn,
                   is_newest_first ? ResyncOrder::newest_first : ResyncOrder::oldest_first);
   return {};
 }
@@ -263,9 +264,6 @@ void VolumeOwner::commit_writes() {
 bool VolumeOwner::poll() {
   bool has_work = reads_.poll();
   has_work |= sender_ && sender_->poll();
-  if (sender_ && sender_->is_scrubbing()) {
-    scrub_timer_->start({});
-  }
   if (journal_ != nullptr) {
     journal_space_.mark_used();
     has_work |= journal_->poll(journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn));

@@ -88,7 +88,6 @@ class VolumeOwner {
   std::optional<LogCursor> journal_start_;  // It follows the records that the journal lacks.
   JournalSpace journal_space_;
   std::optional<MirrorSender> sender_;
-  std::unique_ptr<Timer> scrub_timer_ = shard_.reactor.create_timer(on_progress_);
   WriteThrough write_through_;
   ReadPath reads_;
   RecordLoader loader_;

@@ -100,6 +100,15 @@ std::unique_ptr<CacheMedium> CacheDevice::create_medium(Process& process) {
   return std::make_unique<Medium>(*this, process);
 }
 
+CachePage* CacheDevice::find_page(Bytes prefix) {
+  for (size_t index = 0; has_file() && index < file_->size(); ++index) {
+    if (std::memcmp((*file_)[index].words.data(), prefix.data(), prefix.size()) == 0) {
+      return &(*file_)[index];
+    }
+  }
+  return nullptr;
+}
+
 void CacheDevice::restore_file(const CacheImage& image) {
   file_ = std::make_shared<CacheImage>(image);
   if (!is_battery_backed()) {

@@ -31,6 +31,8 @@ class CacheDevice {
   bool is_battery_backed() const { return retention_id_ == 0; }
   bool has_file() const { return file_ != nullptr; }
   CacheImage copy_file() const { return *file_; }
+  // Returns the first page of the file that starts with `prefix`, or null.
+  CachePage* find_page(Bytes prefix);
 
   // Except for corrupt_file, these require that no live process maps the file.
   void remove_file() { file_.reset(); }

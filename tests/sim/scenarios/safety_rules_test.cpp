@@ -1,5 +1,6 @@
 // Sequences that random faults reach too rarely. Each is the only defense of a safety rule's clause
 // (journal/mutations.md).
+#include "history/sector_data.h"
 #include "sim/scenarios/scenario.h"
 #include "wire/volume_layout.h"
 
@@ -69,6 +70,17 @@ StatusOr<history::WriteId> depose_owner_and_write(SimulatedArray& array) {
   return array.run_io({.type = OperationType::write, .path_index = b_path_index}, 1);
 }
 
+// Kills both controllers, boots a on a corrupt cache, and starts b once a has run alone.
+Status boot_corrupt_cache_first(Scenario& scenario, uint32_t corrupt_word_count) {
+  RETURN_IF_ERROR(write_all_blocks(scenario));
+  scenario.b.kill();
+  scenario.a.corrupt_cache(corrupt_word_count);
+  scenario.a.start();
+  RETURN_IF_ERROR(scenario.array.run_for(300ms));
+  scenario.b.start();
+  return {};
+}
+
 class SafetyRule : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, SafetyRule, testing::Range<uint64_t>(1, 41));
 
@@ -89,25 +101,40 @@ TEST_P(SafetyRule, CacheThatLostPagesDoesNotServeAlone) {
 
 TEST_P(SafetyRule, CorruptCacheThatBootsFirstLosesNothing) {
   Scenario scenario(make_options(GetParam()));
-  ASSERT_OK(write_all_blocks(scenario));
-  scenario.b.kill();
-  scenario.a.corrupt_cache(8);
-  scenario.a.start();
-  ASSERT_OK(scenario.array.run_for(300ms));
-  scenario.b.start();
+  ASSERT_OK(boot_corrupt_cache_first(scenario, 8));
   EXPECT_OK(scenario.verify_and_heal());
 }
 
 TEST_P(SafetyRule, CorruptCacheThatBootsFirstIsRepairedBeforeTheArrayIsRedundant) {
   Scenario scenario(make_options(GetParam()));
-  ASSERT_OK(write_all_blocks(scenario));
-  scenario.b.kill();
-  scenario.a.corrupt_cache(2);
-  scenario.a.start();
-  ASSERT_OK(scenario.array.run_for(300ms));
-  scenario.b.start();
+  ASSERT_OK(boot_corrupt_cache_first(scenario, 2));
   ASSERT_OK(scenario.array.poll_until([&] { return scenario.array.is_redundant(); }, 5s));
   scenario.b.replace_with_spare(make_image(factory_version));
+  EXPECT_OK(scenario.verify_and_heal());
+}
+
+TEST_P(SafetyRule, RecordFoundCorruptAfterItsResyncIsRepairedBeforeCutover) {
+  ArrayOptions options = make_options(GetParam());
+  options.enclosure = {.max_storage_delay = 60ms, .cached_read_percent = 0};  // Slows the repair.
+  Scenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  scenario.b.replace_with_spare(make_image(factory_version));
+  ASSERT_OK(write_all_blocks(scenario));
+  ASSERT_OK_AND_ASSIGN(const history::WriteId write_id, array.write_block({}));
+  std::array<std::byte, sector_bytes> sector;
+  history::generate_sectors({1, 0}, write_id, sector);
+
+  // The newest record is the first of the backlog, so the resync has not ended.
+  scenario.b.start();
+  ASSERT_OK(array.wait_until([&] { return scenario.b.get_cache().find_page(sector) != nullptr; }));
+  array.pause_controller(Slot::b);
+  scenario.a.get_cache().find_page(sector)->words.back() ^= 1;
+  array.get_hosts().front().submit_io({}, [](history::WriteId) {});
+  ASSERT_OK(array.wait_for_message("is corrupt"));
+  scenario.b.resume();
+
+  ASSERT_OK(array.wait_for_message("repaired record"));
+  EXPECT_NE(scenario.a.get_control_plane()->get_view().state, RedundancyState::redundant);
   EXPECT_OK(scenario.verify_and_heal());
 }
 

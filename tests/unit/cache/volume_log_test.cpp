@@ -261,6 +261,22 @@ TEST(CacheFile, NeverServesCorruptData) {
   EXPECT_EQ(booted.log->read_sectors(0, sector).data_state, DataState::missing);
 }
 
+TEST(VolumeLog, CorruptRecordStaysSuspectUntilItIsRestoredOrSuperseded) {
+  for (const Lsn replacement_lsn : {1, 2}) {
+    BootedCache booted;
+    booted.insert_record(make_write(1, 0));
+    booted.medium.memory[booted.medium.memory.find(std::string(page_bytes, 1))] = 2;
+    ASSERT_FALSE(booted.log->verify_data(*booted.log->find_record(make_write(1, 0))));
+    booted.log->mark_scrubbed();
+    EXPECT_EQ(booted.log->get_last_suspect_lsn(), 1);
+
+    booted.insert_record(make_write(replacement_lsn, 0));
+    booted.log->commit_through(replacement_lsn);
+    booted.log->mark_scrubbed();
+    EXPECT_EQ(booted.log->get_last_suspect_lsn(), 0);
+  }
+}
+
 TEST(CacheFile, SurvivesARebootOnlyIfSynced) {
   BootedCache booted;
   CacheFile& file = booted.cache->file;
