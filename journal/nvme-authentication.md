@@ -7,4 +7,8 @@ reactor for each of the 1,080 queues that 60 hosts reconnect during a rejoin. Li
 **Every queue authenticates.** An I/O queue's Connect needs only a host NQN and a 16-bit CNTLID. For the same reason, an I/O
 queue that closes before it has authenticated does not end the association that it named.
 
+**An I/O queue claims its ID when it has authenticated.** In 1.1.0 its Connect took the ID, renewed the keep-alive timer and made
+the association count as a host path. Now the queue sets its bit in an atomic mask of the association, so the claim needs no message
+to the control reactor. It still counts against the queue limits, which bound memory.
+
 **Setting a secret ends no association.** Otherwise the command would take all paths from a running host at once.

@@ -33,7 +33,24 @@ struct Association {
   std::atomic<bool> can_prove_liveness = false;
   std::atomic<uint32_t> granted_io_queue_count = 0;  // 0: not negotiated.
 
-  std::atomic<bool> has_io_queue = false;  // Only the control reactor writes it.
+  // Only claim_io_queue writes these. A bit is never cleared: the association ends with that queue.
+  std::atomic<uint64_t> io_queue_mask = 0;
+  std::atomic<TimePoint> last_io_queue_time;
+
+  static_assert(max_io_queue_count <= 64);
+  static uint64_t get_queue_bit(uint16_t qid) { return uint64_t{1} << (qid - 1); }
+  bool has_io_queue(uint16_t qid) const { return (io_queue_mask & get_queue_bit(qid)) != 0; }
+
+  // Gives `qid` to a queue that has authenticated or need not, and restarts the keep-alive timer.
+  // Returns false if another queue has it.
+  bool claim_io_queue(uint16_t qid, TimePoint now) {
+    last_io_queue_time = now;
+    if ((io_queue_mask.fetch_or(get_queue_bit(qid)) & get_queue_bit(qid)) != 0) {
+      return false;
+    }
+    renew_deadline(now);
+    return true;
+  }
 
   // Restarts the keep-alive timer, or returns false if it has expired.
   bool renew_deadline(TimePoint now) { return deadline.renew(now, keep_alive_timeout); }
@@ -43,7 +60,7 @@ struct Association {
   // min_setup_step_timeout for as long as no write can arrive.
   void renew_deadline_for_setup(TimePoint now) {
     const Duration timeout = keep_alive_timeout;
-    if (!has_io_queue && timeout != Duration::zero()) {
+    if (io_queue_mask == 0 && timeout != Duration::zero()) {
       deadline.renew(now, std::max(timeout, min_setup_step_timeout));
     }
   }

@@ -79,11 +79,10 @@ AssociationRegistry::Decision AssociationRegistry::admit_queue(const ConnectRequ
   return admit_io_queue(request, *host);
 }
 
-void AssociationRegistry::remove_queue(uint16_t cntlid, uint16_t qid) {
+void AssociationRegistry::remove_queue(uint16_t cntlid, uint16_t qid, size_t worker_index) {
   Entry& entry = entries_.at(cntlid);
-  count_queue(*entry.association, qid, entry.worker_index_by_qid.at(qid), -1);
-  entry.worker_index_by_qid.erase(qid);
-  if (entry.worker_index_by_qid.empty()) {
+  count_queue(*entry.association, qid, worker_index, -1);
+  if (--entry.queue_count == 0) {
     entries_.erase(cntlid);
   }
 }
@@ -93,11 +92,11 @@ std::vector<HostPath> AssociationRegistry::list_host_paths() const {
   std::vector<HostPath> paths;
   for (const auto& [cntlid, entry] : entries_) {
     const Association& association = *entry.association;
-    const size_t io_queue_count = entry.worker_index_by_qid.size() - 1;
+    const size_t io_queue_count = std::popcount(association.io_queue_mask.load());
     // Linux uses a path only once all its queues are connected, and enables events after that.
     const bool is_established = io_queue_count >= association.granted_io_queue_count ||
                                 association.can_prove_liveness ||
-                                now - entry.last_connect_time >= connect_settle_time;
+                                now - association.last_io_queue_time.load() >= connect_settle_time;
     if (io_queue_count > 0 && is_established && !association.deadline.has_passed(now)) {
       paths.push_back({.host_id = association.host_id, .port_index = association.port_index});
     }
@@ -155,22 +154,21 @@ AssociationRegistry::Decision AssociationRegistry::admit_io_queue(const ConnectR
         .result = in_connect_data | offsetof(ConnectData, cntlid),
         .cause = fmt::format("host {} has no association with cntlid={}", host.nqn, cntlid)};
   }
-  const bool is_duplicate = entry->second.worker_index_by_qid.contains(qid);
-  if (is_duplicate || !association->is_enabled) {
+  // The queue of a host that has a secret claims its qid once it has authenticated.
+  const bool is_enabled = association->is_enabled;
+  if (!is_enabled || association->has_io_queue(qid) ||
+      (host.dhchap_host_secret.empty() && !association->claim_io_queue(qid, now))) {
     return ConnectRefusal{
         .status = CommandStatus::command_sequence_error,
         .cause = fmt::format("host {} cntlid={} qid={}: {}", host.nqn, cntlid, qid,
-                             is_duplicate ? "the queue is already connected" : "CC.EN is 0")};
+                             is_enabled ? "the queue is already connected" : "CC.EN is 0")};
   }
-  association->has_io_queue = true;
-  association->renew_deadline(now);
   return add_queue(entry->second, qid);
 }
 
 Admission AssociationRegistry::add_queue(Entry& entry, uint16_t qid) {
   const size_t worker_index = select_worker(qid, entry.association->port_index);
-  entry.worker_index_by_qid[qid] = worker_index;
-  entry.last_connect_time = options_.control_reactor->get_time();
+  ++entry.queue_count;
   count_queue(*entry.association, qid, worker_index, 1);
   return {.association = entry.association, .worker_index = worker_index};
 }

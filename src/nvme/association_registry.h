@@ -23,7 +23,7 @@ class AssociationRegistry {
 
   // Each Admission needs one remove_queue, once its queue is gone.
   Decision admit_queue(const ConnectRequest& request, const Catalog& catalog);
-  void remove_queue(uint16_t cntlid, uint16_t qid);
+  void remove_queue(uint16_t cntlid, uint16_t qid, size_t worker_index);
 
   std::vector<HostPath> list_host_paths() const;
   // Returns the associations whose host is not in `catalog`.
@@ -32,8 +32,7 @@ class AssociationRegistry {
  private:
   struct Entry {
     std::shared_ptr<Association> association;
-    std::map<uint16_t, size_t> worker_index_by_qid;
-    TimePoint last_connect_time;
+    int queue_count = 0;  // Unauthenticated queues included.
   };
   struct WorkerLoad {
     int admin_queue_count = 0;

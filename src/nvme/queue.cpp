@@ -412,7 +412,7 @@ void Queue::check_transfer_progress() {
 
 void Queue::destroy_if_finished() {
   if (!stream_ && request_count_ == 0) {
-    context_.router.destroy_queue(context_.worker_index, *association_, qid_);
+    context_.router.destroy_queue(context_.worker_index, *association_, *this);
   }
 }
 

@@ -4,7 +4,7 @@
 // Invariants:
 // - No input is processed after the association's keep-alive timer has expired.
 // - When the queue stops for any reason, its association ends, unless it is an I/O queue that
-//   has not authenticated.
+//   has not authenticated. Such a queue has no effect on the association, and may share its qid.
 // - The queue is destroyed only after every request that it passed to execute_request is complete.
 #pragma once
 
@@ -21,6 +21,7 @@ namespace dyad::nvme {
 class Queue : public Connection {
  public:
   void answer_connect(const ConnectCommand& command);
+  uint16_t get_qid() const { return qid_; }
 
  protected:
   Queue(WorkerContext& context, ConnectRequest& request, std::shared_ptr<Association> association);

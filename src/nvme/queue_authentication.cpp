@@ -48,7 +48,13 @@ Reply Queue::execute_authentication(const Command& command, MutableBytes buffer)
     return {.status = CommandStatus::command_sequence_error};
   }
   authenticator_->receive_message(buffer, find_credentials(get_catalog(), *association_));
-  awaits_authentication_ = awaits_authentication_ && !authenticator_->is_authenticated();
+  if (awaits_authentication_ && authenticator_->is_authenticated()) {
+    if (is_admin_queue() || association_->claim_io_queue(qid_, context_.reactor.get_time())) {
+      awaits_authentication_ = false;
+    } else {
+      fail("another queue with this qid authenticated first");
+    }
+  }
   if (const std::string_view failure = authenticator_->get_failure(); !failure.empty()) {
     context_.log_host_error(describe_peer(), fmt::format("authentication failed: {}", failure));
     close_after(linger_timeout);  // The host first fetches the failure message.

@@ -88,12 +88,16 @@ class Target final : public FrontEnd, private Router {
         worker_index, [handshake_id](Worker& worker) { worker.destroy_handshake(handshake_id); });
   }
 
-  void destroy_queue(size_t worker_index, const Association& association, uint16_t qid) override {
-    workers_.post_to_worker(worker_index, [this, id = association.id, cntlid = association.cntlid,
-                                           qid](Worker& worker) {
-      worker.destroy_queue(id, qid);
-      options_.control_reactor->post([this, cntlid, qid] { registry_.remove_queue(cntlid, qid); });
-    });
+  void destroy_queue(size_t worker_index, const Association& association,
+                     const Queue& queue) override {
+    workers_.post_to_worker(worker_index,
+                            [this, id = association.id, cntlid = association.cntlid,
+                             qid = queue.get_qid(), worker_index, &queue](Worker& worker) {
+                              worker.destroy_queue(id, queue);
+                              options_.control_reactor->post([this, cntlid, qid, worker_index] {
+                                registry_.remove_queue(cntlid, qid, worker_index);
+                              });
+                            });
   }
 
   const FrontEndOptions options_;

@@ -8,7 +8,7 @@ void Worker::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
     if (queues.admin_queue) {
       queues.admin_queue->update_catalog(catalog_);
     }
-    for (auto& [qid, queue] : queues.io_queues) {
+    for (const auto& queue : queues.io_queues) {
       queue->update_catalog(catalog_);
     }
   }
@@ -29,9 +29,8 @@ void Worker::start_queue(ConnectRequest& request, const std::shared_ptr<Associat
     queues.admin_queue = std::make_unique<AdminQueue>(context_, request, association, catalog_);
     queues.admin_queue->answer_connect(request.command);
   } else {
-    auto& queue = queues.io_queues[request.command.qid];
-    queue = std::make_unique<IoQueue>(context_, request, association, catalog_);
-    queue->answer_connect(request.command);
+    queues.io_queues.push_back(std::make_unique<IoQueue>(context_, request, association, catalog_));
+    queues.io_queues.back()->answer_connect(request.command);
   }
 }
 
@@ -40,7 +39,7 @@ void Worker::close_queues(AssociationId association_id, EndMode mode) {
   if (queues == nullptr) {
     return;
   }
-  for (auto& [qid, queue] : queues->io_queues) {
+  for (const auto& queue : queues->io_queues) {
     queue->close();
   }
   if (queues->admin_queue && mode == EndMode::orderly) {
@@ -50,12 +49,12 @@ void Worker::close_queues(AssociationId association_id, EndMode mode) {
   }
 }
 
-void Worker::destroy_queue(AssociationId association_id, uint16_t qid) {
+void Worker::destroy_queue(AssociationId association_id, const Queue& queue) {
   LocalQueues& queues = queues_.at(association_id);
-  if (qid == 0) {
+  if (queue.get_qid() == 0) {
     queues.admin_queue.reset();
   } else {
-    queues.io_queues.erase(qid);
+    std::erase_if(queues.io_queues, [&](const auto& io_queue) { return io_queue.get() == &queue; });
   }
   if (!queues.admin_queue && queues.io_queues.empty()) {
     queues_.erase(association_id);
@@ -70,7 +69,7 @@ void Worker::add_challenges(AssociationId association_id, const ChallengeSet& ch
 
 void Worker::update_proof(AssociationId association_id, const LivenessProof& proof) {
   if (LocalQueues* queues = find_queues(association_id)) {
-    for (auto& [qid, queue] : queues->io_queues) {
+    for (const auto& queue : queues->io_queues) {
       queue->update_proof(proof);
     }
   }

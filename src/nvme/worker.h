@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "frontend/handshake_set.h"
 #include "nvme/admin_queue.h"
@@ -25,7 +26,7 @@ class Worker {
 
   void start_queue(ConnectRequest& request, const std::shared_ptr<Association>& association);
   void close_queues(AssociationId association_id, EndMode mode);
-  void destroy_queue(AssociationId association_id, uint16_t qid);
+  void destroy_queue(AssociationId association_id, const Queue& queue);
 
   void add_challenges(AssociationId association_id, const ChallengeSet& challenges);
   void update_proof(AssociationId association_id, const LivenessProof& proof);
@@ -34,7 +35,7 @@ class Worker {
   // The queues of one association that are on this worker.
   struct LocalQueues {
     std::unique_ptr<AdminQueue> admin_queue;
-    std::map<uint16_t, std::unique_ptr<IoQueue>> io_queues;
+    std::vector<std::unique_ptr<IoQueue>> io_queues;
   };
 
   LocalQueues* find_queues(AssociationId association_id);

@@ -24,7 +24,8 @@ class Router {
   // Returns false while a newer catalog is on its way to the caller.
   virtual bool is_latest_catalog(const Catalog& catalog) const = 0;
   virtual void destroy_handshake(size_t worker_index, uint64_t handshake_id) = 0;
-  virtual void destroy_queue(size_t worker_index, const Association& association, uint16_t qid) = 0;
+  virtual void destroy_queue(size_t worker_index, const Association& association,
+                             const Queue& queue) = 0;
 };
 
 // What the connections on one reactor share.
