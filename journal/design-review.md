@@ -59,8 +59,8 @@ iSCSI portal, and with it in the SendTargets reply. `parse_endpoint` rejects it.
 ## Suspected at that commit, not reproduced
 
 - An NVMe I/O queue renews its association's deadline, holds a queue ID and counts against the host's queue limit before it has
-  authenticated. That takes the host's NQN and a valid CNTLID.
+  authenticated. That takes the host's NQN and a valid CNTLID. The first two were reproduced and fixed in 1.2.0.
 - The SCSI layer resubmits a plain write after `busy`, so the write can take effect twice, as after a host's retry.
 - Turning `cache_battery_backed` on after a crash quarantines a valid cache file.
 - A repeated `dyad node install` overwrites an edited `controller.toml`.
-- The API accepts a CHAP secret of 12 characters, but the CLI's secret files need 16.
+- The API accepts a CHAP secret of 12 characters, but the CLI's secret files need 16. Both accept 12 from 1.2.0.

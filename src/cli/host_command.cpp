@@ -5,6 +5,7 @@
 #include "cli/array_commands.h"
 #include "cli/array_session.h"
 #include "cli/monitoring_commands.h"
+#include "config/host_edits.h"
 #include "config/names.h"
 #include "config/node_config.h"
 
@@ -82,9 +83,10 @@ void add_chap_commands(const Command& parent) {
       set.add_option("--mutual-secret-file", "Holds the array's secret");
   set_array_action(set, [&](ArraySession& session) -> Status {
     Json body{{"user", user}, {"mutual_user", mutual_user}};
-    ASSIGN_OR_RETURN(body["secret"], read_secret_file(secret_path));
+    ASSIGN_OR_RETURN(body["secret"], read_secret_file(secret_path, min_chap_secret_length));
     if (!mutual_path.empty()) {
-      ASSIGN_OR_RETURN(body["mutual_secret"], read_secret_file(mutual_path));
+      ASSIGN_OR_RETURN(body["mutual_secret"],
+                       read_secret_file(mutual_path, min_chap_secret_length));
     }
     return change_host(session, name, "chap", body);
   });

@@ -76,21 +76,19 @@ Status check_new_host(const wire::ArrayConfig& config, const HostSpec& spec) {
   return {};
 }
 
-// RFC 7143 asks for a secret of at least 96 bits.
 Status validate_chap(std::string_view kind, const ChapSpec& chap) {
-  constexpr size_t min_secret_length = 12;
   constexpr size_t max_length = 255;
   const auto is_word = [](const std::string& text, size_t min_length) {
     return text.size() >= min_length && text.size() <= max_length &&
            std::ranges::all_of(text, absl::ascii_isgraph);
   };
   if ((chap.user.empty() && chap.secret.empty()) ||
-      (is_word(chap.user, 1) && is_word(chap.secret, min_secret_length))) {
+      (is_word(chap.user, 1) && is_word(chap.secret, min_chap_secret_length))) {
     return {};
   }
   return make_input_error(
       "{0} needs a user of 1 to {2}, and a secret of {1} to {2}, printable ASCII characters", kind,
-      min_secret_length, max_length);
+      min_chap_secret_length, max_length);
 }
 
 // With one secret in both directions, the array's response to a challenge would be a valid login.

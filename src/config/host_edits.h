@@ -18,6 +18,9 @@ struct HostSpec {
   VolumeSelection volumes;
 };
 
+// RFC 7143 asks for a secret of at least 96 bits.
+constexpr size_t min_chap_secret_length = 12;
+
 // An empty user and secret mean no authentication.
 struct ChapSpec {
   std::string user;

@@ -141,8 +141,7 @@ Status save_enclosure_config(const std::string& path, const EnclosureConfig& con
   return write_file_atomically(path, text, config_file_mode);
 }
 
-StatusOr<std::string> read_secret_file(const std::string& path) {
-  constexpr size_t min_secret_length = 16;
+StatusOr<std::string> read_secret_file(const std::string& path, size_t min_length) {
   constexpr size_t max_file_bytes = 4096;
   ASSIGN_OR_RETURN(const std::string contents, read_file(path, max_file_bytes));
   struct stat attributes{};
@@ -154,9 +153,9 @@ StatusOr<std::string> read_secret_file(const std::string& path) {
                             path);
   }
   std::string secret(absl::StripAsciiWhitespace(absl::StripPrefix(contents, "\uFEFF")));
-  if (secret.size() < min_secret_length || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
+  if (secret.size() < min_length || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
     return make_input_error("{}: expected one word of at least {} printable ASCII characters", path,
-                            min_secret_length);
+                            min_length);
   }
   return secret;
 }

@@ -11,6 +11,7 @@
 namespace dyad {
 
 constexpr uint32_t max_core_count = 64;
+constexpr Duration default_failure_timeout = 125ms;
 
 struct ControllerConfig {
   Slot slot = Slot::a;
@@ -22,7 +23,7 @@ struct ControllerConfig {
   // The number of I/O reactors. A file that omits it gets half the machine's CPUs, from 1 to 8.
   uint32_t cores = 1;
   IoBackend io_backend = IoBackend::automatic;
-  Duration failure_timeout = 125ms;
+  Duration failure_timeout = default_failure_timeout;
   // Empty for a controller that runs without a supervisor.
   std::string firmware_directory;
   std::vector<std::string> trusted_key_files;
@@ -65,8 +66,8 @@ Status save_controller_config(const std::string& path, const ControllerConfig& c
 StatusOr<EnclosureConfig> load_enclosure_config(const std::string& path);
 Status save_enclosure_config(const std::string& path, const EnclosureConfig& config);
 
-// Returns the array secret or a token, without surrounding whitespace. Refuses a file that all
-// users can access, and contents other than one word of at least 16 printable ASCII characters.
-StatusOr<std::string> read_secret_file(const std::string& path);
+// Returns a secret or a token, without surrounding whitespace. Refuses a file that all users can
+// access, and contents other than one word of at least `min_length` printable ASCII characters.
+StatusOr<std::string> read_secret_file(const std::string& path, size_t min_length = 16);
 
 }  // namespace dyad

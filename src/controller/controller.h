@@ -6,6 +6,7 @@
 
 #include "base/array_secret.h"
 #include "cache/cache_file.h"
+#include "config/node_config.h"
 #include "control/control_plane.h"
 #include "io/cache_medium.h"
 #include "io/reactor.h"
@@ -26,7 +27,7 @@ struct ControllerOptions {
   Endpoint enclosure_endpoint;
   ArraySecret secret;
   // A partner that is silent for this long is taken over.
-  Duration failure_timeout = 125ms;
+  Duration failure_timeout = default_failure_timeout;
   // The largest read or write. Cache reserves and link windows scale with it.
   uint32_t transfer_limit_bytes = 4 * mib;
   // The checkpoint_lsn of a new volume.

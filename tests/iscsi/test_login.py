@@ -147,6 +147,14 @@ def test_one_secret_for_both_directions_is_refused(lab, secret_paths):
     assert "must differ" in lab.run_command(*arguments, check=False).stderr
 
 
+def test_chap_secret_needs_12_characters(lab, secret_paths):
+    arguments = ["host", "set-chap", "host2", "--user=db", "--secret-file", secret_paths[0]]
+    secret_paths[0].write_text("x" * 11)
+    assert "at least 12" in lab.run_command(*arguments, check=False).stderr
+    secret_paths[0].write_text("x" * 12)
+    lab.run_command(*arguments)
+
+
 def test_restarting_controller_refuses_connections_until_it_serves_them(lab, status):
     def try_connect():
         with contextlib.suppress(ConnectionRefusedError):
