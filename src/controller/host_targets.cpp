@@ -1,6 +1,5 @@
 #include "controller/host_targets.h"
 
-#include "iscsi/target.h"
 #include "nvme/target.h"
 
 namespace dyad {
@@ -8,8 +7,9 @@ namespace {
 
 class HostTargets final : public FrontEnd {
  public:
-  explicit HostTargets(const FrontEndOptions& options)
-      : nvme_(nvme::create_target(options)), iscsi_(iscsi::create_target(options)) {}
+  HostTargets(const FrontEndOptions& options, iscsi::CatalogRefresher refresh_catalog)
+      : nvme_(nvme::create_target(options)),
+        iscsi_(iscsi::create_target(options, std::move(refresh_catalog))) {}
 
   // Both targets post to the same reactors, so the first has applied the catalog when the second
   // has.
@@ -38,8 +38,9 @@ class HostTargets final : public FrontEnd {
 
 }  // namespace
 
-std::unique_ptr<FrontEnd> create_host_targets(const FrontEndOptions& options) {
-  return std::make_unique<HostTargets>(options);
+std::unique_ptr<FrontEnd> create_host_targets(const FrontEndOptions& options,
+                                              iscsi::CatalogRefresher refresh_catalog) {
+  return std::make_unique<HostTargets>(options, std::move(refresh_catalog));
 }
 
 }  // namespace dyad

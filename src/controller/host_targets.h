@@ -1,10 +1,11 @@
 #pragma once
 
-#include "frontend/front_end.h"
+#include "iscsi/target.h"
 
 namespace dyad {
 
 // Returns the NVMe and iSCSI targets as one front end, whose listen() takes the NVMe endpoints.
-std::unique_ptr<FrontEnd> create_host_targets(const FrontEndOptions& options);
+std::unique_ptr<FrontEnd> create_host_targets(const FrontEndOptions& options,
+                                              iscsi::CatalogRefresher refresh_catalog);
 
 }  // namespace dyad

@@ -90,6 +90,13 @@ void Coordinator::mark_listening() {
   heartbeats_.probe_mailbox();
 }
 
+void Coordinator::refresh_catalog(Callback<void()> on_refreshed) {
+  CHECK(!on_catalog_refreshed_);
+  on_catalog_refreshed_ = std::move(on_refreshed);
+  store_.mark_stale();
+  wake_loop();
+}
+
 void Coordinator::update_config(ConfigMutation mutation, Callback<void(Status)> on_done) {
   config_updates_.enqueue_update({.mutation = std::move(mutation), .on_done = std::move(on_done)});
   wake_loop();
@@ -233,6 +240,9 @@ Task<> Coordinator::announce_state() {
     exchange_reports();
   }
   config_updates_.complete_through(get_common_generation());
+  if (on_catalog_refreshed_ && !store_.is_stale()) {
+    reactor_.post(std::exchange(on_catalog_refreshed_, nullptr));
+  }
 
   const std::tuple observed(generation, get_common_generation(), session_id,
                             heartbeats_.get_live_partner_boot_id());

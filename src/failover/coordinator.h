@@ -41,6 +41,9 @@ class Coordinator : public ControlPlane {
   Task<Status> start_serving(CacheFile cache_file, ShardSet& shards, FrontEnd& front_end);
   // Tells the partner that hosts can connect.
   void mark_listening();
+  // `on_refreshed` runs once the front end's catalog has every change that was stored before this
+  // call. One call may be outstanding.
+  void refresh_catalog(Callback<void()> on_refreshed);
 
   ArrayView get_view() const override;
   void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override;
@@ -83,6 +86,7 @@ class Coordinator : public ControlPlane {
   ConfigUpdates config_updates_;
   HostReservationStore host_reservations_{reactor_, *this};
   std::vector<Callback<void()>> observers_;
+  Callback<void()> on_catalog_refreshed_;
   ObserverFeed feed_{options_.failover_observer};
 
   // Set by start_serving.

@@ -27,6 +27,8 @@ class StateStore {
   void note_generation(uint64_t generation) {
     announced_generation_ = std::max(announced_generation_, generation);
   }
+  // The state is then stale until a refresh that starts later has succeeded.
+  void mark_stale() { note_generation(UINT64_MAX); }
 
   Task<Status> refresh_state();
   // Fails as ReservationClient::compare_and_swap does, and the state is then stale.

@@ -20,6 +20,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
 
   // Adopts the catalog of the WorkerContext.
   void update_catalog();
+  void finish_catalog_refresh() { nexus_.finish_catalog_refresh(); }
 
  private:
   using Phase = Task::Phase;
@@ -46,6 +47,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void complete_task(scsi::Task& task, const scsi::Outcome& outcome) override;
   void send_challenges(const ChallengeSet& challenges) override;
   void on_proof_timeout() override;
+  void request_catalog_refresh() override { context_.router.request_catalog_refresh(*state_); }
 
   // Returns false if the request must be ignored. Otherwise it needs one free_window_entry.
   bool accept_cmd_sn(const RequestHeader& header);

@@ -2,6 +2,7 @@
 #include "iscsi/target.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/log.h"
@@ -23,8 +24,10 @@ bool reaches_no_volume(const Catalog& catalog) {
 
 class Target final : public FrontEnd, private Router {
  public:
-  explicit Target(FrontEndOptions options)
-      : options_(std::move(options)), workers_(options_, static_cast<Router&>(*this)) {}
+  Target(FrontEndOptions options, CatalogRefresher refresh_catalog)
+      : options_(std::move(options)),
+        workers_(options_, static_cast<Router&>(*this)),
+        refresh_catalog_(std::move(refresh_catalog)) {}
 
   void update_catalog(std::shared_ptr<const Catalog> catalog,
                       Callback<void()> on_applied) override {
@@ -190,6 +193,30 @@ class Target final : public FrontEnd, private Router {
     return static_cast<size_t>(std::ranges::min_element(loads) - loads.begin());
   }
 
+  void request_catalog_refresh(const SessionState& session) override {
+    options_.control_reactor->post([this, id = session.id] {
+      refresh_requester_ids_.insert(id);
+      start_catalog_refresh();
+    });
+  }
+
+  // A refresh answers only the requests that precede its start.
+  void start_catalog_refresh() {
+    if (refresh_requester_ids_.empty() || std::exchange(is_refreshing_, true)) {
+      return;
+    }
+    refresh_catalog_([this, ids = std::exchange(refresh_requester_ids_, {})] {
+      for (const AssociationId id : ids) {
+        if (const auto session = sessions_.find(id); session != sessions_.end()) {
+          workers_.post_to_worker(session->second->worker_index,
+                                  [id](Worker& worker) { worker.finish_catalog_refresh(id); });
+        }
+      }
+      is_refreshing_ = false;
+      start_catalog_refresh();
+    });
+  }
+
   void destroy_handshake(size_t worker_index, uint64_t id) override {
     workers_.post_to_worker(worker_index, [id](Worker& worker) { worker.destroy_handshake(id); });
   }
@@ -197,7 +224,10 @@ class Target final : public FrontEnd, private Router {
   void destroy_session(const SessionState& session) override {
     workers_.post_to_worker(session.worker_index, [this, id = session.id](Worker& worker) {
       worker.destroy_session(id);
-      options_.control_reactor->post([this, id] { sessions_.erase(id); });
+      options_.control_reactor->post([this, id] {
+        sessions_.erase(id);
+        refresh_requester_ids_.erase(id);
+      });
     });
   }
 
@@ -208,14 +238,17 @@ class Target final : public FrontEnd, private Router {
   std::shared_ptr<const Catalog> catalog_;
   std::map<AssociationId, std::shared_ptr<SessionState>> sessions_;
   uint64_t login_count_ = 0;
+  CatalogRefresher refresh_catalog_;
+  std::set<AssociationId> refresh_requester_ids_;
+  bool is_refreshing_ = false;
   std::vector<Port> ports_;
   std::unique_ptr<Timer> listen_timer_;  // Null before listen().
 };
 
 }  // namespace
 
-std::unique_ptr<FrontEnd> create_target(FrontEndOptions options) {
-  return std::make_unique<Target>(std::move(options));
+std::unique_ptr<FrontEnd> create_target(FrontEndOptions options, CatalogRefresher refresh_catalog) {
+  return std::make_unique<Target>(std::move(options), std::move(refresh_catalog));
 }
 
 }  // namespace dyad::iscsi

@@ -27,6 +27,6 @@ constexpr Duration response_timeout = 30s;
 constexpr Duration linger_timeout = 1s;
 
 // What a task is charged beyond its buffers.
-constexpr uint32_t task_overhead_bytes = 512;
+constexpr uint32_t task_overhead_bytes = 576;
 
 }  // namespace dyad::iscsi

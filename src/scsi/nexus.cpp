@@ -126,6 +126,11 @@ void Nexus::stop() {
 }
 
 Outcome Nexus::prepare_task(Task& task) {
+  const Outcome outcome = plan_task(task);
+  return outcome.is_good() || try_defer_rejection(task, outcome) ? outcomes::good : outcome;
+}
+
+Outcome Nexus::plan_task(Task& task) {
   task.plan = {};
   if (const Outcome outcome = decode_command(task.command); !outcome.is_good()) {
     return outcome;
@@ -198,6 +203,9 @@ Outcome Nexus::check_path(const Task& task, const CatalogVolume& volume) {
 }
 
 std::optional<Outcome> Nexus::start_task(Task& task) {
+  if (task.plan.is_rejected) {
+    return std::nullopt;
+  }
   if (!needs_logical_unit(task.command.type)) {
     return start_permitted_task(task, units_.find_volume(task.lun));
   }
@@ -222,7 +230,8 @@ std::optional<Outcome> Nexus::start_task(Task& task) {
 std::optional<Outcome> Nexus::start_permitted_task(Task& task, const CatalogVolume* volume) {
   const CommandType type = task.command.type;
   if (addresses_blocks(type)) {
-    return start_block_command(task, *volume);
+    const std::optional<Outcome> outcome = start_block_command(task, *volume);
+    return outcome && try_defer_rejection(task, *outcome) ? std::nullopt : outcome;
   }
   if (type == CommandType::reserve_in) {
     return set_up_scratch_request(task, IoOperation::report_reservations);
@@ -298,6 +307,8 @@ void Nexus::complete_or_submit(Task& task, const std::optional<Outcome>& outcome
 void Nexus::submit_task(Task& task) {
   if (task.plan.is_aborted || state_.deadline.has_ended()) {
     transport_.complete_task(task, outcomes::busy);
+  } else if (task.plan.is_rejected) {
+    continue_rejected_task(task);
   } else if (find_task_volume(task) == nullptr) {
     transport_.complete_task(task, outcomes::lun_not_supported);
   } else if (!is_idempotent(task.command.type) &&

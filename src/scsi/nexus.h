@@ -3,6 +3,9 @@
 // Invariants:
 // - Each task that it executes gets exactly one complete_task, possibly inside the call.
 // - A task reaches only the volume that its LUN named on arrival, and only while it is mapped.
+// - A command fails for its LUN or its LBA only after a catalog refresh that began after it
+// arrived.
+//   Another path may already have reported a new volume or a new size.
 #pragma once
 
 #include "frontend/association_deadline.h"
@@ -39,6 +42,9 @@ class Nexus final : private ProofTracker::Handler {
     // These two are as in ProofTracker::Handler.
     virtual void send_challenges(const ChallengeSet& challenges) = 0;
     virtual void on_proof_timeout() = 0;
+    // finish_catalog_refresh follows, in a later callback, once update_catalog has delivered every
+    // change that was stored before this call.
+    virtual void request_catalog_refresh() = 0;
   };
 
   Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transport, NexusState& state,
@@ -46,6 +52,7 @@ class Nexus final : private ProofTracker::Handler {
 
   // Returns whether the list of LUNs has changed.
   bool update_catalog(std::shared_ptr<const CatalogIndex> catalog);
+  void finish_catalog_refresh();
   void update_proof(const LivenessProof& proof) { proof_tracker_.update_proof(proof); }
   // Ends the nexus. No write starts afterwards, and tasks that the volume layer lacks complete now.
   void stop();
@@ -65,10 +72,16 @@ class Nexus final : private ProofTracker::Handler {
     transport_.complete_task(static_cast<Task&>(request), outcomes::busy);
   }
 
+  Outcome plan_task(Task& task);
   const CatalogVolume* find_task_volume(const Task& task) const;
   Outcome check_path(const Task& task, const CatalogVolume& volume);
 
-  // These return the task's outcome, or nullopt after setting up its next volume request.
+  // In nexus_rejections.cpp. The first returns false if `outcome` does not depend on the catalog.
+  bool try_defer_rejection(Task& task, const Outcome& outcome);
+  void continue_rejected_task(Task& task);
+
+  // These return the task's outcome, or nullopt after setting up its next volume request or
+  // deferring its rejection.
   std::optional<Outcome> start_task(Task& task);
   std::optional<Outcome> start_permitted_task(Task& task, const CatalogVolume* volume);
   std::optional<Outcome> continue_task(Task& task);
@@ -89,6 +102,8 @@ class Nexus final : private ProofTracker::Handler {
   LogicalUnits units_;
   ProofTracker proof_tracker_;
   uint32_t non_idempotent_request_count_ = 0;  // In the volume layer.
+  uint64_t started_refresh_count_ = 0;
+  uint64_t finished_refresh_count_ = 0;
   std::vector<Task*> delayed_tasks_;
   std::unique_ptr<Timer> resubmit_timer_;
 };

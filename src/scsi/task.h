@@ -27,6 +27,7 @@ struct Task : IoRequest {
     uint32_t next_descriptor_index = 0;
     uint32_t block_bytes = 0;
     bool is_resubmitted = false;
+    bool is_rejected = false;
     bool is_aborted = false;  // The transport sets it to prevent further submissions.
 
     uint32_t get_buffer_bytes() const { return data_out_bytes + data_in_bytes; }
@@ -37,6 +38,13 @@ struct Task : IoRequest {
   Buffer scratch;
 
   Nexus* nexus = nullptr;
+
+  // With plan.is_rejected: a failure that the host gets only if a refreshed catalog agrees.
+  struct Rejection {
+    Outcome outcome;
+    uint64_t unit_bytes = 0;  // The LUN's size in the catalog that caused it.
+    uint64_t refresh_sequence = 0;
+  } rejection;
 };
 
 }  // namespace dyad::scsi

@@ -7,6 +7,7 @@
 #include "iscsi/initiator.h"
 #include "iscsi/text.h"
 #include "sim/campaign/fault_injector.h"
+#include "support/status_assertions.h"
 
 namespace dyad::sim {
 namespace {
@@ -26,6 +27,43 @@ using CounterBlock = std::array<uint64_t, sector_bytes / sizeof(uint64_t)>;
 
 std::string get_host_iqn(size_t index) { return fmt::format("iqn.2025-01.example:host{}", index); }
 
+Status enable_iscsi(SimulatedArray& array, wire::ArrayConfig& config) {
+  for (const Slot slot : all_slots) {
+    const std::string& address = array.get_controller(slot).get_machine().address;
+    RETURN_IF_ERROR(set_iscsi_ports(
+        config, slot,
+        {{.listen = {address, iscsi_ports[0]}}, {.listen = {address, iscsi_ports[1]}}}));
+  }
+  for (size_t index = 0; index < host_count; ++index) {
+    RETURN_IF_ERROR(set_host_iqn(config, fmt::format("host{}", index), get_host_iqn(index)));
+  }
+  return {};
+}
+
+Status create_shared_volume(SimulatedArray& array, wire::ArrayConfig& config) {
+  const VolumeSpec spec{.name = "shared",
+                        .size_bytes = 128 * kib,
+                        .block_bytes = sector_bytes,
+                        .journal_record_capacity = array.get_options().journal_record_capacity};
+  return create_volume(config, simulated_drive_bytes, spec, [&](MutableBytes output) {
+    array.get_simulation().get_random().fill_bytes(output);
+  });
+}
+
+iscsi::InitiatorSession::Options make_session_options(SimulatedArray& array, size_t host_index,
+                                                      Slot slot, uint16_t port) {
+  return {.portal = {array.get_controller(slot).get_machine().address, port},
+          .host_iqn = get_host_iqn(host_index),
+          .target_iqn = array.get_stored_config().iqn()};
+}
+
+bool is_retryable(const scsi::Outcome& outcome) {
+  const scsi::Outcome aborted_command = outcomes::make_sense(0xB, 0x0000);
+  return outcome == aborted_command || outcome == outcomes::busy ||
+         outcome == outcomes::port_in_standby || outcome == outcomes::port_unavailable ||
+         outcome.sense_key == outcomes::power_on_or_reset.sense_key;
+}
+
 // Runs one command at a time on a random path, and checks each result against its own model.
 class IscsiHost {
  public:
@@ -38,12 +76,9 @@ class IscsiHost {
         timer_(reactor.create_timer([this] { std::exchange(on_timer_, nullptr)(); })) {
     for (const Slot slot : all_slots) {
       for (const uint16_t port : iscsi_ports) {
-        sessions_.emplace_back(
-            reactor, iscsi::InitiatorSession::Options{
-                         .portal = {array.get_controller(slot).get_machine().address, port},
-                         .host_iqn = get_host_iqn(index),
-                         .target_iqn = array.get_stored_config().iqn(),
-                         .digests = {random_.draw_percent(30), random_.draw_percent(30)}});
+        iscsi::InitiatorSession::Options options = make_session_options(array, index, slot, port);
+        options.digests = {random_.draw_percent(30), random_.draw_percent(30)};
+        sessions_.emplace_back(reactor, std::move(options));
       }
     }
     reactor.post([this] { task_.start(); });
@@ -145,13 +180,6 @@ class IscsiHost {
     }
   }
 
-  static bool is_retryable(const scsi::Outcome& outcome) {
-    const scsi::Outcome aborted_command = outcomes::make_sense(0xB, 0x0000);
-    return outcome == aborted_command || outcome == outcomes::busy ||
-           outcome == outcomes::port_in_standby || outcome == outcomes::port_unavailable ||
-           outcome.sense_key == outcomes::power_on_or_reset.sense_key;
-  }
-
   dyad::Task<iscsi::InitiatorSession*> select_session() {
     for (;;) {
       iscsi::InitiatorSession& session = sessions_[random_.draw_index(sessions_.size())];
@@ -202,8 +230,11 @@ class IscsiCampaign {
 
   Status run_episodes() {
     RETURN_IF_ERROR(injector_.heal());
-    RETURN_IF_ERROR(administrator_.wait_for_result(administrator_.submit_edit(
-        "enable iSCSI", [this](wire::ArrayConfig& config) { return enable_iscsi(config); })));
+    RETURN_IF_ERROR(administrator_.wait_for_result(
+        administrator_.submit_edit("enable iSCSI", [this](wire::ArrayConfig& config) {
+          RETURN_IF_ERROR(enable_iscsi(array_, config));
+          return create_shared_volume(array_, config);
+        })));
     for (HostNode& node : array_.get_hosts()) {
       Process& process =
           processes_.emplace_back(array_.get_network(), node.get_machine(), ProcessOptions());
@@ -224,24 +255,6 @@ class IscsiCampaign {
   }
 
  private:
-  Status enable_iscsi(wire::ArrayConfig& config) {
-    for (const Slot slot : all_slots) {
-      const std::string& address = array_.get_controller(slot).get_machine().address;
-      RETURN_IF_ERROR(set_iscsi_ports(
-          config, slot,
-          {{.listen = {address, iscsi_ports[0]}}, {.listen = {address, iscsi_ports[1]}}}));
-    }
-    for (size_t index = 0; index < host_count; ++index) {
-      RETURN_IF_ERROR(set_host_iqn(config, fmt::format("host{}", index), get_host_iqn(index)));
-    }
-    const VolumeSpec spec{.name = "shared",
-                          .size_bytes = 128 * kib,
-                          .block_bytes = sector_bytes,
-                          .journal_record_capacity = array_.get_options().journal_record_capacity};
-    return create_volume(config, simulated_drive_bytes, spec,
-                         [this](MutableBytes output) { random_.fill_bytes(output); });
-  }
-
   // Waits until each host has recovered every session, and has run all its checks since.
   Status wait_for_hosts() {
     for (const IscsiHost* host : hosts_) {
@@ -276,6 +289,81 @@ TEST(IscsiHosts, SeeNoErrorAndLoseNothingUnderRandomFaults) {
     }
     ASSERT_TRUE(verdict.ok()) << "seed=" << seed << ": " << verdict;
   }
+}
+
+// One session to b, which has not yet seen the configuration change that a stores.
+class LaggingController : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr uint64_t old_block_count = VolumeOptions().size_bytes / sector_bytes;
+
+  void SetUp() override {
+    administrator_.select_controller(Slot::a);
+    ASSERT_OK(administrator_.wait_for_result(administrator_.submit_edit(
+        "enable iSCSI",
+        [this](wire::ArrayConfig& config) { return enable_iscsi(array_, config); })));
+    session_ = &host_process_.create_object<iscsi::InitiatorSession>(
+        host_reactor_, make_session_options(array_, 0, Slot::b, iscsi_ports[0]));
+    host_reactor_.post([this] { session_->start_login(); });
+    ASSERT_OK(array_.wait_until([this] { return session_->is_logged_in(); }));
+    if (GetParam() % 2 == 0) {
+      array_.pause_controller(Slot::b);
+    } else {
+      array_.get_controller(Slot::b).get_process()->get_reactor(0).set_hung(true);
+    }
+  }
+
+  // Sends a read before b resumes, and returns its first outcome that a host does not retry.
+  std::optional<scsi::Outcome> read_block(uint32_t lun, uint64_t block_index) {
+    command_ = {lun, make_block_cdb(0x88, block_index, 1), {}, block_};
+    EXPECT_OK(array_.run_for(20ms));
+    host_reactor_.post([this] { submit_read(); });
+    EXPECT_OK(array_.run_for(20ms));
+    array_.get_controller(Slot::b).resume();
+    EXPECT_OK(array_.wait_until([this] { return outcome_.has_value(); }));
+    return outcome_;
+  }
+
+  void submit_read() {
+    command_.on_complete = [this](std::optional<scsi::Outcome> outcome) {
+      if (outcome && is_retryable(*outcome)) {
+        host_reactor_.post([this] { submit_read(); });
+      } else {
+        outcome_ = outcome;
+      }
+    };
+    session_->submit_command(command_);
+  }
+
+  SimulatedArray array_{{.seed = GetParam(), .volumes = std::vector<VolumeOptions>(shared_lun)}};
+  Workload workload_{array_};
+  Administrator administrator_{array_, workload_};
+  std::array<std::byte, sector_bytes> block_{};
+  iscsi::InitiatorCommand command_;
+  std::optional<scsi::Outcome> outcome_;
+  Process host_process_{array_.get_network(), array_.get_hosts().front().get_machine(), {}};
+  Reactor& host_reactor_ = host_process_.get_reactor(0);
+  iscsi::InitiatorSession* session_ = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LaggingController, testing::Range<uint64_t>(1, 11));
+
+TEST_P(LaggingController, ServesTheNewBlocksOfAResizedVolume) {
+  administrator_.resize_volume(1, 2 * old_block_count * sector_bytes);
+  EXPECT_EQ(read_block(0, old_block_count), outcomes::good);
+}
+
+TEST_P(LaggingController, ServesANewLun) {
+  administrator_.submit_edit("create a volume", [this](wire::ArrayConfig& config) {
+    return create_shared_volume(array_, config);
+  });
+  EXPECT_EQ(read_block(shared_lun, 0), outcomes::good);
+}
+
+TEST_P(LaggingController, RejectsABlockBeyondTheVolume) {
+  EXPECT_EQ(read_block(0, old_block_count), outcomes::lba_out_of_range);
+}
+
+TEST_P(LaggingController, RejectsAnUnknownLun) {
+  EXPECT_EQ(read_block(shared_lun, 0), outcomes::lun_not_supported);
 }
 
 }  // namespace
