@@ -3,13 +3,14 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "base/file.h"
 #include "base/units.h"
 #include "enclosure/write_audit_file.h"
 #include "history/history_reader.h"
+#include "image/image.h"
 #include "lab/failure_monitor.h"
 #include "lab/file_tree.h"
 #include "lab/lab.h"
-#include "lab/provisioning.h"
 #include "scenario/cpu_plan.h"
 
 namespace dyad::scenario {
@@ -119,8 +120,30 @@ Status stop_array(const lab::LabArray& array, bool keeps_files) {
   return lab::release_port_block(layout.ports, layout.directory);
 }
 
+// The lab reports an image that is missing or invalid, and verifies the signature.
+Status check_substitute_firmware(const std::string& image_path, const RunOptions& options,
+                                 Report& report) {
+  const std::string contents = read_file(image_path, image::max_image_bytes).value_or("");
+  const auto image = image::parse_image(contents);
+  if (!image.ok() || !image->manifest.substitute()) {
+    return {};
+  }
+  const std::string note =
+      fmt::format("firmware {} is not a release: it is the current source under a lower version",
+                  image->manifest.version());
+  if (!options.allows_substitute_firmware) {
+    return make_input_error(
+        "{}; copy previous.img from a build with git history, or omit the upgrade and rollback "
+        "events",
+        note);
+  }
+  report.notes.push_back(note);
+  return {};
+}
+
 Status run_in_directory(const Scenario& scenario, const RunOptions& options,
                         const PlayerOptions& player_options, Report& report) {
+  RETURN_IF_ERROR(check_substitute_firmware(scenario.array.firmware_path, options, report));
   lab::LabSpec spec{.directory = player_options.output_directory + "/array",
                     .lifetime = lab::ProcessLifetime::tied_to_caller};
   ASSIGN_OR_RETURN(spec.options, choose_array_options(scenario, report));
@@ -131,20 +154,6 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
   player_options.report_progress("starting the array in " + spec.directory);
   ASSIGN_OR_RETURN(const std::vector<lab::LabArray> arrays, lab::start_lab(spec));
   const lab::ArrayLayout& layout = arrays.front().get_layout();
-  if (const auto image = lab::verify_firmware(layout, layout.options.firmware_path);
-      image.ok() && image->substitute()) {
-    const std::string note =
-        fmt::format("firmware {} is not a release: it is the current source under a lower version",
-                    image->version());
-    if (!options.allows_substitute_firmware) {
-      RETURN_IF_ERROR(stop_array(arrays.front(), false));
-      return make_input_error(
-          "{}; copy previous.img from a build with git history, or omit the upgrade and rollback "
-          "events",
-          note);
-    }
-    report.notes.push_back(note);
-  }
 
   lab::FailureMonitor monitor(layout);
   Recording recording;

@@ -72,6 +72,7 @@ def test_benchmark_refuses_to_upgrade_from_a_substitute_image(tmp_path):
 
     assert result.returncode != 0
     assert "is not a release" in result.stderr
+    assert "starting the array" not in result.stderr
     assert list_processes(tmp_path) == []
 
 
