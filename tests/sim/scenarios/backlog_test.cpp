@@ -100,6 +100,18 @@ TEST(Backlog, StarvesNoWriteWhileLaterOnesKeepArriving) {
   EXPECT_OK(array.run_for(10s));
 }
 
+TEST(Backlog, KeepsTheTurnOfWritesThatWereAnsweredBusy) {
+  SimulatedArray array(make_slow_options());
+  HostNode& early_host = array.get_hosts()[0];
+  HostNode& late_host = array.get_hosts()[1];
+  // The early writes need 0.4 s. The late ones are queued when the first `busy` answers are sent.
+  submit_writes(early_host, large_write, 48);
+  ASSERT_OK(array.run_for(100ms));
+  submit_writes(late_host, large_write, 8);
+  ASSERT_OK(array.wait_until([&] { return late_host.is_idle(); }));
+  EXPECT_TRUE(early_host.is_idle());
+}
+
 TEST(Backlog, OfAHostKeepsRetriesInSubmissionOrder) {
   std::array<host::Request, 4> requests;
   host::RequestQueue queue;
@@ -135,6 +147,48 @@ TEST(Backlog, OfForwardedWritesCausesNoHostTimeout) {
     EXPECT_EQ(initiator.list_paths()[2].reset_count + initiator.list_paths()[3].reset_count, 0)
         << "seed " << seed;
   }
+}
+
+// A joiner's cache can be nearly empty while its partner's is full. Here a larger cache file on a
+// makes that state last, so only a wait for b's space starts a's destage before its idle delay.
+class FullPartnerCache : public testing::Test {
+ protected:
+  static constexpr uint64_t partner_page_count = 16;
+  static constexpr Duration max_simulated_wait = 500ms;  // Half of destage's idle delay.
+
+  void SetUp() override {
+    Workload workload(array_);
+    Administrator administrator(array_, workload);
+    ASSERT_OK(administrator.wait_for_result(
+        administrator.submit_edit("enlarge new cache files", [](wire::ArrayConfig& config) {
+          config.set_cache_bytes(mib);
+          return Status();
+        })));
+    array_.get_controller(Slot::a).replace_with_spare(make_image(factory_version));
+    array_.heal();
+    ASSERT_OK(array_.wait_until_settled());
+  }
+
+  Status write_pages(VolumeId volume_id, uint64_t page_count) {
+    HostNode& host = array_.get_hosts().front();
+    for (uint64_t index = 0; index < page_count; ++index) {
+      host.submit_io({OperationType::write, volume_id, index * page_bytes},
+                     [](history::WriteId) {});
+      RETURN_IF_ERROR(array_.wait_until([&] { return host.is_idle(); }, max_simulated_wait));
+    }
+    return {};
+  }
+
+  SimulatedArray array_{{.cache_bytes = partner_page_count * page_bytes, .shard_count = 1}};
+};
+
+TEST_F(FullPartnerCache, StartsDestageWhenALocalWriteWaits) {
+  EXPECT_OK(write_pages(1, 2 * partner_page_count));
+}
+
+TEST_F(FullPartnerCache, StartsDestageWhenThePartnersWriteWaits) {
+  ASSERT_OK(write_pages(1, partner_page_count));
+  EXPECT_OK(write_pages(2, 1));
 }
 
 // 100 writes of 16 ms each are outstanding at time 0.
