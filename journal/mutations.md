@@ -136,6 +136,9 @@ such a seed, so both checks give the same result.
 | An unreachable owner yields after 1.5 s | 5 |
 | A full cache advances its checkpoint every 20 ms | 1 |
 | Admit writes in LIFO order | 0. `StarvesNoWriteWhileLaterOnesKeepArriving` fails under both checks |
-| A write that was answered `busy` loses its turn | 0. Not caught |
-| Destage ignores that the partner needs space | 0. Not caught |
-| Destage ignores that a write waits for space | 0. Not caught |
+| A write that was answered `busy` loses its turn | 0. `KeepsTheTurnOfWritesThatWereAnsweredBusy` fails |
+| Destage ignores that the partner needs space | 0. `StartsDestageWhenThePartnersWriteWaits` fails |
+| Destage ignores that a write waits for space | 0. `StartsDestageWhenALocalWriteWaits` fails |
+
+The last two matter only while one cache is much fuller than the other: otherwise its own usage starts a controller's destage.
+Their tests give one controller a larger cache file.

@@ -157,10 +157,8 @@ class FullPartnerCache : public testing::Test {
   static constexpr Duration max_simulated_wait = 500ms;  // Half of destage's idle delay.
 
   void SetUp() override {
-    Workload workload(array_);
-    Administrator administrator(array_, workload);
-    ASSERT_OK(administrator.wait_for_result(
-        administrator.submit_edit("enlarge new cache files", [](wire::ArrayConfig& config) {
+    ASSERT_OK(administrator_.wait_for_result(
+        administrator_.submit_edit("enlarge new cache files", [](wire::ArrayConfig& config) {
           config.set_cache_bytes(mib);
           return Status();
         })));
@@ -180,6 +178,8 @@ class FullPartnerCache : public testing::Test {
   }
 
   SimulatedArray array_{{.cache_bytes = partner_page_count * page_bytes, .shard_count = 1}};
+  Workload workload_{array_};
+  Administrator administrator_{array_, workload_};
 };
 
 TEST_F(FullPartnerCache, StartsDestageWhenALocalWriteWaits) {
