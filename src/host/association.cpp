@@ -104,6 +104,7 @@ Task<uint64_t> Association::run_admin_command(nvme::Command command, MutableByte
 void Association::disconnect() {
   tick_timer_->cancel();
   on_next_tick_ = nullptr;
+  is_suspect_ = false;
   for (const auto& queue : queues_) {
     queue->close();
   }
@@ -133,15 +134,38 @@ void Association::tick() {
   }
   if (has_timed_out) {
     fail(make_error(StatusCode::kDeadlineExceeded, "a command timed out"));
+  } else if (is_suspect_ && fail_if_silent()) {
+    return;
   } else if (reactor_.get_time() >= keep_alive_time_) {
-    send_keep_alive();
+    send_keep_alive(
+        [this, is_probe = is_suspect_](const nvme::Completion&) { is_suspect_ &= !is_probe; });
   } else if (on_next_tick_) {
     std::exchange(on_next_tick_, nullptr)();
   }
 }
 
+// The Keep Alive waits for the next tick, so that it adds no work to a handover.
+void Association::suspect_controller() {
+  is_suspect_ = true;
+  keep_alive_time_ = reactor_.get_time();
+  fail_if_silent();
+}
+
+bool Association::fail_if_silent() {
+  const bool is_silent = std::ranges::any_of(std::span(queues_).subspan(1), [&](const auto& queue) {
+    return queue->get_silence() >= options_.io_timeout / 4;
+  });
+  if (is_silent) {
+    fail(make_error(StatusCode::kDeadlineExceeded,
+                    "it is silent, and another path has become optimized"));
+  }
+  return is_silent;
+}
+
 void Association::send_keep_alive(QueuePair::OnCompletion on_completion) {
-  keep_alive_time_ = reactor_.get_time() + options_.keep_alive_timeout / 2;
+  keep_alive_time_ = options_.keep_alive_timeout > Duration()
+                         ? reactor_.get_time() + options_.keep_alive_timeout / 2
+                         : TimePoint::max();
   queues_[0]->submit_command({.opcode = static_cast<uint8_t>(nvme::AdminOpcode::keep_alive)}, {},
                              true, std::move(on_completion));
 }

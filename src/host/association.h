@@ -19,6 +19,10 @@ class Association {
   const Status& get_last_error() const { return last_error_; }
   uint64_t get_protocol_error_count() const { return protocol_error_count_; }
 
+  // Until the controller answers a new Keep Alive, I/O that has had no answer for a quarter of
+  // io_timeout ends the association. Requires a connected controller.
+  void suspect_controller();
+
  protected:
   // Runs once the controller is enabled.
   virtual Task<> use_controller() = 0;
@@ -48,6 +52,8 @@ class Association {
     return run_admin_command(std::bit_cast<nvme::Command>(command));
   }
   void tick();
+  // Returns whether it ended the association.
+  bool fail_if_silent();
 
   Reactor& reactor_;
   const Endpoint portal_;
@@ -59,6 +65,7 @@ class Association {
   uint32_t max_entry_count_ = 0;
   TimePoint keep_alive_time_ = TimePoint::max();
   std::optional<Duration> initialization_age_;
+  bool is_suspect_ = false;
   Callback<void()> on_next_tick_;
   Status last_error_;
   uint64_t protocol_error_count_ = 0;

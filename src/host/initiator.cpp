@@ -40,12 +40,17 @@ void Initiator::probe_paths() { std::ranges::for_each(paths_, &Path::probe_contr
 
 void Initiator::create_paths() {
   // A takeover confirms that a silent controller has failed, so its timeout need not run out.
-  const auto reset_silent_paths = [this] { std::ranges::for_each(paths_, &Path::reset_if_silent); };
+  const auto suspect_paths = [this] {
+    for (const auto& path : paths_) {
+      if (path->is_live()) {
+        path->suspect_controller();
+      }
+    }
+  };
   for (const Endpoint& portal : options_.portals) {
     paths_.push_back(std::make_unique<Path>(
         reactor_, options_, portal, [this] { handle_path_change(); },
-        [this](Request& request) { dispatch(request); }, [this] { probe_paths(); },
-        reset_silent_paths));
+        [this](Request& request) { dispatch(request); }, [this] { probe_paths(); }, suspect_paths));
   }
 }
 

@@ -35,8 +35,6 @@ class Path : public Association {
   void submit_request(Request& request);
   // Makes the path unusable until it has answered a new Keep Alive.
   void probe_controller();
-  // Ends the association if its I/O has had no answer for a quarter of io_timeout.
-  void reset_if_silent();
 
  private:
   struct ScannedNamespace {

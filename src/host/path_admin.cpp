@@ -192,15 +192,6 @@ void Path::probe_controller() {
   }
 }
 
-void Path::reset_if_silent() {
-  for (size_t queue_id = 1; is_live_ && queue_id <= backlogs_.size(); ++queue_id) {
-    if (get_queue(queue_id).get_silence() >= options_.io_timeout / 4) {
-      fail(make_error(StatusCode::kDeadlineExceeded,
-                      "it is silent, and another path has become optimized"));
-    }
-  }
-}
-
 void Path::handle_failure() {
   is_probing_ = false;
   resume_event_loop_ = nullptr;

@@ -110,6 +110,18 @@ TEST_F(InitiatorTest, SpreadsHostsOverOptimizedPaths) {
   EXPECT_EQ(partner_.io_command_count, 1);
 }
 
+TEST_F(InitiatorTest, LeavesAHungControllerWhoseCommandIsYoungerThanTheTakeover) {
+  options_.io_timeout = 1s;
+  options_.admin_timeout = 10s;
+  connect_initiator();
+  owner_.is_hung = true;
+  partner_.ana_state = AnaState::optimized;
+  ASSERT_TRUE(partner_.send_event(nvme::event_ana_change));
+  EXPECT_EQ(run_request(OperationType::read).attempt_count, 2);
+  EXPECT_EQ(get_message(get_owner_path().last_error),
+            "it is silent, and another path has become optimized");
+}
+
 TEST_F(InitiatorTest, TimesOutAControllerThatNeverBecomesReady) {
   owner_.is_ready = false;
   connect_initiator();

@@ -52,6 +52,7 @@ class ScriptedPort {
   uint8_t namespace_identifier = 1;
   std::vector<Endpoint> discovered_portals;
   bool is_ready = true;  // CSTS.RDY.
+  bool is_hung = false;
   bool fails_next_namespace_identify = false;
   size_t io_command_count = 0;
   size_t log_read_count = 0;
@@ -63,7 +64,8 @@ class ScriptedPort {
     size_t on_receive(Bytes input) override {
       const size_t input_bytes = input.size();
       for (nvme::PduLayout layout;
-           !nvme::parse_pdu_header(input, format, layout) && layout.is_complete(input);
+           !port.is_hung && !nvme::parse_pdu_header(input, format, layout) &&
+           layout.is_complete(input);
            input = input.subspan(layout.common.plen)) {
         if (layout.common.type == nvme::PduType::ic_request) {
           auto pdu = layout.get_header<nvme::InitializePdu>(input);
