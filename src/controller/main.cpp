@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/process_setup.h"
 #include "base/version.h"
+#include "config/array_config.h"
 #include "config/node_config.h"
 #include "config/secret_watcher.h"
 #include "control/exit_codes.h"
@@ -32,6 +33,9 @@ namespace {
   }
   if (absl::IsAborted(cause)) {
     log_warning("restarting: {}", get_message(cause));
+    {
+      reset_urgent_connections();
+    }
     ::_exit(restart_exit_code);
   }
   log_error("{}", get_message(cause));
@@ -54,6 +58,15 @@ void prefault_loops(const EventLoopGroup& loops, uint32_t loop_count, uint64_t c
     EventLoop& loop = loops.get_loop(index);
     loop.post([&loop, heap_bytes] { loop.prefault_memory(heap_bytes); });
   }
+}
+
+// The partner takes over when these connections end.
+UrgentPorts list_link_ports(const ControllerConfig& config, const wire::ArrayConfig& array) {
+  return {config.enclosure.port,
+          parse_endpoint(get_slot_config(array, config.slot).mirror_port().listen_address())->port,
+          parse_endpoint(
+              get_slot_config(array, get_partner(config.slot)).mirror_port().advertised_address())
+              ->port};
 }
 
 // The CPU time of a controller that polls says little about its load without this figure.
@@ -129,6 +142,7 @@ Status run_controller(const std::string& config_path) {
   options.on_progress = [&] { platform->report_progress(controller->is_serving()); };
   options.on_configured = [&](ControlPlane& control_plane) {
     prefault_loops(*io_loops, config.cores, control_plane.get_view().config->cache_bytes());
+    set_urgent_ports(list_link_ports(config, *control_plane.get_view().config));
     agent.attach_control_plane(control_plane);
     monitor->attach_control_plane(control_plane);
     auto started = api::Server::start(*control_loop, control_plane, &agent, monitor.get());

@@ -18,6 +18,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -43,6 +44,18 @@ void reset_tcp_socket(int descriptor) {
     static constexpr sockaddr no_address{.sa_family = AF_UNSPEC};
     ::syscall(SYS_connect, descriptor, &no_address, sizeof(no_address));
   }
+}
+
+// In network byte order.
+std::array<std::atomic<uint16_t>, std::tuple_size_v<UrgentPorts>> urgent_ports;
+
+// `system_call` is getsockname or getpeername.
+bool has_urgent_port(int descriptor, long system_call) {
+  sockaddr_in address{};  // An IPv6 address is truncated, but has its port at the same offset.
+  socklen_t length = sizeof(address);
+  return ::syscall(system_call, descriptor, &address, &length) == 0 &&
+         std::ranges::any_of(urgent_ports,
+                             [&](const auto& port) { return port == address.sin_port; });
 }
 
 // Returns -1 for "." and "..".
@@ -97,6 +110,9 @@ int run_guard(void* argument) {
     return 1;
   }
   ::syscall(SYS_close, owner.fd);  // Frees a descriptor, in case the table is full.
+  {
+    reset_urgent_connections();
+  }
   reset_all_tcp_sockets();
   ::syscall(SYS_close_range, 0U, ~0U, 0U);
   lower_priority();
@@ -116,6 +132,24 @@ pid_t clone_guard(GuardMemory& memory) {
 }
 
 }  // namespace
+
+void set_urgent_ports(const UrgentPorts& ports) {
+  for (size_t index = 0; index < ports.size(); ++index) {
+    urgent_ports[index] = htons(ports[index]);
+  }
+}
+
+// Probing is faster than listing /proc/self/fd. A socket that it misses is reset with the others.
+void reset_urgent_connections() {
+  constexpr int max_descriptor_gap = 512;
+  for (int descriptor = 0, gap = 0; gap < max_descriptor_gap; ++descriptor) {
+    gap = ::syscall(SYS_fcntl, descriptor, F_GETFD) < 0 ? gap + 1 : 0;
+    if (gap == 0 && (has_urgent_port(descriptor, SYS_getsockname) ||
+                     has_urgent_port(descriptor, SYS_getpeername))) {
+      reset_tcp_socket(descriptor);
+    }
+  }
+}
 
 bool is_exit_guard_supported() {
 #ifdef DYAD_HAS_SANITIZER

@@ -86,6 +86,27 @@ TEST_P(ExitGuardTest, ReleasesResourcesAfterProcessGroupIsKilled) {
   expect_cleanup_by_guard();
 }
 
+TEST_P(ExitGuardTest, ResetsAConnectionEarlyOnlyIfItsPortIsUrgent) {
+  std::vector<std::unique_ptr<Socket>> accepted_sockets;
+  const auto on_accept = [&](auto socket) { accepted_sockets.push_back(std::move(socket)); };
+  ASSERT_OK_AND_ASSIGN(const auto listener, loop_->listen(any_loopback_port_, on_accept));
+  const auto urgent_stream = loop_->connect(listener->get_endpoint(), *this);
+  ASSERT_OK(wait_until([&] { return !accepted_sockets.empty(); }));
+
+  set_urgent_ports({listener->get_endpoint().port});
+  reset_urgent_connections();
+  set_urgent_ports({});
+  EXPECT_OK(wait_until([&] { return !close_cause_.ok(); }));
+
+  close_cause_ = {};
+  stream_->write(view_bytes("x"));
+  int status = -1;
+  EXPECT_OK(
+      wait_until([&] { return status != -1 || ::waitpid(owner_pid_, &status, WNOHANG) > 0; }));
+  EXPECT_EQ(status, 0) << "the owner did not receive the byte";
+  EXPECT_GT(::waitpid(-1, nullptr, __WALL), 0);  // The guard.
+}
+
 TEST_P(ExitGuardTest, ReleasesResourcesAfterNormalExit) {
   stream_->write(view_bytes("x"));
   expect_cleanup_by_guard();
