@@ -36,6 +36,9 @@ void charge_wait(const std::vector<Event>& events, TimeWindow wait,
       charged_index = index;
     }
   }
+  if (wait.end - wait.begin > results[charged_index].waits.get_maximum()) {
+    results[charged_index].longest_wait_start_time = wait.begin;
+  }
   results[charged_index].waits.add_wait(wait.end - wait.begin);
   results[charged_index].late_count += wait.end - wait.begin > limit ? 1 : 0;
 }

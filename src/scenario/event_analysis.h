@@ -13,6 +13,7 @@ struct EventResult {
   // An upper bound for the last resync that began in this event.
   std::optional<Duration> resync_time;
   history::WaitHistogram waits;
+  TimePoint longest_wait_start_time;
   uint64_t takeover_count = 0;
   uint64_t late_count = 0;  // Waits above their limit.
 };

@@ -137,19 +137,21 @@ std::string format_checks(const Report& report) {
 }
 
 Json build_event_json(const EventResult& result) {
-  return {{"name", result.event.name},
-          {"time_ms", to_milliseconds(result.offset)},
-          {"duration_ms", to_milliseconds(result.duration)},
-          {"outage_ms", to_milliseconds(result.outage)},
-          {"dirty_bytes", to_json_number(result.event.dirty_bytes)},
-          {"resync_ms", to_json_milliseconds(result.resync_time)},
-          {"operation_count", result.waits.get_count()},
-          {"p99_ms", to_milliseconds(result.waits.get_percentile(99))},
-          {"longest_wait_ms", to_milliseconds(result.waits.get_maximum())},
-          {"pause_limit_ms", to_milliseconds(result.event.pause_limit)},
-          {"takeover_count", result.takeover_count},
-          {"late_count", result.late_count},
-          {"note", result.event.note}};
+  return {
+      {"name", result.event.name},
+      {"time_ms", to_milliseconds(result.offset)},
+      {"duration_ms", to_milliseconds(result.duration)},
+      {"outage_ms", to_milliseconds(result.outage)},
+      {"dirty_bytes", to_json_number(result.event.dirty_bytes)},
+      {"resync_ms", to_json_milliseconds(result.resync_time)},
+      {"operation_count", result.waits.get_count()},
+      {"p99_ms", to_milliseconds(result.waits.get_percentile(99))},
+      {"longest_wait_ms", to_milliseconds(result.waits.get_maximum())},
+      {"longest_wait_start_ms", to_milliseconds(result.longest_wait_start_time.time_since_epoch())},
+      {"pause_limit_ms", to_milliseconds(result.event.pause_limit)},
+      {"takeover_count", result.takeover_count},
+      {"late_count", result.late_count},
+      {"note", result.event.note}};
 }
 
 Json build_summary_json(const EventSummary& summary) {
