@@ -11,8 +11,9 @@ namespace {
 
 constexpr size_t max_read_thread_count = 32;
 constexpr size_t max_deallocation_thread_count = 4;
-// On tmpfs, a deallocation up to this length runs on the calling reactor.
-constexpr uint64_t max_inline_deallocation_bytes = 64 * kib;
+// On tmpfs, a deallocation up to this length runs on the calling reactor. That includes a journal's
+// trims: a worker that is preempted in one holds up the drive's writes and the next fence.
+constexpr uint64_t max_inline_deallocation_bytes = 256 * kib;
 
 class FileDrives final : public Drives {
  public:
