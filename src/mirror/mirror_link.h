@@ -33,6 +33,11 @@ class MirrorLink : private ChannelHandler {
 
   bool does_partner_need_space() const { return remote_.needs_space != 0; }
   size_t get_credit_count() const { return remote_.granted_record_count - sent_record_count_; }
+  // More records would only grow the send buffer, and delay the probes behind them.
+  bool is_window_full() const {
+    return sent_record_count_ - remote_.received_record_count >=
+           live_window_size + backlog_window_size_;
+  }
   // The backlog has a small window of its own, so that live records never queue behind much of it.
   bool can_send_backlog() const;
   void set_backlog_window(size_t record_count) {
@@ -63,6 +68,8 @@ class MirrorLink : private ChannelHandler {
   Duration get_answer_delay() const { return answer_delay_; }
 
  private:
+  static constexpr size_t live_window_size = 384;
+
   Status on_message(uint16_t type, Bytes body) override;
   void on_close(const Status& cause) override { handler_.on_link_failure(cause); }
   Status receive_progress(Bytes body);

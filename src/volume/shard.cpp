@@ -211,7 +211,7 @@ void Shard::poll_active_volumes() {
 
   FrameAllocator& frames = context_.cache.frames;
   frames.replenish_mirror_reserve();
-  frames.set_exhausted(admission_.admit_writes(polled_volumes_));
+  frames.set_exhausted(admission_.admit_writes(polled_volumes_, context_.link.get()));
 
   bool has_new_milestone = false;
   for (Volume* volume : polled_volumes_) {

@@ -2,7 +2,7 @@
 
 namespace dyad {
 
-bool WriteAdmission::admit_writes(std::span<Volume* const> volumes) {
+bool WriteAdmission::admit_writes(std::span<Volume* const> volumes, const MirrorLink* link) {
   for (Volume* volume : volumes) {
     if (volume->get_admissible_write() != nullptr) {
       volume->admitted_bytes = std::max(volume->admitted_bytes, virtual_time_bytes_);
@@ -13,7 +13,7 @@ bool WriteAdmission::admit_writes(std::span<Volume* const> volumes) {
 
   // Once a write has to wait for space, later ones must not take what is being saved up for it.
   bool has_space = true;
-  while (!heap_.empty()) {
+  while (!heap_.empty() && (link == nullptr || !link->is_window_full())) {
     std::ranges::pop_heap(heap_, std::greater(), &Volume::admitted_bytes);
     Volume& volume = *heap_.back();
     const uint64_t cost_bytes =
@@ -29,6 +29,7 @@ bool WriteAdmission::admit_writes(std::span<Volume* const> volumes) {
       heap_.pop_back();
     }
   }
+  heap_.clear();
   return !has_space;
 }
 

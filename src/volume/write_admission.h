@@ -10,7 +10,7 @@ namespace dyad {
 class WriteAdmission {
  public:
   // Starts the queued writes that can start. Returns whether one is left waiting for cache space.
-  bool admit_writes(std::span<Volume* const> volumes);
+  bool admit_writes(std::span<Volume* const> volumes, const MirrorLink* link);
 
  private:
   std::vector<Volume*> heap_;
