@@ -26,6 +26,7 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
   for (const wire::VolumeConfig& config : state.config->volumes()) {
     if (auto reservation = table.reservations.extract(config.id())) {
       ASSIGN_OR_RETURN(RecoveryRecord record, decode_recovery_record(reservation.mapped().value));
+      state.holder_change_count += reservation.mapped().epoch - first_epoch;
       state.volumes[config.id()] = {.config = &config,
                                     .reservation = std::move(reservation.mapped()),
                                     .record = std::move(record)};

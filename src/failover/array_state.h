@@ -33,6 +33,7 @@ struct ArrayState {
   std::shared_ptr<const wire::ArrayConfig> config;
   // Empty if this firmware cannot read the format level.
   std::map<VolumeId, VolumeState> volumes;
+  uint64_t holder_change_count = 0;  // Of `volumes`, since each was created.
 };
 
 // Shares the configuration of `previous` if it has not changed.

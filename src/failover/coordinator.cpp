@@ -231,13 +231,22 @@ bool Coordinator::assign_volumes() {
 // Tells hosts, the partner and observers about the state once no step is due, so that a burst of
 // transitions makes one notification.
 Task<> Coordinator::announce_state() {
-  const uint64_t generation = store_.get_state().generation;
+  const ArrayState& state = store_.get_state();
+  const uint64_t generation = state.generation;
   const SessionId session_id = partnership_ ? partnership_->get_session_id() : 0;
-  if (const std::tuple inputs(generation, session_id);
-      shards_ != nullptr && std::exchange(cataloged_, inputs) != inputs) {
-    co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
-    applied_generation_ = generation;
-    exchange_reports();
+  handover_pacer_.observe_state(state, session_id);
+  if (shards_ != nullptr && (on_catalog_refreshed_ || handover_pacer_.may_notify_hosts())) {
+    // A resync's transactions change no path.
+    if (const std::tuple inputs(state.config, state.volumes.size() + state.holder_change_count,
+                                session_id);
+        std::exchange(cataloged_, inputs) != inputs) {
+      co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
+    }
+    if (const std::tuple inputs(generation, session_id);
+        handover_pacer_.may_report_completion() && std::exchange(reported_, inputs) != inputs) {
+      applied_generation_ = generation;
+      exchange_reports();
+    }
   }
   config_updates_.complete_through(get_common_generation());
   if (on_catalog_refreshed_ && !store_.is_stale()) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "failover/config_updates.h"
+#include "failover/handover_pacer.h"
 #include "failover/heartbeat_monitor.h"
 #include "failover/host_reservation_store.h"
 #include "failover/observer_feed.h"
@@ -88,6 +89,7 @@ class Coordinator : public ControlPlane {
   std::vector<Callback<void()>> observers_;
   Callback<void()> on_catalog_refreshed_;
   ObserverFeed feed_{options_.failover_observer};
+  HandoverPacer handover_pacer_{reactor_, [this] { wake_loop(); }};
 
   // Set by start_serving.
   std::optional<CacheFile> cache_file_;
@@ -96,9 +98,10 @@ class Coordinator : public ControlPlane {
   std::optional<Partnership> partnership_;
   bool is_listening_ = false;
 
-  // What the shards, the front end and the observers were last told.
+  // What the shards, the front end, the partner and the observers were last told.
   std::tuple<uint64_t, SessionId, bool> assigned_;
-  std::tuple<uint64_t, SessionId> cataloged_;
+  std::tuple<std::shared_ptr<const wire::ArrayConfig>, uint64_t, SessionId> cataloged_;
+  std::tuple<uint64_t, SessionId> reported_;
   std::tuple<uint64_t, uint64_t, SessionId, BootId> observed_;
   uint64_t applied_generation_ = 0;
 

@@ -58,7 +58,8 @@ void Coordinator::check_partner(Duration elapsed) {
     session->close(
         make_error(StatusCode::kDeadlineExceeded, "the partner's heartbeat mailbox has stalled"));
   }
-  if (observe().is_partner_drained) {
+  // Until its handover is complete, a drained partner forwards the requests of hosts.
+  if (observe().is_partner_drained && get_common_generation() >= state.generation) {
     const SessionPeer& peer = session->get_peer();
     const auto volumes = state.volumes | std::views::values;
     if (std::ranges::none_of(

@@ -43,6 +43,38 @@ TEST(Failover, TakeoverAfterAnEnclosurePowerLossWaitsForNoStaleConnection) {
   EXPECT_EQ(array.get_simulation().count_messages("transaction failed (fenced"), 0);
 }
 
+class AfterHandover : public testing::Test, protected Scenario {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(array.wait_until_settled());
+    ASSERT_OK(run_under_load(200ms));
+    ASSERT_EQ(array.get_owner(1), Slot::a);
+    administrator.move_volume(1, Slot::b);
+    ASSERT_OK(array.wait_for_message("handed_over="));
+  }
+
+  bool is_path_to_b_optimized() {
+    constexpr size_t path_index = 2;
+    return array.get_hosts().front().get_initiator().get_ana_state(path_index, 1) ==
+           nvme::AnaState::optimized;
+  }
+};
+
+TEST_F(AfterHandover, HostsAreNotifiedAfterTheBacklogAndBeforeTheArrayIsBalanced) {
+  ASSERT_OK(run_under_load(15ms));
+  EXPECT_FALSE(is_path_to_b_optimized());
+  ASSERT_OK(array.wait_until([&] { return is_path_to_b_optimized(); }, 15ms));
+  EXPECT_FALSE(b.get_control_plane()->get_view().balanced);
+  EXPECT_OK(array.wait_until([&] { return b.get_control_plane()->get_view().balanced; }, 50ms));
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_F(AfterHandover, CrashOfTheOldOwnerNotifiesHostsAtOnce) {
+  a.kill();
+  EXPECT_OK(array.wait_until([&] { return is_path_to_b_optimized(); }, 15ms));
+  EXPECT_OK(verify_and_heal());
+}
+
 // The parameter is the controller that fails first.
 class EitherController : public testing::TestWithParam<Slot>, protected Scenario {
  protected:
