@@ -35,9 +35,6 @@ Status DriveConnection::handle_message(uint16_t type, Bytes body) {
     return make_input_error("the client exceeded max_pending_command_count={}",
                             max_pending_command_count);
   }
-  {
-    core_.run_pending_fence();
-  }
   if (const DriveStatus status = check_access(*command); status != DriveStatus::ok) {
     complete_command(command->command_id, status);
   } else {

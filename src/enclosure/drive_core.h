@@ -24,19 +24,7 @@ struct DriveCore {
   Reactor& control_reactor;
   StateCommitter& committer;
 
-  // A loop iteration of destage writes takes milliseconds, and hosts wait for a fence. So the
-  // control reactor stores the fence here, and it runs before the next command.
-  Callback<void()> pending_fence;
-  std::atomic<bool> has_pending_fence = false;
-
   ConnectionSet connections{reactor};
-
-  void run_pending_fence() {
-    if (has_pending_fence.load(std::memory_order_acquire)) {
-      has_pending_fence = false;
-      std::exchange(pending_fence, nullptr)();
-    }
-  }
 };
 
 }  // namespace dyad::enclosure

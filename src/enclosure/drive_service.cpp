@@ -44,7 +44,7 @@ DriveService::DriveService(const ServerOptions& options, StateCommitter& committ
     initial_access.changes.emplace_back(volume_id, find_access(table_, volume_id));
   }
   for (Reactor* reactor : options.drive_reactors) {
-    cores_.push_back(std::unique_ptr<DriveCore>(new DriveCore{
+    cores_.push_back(std::make_unique<DriveCore>(DriveCore{
         .reactor = *reactor,
         .access_table = AccessTable(published_generation_),
         .drives = *options.drives,
@@ -57,9 +57,9 @@ DriveService::DriveService(const ServerOptions& options, StateCommitter& committ
   }
 }
 
-// Calls work(core, on_core_done) for each core, and `on_done` when all have finished.
+// Calls work(core, on_core_done) on each core's reactor, and `on_done` when all have finished.
 template <typename Work>
-void DriveService::run_for_all_cores(const Work& work, Callback<void()> on_done) {
+void DriveService::run_on_all_cores(const Work& work, Callback<void()> on_done) {
   struct Barrier {
     size_t remaining_count;
     Callback<void()> on_done;
@@ -73,7 +73,7 @@ void DriveService::run_for_all_cores(const Work& work, Callback<void()> on_done)
     });
   };
   for (const auto& core : cores_) {
-    work(*core, on_core_done);
+    core->reactor.post([&core = *core, work, on_core_done] { work(core, on_core_done); });
   }
 }
 
@@ -102,22 +102,16 @@ void DriveService::publish_table(const std::vector<VolumeId>& changed_volumes,
     update->changes.emplace_back(volume_id, find_access(table_, volume_id));
   }
   const auto revoke_and_drain = [update](DriveCore& core, Callback<void()> on_drained) {
-    core.pending_fence = [&core, update, on_drained = std::move(on_drained)]() mutable {
-      core.access_table.apply_update(*update, std::move(on_drained));
-    };
-    core.has_pending_fence = true;
-    core.reactor.post([&core] { core.run_pending_fence(); });
+    core.access_table.apply_update(*update, std::move(on_drained));
   };
-  run_for_all_cores(revoke_and_drain, std::move(publish));
+  run_on_all_cores(revoke_and_drain, std::move(publish));
 }
 
 void DriveService::set_write_rate(uint64_t bytes_per_second, Callback<void()> on_applied) {
   rate_limiter_.set_rate(bytes_per_second);
   // Until each core has passed the barrier, it may still advance a clock at the old rate.
-  const auto pass_barrier = [](DriveCore& core, Callback<void()> on_done) {
-    core.reactor.post(std::move(on_done));
-  };
-  run_for_all_cores(pass_barrier, [this, on_applied = std::move(on_applied)]() mutable {
+  const auto pass_barrier = [](DriveCore& /*core*/, Callback<void()> on_done) { on_done(); };
+  run_on_all_cores(pass_barrier, [this, on_applied = std::move(on_applied)]() mutable {
     rate_limiter_.reset_clocks();
     for (const auto& core : cores_) {
       core->reactor.post([&core = *core] { core.connections.notify_write_rate_change(); });

@@ -21,7 +21,7 @@ class DriveService {
 
  private:
   template <typename Work>
-  void run_for_all_cores(const Work& work, Callback<void()> on_done);
+  void run_on_all_cores(const Work& work, Callback<void()> on_done);
 
   Reactor& control_reactor_;
   const ReservationTable& table_;

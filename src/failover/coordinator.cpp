@@ -234,17 +234,19 @@ Task<> Coordinator::announce_state() {
   const ArrayState& state = store_.get_state();
   const uint64_t generation = state.generation;
   const SessionId session_id = partnership_ ? partnership_->get_session_id() : 0;
-  handover_pacer_.observe_state(state, session_id);
-  if (shards_ != nullptr && (on_catalog_refreshed_ || handover_pacer_.may_notify_hosts())) {
-    // A resync's transactions change no path.
-    if (const std::tuple inputs(state.config, state.volumes.size() + state.holder_change_count,
-                                session_id);
-        std::exchange(cataloged_, inputs) != inputs) {
-      co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
-    }
-    if (const std::tuple inputs(generation, session_id);
-        handover_pacer_.may_report_completion() && std::exchange(reported_, inputs) != inputs) {
+  if (shards_ != nullptr) {
+    assigned_generation_ = generation;
+    if (notification_delay_.may_notify_hosts(state, session_id) || on_catalog_refreshed_) {
+      // A resync's transactions change no path.
+      if (const std::tuple inputs(state.config, state.volumes.size() + state.holder_change_count,
+                                  session_id);
+          std::exchange(cataloged_, inputs) != inputs) {
+        co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
+      }
       applied_generation_ = generation;
+    }
+    if (const std::tuple inputs(assigned_generation_, applied_generation_, session_id);
+        std::exchange(reported_, inputs) != inputs) {
       exchange_reports();
     }
   }

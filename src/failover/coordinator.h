@@ -8,9 +8,9 @@
 #pragma once
 
 #include "failover/config_updates.h"
-#include "failover/handover_pacer.h"
 #include "failover/heartbeat_monitor.h"
 #include "failover/host_reservation_store.h"
+#include "failover/notification_delay.h"
 #include "failover/observer_feed.h"
 #include "failover/partnership.h"
 #include "failover/state_store.h"
@@ -89,7 +89,7 @@ class Coordinator : public ControlPlane {
   std::vector<Callback<void()>> observers_;
   Callback<void()> on_catalog_refreshed_;
   ObserverFeed feed_{options_.failover_observer};
-  HandoverPacer handover_pacer_{reactor_, [this] { wake_loop(); }};
+  NotificationDelay notification_delay_{reactor_, [this] { wake_loop(); }};
 
   // Set by start_serving.
   std::optional<CacheFile> cache_file_;
@@ -101,8 +101,9 @@ class Coordinator : public ControlPlane {
   // What the shards, the front end, the partner and the observers were last told.
   std::tuple<uint64_t, SessionId, bool> assigned_;
   std::tuple<std::shared_ptr<const wire::ArrayConfig>, uint64_t, SessionId> cataloged_;
-  std::tuple<uint64_t, SessionId> reported_;
+  std::tuple<uint64_t, uint64_t, SessionId> reported_;
   std::tuple<uint64_t, uint64_t, SessionId, BootId> observed_;
+  uint64_t assigned_generation_ = 0;
   uint64_t applied_generation_ = 0;
 
   CacheStatistics statistics_;

@@ -143,6 +143,7 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_boot_id(options_.shard_options.access.boot_id);
   *report.mutable_firmware() = options_.get_firmware_report();
   report.set_serving(is_listening_);
+  report.set_assigned_generation(assigned_generation_);
   report.set_applied_generation(applied_generation_);
   for (const HostPath& path :
        is_listening_ ? front_end_->list_host_paths() : std::vector<HostPath>()) {

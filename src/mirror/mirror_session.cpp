@@ -54,7 +54,8 @@ Status MirrorSession::on_message(uint16_t type, Bytes body) {
     is_changed = std::exchange(partner_generation_, generation) != generation;
   } else if (type == static_cast<uint16_t>(SessionMessage::report)) {
     ASSIGN_OR_RETURN(auto report, parse_protobuf<wire::ControllerReport>(body));
-    is_changed = !report_ || report_->applied_generation() != report.applied_generation();
+    is_changed = !report_ || report_->applied_generation() != report.applied_generation() ||
+                 report_->assigned_generation() != report.assigned_generation();
     report_ = std::move(report);
   } else {
     return make_input_error("invalid session message: type={} body_bytes={}", type, body.size());

@@ -72,10 +72,10 @@ void InterruptionTracker::note_assignment(OwnershipSummary summary, TimePoint no
   previous_ = std::move(summary);
 }
 
-void InterruptionTracker::note_partner_generation(uint64_t applied_generation, TimePoint now) {
+void InterruptionTracker::note_partner_generation(uint64_t assigned_generation, TimePoint now) {
   for (Interruption& interruption : resumed_) {
     if (interruption.awaited_generation != 0 &&
-        interruption.awaited_generation <= applied_generation) {
+        interruption.awaited_generation <= assigned_generation) {
       interruption.awaited_generation = 0;
       interruption.end_phase("recover", now);
     }

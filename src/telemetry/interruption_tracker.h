@@ -21,7 +21,7 @@ class InterruptionTracker {
   void note_session_loss(std::string_view cause, TimePoint last_contact_time, TimePoint now);
   void note_transaction_start(TimePoint now) { transaction_start_time_ = now; }
   void note_assignment(OwnershipSummary summary, TimePoint now);
-  void note_partner_generation(uint64_t applied_generation, TimePoint now);
+  void note_partner_generation(uint64_t assigned_generation, TimePoint now);
   // Amends the events with the latest figures of their probes.
   void update_events(TimePoint now);
 

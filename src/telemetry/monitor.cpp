@@ -48,7 +48,8 @@ class RunningMonitor final : public Monitor {
   }
 
   void on_partner_report(const wire::ControllerReport& report) override {
-    interruptions_.note_partner_generation(report.applied_generation(), reactor_.get_time());
+    interruptions_.note_partner_generation(
+        std::max(report.assigned_generation(), report.applied_generation()), reactor_.get_time());
     if (report.has_event_exchange()) {
       events_.receive_exchange(report.event_exchange());
     }

@@ -15,9 +15,6 @@ constexpr uint32_t stalled_volume_usage_percent = 75;
 // window admits less than destage frees, the cache stops being nearly full, so it costs no
 // throughput.
 constexpr Lsn full_cache_window_record_count = 16;
-// A new owner frees no frame before its first checkpoint, so it may use the cache's reserve for
-// this long.
-constexpr Duration destage_start_delay = 40ms;
 
 }  // namespace
 
@@ -238,8 +235,7 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
 
 // In solo, urgent records take all of destage, so a volume might never replace its own.
 bool VolumeOwner::is_within_cache_share(TimePoint now) {
-  if (shard_.is_cache_nearly_full && journal_ == nullptr &&
-      now >= ownership_time_ + destage_start_delay) {
+  if (shard_.is_cache_nearly_full && journal_ == nullptr) {
     const bool is_reserve_low = shard_.cache.get_usage_percent() == 100;
     return log_.get_last_lsn() - log_.get_commit_lsn() < full_cache_window_record_count &&
            cache_share_.allows_write(log_.get_record_count(), is_reserve_low, now);

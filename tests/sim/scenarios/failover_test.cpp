@@ -54,7 +54,7 @@ class AfterHandover : public testing::Test, protected Scenario {
   }
 
   bool is_path_to_b_optimized() {
-    constexpr size_t path_index = 2;
+    constexpr size_t path_index = nvme_ports.size();
     return array.get_hosts().front().get_initiator().get_ana_state(path_index, 1) ==
            nvme::AnaState::optimized;
   }
@@ -63,8 +63,11 @@ class AfterHandover : public testing::Test, protected Scenario {
 TEST_F(AfterHandover, HostsAreNotifiedAfterTheBacklogAndBeforeTheArrayIsBalanced) {
   ASSERT_OK(run_under_load(15ms));
   EXPECT_FALSE(is_path_to_b_optimized());
+  const ArrayView view = a.get_control_plane()->get_view();
+  EXPECT_FALSE(view.balanced);
+  // The event log ends the handover's pause at this report.
+  EXPECT_EQ(view.controllers[to_index(Slot::b)].report.assigned_generation(), view.generation);
   ASSERT_OK(array.wait_until([&] { return is_path_to_b_optimized(); }, 15ms));
-  EXPECT_FALSE(b.get_control_plane()->get_view().balanced);
   EXPECT_OK(array.wait_until([&] { return b.get_control_plane()->get_view().balanced; }, 50ms));
   EXPECT_OK(verify_and_heal());
 }
