@@ -197,3 +197,7 @@ that relied on it being older would have failed, or passed without converting an
 CI gives up faults at `stage`, `precheck`, `evacuate`, `restore-paths` and `rebalance` from 1.0.1 in `test_upgrade_steps.py`. The
 audit still rolls back at each of them from 1.0.1, with pause limits. Without `level-1.img` its tests are skipped; after
 `make test` that happens only in a tree without git history.
+
+One local run of the audit's `mixed` upgrade, without pause limits, had a wait of 30 s. It shared its CPU time with compilers, and
+its client logged over 70 stalls of its own. With its own scheduler group and pause limits, that seed and four others had no
+client stall, and waits of at most 135 ms. The first run's logs were not kept, so starvation of the client is an inference.
