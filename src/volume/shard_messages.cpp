@@ -55,6 +55,12 @@ Status Shard::receive_record(MirrorMessage type, Bytes body) {
   }
   if (type == MirrorMessage::repair_reply && volume->get_owner() != nullptr) {
     volume->get_owner()->get_loader().restore_record(*descriptor, body);
+  } else if (type == MirrorMessage::repair_reply) {
+    // This controller sent the request before it handed the volume over.
+    CachedRecord* record = volume->get_log().find_record(*descriptor);
+    if (record != nullptr && record->data_state != DataState::present) {
+      volume->get_log().restore_data(*record, body);
+    }
   }
   return {};
 }

@@ -138,6 +138,32 @@ TEST_P(SafetyRule, RecordFoundCorruptAfterItsResyncIsRepairedBeforeCutover) {
   EXPECT_OK(scenario.verify_and_heal());
 }
 
+TEST_P(SafetyRule, RepairOfACorruptRecordSurvivesAHandover) {
+  Scenario scenario(make_options(GetParam()));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(write_all_blocks(scenario));
+  ASSERT_OK_AND_ASSIGN(const history::WriteId write_id, array.write_block({}));
+  std::array<std::byte, sector_bytes> sector;
+  history::generate_sectors({1, 0}, write_id, sector);
+  scenario.a.get_cache().find_page(sector)->words.back() ^= 1;
+
+  // The handover follows the read's `busy` answer, and precedes b's repair_reply.
+  array.get_simulation().record_fault("hang the I/O reactors of b");
+  for (const uint32_t reactor_index : {1, 2}) {
+    scenario.b.get_process()->get_reactor(reactor_index).set_hung(true);
+  }
+  array.get_hosts().front().submit_io({}, [](history::WriteId) {});
+  ASSERT_OK(array.wait_for_message("is corrupt"));
+  scenario.administrator.select_controller(Slot::a);
+  scenario.administrator.move_volume(1, Slot::b);
+  ASSERT_OK(array.wait_for_message("handed_over="));
+  scenario.b.resume();
+
+  ASSERT_OK(array.wait_until([&] { return scenario.a.get_control_plane()->get_view().balanced; }));
+  scenario.b.replace_with_spare(make_image(factory_version));
+  EXPECT_OK(scenario.verify_and_heal());
+}
+
 TEST_P(SafetyRule, OwnerThatReplayedTheJournalServesAloneRightAfterCutover) {
   ArrayOptions options = make_options(GetParam());
   options.enclosure = {.max_storage_delay = 60ms, .cached_read_percent = 0};
