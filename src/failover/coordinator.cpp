@@ -177,6 +177,9 @@ Task<Status> Coordinator::commit_transition(const Transition& transition) {
   feed_.note_transaction_start();
   const Status status = co_await store_.commit_transaction(transition.transaction);
   if (status.ok()) {
+    if (transition.volume_counts[Transition::handed_over] > 0) {
+      notification_delay_.note_handover(store_.get_state().generation);
+    }
     adopt_new_state();
     log_info("generation {}: {}, stored in {:.2f} ms", store_.get_state().generation,
              describe_transition(transition), to_milliseconds(reactor_.get_time() - start_time));
@@ -236,7 +239,10 @@ Task<> Coordinator::announce_state() {
   const SessionId session_id = partnership_ ? partnership_->get_session_id() : 0;
   if (shards_ != nullptr) {
     assigned_generation_ = generation;
-    if (notification_delay_.may_notify_hosts(state, session_id) || on_catalog_refreshed_) {
+    const wire::ControllerReport* partner_report =
+        get_session() != nullptr ? get_session()->get_partner_report() : nullptr;
+    if (notification_delay_.may_notify_hosts(state, session_id, partner_report) ||
+        on_catalog_refreshed_) {
       // A resync's transactions change no path.
       if (const std::tuple inputs(state.config, state.volumes.size() + state.holder_change_count,
                                   session_id);

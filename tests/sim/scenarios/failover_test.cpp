@@ -78,6 +78,21 @@ TEST_F(AfterHandover, CrashOfTheOldOwnerNotifiesHostsAtOnce) {
   EXPECT_OK(verify_and_heal());
 }
 
+// b starts its delay late, so that it also covers a handover for which a starts a second delay.
+TEST_F(AfterHandover, OldOwnerNotifiesHostsOnceTheNewOwnerHas) {
+  array.pause_controller(Slot::b);
+  ASSERT_OK(array.run_for(15ms));
+  b.resume();
+  ASSERT_OK(array.run_for(10ms));
+  administrator.move_volume(3, Slot::b);
+  const host::Initiator& initiator = array.get_hosts().front().get_initiator();
+  const auto is_optimized = [&](size_t path_index) {
+    return initiator.get_ana_state(path_index, 3) == nvme::AnaState::optimized;
+  };
+  ASSERT_OK(array.wait_until([&] { return is_optimized(nvme_ports.size()); }, 19ms));
+  EXPECT_OK(array.wait_until([&] { return !is_optimized(0); }, 4ms));
+}
+
 // The parameter is the controller that fails first.
 class EitherController : public testing::TestWithParam<Slot>, protected Scenario {
  protected:
