@@ -1,9 +1,12 @@
 """Fault timelines. Each starts on a recovered array under load, and undoes its faults."""
 
 import functools
+import os
+import signal
+import subprocess
 import time
 
-from lab_harness import wait_until
+from lab_harness import DYAD, wait_until
 
 from .audited_array import FAILURE_LIMIT, NO_LIMIT, PLANNED_LIMIT
 from .catalog import register_scenario
@@ -373,6 +376,54 @@ def drain_and_replace(array):
     array.inject_fault("replace", slot, limit=PLANNED_LIMIT)
     array.wait_for_io()
     array.run_command("controller", "rejoin", slot)
+
+
+def wait_for_handover(log_file):
+    """Returns the last time at which log_file had no new handover."""
+    text, poll_time = "", time.monotonic()
+    deadline = poll_time + 30
+    while "handed_over=" not in text:
+        assert poll_time < deadline, "timeout after 30 s waiting for a handover"
+        time.sleep(0.001)
+        previous_poll_time, poll_time = poll_time, time.monotonic()
+        text += log_file.read()
+    return previous_poll_time
+
+
+@register_scenario("kill-old", "kill-new", "pause-old", "pause-new", "cut-mirror", modes=("mixed",))
+def interrupt_handover(array, variant):
+    """The old owner, the new owner or their link fails before hosts are told of a drain."""
+    old_owner, new_owner = array.choose_slots()
+    fault, target = variant.split("-")
+    target = {"old": old_owner, "new": new_owner}.get(target, target)
+    if fault == "cut":
+        start_fault = functools.partial(array.lab.inject_fault, fault, target)
+    else:  # A signal is faster than `dyad lab fault`.
+        group_id = array.lab.list_processes(target)[0].group_id
+        signal_number = signal.SIGKILL if fault == "kill" else signal.SIGSTOP
+        start_fault = functools.partial(os.killpg, group_id, signal_number)
+    array.set_pause_limit(FAILURE_LIMIT)
+    command = [DYAD, "--array", array.lab.directory, "controller", "drain", old_owner]
+    with (array.lab.directory / f"{old_owner}.log").open() as log_file:
+        log_file.seek(0, os.SEEK_END)
+        drain = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        try:
+            handover_time = wait_for_handover(log_file)
+            start_fault()
+            array.log_event(f"max_fault_delay={time.monotonic() - handover_time:.4f}")
+        finally:
+            drain.kill()
+            drain.wait()
+    array.inject_fault(fault, target)
+    array.wait_for_io()
+    recoveries = {"kill": ("restart", target), "pause": ("resume", target), "cut": ("heal",)}
+    array.inject_fault(*recoveries[fault])
+    wait_until(  # A fenced controller restarts, perhaps while it has this command.
+        lambda: (
+            array.lab.run_command("controller", "rejoin", old_owner, check=False).returncode == 0
+        ),
+        f"controller {old_owner} to rejoin",
+    )
 
 
 @register_scenario(cores=2)

@@ -82,3 +82,17 @@ def kill_with_mixed_versions(array):
     array.run_command("upgrade", "rollback", "--wait")
     array.wait_for_recovery()
     assert get_image_ids(array) == original_ids
+
+
+@register_scenario(modes=("mixed",), needs_older_firmware=True)
+def move_volumes_with_mixed_versions(array):
+    """The releases differ in when they tell hosts about a handover."""
+    original_ids = get_image_ids(array)
+    slots = array.choose_slots()
+    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--controller={slots[0]}", "--wait")
+    array.wait_for_recovery()
+    for slot in slots * 25:
+        for volume in array.volumes:
+            array.run_command("volume", "move", volume.name, slot)
+    array.run_command("upgrade", "rollback", "--wait")
+    assert get_image_ids(array) == original_ids
