@@ -179,7 +179,7 @@ test now requires at least the event's own pause, and passed 20 of 20. A model t
 
 ## A previous release with the same format level
 
-**Awaiting review.** With version 1.2.0, `previous.img` is 1.1.0, which has the current format level and mirror protocol. Tests
+With version 1.2.0, `previous.img` is 1.1.0, which has the current format level and mirror protocol. Tests
 that relied on it being older would have failed, or passed without converting anything. `make test` now also builds
 `level-1.img`, which is 1.0.1: the image that they used before. No limit, workload, timing or seed changed.
 
@@ -197,6 +197,16 @@ that relied on it being older would have failed, or passed without converting an
 CI gives up faults at `stage`, `precheck`, `evacuate`, `restore-paths` and `rebalance` from 1.0.1 in `test_upgrade_steps.py`. The
 audit still rolls back at each of them from 1.0.1, with pause limits. Without `level-1.img` its tests are skipped; after
 `make test` that happens only in a tree without git history.
+
+A model that did not write the change accepted it. The old tests would have converted no format. Every assertion remains,
+each step keeps its index and so its fault, and the five steps that left 1.0.1 get the same faults from 1.1.0. The same model
+accepted the other edits since 6b4acaf: those to `safety_rules_test.cpp` and the iSCSI campaign only move code into helpers.
+
+## Tests that act within the notification delay
+
+That model also read each simulator test that moves a volume or drains a controller. The 20 ms delay makes none vacuous: it
+postpones only the catalog, and they depend on the shards' assignments. `WriteDelayedOnAnOldPathIsRejected`, which waits 10 ms
+after its handover, now also asserts that the new owner's guard held the write.
 
 One local run of the audit's `mixed` upgrade, without pause limits, had a wait of 30 s. It shared its CPU time with compilers, and
 its client logged over 70 stalls of its own. With its own scheduler group and pause limits, that seed and four others had no

@@ -89,8 +89,13 @@ TEST_P(FieldFailureGhostWrite, WriteDelayedOnAnOldPathIsRejected) {
   for (const auto& connection : old_connections) {
     connection->set_cut(Connection::server, true);
   }
+  constexpr const char* guard_message = "a write waits for a liveness proof";
+  const auto guard_message_count = array.get_simulation().count_messages(guard_message);
   ASSERT_OK(array.wait_for_message("delivers bytes after their sender closed"));
   ASSERT_OK(array.run_for(1s));
+  if (GetParam() == Slot::b) {  // a has logged it for the retry, and logs it once a minute.
+    EXPECT_GT(array.get_simulation().count_messages(guard_message), guard_message_count);
+  }
 
   ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.read_block({}));
   EXPECT_EQ(contents, expected_contents);
