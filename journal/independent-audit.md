@@ -92,3 +92,27 @@ is the likely cause, but that run does not establish the pause limits. The same 
 through `run_logged_case`. Seeds 1 to 3 pass on 1.0.1, and all three end in a media error on 1.0.0.
 
 Release 1.1.0 (735e4d4) passed all 105 cases again, with 1,025,246 commands.
+
+## Release 1.2.0
+
+A model that wrote none of the release's features reviewed each product change since 6b4acaf, and fixed two defects.
+
+**Two optimized controllers.** 1.2.0 tells hosts of a handover after 20 ms, and older releases at once. After a handover to
+an older release, both controllers therefore reported the volume as optimized: 57 times in 200 moves, for up to 16 ms. The old
+owner forwarded, so no data was at risk. Ten runs of the upgrade cases missed it. The new
+`move_volumes_with_mixed_versions` reported five `two-owners` violations. Since 3f31a75, an old owner does not delay beside such a release,
+and ends its delay when the new owner reports that it has notified. The same 200 moves then showed no overlap.
+
+**A repair that a handover dropped.** An owner that found a record corrupt asked its partner for a copy, but discarded the
+reply if it had handed the volume over meanwhile. Replacing the new owner then lost the record, in all 40 seeds of
+`RepairOfACorruptRecordSurvivesAHandover`. That takes a fault in each cache, which promise 1 does not cover, but the array knew
+of the first one. f68ab0e stores the reply. A `mirrored` volume still reports `redundant` during a repair's round trip, and
+nothing verifies the partner's copy between resyncs.
+
+`interrupt_handover` is also new. It kills or stops either controller within 3 ms of a drain's handover, or cuts the mirror link.
+The cut is confirmed only after about 30 ms, so it may miss the delay.
+
+On the idle 32-core VM, 071d602 passed all 111 cases, with 1,153,202 commands and 11,918 preempts. The longest wait was 0.51 s
+in planned events and 1.13 s after a failure. Its simulator passed seeds 1 to 100,000 with 1,503,600 faults and full coverage.
+Two were overloaded, both with a 64 KiB cache and drives capped at 2 MiB/s: 82145 by 73 ms, and 2688 by 475 ms. In 2688, one
+controller journaled and destaged about 670 records in 2.8 s, with no mirror link and no handover.
