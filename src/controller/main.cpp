@@ -33,9 +33,7 @@ namespace {
   }
   if (absl::IsAborted(cause)) {
     log_warning("restarting: {}", get_message(cause));
-    {
-      reset_urgent_connections();
-    }
+    reset_urgent_connections();
     ::_exit(restart_exit_code);
   }
   log_error("{}", get_message(cause));

@@ -110,9 +110,7 @@ int run_guard(void* argument) {
     return 1;
   }
   ::syscall(SYS_close, owner.fd);  // Frees a descriptor, in case the table is full.
-  {
-    reset_urgent_connections();
-  }
+  reset_urgent_connections();
   reset_all_tcp_sockets();
   ::syscall(SYS_close_range, 0U, ~0U, 0U);
   lower_priority();
