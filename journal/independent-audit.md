@@ -116,3 +116,5 @@ On the idle 32-core VM, 071d602 passed all 111 cases, with 1,153,202 commands an
 in planned events and 1.13 s after a failure. Its simulator passed seeds 1 to 100,000 with 1,503,600 faults and full coverage.
 Two were overloaded, both with a 64 KiB cache and drives capped at 2 MiB/s: 82145 by 73 ms, and 2688 by 475 ms. In 2688, one
 controller journaled and destaged about 670 records in 2.8 s, with no mirror link and no handover.
+
+The release commit, 99f6eee, passed all 111 cases again with 1,141,265 commands, and gave the same result for the 100,000 seeds.

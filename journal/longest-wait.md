@@ -116,6 +116,8 @@ The rejoins had become worse, from 30 ms. After a double kill, an owner now veri
 path after a quarter of its timeout instead of a third. That was meant to remove the hangs of 260 ms, and did not: 3 of 12
 remained, against 5 of 12.
 
+[slowest-cycles.md](slowest-cycles.md) has their cause, and the work that followed.
+
 ## What is left
 
 **The p99.** In three 10 s windows with no fault, the controllers measured 0.30 to 0.31 ms from a command's arrival to its

@@ -75,9 +75,13 @@ the lock. The peak fell by a fifth to a third.
 **Large buffers.** The excess memory with 4 MiB requests is freed heap that `malloc` keeps. Mapping every buffer above 1 MiB by itself
 took the peak from 757 to 450 MiB, which meets the target, and `sequential/write-4m` from 147 to 62 op/s (one run each). The speed stays.
 
-**Release 1.1.0 against 1.0.1.** The medians of three alternating runs differ by -11 to +5%
-([figures](../docs/throughput.md#against-earlier-versions)). `destage/mixed` was lower in all three pairs, perhaps because of
+**Release 1.1.0 against 1.0.1.** The medians of three alternating runs differ by -11 to +5%.
+`destage/mixed` was lower in all three pairs, perhaps because of
 the smaller destage batches or the write window of a nearly full cache.
+
+**Release 1.2.0 against 1.1.0.** The [medians](../docs/throughput.md#against-earlier-versions) differ by -13 to +1%, and all ranges
+overlap. The CPU time at 1 x 128 looked higher: 4.6 to 4.7 us against 4.0 to 4.7. Five more alternating runs of the two images gave
+4.4 (4.1-4.7) against 4.5 us (4.2-5.1), so that was noise.
 
 **Reactor.** Medians and ranges of three alternating runs:
 
