@@ -27,3 +27,10 @@ waits say nothing about the array.
   in `/etc/hosts`, which an installer or a container runtime writes, but `debootstrap` does not.
 
 Of the tests, only those of the command line, the console and NVMe authentication ran in that root.
+
+## Release 1.2.0
+
+After a `git pull`, the demo, the quick start, `make package` and `make benchmark` passed again in that root.
+
+`make test-systemd` failed on 2 CPUs, half of what it needs: a controller's process ended during the third step, and its log was
+not kept. The same root and package then passed all 19 steps on an 8-core VM.

@@ -77,3 +77,6 @@ of 7 to 14 ms, and the control threads spent 37% of their time in `malloc` and `
 
 In a plotted swap under uniform writes, on the VM with slow page faults, the replacement took 16 s to join. The survivor had
 destaged its single copies by then, so the manual keeps the plot of 1.0.0, which shows a resync. That crash took 44 ms, and the swap 11 ms.
+
+On 2 shared cores, `make benchmark` gave up to 183 ms for upgrades, rollbacks and drains, and up to 113 ms for the cache fill
+alone. Its drains took up to 149 ms before these changes. This scale was not profiled.
