@@ -19,8 +19,8 @@ enable_testing()
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
-file(GLOB module_lists CONFIGURE_DEPENDS
-     src/*/CMakeLists.txt tests/*/CMakeLists.txt benchmarks/*/CMakeLists.txt)
+file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS
+     src/*/CMakeLists.txt lab/*/CMakeLists.txt tests/*/CMakeLists.txt benchmarks/*/CMakeLists.txt)
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})

@@ -13,16 +13,18 @@ function(dyad_add_test name)
 endfunction()
 
 # Declares the library dyad_<name> from the current directory's sources except main.cpp, and its
-# test program from tests/unit/<name>/.
+# test program from the matching directory under tests/unit/.
 function(dyad_add_module name)
   cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS;TEST_DEPENDS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(dyad_${name} STATIC EXCLUDE_FROM_ALL ${sources} ${ARG_SOURCES})
-  target_include_directories(dyad_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(dyad_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(dyad_${name} PUBLIC ${ARG_DEPENDS})
 
-  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
+  file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REGEX REPLACE "^src/" "" directory ${directory})
+  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${directory}/*.cpp)
   if(test_sources)
     dyad_add_test(${name} SOURCES ${test_sources} DEPENDS dyad_${name} ${ARG_TEST_DEPENDS})
   endif()

@@ -7,11 +7,11 @@
 #include <ctime>
 #include <deque>
 
-#include "base/check.h"
-#include "base/units.h"
-#include "io/event_loop.h"
-#include "io/exit_guard.h"
-#include "io/mapped_cache_medium.h"
+#include "common/base/check.h"
+#include "common/base/units.h"
+#include "common/io/event_loop.h"
+#include "common/io/exit_guard.h"
+#include "common/io/mapped_cache_medium.h"
 
 namespace dyad {
 namespace {

@@ -1,6 +1,6 @@
 #include "controller/cache_boot.h"
 
-#include "base/log.h"
+#include "common/base/log.h"
 
 namespace dyad {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cache/cache_file.h"
-#include "enclosure_client/heartbeat_client.h"
-#include "io/task.h"
+#include "common/io/task.h"
+#include "controller/datapath/cache/cache_file.h"
+#include "enclosure/client/heartbeat_client.h"
 
 namespace dyad {
 

@@ -1,10 +1,10 @@
 #include "controller/controller.h"
 
-#include "base/log.h"
-#include "cache/frame_allocator.h"
+#include "common/base/log.h"
 #include "controller/cache_boot.h"
+#include "controller/datapath/cache/frame_allocator.h"
+#include "controller/failover/coordinator.h"
 #include "controller/host_targets.h"
-#include "failover/coordinator.h"
 
 namespace dyad {
 

@@ -4,14 +4,14 @@
 #include <memory>
 #include <vector>
 
-#include "base/array_secret.h"
-#include "cache/cache_file.h"
-#include "config/node_config.h"
-#include "control/control_plane.h"
-#include "io/cache_medium.h"
-#include "io/reactor.h"
-#include "io/task.h"
-#include "volume/tuning.h"
+#include "common/base/array_secret.h"
+#include "common/config/node_config.h"
+#include "common/io/cache_medium.h"
+#include "common/io/reactor.h"
+#include "common/io/task.h"
+#include "controller/control_plane/control_plane.h"
+#include "controller/datapath/cache/cache_file.h"
+#include "controller/datapath/volume/tuning.h"
 
 namespace dyad {
 

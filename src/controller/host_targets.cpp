@@ -1,6 +1,6 @@
 #include "controller/host_targets.h"
 
-#include "nvme/target.h"
+#include "controller/frontend/nvme/target.h"
 
 namespace dyad {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "iscsi/target.h"
+#include "controller/frontend/iscsi/target.h"
 
 namespace dyad {
 

@@ -6,22 +6,22 @@
 #include <csignal>
 #include <future>
 
-#include "api/server.h"
-#include "base/log.h"
-#include "base/process_setup.h"
-#include "base/version.h"
-#include "config/array_config.h"
-#include "config/node_config.h"
-#include "config/secret_watcher.h"
-#include "control/exit_codes.h"
-#include "control/shutdown.h"
+#include "common/base/log.h"
+#include "common/base/process_setup.h"
+#include "common/base/version.h"
+#include "common/boot/exit_codes.h"
+#include "common/config/array_config.h"
+#include "common/config/node_config.h"
+#include "common/config/secret_watcher.h"
+#include "common/image/image.h"
+#include "common/io/exit_guard.h"
+#include "common/io/mapped_cache_medium.h"
+#include "controller/control_plane/shutdown.h"
 #include "controller/controller.h"
-#include "image/image.h"
-#include "io/exit_guard.h"
-#include "io/mapped_cache_medium.h"
-#include "telemetry/monitor.h"
-#include "upgrade/agent.h"
-#include "upgrade/local_platform.h"
+#include "controller/management/api/server.h"
+#include "controller/management/telemetry/monitor.h"
+#include "controller/management/upgrade/agent.h"
+#include "controller/management/upgrade/local_platform.h"
 
 namespace dyad {
 namespace {

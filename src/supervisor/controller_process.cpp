@@ -11,8 +11,8 @@
 #include <csignal>
 #include <cstring>
 
-#include "base/pointer_array.h"
-#include "control/exit_codes.h"
+#include "common/base/pointer_array.h"
+#include "common/boot/exit_codes.h"
 
 namespace dyad::supervisor {
 namespace {

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "base/file.h"
-#include "supervisor/boot_policy.h"
-#include "supervisor/watchdog.h"
+#include "common/base/file.h"
+#include "common/boot/boot_policy.h"
+#include "common/boot/watchdog.h"
 
 namespace dyad::supervisor {
 

@@ -1,9 +1,9 @@
 // dyad-supervisor: the boot loader and watchdog of one controller.
 #include <CLI/CLI.hpp>
 
-#include "base/version.h"
-#include "config/node_config.h"
-#include "supervisor/firmware_directory.h"
+#include "common/base/version.h"
+#include "common/boot/firmware_directory.h"
+#include "common/config/node_config.h"
 #include "supervisor/supervisor.h"
 
 namespace dyad::supervisor {

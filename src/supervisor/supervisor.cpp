@@ -4,9 +4,9 @@
 
 #include <csignal>
 
-#include "base/log.h"
+#include "common/base/log.h"
+#include "common/boot/firmware_directory.h"
 #include "supervisor/controller_process.h"
-#include "supervisor/firmware_directory.h"
 
 namespace dyad::supervisor {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "supervisor/watchdog.h"
+#include "common/boot/watchdog.h"
 
 namespace dyad::supervisor {
 

@@ -1,8 +1,8 @@
-#include "enclosure_client/drive_client.h"
-#include "enclosure_client/heartbeat_client.h"
+#include "common/protocol/enclosure_codec.h"
+#include "enclosure/client/drive_client.h"
+#include "enclosure/client/heartbeat_client.h"
 #include "fuzz/memory_enclosure.h"
 #include "fuzz/targets.h"
-#include "wire/enclosure_codec.h"
 
 namespace dyad::fuzz {
 namespace {

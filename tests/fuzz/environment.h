@@ -4,9 +4,9 @@
 #include <deque>
 #include <functional>
 
-#include "base/check.h"
+#include "common/base/check.h"
+#include "common/link/channel_acceptor.h"
 #include "fuzz/input.h"
-#include "link/channel_acceptor.h"
 #include "sim/runtime/process.h"
 
 namespace dyad::fuzz {

@@ -2,10 +2,10 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include "common/protocol/mirror_messages.h"
 #include "fuzz/nvme_fixture.h"
 #include "fuzz/shard_fixture.h"
 #include "fuzz/targets.h"
-#include "wire/mirror_messages.h"
 
 // A sanitizer's runtime defines it, and replaces the allocator that mallinfo2 describes.
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)

@@ -1,8 +1,8 @@
 // Any sequence of commands keeps the invariants of a volume's host reservations, and so does any
 // stored state that the decoder accepts.
-#include "base/check.h"
+#include "common/base/check.h"
+#include "common/reservations/commands.h"
 #include "fuzz/targets.h"
-#include "host_reservations/commands.h"
 
 namespace dyad::fuzz {
 namespace {

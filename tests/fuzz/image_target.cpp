@@ -1,6 +1,6 @@
-#include "base/check.h"
+#include "common/base/check.h"
+#include "common/image/image.h"
 #include "fuzz/targets.h"
-#include "image/image.h"
 
 namespace dyad::fuzz {
 namespace {

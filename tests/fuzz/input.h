@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "base/bytes.h"
+#include "common/base/bytes.h"
 
 namespace dyad::fuzz {
 

@@ -1,12 +1,12 @@
 // Host 1 mutates its logins, PDUs and CDBs. Host 2 follows the protocol. Host N sees only LUN N.
-#include "iscsi/target.h"
+#include "controller/frontend/iscsi/target.h"
 
+#include "common/reservations/commands.h"
+#include "controller/datapath/volume/request_list.h"
+#include "controller/frontend/iscsi/pdu.h"
+#include "controller/frontend/iscsi/text.h"
 #include "fuzz/environment.h"
 #include "fuzz/targets.h"
-#include "host_reservations/commands.h"
-#include "iscsi/pdu.h"
-#include "iscsi/text.h"
-#include "volume/request_list.h"
 
 namespace dyad::fuzz {
 namespace {

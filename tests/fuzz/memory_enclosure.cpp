@@ -1,6 +1,6 @@
 #include "fuzz/memory_enclosure.h"
 
-#include "base/limits.h"
+#include "common/base/limits.h"
 
 namespace dyad::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "enclosure/server.h"
-#include "enclosure/storage.h"
-#include "enclosure_client/reservation_client.h"
+#include "enclosure/client/reservation_client.h"
+#include "enclosure/server/server.h"
+#include "enclosure/server/storage.h"
 #include "fuzz/environment.h"
 
 namespace dyad::fuzz {

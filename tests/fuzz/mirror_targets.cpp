@@ -1,10 +1,10 @@
 // A faulty controller may corrupt the volumes that it mirrors, but must never crash or hang its
 // partner (safety rule 13), during the session or after it.
+#include "common/protocol/mirror_messages.h"
+#include "common/reservations/commands.h"
+#include "controller/datapath/mirror/mirror_session.h"
 #include "fuzz/shard_fixture.h"
 #include "fuzz/targets.h"
-#include "host_reservations/commands.h"
-#include "mirror/mirror_session.h"
-#include "wire/mirror_messages.h"
 
 namespace dyad::fuzz {
 namespace {

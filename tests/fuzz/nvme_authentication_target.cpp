@@ -1,6 +1,6 @@
-#include "base/check.h"
+#include "common/base/check.h"
+#include "controller/frontend/nvme/authenticator.h"
 #include "fuzz/targets.h"
-#include "nvme/authenticator.h"
 
 namespace dyad::fuzz {
 

@@ -1,7 +1,7 @@
 #include "fuzz/nvme_fixture.h"
 
-#include "nvme/target.h"
-#include "volume/request_list.h"
+#include "controller/datapath/volume/request_list.h"
+#include "controller/frontend/nvme/target.h"
 
 namespace dyad::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "frontend/front_end.h"
+#include "common/nvme_wire/nvme_tcp.h"
+#include "controller/frontend/common/front_end.h"
 #include "fuzz/environment.h"
-#include "wire/nvme_tcp.h"
 
 namespace dyad::fuzz {
 

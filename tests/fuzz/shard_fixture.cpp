@@ -1,6 +1,6 @@
 #include "fuzz/shard_fixture.h"
 
-#include "base/checksum.h"
+#include "common/base/checksum.h"
 
 namespace dyad::fuzz {
 namespace {

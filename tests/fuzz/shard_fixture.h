@@ -2,10 +2,10 @@
 
 #include <list>
 
-#include "cache/frame_allocator.h"
+#include "controller/datapath/cache/frame_allocator.h"
+#include "controller/datapath/shard/shard_set.h"
 #include "fuzz/memory_enclosure.h"
 #include "sim/runtime/cache_device.h"
-#include "volume/shard_set.h"
 
 namespace dyad::fuzz {
 

@@ -3,10 +3,10 @@
 
 #include <map>
 
-#include "base/checksum.h"
-#include "io/reactor.h"
-#include "supervisor/boot_policy.h"
-#include "upgrade/firmware_platform.h"
+#include "common/base/checksum.h"
+#include "common/boot/boot_policy.h"
+#include "common/io/reactor.h"
+#include "controller/management/upgrade/firmware_platform.h"
 
 namespace dyad::upgrade {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/event_loop.h"
+#include "common/io/event_loop.h"
 
 namespace dyad {
 

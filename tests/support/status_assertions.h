@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/status.h"
+#include "common/base/status.h"
 
 namespace dyad {
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace dyad {
 

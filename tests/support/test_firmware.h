@@ -1,7 +1,7 @@
 #pragma once
 
-#include "image/image.h"
-#include "supervisor/firmware_directory.h"
+#include "common/boot/firmware_directory.h"
+#include "common/image/image.h"
 #include "support/temporary_directory.h"
 
 namespace dyad {

@@ -1,4 +1,4 @@
-"""DH-HMAC-CHAP through faults and firmware changes. tests/guest checks it against Linux."""
+"""DH-HMAC-CHAP through faults and firmware changes. tests/conformance/guest checks it against Linux."""
 
 import asyncio
 import base64
@@ -9,11 +9,11 @@ import zlib
 
 import pytest
 
-from audit.association import FABRICS, Association
-from audit.multipath import STOCK_TIMEOUTS
-from audit.nvme_host import READ, WRITE, NvmeHost
-from audit.nvme_tcp import build_entry
-from audit.record import Record
+from conformance.audit.association import FABRICS, Association
+from conformance.audit.multipath import STOCK_TIMEOUTS
+from conformance.audit.nvme_host import READ, WRITE, NvmeHost
+from conformance.audit.nvme_tcp import build_entry
+from conformance.audit.record import Record
 from firmware_images import NEW_VERSION, pack_image
 from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE
 from upgrade_harness import get_versions, needs_level_1_image

@@ -5,11 +5,11 @@ import struct
 import time
 from contextlib import asynccontextmanager
 
-from audit.association import CONTROLLER_CNS, DO_NOT_RETRY, NAMESPACE_CNS, SET_FEATURES
-from audit.multipath import STOCK_TIMEOUTS
-from audit.nvme_host import NvmeHost, format_host_nqn
-from audit.nvme_tcp import build_entry
-from audit.record import Record
+from conformance.audit.association import CONTROLLER_CNS, DO_NOT_RETRY, NAMESPACE_CNS, SET_FEATURES
+from conformance.audit.multipath import STOCK_TIMEOUTS
+from conformance.audit.nvme_host import NvmeHost, format_host_nqn
+from conformance.audit.nvme_tcp import build_entry
+from conformance.audit.record import Record
 from lab_harness import DYAD, run_program
 
 FLUSH, WRITE, READ, COMPARE, WRITE_ZEROES = 0x00, 0x01, 0x02, 0x05, 0x08

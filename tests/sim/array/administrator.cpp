@@ -1,6 +1,6 @@
 #include "sim/array/administrator.h"
 
-#include "config/volume_edits.h"
+#include "common/config/volume_edits.h"
 
 namespace dyad::sim {
 namespace {

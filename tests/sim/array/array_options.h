@@ -4,11 +4,11 @@
 #include <array>
 #include <vector>
 
-#include "base/ids.h"
-#include "base/limits.h"
-#include "host/initiator_options.h"
+#include "common/base/ids.h"
+#include "common/base/limits.h"
+#include "controller/datapath/volume/tuning.h"
+#include "lab/initiator/initiator_options.h"
 #include "sim/runtime/process.h"
-#include "volume/tuning.h"
 
 namespace dyad::sim {
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "host/association.h"
+#include "lab/initiator/association.h"
 #include "sim/array/simulated_array.h"
 
 namespace dyad::sim {

@@ -1,7 +1,7 @@
 #include "sim/array/cluster_workload.h"
 
-#include "host_reservations/state.h"
-#include "wire/nvme_reservations.h"
+#include "common/nvme_wire/nvme_reservations.h"
+#include "common/reservations/state.h"
 
 namespace dyad::sim {
 namespace {

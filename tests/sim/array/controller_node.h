@@ -2,12 +2,12 @@
 // production boot policy and watchdog over boots of the production Controller and upgrade::Agent.
 #pragma once
 
-#include "control/control_plane.h"
+#include "common/boot/watchdog.h"
+#include "controller/control_plane/control_plane.h"
+#include "controller/management/upgrade/agent.h"
 #include "sim/array/array_options.h"
 #include "sim/runtime/cache_device.h"
-#include "supervisor/watchdog.h"
 #include "support/memory_firmware.h"
-#include "upgrade/agent.h"
 
 namespace dyad::sim {
 

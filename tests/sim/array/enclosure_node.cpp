@@ -1,8 +1,8 @@
 #include "sim/array/enclosure_node.h"
 
-#include "base/check.h"
-#include "enclosure/server.h"
-#include "wire/recovery_record.h"
+#include "common/base/check.h"
+#include "common/format/recovery_record.h"
+#include "enclosure/server/server.h"
 
 namespace dyad::sim {
 

@@ -2,8 +2,8 @@
 // single-writer promise on every accepted write, and traces every change of a reservation.
 #pragma once
 
-#include "enclosure/stored_state.h"
-#include "enclosure/write_audit.h"
+#include "enclosure/server/stored_state.h"
+#include "enclosure/server/write_audit.h"
 #include "sim/array/array_options.h"
 #include "sim/array/simulated_drives.h"
 

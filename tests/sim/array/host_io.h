@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "base/ids.h"
-#include "base/limits.h"
-#include "history/history.h"
+#include "common/base/ids.h"
+#include "common/base/limits.h"
+#include "lab/history/history.h"
 
 namespace dyad::sim {
 

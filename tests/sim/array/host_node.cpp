@@ -1,6 +1,6 @@
 #include "sim/array/host_node.h"
 
-#include "history/sector_data.h"
+#include "lab/history/sector_data.h"
 
 namespace dyad::sim {
 namespace {

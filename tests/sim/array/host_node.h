@@ -3,8 +3,8 @@
 
 #include <list>
 
-#include "history/history.h"
-#include "host/initiator.h"
+#include "lab/history/history.h"
+#include "lab/initiator/initiator.h"
 #include "sim/array/write_backlog.h"
 
 namespace dyad::sim {

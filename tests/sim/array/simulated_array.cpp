@@ -1,9 +1,9 @@
 #include "sim/array/simulated_array.h"
 
-#include "base/check.h"
-#include "config/host_edits.h"
-#include "config/volume_edits.h"
-#include "history/checker.h"
+#include "common/base/check.h"
+#include "common/config/host_edits.h"
+#include "common/config/volume_edits.h"
+#include "lab/history/checker.h"
 
 namespace dyad::sim {
 namespace {

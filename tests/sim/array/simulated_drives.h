@@ -6,9 +6,9 @@
 #include <memory>
 #include <vector>
 
-#include "base/limits.h"
+#include "common/base/limits.h"
+#include "common/format/extent.h"
 #include "sim/runtime/random.h"
-#include "wire/extent.h"
 
 namespace dyad::sim {
 

@@ -10,7 +10,7 @@
 #include <csignal>
 #include <map>
 
-#include "base/check.h"
+#include "common/base/check.h"
 #include "sim/campaign/seed_run.h"
 
 namespace dyad::sim {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <vector>
 
-#include "base/limits.h"
-#include "io/cache_medium.h"
+#include "common/base/limits.h"
+#include "common/io/cache_medium.h"
 #include "sim/runtime/process.h"
 
 namespace dyad::sim {

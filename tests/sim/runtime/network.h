@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "io/endpoint.h"
+#include "common/io/endpoint.h"
 #include "sim/runtime/simulation.h"
 
 namespace dyad::sim {

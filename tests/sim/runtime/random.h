@@ -6,8 +6,8 @@
 #include <initializer_list>
 #include <iterator>
 
-#include "base/bytes.h"
-#include "base/time.h"
+#include "common/base/bytes.h"
+#include "common/base/time.h"
 
 namespace dyad::sim {
 

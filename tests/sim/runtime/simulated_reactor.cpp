@@ -1,6 +1,6 @@
 #include "sim/runtime/simulated_reactor.h"
 
-#include "base/check.h"
+#include "common/base/check.h"
 #include "sim/runtime/process.h"
 #include "sim/runtime/simulated_stream.h"
 

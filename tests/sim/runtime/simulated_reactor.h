@@ -8,7 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/reactor.h"
+#include "common/io/reactor.h"
 #include "sim/runtime/simulation.h"
 
 namespace dyad::sim {

@@ -3,9 +3,9 @@
 #include <cstdio>
 #include <functional>
 
-#include "base/check.h"
-#include "base/checksum.h"
-#include "base/log.h"
+#include "common/base/check.h"
+#include "common/base/checksum.h"
+#include "common/base/log.h"
 
 namespace dyad::sim {
 namespace {

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "base/callback.h"
-#include "base/status.h"
+#include "common/base/callback.h"
+#include "common/base/status.h"
 #include "sim/runtime/random.h"
 
 namespace dyad::sim {

@@ -1,8 +1,8 @@
 // Sequences that random faults reach too rarely. Each is the only defense of a safety rule's clause
 // (journal/mutations.md).
-#include "history/sector_data.h"
+#include "common/format/volume_layout.h"
+#include "lab/history/sector_data.h"
 #include "sim/scenarios/scenario.h"
-#include "wire/volume_layout.h"
 
 namespace dyad::sim {
 namespace {

@@ -1,5 +1,5 @@
 // The features of format level 2: reservations, compare-and-write, limits and pattern records.
-#include "config/volume_edits.h"
+#include "common/config/volume_edits.h"
 #include "sim/array/cluster_workload.h"
 #include "sim/scenarios/scenario.h"
 

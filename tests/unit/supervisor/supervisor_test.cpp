@@ -10,8 +10,8 @@
 #include <csignal>
 #include <thread>
 
-#include "base/callback.h"
-#include "supervisor/boot_policy.h"
+#include "common/base/callback.h"
+#include "common/boot/boot_policy.h"
 #include "support/status_assertions.h"
 #include "support/test_firmware.h"
 

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/config/toml_table.h"
+#include "common/io/event_loop.h"
+
+namespace dyad::lab {
+
+// The options of `dyad lab up`, and the keys of the [array] table in a scenario or in lab.toml.
+struct ArrayOptions {
+  uint32_t volume_count = 96;
+  uint64_t volume_bytes = 16 * gib;
+  uint32_t block_bytes = 4096;
+  uint64_t cache_bytes = 8 * gib;
+  // Parents of the array's own directories. The default is the lab directory.
+  std::string cache_directory;
+  std::string drive_directory;
+  uint64_t drive_write_rate = 1'000'000'000;  // Bytes per second. 0 is unlimited.
+  uint32_t core_count = 1;                    // For each controller and for the enclosure.
+  std::vector<std::string> host_nqns;
+  std::vector<std::string> host_iqns;
+  // Lines of TOML that replace or add to those of both controllers' configuration files.
+  std::vector<std::string> controller_settings;
+  std::string firmware_path;
+  bool has_link_faults = false;
+  IoBackend io_backend = IoBackend::automatic;
+  // On a machine with enough CPUs, gives each reactor one of its own, on which it polls while it is
+  // busy (journal/dedicated-cpus.md).
+  bool has_dedicated_cpus = true;
+
+  // Controller a's CPUs come first, then b's, then the enclosure's.
+  uint32_t get_dedicated_cpu_count() const;
+};
+
+// Sets the firmware path, and a core count for `array_count` arrays on this machine.
+ArrayOptions make_default_options(uint32_t array_count = 1);
+
+// An image is named by its path, or as "current" or "previous" for those of the build.
+StatusOr<std::string> resolve_firmware_path(const std::string& name);
+// Does the same for the key "firmware", whose path is relative to the table's file.
+std::string read_firmware_path(const TomlTable& table, const std::string& default_path);
+
+// An absent key keeps its value in `defaults`. The caller validates `table`.
+ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defaults);
+
+// Returns one line of TOML per option, always in the same order. An unset path is a comment.
+std::vector<std::string> format_array_options(const ArrayOptions& options);
+
+}  // namespace dyad::lab

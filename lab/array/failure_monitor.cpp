@@ -1,0 +1,27 @@
+#include "lab/array/failure_monitor.h"
+
+namespace dyad::lab {
+
+FailureMonitor::FailureMonitor(const ArrayLayout& layout) {
+  for (const Slot slot : all_slots) {
+    logs_.push_back({.slot = slot, .reader = LogReader(layout.get_log_path(to_node(slot)))});
+  }
+}
+
+std::vector<std::string> FailureMonitor::read_new_failures() {
+  constexpr std::string_view failure_marker = " error supervisor: ";
+  std::vector<std::string> failures;
+  for (ControllerLog& log : logs_) {
+    for (std::string& line : log.reader.read_new_lines()) {
+      if (const size_t index = line.find(failure_marker); index != std::string::npos) {
+        failures.push_back(fmt::format("controller {}: {}, after: {}", to_string(log.slot),
+                                       line.substr(index + failure_marker.size()),
+                                       log.previous_line));
+      }
+      log.previous_line = std::move(line);
+    }
+  }
+  return failures;
+}
+
+}  // namespace dyad::lab

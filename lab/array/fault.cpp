@@ -1,0 +1,107 @@
+#include "lab/array/fault.h"
+
+#include "lab/array/keyword.h"
+#include "lab/array/links.h"
+#include "lab/array/provisioning.h"
+
+namespace dyad::lab {
+namespace {
+
+StatusOr<std::vector<Node>> parse_nodes(std::string_view target) {
+  constexpr auto names = std::to_array<std::string_view>({"a", "b", "enclosure", "both"});
+  if (target == "both") {
+    return std::vector{Node::a, Node::b};
+  }
+  ASSIGN_OR_RETURN(const Node node, parse_keyword<Node>("target", target, names));
+  return std::vector{node};
+}
+
+Status validate_link_name(std::string_view link_name) {
+  const link_proxy::ProxyConfig links = build_proxy_config({});
+  std::vector<std::string_view> names;
+  for (const auto& [name, routes] : links) {
+    names.emplace_back(name);
+  }
+  return parse_keyword<size_t>("link", link_name, names).status();
+}
+
+Status check_running(const LabArray& array, std::span<const Node> nodes) {
+  for (const Node node : nodes) {
+    if (!array.is_running(node)) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "node {0} is not running; the fault 'restart {0}' starts it",
+                        to_string(node));
+    }
+  }
+  return {};
+}
+
+Status start_nodes(const LabArray& array, std::span<const Node> nodes) {
+  for (const Node node : nodes) {
+    RETURN_IF_ERROR(array.start_node(node));
+  }
+  return {};
+}
+
+Status replace_controllers(const LabArray& array, const Fault& fault) {
+  const ArrayLayout& layout = array.get_layout();
+  const std::string image_path =
+      fault.firmware_path.empty() ? layout.get_path(factory_image_file_name) : fault.firmware_path;
+  RETURN_IF_ERROR(verify_firmware(layout, image_path).status());
+  RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
+  for (const Node node : fault.nodes) {
+    RETURN_IF_ERROR(reset_controller(layout, node == Node::a ? Slot::a : Slot::b, image_path));
+  }
+  return start_nodes(array, fault.nodes);
+}
+
+}  // namespace
+
+StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,
+                            const std::string& firmware_path) {
+  Fault fault{.firmware_path = firmware_path};
+  ASSIGN_OR_RETURN(fault.kind, parse_keyword<FaultKind>("fault", name, fault_names));
+  if (fault.kind == FaultKind::cut) {
+    RETURN_IF_ERROR(validate_link_name(target));
+    fault.link_name = target;
+  } else if (fault.kind != FaultKind::heal) {
+    ASSIGN_OR_RETURN(fault.nodes, parse_nodes(target));
+  } else if (!target.empty()) {
+    return make_input_error("unexpected target '{}': heal restores all links", target);
+  }
+  // The drives hold all of an enclosure's state, and they move to its replacement.
+  if (fault.kind == FaultKind::replace && fault.nodes.front() == Node::enclosure) {
+    fault.kind = FaultKind::restart;
+  }
+  if (fault.kind != FaultKind::replace && !firmware_path.empty()) {
+    return make_input_error("only the replacement of a controller takes a firmware image");
+  }
+  return fault;
+}
+
+Status inject_fault(const LabArray& array, const Fault& fault) {
+  const bool has_link_faults = array.get_layout().options.has_link_faults;
+  switch (fault.kind) {
+    case FaultKind::kill:
+      return array.kill_nodes(fault.nodes);
+    case FaultKind::pause:
+      RETURN_IF_ERROR(check_running(array, fault.nodes));
+      return array.pause_nodes(fault.nodes);
+    case FaultKind::resume:
+      array.signal_nodes(fault.nodes, SIGCONT);
+      return check_running(array, fault.nodes);
+    case FaultKind::restart:
+      RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
+      return start_nodes(array, fault.nodes);
+    case FaultKind::replace:
+      return replace_controllers(array, fault);
+    case FaultKind::cut:
+      return has_link_faults ? array.send_proxy_request(fault.link_name)
+                             : make_error(StatusCode::kFailedPrecondition,
+                                          "cut needs an array that was created with --link-faults");
+    case FaultKind::heal:
+      return has_link_faults ? array.send_proxy_request(link_proxy::heal_request) : Status();
+  }
+}
+
+}  // namespace dyad::lab

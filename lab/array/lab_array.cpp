@@ -1,0 +1,130 @@
+#include "lab/array/lab_array.h"
+
+#include "common/base/file_tree.h"
+#include "common/base/polling.h"
+#include "lab/array/log_reader.h"
+#include "lab/link_proxy/proxy_config.h"
+
+namespace dyad::lab {
+namespace {
+
+constexpr Duration signal_timeout = 60s;
+
+std::vector<std::string> build_arguments(Node node, const std::string& config_path) {
+  if (node == Node::proxy) {
+    return {get_program_path("dyad-link-proxy"), config_path};
+  }
+  return {get_program_path(node == Node::enclosure ? "dyad-enclosure" : "dyad-supervisor"),
+          "--config", config_path};
+}
+
+std::string get_request_path(const ArrayLayout& layout) {
+  return link_proxy::get_request_path(layout.get_config_path(Node::proxy));
+}
+
+std::vector<ProcessInfo> list_members(const std::vector<ProcessId>& leaders) {
+  std::vector<ProcessInfo> members =
+      leaders.empty() ? std::vector<ProcessInfo>() : list_processes();
+  std::erase_if(members, [&](const ProcessInfo& process) {
+    return std::ranges::count(leaders, process.group_id, &ProcessId::pid) == 0;
+  });
+  return members;
+}
+
+}  // namespace
+
+bool LabArray::is_running(Node node) const { return !list_leaders({&node, 1}).empty(); }
+
+Status LabArray::check_running(Node node) const {
+  if (is_running(node)) {
+    return {};
+  }
+  return make_error(StatusCode::kFailedPrecondition, "node {} is not running; {}", to_string(node),
+                    describe_log_tail(layout_.get_log_path(node)));
+}
+
+Status LabArray::start_node(Node node) const {
+  if (is_running(node)) {
+    return {};
+  }
+  if (node == Node::enclosure) {
+    // The kernel closes a killed process's io_uring, and the sockets in it, asynchronously.
+    const Endpoint endpoint = layout_.ports.get_enclosure_endpoint();
+    RETURN_IF_ERROR(wait_until("another process to release " + to_string(endpoint), 5s,
+                               [&] { return check_port_is_free(endpoint).ok(); }));
+  } else if (node == Node::proxy) {
+    RETURN_IF_ERROR(write_file(get_request_path(layout_), link_proxy::heal_request));
+  }
+  const ProcessSpec spec{.arguments = build_arguments(node, layout_.get_config_path(node)),
+                         .working_directory = layout_.directory,
+                         .log_path = layout_.get_log_path(node),
+                         .dies_with_parent = lifetime_ == ProcessLifetime::tied_to_caller};
+  ASSIGN_OR_RETURN(const ProcessId id, start_process(spec));
+  if (Status status = save_process_id(layout_.get_pid_path(node), id); !status.ok()) {
+    signal_group(id, SIGKILL);
+    return status;
+  }
+  return node == Node::proxy ? wait_for_proxy() : Status();
+}
+
+std::vector<ProcessId> LabArray::list_leaders(std::span<const Node> nodes) const {
+  std::vector<ProcessId> leaders;
+  for (const Node node : nodes) {
+    if (const auto id = load_process_id(layout_.get_pid_path(node)); id && lab::is_running(*id)) {
+      leaders.push_back(*id);
+    }
+  }
+  return leaders;
+}
+
+// Reads all pid files first, so that the signals are as nearly simultaneous as possible.
+std::vector<ProcessId> LabArray::signal_nodes(std::span<const Node> nodes,
+                                              int signal_number) const {
+  std::vector<ProcessId> leaders = list_leaders(nodes);
+  for (const ProcessId& leader : leaders) {
+    ::killpg(leader.pid, signal_number);
+  }
+  return leaders;
+}
+
+Status LabArray::pause_nodes(std::span<const Node> nodes) const {
+  const std::vector<ProcessId> leaders = signal_nodes(nodes, SIGSTOP);
+  return wait_until("SIGSTOP to take effect", signal_timeout, [&] {
+    return std::ranges::all_of(list_members(leaders), [](const ProcessInfo& member) {
+      return member.is_stopped || member.has_exited;
+    });
+  });
+}
+
+Status LabArray::kill_nodes(std::span<const Node> nodes) const {
+  Status status;
+  for (const ProcessInfo& member : list_members(signal_nodes(nodes, SIGKILL))) {
+    status.Update(wait_for_exit(member.id, signal_timeout));
+  }
+  return status;
+}
+
+Status LabArray::stop_nodes(std::span<const Node> nodes, Duration timeout) const {
+  const std::vector<ProcessId> leaders = signal_nodes(nodes, SIGTERM);
+  signal_nodes(nodes, SIGCONT);
+  for (const ProcessId& leader : leaders) {
+    wait_for_exit(leader, timeout).IgnoreError();
+  }
+  return kill_nodes(nodes);
+}
+
+Status LabArray::send_proxy_request(std::string_view request) const {
+  constexpr std::array nodes{Node::proxy};
+  RETURN_IF_ERROR(write_file(get_request_path(layout_), request));
+  signal_nodes(nodes, link_proxy::request_signal);
+  return wait_for_proxy();
+}
+
+Status LabArray::wait_for_proxy() const {
+  return wait_until("dyad-link-proxy", signal_timeout, [&]() -> StatusOr<bool> {
+    RETURN_IF_ERROR(check_running(Node::proxy));
+    return !path_exists(get_request_path(layout_));
+  });
+}
+
+}  // namespace dyad::lab

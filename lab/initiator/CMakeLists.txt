@@ -1,0 +1,1 @@
+dyad_add_module(initiator DEPENDS dyad_history dyad_io dyad_nvme_wire)

@@ -1,0 +1,118 @@
+#include "lab/link_proxy/proxied_link.h"
+
+namespace dyad::link_proxy {
+namespace {
+
+// For each direction of a connection. Beyond it, TCP flow control blocks the sender.
+constexpr size_t max_buffered_bytes = 4 * mib;
+
+}  // namespace
+
+class ProxiedLink::Connection {
+ public:
+  Connection(ProxiedLink& link, Endpoint target) : link_(link), target_(std::move(target)) {}
+
+  void start(std::list<Connection>::iterator position, std::unique_ptr<Socket> socket) {
+    position_ = position;
+    client_.stream = link_.reactor_.adopt(std::move(socket), client_);
+    update_state();
+  }
+
+  // Forwards whatever the link's state allows. It may destroy this connection.
+  void update_state() {
+    if (!link_.is_cut_) {
+      if (!std::exchange(has_connected_, true)) {
+        server_.stream = link_.reactor_.connect(target_, server_);
+      }
+      for (Side* side : {&client_, &server_}) {
+        side->flush_held_output();
+      }
+    }
+    if (!client_.stream && !server_.stream) {
+      link_.connections_.erase(position_);
+      return;
+    }
+    client_.update_flow_control();
+    server_.update_flow_control();
+  }
+
+ private:
+  struct Side final : StreamHandler {
+    Side(Connection& connection, Side& opposite) : connection(connection), opposite(opposite) {}
+
+    size_t on_receive(Bytes input) override {
+      if (connection.link_.is_cut_) {
+        opposite.held_output.append(view_text(input));
+      } else if (opposite.stream) {
+        opposite.stream->write(input);
+      }
+      if (std::exchange(has_received, true)) {
+        update_flow_control();
+      } else {
+        connection.update_state();
+      }
+      return input.size();
+    }
+
+    void on_close(const Status&) override {
+      stream.reset();
+      connection.update_state();
+    }
+
+    void on_drain() override { connection.update_state(); }
+
+    // Also passes on the opposite side's close, once all output has been sent.
+    void flush_held_output() {
+      const std::string output = std::exchange(held_output, {});
+      if (!stream) {
+        return;
+      }
+      stream->write(view_bytes(output));
+      const bool may_close = has_received || this == &connection.server_;
+      if (!opposite.stream && may_close && stream->get_unsent_bytes() == 0) {
+        stream.reset();
+      }
+    }
+
+    void update_flow_control() const {
+      if (stream) {
+        const size_t unsent_bytes = opposite.stream ? opposite.stream->get_unsent_bytes() : 0;
+        stream->set_input_paused(opposite.held_output.size() + unsent_bytes >= max_buffered_bytes);
+      }
+    }
+
+    Connection& connection;
+    Side& opposite;
+    std::unique_ptr<Stream> stream;  // Null before it connects and after it closes.
+    std::string held_output;         // What the opposite side sent during the cut.
+    bool has_received = false;
+  };
+
+  ProxiedLink& link_;
+  Endpoint target_;
+  std::list<Connection>::iterator position_;
+  bool has_connected_ = false;
+  Side client_{*this, server_};
+  Side server_{*this, client_};
+};
+
+ProxiedLink::ProxiedLink(Reactor& reactor) : reactor_(reactor) {}
+ProxiedLink::~ProxiedLink() = default;
+
+StatusOr<Endpoint> ProxiedLink::add_route(const Route& route) {
+  auto on_accept = [this, target = route.target](std::unique_ptr<Socket> socket) {
+    const auto position = connections_.emplace(connections_.end(), *this, target);
+    position->start(position, std::move(socket));
+  };
+  ASSIGN_OR_RETURN(auto listener, reactor_.listen(route.listen, std::move(on_accept)));
+  return listeners_.emplace_back(std::move(listener))->get_endpoint();
+}
+
+void ProxiedLink::set_cut(bool is_cut) {
+  is_cut_ = is_cut;
+  for (auto position = connections_.begin(); position != connections_.end();) {
+    (position++)->update_state();
+  }
+}
+
+}  // namespace dyad::link_proxy

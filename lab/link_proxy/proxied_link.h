@@ -1,0 +1,44 @@
+// A TCP proxy for one network link, which can be cut and healed.
+//
+// Invariants:
+// - While the link is cut, no byte and no close passes in either direction.
+// - Bytes arrive in order and before the close that followed them, however long the cut lasts.
+// - A connection that is opened and closed within one cut never reaches its target.
+// - A client sees no close before it has sent a byte. The proxy cannot refuse a connection for a
+//   dead target, and an immediate close can stop open-iscsi 2.1.8's recovery (docs/iscsi.md).
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "common/io/reactor.h"
+
+namespace dyad::link_proxy {
+
+struct Route {
+  Endpoint listen;
+  Endpoint target;
+};
+
+// Use it only on its reactor.
+class ProxiedLink {
+ public:
+  explicit ProxiedLink(Reactor& reactor);
+  ~ProxiedLink();
+
+  // Returns the listening address, which differs from route.listen if that has port 0.
+  StatusOr<Endpoint> add_route(const Route& route);
+  void set_cut(bool is_cut);
+  size_t get_connection_count() const { return connections_.size(); }
+
+ private:
+  class Connection;
+
+  Reactor& reactor_;
+  bool is_cut_ = false;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::list<Connection> connections_;
+};
+
+}  // namespace dyad::link_proxy

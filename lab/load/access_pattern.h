@@ -1,0 +1,65 @@
+#pragma once
+
+#include "lab/initiator/initiator.h"
+#include "lab/load/distributions.h"
+#include "lab/load/job.h"
+
+namespace dyad::load {
+
+struct TargetVolume {
+  host::Namespace identity;
+  std::string name;
+  uint32_t history_index = 0;
+};
+
+struct BlockRange {
+  const TargetVolume* volume = nullptr;
+  uint64_t offset_bytes = 0;
+  uint32_t length_bytes = 0;
+};
+
+struct PatternSeeds {
+  uint64_t hot_block_seed = 0;  // Shared by all hosts of a run.
+  uint64_t sequence_seed = 0;
+};
+
+// Chooses the volume, offset and size of each operation of one clone of a job.
+class AccessPattern {
+ public:
+  // Fails if the job names an unknown volume, or does not fit one.
+  static StatusOr<AccessPattern> create(const JobSpec& job, uint64_t clone_index,
+                                        std::span<const TargetVolume> volumes, PatternSeeds seeds);
+
+  // Returns the byte count of one pass over all regions.
+  uint64_t get_pass_bytes() const;
+  BlockRange draw_range(Direction direction);
+
+ private:
+  struct Region {
+    const TargetVolume* volume = nullptr;
+    uint64_t offset_bytes = 0;
+    uint64_t length_bytes = 0;
+    uint64_t drawn_bytes = 0;  // In the current pass.
+    // The next sequential offset, or the count of blocks drawn from the random map.
+    ByDirection<uint64_t> positions{};
+    ByDirection<std::optional<ZipfDistribution>> block_distributions;
+  };
+
+  AccessPattern(const JobSpec& job, PatternSeeds seeds)
+      : job_(&job), seeds_(seeds), random_(seeds.sequence_seed) {}
+  Status add_region(const TargetVolume& volume, uint64_t clone_index, size_t volume_count);
+  Region& select_region();
+  uint32_t draw_size(Direction direction);
+  uint64_t draw_random_offset(Region& region, Direction direction, uint32_t length_bytes);
+
+  const JobSpec* job_;
+  PatternSeeds seeds_;
+  FastRandom random_;
+  std::vector<Region> regions_;
+  std::optional<ZipfDistribution> volume_distribution_;
+  size_t region_index_ = 0;
+  size_t finished_region_count_ = 0;
+  uint64_t drawn_count_ = 0;
+};
+
+}  // namespace dyad::load

@@ -1,0 +1,35 @@
+// The reference load, as a generated scenario.
+#pragma once
+
+#include <string>
+
+#include "common/base/status.h"
+#include "common/io/event_loop.h"
+
+namespace dyad::scenario {
+
+constexpr std::string_view all_benchmark_events =
+    "none,crash,hang,swap,cold-restart,drain,upgrade,rollback";
+
+struct BenchmarkOptions {
+  // Multiplies hosts, streams, volume size, cache size and drive rate. 1 is 150,000 op/s.
+  double scale = 0.05;
+  // These two divide the same streams and bytes differently. By default the hosts follow the scale.
+  uint32_t volume_count = 96;
+  uint32_t host_count = 0;
+  uint32_t cycle_count = 2;
+  std::string events{all_benchmark_events};
+  Duration event_duration = 2500ms;  // How long a controller stays away.
+  bool has_uniform_writes = false;
+  bool has_dedicated_cpus = true;
+  bool fills_cache = true;
+  uint32_t core_count = 1;
+  IoBackend io_backend = IoBackend::automatic;
+  std::vector<std::string> controller_settings;
+  std::string data_directory = "/dev/shm";
+};
+
+// Returns the text of a scenario file.
+StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& options);
+
+}  // namespace dyad::scenario

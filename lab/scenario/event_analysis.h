@@ -1,0 +1,26 @@
+// Charges the wait of each host operation to an event, and checks it against the pause limits.
+#pragma once
+
+#include "lab/scenario/timeline.h"
+
+namespace dyad::scenario {
+
+struct EventResult {
+  Event event;
+  Duration offset{};  // From the first event.
+  Duration duration{};
+  Duration outage{};  // The part of `duration` without a pause limit.
+  // An upper bound for the last resync that began in this event.
+  std::optional<Duration> resync_time;
+  history::WaitHistogram waits;
+  TimePoint longest_wait_start_time;
+  uint64_t takeover_count = 0;
+  uint64_t late_count = 0;  // Waits above their limit.
+};
+
+// An outage splits a wait into parts that are counted separately. Each part is charged to the event
+// that it overlaps longest, and has the largest limit of those that it overlaps.
+StatusOr<std::vector<EventResult>> analyze_events(const Timeline& timeline,
+                                                  history::HistorySources sources);
+
+}  // namespace dyad::scenario

@@ -1,0 +1,127 @@
+#include "lab/scenario/host_launcher.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/base/file_tree.h"
+#include "common/base/limits.h"
+#include "lab/history/history_reader.h"
+#include "lab/scenario/cpu_plan.h"
+
+namespace dyad::scenario {
+namespace {
+
+// Partner reports are up to 100 ms old, so a faster fill would overshoot into backpressure.
+constexpr uint64_t min_fill_seconds = 3;
+constexpr uint64_t max_fill_rate_per_host = 30'000;
+
+uint32_t get_auxiliary_host_count() {
+  return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+}
+
+// At the array's limit, an auxiliary host shares its identity with a host of the load.
+std::string get_host_nqn(size_t index) {
+  return fmt::format("nqn.2025-01.example.dyad:lab-host-{}", index % max_host_count);
+}
+
+}  // namespace
+
+std::vector<std::string> list_host_nqns(const Load& load) {
+  std::vector<std::string> nqns;
+  while (nqns.size() < std::min(load.host_count + get_auxiliary_host_count(), max_host_count)) {
+    nqns.push_back(get_host_nqn(nqns.size()));
+  }
+  return nqns;
+}
+
+Status HostLauncher::start_load(ChildGroup& group) {
+  HostRun run{
+      .name = "load", .job_path = load_.job_path, .job_text = load_.job_text, .is_load = true};
+  const uint32_t stream_count = std::max(load_.stream_count, load_.host_count);
+  for (uint32_t index = 0; index < load_.host_count; ++index) {
+    run.variables.push_back(fmt::format("STREAMS={}", (stream_count + index) / load_.host_count));
+  }
+  return start_hosts(group, run);
+}
+
+// A skewed load overwrites its own dirty blocks, so a uniform writer does the filling.
+Status HostLauncher::start_cache_fill(ChildGroup& group) {
+  const uint32_t host_count = get_auxiliary_host_count();
+  const uint64_t rate =
+      divide_round_up(layout_.options.cache_bytes, page_bytes * min_fill_seconds * host_count);
+  return start_hosts(
+      group,
+      {.name = "fill",
+       .job_text = "[fill]\nrw=randwrite\nbs=4k\niodepth=64\nrate_iops=${RATE}\n"
+                   "time_based\nruntime=24h\n",
+       .variables = {host_count, fmt::format("RATE={}", std::min(rate, max_fill_rate_per_host))}});
+}
+
+Status HostLauncher::start_sequential_pass(ChildGroup& group, std::string_view direction) {
+  ASSIGN_OR_RETURN(const std::vector<lab::VolumeSize> volumes, lab::list_volumes(layout_));
+  HostRun run{.name = std::string(direction)};
+  run.variables.resize(std::min<size_t>(get_auxiliary_host_count(), volumes.size()));
+  uint64_t transfer_bytes = 128 * kib;
+  pass_bytes_ = 0;
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    std::string& variable = run.variables[index % run.variables.size()];
+    variable += fmt::format("{}ns{}", variable.empty() ? "VOLUMES=" : ":", volumes[index].nsid);
+    transfer_bytes = std::gcd(transfer_bytes, volumes[index].size_bytes);
+    pass_bytes_ += volumes[index].size_bytes;
+  }
+  run.job_text = fmt::format("[{0}]\nrw={0}\nbs={1}\niodepth=8\nfilename=${{VOLUMES}}\n", direction,
+                             transfer_bytes);
+  return start_hosts(group, run);
+}
+
+bool HostLauncher::have_all_begun() const {
+  return std::ranges::all_of(last_path_stems_,
+                             [](const std::string& stem) { return path_exists(stem + ".ready"); });
+}
+
+Status HostLauncher::check_pass_coverage() const {
+  uint64_t transferred_bytes = 0;
+  for (const std::string& stem : last_path_stems_) {
+    ASSIGN_OR_RETURN(const auto files, history::HistoryFiles::open({stem + ".history"}));
+    RETURN_IF_ERROR(files.get_sources()[0]->read_operations([&](const auto& operation) {
+      transferred_bytes += uint64_t{operation.sector_count} * sector_bytes;
+    }));
+  }
+  if (transferred_bytes != pass_bytes_) {
+    return make_error(StatusCode::kInternal, "a pass over all volumes transferred {} of {} bytes",
+                      transferred_bytes, pass_bytes_);
+  }
+  return {};
+}
+
+Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
+  const std::string prefix = fmt::format("{}/{}-{}", output_directory_, ++run_count_, run.name);
+  const std::string job_path = run.job_path.empty() ? prefix + ".fio" : run.job_path;
+  if (run.job_path.empty()) {
+    RETURN_IF_ERROR(write_file(job_path, run.job_text));
+  }
+  const uint64_t seed = next_seed_++;
+  const CpuPlan plan(layout_.options);
+  last_path_stems_.clear();
+  for (size_t index = 0; index < run.variables.size(); ++index) {
+    const std::string& stem = last_path_stems_.emplace_back(fmt::format("{}-{}", prefix, index));
+    lab::ProcessSpec spec{
+        .arguments = {get_program_path("dyad-host"), job_path, "--array=" + layout_.directory,
+                      "--host-nqn=" + get_host_nqn(run.is_load ? index : load_.host_count + index),
+                      fmt::format("--host-index={}", index), fmt::format("--seed={}", seed),
+                      fmt::format("--history={}.history", stem),
+                      fmt::format("--ready-file={}.ready", stem)},
+        .variables = {run.variables[index]},
+        .working_directory = output_directory_,
+        .log_path = stem + ".log",
+        .cpus = run.is_load ? plan.get_load_host_cpus(index) : plan.auxiliary_hosts};
+    if (run.is_load) {
+      std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));
+    }
+    RETURN_IF_ERROR(group.start_child(std::move(spec)));
+    (run.is_load ? histories_.load : histories_.auxiliary).push_back(stem + ".history");
+  }
+  return {};
+}
+
+}  // namespace dyad::scenario

@@ -1,0 +1,309 @@
+#include "lab/scenario/player.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "common/base/file_tree.h"
+#include "common/base/polling.h"
+#include "common/format/recovery_record.h"
+#include "lab/array/enclosure_admin.h"
+#include "lab/scenario/cpu_pressure.h"
+#include "lab/scenario/observer.h"
+
+namespace dyad::scenario {
+namespace {
+
+using lab::ArrayStatus;
+using lab::FaultKind;
+
+constexpr Duration sample_interval = 20ms;
+// The margin above full_cache_fraction covers destage between the fill and the next step.
+constexpr double fill_target_fraction = 0.97;
+// While the cache fills, the drives would take this many seconds to write all of it.
+constexpr uint64_t throttled_destage_seconds = 100;
+
+// Returns a timeout that allows for transferring all volumes at a low rate.
+Duration get_pass_timeout(const Scenario& scenario) {
+  constexpr uint64_t min_bytes_per_second = 20 * mib;
+  const uint64_t total_bytes = scenario.array.volume_count * scenario.array.volume_bytes;
+  return scenario.step_timeout + std::chrono::seconds(total_bytes / min_bytes_per_second);
+}
+
+StatusOr<uint32_t> count_solo_volumes(const lab::LabArray& array) {
+  ASSIGN_OR_RETURN(ReservationTable table, lab::read_reservation_table(array));
+  table.reservations.erase(system_volume_id);
+  uint32_t solo_count = 0;
+  for (const auto& [volume_id, reservation] : table.reservations) {
+    ASSIGN_OR_RETURN(const RecoveryRecord record, decode_recovery_record(reservation.value));
+    solo_count += record.mode == VolumeMode::solo ? 1 : 0;
+  }
+  return solo_count;
+}
+
+class Player {
+ public:
+  Player(const Scenario& scenario, const lab::LabArray& array, const PlayerOptions& options,
+         lab::StatusReader reader, Recording& recording)
+      : scenario_(scenario),
+        array_(array),
+        options_(options),
+        recording_(recording),
+        observer_(std::move(reader), recording.timeline),
+        launcher_(array.get_layout(), scenario.load, options.output_directory, options.seed,
+                  recording.histories),
+        drive_write_rate_(scenario.array.drive_write_rate) {}
+
+  Status play() {
+    if (scenario_.load.has_prefill) {
+      RETURN_IF_ERROR(prefill_volumes());
+    }
+    RETURN_IF_ERROR(start_load());
+    const CpuPressureMeter cpu_pressure;
+    Status status = play_steps(scenario_.steps);
+    recording_.timeline.end_time = get_time();
+    recording_.cpu_pressure_percent = cpu_pressure.read_percentage();
+    status.Update(stop_load());
+    status.Update(wait_for_fill_hosts());
+    RETURN_IF_ERROR(status);
+
+    // The load has read from the caches all along. This checks what reaches the drives.
+    options_.report_progress("destaging and reading back all volumes");
+    RETURN_IF_ERROR(lab::override_drive_write_rate(array_, 0));
+    RETURN_IF_ERROR(wait_for_condition({ConditionKind::cache_clean}, scenario_.step_timeout));
+    return run_sequential_pass("read");
+  }
+
+ private:
+  Status prefill_volumes() {
+    options_.report_progress("prefilling all volumes");
+    RETURN_IF_ERROR(lab::override_drive_write_rate(array_, 0));
+    RETURN_IF_ERROR(run_sequential_pass("write"));
+    RETURN_IF_ERROR(wait_for_condition({ConditionKind::cache_clean}, scenario_.step_timeout));
+    return lab::override_drive_write_rate(array_, drive_write_rate_);
+  }
+
+  Status start_load() {
+    options_.report_progress("starting the load");
+    RETURN_IF_ERROR(launcher_.start_load(load_hosts_));
+    running_host_count_ = scenario_.load.host_count;
+    RETURN_IF_ERROR(observe_until("the hosts to begin I/O", scenario_.step_timeout,
+                                  [&] { return launcher_.have_all_begun(); }));
+    observer_.begin_event("start");
+    return {};
+  }
+
+  Status stop_load() {
+    running_host_count_ = 0;
+    load_hosts_.signal_children(SIGTERM);
+    Status status;
+    RETURN_IF_ERROR(wait_until("the hosts to finish their I/O", 60s, [&] {
+      const StatusOr<bool> have_exited = load_hosts_.have_all_exited();
+      status.Update(have_exited.status());
+      return have_exited.value_or(false);
+    }));
+    return status;
+  }
+
+  Status run_sequential_pass(std::string_view direction) {
+    ChildGroup hosts;
+    RETURN_IF_ERROR(launcher_.start_sequential_pass(hosts, direction));
+    RETURN_IF_ERROR(observe_until(fmt::format("the hosts to {} all volumes", direction),
+                                  get_pass_timeout(scenario_),
+                                  [&] { return hosts.have_all_exited(); }));
+    return launcher_.check_pass_coverage();
+  }
+
+  Status play_steps(const std::vector<Step>& steps) {
+    for (size_t index = 0; index < steps.size(); ++index) {
+      if (const Status status = play_step(steps[index]); !status.ok()) {
+        return make_error(status.code(), "step {} ({}): {}", index + 1, steps[index].text,
+                          get_message(status));
+      }
+    }
+    return {};
+  }
+
+  Status play_step(const Step& step) {
+    options_.report_progress(step.text);
+    if (step.condition) {
+      RETURN_IF_ERROR(wait_for_condition(*step.condition, step.timeout));
+    } else if (!step.event_name.empty()) {
+      observer_.take_sample().IgnoreError();
+    }
+    if (!step.event_name.empty()) {
+      observer_.begin_event(step.event_name);
+    }
+    return std::visit([&](const auto& action) { return perform_action(action, step); },
+                      step.action);
+  }
+
+  Status perform_action(const Wait& wait, const Step& step) {
+    return wait_for_condition(wait.condition, step.timeout);
+  }
+
+  Status perform_action(const Run& run, const Step& step) {
+    const TimePoint end_time = get_time() + run.duration;
+    return observe_until(step.text, run.duration + step.timeout,
+                         [&] { return get_time() >= end_time; });
+  }
+
+  Status perform_action(const FillCache&, const Step& step) {
+    RETURN_IF_ERROR(wait_for_fill_hosts());
+    const uint64_t cache_bytes = scenario_.array.cache_bytes;
+    const double target_bytes = fill_target_fraction * static_cast<double>(cache_bytes);
+    observer_.get_current_event().pause_limit = failure_pause_limit;  // Slow drives are a fault.
+    RETURN_IF_ERROR(
+        lab::override_drive_write_rate(array_, cache_bytes / throttled_destage_seconds));
+    RETURN_IF_ERROR(launcher_.start_cache_fill(fill_hosts_));
+    Status status = observe_until("the cache to fill", step.timeout, [&] {
+      const StatusOr<ArrayStatus>& sample = observer_.get_last_sample();
+      return launcher_.have_all_begun() && sample.ok() &&
+             static_cast<double>(sample->dirty_bytes) >= target_bytes;
+    });
+    fill_hosts_.signal_children(SIGTERM);
+    status.Update(lab::override_drive_write_rate(array_, drive_write_rate_));
+    // The cache drains from here on, so the next step must not wait for the writers to exit.
+    return status;
+  }
+
+  Status wait_for_fill_hosts() {
+    return wait_until("the fill hosts to exit", scenario_.step_timeout,
+                      [&] { return fill_hosts_.have_all_exited(); });
+  }
+
+  Status perform_action(const ReadBack&, const Step&) { return run_sequential_pass("read"); }
+
+  Status perform_action(const SetDriveRate& rate, const Step&) {
+    drive_write_rate_ = rate.bytes_per_second;
+    observer_.get_current_event().pause_limit = failure_pause_limit;
+    return lab::set_drive_write_rate(array_, drive_write_rate_);
+  }
+
+  Status perform_action(const OperatorCommand& command, const Step& step) {
+    if (!command.changes_firmware) {
+      observer_.expect_failback();
+      return run_command(command, step.timeout);
+    }
+    ASSIGN_OR_RETURN(const ArrayStatus before, observer_.get_last_sample());
+    RETURN_IF_ERROR(run_command(command, step.timeout));
+    return observe_until("both controllers to report another image", step.timeout, [&] {
+      const StatusOr<ArrayStatus>& after = observer_.get_last_sample();
+      return after.ok() && before.controllers[0].image_id != after->controllers[0].image_id &&
+             before.controllers[1].image_id != after->controllers[1].image_id;
+    });
+  }
+
+  Status perform_action(const lab::Fault& fault, const Step& step) {
+    observer_.record_fault(fault);
+    const bool stops_controller = !fault.nodes.empty() && fault.kind != FaultKind::resume &&
+                                  fault.nodes.front() != lab::Node::enclosure;
+    Status status;
+    if (stops_controller && step.condition) {
+      status = record_resync_progress(fault, step.condition->kind);
+    }
+    status.Update(lab::inject_fault(array_, fault));
+    return status;
+  }
+
+  Status perform_action(const Repeat& repeat, const Step&) {
+    for (uint64_t cycle = 1; cycle <= repeat.count; ++cycle) {
+      options_.report_progress(fmt::format("cycle {} of {}", cycle, repeat.count));
+      if (const Status status = play_steps(repeat.steps); !status.ok()) {
+        return make_error(status.code(), "cycle {}: {}", cycle, get_message(status));
+      }
+    }
+    return {};
+  }
+
+  // The resync may have ended since the last sample. So stop the controller first, and then ask the
+  // enclosure, which holds the recovery records.
+  Status record_resync_progress(const lab::Fault& fault, ConditionKind condition) {
+    if (condition != ConditionKind::resyncing && condition != ConditionKind::paired) {
+      return {};
+    }
+    array_.signal_nodes(fault.nodes, SIGSTOP);
+    ASSIGN_OR_RETURN(const uint32_t solo_count, count_solo_volumes(array_));
+    observer_.get_current_event().note = fmt::format("{} volumes not yet mirrored", solo_count);
+    return solo_count > 0 || condition == ConditionKind::paired
+               ? Status()
+               : absl::AbortedError("the resync finished before the fault");
+  }
+
+  Status run_command(const OperatorCommand& command, Duration timeout) {
+    lab::ProcessSpec spec{
+        .arguments = {get_program_path("dyad"), "--array", array_.get_layout().directory},
+        .working_directory = scenario_.directory,
+        .log_path = options_.output_directory + "/commands.log"};
+    std::ranges::copy(command.arguments, std::back_inserter(spec.arguments));
+    ChildGroup child;
+    RETURN_IF_ERROR(child.start_child(std::move(spec)));
+    return observe_until("the command to exit", timeout, [&] { return child.have_all_exited(); });
+  }
+
+  Status wait_for_condition(const Condition& condition, Duration timeout) {
+    std::optional<ArrayStatus> previous_status;
+    return observe_until(fmt::format("'{}'", format_condition(condition)), timeout, [&] {
+      const StatusOr<ArrayStatus>& status = observer_.get_last_sample();
+      return status.ok() &&
+             is_satisfied(condition, {.status = *status,
+                                      .previous_status =
+                                          std::exchange(previous_status, *status).value_or(*status),
+                                      .cache_bytes = scenario_.array.cache_bytes,
+                                      .host_count = running_host_count_});
+    });
+  }
+
+  // Takes a sample before each call of `predicate`, and fails if a process ends unexpectedly.
+  Status observe_until(std::string_view description, Duration timeout,
+                       absl::FunctionRef<StatusOr<bool>()> predicate) {
+    const auto sample_and_test = [&]() -> StatusOr<bool> {
+      RETURN_IF_ERROR(check_processes());
+      observer_.take_sample().IgnoreError();
+      return predicate();
+    };
+    Status status = wait_until(description, timeout, sample_and_test, sample_interval);
+    if (!absl::IsDeadlineExceeded(status)) {
+      return status;
+    }
+    const StatusOr<ArrayStatus>& sample = observer_.get_last_sample();
+    return make_error(status.code(), "{}; last status: {}", get_message(status),
+                      sample.ok() ? lab::describe_status(*sample) : get_message(sample.status()));
+  }
+
+  Status check_processes() {
+    for (const lab::Node node : lab::all_nodes) {
+      if (observer_.get_fault_model().is_responsive(node) &&
+          (node != lab::Node::proxy || scenario_.array.has_link_faults)) {
+        RETURN_IF_ERROR(array_.check_running(node));
+      }
+    }
+    RETURN_IF_ERROR(fill_hosts_.poll_children().status());
+    ASSIGN_OR_RETURN(const size_t host_count, load_hosts_.poll_children());
+    if (host_count < running_host_count_) {
+      return make_input_error(
+          "the job ended before the last step; set time_based and a longer runtime");
+    }
+    return {};
+  }
+
+  const Scenario& scenario_;
+  const lab::LabArray& array_;
+  const PlayerOptions& options_;
+  Recording& recording_;
+  Observer observer_;
+  HostLauncher launcher_;
+  ChildGroup load_hosts_;
+  ChildGroup fill_hosts_;
+  uint32_t running_host_count_ = 0;
+  uint64_t drive_write_rate_;
+};
+
+}  // namespace
+
+Status play_scenario(const Scenario& scenario, const lab::LabArray& array,
+                     const PlayerOptions& options, Recording& recording) {
+  ASSIGN_OR_RETURN(lab::StatusReader reader, lab::StatusReader::create(array.get_layout()));
+  return Player(scenario, array, options, std::move(reader), recording).play();
+}
+
+}  // namespace dyad::scenario

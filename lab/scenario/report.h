@@ -1,0 +1,34 @@
+// The result of a run, as text, as JSON and as a time series.
+#pragma once
+
+#include "lab/history/checker.h"
+#include "lab/scenario/event_analysis.h"
+
+namespace dyad::scenario {
+
+struct Report {
+  std::string description;
+  uint64_t seed = 0;
+  std::vector<EventResult> events;
+  uint64_t takeover_count = 0;
+  std::optional<double> cpu_pressure_percent;
+  std::optional<history::CheckResult> history_check;
+  std::optional<uint64_t> audit_record_count;  // Set if the write audit passed.
+  std::vector<std::string> notes;
+  std::vector<std::string> failures;
+  std::string kept_directory;  // Empty if the run's files were removed.
+
+  bool has_passed() const { return failures.empty(); }
+};
+
+// Returns the timeline, `summary`, the checks and the verdict.
+std::string format_report(const Report& report, std::string_view summary = "");
+// Returns the median and the worst longest wait of the events with each name.
+std::string format_event_summary(const Report& report);
+// Returns all of the above as one document.
+std::string format_report_json(const Report& report);
+
+// Returns CSV with a row for each 100 ms of the load.
+StatusOr<std::string> format_time_series(const Timeline& timeline, history::HistorySources sources);
+
+}  // namespace dyad::scenario

@@ -1,0 +1,71 @@
+// A scenario file: an array, a load and a timeline of steps. docs/lab.md has the format.
+#pragma once
+
+#include <variant>
+
+#include "lab/array/fault.h"
+#include "lab/scenario/condition.h"
+
+namespace dyad::scenario {
+
+struct Step;
+
+struct Wait {
+  Condition condition;
+};
+struct Run {
+  Duration duration{};
+};
+struct FillCache {};
+struct ReadBack {};
+struct SetDriveRate {
+  uint64_t bytes_per_second = 0;
+};
+struct OperatorCommand {
+  std::vector<std::string> arguments;  // Of `dyad --array LAB`.
+  bool changes_firmware = false;       // Both controllers must run another image afterwards.
+};
+struct Repeat {
+  uint64_t count = 0;
+  std::vector<Step> steps;
+};
+
+using Action =
+    std::variant<Wait, Run, FillCache, ReadBack, SetDriveRate, OperatorCommand, lab::Fault, Repeat>;
+
+struct Step {
+  std::string text;  // The value of `do`.
+  Action action;
+  std::optional<Condition> condition;  // The action starts as soon as this is observed.
+  std::string event_name;              // Empty if the step starts no event of the timeline.
+  Duration timeout{};                  // For the condition, and again for the action.
+};
+
+struct Load {
+  // Exactly one of these two is set.
+  std::string job_path;
+  std::string job_text;
+  uint32_t host_count = 1;
+  uint32_t stream_count = 0;  // Divided among the hosts as ${STREAMS}. 0 is one for each.
+  bool has_prefill = false;
+  std::vector<std::string> host_flags;
+};
+
+struct Scenario {
+  std::string description;
+  std::string directory;  // Of the file, and of the operator commands.
+  lab::ArrayOptions array;
+  Load load;
+  Duration step_timeout = 60s;
+  bool allows_firmware_failures = false;
+  std::vector<Step> steps;
+};
+
+StatusOr<Scenario> load_scenario(const std::string& path);
+// `path` names the text in errors, and is the base of relative paths.
+StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& path);
+
+// Lists the effective settings and the steps.
+std::string describe_scenario(const Scenario& scenario);
+
+}  // namespace dyad::scenario

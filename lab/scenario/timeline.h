@@ -1,0 +1,36 @@
+// What happened during a run, on the clock of the hosts' histories.
+#pragma once
+
+#include "lab/array/array_status.h"
+#include "lab/history/statistics.h"
+
+namespace dyad::scenario {
+
+// The promised limits on a host's wait.
+constexpr Duration failure_pause_limit = 2s;
+constexpr Duration planned_pause_limit = 1s;
+
+// An event lasts until the next one begins.
+struct Event {
+  std::string name;
+  TimePoint begin_time;
+  Duration pause_limit = planned_pause_limit;
+  std::optional<uint64_t> dirty_bytes;  // At its beginning. Unknown if no controller answered.
+  std::string note;
+};
+
+struct Sample {
+  TimePoint time;  // When the status was requested.
+  lab::ArrayStatus status;
+};
+
+// Each list is in time order.
+struct Timeline {
+  std::vector<Event> events;
+  std::vector<Sample> samples;
+  // The periods in which no pause limit applies. An unfinished one ends at TimePoint::max().
+  std::vector<history::TimeWindow> outages;
+  TimePoint end_time;
+};
+
+}  // namespace dyad::scenario

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "common/base/ids.h"
+#include "common/base/time.h"
+#include "common/config/profile.h"
+#include "common/protocol/management.h"
+
+namespace dyad::api {
+
+struct HttpRequest;
+struct HttpReply;
+
+struct ClientOptions {
+  std::optional<Slot> slot;  // If set, only this controller is asked.
+  Duration timeout = 3s;     // For a query that no controller answers.
+};
+
+// A blocking client of one array's management API (docs/api.md). It asks the controller that
+// answered last, and the other one too unless a current answer arrives at once. An answer is
+// current if its controller is serving, reaches the enclosure, and knows the latest generation
+// that this client has seen. One thread at a time may use a client.
+class Client {
+ public:
+  // Reads the profile's certificate and token. It does not connect.
+  static StatusOr<Client> create(Profile profile, const ClientOptions& options = {});
+
+  const Profile& get_profile() const { return profile_; }
+
+  // Queries a path such as "/v1/status". It returns an answer that is not current if there is no
+  // other, and fails with kUnavailable if there is none.
+  StatusOr<Json> get_document(const std::string& path);
+
+  // Polls `path`, through controller restarts, until `is_done` returns true or an error for a
+  // current answer. Fails with kDeadlineExceeded after `timeout`.
+  StatusOr<Json> wait_until(const std::string& path,
+                            absl::FunctionRef<StatusOr<bool>(const Json&)> is_done,
+                            Duration timeout);
+
+  // Sends a change, and retries it on either controller under one request ID, so that it is applied
+  // at most once. Fails with kUnknown if it may have been applied.
+  StatusOr<Json> send_change(const std::string& method, const std::string& path,
+                             std::string_view body = {});
+
+ private:
+  Client() = default;
+
+  HttpRequest build_request(Slot slot, const std::string& method, const std::string& path) const;
+  // If `reply` is current, remembers its controller and its generation, and returns true.
+  bool accept_if_current(const HttpReply& reply);
+  StatusOr<HttpReply> query_controllers(const std::string& path);
+  StatusOr<HttpReply> get_current_reply(const std::string& path);
+  StatusOr<Json> attempt_change(const std::string& method, const std::string& path,
+                                std::string_view body, const std::string& request_id);
+
+  Profile profile_;
+  ClientOptions options_;
+  std::string certificate_pem_;
+  std::string token_;
+  Slot preferred_slot_ = Slot::a;
+  uint64_t latest_generation_ = 0;
+};
+
+}  // namespace dyad::api

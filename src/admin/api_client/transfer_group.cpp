@@ -1,0 +1,155 @@
+#include "admin/api_client/transfer_group.h"
+
+#include <absl/strings/numbers.h>
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/base/check.h"
+#include "common/protocol/management.h"
+
+namespace dyad::api {
+namespace {
+
+constexpr size_t max_reply_bytes = 64 * mib;
+
+size_t append_reply_data(char* data, size_t /*element_bytes*/, size_t byte_count, void* output) {
+  auto& body = *static_cast<std::string*>(output);
+  body.append(data, byte_count);
+  return body.size() <= max_reply_bytes ? byte_count : 0;
+}
+
+}  // namespace
+
+class TransferGroup::Transfer {
+ public:
+  Transfer(CURLM* multi_handle, const HttpRequest& request, Duration timeout)
+      : multi_handle_(multi_handle), slot_(request.slot), endpoint_(request.endpoint) {
+    CHECK(handle_ != nullptr);
+    for (const std::string& line : request.header_lines) {
+      headers_ = curl_slist_append(headers_, line.c_str());
+    }
+    set_option(CURLOPT_URL, ("https://" + to_string(endpoint_) + request.path).c_str());
+    set_option(CURLOPT_CUSTOMREQUEST, request.method.c_str());
+    set_option(CURLOPT_HTTPHEADER, headers_);
+    if (request.method != "GET") {
+      set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+      set_option(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
+    }
+    pin_certificate(request.certificate_pem);
+    set_option(CURLOPT_PROXY, "");  // Ignores the environment's https_proxy.
+    set_option(CURLOPT_TIMEOUT_MS, std::max(timeout / 1ms, 1L));
+    set_option(CURLOPT_NOSIGNAL, 1L);
+    set_option(CURLOPT_WRITEFUNCTION, append_reply_data);
+    set_option(CURLOPT_WRITEDATA, &reply_body_);
+    set_option(CURLOPT_PRIVATE, this);
+    CHECK(curl_multi_add_handle(multi_handle_, handle_) == CURLM_OK);
+  }
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+
+  ~Transfer() {
+    curl_multi_remove_handle(multi_handle_, handle_);
+    curl_easy_cleanup(handle_);
+    curl_slist_free_all(headers_);
+  }
+
+  StatusOr<HttpReply> take_result(CURLcode code) {
+    if (code != CURLE_OK) {
+      const Status cause = describe_error(code);
+      return make_error(cause.code(), "controller {} at {}: {}", to_string(slot_),
+                        to_string(endpoint_), get_message(cause));
+    }
+    HttpReply reply{.slot = slot_,
+                    .http_status = get_number(CURLINFO_RESPONSE_CODE),
+                    .body = std::move(reply_body_)};
+    curl_header* header = nullptr;
+    uint64_t generation = 0;
+    if (curl_easy_header(handle_, generation_header, 0, CURLH_HEADER, -1, &header) == CURLHE_OK &&
+        absl::SimpleAtoi(header->value, &generation)) {
+      reply.generation = generation;
+    }
+    return reply;
+  }
+
+ private:
+  template <typename T>
+  void set_option(CURLoption option, T value) {
+    CHECK(curl_easy_setopt(handle_, option, value) == CURLE_OK);
+  }
+
+  int64_t get_number(CURLINFO item) const {
+    long value = 0;
+    curl_easy_getinfo(handle_, item, &value);
+    return value;
+  }
+
+  // The array's self-signed certificate is the only trust anchor. It identifies the array at any
+  // address, so its names are not checked.
+  void pin_certificate(std::string_view certificate_pem) {
+    curl_blob certificate{.data = const_cast<char*>(certificate_pem.data()),
+                          .len = certificate_pem.size(),
+                          .flags = CURL_BLOB_COPY};
+    set_option(CURLOPT_CAINFO_BLOB, &certificate);
+    set_option<const char*>(CURLOPT_CAINFO, nullptr);
+    set_option<const char*>(CURLOPT_CAPATH, nullptr);
+    set_option(CURLOPT_SSL_VERIFYHOST, 0L);
+  }
+
+  Status describe_error(CURLcode code) const {
+    if (code == CURLE_PEER_FAILED_VERIFICATION) {
+      return absl::UnauthenticatedError("its certificate is not the profile's certificate_file");
+    }
+    if (code == CURLE_SSL_CACERT_BADFILE) {
+      return absl::UnauthenticatedError("the profile's certificate_file is not a PEM certificate");
+    }
+    const auto error_number = static_cast<int>(get_number(CURLINFO_OS_ERRNO));
+    const bool was_sent = get_number(CURLINFO_REQUEST_SIZE) > 0;
+    return {was_sent ? StatusCode::kUnknown : StatusCode::kUnavailable,
+            error_number != 0 ? std::strerror(error_number) : curl_easy_strerror(code)};
+  }
+
+  CURLM* multi_handle_;
+  CURL* handle_ = curl_easy_init();
+  curl_slist* headers_ = nullptr;
+  Slot slot_;
+  Endpoint endpoint_;
+  std::string reply_body_;
+};
+
+TransferGroup::TransferGroup() {
+  static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
+  multi_handle_ = curl_multi_init();
+  CHECK(initialization_result == CURLE_OK && multi_handle_ != nullptr);
+}
+
+TransferGroup::~TransferGroup() {
+  transfers_.clear();
+  curl_multi_cleanup(multi_handle_);
+}
+
+void TransferGroup::start_request(const HttpRequest& request, Duration timeout) {
+  transfers_.push_back(std::make_unique<Transfer>(multi_handle_, request, timeout));
+}
+
+std::optional<StatusOr<HttpReply>> TransferGroup::wait_for_result(TimePoint deadline) {
+  while (true) {
+    int count = 0;
+    if (const CURLMcode code = curl_multi_perform(multi_handle_, &count); code != CURLM_OK) {
+      return make_error(StatusCode::kUnknown, "libcurl: {}", curl_multi_strerror(code));
+    }
+    if (const CURLMsg* message = curl_multi_info_read(multi_handle_, &count)) {
+      Transfer* transfer = nullptr;
+      curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &transfer);
+      return transfer->take_result(message->data.result);
+    }
+    const Duration timeout = std::min<Duration>(deadline - std::chrono::steady_clock::now(), 1s);
+    if (timeout <= 0ns) {
+      return std::nullopt;
+    }
+    curl_multi_poll(multi_handle_, nullptr, 0, static_cast<int>(timeout / 1ms) + 1, nullptr);
+  }
+}
+
+}  // namespace dyad::api

@@ -1,0 +1,165 @@
+#include <algorithm>
+
+#include "admin/cli/administration_commands.h"
+#include "admin/cli/array_commands.h"
+#include "admin/cli/array_session.h"
+#include "admin/cli/monitoring_commands.h"
+#include "common/base/text_table.h"
+#include "common/config/host_edits.h"
+#include "common/config/names.h"
+#include "common/config/node_config.h"
+
+namespace dyad::cli {
+namespace {
+
+StatusOr<std::string> get_host_path(const std::string& name) {
+  RETURN_IF_ERROR(validate_name("host", name));
+  return "/v1/hosts/" + name;
+}
+
+std::string format_path_count(const Json& host, const char* slot_name) {
+  const Json& paths = host.at("paths");
+  const auto is_on_slot = [&](const Json& path) { return path.at("controller") == slot_name; };
+  return std::to_string(std::count_if(paths.begin(), paths.end(), is_on_slot));
+}
+
+std::string format_hosts(const Json& hosts) {
+  TextTable table{{"NAME", "NQN", "IQN", "PATHS_A", "PATHS_B", "VOLUMES"}};
+  for (const Json& host : hosts) {
+    table.push_back({format_member(host, "name"), format_member(host, "nqn"),
+                     format_member(host, "iqn"), format_path_count(host, "a"),
+                     format_path_count(host, "b"),
+                     host.at("all_volumes") == true ? "(all)" : format_member(host, "volumes")});
+  }
+  return format_table(table);
+}
+
+std::string format_host(const Json& host) { return format_hosts(Json::array({host})); }
+
+void add_add_command(const Command& parent) {
+  const Command command = parent.add_subcommand("add", "Add a host, with no volumes mapped");
+  const std::string& name = command.add_argument("NAME", "The new host's name");
+  const std::string& nqn = command.add_option("--nqn", "Its NVMe name, from /etc/nvme/hostnqn");
+  const std::string& iqn = command.add_option("--iqn", "Its iSCSI name");
+  set_array_action(command, [&](ArraySession& session) {
+    const Json body{{"name", name}, {"nqn", nqn}, {"iqn", iqn}};
+    return session.print_result(session.post_change("/v1/hosts", body), format_host);
+  });
+}
+
+Status list_hosts(ArraySession& session) {
+  return session.print_result(session.client.get_document("/v1/hosts"),
+                              [](const Json& list) { return format_hosts(list.at("hosts")); });
+}
+
+Status change_host(ArraySession& session, const std::string& name, const std::string& action,
+                   const Json& body) {
+  ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
+  return session.print_result(session.post_change(path + "/" + action, body), format_host);
+}
+
+void add_iqn_commands(const Command& parent) {
+  const Command set = parent.add_subcommand("set-iqn", "Set or replace a host's iSCSI name");
+  const std::string& name = set.add_argument("HOST", "The host");
+  const std::string& iqn = set.add_argument("IQN", "From /etc/iscsi/initiatorname.iscsi");
+  set_array_action(set, [&](ArraySession& session) {
+    return change_host(session, name, "iqn", {{"iqn", iqn}});
+  });
+
+  const Command clear = parent.add_subcommand("clear-iqn", "End a host's access through iSCSI");
+  const std::string& cleared_name = clear.add_argument("HOST", "The host, which must have an NQN");
+  set_array_action(clear, [&](ArraySession& session) {
+    return change_host(session, cleared_name, "iqn", {{"iqn", ""}});
+  });
+}
+
+void add_chap_commands(const Command& parent) {
+  const Command set = parent.add_subcommand("set-chap", "Require CHAP in a host's iSCSI logins");
+  const std::string& name = set.add_argument("HOST", "The host");
+  const std::string& user = set.add_argument("--user", "The name that the host sends");
+  const std::string& secret_path = set.add_argument("--secret-file", "Holds the host's secret");
+  const std::string& mutual_user = set.add_option("--mutual-user", "The name that the array sends");
+  const std::string& mutual_path =
+      set.add_option("--mutual-secret-file", "Holds the array's secret");
+  set_array_action(set, [&](ArraySession& session) -> Status {
+    Json body{{"user", user}, {"mutual_user", mutual_user}};
+    ASSIGN_OR_RETURN(body["secret"], read_secret_file(secret_path, min_chap_secret_length));
+    if (!mutual_path.empty()) {
+      ASSIGN_OR_RETURN(body["mutual_secret"],
+                       read_secret_file(mutual_path, min_chap_secret_length));
+    }
+    return change_host(session, name, "chap", body);
+  });
+
+  const Command clear = parent.add_subcommand("clear-chap", "Let a host log in without CHAP");
+  const std::string& cleared_name = clear.add_argument("HOST", "The host");
+  set_array_action(clear, [&](ArraySession& session) {
+    return change_host(session, cleared_name, "chap", Json::object());
+  });
+}
+
+void add_dhchap_commands(const Command& parent) {
+  const Command set =
+      parent.add_subcommand("set-dhchap", "Require DH-HMAC-CHAP on a host's NVMe queues");
+  const std::string& name = set.add_argument("HOST", "The host");
+  const std::string& host_path =
+      set.add_argument("--secret-file", "Holds the host's secret, from nvme gen-dhchap-key");
+  const std::string& controller_path =
+      set.add_option("--controller-secret-file", "Holds the array's secret");
+  set_array_action(set, [&](ArraySession& session) -> Status {
+    Json body;
+    ASSIGN_OR_RETURN(body["host_secret"], read_secret_file(host_path));
+    if (!controller_path.empty()) {
+      ASSIGN_OR_RETURN(body["controller_secret"], read_secret_file(controller_path));
+    }
+    return change_host(session, name, "dhchap", body);
+  });
+
+  const Command clear =
+      parent.add_subcommand("clear-dhchap", "Let a host connect without DH-HMAC-CHAP");
+  const std::string& cleared_name = clear.add_argument("HOST", "The host");
+  set_array_action(clear, [&](ArraySession& session) {
+    return change_host(session, cleared_name, "dhchap", Json::object());
+  });
+}
+
+// `action` is "map" or "unmap".
+void add_mapping_command(const Command& parent, const std::string& action,
+                         const std::string& description) {
+  const Command command = parent.add_subcommand(action, description);
+  const std::string& name = command.add_argument("HOST", "The host");
+  const std::vector<std::string>& volumes = command.add_list("VOLUME", "The volumes");
+  const bool& all = command.add_flag("--all", "Every volume, including those created later");
+  set_array_action(command, [&, action](ArraySession& session) {
+    return change_host(session, name, action, {{"volumes", volumes}, {"all_volumes", all}});
+  });
+}
+
+void add_remove_command(const Command& parent) {
+  const Command command = parent.add_subcommand("remove", "Remove a host and end its access");
+  const std::string& name = command.add_argument("NAME", "The host");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
+    return session.print_result(session.client.send_change("DELETE", path), [&](const Json&) {
+      return fmt::format("Removed host {}.\n", name);
+    });
+  });
+}
+
+}  // namespace
+
+void add_host_commands(const Command& program) {
+  const Command parent = program.add_subcommand("host", "Control which hosts see which volumes");
+  add_add_command(parent);
+  add_connect_command(parent);
+  set_array_action(parent.add_subcommand("list", "List the hosts and their paths"), list_hosts);
+  add_iqn_commands(parent);
+  add_chap_commands(parent);
+  add_dhchap_commands(parent);
+  add_paths_command(parent);
+  add_mapping_command(parent, "map", "Give a host access to volumes");
+  add_mapping_command(parent, "unmap", "End a host's access to volumes");
+  add_remove_command(parent);
+}
+
+}  // namespace dyad::cli

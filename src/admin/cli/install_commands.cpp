@@ -1,0 +1,196 @@
+#include "admin/cli/administration_commands.h"
+#include "admin/cli/array_session.h"
+#include "admin/install/array_setup.h"
+#include "admin/install/node_maintenance.h"
+#include "admin/install/node_setup.h"
+#include "admin/provision/secret_files.h"
+#include "common/base/file_tree.h"
+#include "common/base/units.h"
+#include "common/config/node_config.h"
+#include "common/image/signing.h"
+
+namespace dyad::cli {
+namespace {
+
+using install::ArrayFile;
+using install::LocalNode;
+
+constexpr const char* skip_description = "A controller that is down, and loses access: a or b";
+
+StatusOr<std::vector<Slot>> parse_slots(const std::vector<std::string>& names) {
+  std::vector<Slot> slots;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(slots.emplace_back(), parse_slot(name));
+  }
+  return slots;
+}
+
+// Adds the argument ARRAY_FILE, and returns a function that loads that file.
+std::function<StatusOr<ArrayFile>()> add_array_file_argument(const Command& command) {
+  return [&path = command.add_argument("ARRAY_FILE", "The TOML file that describes the machines")] {
+    return install::load_array_file(path, get_firmware_path(image::public_key_file_name));
+  };
+}
+
+Status wait_until_redundant(ArraySession& session, Duration timeout) {
+  // A drained slot stays out of the mirror until `controller rejoin`.
+  const auto has_joined = [](const Json& status) {
+    const auto count_controllers = [&](const char* key) {
+      const Json& controllers = status.at("controllers");
+      return std::count_if(controllers.begin(), controllers.end(),
+                           [&](const Json& controller) { return controller.at(key) == true; });
+    };
+    return count_controllers("serving") == 2 &&
+           (status.at("state") == "redundant" || count_controllers("drained") > 0);
+  };
+  const StatusOr<Json> status =
+      explain_timeout(session.client.wait_until("/v1/status", has_joined, timeout),
+                      "read 'journalctl -u dyad-controller' on the controllers");
+  return session.print_result(status, [](const Json& document) {
+    const std::string remedy = format_member(document, "remedy");
+    return fmt::format("Array {} is {}.{}{}\n", format_member(document, "name"),
+                       format_member(document, "state"), remedy.empty() ? "" : " ", remedy);
+  });
+}
+
+void add_init_command(const Command& program) {
+  const Command command = program.add_subcommand(
+      "init", "Install a new array on three machines, and write its connection profile");
+  const auto load_file = add_array_file_argument(command);
+  const std::string& timeout_text = command.add_option("--timeout", "How long to wait", "10m");
+  command.set_action([&, load_file](const GlobalOptions& options) -> Status {
+    ASSIGN_OR_RETURN(const Duration timeout, parse_duration(timeout_text));
+    ASSIGN_OR_RETURN(const ArrayFile file, load_file());
+    RETURN_IF_ERROR(install::start_initialization(file));
+    fmt::print(stderr, "The connection profile is {}\n", file.get_path(profile_file_name));
+    return run_array_action({file.directory, options.json}, [&](ArraySession& session) {
+      RETURN_IF_ERROR(wait_until_redundant(session, timeout));
+      install::finish_initialization(file);
+      return Status();
+    });
+  });
+}
+
+Status enroll_controller(ArraySession& session, const ArrayFile& file, Slot slot,
+                         Duration timeout) {
+  // If neither controller answers, both may be in need of a replacement.
+  const StatusOr<Json> controller =
+      session.client.get_document(fmt::format("/v1/controllers/{}", to_string(slot)));
+  if (!absl::IsUnavailable(controller.status())) {
+    RETURN_IF_ERROR(controller.status());
+    if (controller->at("serving") == true) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "controller {0} is online: run 'dyad controller drain {0}' and stop its "
+                        "machine first",
+                        to_string(slot));
+    }
+  }
+  RETURN_IF_ERROR(install::start_enrollment(file, slot));
+  RETURN_IF_ERROR(wait_until_redundant(session, timeout));
+  install::finish_enrollment(file, slot);
+  return {};
+}
+
+void add_enroll_command(const Command& program) {
+  const Command command =
+      program.add_subcommand("enroll", "Install a replacement controller, and wait until it joins");
+  const auto load_file = add_array_file_argument(command);
+  const std::string& slot_name = command.add_argument("CONTROLLER", "a or b");
+  const std::string& timeout_text = command.add_option("--timeout", "How long to wait", "10m");
+  command.set_action([&, load_file](const GlobalOptions& options) -> Status {
+    ASSIGN_OR_RETURN(const Slot slot, parse_slot(slot_name));
+    ASSIGN_OR_RETURN(const Duration timeout, parse_duration(timeout_text));
+    ASSIGN_OR_RETURN(const ArrayFile file, load_file());
+    return run_array_action({file.directory, options.json}, [&](ArraySession& session) {
+      return enroll_controller(session, file, slot, timeout);
+    });
+  });
+}
+
+void add_secret_command(const Command& program) {
+  const Command command =
+      program.add_subcommand("secret", "Change the secret that authenticates the array's links")
+          .add_subcommand("rotate", "Replace the array secret on all machines, while hosts run");
+  const auto load_file = add_array_file_argument(command);
+  const std::string& skipped_name = command.add_option("--skip", skip_description);
+  command.set_action([&, load_file](const GlobalOptions&) -> Status {
+    std::vector<Slot> skipped_slots;
+    if (!skipped_name.empty()) {
+      ASSIGN_OR_RETURN(skipped_slots.emplace_back(), parse_slot(skipped_name));
+    }
+    ASSIGN_OR_RETURN(const ArrayFile file, load_file());
+    RETURN_IF_ERROR(install::rotate_secret(file, skipped_slots));
+    fmt::print(stderr, "The array secret is rotated.\n");
+    return {};
+  });
+}
+
+// Adds the option --config, and sets an action that first loads that node.
+void set_node_action(const Command& command, std::function<Status(const LocalNode&)> action) {
+  const std::string& config_path = command.add_option(
+      "--config", "A controller's or the enclosure's file (default: the one in /etc/dyad)");
+  command.set_action([&, action = std::move(action)](const GlobalOptions&) -> Status {
+    ASSIGN_OR_RETURN(const LocalNode node, install::load_local_node(config_path));
+    return action(node);
+  });
+}
+
+void add_node_secret_commands(const Command& parent) {
+  const Command stage =
+      parent.add_subcommand("stage-secret", "Accept a new array secret beside the current one");
+  const std::string& staged_path = stage.add_argument("FILE", "The new secret");
+  set_node_action(stage, [&](const LocalNode& node) -> Status {
+    ASSIGN_OR_RETURN(const std::string secret, read_secret_file(staged_path));
+    return install::stage_secret(node, secret);
+  });
+
+  const Command commit = parent.add_subcommand(
+      "commit-secret", "Drop the old array secret, if every node accepts the new one");
+  const std::string& committed_path = commit.add_argument("FILE", "The new secret");
+  const std::vector<std::string>& skipped_names = commit.add_list("--skip", skip_description);
+  set_node_action(commit, [&](const LocalNode& node) -> Status {
+    ASSIGN_OR_RETURN(const std::vector<Slot> skipped_slots, parse_slots(skipped_names));
+    ASSIGN_OR_RETURN(const std::string secret, read_secret_file(committed_path));
+    return install::commit_secret(node, secret, skipped_slots);
+  });
+}
+
+}  // namespace
+
+void add_install_commands(const Command& program) {
+  add_init_command(program);
+  add_enroll_command(program);
+  add_secret_command(program);
+}
+
+void add_node_commands(const Command& program) {
+  const Command parent = program.add_subcommand("node", "Work on this machine's node, as root");
+
+  const Command setup = parent.add_subcommand("install", "Configure and start a node");
+  const std::string& bundle_path =
+      setup.add_argument("BUNDLE", "A file from 'dyad init' or 'dyad enroll'");
+  const std::string& image_path =
+      setup.add_option("--firmware", "A controller's first image (default: the package's)");
+  setup.set_action([&](const GlobalOptions&) -> Status {
+    ASSIGN_OR_RETURN(const install::NodeBundle bundle, install::load_node_bundle(bundle_path));
+    return install::install_node(
+        bundle, image_path.empty() ? get_firmware_path("current.img") : image_path);
+  });
+
+  add_node_secret_commands(parent);
+
+  const Command reset = parent.add_subcommand("reset-token", "Replace a lost 'admin' token");
+  const std::string& token_path = reset.add_argument("--output", "A new file for the token");
+  set_node_action(reset, [&](const LocalNode& node) -> Status {
+    ASSIGN_OR_RETURN(const std::string token, generate_secret_file(token_path));
+    return install::reset_admin_token(node, token);
+  });
+
+  const Command sync =
+      parent.add_subcommand("sync-cache", "Make a stopped controller's cache survive a reboot");
+  const std::string& config_path =
+      sync.add_option("--config", "The controller's file", install::controller_config_path);
+  sync.set_action([&](const GlobalOptions&) { return install::sync_cache_file(config_path); });
+}
+
+}  // namespace dyad::cli

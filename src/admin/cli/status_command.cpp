@@ -1,0 +1,140 @@
+#include <algorithm>
+
+#include "admin/api_client/offline_status.h"
+#include "admin/cli/array_commands.h"
+#include "admin/cli/array_session.h"
+#include "common/base/text_table.h"
+
+namespace dyad::cli {
+namespace {
+
+// Returns no line if `value` is empty.
+std::string format_line(std::string_view label, std::string_view value) {
+  return value.empty() ? "" : fmt::format("{:>9}: {}\n", label, value);
+}
+
+std::string format_state(const Json& status) {
+  return format_line("state", format_member(status, "state")) +
+         format_line("cause", format_member(status, "cause")) +
+         format_line("remedy", format_member(status, "remedy"));
+}
+
+std::string format_controller_state(const Json& controller) {
+  std::string state = "offline";
+  if (controller.at("online") == true) {
+    state = controller.at("serving") == true ? "online" : "booting";
+  }
+  if (controller.at("drained") == true) {
+    state += controller.at("safe_to_remove") == true ? ",drained" : ",draining";
+  }
+  return state;
+}
+
+std::string format_controllers(const Json& controllers) {
+  TextTable table{{"CONTROLLER", "STATE", "FIRMWARE", "VOLUMES", "DIRTY", "PATHS", "NVME_PORTALS"}};
+  for (const Json& controller : controllers) {
+    table.push_back(
+        {format_member(controller, "slot"), format_controller_state(controller),
+         format_member(controller, "firmware"), format_member(controller, "volume_count"),
+         format_size_member(controller, "dirty_bytes"),
+         format_member(controller, "host_path_count"), format_member(controller, "nvme_portals")});
+  }
+  return format_table(table);
+}
+
+std::string summarize_volumes(const Json& volumes) {
+  std::map<std::string, int> counts_by_state;
+  for (const Json& volume : volumes) {
+    ++counts_by_state[format_member(volume, "state")];
+  }
+  std::string text;
+  for (const auto& [state, count] : counts_by_state) {
+    text += fmt::format("{}{} {}", text.empty() ? "" : ", ", count, state);
+  }
+  return text.empty() ? "none" : text;
+}
+
+std::string summarize_hosts(const Json& hosts) {
+  const auto is_connected = [](const Json& host) { return !host.at("paths").empty(); };
+  return fmt::format("{} of {} connected", std::count_if(hosts.begin(), hosts.end(), is_connected),
+                     hosts.size());
+}
+
+std::string summarize_upgrade(const Json& upgrade) {
+  const std::string phase = format_member(upgrade, "phase");
+  if (upgrade.at("in_progress") == true || !format_member(upgrade, "failure").empty()) {
+    return phase + " (see 'dyad upgrade status')";
+  }
+  return phase == "none" ? "" : phase;
+}
+
+std::string format_warnings(const Json& warnings) {
+  std::string text;
+  for (const Json& warning : warnings) {
+    text += format_line("warning", format_member(warning, "cause")) +
+            format_line("remedy", format_member(warning, "remedy"));
+  }
+  return text;
+}
+
+std::string summarize_resync(const Json& resync) {
+  if (resync.is_null()) {
+    return "";
+  }
+  const Json& eta_seconds = resync.at("eta_seconds");
+  return fmt::format(
+      "{} copied at {}/s, {} to go, ETA {}", format_size_member(resync, "copied_bytes"),
+      format_size_member(resync, "bytes_per_second"), format_size_member(resync, "remaining_bytes"),
+      eta_seconds.is_null() ? "unknown" : fmt::format("{:.1f} s", eta_seconds.get<double>()));
+}
+
+std::string summarize_io(const Json& io) {
+  if (io.is_null() || io.at("latency_p99_ms").is_null()) {
+    return "";
+  }
+  return fmt::format("{:.0f} op/s, p99 {:.2f} ms, longest pause {:.1f} ms in the last {:.0f} s",
+                     io.at("ops_per_second").get<double>(), io.at("latency_p99_ms").get<double>(),
+                     io.at("longest_pause_ms").get<double>(),
+                     io.at("window_seconds").get<double>());
+}
+
+// Release 1.0.0 sends no warnings, resync or io.
+std::string format_status(const Json& status) {
+  return format_state(status) + format_warnings(status.value("warnings", Json())) +
+         format_line("resync", summarize_resync(status.value("resync", Json()))) +
+         format_line("nqn", format_member(status, "nqn")) +
+         format_line("volumes", summarize_volumes(status.at("volumes"))) +
+         format_line("hosts", summarize_hosts(status.at("hosts"))) +
+         format_line("io", summarize_io(status.value("io", Json()))) +
+         format_line("cache", fmt::format("{} of {} dirty, {} with a single copy",
+                                          format_size_member(status, "dirty_bytes"),
+                                          format_size_member(status, "cache_bytes"),
+                                          format_size_member(status, "single_copy_bytes"))) +
+         format_line("drives", fmt::format("{} of {} allocated",
+                                           format_size_member(status, "allocated_bytes"),
+                                           format_size_member(status, "capacity_bytes"))) +
+         format_line("takeovers", format_member(status, "takeover_count")) +
+         format_line("upgrade", summarize_upgrade(status.at("upgrade"))) + "\n" +
+         format_controllers(status.at("controllers"));
+}
+
+Status print_status(ArraySession& session) {
+  StatusOr<Json> document = session.client.get_document("/v1/status");
+  if (document.ok()) {
+    api::diagnose_unreadable_format(*document);
+  } else if (absl::IsUnavailable(document.status())) {
+    RETURN_IF_ERROR(session.print_result(
+        api::describe_unreachable_array(session.client.get_profile(), document.status()),
+        format_state));
+  }
+  return session.print_result(document, format_status);
+}
+
+}  // namespace
+
+void add_status_command(const Command& program) {
+  set_array_action(program.add_subcommand("status", "Show the array's state, its cause and remedy"),
+                   print_status);
+}
+
+}  // namespace dyad::cli

@@ -1,0 +1,186 @@
+#include "admin/cli/administration_commands.h"
+#include "admin/cli/array_commands.h"
+#include "admin/cli/array_session.h"
+#include "admin/cli/option_set.h"
+#include "common/base/text_table.h"
+#include "common/base/units.h"
+#include "common/config/names.h"
+
+namespace dyad::cli {
+namespace {
+
+constexpr Duration serve_timeout = 60s;
+
+StatusOr<std::string> get_volume_path(const std::string& name) {
+  RETURN_IF_ERROR(validate_name("volume", name));
+  return "/v1/volumes/" + name;
+}
+
+// Firmware 1.0 reports no limits.
+std::string format_limits(const Json& volume) {
+  const auto max_iops = volume.value("max_iops", uint64_t{0});
+  const auto max_bytes = volume.value("max_bytes_per_second", uint64_t{0});
+  return fmt::format("{}{}{}", max_iops != 0 ? fmt::format("{} IOPS", max_iops) : "",
+                     max_iops != 0 && max_bytes != 0 ? ", " : "",
+                     max_bytes != 0 ? format_size(max_bytes) + "/s" : "");
+}
+
+std::string format_volumes(const Json& volumes) {
+  TextTable table{
+      {"NAME", "NSID", "LUN", "SIZE", "BLOCK", "OWNER", "PREFERRED", "STATE", "LIMITS"}};
+  for (const Json& volume : volumes) {
+    table.push_back({format_member(volume, "name"), format_member(volume, "nsid"),
+                     format_member(volume, "lun"), format_size_member(volume, "size_bytes"),
+                     format_member(volume, "block_bytes"), format_member(volume, "owner"),
+                     format_member(volume, "preferred_owner"), format_member(volume, "state"),
+                     format_limits(volume)});
+  }
+  return format_table(table);
+}
+
+std::string format_volume(const Json& volume) { return format_volumes(Json::array({volume})); }
+
+bool is_served(const Json& volume) { return volume.at("served") == true; }
+
+bool is_moved(const Json& volume) {
+  return is_served(volume) && volume.at("owner") == volume.at("preferred_owner");
+}
+
+// Waits until `is_done` holds for the volume at `path`, and prints the volume.
+Status wait_for_volume(ArraySession& session, const std::string& path,
+                       bool (*is_done)(const Json&)) {
+  return session.print_result(
+      explain_timeout(session.client.wait_until(path, is_done, serve_timeout),
+                      "the change is stored, but has not taken effect yet"),
+      format_volume);
+}
+
+void add_create_command(const Command& parent) {
+  const Command command = parent.add_subcommand("create", "Create a volume that reads as zeros");
+  const std::string& name = command.add_argument("NAME", "The new volume's name");
+  const std::string& size = command.add_argument("--size", "Its size, such as 1GiB");
+  const std::string& block_size = command.add_option("--block-size", "512 or 4096", "4096");
+  const std::string& owner = command.add_option(
+      "--owner", "The preferred owner: a or b (default: the one with fewer volumes)");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    Json body{{"name", name}, {"owner", owner.empty() ? Json() : Json(owner)}};
+    ASSIGN_OR_RETURN(body["size_bytes"], parse_size(size));
+    ASSIGN_OR_RETURN(body["block_bytes"], parse_size(block_size));
+    RETURN_IF_ERROR(session.post_change("/v1/volumes", body).status());
+    return wait_for_volume(session, path, is_served);
+  });
+}
+
+Status list_volumes(ArraySession& session) {
+  return session.print_result(session.client.get_document("/v1/volumes"),
+                              [](const Json& list) { return format_volumes(list.at("volumes")); });
+}
+
+void add_resize_command(const Command& parent) {
+  const Command command = parent.add_subcommand("resize", "Grow a volume while hosts use it");
+  const std::string& name = command.add_argument("NAME", "The volume");
+  const std::string& size = command.add_argument("--size", "Its new size, such as 2GiB");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(size));
+    RETURN_IF_ERROR(session.post_change(path + "/resize", {{"size_bytes", size_bytes}}).status());
+    return wait_for_volume(session, path, is_served);
+  });
+}
+
+void add_move_command(const Command& parent) {
+  const Command command = parent.add_subcommand("move", "Hand a volume over to a controller");
+  const std::string& name = command.add_argument("NAME", "The volume");
+  const std::string& owner = command.add_argument("CONTROLLER", "Its new preferred owner: a or b");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    RETURN_IF_ERROR(session.post_change(path + "/move", {{"owner", owner}}).status());
+    return wait_for_volume(session, path, is_moved);
+  });
+}
+
+// Returns null, which keeps the limit, if the option is absent.
+StatusOr<Json> parse_limit(const char* option_name, const std::string& text,
+                           const StatusOr<uint64_t>& value) {
+  if (text.empty() || text == "none") {
+    return text.empty() ? Json() : Json(0);
+  }
+  if (!value.ok()) {
+    return make_input_error("{}: {}", option_name, get_message(value.status()));
+  }
+  return Json(*value);
+}
+
+void add_limit_command(const Command& parent) {
+  const Command command = parent.add_subcommand("limit", "Limit a volume's IOPS and bandwidth");
+  const std::string& name = command.add_argument("NAME", "The volume");
+  const std::string& iops = command.add_option("--iops", "Reads and writes per second, or none");
+  const std::string& bandwidth =
+      command.add_option("--bandwidth", "Bytes per second, such as 200MB, or none");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    if (iops.empty() && bandwidth.empty()) {
+      return make_input_error("expected --iops or --bandwidth");
+    }
+    Json body;
+    ASSIGN_OR_RETURN(body["max_iops"],
+                     parse_limit("--iops", iops, parse_integer<uint64_t, 0, UINT32_MAX>(iops)));
+    ASSIGN_OR_RETURN(body["max_bytes_per_second"],
+                     parse_limit("--bandwidth", bandwidth, parse_size(bandwidth)));
+    return session.print_result(session.post_change(path + "/limits", body), format_volume);
+  });
+}
+
+std::string format_reservations(const Json& reservations) {
+  TextTable table{{"HOST", "PROTOCOL", "KEY", "HOLDER"}};
+  for (const Json& entry : reservations.at("registrations")) {
+    table.push_back({format_member(entry, "host"), format_member(entry, "protocol"),
+                     format_member(entry, "key"), entry.at("holder") == true ? "yes" : "no"});
+  }
+  return fmt::format("reservation: {}\n{}", format_member(reservations, "type"),
+                     format_table(table));
+}
+
+void add_reservations_command(const Command& parent) {
+  const Command command =
+      parent.add_subcommand("reservations", "Show the hosts' persistent reservations of a volume");
+  const std::string& name = command.add_argument("NAME", "The volume");
+  const bool& should_clear =
+      command.add_flag("--clear", "Remove them all, after which fenced hosts can write again");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    return session.print_result(should_clear ? session.post_change(path + "/clear-reservations")
+                                             : session.client.get_document(path + "/reservations"),
+                                format_reservations);
+  });
+}
+
+void add_delete_command(const Command& parent) {
+  const Command command = parent.add_subcommand("delete", "Delete a volume and its data");
+  const std::string& name = command.add_argument("NAME", "The volume");
+  const bool& force =
+      command.add_flag("--force", "Delete it even if a host maps it by name or is connected to it");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    return session.print_result(
+        session.client.send_change("DELETE", fmt::format("{}?force={}", path, force)),
+        [&](const Json&) { return fmt::format("Deleted volume {}.\n", name); });
+  });
+}
+
+}  // namespace
+
+void add_volume_commands(const Command& program) {
+  const Command parent = program.add_subcommand("volume", "Create, list and change volumes");
+  add_create_command(parent);
+  set_array_action(parent.add_subcommand("list", "List the volumes"), list_volumes);
+  add_resize_command(parent);
+  add_move_command(parent);
+  add_limit_command(parent);
+  add_reservations_command(parent);
+  add_delete_command(parent);
+  add_recover_command(parent);
+}
+
+}  // namespace dyad::cli

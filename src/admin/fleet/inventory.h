@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/base/status.h"
+
+namespace dyad::fleet {
+
+constexpr uint32_t max_array_count = 4096;
+
+struct InventoryEntry {
+  std::string name;
+  std::string profile_path;
+  std::string failure_domain;  // Empty if the array shares none.
+  bool is_canary = false;
+};
+
+using Inventory = std::vector<InventoryEntry>;
+
+// Does not open the profiles: a missing one makes only its array unreachable.
+StatusOr<Inventory> load_inventory(const std::string& path);
+
+}  // namespace dyad::fleet

@@ -1,0 +1,75 @@
+// Decides which arrays start an upgrade, a rollback or an activation, and when. It does no I/O,
+// and holds nothing that it could not read from the arrays again.
+//
+// Invariants:
+// - No array starts before every reachable array has been checked.
+// - A wave begins only when no array is running or soaking.
+// - Arrays start in one order, which the inventory defines. So concurrent commands choose the same
+//   arrays, and the arrays' revisions let only one of them start each.
+#pragma once
+
+#include <span>
+
+#include "admin/fleet/array_task.h"
+
+namespace dyad::fleet {
+
+struct PlannedWave {
+  uint32_t number = 0;
+  std::vector<size_t> array_indexes;
+  Duration duration{};  // An estimate, with the soak.
+};
+
+class Rollout {
+ public:
+  Rollout(const Inventory& inventory, RolloutOptions options);
+  Rollout(const Rollout&) = delete;
+  Rollout& operator=(const Rollout&) = delete;
+
+  const RolloutOptions& get_options() const { return options_; }
+  // In the inventory's order.
+  const std::vector<ArrayTask>& get_tasks() const { return tasks_; }
+  size_t count_arrays(ArrayState state) const;
+  // Divides the pending arrays into waves.
+  std::vector<PlannedWave> plan_waves() const;
+  Duration estimate_remaining_duration() const;
+
+  // Returns at most `max_count` requests, each with its array's index.
+  std::vector<std::pair<size_t, Request>> take_requests(Time now, size_t max_count);
+  void handle_reply(size_t array_index, Reply reply, Time now);
+
+  // Valid after take_requests.
+  bool has_ended() const;
+  // Empty unless the rollout has halted.
+  const std::string& get_halt_cause() const { return halt_cause_; }
+  // After a regression: the arrays of its wave and of the wave in progress.
+  std::vector<size_t> list_arrays_to_roll_back() const;
+
+ private:
+  size_t get_wave_size(uint32_t wave) const;
+  size_t count_wave_members(std::optional<ArrayState> state = {}) const;
+  Duration estimate_array_duration() const;
+  Duration estimate_wave_duration(std::span<const size_t> array_indexes) const;
+  void advance_wave();
+  void admit_arrays(Time now);
+  bool has_work(Time now) const;
+
+  RolloutOptions options_;
+  std::vector<ArrayTask> tasks_;
+  std::vector<size_t> start_order_;
+  size_t canary_count_ = 0;
+
+  bool has_checked_all_ = false;
+  uint32_t current_wave_ = 1;
+  std::string halt_cause_;
+  // From this time, every array is queried once more, so that the result is current.
+  std::optional<Time> final_query_time_;
+  size_t next_task_index_ = 0;
+};
+
+// Sets the image that a rollback removes. `name` is a version or an image ID. If it is empty, the
+// image is that of the latest fleet upgrade.
+Status select_rollback_image(std::span<const Snapshot> snapshots, const std::string& name, Time now,
+                             RolloutOptions& options);
+
+}  // namespace dyad::fleet

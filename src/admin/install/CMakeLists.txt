@@ -1,0 +1,1 @@
+dyad_add_module(install DEPENDS dyad_cache dyad_provision dyad_boot)

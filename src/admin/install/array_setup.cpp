@@ -1,0 +1,197 @@
+#include "admin/install/array_setup.h"
+
+#include <unistd.h>
+
+#include "admin/install/node_bundle.h"
+#include "admin/install/subprocess.h"
+#include "admin/provision/secret_files.h"
+#include "common/base/file.h"
+#include "common/config/credentials.h"
+#include "common/config/node_config.h"
+#include "common/config/profile.h"
+#include "common/config/secret_watcher.h"
+#include "common/image/signing.h"
+
+namespace dyad::install {
+namespace {
+
+constexpr std::string_view secret_file_name = "secret";
+constexpr std::string_view token_file_name = "token";
+constexpr std::string_view certificate_file_name = "certificate.pem";
+// A serialized wire::ArrayConfig. It exists while an initialization is unfinished.
+constexpr std::string_view initial_config_file_name = "initial-config";
+
+bool file_exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+std::string get_bundle_path(const ArrayFile& file, const NodeSpec& node) {
+  return file.get_path(node.name + ".bundle");
+}
+
+// Runs `dyad node ARGUMENTS FILE` on the node's machine, where FILE has `file_contents`.
+Status run_node_command(const NodeSpec& node, const std::vector<std::string>& arguments,
+                        const std::string& file_contents) {
+  fmt::print(stderr, "{}: dyad node {}\n", node.name, arguments.front());
+  std::vector<std::string> command = node.remote_shell;
+  command.insert(command.end(), {"dyad", "node"});
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  command.emplace_back("/dev/stdin");
+  return run_program(command, file_contents);
+}
+
+Status deliver_bundle(const ArrayFile& file, const NodeSpec& node,
+                      const std::string& initial_config) {
+  NodeBundle bundle{.node_name = node.name,
+                    .enclosure_address = file.enclosure_address,
+                    .data_directory = node.data_directory,
+                    .core_count = file.spec.shard_count,
+                    .initial_config = initial_config,
+                    .drive_bytes = file.drive_bytes,
+                    .cache_battery_backed = node.cache_battery_backed};
+  ASSIGN_OR_RETURN(bundle.secret, read_secret_file(file.get_path(secret_file_name)));
+  for (const std::string& path : file.trusted_key_files) {
+    ASSIGN_OR_RETURN(bundle.trusted_key_pems.emplace_back(), read_file(path, 4 * kib));
+  }
+  if (!node.remote_shell.empty()) {
+    return run_node_command(node, {"install"}, format_node_bundle(bundle));
+  }
+  const std::string path = get_bundle_path(file, node);
+  RETURN_IF_ERROR(write_file_atomically(path, format_node_bundle(bundle)));
+  fmt::print(stderr,
+             "{0}: copy {1} to its machine, run 'dyad node install {0}.bundle' there as root, and "
+             "delete the copy\n",
+             node.name, path);
+  return {};
+}
+
+Status write_profile(const ArrayFile& file, const std::string& nqn) {
+  Profile profile{.nqn = nqn,
+                  .certificate_file = std::string(certificate_file_name),
+                  .token_file = std::string(token_file_name)};
+  for (size_t index = 0; index < file.spec.slots.size(); ++index) {
+    profile.management_addresses[index] = file.spec.slots[index].management_port.listen;
+    for (const PortSpec& port : file.spec.slots[index].nvme_ports) {
+      profile.nvme_portals[index].push_back(port.listen);
+    }
+  }
+  return save_profile(file.get_path(profile_file_name), profile);
+}
+
+Status write_new_array(const ArrayFile& file, wire::ArrayConfig config) {
+  for (const std::string_view name :
+       {profile_file_name, secret_file_name, token_file_name, certificate_file_name}) {
+    if (file_exists(file.get_path(name))) {
+      return make_error(StatusCode::kAlreadyExists,
+                        "{} exists, so an array was already initialized from this directory; "
+                        "'dyad enroll' adds a replacement controller",
+                        file.get_path(name));
+    }
+  }
+  const auto& [slot_a, slot_b] = file.spec.slots;
+  ASSIGN_OR_RETURN(
+      const Credentials credentials,
+      generate_credentials({slot_a.management_port.listen, slot_b.management_port.listen}));
+  *config.mutable_access() = credentials.access;
+  RETURN_IF_ERROR(write_file_atomically(file.get_path(secret_file_name), credentials.secret));
+  RETURN_IF_ERROR(write_file_atomically(file.get_path(token_file_name), credentials.admin_token));
+  RETURN_IF_ERROR(write_file_atomically(file.get_path(certificate_file_name),
+                                        credentials.access.certificate_pem(), 0644));
+  RETURN_IF_ERROR(write_profile(file, config.nqn()));
+  return write_file_atomically(file.get_path(initial_config_file_name), config.SerializeAsString());
+}
+
+// The drives may already hold the first attempt's configuration, so a repetition must not differ.
+Status check_unchanged(const ArrayFile& file, wire::ArrayConfig config) {
+  const std::string path = file.get_path(initial_config_file_name);
+  ASSIGN_OR_RETURN(const std::string stored_bytes, read_file(path, mib));
+  wire::ArrayConfig stored_config;
+  if (!stored_config.ParseFromString(stored_bytes)) {
+    return make_input_error("{} is corrupt", path);
+  }
+  config.set_uuid(stored_config.uuid());
+  config.set_nqn(stored_config.nqn());
+  config.set_iqn(stored_config.iqn());
+  *config.mutable_access() = stored_config.access();
+  if (config.SerializeAsString() != stored_bytes) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "name, cache_size, cores or a controller's address has changed since {} was "
+                      "written: undo that edit, or start over as install.md describes",
+                      path);
+  }
+  return {};
+}
+
+std::vector<std::string> build_commit_arguments(const NodeSpec& node,
+                                                const std::vector<Slot>& skipped_slots) {
+  std::vector<std::string> arguments{"commit-secret"};
+  for (const Slot slot : all_slots) {
+    // The enclosure's machine may have no route to the image ports. It commits last, after the
+    // controllers have made the same check.
+    if (node.name == enclosure_node_name || std::ranges::count(skipped_slots, slot) > 0) {
+      arguments.push_back(fmt::format("--skip={}", to_string(slot)));
+    }
+  }
+  return arguments;
+}
+
+}  // namespace
+
+Status start_initialization(const ArrayFile& file) {
+  RETURN_IF_ERROR(image::load_trusted_keys(file.trusted_key_files).status());
+  ASSIGN_OR_RETURN(const wire::ArrayConfig config,
+                   build_initial_config(file.spec, fill_secure_random));
+  const bool is_repetition = file_exists(file.get_path(initial_config_file_name));
+  RETURN_IF_ERROR(is_repetition ? check_unchanged(file, config) : write_new_array(file, config));
+  ASSIGN_OR_RETURN(const std::string initial_config,
+                   read_file(file.get_path(initial_config_file_name), mib));
+  for (const NodeSpec& node : file.nodes) {
+    RETURN_IF_ERROR(deliver_bundle(file, node, initial_config));
+  }
+  return {};
+}
+
+void finish_initialization(const ArrayFile& file) {
+  for (const NodeSpec& node : file.nodes) {
+    ::unlink(get_bundle_path(file, node).c_str());
+  }
+  ::unlink(file.get_path(initial_config_file_name).c_str());
+}
+
+Status start_enrollment(const ArrayFile& file, Slot slot) {
+  if (file_exists(get_staged_secret_path(file.get_path(secret_file_name)))) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "a rotation of the array secret is unfinished: run 'dyad secret rotate' with "
+                      "--skip {} first",
+                      to_string(slot));
+  }
+  RETURN_IF_ERROR(image::load_trusted_keys(file.trusted_key_files).status());
+  return deliver_bundle(file, file.get_controller(slot), /*initial_config=*/"");
+}
+
+void finish_enrollment(const ArrayFile& file, Slot slot) {
+  ::unlink(get_bundle_path(file, file.get_controller(slot)).c_str());
+}
+
+Status rotate_secret(const ArrayFile& file, const std::vector<Slot>& skipped_slots) {
+  std::vector<NodeSpec> nodes(file.nodes.rbegin(), file.nodes.rend());
+  for (const Slot slot : skipped_slots) {
+    std::erase_if(nodes, [&](const NodeSpec& node) { return node.name == to_string(slot); });
+  }
+  for (const NodeSpec& node : nodes) {
+    if (node.remote_shell.empty()) {
+      return make_input_error("node {} has no remote_shell: access.md has the manual steps",
+                              node.name);
+    }
+  }
+  const std::string secret_path = file.get_path(secret_file_name);
+  const std::string staged_path = get_staged_secret_path(secret_path);
+  ASSIGN_OR_RETURN(const std::string secret, load_or_generate_secret(staged_path));
+  for (const NodeSpec& node : nodes) {
+    RETURN_IF_ERROR(run_node_command(node, {"stage-secret"}, secret));
+  }
+  for (const NodeSpec& node : nodes) {
+    RETURN_IF_ERROR(run_node_command(node, build_commit_arguments(node, skipped_slots), secret));
+  }
+  return rename_file(staged_path, secret_path);
+}
+
+}  // namespace dyad::install

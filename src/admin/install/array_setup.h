@@ -1,0 +1,25 @@
+// What the administrator's workstation does to an array's machines. Each function runs `dyad node`
+// commands through the nodes' remote shells. For a node that has none, it prints instructions.
+// Secrets travel on standard input, never in arguments.
+#pragma once
+
+#include "admin/install/array_file.h"
+
+namespace dyad::install {
+
+// Writes the credentials and the connection profile beside the array file, and installs the nodes.
+// Until finish_initialization, it may be repeated.
+Status start_initialization(const ArrayFile& file);
+// Call it once the array serves.
+void finish_initialization(const ArrayFile& file);
+
+// Installs a controller of an existing array.
+Status start_enrollment(const ArrayFile& file, Slot slot);
+void finish_enrollment(const ArrayFile& file, Slot slot);
+
+// Stages a new array secret on all nodes, and then commits it on each. It continues a rotation that
+// was interrupted. The controllers in `skipped_slots` lose access. Every other node needs a remote
+// shell.
+Status rotate_secret(const ArrayFile& file, const std::vector<Slot>& skipped_slots);
+
+}  // namespace dyad::install

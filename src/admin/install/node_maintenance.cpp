@@ -1,0 +1,155 @@
+#include "admin/install/node_maintenance.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "admin/install/node_setup.h"
+#include "admin/provision/enclosure_session.h"
+#include "common/base/file.h"
+#include "common/config/access_edits.h"
+#include "common/config/credentials.h"
+#include "common/config/node_config.h"
+#include "common/config/secret_watcher.h"
+#include "common/config/toml_table.h"
+#include "common/io/mapped_cache_medium.h"
+#include "controller/datapath/cache/cache_file.h"
+#include "controller/management/upgrade/image_protocol.h"
+
+namespace dyad::install {
+namespace {
+
+// A process reloads its secret files once a second.
+constexpr Duration staging_timeout = 5s;
+constexpr Duration probe_interval = 200ms;
+
+// Writes `secret` with the mode of the node's secret file, so that the service can read it.
+Status write_secret(const LocalNode& node, const std::string& path, const std::string& secret) {
+  struct stat attributes{};
+  if (::stat(node.secret_path.c_str(), &attributes) != 0) {
+    return make_errno_error("cannot stat " + node.secret_path);
+  }
+  ::umask(S_IRWXO);
+  return write_file_atomically(path, secret, attributes.st_mode & ACCESSPERMS);
+}
+
+// Succeeds if the controller whose image port is `address` completes a handshake with `secret`.
+Status probe_controller(Slot slot, const Endpoint& address, const std::string& secret) {
+  struct Probe final : ChannelHandler {
+    void on_open() override { on_close({}); }
+    Status on_message(uint16_t, Bytes) override { return {}; }
+    void on_close(const Status& cause) override {
+      result = result.value_or(cause);
+      loop->stop();
+    }
+
+    std::unique_ptr<EventLoop> loop;
+    std::optional<Status> result;
+  } probe;
+  ASSIGN_OR_RETURN(probe.loop, create_event_loop(IoBackend::epoll));
+  const std::unique_ptr<Channel> channel = Channel::connect(
+      *probe.loop, address, upgrade::make_image_channel_options(get_partner(slot), secret), probe);
+  probe.loop->run();
+  return probe.result->ok()
+             ? Status()
+             : make_error(probe.result->code(), "controller {} at {}: {}", to_string(slot),
+                          to_string(address), get_message(*probe.result));
+}
+
+Status probe_nodes(const LocalNode& node, const std::string& secret,
+                   const std::vector<Slot>& skipped_slots) {
+  ASSIGN_OR_RETURN(EnclosureSession enclosure,
+                   EnclosureSession::open(node.enclosure_address, secret));
+  ASSIGN_OR_RETURN(const ReservationTable table, enclosure.read_table());
+  ASSIGN_OR_RETURN(const wire::ArrayConfig config, decode_array_config(table));
+  for (const Slot slot : all_slots) {
+    if (std::ranges::count(skipped_slots, slot) == 0) {
+      const wire::PortConfig& port = get_slot_config(config, slot).image_port();
+      RETURN_IF_ERROR(probe_controller(slot, *parse_endpoint(port.advertised_address()), secret));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+StatusOr<LocalNode> load_local_node(const std::string& config_path) {
+  if (config_path.empty()) {
+    const bool is_enclosure = ::access(enclosure_config_path, F_OK) == 0;
+    return load_local_node(is_enclosure ? enclosure_config_path : controller_config_path);
+  }
+  ASSIGN_OR_RETURN(const TomlTable file, TomlTable::load(config_path));
+  if (file.contains("drive_directory")) {
+    ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(config_path));
+    return LocalNode{config.secret_file, config.listen};
+  }
+  ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
+  return LocalNode{config.secret_file, config.enclosure};
+}
+
+Status stage_secret(const LocalNode& node, const std::string& new_secret) {
+  const std::string staged_path = get_staged_secret_path(node.secret_path);
+  if (read_secret_file(staged_path).value_or(new_secret) != new_secret) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} holds another staged secret, which other nodes may already require: "
+                      "finish that rotation first",
+                      staged_path);
+  }
+  return write_secret(node, staged_path, new_secret);
+}
+
+Status commit_secret(const LocalNode& node, const std::string& new_secret,
+                     const std::vector<Slot>& skipped_slots) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + staging_timeout;
+  for (Status status; !(status = probe_nodes(node, new_secret, skipped_slots)).ok();) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "every node must be running and have the new secret staged: {}",
+                        get_message(status));
+    }
+    std::this_thread::sleep_for(probe_interval);
+  }
+  RETURN_IF_ERROR(write_secret(node, node.secret_path, new_secret));
+  const std::string staged_path = get_staged_secret_path(node.secret_path);
+  if (::unlink(staged_path.c_str()) != 0 && errno != ENOENT) {
+    return make_errno_error("cannot remove " + staged_path);
+  }
+  return sync_parent_directory(staged_path);
+}
+
+Status reset_admin_token(const LocalNode& node, const std::string& new_token) {
+  ASSIGN_OR_RETURN(const std::string secret, read_secret_file(node.secret_path));
+  ASSIGN_OR_RETURN(EnclosureSession enclosure,
+                   EnclosureSession::open(node.enclosure_address, secret));
+  wire::AuditEntry entry;
+  entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  entry.set_request("dyad node reset-token");
+  Status status;
+  do {
+    ASSIGN_OR_RETURN(const ReservationTable table, enclosure.read_table());
+    ASSIGN_OR_RETURN(wire::ArrayConfig config, decode_array_config(table));
+    RETURN_IF_ERROR(
+        rotate_token(*config.mutable_access(), admin_token_name, hash_token(new_token)));
+    append_audit_entry(config, entry);
+    Reservation system_volume = table.reservations.at(system_volume_id);
+    system_volume.value = config.SerializeAsString();
+    status = enclosure.commit_transaction(
+        {.expected_generation = table.generation, .updates = {{system_volume_id, system_volume}}});
+  } while (absl::IsAborted(status));
+  return status;
+}
+
+Status sync_cache_file(const std::string& config_path) {
+  ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
+  ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
+  ASSIGN_OR_RETURN(const auto medium, create_mapped_cache_medium(*loop, config.cache_file,
+                                                                 config.cache_battery_backed));
+  const StatusOr<MutableBytes> memory = medium->open();
+  if (!memory.ok()) {
+    return absl::IsNotFound(memory.status()) ? Status() : memory.status();
+  }
+  ASSIGN_OR_RETURN(CacheFile file, CacheFile::open(*medium, *memory));
+  // A sync would hide that an earlier reboot has made the file unusable.
+  return file.may_have_lost_pages() ? Status() : file.sync();
+}
+
+}  // namespace dyad::install

@@ -1,0 +1,35 @@
+// Operations on the files of an installed node, on its own machine.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/io/endpoint.h"
+
+namespace dyad::install {
+
+// What the configuration files of a controller and of the enclosure have in common.
+struct LocalNode {
+  std::string secret_path;
+  Endpoint enclosure_address;
+};
+
+// With an empty `config_path`, it uses the package's controller or enclosure file.
+StatusOr<LocalNode> load_local_node(const std::string& config_path);
+
+// Makes the node accept `new_secret` beside its current secret.
+Status stage_secret(const LocalNode& node, const std::string& new_secret);
+// Makes `new_secret` the node's only secret. Refuses unless the enclosure and each controller
+// outside `skipped_slots` accept it.
+Status commit_secret(const LocalNode& node, const std::string& new_secret,
+                     const std::vector<Slot>& skipped_slots);
+
+// Replaces the token "admin" directly on the drives, on the authority of the array secret.
+Status reset_admin_token(const LocalNode& node, const std::string& new_token);
+
+// Makes a stopped controller's cache file survive a reboot (safety rule 11). A controller does this
+// itself on SIGTERM, but not if it is killed, fenced or still booting.
+Status sync_cache_file(const std::string& config_path);
+
+}  // namespace dyad::install

@@ -1,0 +1,214 @@
+#include "admin/install/node_setup.h"
+
+#include <absl/strings/str_replace.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "admin/install/array_file.h"
+#include "admin/install/subprocess.h"
+#include "admin/provision/initialize.h"
+#include "common/boot/firmware_directory.h"
+#include "common/config/node_config.h"
+#include "common/image/image.h"
+
+namespace dyad::install {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* service_user_name = "dyad";
+constexpr const char* firmware_directory = "/var/lib/dyad/firmware";
+// The package makes /etc/dyad set-group-ID, so the service user can read this file.
+constexpr const char* secret_path = "/etc/dyad/secret";
+constexpr mode_t secret_file_mode = 0640;
+// An installed node has its machine to itself, so its reactors may poll under load.
+constexpr Duration poll_duration = 300us;
+
+Status create_directories(const std::string& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  return error ? make_input_error("cannot create {}: {}", path, error.message()) : Status();
+}
+
+bool has_files(const std::string& directory) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    if (entry->path().filename() != "lost+found") {
+      return true;
+    }
+  }
+  return false;
+}
+
+Status check_same_array(const NodeBundle& bundle) {
+  const StatusOr<std::string> secret = read_secret_file(secret_path);
+  if (secret.ok() && *secret != bundle.secret) {
+    return make_error(StatusCode::kAlreadyExists,
+                      "this machine belongs to another array, or missed a rotation: {} differs",
+                      secret_path);
+  }
+  return absl::IsNotFound(secret.status()) ? Status() : secret.status();
+}
+
+// Gives the service user a directory that is new or empty, or that it owns already.
+Status claim_directory(const std::string& path) {
+  const passwd* user = ::getpwnam(service_user_name);
+  if (user == nullptr) {
+    return make_input_error("user '{}' does not exist: install the package", service_user_name);
+  }
+  RETURN_IF_ERROR(create_directories(path));
+  struct stat attributes{};
+  if (::stat(path.c_str(), &attributes) == 0 && attributes.st_uid == user->pw_uid) {
+    return {};
+  }
+  if (has_files(path) || (attributes.st_mode & S_IWOTH) != 0) {
+    return make_input_error(
+        "{} holds files or is writable by all users: expected a directory "
+        "that is new, empty and private, or owned by user '{}'",
+        path, service_user_name);
+  }
+  if (::chown(path.c_str(), user->pw_uid, user->pw_gid) != 0 || ::chmod(path.c_str(), 0700) != 0) {
+    return make_errno_error("cannot change the owner of " + path);
+  }
+  return {};
+}
+
+// The drop-in file makes systemd mount `data_directory` before the start, and unmount it only after
+// the stop.
+Status start_service(const std::string& unit_name, const std::string& data_directory) {
+  const std::string drop_in_directory = fmt::format("/etc/systemd/system/{}.d", unit_name);
+  const std::string escaped_path =
+      absl::StrReplaceAll(data_directory, {{"%", "%%"}, {"\\", "\\\\"}, {"\"", "\\\""}});
+  RETURN_IF_ERROR(create_directories(drop_in_directory));
+  RETURN_IF_ERROR(
+      write_file_atomically(drop_in_directory + "/mounts.conf",
+                            fmt::format("[Unit]\nRequiresMountsFor=\"{}\"\n", escaped_path), 0644));
+  return run_program({"systemctl", "enable", "--now", unit_name});
+}
+
+StatusOr<wire::ArrayConfig> parse_initial_config(const NodeBundle& bundle) {
+  wire::ArrayConfig array_config;
+  if (!array_config.ParseFromString(bundle.initial_config)) {
+    return make_input_error("the bundle's initial_config is corrupt");
+  }
+  return array_config;
+}
+
+Status install_enclosure(const NodeBundle& bundle) {
+  ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
+  const StatusOr<EnclosureConfig> existing = load_enclosure_config(enclosure_config_path);
+  if (!absl::IsNotFound(existing.status())) {
+    RETURN_IF_ERROR(existing.status());
+    if (existing->drive_directory != bundle.data_directory ||
+        existing->drive_size != bundle.drive_bytes) {
+      return make_error(StatusCode::kAlreadyExists, "{} has drive_directory={} and drive_size={}",
+                        enclosure_config_path, existing->drive_directory, existing->drive_size);
+    }
+  } else if (has_files(bundle.data_directory)) {
+    return make_error(StatusCode::kAlreadyExists,
+                      "drive_directory={} holds data, which initialization never overwrites",
+                      bundle.data_directory);
+  }
+  RETURN_IF_ERROR(claim_directory(bundle.data_directory));
+  RETURN_IF_ERROR(write_file_atomically(secret_path, bundle.secret, secret_file_mode));
+  // A repeated installation keeps the settings that the bundle does not have.
+  EnclosureConfig config =
+      existing.value_or(EnclosureConfig{.drive_directory = bundle.data_directory,
+                                        .drive_size = bundle.drive_bytes,
+                                        .poll_duration = poll_duration});
+  config.listen = bundle.enclosure_address;
+  config.secret_file = secret_path;
+  config.cores = bundle.core_count;
+  RETURN_IF_ERROR(save_enclosure_config(enclosure_config_path, config));
+  RETURN_IF_ERROR(start_service("dyad-enclosure.service", bundle.data_directory));
+  const Status status = initialize_array(bundle.enclosure_address, bundle.secret, array_config);
+  return status.ok() ? Status()
+                     : make_error(status.code(), "{}; see 'journalctl -u dyad-enclosure'",
+                                  get_message(status));
+}
+
+StatusOr<std::vector<std::string>> write_trusted_keys(const NodeBundle& bundle) {
+  std::vector<std::string> paths;
+  for (const std::string& pem : bundle.trusted_key_pems) {
+    paths.push_back(fmt::format("/etc/dyad/trusted-key-{}.pub", paths.size() + 1));
+    RETURN_IF_ERROR(write_file_atomically(paths.back(), pem, 0644));
+  }
+  return paths;
+}
+
+// A replacement that cannot read the format level fetches its partner's firmware. In a new array,
+// the partner may be unable to read it too.
+Status check_initial_firmware(const NodeBundle& bundle, const std::string& image_path) {
+  if (bundle.initial_config.empty()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
+  ASSIGN_OR_RETURN(const std::string contents, read_file(image_path, image::max_image_bytes));
+  const StatusOr<image::Image> firmware = image::parse_image(contents);
+  if (!firmware.ok()) {
+    return make_input_error("cannot install {}: {}", image_path, get_message(firmware.status()));
+  }
+  if (!image::can_read_level(firmware->manifest, array_config.format_level())) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "firmware {} in {} cannot read the new array's format level {}: use the "
+                      "package and firmware of the machine that runs 'dyad init'",
+                      firmware->manifest.version(), image_path, array_config.format_level());
+  }
+  return {};
+}
+
+// The supervisor runs as the service user, so that the user owns the files.
+Status install_firmware(const std::string& factory_image_path) {
+  RETURN_IF_ERROR(claim_directory(firmware_directory));
+  if (supervisor::FirmwareDirectory(firmware_directory, {}).load_state().ok()) {
+    return {};
+  }
+  return run_program({"setpriv", "--reuid", service_user_name, "--regid", service_user_name,
+                      "--clear-groups", "dyad-supervisor", "--config", controller_config_path,
+                      "--install", factory_image_path});
+}
+
+Status install_controller(const NodeBundle& bundle, const std::string& factory_image_path) {
+  RETURN_IF_ERROR(check_initial_firmware(bundle, factory_image_path));
+  ControllerConfig config{.cache_file = fs::path(bundle.data_directory) / "cache",
+                          .firmware_directory = firmware_directory,
+                          .poll_duration = poll_duration};
+  ASSIGN_OR_RETURN(config.slot, parse_slot(bundle.node_name));
+  const StatusOr<ControllerConfig> existing = load_controller_config(controller_config_path);
+  if (!absl::IsNotFound(existing.status())) {
+    RETURN_IF_ERROR(existing.status());
+    if (existing->slot != config.slot || existing->cache_file != config.cache_file) {
+      return make_error(StatusCode::kAlreadyExists,
+                        "this machine is already controller {} with cache_file={}",
+                        to_string(existing->slot), existing->cache_file);
+    }
+    config = *existing;
+  }
+  config.enclosure = bundle.enclosure_address;
+  config.secret_file = secret_path;
+  config.cache_battery_backed = bundle.cache_battery_backed;
+  config.cores = bundle.core_count;
+  RETURN_IF_ERROR(claim_directory(bundle.data_directory));
+  RETURN_IF_ERROR(write_file_atomically(secret_path, bundle.secret, secret_file_mode));
+  ASSIGN_OR_RETURN(config.trusted_key_files, write_trusted_keys(bundle));
+  RETURN_IF_ERROR(save_controller_config(controller_config_path, config));
+  RETURN_IF_ERROR(install_firmware(factory_image_path));
+  return start_service("dyad-controller.service", bundle.data_directory);
+}
+
+}  // namespace
+
+Status install_node(const NodeBundle& bundle, const std::string& factory_image_path) {
+  if (::geteuid() != 0) {
+    return make_error(StatusCode::kPermissionDenied, "installing a node needs root");
+  }
+  ::umask(S_IWGRP | S_IWOTH);
+  RETURN_IF_ERROR(check_same_array(bundle));
+  return bundle.node_name == enclosure_node_name ? install_enclosure(bundle)
+                                                 : install_controller(bundle, factory_image_path);
+}
+
+}  // namespace dyad::install

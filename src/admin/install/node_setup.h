@@ -1,0 +1,16 @@
+#pragma once
+
+#include "admin/install/node_bundle.h"
+
+namespace dyad::install {
+
+// The paths that the package's systemd units use.
+constexpr const char* controller_config_path = "/etc/dyad/controller.toml";
+constexpr const char* enclosure_config_path = "/etc/dyad/enclosure.toml";
+
+// Configures this machine as the bundle's node, and enables and starts its service. The enclosure's
+// bundle also stores the array on the drives. It needs root, and may be repeated. It refuses a
+// machine or a directory that belongs to another array or node, and never deletes a file.
+Status install_node(const NodeBundle& bundle, const std::string& factory_image_path);
+
+}  // namespace dyad::install

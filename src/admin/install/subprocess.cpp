@@ -1,0 +1,53 @@
+#include "admin/install/subprocess.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "common/base/file.h"
+#include "common/base/pointer_array.h"
+
+namespace dyad::install {
+namespace {
+
+// Returns the read end of a pipe that holds `input`.
+StatusOr<FileDescriptor> create_input_pipe(std::string_view input) {
+  std::array<int, 2> descriptors{};
+  if (::pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) {
+    return make_errno_error("cannot create a pipe");
+  }
+  FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  if (::write(write_end.get(), input.data(), input.size()) != std::ssize(input)) {
+    return make_input_error("input_bytes={} exceeds the capacity of a pipe", input.size());
+  }
+  return read_end;
+}
+
+}  // namespace
+
+Status run_program(const std::vector<std::string>& arguments, std::string_view input) {
+  ASSIGN_OR_RETURN(const FileDescriptor input_pipe, create_input_pipe(input));
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, input_pipe.get(), STDIN_FILENO);
+  ::posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  pid_t process_id = 0;
+  const int error_number = ::posix_spawnp(&process_id, arguments.front().c_str(), &actions, nullptr,
+                                          make_pointer_array(arguments).data(), environ);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (error_number != 0) {
+    return absl::ErrnoToStatus(error_number, "cannot run " + arguments.front());
+  }
+  int wait_status = 0;
+  if (TEMP_FAILURE_RETRY(::waitpid(process_id, &wait_status, 0)) < 0 || wait_status != 0) {
+    return make_error(StatusCode::kAborted, "'{}' failed", absl::StrJoin(arguments, " "));
+  }
+  return {};
+}
+
+}  // namespace dyad::install

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/base/status.h"
+
+namespace dyad::install {
+
+// Runs a program from PATH with `input` as its standard input, and fails unless it exits with 0.
+// All its output goes to standard error.
+Status run_program(const std::vector<std::string>& arguments, std::string_view input = {});
+
+}  // namespace dyad::install

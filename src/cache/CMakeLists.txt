@@ -1,1 +1,0 @@
-dyad_add_module(cache DEPENDS dyad_io dyad_wire)

@@ -1,9 +1,0 @@
-#pragma once
-
-#include "cli/command.h"
-
-namespace dyad::cli {
-
-void add_fleet_commands(const Command& program);
-
-}  // namespace dyad::cli

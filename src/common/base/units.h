@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/base/status.h"
+#include "common/base/time.h"
+
+namespace dyad {
+
+// Parses "4096", "512MiB", "1.5 GiB" or "1GB". KB to TB are decimal; K to T and KiB to TiB are
+// binary. Letter case is ignored.
+StatusOr<uint64_t> parse_size(std::string_view text);
+
+// Formats with a binary suffix, such as "1.5 GiB".
+std::string format_size(uint64_t byte_count);
+
+// Parses "250ms", "1.5s", "10m" or "1h30m".
+StatusOr<Duration> parse_duration(std::string_view text);
+
+}  // namespace dyad

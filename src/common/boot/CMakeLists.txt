@@ -1,0 +1,1 @@
+dyad_add_module(boot DEPENDS dyad_image)

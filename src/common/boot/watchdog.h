@@ -1,0 +1,46 @@
+#pragma once
+
+#include "common/base/status.h"
+#include "common/base/time.h"
+
+namespace dyad::supervisor {
+
+// The controller finds its progress socket's descriptor number in this environment variable.
+// The supervisor sends one message on the socket: the wire::BootState of this boot.
+constexpr const char* progress_descriptor_variable = "DYAD_PROGRESS_FD";
+
+// One byte on the progress socket. An unknown value counts as `configured`.
+enum class Progress : char { starting = 's', opening_cache = 'o', configured = 'c' };
+
+struct WatchdogOptions {
+  Duration tick_interval = 100ms;
+  Duration hang_timeout = 900ms;
+  // Until the first progress report, and while the cache is being opened: page faults of its
+  // allocation can block every thread.
+  Duration boot_timeout = 20s;
+  // The same for a new image (BootPolicy::is_new_image), which finds the cache file in place.
+  Duration trial_boot_timeout = 10s;
+  // For a new image to load the array's configuration.
+  Duration trial_configure_timeout = 60s;
+};
+
+// Detects the hang of one boot. It counts ticks and reads no clock, so time for which the
+// supervisor was itself stopped does not count.
+class Watchdog {
+ public:
+  Watchdog(const WatchdogOptions& options, bool new_image);
+
+  void record_progress(Progress progress);
+  // Call it every tick_interval, without making up for missed ticks. An error means a hang.
+  Status record_tick();
+
+ private:
+  WatchdogOptions options_;
+  bool new_image_;
+  bool is_booting_ = true;
+  bool configured_ = false;
+  Duration uptime_{};
+  Duration silent_time_{};
+};
+
+}  // namespace dyad::supervisor

@@ -1,0 +1,110 @@
+#include "common/config/feature_use.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/config/volume_edits.h"
+#include "common/format/features.h"
+#include "common/reservations/state.h"
+
+namespace dyad {
+namespace {
+
+using Users = std::set<std::string>;
+
+template <typename Objects, typename Predicate>
+Users select_users(std::string_view kind, const Objects& objects, Predicate is_user) {
+  Users users;
+  for (const auto& object : objects) {
+    if (is_user(object)) {
+      users.insert(fmt::format("{} '{}'", kind, object.name()));
+    }
+  }
+  return users;
+}
+
+// Returns names such as "volume 'vol1'".
+Users list_users(const wire::ArrayConfig& config, Feature feature) {
+  switch (feature) {
+    case Feature::host_reservations:
+      return select_users("volume", config.volumes(), [](const wire::VolumeConfig& volume) {
+        return !get_host_reservations(volume).registrations.empty();
+      });
+    case Feature::volume_limits:
+      return select_users("volume", config.volumes(), [](const wire::VolumeConfig& volume) {
+        return volume.max_operations_per_second() != 0 || volume.max_bytes_per_second() != 0;
+      });
+    case Feature::resync_priority:
+      return config.resync_priority() != wire::RESYNC_PRIORITY_NORMAL ? Users{"the array"}
+                                                                      : Users();
+    case Feature::iscsi:
+      return select_users("host", config.hosts(),
+                          [](const wire::HostConfig& host) { return !host.iqn().empty(); });
+    case Feature::nvme_authentication:
+      return select_users("host", config.hosts(), [](const wire::HostConfig& host) {
+        return !host.dhchap_host_secret().empty() || !host.dhchap_controller_secret().empty();
+      });
+    case Feature::pattern_records:    // A checkpoint removes them.
+    case Feature::compare_and_write:  // It leaves no state.
+      break;
+  }
+  return {};
+}
+
+// Firmware without iSCSI stores a host's IQN, so only its credentials show a new use.
+Users list_chap_users(const wire::ArrayConfig& config) {
+  return select_users("host", config.hosts(), [](const wire::HostConfig& host) {
+    return host.has_chap() || host.has_mutual_chap();
+  });
+}
+
+bool begins_use(const wire::ArrayConfig& before, const wire::ArrayConfig& after, Feature feature) {
+  return !std::ranges::includes(list_users(before, feature), list_users(after, feature)) ||
+         (feature == Feature::iscsi &&
+          !std::ranges::includes(list_chap_users(before), list_chap_users(after)));
+}
+
+}  // namespace
+
+uint32_t get_usable_format_level(const wire::ArrayConfig& config) {
+  const uint32_t pending_level = config.upgrade().pending_format_level();
+  return pending_level != 0 ? std::min(pending_level, config.format_level())
+                            : config.format_level();
+}
+
+Status check_new_feature_use(const wire::ArrayConfig& before, const wire::ArrayConfig& after) {
+  const uint32_t level = get_usable_format_level(after);
+  for (const FeatureDefinition& definition : feature_definitions) {
+    if (definition.format_level > level && begins_use(before, after, definition.feature)) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the feature '{}' needs format level {}, and the array is at level {}; "
+                        "run 'dyad upgrade activate' once both controllers are upgraded",
+                        definition.name, definition.format_level, level);
+    }
+  }
+  return {};
+}
+
+Status convert_config_to_level(wire::ArrayConfig& config, uint32_t level) {
+  std::string uses;
+  for (const FeatureDefinition& definition : feature_definitions) {
+    const Users users =
+        definition.format_level > level ? list_users(config, definition.feature) : Users();
+    if (!users.empty()) {
+      uses += fmt::format("{}{} ({}{})", uses.empty() ? "" : ", ", definition.name, *users.begin(),
+                          users.size() > 1 ? fmt::format(" and {} more", users.size() - 1) : "");
+    }
+  }
+  if (!uses.empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "format level {} lacks features that are in use: {}", level, uses);
+  }
+  if (!has_feature(level, Feature::host_reservations)) {
+    for (wire::VolumeConfig& volume : *config.mutable_volumes()) {
+      volume.clear_host_reservations();
+    }
+  }
+  return {};
+}
+
+}  // namespace dyad

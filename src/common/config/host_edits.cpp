@@ -1,0 +1,236 @@
+#include "common/config/host_edits.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "common/base/limits.h"
+#include "common/config/names.h"
+#include "common/config/volume_edits.h"
+#include "common/nvme_wire/nvme_authentication.h"
+
+namespace dyad {
+namespace {
+
+StatusOr<int> find_host_index(const wire::ArrayConfig& config, std::string_view name) {
+  for (int index = 0; index < config.hosts_size(); ++index) {
+    if (config.hosts(index).name() == name) {
+      return index;
+    }
+  }
+  return make_error(StatusCode::kNotFound, "host '{}' does not exist", name);
+}
+
+StatusOr<std::set<VolumeId>> find_volume_ids(const wire::ArrayConfig& config,
+                                             const std::vector<std::string>& names) {
+  std::set<VolumeId> volume_ids;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(config, name));
+    volume_ids.insert(volume->id());
+  }
+  return volume_ids;
+}
+
+Status add_mappings(const wire::ArrayConfig& config, const VolumeSelection& volumes,
+                    wire::HostConfig& host) {
+  ASSIGN_OR_RETURN(std::set<VolumeId> volume_ids, find_volume_ids(config, volumes.names));
+  if (volumes.all || host.maps_all_volumes()) {
+    host.set_maps_all_volumes(true);
+    host.clear_volume_ids();
+    return {};
+  }
+  volume_ids.insert(host.volume_ids().begin(), host.volume_ids().end());
+  host.mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
+  return {};
+}
+
+Status validate_host_names(const HostSpec& spec) {
+  RETURN_IF_ERROR(validate_name("host", spec.name));
+  if (spec.nqn.empty() && spec.iqn.empty()) {
+    return make_input_error("host '{}' needs an NQN (--nqn) or an IQN (--iqn)", spec.name);
+  }
+  RETURN_IF_ERROR(spec.nqn.empty() ? Status() : validate_nqn(spec.nqn));
+  return spec.iqn.empty() ? Status() : validate_iqn(spec.iqn);
+}
+
+Status check_new_host(const wire::ArrayConfig& config, const HostSpec& spec) {
+  if (find_host_index(config, spec.name).ok()) {
+    return make_error(StatusCode::kAlreadyExists, "host '{}' already exists", spec.name);
+  }
+  for (const wire::HostConfig& host : config.hosts()) {
+    const bool has_same_nqn = !spec.nqn.empty() && host.nqn() == spec.nqn;
+    if (has_same_nqn || (!spec.iqn.empty() && host.iqn() == spec.iqn)) {
+      return make_error(StatusCode::kAlreadyExists, "{} already belongs to host '{}'",
+                        has_same_nqn ? spec.nqn : spec.iqn, host.name());
+    }
+  }
+  if (std::cmp_greater_equal(config.hosts_size(), max_host_count)) {
+    return make_error(StatusCode::kResourceExhausted, "the array is at its limit of {} hosts",
+                      max_host_count);
+  }
+  if (config.last_host_id() == std::numeric_limits<HostId>::max()) {
+    return make_error(StatusCode::kResourceExhausted, "the array has used every host ID");
+  }
+  return {};
+}
+
+Status validate_chap(std::string_view kind, const ChapSpec& chap) {
+  constexpr size_t max_length = 255;
+  const auto is_word = [](const std::string& text, size_t min_length) {
+    return text.size() >= min_length && text.size() <= max_length &&
+           std::ranges::all_of(text, absl::ascii_isgraph);
+  };
+  if ((chap.user.empty() && chap.secret.empty()) ||
+      (is_word(chap.user, 1) && is_word(chap.secret, min_chap_secret_length))) {
+    return {};
+  }
+  return make_input_error(
+      "{0} needs a user of 1 to {2}, and a secret of {1} to {2}, printable ASCII characters", kind,
+      min_chap_secret_length, max_length);
+}
+
+// With one secret in both directions, the array's response to a challenge would be a valid login.
+Status check_chap_directions(const wire::ArrayConfig& config, HostId host_id, const ChapSpec& chap,
+                             const ChapSpec& mutual_chap) {
+  const auto is_same = [](const ChapSpec& spec, const std::string& secret) {
+    return !secret.empty() && spec.secret == secret;
+  };
+  const auto has_conflict = [&](const wire::HostConfig& other) {
+    return other.id() != host_id && (is_same(chap, other.mutual_chap().secret()) ||
+                                     is_same(mutual_chap, other.chap().secret()));
+  };
+  if (is_same(chap, mutual_chap.secret) || std::ranges::any_of(config.hosts(), has_conflict)) {
+    return make_input_error("a mutual CHAP secret must differ from every host's CHAP secret");
+  }
+  return {};
+}
+
+// An empty `secret` has an empty key.
+StatusOr<std::string> parse_dhchap_key(std::string_view field_name, const std::string& secret) {
+  if (secret.empty()) {
+    return secret;
+  }
+  const auto parsed = nvme::parse_dhchap_secret(secret);
+  if (!parsed.ok()) {
+    return make_input_error("{} is invalid: {}", field_name, get_message(parsed.status()));
+  }
+  return parsed->key;
+}
+
+}  // namespace
+
+StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config,
+                                            std::string_view name) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  return &config.hosts(index);
+}
+
+bool is_volume_mapped(const wire::HostConfig& host, VolumeId volume_id) {
+  return host.maps_all_volumes() ||
+         std::binary_search(host.volume_ids().begin(), host.volume_ids().end(), volume_id);
+}
+
+Status add_host(wire::ArrayConfig& config, const HostSpec& spec) {
+  RETURN_IF_ERROR(validate_host_names(spec));
+  RETURN_IF_ERROR(check_new_host(config, spec));
+  wire::HostConfig host;
+  host.set_id(config.last_host_id() + 1);
+  host.set_name(spec.name);
+  host.set_nqn(spec.nqn);
+  host.set_iqn(spec.iqn);
+  RETURN_IF_ERROR(add_mappings(config, spec.volumes, host));
+  config.set_last_host_id(host.id());
+  *config.add_hosts() = std::move(host);
+  return {};
+}
+
+Status remove_host(wire::ArrayConfig& config, std::string_view name) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  config.mutable_hosts()->DeleteSubrange(index, 1);
+  return {};
+}
+
+Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std::string& iqn) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  wire::HostConfig& host = *config.mutable_hosts(index);
+  RETURN_IF_ERROR(validate_host_names({.name = host.name(), .nqn = host.nqn(), .iqn = iqn}));
+  for (const wire::HostConfig& other : config.hosts()) {
+    if (!iqn.empty() && other.iqn() == iqn && other.id() != host.id()) {
+      return make_error(StatusCode::kAlreadyExists, "{} already belongs to host '{}'", iqn,
+                        other.name());
+    }
+  }
+  host.set_iqn(iqn);
+  return iqn.empty() ? set_host_chap(config, name, {}, {}) : Status();
+}
+
+Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const ChapSpec& chap,
+                     const ChapSpec& mutual_chap) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  wire::HostConfig& host = *config.mutable_hosts(index);
+  RETURN_IF_ERROR(validate_chap("CHAP", chap));
+  RETURN_IF_ERROR(validate_chap("mutual CHAP", mutual_chap));
+  RETURN_IF_ERROR(check_chap_directions(config, host.id(), chap, mutual_chap));
+  if (chap.secret.empty() && !mutual_chap.secret.empty()) {
+    return make_input_error("mutual CHAP also needs a CHAP user and secret for the host");
+  }
+  if (!chap.secret.empty() && host.iqn().empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "host '{0}' has no IQN; run 'dyad host set-iqn {0} IQN'", name);
+  }
+  host.clear_chap();
+  host.clear_mutual_chap();
+  if (!chap.secret.empty()) {
+    host.mutable_chap()->set_user(chap.user);
+    host.mutable_chap()->set_secret(chap.secret);
+  }
+  if (!mutual_chap.secret.empty()) {
+    host.mutable_mutual_chap()->set_user(mutual_chap.user);
+    host.mutable_mutual_chap()->set_secret(mutual_chap.secret);
+  }
+  return {};
+}
+
+Status set_host_dhchap(wire::ArrayConfig& config, std::string_view name,
+                       const std::string& host_secret, const std::string& controller_secret) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  wire::HostConfig& host = *config.mutable_hosts(index);
+  ASSIGN_OR_RETURN(const std::string host_key, parse_dhchap_key("host_secret", host_secret));
+  ASSIGN_OR_RETURN(const std::string controller_key,
+                   parse_dhchap_key("controller_secret", controller_secret));
+  if (!controller_key.empty() && (host_key.empty() || host_key == controller_key)) {
+    return make_input_error("controller_secret needs a host_secret with a different key");
+  }
+  if (!host_key.empty() && host.nqn().empty()) {
+    return make_error(StatusCode::kFailedPrecondition, "host '{}' has no NQN", name);
+  }
+  host.set_dhchap_host_secret(host_secret);
+  host.set_dhchap_controller_secret(controller_secret);
+  return {};
+}
+
+Status map_volumes(wire::ArrayConfig& config, std::string_view host_name,
+                   const VolumeSelection& volumes) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, host_name));
+  return add_mappings(config, volumes, *config.mutable_hosts(index));
+}
+
+Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
+                     const VolumeSelection& volumes) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, host_name));
+  ASSIGN_OR_RETURN(const std::set<VolumeId> removed_ids, find_volume_ids(config, volumes.names));
+  wire::HostConfig& host = *config.mutable_hosts(index);
+  std::set<VolumeId> kept_ids;
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    if (is_volume_mapped(host, volume.id()) && !volumes.all && !removed_ids.contains(volume.id())) {
+      kept_ids.insert(volume.id());
+    }
+  }
+  host.mutable_volume_ids()->Assign(kept_ids.begin(), kept_ids.end());
+  host.set_maps_all_volumes(false);
+  return {};
+}
+
+}  // namespace dyad

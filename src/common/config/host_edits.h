@@ -1,0 +1,55 @@
+// Pure edits of the configuration's hosts. An edit that fails changes nothing.
+#pragma once
+
+#include "common/config/array_config.h"
+
+namespace dyad {
+
+// Volumes by name, or every present and future volume.
+struct VolumeSelection {
+  std::vector<std::string> names;
+  bool all = false;
+};
+
+struct HostSpec {
+  std::string name;
+  std::string nqn;  // At least one of `nqn` and `iqn` is required.
+  std::string iqn;
+  VolumeSelection volumes;
+};
+
+// RFC 7143 asks for a secret of at least 96 bits.
+constexpr size_t min_chap_secret_length = 12;
+
+// An empty user and secret mean no authentication.
+struct ChapSpec {
+  std::string user;
+  std::string secret;
+};
+
+// Fails with kNotFound. The pointer is valid until `config` changes.
+StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config, std::string_view name);
+
+bool is_volume_mapped(const wire::HostConfig& host, VolumeId volume_id);
+
+// Appends the host to config.hosts().
+Status add_host(wire::ArrayConfig& config, const HostSpec& spec);
+Status remove_host(wire::ArrayConfig& config, std::string_view name);
+
+// An empty `iqn` ends the host's use of iSCSI, and removes its CHAP credentials.
+Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std::string& iqn);
+// The host proves `chap` to the array, and may ask the array to prove `mutual_chap`.
+Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const ChapSpec& chap,
+                     const ChapSpec& mutual_chap);
+
+// Replaces a host's DH-HMAC-CHAP secrets. An empty one is removed.
+Status set_host_dhchap(wire::ArrayConfig& config, std::string_view name,
+                       const std::string& host_secret, const std::string& controller_secret);
+
+// Both are idempotent. A host that maps all volumes and unmaps some keeps the other present ones.
+Status map_volumes(wire::ArrayConfig& config, std::string_view host_name,
+                   const VolumeSelection& volumes);
+Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
+                     const VolumeSelection& volumes);
+
+}  // namespace dyad

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "common/io/endpoint.h"
+
+namespace dyad {
+
+// The name of the profile in a lab directory.
+constexpr std::string_view profile_file_name = "profile.toml";
+
+// What a client needs to reach one array. Relative paths behave as in common/config/node_config.h.
+struct Profile {
+  std::string nqn;
+  std::array<Endpoint, 2> management_addresses;       // By slot.
+  std::array<std::vector<Endpoint>, 2> nvme_portals;  // By slot.
+  std::string certificate_file;
+  std::string token_file;
+
+  bool operator==(const Profile&) const = default;
+};
+
+// `location` is the value of --array: a profile or a lab directory. If it is empty, the
+// environment variable DYAD_ARRAY is used.
+StatusOr<Profile> load_profile(const std::string& location);
+Status save_profile(const std::string& path, const Profile& profile);
+
+}  // namespace dyad

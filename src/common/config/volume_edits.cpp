@@ -1,0 +1,268 @@
+#include "common/config/volume_edits.h"
+
+#include <algorithm>
+#include <bitset>
+#include <limits>
+
+#include "common/base/units.h"
+#include "common/config/names.h"
+#include "common/format/volume_layout.h"
+#include "common/reservations/commands.h"
+
+namespace dyad {
+namespace {
+
+StatusOr<int> find_volume_index(const wire::ArrayConfig& config, std::string_view name) {
+  for (int index = 0; index < config.volumes_size(); ++index) {
+    if (config.volumes(index).name() == name) {
+      return index;
+    }
+  }
+  return make_error(StatusCode::kNotFound, "volume '{}' does not exist", name);
+}
+
+// Returns the unallocated extents in ascending order.
+std::vector<Extent> list_free_extents(const wire::ArrayConfig& config, uint64_t drive_bytes) {
+  std::map<uint64_t, uint64_t> lengths_by_offset{
+      {drive_bytes - drive_bytes % stripe_unit_bytes, 0}};
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    for (const wire::ExtentConfig& extent : volume.extents()) {
+      lengths_by_offset.emplace(extent.offset_bytes(), extent.length_bytes());
+    }
+  }
+  std::vector<Extent> free_extents;
+  uint64_t previous_end = 0;
+  for (const auto [offset, length] : lengths_by_offset) {
+    if (offset > previous_end) {
+      free_extents.push_back({.offset_bytes = previous_end, .length_bytes = offset - previous_end});
+    }
+    previous_end = offset + length;
+  }
+  return free_extents;
+}
+
+bool follows_last_extent(const wire::VolumeConfig& volume, const Extent& extent) {
+  const auto last = volume.extents().rbegin();
+  return !volume.extents().empty() &&
+         last->offset_bytes() + last->length_bytes() == extent.offset_bytes;
+}
+
+// Moves up to `max_bytes` from the start of `free_extent` to the volume. Returns the length moved.
+uint64_t take_extent(wire::VolumeConfig& volume, Extent& free_extent, uint64_t max_bytes) {
+  const uint64_t length_bytes = std::min(free_extent.length_bytes, max_bytes);
+  if (length_bytes == 0) {
+    return 0;
+  }
+  if (!follows_last_extent(volume, free_extent)) {
+    volume.add_extents()->set_offset_bytes(free_extent.offset_bytes);
+  }
+  wire::ExtentConfig& last = *volume.mutable_extents()->rbegin();
+  last.set_length_bytes(last.length_bytes() + length_bytes);
+  free_extent.offset_bytes += length_bytes;
+  free_extent.length_bytes -= length_bytes;
+  return length_bytes;
+}
+
+// Extends the extents of `volume`, which is new or a copy, until they cover its size. It prefers
+// the space after its last extent, then the first free extent that fits, then several.
+Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
+                        wire::VolumeConfig& volume) {
+  const uint64_t required_bytes =
+      get_required_extent_bytes(volume.size_bytes(), volume.journal_record_capacity());
+  const uint64_t growth_bytes = required_bytes - std::min(required_bytes, get_extent_bytes(volume));
+  uint64_t missing_bytes = growth_bytes;
+  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
+  const auto take_extents_if = [&](absl::FunctionRef<bool(const Extent&)> is_suitable) {
+    for (Extent& extent : free_extents) {
+      missing_bytes -= is_suitable(extent) ? take_extent(volume, extent, missing_bytes) : 0;
+    }
+  };
+  take_extents_if([&](const Extent& extent) { return follows_last_extent(volume, extent); });
+  take_extents_if([&](const Extent& extent) { return extent.length_bytes >= missing_bytes; });
+  take_extents_if([](const Extent&) { return true; });
+
+  if (missing_bytes > 0) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "not enough drive space: volume '{}' needs {}, but {} is free", volume.name(),
+                      format_size(growth_bytes * drive_count),
+                      format_size((growth_bytes - missing_bytes) * drive_count));
+  }
+  if (volume.extents_size() > max_volume_extent_count) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "volume '{}' would have {} extents, which exceeds the limit of {}",
+                      volume.name(), volume.extents_size(), max_volume_extent_count);
+  }
+  return {};
+}
+
+// A host that missed a deletion could take a new volume with the same NSID for the old one. So this
+// returns an NSID that was never used or, if there is none, the one that was released first.
+uint32_t allocate_nsid(wire::ArrayConfig& config) {
+  std::bitset<max_volume_count + 1> used_nsids;
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    used_nsids.set(volume.nsid());
+  }
+  for (const uint32_t nsid : config.released_nsids()) {
+    used_nsids.set(nsid);
+  }
+  for (uint32_t nsid = 1; nsid <= max_volume_count; ++nsid) {
+    if (!used_nsids.test(nsid)) {
+      return nsid;
+    }
+  }
+  const uint32_t nsid = config.released_nsids(0);
+  config.mutable_released_nsids()->erase(config.released_nsids().begin());
+  return nsid;
+}
+
+Slot choose_preferred_slot(const wire::ArrayConfig& config) {
+  std::array<int, 2> volume_counts{};
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    ++volume_counts.at(volume.preferred_slot());
+  }
+  return volume_counts[0] <= volume_counts[1] ? Slot::a : Slot::b;
+}
+
+Status check_new_volume(const wire::ArrayConfig& config, const VolumeSpec& spec) {
+  RETURN_IF_ERROR(validate_name("volume", spec.name));
+  RETURN_IF_ERROR(validate_volume_size(spec.size_bytes, spec.block_bytes));
+  if (find_volume_index(config, spec.name).ok()) {
+    return make_error(StatusCode::kAlreadyExists, "volume '{}' already exists", spec.name);
+  }
+  if (std::cmp_greater_equal(config.volumes_size(), max_volume_count)) {
+    return make_error(StatusCode::kResourceExhausted, "the array is at its limit of {} volumes",
+                      max_volume_count);
+  }
+  if (config.last_volume_id() == std::numeric_limits<VolumeId>::max()) {
+    return make_error(StatusCode::kResourceExhausted, "the array has used every volume ID");
+  }
+  return {};
+}
+
+Status check_rate_limit(std::string_view unit, uint64_t value, uint64_t min, uint64_t max) {
+  if (value != 0 && (value < min || value > max)) {
+    return make_input_error("invalid limit of {} {} per second: expected {} to {}, or 0 for none",
+                            value, unit, min, max);
+  }
+  return {};
+}
+
+}  // namespace
+
+StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
+                                                std::string_view name) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  return &config.volumes(index);
+}
+
+uint64_t get_extent_bytes(const wire::VolumeConfig& volume) {
+  uint64_t total_bytes = 0;
+  for (const wire::ExtentConfig& extent : volume.extents()) {
+    total_bytes += extent.length_bytes();
+  }
+  return total_bytes;
+}
+
+Status validate_volume_size(uint64_t size_bytes, uint64_t block_bytes) {
+  if (block_bytes != sector_bytes && block_bytes != page_bytes) {
+    return make_input_error("invalid block size {}: expected {} or {}", block_bytes, sector_bytes,
+                            page_bytes);
+  }
+  if (size_bytes == 0 || size_bytes > max_volume_bytes) {
+    return make_input_error("invalid volume size {}: expected more than 0 and at most {}",
+                            format_size(size_bytes), format_size(max_volume_bytes));
+  }
+  return {};
+}
+
+Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const VolumeSpec& spec,
+                     RandomSource fill_random) {
+  RETURN_IF_ERROR(check_new_volume(config, spec));
+  wire::VolumeConfig volume;
+  volume.set_id(config.last_volume_id() + 1);
+  volume.set_name(spec.name);
+  volume.set_uuid(generate_uuid(fill_random));
+  volume.set_size_bytes(round_up(spec.size_bytes, spec.block_bytes));
+  volume.set_block_bytes(spec.block_bytes);
+  volume.set_preferred_slot(
+      static_cast<uint32_t>(spec.preferred_slot.value_or(choose_preferred_slot(config))));
+  volume.set_journal_record_capacity(
+      spec.journal_record_capacity.value_or(choose_journal_record_capacity(config.cache_bytes())));
+  RETURN_IF_ERROR(allocate_extents(config, drive_bytes, volume));
+
+  volume.set_nsid(allocate_nsid(config));
+  config.set_last_volume_id(volume.id());
+  *config.add_volumes() = std::move(volume);
+  return {};
+}
+
+Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::string_view name,
+                     uint64_t size_bytes) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  wire::VolumeConfig volume = config.volumes(index);
+  RETURN_IF_ERROR(validate_volume_size(size_bytes, volume.block_bytes()));
+  size_bytes = round_up(size_bytes, volume.block_bytes());
+  if (size_bytes < volume.size_bytes()) {
+    return make_input_error("cannot shrink volume '{}' from {} to {} bytes: a volume only grows",
+                            name, volume.size_bytes(), size_bytes);
+  }
+  volume.set_size_bytes(size_bytes);
+  RETURN_IF_ERROR(allocate_extents(config, drive_bytes, volume));
+  *config.mutable_volumes(index) = std::move(volume);
+  return {};
+}
+
+Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  config.mutable_volumes(index)->set_preferred_slot(static_cast<uint32_t>(preferred_slot));
+  return {};
+}
+
+Status set_volume_limits(wire::ArrayConfig& config, std::string_view name,
+                         const VolumeLimitChange& change) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  wire::VolumeConfig& volume = *config.mutable_volumes(index);
+  const uint64_t operation_rate =
+      change.operations_per_second.value_or(volume.max_operations_per_second());
+  const uint64_t byte_rate = change.bytes_per_second.value_or(volume.max_bytes_per_second());
+  RETURN_IF_ERROR(check_rate_limit("operations", operation_rate, min_operation_rate_limit,
+                                   max_operation_rate_limit));
+  RETURN_IF_ERROR(check_rate_limit("bytes", byte_rate, min_byte_rate_limit, max_byte_rate_limit));
+  volume.set_max_operations_per_second(operation_rate);
+  volume.set_max_bytes_per_second(byte_rate);
+  return {};
+}
+
+HostReservations get_host_reservations(const wire::VolumeConfig& volume) {
+  return decode_host_reservations(view_bytes(volume.host_reservations())).value();
+}
+
+Status clear_volume_reservations(wire::ArrayConfig& config, std::string_view name) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  HostReservations state = get_host_reservations(config.volumes(index));
+  clear_host_reservations(state);
+  config.mutable_volumes(index)->set_host_reservations(encode_host_reservations(state));
+  return {};
+}
+
+Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool force) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  const wire::VolumeConfig& volume = config.volumes(index);
+  for (wire::HostConfig& host : *config.mutable_hosts()) {
+    const auto mapping = std::find(host.volume_ids().begin(), host.volume_ids().end(), volume.id());
+    if (mapping == host.volume_ids().end()) {
+      continue;
+    }
+    if (!force) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "volume '{}' is mapped to host '{}': unmap it first, or use --force", name,
+                        host.name());
+    }
+    host.mutable_volume_ids()->erase(mapping);
+  }
+  config.add_released_nsids(volume.nsid());
+  config.mutable_volumes()->DeleteSubrange(index, 1);
+  return {};
+}
+
+}  // namespace dyad

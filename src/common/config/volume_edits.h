@@ -1,0 +1,65 @@
+// Pure edits of the configuration's volumes. An edit that fails changes nothing.
+#pragma once
+
+#include "common/config/array_config.h"
+
+namespace dyad {
+
+struct HostReservations;
+
+constexpr int max_volume_extent_count = 64;
+
+// The ranges of a volume's limits. Below them a host's queue would take minutes to complete.
+constexpr uint64_t min_operation_rate_limit = 10;
+constexpr uint64_t max_operation_rate_limit = 10'000'000;
+constexpr uint64_t min_byte_rate_limit = 1'000'000;
+constexpr uint64_t max_byte_rate_limit = tib;
+
+// A member without a value leaves that limit as it is, and 0 removes it.
+struct VolumeLimitChange {
+  std::optional<uint64_t> operations_per_second;
+  std::optional<uint64_t> bytes_per_second;
+};
+
+struct VolumeSpec {
+  std::string name;
+  uint64_t size_bytes = 0;  // Rounded up to a whole block.
+  uint32_t block_bytes = 4096;
+  std::optional<Slot> preferred_slot;  // The default is the slot that fewer volumes prefer.
+  std::optional<uint64_t> journal_record_capacity;  // The default follows from the cache size.
+};
+
+// Fails with kNotFound. The pointer is valid until `config` changes.
+StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
+                                                std::string_view name);
+
+inline uint32_t get_lun(const wire::VolumeConfig& volume) { return volume.nsid() - 1; }
+
+// Returns the total length of the volume's extents, on each drive.
+uint64_t get_extent_bytes(const wire::VolumeConfig& volume);
+
+// Checks the block size, and that `size_bytes` is from 1 to max_volume_bytes.
+Status validate_volume_size(uint64_t size_bytes, uint64_t block_bytes);
+
+// Appends the volume to config.volumes(). `drive_bytes` is the size of each drive.
+Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const VolumeSpec& spec,
+                     RandomSource fill_random);
+
+// Grows a volume. `size_bytes` is rounded up to a whole block.
+Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::string_view name,
+                     uint64_t size_bytes);
+
+Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot);
+
+Status set_volume_limits(wire::ArrayConfig& config, std::string_view name,
+                         const VolumeLimitChange& change);
+
+// `volume` must belong to a valid configuration.
+HostReservations get_host_reservations(const wire::VolumeConfig& volume);
+// Removes the volume's host reservation and all its registrations.
+Status clear_volume_reservations(wire::ArrayConfig& config, std::string_view name);
+
+// A volume that a host maps by name needs `force`, which also removes those mappings.
+Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool force);
+
+}  // namespace dyad

@@ -1,0 +1,1 @@
+dyad_add_module(format DEPENDS dyad_base)

@@ -1,0 +1,46 @@
+// What each format level adds. A feature is refused until the activation of its level, and a
+// rollback below that level names it while it is in use (common/config/feature_use.h).
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace dyad {
+
+enum class Feature : uint8_t {
+  pattern_records,
+  compare_and_write,
+  host_reservations,
+  volume_limits,
+  resync_priority,
+  iscsi,
+  nvme_authentication,
+};
+
+struct FeatureDefinition {
+  Feature feature;
+  uint32_t format_level;
+  std::string_view name;
+};
+
+// In the order of Feature.
+constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
+    {Feature::pattern_records, 2, "pattern records"},
+    {Feature::compare_and_write, 2, "compare-and-write"},
+    {Feature::host_reservations, 2, "host reservations"},
+    {Feature::volume_limits, 2, "volume limits"},
+    {Feature::resync_priority, 2, "resync priority"},
+    {Feature::iscsi, 2, "iSCSI"},
+    {Feature::nvme_authentication, 2, "NVMe host authentication"},
+});
+
+constexpr uint32_t get_feature_level(Feature feature) {
+  return feature_definitions[static_cast<size_t>(feature)].format_level;
+}
+
+constexpr bool has_feature(uint32_t format_level, Feature feature) {
+  return format_level >= get_feature_level(feature);
+}
+
+}  // namespace dyad

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "common/base/bytes.h"
+#include "common/base/callback.h"
+#include "common/base/status.h"
+
+namespace dyad {
+
+// The memory that holds a controller's cache file and outlives its process. All functions except
+// order_stores run on the control reactor, as do their callbacks.
+class CacheMedium {
+ public:
+  virtual ~CacheMedium() = default;
+
+  // Maps the existing file, page-aligned. Fails with kNotFound if there is none.
+  virtual StatusOr<MutableBytes> open() = 0;
+
+  // Creates and maps a file of `size_bytes` that holds `prefix` and then zeros, with all its space
+  // allocated. A kill leaves either no new file or a whole one. An existing file is unmapped and
+  // quarantined under another name, never overwritten.
+  virtual void create(uint64_t size_bytes, std::string prefix,
+                      Callback<void(StatusOr<MutableBytes>)> on_created) = 0;
+
+  // Deletes the files that create() quarantined, without blocking.
+  virtual void remove_quarantined_files() = 0;
+
+  // A kill keeps every store that precedes this call if it keeps any that follows. Thread-safe.
+  virtual void order_stores() = 0;
+
+  // Identifies the period in which unsynced stores are retained: a hash of the kernel's boot ID, or
+  // 0 if the medium keeps them through a power loss.
+  virtual uint64_t get_retention_id() const = 0;
+
+  // Writes all stores to stable storage. It blocks, so it is only for shutdown.
+  virtual Status sync() = 0;
+};
+
+}  // namespace dyad

@@ -1,0 +1,118 @@
+// An authenticated, version-negotiated connection that carries typed messages. The mirror,
+// enclosure and image links all use it. The handshake's format never changes between versions.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/base/array_secret.h"
+#include "common/base/ids.h"
+#include "common/format/versions.h"
+#include "common/io/lifetime.h"
+#include "common/io/reactor.h"
+
+namespace dyad {
+
+enum class LinkService : uint8_t { enclosure = 1, mirror = 2, image = 3 };
+
+// What one end tells the other about itself. The proof of the secret covers it.
+struct LinkIdentity {
+  Slot slot = Slot::a;
+  // Distinguishes one controller's connections to a service. The service defines the values.
+  uint32_t channel_index = 0;
+  BootId boot_id = 0;
+  CacheId cache_id = 0;
+  SessionId session_id = 0;
+};
+
+struct ChannelOptions {
+  LinkService service = LinkService::enclosure;
+  ArraySecret secret;
+  VersionRange versions;
+  LinkIdentity identity;
+  uint32_t max_body_bytes = 0;
+  Duration handshake_timeout = 1s;
+};
+
+// Receives a channel's events from the reactor's loop. Any of them may destroy the channel.
+class ChannelHandler {
+ public:
+  virtual ~ChannelHandler() = default;
+  // The peer has proved that it holds the secret, and the ends share a version.
+  virtual void on_open() {}
+  // `body` is valid only during the call, and is not aligned. An error closes the channel.
+  virtual Status on_message(uint16_t type, Bytes body) = 0;
+  // The last event. Messages sent afterwards are dropped.
+  virtual void on_close(const Status& cause) = 0;
+  virtual void on_drain() {}
+};
+
+// An open channel on its way to another reactor.
+struct DetachedChannel {
+  std::unique_ptr<Socket> socket;
+  LinkIdentity peer;
+  uint16_t version = 0;
+  uint32_t max_body_bytes = 0;
+};
+
+class Handshake;
+
+class Channel final : private StreamHandler {
+ public:
+  static std::unique_ptr<Channel> connect(Reactor& reactor, const Endpoint& endpoint,
+                                          const ChannelOptions& options, ChannelHandler& handler);
+  static std::unique_ptr<Channel> accept(Reactor& reactor, std::unique_ptr<Socket> socket,
+                                         const ChannelOptions& options, ChannelHandler& handler);
+  // The result is open at once: on_open is not called.
+  static std::unique_ptr<Channel> adopt(Reactor& reactor, DetachedChannel channel,
+                                        ChannelHandler& handler);
+  ~Channel() override;
+
+  // The remaining functions require an open channel.
+  const LinkIdentity& get_peer() const;
+  uint16_t get_version() const;
+
+  // Queues a message and returns its body, to be filled before the next call on this channel.
+  MutableBytes append_message(uint16_t type, size_t body_bytes);
+  // Queues a message whose body is `header` followed by `payload`.
+  void send_message(uint16_t type, Bytes header, Bytes payload = {});
+
+  size_t get_unsent_bytes() const;
+  void set_input_paused(bool paused);
+  // See Stream::detach. It may be called from on_open; no further message is delivered here.
+  void detach(Callback<void(DetachedChannel)> on_detached);
+
+ private:
+  // `refusing`: the handshake has failed, and the output that tells the peer why is still unsent.
+  enum class State : uint8_t { handshaking, refusing, open, detached, closed };
+
+  explicit Channel(ChannelHandler& handler);
+
+  size_t on_receive(Bytes input) override;
+  void on_close(const Status& cause) override;
+  void on_drain() override;
+
+  void start_handshake(Reactor& reactor, const ChannelOptions& options, bool is_connector);
+  // The remaining functions call the handler, so they may destroy the channel.
+  void receive_handshake(Bytes& input);
+  // Returns true if it has delivered a message and removed it from `input`.
+  bool receive_message(Bytes& input);
+  void close(const Status& cause);
+
+  ChannelHandler& handler_;
+  std::unique_ptr<Stream> stream_;  // Null once closed.
+  State state_ = State::handshaking;
+  bool is_paused_ = false;
+  uint16_t version_ = 0;
+  uint32_t max_body_bytes_ = 0;
+  Lifetime lifetime_;
+  LinkIdentity peer_;
+
+  std::unique_ptr<Handshake> handshake_;
+  std::unique_ptr<Timer> handshake_timer_;
+  Status handshake_error_;
+  std::vector<std::byte> dropped_body_;
+};
+
+}  // namespace dyad

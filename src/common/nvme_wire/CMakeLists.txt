@@ -1,0 +1,1 @@
+dyad_add_module(nvme_wire DEPENDS dyad_base)

@@ -1,0 +1,21 @@
+// Converts reservations to and from their Protocol Buffers form.
+#pragma once
+
+#include "common/base/status.h"
+#include "common/format/reservation.h"
+#include "common/protocol/enclosure.pb.h"
+
+namespace dyad::enclosure {
+
+using ReservationEntries = google::protobuf::RepeatedPtrField<wire::ReservationEntry>;
+
+void encode_reservation(VolumeId volume_id, const Reservation& reservation,
+                        wire::ReservationEntry& entry);
+void encode_reservations(const std::map<VolumeId, Reservation>& reservations,
+                         ReservationEntries& entries);
+
+// These move the values out of their argument.
+StatusOr<Reservation> decode_reservation(wire::ReservationEntry& entry);
+StatusOr<std::map<VolumeId, Reservation>> decode_reservations(ReservationEntries& entries);
+
+}  // namespace dyad::enclosure

@@ -1,0 +1,100 @@
+// The messages between the enclosure and its clients. See docs/enclosure.md.
+#pragma once
+
+#include "common/base/ids.h"
+#include "common/base/limits.h"
+#include "common/base/time.h"
+#include "common/format/extent.h"
+#include "common/format/volume_layout.h"
+
+namespace dyad {
+
+enum class DriveStatus : uint8_t {
+  ok,
+  fenced,        // The volume has no reservation with this epoch and holder.
+  media_error,   // The drive failed the command, or has no space.
+  out_of_range,  // The range is outside the reservation's extents.
+  disconnected,  // The connection ended first, so the outcome is unknown. Never sent.
+};
+
+namespace enclosure {
+
+enum class ConnectionKind : uint16_t { reservation, heartbeat, foreground, background };
+
+constexpr uint32_t max_shard_count = 256;
+
+// LinkIdentity::channel_index holds the kind in its high half and the shard index in its low half.
+constexpr uint32_t make_channel_index(ConnectionKind kind, uint32_t shard_index = 0) {
+  return static_cast<uint32_t>(kind) << 16 | shard_index;
+}
+constexpr ConnectionKind get_connection_kind(uint32_t channel_index) {
+  return static_cast<ConnectionKind>(channel_index >> 16);
+}
+constexpr uint32_t get_shard_index(uint32_t channel_index) { return channel_index & 0xffff; }
+
+enum MessageType : uint16_t {
+  // From the client.
+  control_request_message = 1,  // wire::EnclosureRequest
+  drive_command_message = 2,    // CommandHeader, then a write's data
+
+  // From the enclosure.
+  control_reply_message = 3,     // wire::EnclosureReply, in request order
+  drive_completion_message = 4,  // CompletionHeader, then a successful read's data
+  // The replaced connection is drained. The client sends nothing earlier, so a connection attempt
+  // that it has abandoned cannot deliver commands after those of a later attempt.
+  ready_message = 5,
+  keep_alive_message = 6,  // Replies are still pending.
+  // Unflushed writes of this connection may be lost, so none of its flushes can succeed any more.
+  sync_failure_message = 7,
+};
+
+constexpr Duration keep_alive_interval = 250ms;
+
+enum class Opcode : uint16_t {
+  read,
+  write,
+  write_fua,
+  deallocate,
+  flush,
+  confirm_epoch,
+  advance_marker,
+};
+
+struct CommandHeader {
+  uint16_t command_id = 0;
+  Opcode opcode = Opcode::read;
+  VolumeId volume_id = 0;
+  Epoch epoch = 0;
+  uint32_t drive_index = 0;
+  uint64_t offset_bytes = 0;
+  uint64_t length_bytes = 0;
+  uint64_t marker = 0;
+
+  bool is_write() const { return opcode == Opcode::write || opcode == Opcode::write_fua; }
+  bool has_range() const { return opcode <= Opcode::deallocate; }
+  DriveRange get_range() const { return {drive_index, offset_bytes, length_bytes}; }
+};
+
+struct CompletionHeader {
+  uint16_t command_id = 0;
+  DriveStatus status = DriveStatus::ok;
+  uint8_t reserved = 0;
+};
+
+static_assert(sizeof(CommandHeader) == 40 && sizeof(CompletionHeader) == 4);
+
+constexpr size_t max_pending_command_count = 4096;
+constexpr size_t max_heartbeat_payload_bytes = 4 * kib;
+constexpr uint64_t max_table_bytes = 16 * mib;
+constexpr uint32_t max_control_message_bytes = max_table_bytes + 64 * kib;
+constexpr uint32_t max_drive_message_bytes = sizeof(CommandHeader) + stripe_unit_bytes;
+
+// Returns whether the opcode is known, and the range is aligned and within the transfer limit.
+constexpr bool is_well_formed(const CommandHeader& command) {
+  return command.opcode <= Opcode::advance_marker && command.offset_bytes % sector_bytes == 0 &&
+         command.length_bytes % sector_bytes == 0 &&
+         (command.opcode == Opcode::deallocate || command.length_bytes <= stripe_unit_bytes);
+}
+
+}  // namespace enclosure
+}  // namespace dyad

@@ -1,0 +1,93 @@
+// The messages of a mirror session: one control channel, and one link for each shard.
+#pragma once
+
+#include "common/format/record.h"
+
+namespace dyad {
+
+enum class SessionMessage : uint16_t {
+  heartbeat = 1,  // The sender's latest generation, as uint64_t.
+  report = 2,     // wire::ControllerReport
+};
+
+enum class MirrorMessage : uint16_t {
+  link_progress = 1,  // LinkProgress
+
+  // From the owner.
+  live_record = 2,     // RecordDescriptor and data, in LSN order.
+  backlog_record = 3,  // RecordDescriptor and data, in any order.
+  resync_start = 4,    // LogPosition: live records follow from above commit_lsn.
+  resync_end = 5,      // LogPosition: every live record of the owner has been sent.
+  log_position = 6,    // LogPosition
+  repair_request = 7,  // RecordDescriptor
+  forward_reply = 8,   // ForwardReply and a successful read's data.
+
+  // From the partner.
+  attach = 9,            // VolumeLsn: the partner needs only the records above it.
+  record_ack = 10,       // VolumeLsn: the last live record stored.
+  resync_ack = 11,       // VolumeLsn: as record_ack, and resync_end has been stored.
+  repair_reply = 12,     // RecordDescriptor and data.
+  forward_request = 13,  // ForwardRequest and a write's data.
+};
+
+// The counts run from the start of the link.
+struct LinkProgress {
+  uint64_t received_record_count = 0;
+  uint64_t granted_record_count = 0;  // The sender has reserved cache space for this many.
+  uint64_t probe_sequence = 0;
+  uint64_t answered_probe_sequence = 0;
+  uint64_t needs_space =
+      0;  // 1 while the sender's writes wait, perhaps for the receiver's destage.
+
+  bool operator==(const LinkProgress&) const = default;
+};
+
+struct VolumeLsn {
+  VolumeId volume_id;
+  Epoch epoch;
+  Lsn lsn;
+};
+
+struct LogPosition {
+  VolumeId volume_id;
+  Epoch epoch;
+  Lsn commit_lsn;
+  Lsn checkpoint_lsn;
+
+  bool operator==(const LogPosition&) const = default;
+};
+
+struct WireClockStamp {
+  BootId boot_id;
+  int64_t time_ns;
+};
+
+struct ForwardRequest {
+  uint32_t request_index;
+  VolumeId volume_id;
+  uint64_t offset_bytes;
+  uint64_t length_bytes;
+  AssociationId association_id;
+  HostId host_id;
+  uint16_t operation;
+  uint16_t can_prove_liveness;
+  uint64_t keep_alive_remaining_ns;
+  WireClockStamp proof;  // On the owner's clock.
+};
+
+// Protocol 2 adds pattern records, the operations and statuses of format level 2, and this header
+// of forward_request. A reply with the status `miscompare` carries the offset, as uint32_t.
+constexpr uint16_t shared_access_mirror_protocol = 2;
+
+struct ExtendedForwardRequest {
+  ForwardRequest request;
+  uint64_t initiator_port_id;
+};
+
+struct ForwardReply {
+  uint32_t request_index;
+  uint32_t status;
+  WireClockStamp challenge;
+};
+
+}  // namespace dyad

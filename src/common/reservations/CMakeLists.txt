@@ -1,0 +1,1 @@
+dyad_add_module(reservations DEPENDS dyad_base)

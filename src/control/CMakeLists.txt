@@ -1,1 +1,0 @@
-dyad_add_module(control DEPENDS dyad_io dyad_wire)

@@ -1,0 +1,1 @@
+dyad_add_module(control_plane DEPENDS dyad_io dyad_protocol)

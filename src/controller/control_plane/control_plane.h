@@ -1,0 +1,83 @@
+// The interface between a controller's ownership logic and its management and upgrade code.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/base/callback.h"
+#include "common/base/ids.h"
+#include "common/base/status.h"
+#include "common/protocol/array_config.pb.h"
+#include "common/protocol/controller_report.pb.h"
+
+namespace dyad {
+
+// In rising order of severity. The array's state is that of its worst volume.
+enum class RedundancyState : uint8_t { redundant, resyncing, solo, offline };
+std::string_view to_string(RedundancyState state);
+
+struct VolumeView {
+  std::optional<Slot> owner;  // Empty while no live controller serves the volume.
+  Epoch epoch = 0;
+  RedundancyState state = RedundancyState::offline;
+  // For an offline volume that this controller may not own: the caches that can serve it.
+  std::vector<CacheId> required_cache_ids;
+  // An upper bound of the number of records that only those caches hold, if the drives give one.
+  std::optional<uint64_t> required_record_count;
+};
+
+struct ControllerView {
+  // It is this controller, it is in the mirror session, or its heartbeat mailbox advances.
+  bool online = false;
+  // The latest known report. An online partner's is at most about 100 ms old.
+  wire::ControllerReport report;
+};
+
+// The array as one controller sees it.
+struct ArrayView {
+  Slot local_slot = Slot::a;
+  std::shared_ptr<const wire::ArrayConfig> config;
+  uint64_t generation = 0;
+  uint64_t drive_bytes = 0;
+  RedundancyState state = RedundancyState::offline;
+  // Every volume is on the controller that the configuration asks for, and both controllers know.
+  bool balanced = false;
+  bool enclosure_reachable = false;
+  bool mirror_connected = false;
+  uint16_t mirror_protocol = 0;
+  std::array<ControllerView, 2> controllers;
+  std::map<VolumeId, VolumeView> volumes;
+  // The level that the records in this controller's cache and journals need, or may come to need.
+  uint32_t record_format_level = 0;
+};
+
+// Edits `config`, a copy of *view.config, or returns an error to refuse the change. The result is
+// stored only if no ownership, mode or configuration changed since `view`; otherwise the mutation
+// runs again on a newer view. So a condition that it checks on those still holds when it commits.
+using ConfigMutation = Callback<Status(const ArrayView& view, wire::ArrayConfig& config)>;
+
+// All functions and callbacks run on the control reactor.
+class ControlPlane {
+ public:
+  virtual ~ControlPlane() = default;
+
+  // Builds a view, in time linear in the volume count.
+  virtual ArrayView get_view() const = 0;
+
+  // Works on either controller. `on_done` gets OK once the change is durable and applied here, and
+  // the partner has applied it or is out of the mirror session. It gets kUnavailable if the
+  // enclosure is unreachable and nothing changed, and kUnknown if the outcome is unknown.
+  virtual void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) = 0;
+
+  // Adds a callback for each change of the generation, the mirror session or the partner's
+  // presence. Reports change without a call.
+  virtual void add_observer(Callback<void()> on_change) = 0;
+
+  // While a restart is pending, this controller's iSCSI paths are in the standby state.
+  virtual void set_restart_pending(bool /*is_pending*/) {}
+};
+
+}  // namespace dyad

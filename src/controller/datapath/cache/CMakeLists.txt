@@ -1,0 +1,1 @@
+dyad_add_module(cache DEPENDS dyad_io dyad_protocol)

@@ -1,0 +1,67 @@
+#include "controller/datapath/cache/frame_allocator.h"
+
+namespace dyad {
+
+bool FrameAllocator::ensure_available(size_t frame_count) {
+  while (get_available_count() < frame_count) {
+    CachedRecord* batch = pool_.pop_batch(budget_.get_batch_size());
+    if (batch == nullptr) {
+      return false;
+    }
+    while (batch != nullptr) {
+      push_frame(*std::exchange(batch, batch->next));
+    }
+  }
+  return true;
+}
+
+CachedRecord& FrameAllocator::allocate() {
+  CHECK(get_available_count() > 0);
+  return pop_frame(free_frames_);
+}
+
+void FrameAllocator::release(CachedRecord& record) {
+  push_frame(record);
+  if (free_count_ < budget_.get_floor() + budget_.get_batch_size()) {
+    return;
+  }
+  CachedRecord* batch = nullptr;
+  for (size_t index = 0; index < budget_.get_batch_size(); ++index) {
+    CachedRecord& frame = pop_frame(skip_prefetched_frames());
+    frame.next = std::exchange(batch, &frame);
+  }
+  pool_.push_batch(*batch, budget_.get_batch_size());
+}
+
+void FrameAllocator::draw_from_mirror_reserve() {
+  CHECK(mirror_reserve_ > 0);
+  --mirror_reserve_;
+}
+
+void FrameAllocator::replenish_mirror_reserve() {
+  const size_t deficit = budget_.mirror_window_frame_count - mirror_reserve_;
+  ensure_available(local_share_ + deficit);
+  const size_t freed_count = get_available_count() - std::min(local_share_, get_available_count());
+  mirror_reserve_ += std::min(deficit, is_exhausted_ ? (freed_count + 1) / 2 : freed_count);
+}
+
+void FrameAllocator::set_exhausted(bool is_exhausted) {
+  is_exhausted_ = is_exhausted;
+  local_share_ = is_exhausted ? std::min(get_available_count(), budget_.write_frame_count) : 0;
+}
+
+void FrameAllocator::push_frame(CachedRecord& record) {
+  record.next = std::exchange(skip_prefetched_frames(), &record);
+  ++free_count_;
+}
+
+CachedRecord& FrameAllocator::pop_frame(CachedRecord*& link) {
+  --free_count_;
+  return *std::exchange(link, link->next);
+}
+
+CachedRecord*& FrameAllocator::skip_prefetched_frames() {
+  return free_count_ > 2 ? free_frames_->next->next : free_frames_;
+}
+
+}  // namespace dyad

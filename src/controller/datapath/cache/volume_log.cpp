@@ -1,0 +1,363 @@
+#include "controller/datapath/cache/volume_log.h"
+
+#include "common/base/log.h"
+#include "common/format/lsn_limit.h"
+#include "controller/datapath/cache/log_cursor.h"
+
+namespace dyad {
+namespace {
+
+// A journal-only record lacks its data too, but is not stored.
+bool is_corrupt(const CachedRecord& record) {
+  return record.is_stored && record.data_state != DataState::present;
+}
+
+}  // namespace
+
+void VolumeLog::adopt_stored_records(std::span<CachedRecord* const> stored_records) {
+  // IDs only rise, so a lower one belongs to a deleted volume and a higher one is corrupt.
+  const VolumeEntry stored_entry = cache_.file.load_volume_entry(volume_index_);
+  if (stored_entry.volume_id == get_volume_id()) {
+    entry_ = stored_entry;
+  }
+  const size_t surplus_count = stored_records.size() - entry_.record_count;
+  if (stored_entry.volume_id > get_volume_id() || entry_.complete_lsn >= lsn_limit ||
+      surplus_count > (entry_.is_changing ? 1 : 0)) {
+    entry_ = {.volume_id = get_volume_id(), .is_damaged = true};
+  }
+
+  is_backfilling_ = true;
+  store_record_count(static_cast<uint32_t>(stored_records.size()), false);
+  for (auto remaining = stored_records; !remaining.empty(); remaining = remaining.subspan(1)) {
+    if (constexpr size_t distance = 8; remaining.size() > 2 * distance) {
+      __builtin_prefetch(remaining[2 * distance]);
+      cache_.index.prefetch(get_volume_id(), remaining[distance]->descriptor.page_index);
+    }
+    CachedRecord* record = remaining.front();
+    link_record(records_.back(), *record);
+    commit_through(std::min(record->descriptor.lsn, entry_.complete_lsn));
+  }
+  commit_through(entry_.complete_lsn);
+  last_suspect_lsn_ = get_last_lsn();
+
+  // A takeover copies the tail to the journal, when no second copy is at hand to repair it.
+  if (has_contiguous_tail() && get_last_lsn() - commit_lsn_ <= max_uncommitted_record_count) {
+    for (CachedRecord* record = records_.back(); record != last_committed_;
+         record = record->previous) {
+      entry_.is_damaged |= !verify_data(*record);
+    }
+  }
+  is_backfilling_ = entry_.is_damaged;
+  if (entry_.is_damaged) {
+    log_error("volume {}: the cache file has lost records, and needs a resync", get_volume_id());
+  }
+}
+
+bool VolumeLog::has_contiguous_tail() const {
+  Lsn expected_lsn = get_last_lsn();
+  for (CachedRecord* record = records_.back(); record != last_committed_;
+       record = record->previous) {
+    if (record->descriptor.lsn != expected_lsn--) {
+      return false;
+    }
+  }
+  return expected_lsn == commit_lsn_;
+}
+
+void VolumeLog::append(const RecordDescriptor& descriptor, Bytes data) {
+  CHECK(descriptor.lsn > get_last_lsn());
+  add_record(records_.back(), descriptor, data);
+}
+
+void VolumeLog::insert(const RecordDescriptor& descriptor, std::optional<Bytes> data) {
+  const Lsn lsn = descriptor.lsn;
+  if (lsn <= checkpoint_lsn_) {
+    return;
+  }
+  CachedRecord* position = find_position(lsn);
+  if (position == nullptr || position->descriptor.lsn != lsn) {
+    add_record(position, descriptor, data);
+  } else if (data && position->data_state != DataState::present &&
+             position->descriptor == descriptor) {
+    restore_data(*position, *data);
+  }
+}
+
+bool VolumeLog::contains_record(Lsn lsn) {
+  const CachedRecord* position = find_position(lsn);
+  return position != nullptr && position->descriptor.lsn == lsn;
+}
+
+CachedRecord* VolumeLog::find_position(Lsn lsn) {
+  // A backfill moves steadily up or down the log, so search from where it last was.
+  CachedRecord* position = records_.back();
+  if (position != nullptr && position->descriptor.lsn > lsn) {
+    position = last_inserted_ != nullptr ? last_inserted_ : position;
+    position = records_.front()->descriptor.lsn > lsn ? nullptr : position;
+    while (position != nullptr && position->descriptor.lsn > lsn) {
+      position = position->previous;
+    }
+    while (records_.get_successor(position)->descriptor.lsn <= lsn) {
+      position = records_.get_successor(position);
+    }
+    last_inserted_ = records_.get_successor(position);
+  }
+  return position;
+}
+
+void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descriptor,
+                           std::optional<Bytes> data) {
+  CachedRecord& record = cache_.frames.allocate();
+  record = {.descriptor = descriptor, .data_state = DataState::missing};
+  link_record(position, record);
+  if (data || descriptor.kind != RecordKind::data) {
+    restore_data(record, data.value_or(Bytes()));
+  }
+  if (data && data->size() == page_bytes) {
+    cache_.prefetcher.prefetch_list(cache_.frames.get_next_frame(), &CachedRecord::next);
+  }
+  if (descriptor.lsn <= commit_lsn_) {
+    last_committed_ = last_committed_ == position ? &record : last_committed_;
+    free_superseded_records(descriptor);
+  }
+}
+
+void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
+  records_.insert_after(position, record);
+  if (record.descriptor.kind == RecordKind::data) {
+    cache_.index.insert(record);
+  } else if (record.descriptor.kind == RecordKind::pattern) {
+    cache_.index.insert(record);
+    last_pattern_lsn_ = std::max(last_pattern_lsn_, record.descriptor.lsn);
+  } else {
+    last_zero_range_lsn_ = std::max(last_zero_range_lsn_, record.descriptor.lsn);
+  }
+}
+
+void VolumeLog::restore_data(CachedRecord& record, Bytes data) {
+  const FrameIndex frame = cache_.pool.get_frame(record);
+  std::copy_n(data.data(), data.size(), cache_.file.get_data(frame, record.descriptor).data());
+  corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
+  record.data_state = DataState::present;
+  if (!std::exchange(record.is_stored, true)) {
+    store_record_count(entry_.record_count, true);
+    cache_.file.store_descriptor(frame, record.descriptor);
+    store_record_count(entry_.record_count + 1, false);
+    store_complete_lsn(commit_lsn_);
+  }
+}
+
+void VolumeLog::free_record(CachedRecord& record) {
+  if (record.is_stored) {
+    corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
+    store_record_count(entry_.record_count - 1, true);
+    cache_.file.clear_descriptor(cache_.pool.get_frame(record));
+    store_record_count(entry_.record_count, false);
+  }
+  if (record.descriptor.has_sectors()) {
+    cache_.index.erase(record);
+  } else {
+    zero_ranges_.remove(record.descriptor);
+  }
+  for (LogCursor* cursor : cursors_) {
+    cursor->forget_record(record);
+  }
+  last_committed_ = last_committed_ == &record ? record.previous : last_committed_;
+  last_inserted_ = last_inserted_ == &record ? record.next : last_inserted_;
+  cache_.frames.release(records_.erase(record));
+}
+
+void VolumeLog::end_backfill() {
+  is_backfilling_ = false;
+  last_inserted_ = nullptr;
+  store_complete_lsn(commit_lsn_);
+}
+
+void VolumeLog::commit_through(Lsn lsn) {
+  if (lsn <= commit_lsn_) {
+    return;
+  }
+  // Stored before anything is freed, so that a kill leaves no gap above complete_lsn.
+  store_complete_lsn(lsn);
+  while (CachedRecord* record = records_.get_successor(last_committed_)) {
+    const RecordDescriptor descriptor = record->descriptor;
+    if (descriptor.lsn > lsn) {
+      break;
+    }
+    last_committed_ = record;
+    commit_lsn_ = descriptor.lsn;
+    if (const CachedRecord* next = record->next) {
+      prefetch_line(next->next);
+      prefetch_line(next->next_in_bucket);
+      cache_.index.prefetch(get_volume_id(), next->descriptor.page_index);
+    }
+    if (descriptor.sector_count != sectors_per_page) {
+      free_superseded_records(descriptor);
+      continue;
+    }
+    cache_.index.visit_records(get_volume_id(), descriptor.page_index, [&](CachedRecord& other) {
+      if (other.descriptor.lsn < descriptor.lsn) {
+        free_record(other);
+      }
+    });
+  }
+  commit_lsn_ = lsn;
+  store_complete_lsn(lsn);  // The last journal-only record may just have been freed.
+}
+
+void VolumeLog::release_through(Lsn lsn) {
+  if (lsn <= checkpoint_lsn_) {
+    return;
+  }
+  while (!records_.empty() && records_.front()->descriptor.lsn <= lsn) {
+    if (const CachedRecord* next = records_.front()->next) {
+      prefetch_line(next->next);
+      cache_.index.prefetch(get_volume_id(), next->descriptor.page_index);
+    }
+    free_record(*records_.front());
+  }
+  checkpoint_lsn_ = lsn;
+  commit_lsn_ = std::max(commit_lsn_, lsn);
+  entry_.complete_lsn = std::max(entry_.complete_lsn, lsn);
+  store_complete_lsn(commit_lsn_);
+}
+
+void VolumeLog::discard_above(Lsn lsn) {
+  while (!records_.empty() && records_.back()->descriptor.lsn > lsn) {
+    free_record(*records_.back());
+  }
+}
+
+void VolumeLog::discard_uncommitted(const std::function<bool(const RecordDescriptor&)>& is_void) {
+  // Newest first, so that a kill leaves no gap.
+  for (CachedRecord* next = records_.back(); next != last_committed_;) {
+    CachedRecord& record = *std::exchange(next, next->previous);
+    if (is_void(record.descriptor)) {
+      free_record(record);
+    }
+  }
+}
+
+void VolumeLog::free_superseded_records(const RecordDescriptor& successor) {
+  const uint64_t end_page_index = successor.get_end_page_index();
+  if (successor.kind == RecordKind::zero_range) {
+    zero_ranges_.add(successor);
+  }
+  if (successor.get_page_count() <= records_.size()) {
+    for (uint64_t page_index = successor.page_index; page_index < end_page_index; ++page_index) {
+      free_superseded_records(page_index);
+    }
+    return;
+  }
+  for (CachedRecord* next = records_.front(); next->descriptor.lsn < successor.lsn;) {
+    CachedRecord& record = *std::exchange(next, next->next);
+    if (record.descriptor.has_sectors() && record.descriptor.page_index >= successor.page_index &&
+        record.descriptor.page_index < end_page_index) {
+      free_record(record);
+    }
+  }
+}
+
+void VolumeLog::free_superseded_records(uint64_t page_index) {
+  const auto latest_records = find_latest_records(page_index, zero_ranges_.find_lsn(page_index));
+  cache_.index.visit_records(get_volume_id(), page_index, [&](CachedRecord& record) {
+    if (record.descriptor.lsn <= commit_lsn_ &&
+        std::ranges::find(latest_records, &record) == latest_records.end()) {
+      free_record(record);
+    }
+  });
+}
+
+std::array<CachedRecord*, sectors_per_page> VolumeLog::find_latest_records(uint64_t page_index,
+                                                                           Lsn zero_lsn) const {
+  std::array<CachedRecord*, sectors_per_page> latest_records{};
+  cache_.index.visit_records(get_volume_id(), page_index, [&](CachedRecord& record) {
+    const RecordDescriptor& descriptor = record.descriptor;
+    if (descriptor.lsn <= zero_lsn || descriptor.lsn > commit_lsn_) {
+      return;
+    }
+    for (CachedRecord*& latest :
+         std::span(latest_records).subspan(descriptor.first_sector, descriptor.sector_count)) {
+      latest = latest == nullptr || latest->descriptor.lsn < descriptor.lsn ? &record : latest;
+    }
+  });
+  return latest_records;
+}
+
+PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output) {
+  const uint64_t page_index = offset_bytes / page_bytes;
+  const Lsn zero_lsn = zero_ranges_.find_lsn(page_index);
+  const auto latest_records = find_latest_records(page_index, zero_lsn);
+
+  PageLookup lookup;
+  for (uint32_t sector = offset_bytes % page_bytes / sector_bytes; !output.empty();) {
+    CachedRecord* record = latest_records[sector];
+    uint32_t sector_count = 1;
+    while (sector_count * sector_bytes < output.size() &&
+           latest_records[sector + sector_count] == record) {
+      ++sector_count;
+    }
+    const size_t byte_count = sector_count * sector_bytes;
+    if (record != nullptr) {
+      if (!verify_data(*record)) {
+        return {.data_state = record->data_state};
+      }
+      const size_t skipped_bytes = sector * sector_bytes - record->descriptor.get_data_offset();
+      copy_sectors(*record, skipped_bytes, output.first(byte_count));
+    } else if (zero_lsn != 0) {
+      std::memset(output.data(), 0, byte_count);
+    } else {
+      lookup.uncached_sectors |= make_sector_mask(sector, sector_count);
+    }
+    sector += sector_count;
+    output = output.subspan(byte_count);
+  }
+  cache_.prefetcher.advance_reads();
+  return lookup;
+}
+
+bool VolumeLog::may_overlap(uint64_t page_index) const {
+  bool overlaps = last_zero_range_lsn_ > commit_lsn_ || zero_ranges_.find_lsn(page_index) != 0;
+  cache_.index.visit_records(get_volume_id(), page_index, [&](CachedRecord&) { overlaps = true; });
+  return overlaps;
+}
+
+CachedRecord* VolumeLog::find_record(const RecordDescriptor& descriptor) const {
+  CachedRecord* found = nullptr;
+  cache_.index.visit_records(get_volume_id(), descriptor.page_index, [&](CachedRecord& record) {
+    found = record.descriptor == descriptor ? &record : found;
+  });
+  return found;
+}
+
+bool VolumeLog::verify_data(CachedRecord& record) {
+  if (record.data_state == DataState::present) {
+    if (record.descriptor.matches_data(get_data(record))) {
+      return true;
+    }
+    log_error("volume {}: cached record lsn={} is corrupt", get_volume_id(), record.descriptor.lsn);
+    record.data_state = DataState::missing;
+    ++corrupt_record_count_;
+    last_suspect_lsn_ = std::max(last_suspect_lsn_, record.descriptor.lsn);
+  }
+  if (on_data_missing) {
+    on_data_missing(record);
+  }
+  return false;
+}
+
+void VolumeLog::store_complete_lsn(Lsn lsn) {
+  if (is_complete() && (lsn > entry_.complete_lsn || entry_.is_damaged)) {
+    entry_.complete_lsn = lsn;
+    entry_.is_damaged = false;
+    cache_.file.store_volume_entry(volume_index_, entry_);
+  }
+}
+
+void VolumeLog::store_record_count(uint32_t record_count, bool is_changing) {
+  entry_.record_count = record_count;
+  entry_.is_changing = is_changing;
+  cache_.file.store_volume_entry(volume_index_, entry_);
+}
+
+}  // namespace dyad

@@ -1,0 +1,138 @@
+// The records of one volume in this controller's cache, in LSN order. The owner and its partner
+// keep the same structure, so a takeover has nothing to rebuild.
+//
+// Invariants:
+// - checkpoint_lsn <= complete_lsn <= commit_lsn <= last_lsn.
+// - Only committed records are readable.
+// - A record above the checkpoint is freed only once committed successors cover all its sectors
+//   (safety rule 2). So there are LSN gaps below commit_lsn, but none above it in a complete log.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "common/base/intrusive_list.h"
+#include "common/format/pattern.h"
+#include "common/format/recovery_record.h"
+#include "controller/datapath/cache/shard_cache.h"
+#include "controller/datapath/cache/zero_range_map.h"
+
+namespace dyad {
+
+class LogCursor;
+
+struct PageLookup {
+  SectorMask uncached_sectors = 0;
+  // If it is not `present`, the result is incomplete: a record's data must be loaded first.
+  DataState data_state = DataState::present;
+};
+
+class VolumeLog {
+ public:
+  VolumeLog(ShardCache& cache, VolumeId volume_id, uint32_t volume_index)
+      : cache_(cache), volume_index_(volume_index), entry_{.volume_id = volume_id} {}
+  VolumeLog(const VolumeLog&) = delete;
+  VolumeLog& operator=(const VolumeLog&) = delete;
+
+  // At boot, takes the volume's records that were found in the cache file, in LSN order.
+  void adopt_stored_records(std::span<CachedRecord* const> stored_records);
+
+  VolumeId get_volume_id() const { return entry_.volume_id; }
+  Lsn get_checkpoint_lsn() const { return checkpoint_lsn_; }
+  Lsn get_complete_lsn() const { return entry_.complete_lsn; }
+  Lsn get_commit_lsn() const { return commit_lsn_; }
+  Lsn get_last_lsn() const {
+    return records_.empty() ? commit_lsn_ : std::max(commit_lsn_, records_.back()->descriptor.lsn);
+  }
+  // Returns an LSN above which the log has no pattern record.
+  Lsn get_last_pattern_lsn() const { return std::min(last_pattern_lsn_, get_last_lsn()); }
+  size_t get_record_count() const { return records_.size(); }
+  bool is_damaged() const { return entry_.is_damaged; }
+  // Returns whether the cache file holds every live committed record.
+  bool is_complete() const { return !is_backfilling_ && records_.size() == entry_.record_count; }
+  bool has_contiguous_tail() const;
+
+  // Adds a record above all others. The caller has made a frame available.
+  void append(const RecordDescriptor& descriptor, Bytes data);
+  // As append, but at any LSN. A record that is already here only gains the data that it lacks.
+  // Without `data` the record is journal-only.
+  void insert(const RecordDescriptor& descriptor, std::optional<Bytes> data);
+  bool contains_record(Lsn lsn);
+  // Stores the data of a record that lacks it.
+  void restore_data(CachedRecord& record, Bytes data);
+
+  // Between these calls records below commit_lsn may be absent, so complete_lsn stands still.
+  void begin_backfill() { is_backfilling_ = true; }
+  void end_backfill();
+
+  void commit_through(Lsn lsn);
+  // `lsn` must be a persisted checkpoint_lsn (safety rule 3).
+  void release_through(Lsn lsn);
+  // Frees committed records too, so the volume must be deleted or its journal must hold them.
+  void discard_above(Lsn lsn);
+  // Frees the uncommitted records for which `is_void` returns true.
+  void discard_uncommitted(const std::function<bool(const RecordDescriptor&)>& is_void);
+
+  // Copies the latest committed contents of consecutive sectors of one page to `output`.
+  PageLookup read_sectors(uint64_t offset_bytes, MutableBytes output);
+  // Returns whether any record, committed or not, may overlap the page.
+  bool may_overlap(uint64_t page_index) const;
+  CachedRecord* find_record(const RecordDescriptor& descriptor) const;
+
+  Bytes get_data(const CachedRecord& record) const {
+    return cache_.file.get_data(cache_.pool.get_frame(record), record.descriptor);
+  }
+  // Fills `output` from the record's sectors, without their first `skipped_bytes`.
+  void copy_sectors(const CachedRecord& record, size_t skipped_bytes, MutableBytes output) const {
+    if (record.descriptor.kind == RecordKind::pattern) {
+      fill_with_pattern(output, record.descriptor.argument);
+    } else {
+      std::memcpy(output.data(), &get_data(record)[skipped_bytes], output.size());
+    }
+  }
+  // Returns whether the record's data is present and matches its checksum. If not, it reports the
+  // record to on_data_missing.
+  bool verify_data(CachedRecord& record);
+  Callback<void(const CachedRecord&)> on_data_missing;
+  // Returns an LSN above which no record is unverified since the boot, or was found corrupt.
+  Lsn get_last_suspect_lsn() const { return last_suspect_lsn_; }
+  // Returns whether any record was found corrupt, and has been neither restored nor freed.
+  bool has_corrupt_records() const { return corrupt_record_count_ > 0; }
+  // Every record has been verified since the boot. Corrupt ones stay suspect.
+  void mark_scrubbed() { last_suspect_lsn_ = has_corrupt_records() ? last_suspect_lsn_ : 0; }
+
+ private:
+  friend class LogCursor;
+
+  // Returns the last record at or below `lsn`, or null.
+  CachedRecord* find_position(Lsn lsn);
+  void add_record(CachedRecord* position, const RecordDescriptor& descriptor,
+                  std::optional<Bytes> data);
+  void link_record(CachedRecord* position, CachedRecord& record);
+  void free_record(CachedRecord& record);
+  void free_superseded_records(const RecordDescriptor& successor);
+  void free_superseded_records(uint64_t page_index);
+  // Returns the latest committed record for each sector, ignoring those up to `zero_lsn`.
+  std::array<CachedRecord*, sectors_per_page> find_latest_records(uint64_t page_index,
+                                                                  Lsn zero_lsn) const;
+  void store_complete_lsn(Lsn lsn);
+  void store_record_count(uint32_t record_count, bool is_changing);
+
+  ShardCache& cache_;
+  const uint32_t volume_index_;
+  VolumeEntry entry_;
+  IntrusiveList<CachedRecord, std::identity> records_;
+  ZeroRangeMap zero_ranges_;  // Committed ones only.
+  std::vector<LogCursor*> cursors_;
+  CachedRecord* last_committed_ = nullptr;
+  CachedRecord* last_inserted_ = nullptr;
+  Lsn checkpoint_lsn_ = 0;
+  Lsn commit_lsn_ = 0;
+  Lsn last_zero_range_lsn_ = 0;
+  Lsn last_pattern_lsn_ = 0;
+  Lsn last_suspect_lsn_ = 0;
+  uint32_t corrupt_record_count_ = 0;
+  bool is_backfilling_ = false;
+};
+
+}  // namespace dyad

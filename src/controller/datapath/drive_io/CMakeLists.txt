@@ -1,0 +1,1 @@
+dyad_add_module(drive_io DEPENDS dyad_enclosure_client dyad_protocol)

@@ -1,0 +1,66 @@
+#include "controller/datapath/drive_io/drive_queue.h"
+
+namespace dyad {
+
+DriveQueue::DriveQueue(Reactor& reactor, EnclosureAccess access, uint32_t shard_index,
+                       DrivePriority priority, DeferredCall& on_activity)
+    : reactor_(reactor),
+      access_(std::move(access)),
+      shard_index_(shard_index),
+      priority_(priority),
+      on_activity_(on_activity) {
+  connect();
+}
+
+void DriveQueue::connect() {
+  client_.emplace(
+      reactor_, access_, shard_index_, priority_, [this] { on_activity_.schedule(); },
+      [this] { ++write_loss_count_; });
+}
+
+void DriveQueue::reconnect() {
+  connect();
+  ++write_loss_count_;
+  for (size_t index = 0; index < commands_.size(); ++index) {
+    if (commands_[index]) {
+      on_drive_completion(index, DriveStatus::disconnected, {});
+    }
+  }
+}
+
+uint32_t DriveQueue::add_route(DriveCompletionHandler& handler) {
+  const uint32_t route_index = routes_.allocate();
+  routes_[route_index].handler = &handler;
+  return route_index;
+}
+
+void DriveQueue::remove_route(uint32_t route_index) {
+  ++routes_[route_index].cancel_count;
+  routes_.release(route_index);
+}
+
+DriveCommand DriveQueue::register_command(VolumeId volume_id, Epoch epoch, Command command) {
+  const uint32_t command_index = commands_.allocate();
+  command.cancel_count = routes_[command.route_index].cancel_count;
+  commands_[command_index] = command;
+  in_flight_bytes_ += command.transfer_bytes;
+  return {.volume_id = volume_id, .epoch = epoch, .handler = this, .tag = command_index};
+}
+
+void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status, Bytes data) {
+  const Command command = *std::exchange(commands_[command_index], std::nullopt);
+  commands_.release(static_cast<uint32_t>(command_index));
+  in_flight_bytes_ -= command.transfer_bytes;
+  on_activity_.schedule();
+  if (command.is_flush && status == DriveStatus::media_error) {
+    ++write_loss_count_;
+  }
+  const Route route = routes_[command.route_index];
+  if (route.cancel_count == command.cancel_count) {
+    std::copy_n(data.data(), std::min(data.size(), command.destination.size()),
+                command.destination.data());
+    route.handler->on_drive_completion(command.tag, status, data);
+  }
+}
+
+}  // namespace dyad

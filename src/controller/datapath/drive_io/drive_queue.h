@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+
+#include "common/base/index_table.h"
+#include "enclosure/client/drive_client.h"
+
+namespace dyad {
+
+class DrivePort;
+
+// One connection to the drives, shared by the ports of a shard's volumes. It routes completions, so
+// that a port can be destroyed while its commands are in flight.
+class DriveQueue : private DriveCompletionHandler {
+ public:
+  // `on_activity` is scheduled after each completion and each change of the connection.
+  DriveQueue(Reactor& reactor, EnclosureAccess access, uint32_t shard_index, DrivePriority priority,
+             DeferredCall& on_activity);
+
+  // Abandons the connection for a new one. Commands in flight complete as `disconnected`.
+  void reconnect();
+  // See DrivePort::can_start_request.
+  void set_request_byte_limit(uint64_t byte_count) { request_byte_limit_ = byte_count; }
+
+ private:
+  friend class DrivePort;
+
+  struct Route {
+    DriveCompletionHandler* handler = nullptr;
+    uint64_t cancel_count = 0;
+  };
+  struct Command {
+    uint32_t route_index = 0;
+    uint64_t cancel_count = 0;
+    uint64_t tag = 0;
+    uint64_t transfer_bytes = 0;
+    MutableBytes destination;
+    bool is_flush = false;
+  };
+
+  void connect();
+  uint32_t add_route(DriveCompletionHandler& handler);
+  void remove_route(uint32_t route_index);
+  DriveCommand register_command(VolumeId volume_id, Epoch epoch, Command command);
+  void on_drive_completion(uint64_t command_index, DriveStatus status, Bytes data) override;
+
+  Reactor& reactor_;
+  const EnclosureAccess access_;
+  const uint32_t shard_index_;
+  const DrivePriority priority_;
+  DeferredCall& on_activity_;
+  std::optional<DriveClient> client_;
+  IndexTable<Route> routes_;
+  IndexTable<std::optional<Command>> commands_;
+  uint64_t write_loss_count_ = 0;
+  uint64_t in_flight_bytes_ = 0;
+  uint64_t request_byte_limit_ = UINT64_MAX;
+};
+
+}  // namespace dyad

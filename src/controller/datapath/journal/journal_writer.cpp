@@ -1,0 +1,112 @@
+#include "controller/datapath/journal/journal_writer.h"
+
+#include "common/base/log.h"
+
+namespace dyad {
+namespace {
+
+void add_descriptor(DescriptorSector& sector, const RecordDescriptor& descriptor) {
+  const size_t index = descriptor.lsn % descriptors_per_sector;
+  if (index == 0) {
+    sector = {};
+  }
+  sector[index] = descriptor;
+}
+
+}  // namespace
+
+JournalWriter::JournalWriter(VolumeLog& log, DriveQueue& queue, const DriveTarget& target,
+                             const DescriptorSector& first_sector, Callback<void()> on_progress)
+    : log_(log),
+      port_(queue, target, *this),
+      on_progress_(std::move(on_progress)),
+      submitted_(log, log.get_commit_lsn()),
+      durable_(log, log.get_commit_lsn()),
+      durable_lsn_(log.get_commit_lsn()),
+      submitted_sector_(first_sector),
+      durable_sector_(first_sector) {}
+
+bool JournalWriter::poll(Lsn limit_lsn) {
+  if (retry_time_ && port_.get_time() >= *retry_time_) {
+    retry_time_.reset();
+  }
+  while (submitted_.get_next() != nullptr && submitted_.get_next()->descriptor.lsn < limit_lsn &&
+         !retry_time_ && port_.can_submit(descriptors_per_sector + 1) &&
+         submitted_batch_count_ - durable_batch_count_ < batches_.size()) {
+    submit_batch();
+  }
+  return submitted_.get_next() != nullptr;
+}
+
+void JournalWriter::submit_batch() {
+  const VolumeLayout& layout = port_.get_layout();
+  const uint64_t sequence = submitted_batch_count_++;
+  Batch batch;
+  do {
+    batch.last_lsn = submit_adjacent_records(sequence, batch.command_count);
+  } while (submitted_.get_next() != nullptr && (batch.last_lsn + 1) % descriptors_per_sector != 0);
+
+  const Lsn sector_lsn = round_down(batch.last_lsn, descriptors_per_sector);
+  batch.command_count +=
+      port_.write(layout.get_descriptor_address(sector_lsn), view_struct(submitted_sector_),
+                  Durability::force_unit_access, sequence);
+  get_batch(sequence) = batch;
+}
+
+// Writes the next record together with those whose data continues it, within its stripe unit and
+// its descriptor sector. Returns the LSN of the last.
+Lsn JournalWriter::submit_adjacent_records(uint64_t batch_sequence, uint32_t& command_count) {
+  const CachedRecord* last = submitted_.get_next();
+  const uint64_t address = port_.get_layout().get_journal_page_address(last->descriptor.lsn);
+  uint64_t length_bytes = last->descriptor.get_payload_bytes();
+  while (last->descriptor.get_payload_bytes() == page_bytes && last->next != nullptr &&
+         last->next->descriptor.lsn % descriptors_per_sector != 0 &&
+         (address + length_bytes) % stripe_unit_bytes != 0) {
+    last = last->next;
+    length_bytes += last->descriptor.get_payload_bytes();
+  }
+
+  std::byte* output = nullptr;
+  if (length_bytes > 0) {
+    output = port_.begin_write(address, length_bytes, Durability::force_unit_access, batch_sequence)
+                 .data();
+    ++command_count;
+  }
+  for (; submitted_.get_previous() != last; submitted_.advance()) {
+    const Bytes data = log_.get_data(*submitted_.get_next());
+    output = std::copy_n(data.data(), data.size(), output);
+    add_descriptor(submitted_sector_, submitted_.get_next()->descriptor);
+  }
+  return last->descriptor.lsn;
+}
+
+void JournalWriter::on_drive_completion(uint64_t batch_sequence, DriveStatus status,
+                                        Bytes /*data*/) {
+  if (status == DriveStatus::ok) {
+    --get_batch(batch_sequence).command_count;
+  } else {
+    if (status == DriveStatus::media_error &&
+        std::exchange(failed_lsn_, durable_lsn_ + 1) <= durable_lsn_) {
+      log_error("volume {}: cannot journal lsn={}: writes wait for the drive", log_.get_volume_id(),
+                failed_lsn_);
+    }
+    port_.cancel_completions();
+    submitted_.seek(durable_lsn_);
+    submitted_sector_ = durable_sector_;
+    submitted_batch_count_ = durable_batch_count_;
+    retry_time_ = port_.get_time() + drive_retry_delay;
+  }
+  while (durable_batch_count_ < submitted_batch_count_ &&
+         get_batch(durable_batch_count_).command_count == 0) {
+    for (const Lsn last_lsn = get_batch(durable_batch_count_++).last_lsn; durable_lsn_ < last_lsn;
+         durable_.advance()) {
+      const RecordDescriptor& descriptor = durable_.get_next()->descriptor;
+      CHECK(descriptor.lsn == durable_lsn_ + 1);
+      durable_lsn_ = descriptor.lsn;
+      add_descriptor(durable_sector_, descriptor);
+    }
+  }
+  on_progress_();
+}
+
+}  // namespace dyad

@@ -1,0 +1,94 @@
+#include "controller/datapath/mirror/mirror_link.h"
+
+namespace dyad {
+namespace {
+
+// The record and forwarding windows of a correct partner allow a third of this.
+constexpr size_t max_unsent_bytes = 16 * size_t{max_transfer_bytes};
+
+}  // namespace
+
+MirrorLink::MirrorLink(Reactor& reactor, DetachedChannel channel, SessionId session_id,
+                       FrameAllocator& frames, DeferredCall& on_activity,
+                       MirrorLinkHandler& handler)
+    : channel_(Channel::adopt(reactor, std::move(channel), *this)),
+      session_id_(session_id),
+      frames_(frames),
+      on_activity_(on_activity),
+      handler_(handler) {}
+
+bool MirrorLink::can_send_backlog() const {
+  const size_t oldest_index = (sent_backlog_count_ - backlog_window_size_) % backlog_window_.size();
+  return get_credit_count() > 0 && backlog_window_[oldest_index] <= remote_.received_record_count;
+}
+
+void MirrorLink::send_live_record(const RecordDescriptor& descriptor, Bytes data) {
+  ++sent_record_count_;
+  send(MirrorMessage::live_record, descriptor, data);
+}
+
+void MirrorLink::send_backlog_record(const RecordDescriptor& descriptor, Bytes data) {
+  backlog_window_[sent_backlog_count_++ % backlog_window_.size()] = ++sent_record_count_;
+  send(MirrorMessage::backlog_record, descriptor, data);
+}
+
+uint64_t MirrorLink::request_probe() {
+  has_unwatched_traffic_ = true;
+  return local_.probe_sequence = sent_.probe_sequence + 1;
+}
+
+void MirrorLink::send_progress() {
+  local_.granted_record_count = local_.received_record_count + frames_.get_mirror_reserve();
+  local_.needs_space = frames_.is_exhausted() ? 1 : 0;
+  if (local_ != sent_) {
+    channel_->send_message(static_cast<uint16_t>(MirrorMessage::link_progress),
+                           view_struct(local_));
+    sent_ = local_;
+  }
+}
+
+bool MirrorLink::watch_partner(Duration elapsed) {
+  if (!is_probe_answered(watched_probe_sequence_)) {
+    answer_delay_ += elapsed;
+    return true;
+  }
+  answer_delay_ = {};
+  if (has_unwatched_traffic_) {
+    watched_probe_sequence_ = request_probe();
+  }
+  return std::exchange(has_unwatched_traffic_, false);
+}
+
+Status MirrorLink::on_message(uint16_t type, Bytes body) {
+  if (channel_->get_unsent_bytes() > max_unsent_bytes) {
+    return make_input_error("the partner does not read its replies: unsent_bytes={}",
+                            channel_->get_unsent_bytes());
+  }
+  on_activity_.schedule();
+  const auto message = static_cast<MirrorMessage>(type);
+  if (message == MirrorMessage::link_progress) {
+    return receive_progress(body);
+  }
+  if (message == MirrorMessage::live_record || message == MirrorMessage::backlog_record) {
+    if (++local_.received_record_count > sent_.granted_record_count) {
+      return make_input_error("the partner exceeded granted_record_count={}",
+                              sent_.granted_record_count);
+    }
+    frames_.draw_from_mirror_reserve();
+  }
+  return handler_.on_mirror_message(message, body);
+}
+
+Status MirrorLink::receive_progress(Bytes body) {
+  const auto progress = take_struct<LinkProgress>(body);
+  if (!progress || progress->received_record_count > sent_record_count_ ||
+      progress->granted_record_count < remote_.granted_record_count ||
+      progress->answered_probe_sequence > sent_.probe_sequence) {
+    return make_input_error("link_progress is truncated or counts messages that were not sent");
+  }
+  remote_ = *progress;
+  local_.answered_probe_sequence = remote_.probe_sequence;
+  return {};
+}
+
+}  // namespace dyad

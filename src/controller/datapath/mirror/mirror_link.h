@@ -1,0 +1,94 @@
+#pragma once
+
+#include "common/link/channel.h"
+#include "common/protocol/mirror_messages.h"
+#include "controller/datapath/cache/frame_allocator.h"
+
+namespace dyad {
+
+class MirrorLinkHandler {
+ public:
+  virtual ~MirrorLinkHandler() = default;
+  // For a live or backlog record, the link has made a frame available.
+  virtual Status on_mirror_message(MirrorMessage type, Bytes body) = 0;
+  // The handler destroys the link.
+  virtual void on_link_failure(const Status& cause) = 0;
+};
+
+// One shard's connection to the same shard of the partner, for the volumes of both.
+//
+// A record is sent only against a credit, which the receiver backs with a reserved frame, so the
+// receiver never waits for space. A controller closes all links before it fences its partner, so
+// an answered probe shows that no takeover had happened when it was sent (safety rule 5).
+class MirrorLink : private ChannelHandler {
+ public:
+  // `on_activity` is scheduled after each message, and must call send_progress.
+  MirrorLink(Reactor& reactor, DetachedChannel channel, SessionId session_id,
+             FrameAllocator& frames, DeferredCall& on_activity, MirrorLinkHandler& handler);
+
+  SessionId get_session_id() const { return session_id_; }
+  bool supports_shared_access() const {
+    return channel_->get_version() >= shared_access_mirror_protocol;
+  }
+
+  bool does_partner_need_space() const { return remote_.needs_space != 0; }
+  size_t get_credit_count() const { return remote_.granted_record_count - sent_record_count_; }
+  // More records would only grow the send buffer, and delay the probes behind them.
+  bool is_window_full() const {
+    return sent_record_count_ - remote_.received_record_count >=
+           live_window_size + backlog_window_size_;
+  }
+  // The backlog has a small window of its own, so that live records never queue behind much of it.
+  bool can_send_backlog() const;
+  void set_backlog_window(size_t record_count) {
+    backlog_window_size_ = std::min(record_count, backlog_window_.size());
+  }
+  void send_live_record(const RecordDescriptor& descriptor, Bytes data);
+  void send_backlog_record(const RecordDescriptor& descriptor, Bytes data);
+  uint64_t get_sent_backlog_count() const { return sent_backlog_count_; }
+
+  template <WireStruct Header>
+  void send(MirrorMessage type, const Header& header, Bytes payload = {}) {
+    channel_->send_message(static_cast<uint16_t>(type), view_struct(header), payload);
+    has_unwatched_traffic_ = true;
+  }
+
+  // Returns the sequence of a probe that the next send_progress will send.
+  uint64_t request_probe();
+  bool is_probe_answered(uint64_t sequence) const {
+    return remote_.answered_probe_sequence >= sequence;
+  }
+
+  // Sends new credits, probes and answers in one message.
+  void send_progress();
+
+  // Times the partner's answers while there is traffic, and returns whether it is still waiting
+  // for one. `elapsed` excludes this controller's own stalls.
+  bool watch_partner(Duration elapsed);
+  Duration get_answer_delay() const { return answer_delay_; }
+
+ private:
+  static constexpr size_t live_window_size = 384;
+
+  Status on_message(uint16_t type, Bytes body) override;
+  void on_close(const Status& cause) override { handler_.on_link_failure(cause); }
+  Status receive_progress(Bytes body);
+
+  std::unique_ptr<Channel> channel_;
+  const SessionId session_id_;
+  FrameAllocator& frames_;
+  DeferredCall& on_activity_;
+  MirrorLinkHandler& handler_;
+  LinkProgress local_;
+  LinkProgress sent_;
+  LinkProgress remote_;
+  uint64_t sent_record_count_ = 0;
+  uint64_t sent_backlog_count_ = 0;
+  std::array<uint64_t, 512> backlog_window_{};  // sent_record_count_ after each backlog record.
+  size_t backlog_window_size_ = 1;
+  bool has_unwatched_traffic_ = false;
+  uint64_t watched_probe_sequence_ = 0;
+  Duration answer_delay_{};
+};
+
+}  // namespace dyad

@@ -1,0 +1,69 @@
+#include "controller/datapath/mirror/mirror_session.h"
+
+#include "common/base/log.h"
+#include "common/link/protobuf_message.h"
+#include "common/protocol/mirror_messages.h"
+
+namespace dyad {
+
+MirrorSession::MirrorSession(Reactor& reactor, const SessionPeer& peer, DetachedChannel channel,
+                             Callback<void()> on_change)
+    : reactor_(reactor),
+      peer_(peer),
+      channel_(Channel::adopt(reactor, std::move(channel), *this)),
+      on_change_(std::move(on_change)) {}
+
+void MirrorSession::close(const Status& cause) {
+  if (is_open()) {
+    log_warning("mirror session closed: {}", get_message(cause));
+    close_cause_ = cause;
+    channel_.reset();
+    on_change_();
+  }
+}
+
+void MirrorSession::tick(Duration elapsed, Duration timeout) {
+  announce_generation(generation_);
+  silence_ += elapsed;
+  if (silence_ >= timeout) {
+    close(make_error(StatusCode::kDeadlineExceeded, "no heartbeat for {:.0f} ms",
+                     to_milliseconds(silence_)));
+  }
+}
+
+void MirrorSession::announce_generation(uint64_t generation) {
+  generation_ = generation;
+  if (is_open()) {
+    channel_->send_message(static_cast<uint16_t>(SessionMessage::heartbeat),
+                           view_struct(generation));
+  }
+}
+
+void MirrorSession::send_report(const wire::ControllerReport& report) {
+  if (is_open()) {
+    send_protobuf(*channel_, static_cast<uint16_t>(SessionMessage::report), report);
+  }
+}
+
+Status MirrorSession::on_message(uint16_t type, Bytes body) {
+  silence_ = {};
+  last_message_time_ = reactor_.get_time();
+  bool is_changed = false;
+  if (type == static_cast<uint16_t>(SessionMessage::heartbeat) && body.size() == sizeof(uint64_t)) {
+    const uint64_t generation = *take_struct<uint64_t>(body);
+    is_changed = std::exchange(partner_generation_, generation) != generation;
+  } else if (type == static_cast<uint16_t>(SessionMessage::report)) {
+    ASSIGN_OR_RETURN(auto report, parse_protobuf<wire::ControllerReport>(body));
+    is_changed = !report_ || report_->applied_generation() != report.applied_generation() ||
+                 report_->assigned_generation() != report.assigned_generation();
+    report_ = std::move(report);
+  } else {
+    return make_input_error("invalid session message: type={} body_bytes={}", type, body.size());
+  }
+  if (is_changed) {
+    on_change_();
+  }
+  return {};
+}
+
+}  // namespace dyad

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "common/protocol/controller_report.pb.h"
+#include "controller/datapath/mirror/session_connector.h"
+
+namespace dyad {
+
+// A mirror session's control channel: heartbeats and reports, apart from all data.
+class MirrorSession : private ChannelHandler {
+ public:
+  // `on_change` runs when the session closes, and when the partner reaches a new generation.
+  MirrorSession(Reactor& reactor, const SessionPeer& peer, DetachedChannel channel,
+                Callback<void()> on_change);
+
+  const SessionPeer& get_peer() const { return peer_; }
+  bool is_open() const { return channel_ != nullptr; }
+  void close(const Status& cause);
+  const Status& get_close_cause() const { return close_cause_; }
+  TimePoint get_last_message_time() const { return last_message_time_; }
+
+  // Sends a heartbeat, and closes the session if the partner has been silent for `timeout`.
+  void tick(Duration elapsed, Duration timeout);
+  void announce_generation(uint64_t generation);
+  void send_report(const wire::ControllerReport& report);
+
+  uint64_t get_partner_generation() const { return partner_generation_; }
+  // Returns null before the first report.
+  const wire::ControllerReport* get_partner_report() const { return report_ ? &*report_ : nullptr; }
+
+ private:
+  Status on_message(uint16_t type, Bytes body) override;
+  void on_close(const Status& cause) override { close(cause); }
+
+  Reactor& reactor_;
+  TimePoint last_message_time_ = reactor_.get_time();
+  Status close_cause_;
+  const SessionPeer peer_;
+  std::unique_ptr<Channel> channel_;
+  Callback<void()> on_change_;
+  Duration silence_{};
+  uint64_t generation_ = 0;
+  uint64_t partner_generation_ = 0;
+  std::optional<wire::ControllerReport> report_;
+};
+
+}  // namespace dyad

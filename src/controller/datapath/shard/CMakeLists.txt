@@ -1,0 +1,1 @@
+dyad_add_module(shard DEPENDS dyad_volume)

@@ -1,0 +1,296 @@
+#include "controller/datapath/shard/shard.h"
+
+namespace dyad {
+namespace {
+
+constexpr Duration tick_interval = 10ms;
+// While writes wait for space, checkpoints must free it in small and frequent steps.
+constexpr Duration exhausted_tick_interval = 2ms;
+// Heartbeats find a dead partner. A shard's answers also queue behind data, and behind other
+// threads on an overloaded machine, so it gets longer.
+constexpr int slow_shard_timeout_factor = 6;
+constexpr uint32_t nearly_full_percent = 97;
+// The rest of the cache is the reserve for quiet volumes.
+constexpr uint32_t reserve_entry_percent = 99;
+constexpr uint32_t reserve_exit_percent = 98;
+constexpr size_t scrub_slice_record_count = 128;
+
+}  // namespace
+
+Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
+             const CacheFile& file, FramePool& pool, std::atomic<int>& urgent_shard_count,
+             ShardEvents events)
+    : events_(std::move(events)),
+      poll_call_(reactor.create_deferred_call([this] {
+        poll();
+        start_tick_timer();
+      })),
+      tick_timer_(reactor.create_timer([this] { tick(); })),
+      scrub_timer_(reactor.create_timer([this] { scrub_records(); })),
+      context_{.reactor = reactor,
+               .options = options,
+               .scrub_timer = *scrub_timer_,
+               .cache{file, pool, FrameBudget(options.transfer_limit_bytes), options.shard_count},
+               .foreground_drives{reactor, options.access, shard_index, DrivePriority::foreground,
+                                  *poll_call_},
+               .background_drives{reactor, options.access, shard_index, DrivePriority::background,
+                                  *poll_call_},
+               .destage = DestageScheduler(urgent_shard_count)} {
+  context_.store_reservations = std::move(events_.store_reservations);
+  context_.foreground_drives.set_request_byte_limit(uint64_t{2} * options.transfer_limit_bytes);
+}
+
+void Shard::adopt_cache(CacheScan& scan, uint32_t shard_index,
+                        const std::vector<VolumeAssignment>& assignments) {
+  scan.release_free_frames(shard_index, context_.cache.frames);
+  for (const VolumeAssignment& assignment : assignments) {
+    add_volume(assignment)
+        .get_log()
+        .adopt_stored_records(scan.collect_records(assignment.volume_index));
+  }
+}
+
+void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
+  std::erase_if(volumes_, [&](const std::unique_ptr<Volume>& volume) {
+    const bool is_deleted = !std::ranges::binary_search(
+        assignments, volume->get_log().get_volume_id(), {},
+        [](const VolumeAssignment& assignment) { return assignment.target.volume_id; });
+    if (is_deleted) {
+      remove_volume(*volume);
+    }
+    return is_deleted;
+  });
+  for (VolumeAssignment& assignment : assignments) {
+    Volume* volume = find_volume(assignment.target.volume_id);
+    volume = volume != nullptr ? volume : &add_volume(assignment);
+    volume->announced_milestone = Milestone::none;
+    volume->apply_assignment(std::move(assignment));
+  }
+  scrub_records();
+}
+
+Volume& Shard::add_volume(const VolumeAssignment& assignment) {
+  Volume& volume = *volumes_.emplace_back(std::make_unique<Volume>(
+      context_, assignment, [this](Volume& active) { activate_volume(active); }));
+  volumes_by_id_[assignment.target.volume_id] = &volume;
+  if (const auto attach = early_attaches_.extract(assignment.target.volume_id)) {
+    volume.receive_attach(attach.mapped());
+  }
+  return volume;
+}
+
+void Shard::remove_volume(Volume& volume) {
+  volume.abandon_requests(IoStatus::no_such_volume);
+  volume.get_log().discard_above(0);
+  volumes_by_id_.erase(volume.get_log().get_volume_id());
+  std::erase(active_volumes_, &volume);
+}
+
+Volume* Shard::find_volume(VolumeId volume_id) const {
+  const auto entry = volumes_by_id_.find(volume_id);
+  return entry != volumes_by_id_.end() ? entry->second : nullptr;
+}
+
+ShardReport Shard::make_report() {
+  ShardReport report{.statistics = totals_};
+  if (context_.link != nullptr) {
+    report.statistics.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
+  }
+  for (const auto& volume : volumes_) {
+    volume->announced_milestone = report.volumes.emplace_back(volume->get_progress()).milestone;
+    if (const VolumeOwner* owner = volume->get_owner()) {
+      report.statistics += owner->get_statistics();
+    }
+  }
+  return report;
+}
+
+void Shard::open_link(DetachedChannel channel, SessionId session_id) {
+  MirrorLinkHandler& handler = *this;
+  context_.link = std::make_unique<MirrorLink>(context_.reactor, std::move(channel), session_id,
+                                               context_.cache.frames, *poll_call_, handler);
+  poll_call_->schedule();
+}
+
+void Shard::close_link() {
+  if (context_.link == nullptr) {
+    return;
+  }
+  for (const auto& volume : volumes_) {
+    volume->detach_link();
+  }
+  totals_.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
+  context_.link.reset();
+  early_attaches_.clear();
+  forwarder_.abandon_requests();
+  forward_server_.abort_requests();
+  while (!context_.unconfirmed_reads.empty()) {
+    route_request(context_.unconfirmed_reads.pop_front());
+  }
+}
+
+void Shard::set_isolated(bool is_isolated) {
+  is_isolated_ = is_isolated;
+  if (is_isolated) {
+    // An abandoned write-through can no longer land once a new connection serves commands.
+    context_.foreground_drives.reconnect();
+    for (const auto& volume : volumes_) {
+      volume->abandon_requests(IoStatus::path_unavailable);
+    }
+  }
+}
+
+void Shard::reconnect_drives() {
+  context_.foreground_drives.reconnect();
+  context_.background_drives.reconnect();
+}
+
+void Shard::submit_request(IoRequest& request, bool is_from_partner) {
+  request.status = IoStatus::ok;
+  request.challenge = {};
+  // A forwarded request expires at its deadline, which accounts for its wait at the partner.
+  const TimePoint arrival_time =
+      is_from_partner ? request.deadline->load(std::memory_order_relaxed) - max_hold_duration
+                      : context_.reactor.get_time();
+  request.progress = {.arrival_time = arrival_time, .is_from_partner = is_from_partner};
+  (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
+      is_from_partner ? 0 : 1;
+  route_request(request);
+}
+
+void Shard::route_request(IoRequest& request) {
+  Volume* volume = find_volume(request.volume_id);
+  if (volume != nullptr && !is_isolated_) {
+    volume->enqueue_request(request);
+  } else {
+    complete_request(request, is_isolated_ ? IoStatus::path_unavailable : IoStatus::no_such_volume);
+  }
+}
+
+void Shard::activate_volume(Volume& volume) {
+  if (!std::exchange(volume.is_active, true)) {
+    active_volumes_.push_back(&volume);
+  }
+  poll_call_->schedule();
+}
+
+void Shard::poll() {
+  polled_volumes_.swap(active_volumes_);
+  prefetch_reads();
+  poll_active_volumes();
+  polled_volumes_.clear();
+  context_.destage.poll();
+
+  if (MirrorLink* link = context_.link.get()) {
+    RequestList& reads = context_.unconfirmed_reads;
+    while (!reads.empty() && link->is_probe_answered(reads.front()->progress.awaited_sequence)) {
+      IoRequest& request = reads.pop_front();
+      complete_request(request, request.status);
+    }
+    link->send_progress();
+  }
+}
+
+void Shard::prefetch_reads() {
+  Prefetcher& prefetcher = context_.cache.prefetcher;
+  prefetcher.clear_reads();
+  for (const Volume* volume : polled_volumes_) {
+    volume->list_reads(prefetcher);
+  }
+  prefetcher.start_reads();
+}
+
+// A volume stays active while it waits for something that has no event of its own: space, a
+// credit, a drive connection or a timeout.
+void Shard::poll_active_volumes() {
+  for (Volume* volume : polled_volumes_) {
+    if (const Status status = volume->route_requests(forwarder_); !status.ok()) {
+      on_link_failure(status);
+    }
+  }
+
+  FrameAllocator& frames = context_.cache.frames;
+  frames.replenish_mirror_reserve();
+  frames.set_exhausted(admission_.admit_writes(polled_volumes_, context_.link.get()));
+
+  bool has_new_milestone = false;
+  for (Volume* volume : polled_volumes_) {
+    volume->is_active = volume->poll();
+    if (volume->is_active) {
+      active_volumes_.push_back(volume);
+    }
+    const Milestone milestone = volume->get_milestone();
+    has_new_milestone |= std::exchange(volume->announced_milestone, milestone) != milestone;
+  }
+  if (has_new_milestone) {
+    events_.on_milestone();
+  }
+}
+
+void Shard::tick() {
+  const TimePoint now = context_.reactor.get_time();
+  bool is_trimming = false;
+  for (const auto& volume : volumes_) {
+    volume->expire_requests(now);
+    if (VolumeOwner* owner = volume->get_owner()) {
+      is_trimming |= owner->tick(!is_trimming);
+    }
+  }
+  context_.is_cache_nearly_full =
+      context_.cache.get_usage_percent() >=
+      (context_.is_cache_nearly_full ? reserve_exit_percent : reserve_entry_percent);
+  const bool is_dirty = context_.destage.tick(now, get_cache_pressure());
+  const bool is_watching =
+      watch_link(std::min(now - std::exchange(last_tick_time_, now), tick_interval));
+  poll();
+  if (is_trimming || is_dirty || is_watching || !active_volumes_.empty() ||
+      !context_.cache.frames.is_mirror_reserve_full()) {
+    start_tick_timer();
+  }
+}
+
+bool Shard::watch_link(Duration elapsed) {
+  if (context_.link == nullptr || !context_.link->watch_partner(elapsed)) {
+    return false;
+  }
+  if (const Duration delay = context_.link->get_answer_delay();
+      delay > slow_shard_timeout_factor * context_.options.failure_timeout) {
+    on_link_failure(make_error(StatusCode::kDeadlineExceeded,
+                               "a shard of the partner has not answered for {:.0f} ms",
+                               to_milliseconds(delay)));
+  }
+  return true;
+}
+
+CachePressure Shard::get_cache_pressure() const {
+  const FrameAllocator& frames = context_.cache.frames;
+  const uint32_t usage_percent = context_.cache.get_usage_percent();
+  const bool does_partner_need_space =
+      context_.link != nullptr && context_.link->does_partner_need_space();
+  if (frames.is_exhausted() || does_partner_need_space || usage_percent >= nearly_full_percent) {
+    return CachePressure::nearly_full;
+  }
+  return usage_percent >= context_.options.tuning.destage_threshold_percent
+             ? CachePressure::above_threshold
+             : CachePressure::low;
+}
+
+void Shard::start_tick_timer() {
+  if (!tick_timer_->is_pending()) {
+    const bool needs_space = context_.cache.frames.is_exhausted() ||
+                             (context_.is_cache_nearly_full && !active_volumes_.empty());
+    tick_timer_->start(needs_space ? exhausted_tick_interval : tick_interval);
+  }
+}
+
+void Shard::scrub_records() {
+  size_t budget = scrub_slice_record_count;
+  for (const auto& volume : volumes_) {
+    if (MirrorReceiver* receiver = volume->get_receiver()) {
+      receiver->scrub_records(budget);
+    }
+  }
+  poll_call_->schedule();  // Senders scrub in poll.
+}
+
+}  // namespace dyad

@@ -1,0 +1,84 @@
+// A fixed subset of the volumes, with its own mirror link and drive connections, on one reactor.
+//
+// Events only record what happened and mark their volume active. All work is then done in poll,
+// once per loop iteration, which is what batches the mirror link and the drive commands.
+#pragma once
+
+#include "controller/datapath/cache/cache_scan.h"
+#include "controller/datapath/volume/forward_server.h"
+#include "controller/datapath/volume/write_admission.h"
+
+namespace dyad {
+
+// The shard calls these on its own reactor.
+struct ShardEvents {
+  Callback<void()> on_milestone;
+  Callback<void(SessionId, const Status&)> on_link_failure;
+  Callback<void(ReservationChange)> store_reservations;
+};
+
+class Shard : private MirrorLinkHandler {
+ public:
+  Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index, const CacheFile& file,
+        FramePool& pool, std::atomic<int>& urgent_shard_count, ShardEvents events);
+
+  // Takes the shard's frames and its volumes' records from the scan, before any assignment.
+  void adopt_cache(CacheScan& scan, uint32_t shard_index,
+                   const std::vector<VolumeAssignment>& assignments);
+  // Volumes that are not in `assignments` have been deleted.
+  void apply_assignments(std::vector<VolumeAssignment> assignments);
+  ShardReport make_report();
+
+  void open_link(DetachedChannel channel, SessionId session_id);
+  void close_link();
+  // An isolated controller reaches neither its partner nor the enclosure, and refuses all I/O.
+  void set_isolated(bool is_isolated);
+  void reconnect_drives();
+
+  void submit_request(IoRequest& request, bool is_from_partner);
+
+ private:
+  Volume& add_volume(const VolumeAssignment& assignment);
+  void remove_volume(Volume& volume);
+  Volume* find_volume(VolumeId volume_id) const;
+  void activate_volume(Volume& volume);
+  void route_request(IoRequest& request);
+
+  void poll();
+  void prefetch_reads();
+  void poll_active_volumes();
+  void tick();
+  bool watch_link(Duration elapsed);
+  CachePressure get_cache_pressure() const;
+  void start_tick_timer();
+  void scrub_records();
+
+  // Defined in shard_messages.cpp.
+  Status on_mirror_message(MirrorMessage type, Bytes body) override;
+  Status receive_record(MirrorMessage type, Bytes body);
+  Status receive_position(MirrorMessage type, Bytes body);
+  Status receive_lsn(MirrorMessage type, Bytes body);
+  Status receive_repair_request(Bytes body);
+  Status receive_forwarded(MirrorMessage type, Bytes body);
+  void on_link_failure(const Status& cause) override;
+
+  ShardEvents events_;
+  std::unique_ptr<DeferredCall> poll_call_;
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> scrub_timer_;
+  ShardContext context_;
+  Forwarder forwarder_{context_};
+  ForwardServer forward_server_{context_};
+  WriteAdmission admission_;
+  std::vector<std::unique_ptr<Volume>> volumes_;
+  absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;
+  std::vector<Volume*> active_volumes_;
+  std::vector<Volume*> polled_volumes_;
+  // For volumes that the partner has learned of first.
+  std::map<VolumeId, VolumeLsn> early_attaches_;
+  CacheStatistics totals_;
+  TimePoint last_tick_time_;
+  bool is_isolated_ = false;
+};
+
+}  // namespace dyad

@@ -1,0 +1,164 @@
+#include "controller/datapath/shard/shard_set.h"
+
+#include "controller/datapath/shard/shard.h"
+
+namespace dyad {
+
+ShardSet::ShardSet(Reactor& control_reactor, std::vector<Reactor*> io_reactors,
+                   ShardOptions options, const CacheFile& file, ShardSetEvents events)
+    : control_reactor_(control_reactor),
+      io_reactors_(std::move(io_reactors)),
+      options_(std::move(options)),
+      file_(file),
+      events_(std::move(events)),
+      pool_(file.get_identity().frame_count),
+      shards_(options_.shard_count) {}
+
+ShardSet::~ShardSet() = default;
+
+// Both controllers must agree on this, so it is part of the mirror protocol. Consecutive volumes
+// alternate between the controllers, so each shard takes them in pairs.
+uint32_t ShardSet::get_shard_index(VolumeId volume_id) const {
+  return volume_id / 2 % options_.shard_count;
+}
+
+void ShardSet::submit(IoRequest& request) {
+  const uint32_t shard_index = get_shard_index(request.volume_id);
+  Reactor& reactor = get_reactor(shard_index);
+  if (&reactor == request.origin) {
+    shards_[shard_index]->submit_request(request, false);
+    return;
+  }
+  request.progress.shard = shards_[shard_index].get();
+  request.run = [](Job& job) {
+    auto& posted = static_cast<IoRequest&>(job);
+    static_cast<Shard*>(posted.progress.shard)->submit_request(posted, false);
+  };
+  reactor.post(request);
+}
+
+Task<> ShardSet::recover_cache(std::vector<VolumeAssignment> assignments) {
+  absl::flat_hash_map<VolumeId, VolumePlacement> placements;
+  for (const VolumeAssignment& assignment : assignments) {
+    const VolumeId volume_id = assignment.target.volume_id;
+    placements[volume_id] = {.volume_index = assignment.volume_index,
+                             .shard_index = get_shard_index(volume_id)};
+  }
+  CacheScan scan(file_, pool_, FrameBudget(options_.transfer_limit_bytes), options_.shard_count,
+                 std::move(placements));
+  const auto scan_part = [&](uint32_t shard_index) {
+    start_shard(shard_index);
+    scan.scan_part(shard_index);
+  };
+  co_await await_callback([&](auto on_done) { run_on_shards(scan_part, on_done); });
+
+  const auto parts = split_assignments(std::move(assignments));
+  const auto adopt_part = [&](uint32_t shard_index) {
+    shards_[shard_index]->adopt_cache(scan, shard_index, parts[shard_index]);
+    shards_[shard_index]->apply_assignments(parts[shard_index]);
+  };
+  co_await await_callback([&](auto on_done) { run_on_shards(adopt_part, on_done); });
+}
+
+void ShardSet::start_shard(uint32_t shard_index) {
+  ShardEvents events{
+      .on_milestone = [this] { control_reactor_.post([this] { events_.on_milestone(); }); },
+      .on_link_failure =
+          [this](SessionId session_id, const Status& cause) {
+            // A deep copy: ThreadSanitizer cannot see libabsl release a shared Status.
+            control_reactor_.post(
+                [this, session_id, cause = Status(cause.code(), cause.message())] {
+                  events_.on_link_failure(session_id, cause);
+                });
+          }};
+  events.store_reservations = [this, shard_index](ReservationChange change) {
+    post_reservation_change(get_reactor(shard_index), std::move(change));
+  };
+  shards_[shard_index] =
+      std::make_unique<Shard>(get_reactor(shard_index), options_, shard_index, file_, pool_,
+                              urgent_shard_count_, std::move(events));
+}
+
+void ShardSet::post_reservation_change(Reactor& origin, ReservationChange change) {
+  change.on_done = [&origin, on_done = std::move(change.on_done)](IoStatus status) mutable {
+    origin.post([on_done = std::move(on_done), status]() mutable { on_done(status); });
+  };
+  control_reactor_.post([this, change = std::move(change)]() mutable {
+    events_.store_reservations(std::move(change));
+  });
+}
+
+std::vector<std::vector<VolumeAssignment>> ShardSet::split_assignments(
+    std::vector<VolumeAssignment> assignments) const {
+  std::vector<std::vector<VolumeAssignment>> parts(options_.shard_count);
+  for (VolumeAssignment& assignment : assignments) {
+    parts[get_shard_index(assignment.target.volume_id)].push_back(std::move(assignment));
+  }
+  return parts;
+}
+
+void ShardSet::apply_assignments(std::vector<VolumeAssignment> assignments) {
+  auto parts = std::make_shared<std::vector<std::vector<VolumeAssignment>>>(
+      split_assignments(std::move(assignments)));
+  run_on_shards([this, parts](uint32_t shard_index) {
+    shards_[shard_index]->apply_assignments(std::move((*parts)[shard_index]));
+  });
+}
+
+void ShardSet::collect_report(Callback<void(ShardReport)> on_collected) {
+  auto parts = std::make_shared<std::vector<ShardReport>>(options_.shard_count);
+  const auto report_part = [this, parts](uint32_t shard_index) {
+    (*parts)[shard_index] = shards_[shard_index]->make_report();
+  };
+  run_on_shards(report_part, [parts, on_collected = std::move(on_collected)]() mutable {
+    ShardReport report;
+    for (const ShardReport& part : *parts) {
+      report.volumes.insert(report.volumes.end(), part.volumes.begin(), part.volumes.end());
+      report.statistics += part.statistics;
+    }
+    on_collected(std::move(report));
+  });
+}
+
+void ShardSet::open_links(std::vector<DetachedChannel> channels, SessionId session_id) {
+  auto parts = std::make_shared<std::vector<DetachedChannel>>(std::move(channels));
+  run_on_shards([this, parts, session_id](uint32_t shard_index) {
+    shards_[shard_index]->open_link(std::move((*parts)[shard_index]), session_id);
+  });
+}
+
+void ShardSet::close_links() {
+  run_on_shards([this](uint32_t shard_index) { shards_[shard_index]->close_link(); });
+}
+
+void ShardSet::set_isolated(bool is_isolated) {
+  run_on_shards([this, is_isolated](uint32_t shard_index) {
+    shards_[shard_index]->set_isolated(is_isolated);
+  });
+}
+
+void ShardSet::reconnect_drives() {
+  run_on_shards([this](uint32_t shard_index) { shards_[shard_index]->reconnect_drives(); });
+}
+
+void ShardSet::run_on_shards(const std::function<void(uint32_t)>& work, Callback<void()> on_done) {
+  struct Barrier {
+    std::atomic<uint32_t> remaining_count;
+    Callback<void()> on_done;
+  };
+  // Reactors without a shard take part too, so that the watchdog notices if one hangs.
+  const uint32_t part_count = std::max<uint32_t>(options_.shard_count, io_reactors_.size());
+  auto barrier = std::make_shared<Barrier>(part_count, std::move(on_done));
+  for (uint32_t shard_index = 0; shard_index < part_count; ++shard_index) {
+    get_reactor(shard_index).post([this, work, barrier, shard_index] {
+      if (shard_index < options_.shard_count) {
+        work(shard_index);
+      }
+      if (--barrier->remaining_count == 0 && barrier->on_done) {
+        control_reactor_.post(std::move(barrier->on_done));
+      }
+    });
+  }
+}
+
+}  // namespace dyad

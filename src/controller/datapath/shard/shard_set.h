@@ -1,0 +1,65 @@
+#pragma once
+
+#include "common/io/task.h"
+#include "common/link/channel.h"
+#include "controller/datapath/cache/frame_pool.h"
+#include "controller/datapath/volume/assignment.h"
+#include "controller/datapath/volume/shard_options.h"
+#include "controller/frontend/common/io_request.h"
+
+namespace dyad {
+
+class Shard;
+
+// These run on the control reactor.
+struct ShardSetEvents {
+  Callback<void()> on_milestone;
+  Callback<void(SessionId, const Status&)> on_link_failure;
+  Callback<void(ReservationChange)> store_reservations;
+};
+
+// The volume layer as the rest of the controller sees it. Except for submit, its functions run on
+// the control reactor, and reach each shard in the order called.
+class ShardSet : public VolumeService {
+ public:
+  ShardSet(Reactor& control_reactor, std::vector<Reactor*> io_reactors, ShardOptions options,
+           const CacheFile& file, ShardSetEvents events);
+  ~ShardSet() override;
+
+  // Starts the shards, with the records that the cache file holds. `assignments` ascend by ID.
+  Task<> recover_cache(std::vector<VolumeAssignment> assignments);
+  void apply_assignments(std::vector<VolumeAssignment> assignments);
+  // The report shows the effect of every earlier call. Its volumes are in no particular order.
+  void collect_report(Callback<void(ShardReport)> on_collected);
+
+  // `channels` has one element for each shard.
+  void open_links(std::vector<DetachedChannel> channels, SessionId session_id);
+  void close_links();
+  void set_isolated(bool is_isolated);
+  void reconnect_drives();
+
+  void submit(IoRequest& request) override;
+
+ private:
+  uint32_t get_shard_index(VolumeId volume_id) const;
+  Reactor& get_reactor(uint32_t shard_index) const {
+    return *io_reactors_[shard_index % io_reactors_.size()];
+  }
+  std::vector<std::vector<VolumeAssignment>> split_assignments(
+      std::vector<VolumeAssignment> assignments) const;
+  void start_shard(uint32_t shard_index);
+  void post_reservation_change(Reactor& origin, ReservationChange change);
+  // Runs `work` for each shard index on that shard's reactor, and then `on_done` here.
+  void run_on_shards(const std::function<void(uint32_t)>& work, Callback<void()> on_done = nullptr);
+
+  Reactor& control_reactor_;
+  const std::vector<Reactor*> io_reactors_;
+  const ShardOptions options_;
+  CacheFile file_;
+  ShardSetEvents events_;
+  FramePool pool_;
+  std::atomic<int> urgent_shard_count_ = 0;
+  alignas(64) std::vector<std::unique_ptr<Shard>> shards_;
+};
+
+}  // namespace dyad

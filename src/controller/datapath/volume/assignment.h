@@ -1,0 +1,85 @@
+// What the failover coordinator tells the shards, and what they report back. A shard never changes
+// ownership or mode itself: it prepares for a change, reports that, and follows the result.
+#pragma once
+
+#include <vector>
+
+#include "common/format/recovery_record.h"
+#include "controller/datapath/drive_io/drive_port.h"
+#include "controller/datapath/volume/volume_policy.h"
+
+namespace dyad {
+
+enum class VolumeRole : uint8_t {
+  none,     // The holder is dead or unreachable.
+  owner,    // This boot holds the reservation.
+  partner,  // The other end of the mirror session holds it.
+};
+
+struct VolumeAssignment {
+  DriveTarget target;
+  uint32_t volume_index = 0;
+  Lsn checkpoint_lsn = 0;
+  RecoveryRecord record;
+  VolumeRole role = VolumeRole::none;
+  SessionId session_id = 0;  // The current mirror session, or 0.
+  bool should_hand_over = false;
+  VolumePolicy policy;
+
+  bool is_established() const { return record.get_established_epoch() == target.epoch; }
+  // Returns the end of the log at the start of the established epoch.
+  Lsn get_inherited_lsn() const { return record.epoch_starts.back().first_lsn - 1; }
+  // A volume that is still `mirrored` from an earlier session must be evicted first.
+  bool can_attach() const {
+    return is_established() && (record.mode == VolumeMode::solo || record.session_id == session_id);
+  }
+};
+
+// Once reported, a milestone holds until the next assignment.
+enum class Milestone : uint8_t {
+  none,
+  recovered,        // The log ends at last_lsn, and has a second copy up to commit_lsn.
+  recovery_failed,  // This controller cannot rebuild the log.
+  in_sync,          // Both caches hold every live committed record, and commits wait for both.
+  drained,          // Every record is committed, and no request will start.
+};
+
+struct VolumeProgress {
+  VolumeId volume_id = 0;
+  Milestone milestone = Milestone::none;
+  Lsn commit_lsn = 0;
+  Lsn last_lsn = 0;
+  bool is_cache_damaged = false;
+  uint32_t record_format_level = 0;  // See ArrayView.
+};
+
+// See wire::ControllerReport.
+struct CacheStatistics {
+  uint64_t dirty_bytes = 0;
+  uint64_t single_copy_bytes = 0;
+  uint64_t unjournaled_bytes = 0;
+  uint64_t read_count = 0;
+  uint64_t write_count = 0;
+  uint64_t resync_sent_bytes = 0;
+  uint64_t resync_remaining_bytes = 0;
+  uint64_t stalled_volume_count = 0;
+
+  CacheStatistics& operator+=(const CacheStatistics& other) {
+    dirty_bytes += other.dirty_bytes;
+    single_copy_bytes += other.single_copy_bytes;
+    unjournaled_bytes += other.unjournaled_bytes;
+    read_count += other.read_count;
+    write_count += other.write_count;
+    resync_sent_bytes += other.resync_sent_bytes;
+    resync_remaining_bytes += other.resync_remaining_bytes;
+    stalled_volume_count += other.stalled_volume_count;
+    return *this;
+  }
+};
+
+struct ShardReport {
+  std::vector<VolumeProgress> volumes;
+  CacheStatistics statistics;
+};
+
+}  // namespace dyad

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "controller/datapath/cache/volume_log.h"
+#include "controller/datapath/drive_io/drive_port.h"
+#include "controller/frontend/common/io_request.h"
+
+namespace dyad {
+
+// Performs the comparison of the compare-and-write at the front of a volume's write queue. No write
+// starts while it waits there, which makes the pair atomic.
+//
+// Invariant: the snapshot is complete or being read, and no write has started since it was taken.
+// It refers to no request, so the request may leave the queue at any time.
+class Comparator : private DriveCompletionHandler {
+ public:
+  Comparator(VolumeLog& log, DriveQueue& queue, const DriveTarget& target)
+      : log_(log), port_(queue, target, *this) {}
+
+  // Returns nullopt until the result is known. No write-through may overlap the request.
+  std::optional<IoStatus> compare_sectors(IoRequest& request);
+  // Call it whenever a write starts.
+  void discard_snapshot();
+
+ private:
+  struct Snapshot {
+    uint64_t offset_bytes = 0;
+    uint64_t length_bytes = 0;  // 0: there is none.
+    SectorMask unread_sectors = 0;
+    IoStatus status = IoStatus::ok;
+  };
+
+  bool take_snapshot(const IoRequest& request);
+  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
+
+  VolumeLog& log_;
+  DrivePort port_;
+  Snapshot snapshot_;
+  std::array<std::byte, page_bytes> contents_{};
+};
+
+}  // namespace dyad

@@ -1,0 +1,117 @@
+#include "controller/datapath/volume/forward_server.h"
+
+#include "common/reservations/commands.h"
+
+namespace dyad {
+namespace {
+
+bool has_valid_range(const ForwardRequest& message, uint32_t transfer_limit_bytes) {
+  const uint64_t offset_bytes = message.offset_bytes;
+  const uint64_t length_bytes = message.length_bytes;
+  const bool has_sectors = length_bytes > 0 && (offset_bytes | length_bytes) % sector_bytes == 0;
+  switch (static_cast<IoOperation>(message.operation)) {
+    case IoOperation::zero:
+      return has_sectors && length_bytes <= uint64_t{UINT32_MAX} * page_bytes;
+    case IoOperation::compare_and_write:
+      return has_sectors && length_bytes <= page_bytes - offset_bytes % page_bytes;
+    case IoOperation::change_reservations:
+      return offset_bytes == 0 && length_bytes == sizeof(ReservationCommand);
+    case IoOperation::report_reservations:
+      return offset_bytes == 0 && length_bytes == max_encoded_reservations_bytes;
+    default:
+      return has_sectors && length_bytes <= transfer_limit_bytes;
+  }
+}
+
+}  // namespace
+
+StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
+  const auto message = take_struct<ForwardRequest>(body);
+  const auto port_id = shard_.link->supports_shared_access() ? take_struct<uint64_t>(body) : 0;
+  if (!message || !port_id) {
+    return make_input_error("forward_request is truncated");
+  }
+  RETURN_IF_ERROR(validate_request(*message, body));
+
+  const uint32_t local_index = requests_.allocate();
+  ForwardedRequest& request = requests_[local_index];
+  request.server = this;
+  request.local_index = local_index;
+  request.partner_index = message->request_index;
+  const Duration remaining(
+      std::min<uint64_t>(message->keep_alive_remaining_ns, max_hold_duration.count()));
+  request.session_deadline.store(shard_.reactor.get_time() + remaining, std::memory_order_relaxed);
+
+  request.operation = static_cast<IoOperation>(message->operation);
+  request.volume_id = message->volume_id;
+  request.offset_bytes = message->offset_bytes;
+  request.length_bytes = message->length_bytes;
+  request.buffer = buffers_.acquire(get_transfer_bytes(request));
+  request.data = request.buffer.data();
+  std::copy_n(body.data(), body.size(), request.data);
+  request.host_id = message->host_id;
+  request.initiator_port_id = *port_id;
+  request.association_id = message->association_id;
+  request.deadline = &request.session_deadline;
+  request.can_prove_liveness = message->can_prove_liveness != 0;
+  request.proof[to_index(shard_.options.access.slot)] = {
+      .boot_id = message->proof.boot_id, .time = TimePoint(Duration(message->proof.time_ns))};
+  request.origin = &shard_.reactor;
+  request.on_complete = [](IoRequest& completed) {
+    auto& forwarded = static_cast<ForwardedRequest&>(completed);
+    forwarded.server->send_reply(forwarded);
+  };
+
+  ++outstanding_count_;
+  outstanding_bytes_ += get_transfer_bytes(request);
+  return &request;
+}
+
+Status ForwardServer::validate_request(const ForwardRequest& message, Bytes data) const {
+  const auto operation = static_cast<IoOperation>(message.operation);
+  const uint64_t input_bytes = get_input_bytes(operation, message.length_bytes);
+  const uint64_t transfer_bytes = input_bytes + get_output_bytes(operation, message.length_bytes);
+  if (message.operation > static_cast<uint16_t>(IoOperation::max) ||
+      !has_valid_range(message, shard_.options.transfer_limit_bytes) ||
+      data.size() != input_bytes ||
+      outstanding_bytes_ + transfer_bytes > get_max_forwarded_bytes(shard_.options) ||
+      outstanding_count_ >= max_forwarded_request_count) {
+    return make_input_error(
+        "invalid forward_request: operation={} offset_bytes={} length_bytes={} "
+        "outstanding_count={}",
+        message.operation, message.offset_bytes, message.length_bytes, outstanding_count_);
+  }
+  return {};
+}
+
+void ForwardServer::send_reply(ForwardedRequest& request) {
+  if (const auto partner_index = std::exchange(request.partner_index, std::nullopt)) {
+    const ClockStamp& challenge = request.challenge.stamp;
+    const ForwardReply reply{.request_index = *partner_index,
+                             .status = static_cast<uint32_t>(request.status),
+                             .challenge = {.boot_id = challenge.boot_id,
+                                           .time_ns = challenge.time.time_since_epoch().count()}};
+    Bytes payload;
+    if (request.status == IoStatus::ok) {
+      payload = {request.data, get_output_bytes(request.operation, request.length_bytes)};
+    } else if (request.status == IoStatus::miscompare) {
+      payload = view_struct(request.miscompare_offset);
+    }
+    shard_.link->send(MirrorMessage::forward_reply, reply, payload);
+    --outstanding_count_;
+    outstanding_bytes_ -= get_transfer_bytes(request);
+  }
+  request.buffer.reset();
+  requests_.release(request.local_index);
+}
+
+void ForwardServer::abort_requests() {
+  for (uint32_t index = 0; index < requests_.size(); ++index) {
+    requests_[index].partner_index.reset();
+    requests_[index].session_deadline.store(TimePoint::min(), std::memory_order_relaxed);
+  }
+  outstanding_count_ = 0;
+  outstanding_bytes_ = 0;
+}
+
+}  // namespace dyad

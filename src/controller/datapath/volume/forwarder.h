@@ -1,0 +1,43 @@
+#pragma once
+
+#include "common/base/index_table.h"
+#include "controller/datapath/volume/shard_context.h"
+
+namespace dyad {
+
+// The most requests and bytes that one shard has outstanding at its partner.
+constexpr uint32_t max_forwarded_request_count = 1024;
+constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
+  return uint64_t{2} * options.transfer_limit_bytes;
+}
+
+inline uint64_t get_transfer_bytes(const IoRequest& request) {
+  return get_input_bytes(request.operation, request.length_bytes) +
+         get_output_bytes(request.operation, request.length_bytes);
+}
+
+// Sends the requests that arrive on a non-preferred path to the volume's owner.
+class Forwarder {
+ public:
+  explicit Forwarder(ShardContext& shard) : shard_(shard) {}
+
+  bool can_forward(const IoRequest& request) const;
+  void forward_request(IoRequest& request);
+
+  // Completes the request. If the partner did not execute it because it no longer owns the volume,
+  // this returns the request instead, to be routed again.
+  StatusOr<IoRequest*> receive_reply(Bytes body);
+
+  // Answers the outstanding requests with `busy`. Repeating a write here could make it take effect
+  // twice without its host's knowledge.
+  void abandon_requests();
+
+ private:
+  IoRequest& remove_request(uint32_t request_index);
+
+  ShardContext& shard_;
+  IndexTable<IoRequest*> requests_;
+  uint64_t outstanding_bytes_ = 0;
+};
+
+}  // namespace dyad

@@ -1,0 +1,169 @@
+#include "controller/datapath/volume/read_path.h"
+
+namespace dyad {
+namespace {
+
+constexpr size_t max_overlap_check_count = 64;
+
+}  // namespace
+
+ReadPath::ReadPath(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+                   const RequestList& blocking_writes, Callback<void()> on_progress)
+    : shard_(shard),
+      log_(log),
+      assignment_(assignment),
+      blocking_writes_(blocking_writes),
+      on_progress_(std::move(on_progress)),
+      port_(shard.foreground_drives, assignment.target, *this) {}
+
+void ReadPath::start_read(IoRequest& request) {
+  request.progress.issued_bytes = 0;
+  continue_read(request);
+}
+
+void ReadPath::resume_queued_reads() {
+  while (!queued_.empty() && port_.can_start_request()) {
+    continue_read(queued_.pop_front());
+  }
+}
+
+bool ReadPath::poll() {
+  while (!queued_.empty() && has_expired(*queued_.front(), port_.get_time())) {
+    stalled_.push_back(queued_.pop_front());
+  }
+  for (size_t count = stalled_.size(); count > 0; --count) {
+    IoRequest& request = stalled_.pop_front();
+    if (request.progress.drive_command_count == 0 && has_expired(request, port_.get_time())) {
+      complete_request(request, IoStatus::busy);
+    } else {
+      continue_read(request);
+    }
+  }
+  if (!unconfirmed_.empty() &&
+      unconfirmed_.back()->progress.awaited_sequence == next_confirmation_tag_) {
+    if (!port_.can_submit(1)) {
+      return true;
+    }
+    port_.confirm_epoch(next_confirmation_tag_);
+    next_confirmation_tag_ += 2;
+  }
+  return !stalled_.empty() || !queued_.empty();
+}
+
+void ReadPath::abandon_requests() {
+  port_.cancel_completions();
+  for (RequestList* requests : {&queued_, &stalled_, &in_flight_, &unconfirmed_}) {
+    complete_requests(*requests, IoStatus::busy);
+  }
+}
+
+bool ReadPath::conflicts_with(const IoRequest& write) const {
+  return !queued_.empty() || stalled_.size() + in_flight_.size() > max_overlap_check_count ||
+         overlaps_any(stalled_, write) || overlaps_any(in_flight_, write);
+}
+
+void ReadPath::continue_read(IoRequest& request) {
+  if (!gather_sectors(request) || !confirm_epoch(request)) {
+    (port_.can_start_request() ? stalled_ : queued_).push_back(request);
+  }
+}
+
+bool ReadPath::gather_sectors(IoRequest& request) {
+  if (overlaps_any(blocking_writes_, request)) {
+    return false;
+  }
+  Run run;
+  while (request.progress.issued_bytes < request.length_bytes && gather_page(request, run)) {
+  }
+  read_from_drives(request, run);
+  return request.progress.issued_bytes == request.length_bytes;
+}
+
+bool ReadPath::gather_page(IoRequest& request, Run& run) {
+  uint32_t& issued_bytes = request.progress.issued_bytes;
+  const uint64_t offset_bytes = request.offset_bytes + issued_bytes;
+  const uint64_t byte_count =
+      std::min(request.length_bytes - issued_bytes, page_bytes - offset_bytes % page_bytes);
+  const PageLookup lookup =
+      log_.read_sectors(offset_bytes, {request.data + issued_bytes, byte_count});
+  if (lookup.data_state == DataState::unreadable) {
+    request.status = IoStatus::media_error;
+    issued_bytes = static_cast<uint32_t>(request.length_bytes);
+    return true;
+  }
+  if (lookup.data_state == DataState::missing ||
+      (lookup.uncached_sectors != 0 && !port_.can_start_request())) {
+    return false;
+  }
+  for (SectorMask sectors = lookup.uncached_sectors; sectors != 0; sectors &= sectors - 1) {
+    const uint64_t start_bytes = round_down(offset_bytes, page_bytes) +
+                                 std::countr_zero(sectors) * sector_bytes - request.offset_bytes;
+    if (start_bytes != run.start_bytes + run.length_bytes) {
+      read_from_drives(request, std::exchange(run, {.start_bytes = start_bytes}));
+    }
+    run.length_bytes += sector_bytes;
+  }
+  issued_bytes += static_cast<uint32_t>(byte_count);
+  return true;
+}
+
+void ReadPath::read_from_drives(IoRequest& request, const Run& run) {
+  if (run.length_bytes > 0) {
+    request.progress.has_drive_command = true;
+    request.progress.drive_command_count +=
+        port_.read_into(port_.get_layout().get_home_address(request.offset_bytes + run.start_bytes),
+                        {request.data + run.start_bytes, run.length_bytes}, to_drive_tag(request));
+  }
+}
+
+// Makes a fully gathered read wait for its confirmation. Returns false if none can begin now.
+bool ReadPath::confirm_epoch(IoRequest& request) {
+  if (!request.progress.has_drive_command) {
+    const RecoveryRecord& record = assignment_.record;
+    if (record.mode == VolumeMode::mirrored && shard_.link != nullptr &&
+        shard_.link->get_session_id() == record.session_id) {
+      request.progress.awaited_sequence = shard_.link->request_probe();
+      shard_.unconfirmed_reads.push_back(request);
+      return true;
+    }
+    if (!port_.can_start_request()) {
+      return false;
+    }
+    request.progress.awaited_sequence = next_confirmation_tag_;
+    unconfirmed_.push_back(request);
+    return true;
+  }
+  if (request.progress.drive_command_count > 0) {
+    in_flight_.push_back(request);
+  } else {
+    complete_request(request, request.status);
+  }
+  return true;
+}
+
+// A confirmation covers every read that was gathered before it was sent.
+void ReadPath::complete_confirmed_reads(uint64_t tag, IoStatus status) {
+  while (!unconfirmed_.empty() && unconfirmed_.front()->progress.awaited_sequence <= tag) {
+    IoRequest& request = unconfirmed_.pop_front();
+    complete_request(request, status == IoStatus::ok ? request.status : status);
+  }
+  on_progress_();
+}
+
+void ReadPath::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
+  if (tag % 2 == 1) {
+    complete_confirmed_reads(tag, status == DriveStatus::ok ? IoStatus::ok : IoStatus::busy);
+    return;
+  }
+  IoRequest& request = from_drive_tag(tag);
+  if (status != DriveStatus::ok) {
+    request.status = status == DriveStatus::media_error ? IoStatus::media_error : IoStatus::busy;
+  }
+  if (--request.progress.drive_command_count == 0 &&
+      request.progress.issued_bytes == request.length_bytes) {
+    complete_request(in_flight_.erase(request), request.status);
+    on_progress_();
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "controller/datapath/cache/volume_log.h"
+#include "controller/datapath/volume/assignment.h"
+#include "controller/datapath/volume/shard_context.h"
+
+namespace dyad {
+
+// Serves an owned volume's reads (safety rule 5).
+//
+// A page's cached sectors are copied before the rest is read from the drives, so a concurrent
+// checkpoint cannot take them away. No read completes without a round trip, begun after it arrived,
+// that confirms the epoch: its own drive command, or else a probe of the second sink.
+class ReadPath : private DriveCompletionHandler {
+ public:
+  // A read waits while it overlaps one of `blocking_writes`.
+  ReadPath(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+           const RequestList& blocking_writes, Callback<void()> on_progress);
+
+  void start_read(IoRequest& request);
+  // Continues the reads that wait for the drive queue, oldest first, while it has room.
+  void resume_queued_reads();
+  // Continues the stalled reads and sends a confirmation. Returns whether any read is left waiting.
+  bool poll();
+  void abandon_requests();
+
+  bool is_idle() const {
+    return queued_.empty() && stalled_.empty() && in_flight_.empty() && unconfirmed_.empty();
+  }
+  // Returns whether a write that bypasses the log could disturb or starve a read.
+  bool conflicts_with(const IoRequest& write) const;
+
+ private:
+  // Consecutive uncached bytes of a request.
+  struct Run {
+    uint64_t start_bytes = 0;
+    uint64_t length_bytes = 0;
+  };
+
+  void continue_read(IoRequest& request);
+  bool gather_sectors(IoRequest& request);
+  bool gather_page(IoRequest& request, Run& run);
+  void read_from_drives(IoRequest& request, const Run& run);
+  bool confirm_epoch(IoRequest& request);
+  void complete_confirmed_reads(uint64_t tag, IoStatus status);
+  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
+
+  ShardContext& shard_;
+  VolumeLog& log_;
+  const VolumeAssignment& assignment_;
+  const RequestList& blocking_writes_;
+  Callback<void()> on_progress_;
+  DrivePort port_;
+  // These two are not fully issued, and may have drive commands in flight.
+  RequestList queued_;       // They wait for room in the drive queue.
+  RequestList stalled_;      // They wait for a record's data or for a blocking write.
+  RequestList in_flight_;    // Fully issued.
+  RequestList unconfirmed_;  // Cache hits, which share one confirm_epoch command per poll.
+  uint64_t next_confirmation_tag_ = 1;  // It is odd, unlike a request's tag.
+};
+
+}  // namespace dyad

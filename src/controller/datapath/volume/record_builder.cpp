@@ -1,0 +1,63 @@
+#include "controller/datapath/volume/record_builder.h"
+
+#include "common/base/checksum.h"
+
+namespace dyad {
+namespace {
+
+constexpr std::array<std::byte, page_bytes> zero_page{};
+
+// Returns the length of the record that starts `position` bytes into the request.
+uint64_t get_record_bytes(const IoRequest& request, uint64_t position) {
+  const uint64_t offset_in_page = (request.offset_bytes + position) % page_bytes;
+  const uint64_t remaining_bytes = request.length_bytes - position;
+  if (request.operation == IoOperation::zero && offset_in_page == 0 &&
+      remaining_bytes >= page_bytes) {
+    return round_down(remaining_bytes, page_bytes);
+  }
+  return std::min(remaining_bytes, page_bytes - offset_in_page);
+}
+
+}  // namespace
+
+size_t count_records(const IoRequest& request) {
+  size_t record_count = 0;
+  for (uint64_t position = 0; position < request.length_bytes; ++record_count) {
+    position += get_record_bytes(request, position);
+  }
+  return record_count;
+}
+
+void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, bool allows_patterns) {
+  const uint64_t compared_bytes =
+      request.operation == IoOperation::compare_and_write ? request.length_bytes : 0;
+  for (uint64_t position = 0; position < request.length_bytes;) {
+    const uint64_t offset_bytes = request.offset_bytes + position;
+    const uint64_t record_bytes = get_record_bytes(request, position);
+    const Lsn lsn = log.get_last_lsn() + 1;
+    RecordDescriptor descriptor{.lsn = lsn,
+                                .volume_id = request.volume_id,
+                                .epoch = epoch,
+                                .page_index = offset_bytes / page_bytes,
+                                .commit_distance = lsn - log.get_commit_lsn()};
+    Bytes data;
+    if (request.operation == IoOperation::zero && record_bytes >= page_bytes) {
+      descriptor.kind = RecordKind::zero_range;
+      descriptor.argument = static_cast<uint32_t>(record_bytes / page_bytes);
+    } else {
+      data = {request.operation == IoOperation::zero ? zero_page.data()
+                                                     : request.data + compared_bytes + position,
+              record_bytes};
+      const auto pattern = allows_patterns ? find_pattern(data) : std::nullopt;
+      descriptor.kind = pattern ? RecordKind::pattern : RecordKind::data;
+      descriptor.first_sector = offset_bytes % page_bytes / sector_bytes;
+      descriptor.sector_count = record_bytes / sector_bytes;
+      descriptor.argument = pattern ? *pattern : compute_crc32c(data);
+    }
+    descriptor.update_checksum();
+    log.append(descriptor, data.first(descriptor.get_payload_bytes()));
+    position += record_bytes;
+  }
+}
+
+}  // namespace dyad

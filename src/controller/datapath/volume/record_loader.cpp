@@ -1,0 +1,114 @@
+#include "controller/datapath/volume/record_loader.h"
+
+#include "common/base/log.h"
+
+namespace dyad {
+namespace {
+
+constexpr size_t max_background_load_count = 8;
+constexpr size_t max_background_step_count = 256;
+constexpr Duration retry_delay = 100ms;
+// Long enough for a partner that is just booting to join.
+constexpr uint32_t max_failure_count = 20;
+
+}  // namespace
+
+RecordLoader::RecordLoader(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+                           Callback<void()> on_progress)
+    : shard_(shard),
+      log_(log),
+      record_(assignment.record),
+      on_progress_(std::move(on_progress)),
+      port_(shard.foreground_drives, assignment.target, *this) {
+  log_.on_data_missing = [this](const CachedRecord& record) { request_load(record); };
+  if (!log.is_complete()) {
+    background_.emplace(log, 0);
+  }
+}
+
+void RecordLoader::request_load(const CachedRecord& record) {
+  if (loads_.try_emplace(record.descriptor.lsn, Load{.descriptor = record.descriptor}).second) {
+    on_progress_();
+  }
+}
+
+bool RecordLoader::poll() {
+  for (size_t step = 0;
+       background_ && step < max_background_step_count && loads_.size() < max_background_load_count;
+       ++step) {
+    const CachedRecord* record = background_->get_next();
+    if (record == nullptr || log_.is_complete()) {
+      background_.reset();
+      break;
+    }
+    background_->advance();
+    if (!record->is_stored) {
+      request_load(*record);
+    }
+  }
+  for (auto entry = loads_.begin(); entry != loads_.end();) {
+    Load& load = entry->second;
+    CachedRecord* record = log_.find_record(load.descriptor);
+    if (record == nullptr || record->data_state == DataState::present) {
+      entry = loads_.erase(entry);
+      continue;
+    }
+    if (!load.is_reading_journal && port_.get_time() >= load.retry_time) {
+      start_attempt(load, *record);
+    }
+    ++entry;
+  }
+  return background_ || !loads_.empty();
+}
+
+void RecordLoader::start_attempt(Load& load, CachedRecord& record) {
+  const Lsn lsn = load.descriptor.lsn;
+  if (load.failure_count >= max_failure_count && record.data_state != DataState::unreadable) {
+    log_error("volume {}: record lsn={} has no readable copy", log_.get_volume_id(), lsn);
+    record.data_state = DataState::unreadable;
+  }
+  if (record_.mode != VolumeMode::solo || lsn < record_.journal_start_lsn) {
+    ask_partner(load);
+  } else if (port_.can_submit(1)) {
+    load.is_reading_journal = true;
+    port_.read(port_.get_layout().get_journal_page_address(lsn), load.descriptor.get_data_bytes(),
+               lsn);
+  }
+}
+
+void RecordLoader::ask_partner(Load& load) {
+  if (shard_.link != nullptr) {
+    shard_.link->send(MirrorMessage::repair_request, load.descriptor);
+  }
+  load.retry_time = port_.get_time() + retry_delay;
+  ++load.failure_count;
+}
+
+void RecordLoader::restore_record(const RecordDescriptor& descriptor, Bytes data) {
+  CachedRecord* record = log_.find_record(descriptor);
+  if (record != nullptr && record->data_state != DataState::present) {
+    if (record->is_stored) {
+      log_info("volume {}: repaired record lsn={}", descriptor.volume_id, descriptor.lsn);
+    }
+    log_.restore_data(*record, data);
+    loads_.erase(record->descriptor.lsn);
+  }
+  on_progress_();
+}
+
+void RecordLoader::on_drive_completion(uint64_t lsn, DriveStatus status, Bytes data) {
+  const auto entry = loads_.find(lsn);
+  if (entry == loads_.end()) {
+    return;
+  }
+  Load& load = entry->second;
+  load.is_reading_journal = false;
+  load.retry_time = port_.get_time() + drive_retry_delay;
+  if (status == DriveStatus::ok && load.descriptor.matches_data(data)) {
+    restore_record(load.descriptor, data);
+  } else if (status == DriveStatus::ok || status == DriveStatus::media_error) {
+    ask_partner(load);
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "controller/datapath/cache/shard_cache.h"
+#include "controller/datapath/destage/destage_scheduler.h"
+#include "controller/datapath/drive_io/drive_queue.h"
+#include "controller/datapath/mirror/mirror_link.h"
+#include "controller/datapath/volume/condition_log.h"
+#include "controller/datapath/volume/ghost_write_guard.h"
+#include "controller/datapath/volume/retry_seniority.h"
+#include "controller/datapath/volume/shard_options.h"
+#include "controller/datapath/volume/volume_policy.h"
+
+namespace dyad {
+
+// What the volumes of one shard share. Only the shard's reactor touches it.
+struct ShardContext {
+  Reactor& reactor;
+  const ShardOptions& options;
+  Timer& scrub_timer;  // It continues the scrubs of all senders and receivers.
+  ShardCache cache;
+  DriveQueue foreground_drives;  // Reads, the journal and write-through.
+  DriveQueue background_drives;  // Destage and checkpoints.
+  DestageScheduler destage;
+  GhostWriteGuard ghost_write_guard;
+  RetrySeniority seniority;
+  ConditionLog conditions;
+  std::unique_ptr<MirrorLink> link;
+  // Cache hits that wait for the answer to a probe, oldest first.
+  RequestList unconfirmed_reads;
+  Callback<void(ReservationChange)> store_reservations;
+  bool is_cache_nearly_full = false;  // As of the last tick.
+};
+
+}  // namespace dyad

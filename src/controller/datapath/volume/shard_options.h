@@ -1,0 +1,19 @@
+#pragma once
+
+#include "common/base/time.h"
+#include "common/format/versions.h"
+#include "controller/datapath/volume/tuning.h"
+#include "enclosure/client/access.h"
+
+namespace dyad {
+
+struct ShardOptions {
+  EnclosureAccess access;  // It also identifies this controller.
+  uint32_t shard_count = 1;
+  uint32_t transfer_limit_bytes = 0;
+  Duration failure_timeout{};
+  Tuning tuning;
+  VersionRange mirror_protocols = mirror_protocol_versions;
+};
+
+}  // namespace dyad

@@ -1,0 +1,328 @@
+#include "controller/datapath/volume/volume_owner.h"
+
+#include "controller/datapath/volume/record_builder.h"
+
+namespace dyad {
+namespace {
+
+// A journal longer than this makes its destage urgent, which bounds the next takeover's replay.
+constexpr uint64_t max_idle_journal_record_count = 16384;
+constexpr Duration max_reserved_turn_duration = 20ms;
+// A volume that cannot destage leaves the rest of the cache to the others.
+constexpr uint32_t stalled_volume_usage_percent = 75;
+// A checkpoint frees hundreds of frames at once. A volume refills them through this window, so that
+// other volumes do not wait behind the whole burst on the core and on the mirror link. If the
+// window admits less than destage frees, the cache stops being nearly full, so it costs no
+// throughput.
+constexpr Lsn full_cache_window_record_count = 16;
+
+}  // namespace
+
+VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+                         RequestList& queued_writes, std::unique_ptr<JournalWriter> journal,
+                         const std::function<void()>& on_progress)
+    : shard_(shard),
+      log_(log),
+      assignment_(assignment),
+      queued_writes_(queued_writes),
+      on_progress_(on_progress),
+      ownership_time_(assignment.target.epoch == first_epoch ? GhostWriteGuard::never
+                                                             : shard.reactor.get_time()),
+      journal_(std::move(journal)),
+      journal_space_(log, shard.background_drives, assignment.target),
+      write_through_(shard.foreground_drives, assignment.target, queued_writes, on_progress),
+      reads_(shard, log, assignment, write_through_.get_requests(), on_progress),
+      loader_(shard, log, assignment, on_progress),
+      destager_(shard.destage, log, shard.background_drives, assignment.target, [this] {
+        if (sender_) {
+          sender_->send_position();
+        }
+      }) {
+  // Without a takeover's journal, both caches hold the records of earlier epochs.
+  log_.commit_through(journal_ != nullptr ? journal_->get_durable_lsn()
+                                          : assignment.get_inherited_lsn());
+  update_mode();
+}
+
+SharedAccess& VolumeOwner::get_shared_access() {
+  if (shared_access_ == nullptr) {
+    shared_access_ = std::make_unique<SharedAccess>(shard_, log_, assignment_,
+                                                    write_through_.get_requests(), on_progress_);
+  }
+  return *shared_access_;
+}
+
+void VolumeOwner::update_mode() {
+  if (assignment_.policy.reservations.type != ReservationType::none) {
+    get_shared_access();
+  }
+  const RecoveryRecord& record = assignment_.record;
+  if (record.mode == VolumeMode::mirrored) {
+    journal_.reset();
+    journal_start_.reset();
+    // If the link closed during the cutover, an eviction reads commit_lsn before the next poll.
+    commit_writes();
+    return;
+  }
+  if (journal_ == nullptr) {
+    CHECK(record.journal_start_lsn == log_.get_commit_lsn() + 1);
+    journal_ = std::make_unique<JournalWriter>(log_, shard_.foreground_drives, assignment_.target,
+                                               DescriptorSector{}, on_progress_);
+  }
+  if (!journal_start_) {
+    journal_start_.emplace(log_, record.journal_start_lsn - 1);
+  }
+  // A closed link alone does not release the sender: a cutover might still have been persisted.
+  if (sender_ && sender_->get_session_id() != assignment_.session_id) {
+    sender_.reset();
+  }
+}
+
+Status VolumeOwner::attach_partner(Lsn partner_lsn) {
+  const VolumeMode mode = assignment_.record.mode;
+  if (sender_ || partner_lsn > std::max(log_.get_commit_lsn(), assignment_.get_inherited_lsn()) ||
+      (mode == VolumeMode::mirrored && partner_lsn != log_.get_last_lsn())) {
+    return make_input_error("volume {}: unexpected attach at lsn={}, with commit_lsn={}",
+                            log_.get_volume_id(), partner_lsn, log_.get_commit_lsn());
+  }
+  const bool is_newest_first = shard_.options.tuning.resync_newest_first;
+  sender_.emplace(*shard_.link, log_, shard_.scrub_timer, assignment_.target.epoch, mode,
+                  partner_lsn,
+                  is_newest_first ? ResyncOrder::newest_first : ResyncOrder::oldest_first);
+  return {};
+}
+
+bool VolumeOwner::is_accepting_requests() const {
+  // An inherited record that still lacks a second copy may have been acknowledged.
+  return !assignment_.should_hand_over &&
+         log_.get_commit_lsn() >= assignment_.get_inherited_lsn() &&
+         (!is_partner_required() || is_partner_attached());
+}
+
+Admission VolumeOwner::admit_write(bool may_use_cache) {
+  IoRequest& request = *queued_writes_.front();
+  const TimePoint now = shard_.reactor.get_time();
+  if (is_behind_reserved_turn(request, now)) {
+    return Admission::blocked;
+  }
+  if (const IoStatus status = check_origin(request, now); status != IoStatus::ok) {
+    if (status == IoStatus::proof_required) {
+      reserve_turn(request, now);
+    }
+    shard_.seniority.remember_write(request, status);
+    complete_request(queued_writes_.pop_front(), status);
+    return Admission::dequeued;
+  }
+  if (overlaps_any(write_through_.get_requests(), request)) {
+    request.progress.requires_record = true;  // The block is hot, so it belongs in the cache.
+    return Admission::blocked;
+  }
+  if (needs_shared_access(request)) {
+    if (const auto admission = get_shared_access().check_write(queued_writes_)) {
+      return *admission;
+    }
+  }
+
+  if (can_write_through(request)) {
+    write_through_.start_write(queued_writes_.pop_front());
+  } else {
+    const size_t record_count = count_records(request);
+    if (!has_log_space(request, record_count) || !is_within_cache_share(now)) {
+      return Admission::blocked;
+    }
+    if (!may_use_cache || !reserve_cache_space(record_count)) {
+      shard_.conditions.report_condition(ConditionLog::cache_full, request.volume_id, now);
+      return Admission::needs_cache_space;
+    }
+    append_records(log_, assignment_.target.epoch, request,
+                   assignment_.policy.allows_pattern_records());
+    request.progress.awaited_sequence = log_.get_last_lsn();
+    uncommitted_writes_.push_back(queued_writes_.pop_front());
+    if (sender_) {
+      sender_->poll();  // Spends the credits before another volume counts them.
+    }
+  }
+  if (shared_access_ != nullptr) {
+    shared_access_->note_started_write();
+  }
+  shard_.ghost_write_guard.record_write(request, now);
+  return Admission::dequeued;
+}
+
+// Safety rule 12.
+IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
+  if (now >= request.deadline->load(std::memory_order_acquire)) {
+    return IoStatus::aborted;
+  }
+  if (!request.can_prove_liveness) {
+    return IoStatus::ok;
+  }
+  const EnclosureAccess& identity = shard_.options.access;
+  const ClockStamp& proof = request.proof[to_index(identity.slot)];
+  const TimePoint proof_time = proof.boot_id == identity.boot_id
+                                   ? std::max(proof.time, GhostWriteGuard::no_proof)
+                                   : GhostWriteGuard::no_proof;
+  const GhostVerdict verdict =
+      shard_.ghost_write_guard.check_write(request, proof_time, ownership_time_);
+  if (verdict != GhostVerdict::safe) {
+    request.challenge = {.slot = identity.slot,
+                         .stamp = {.boot_id = identity.boot_id, .time = now}};
+  }
+  if (verdict != GhostVerdict::suspect) {
+    return IoStatus::ok;
+  }
+  shard_.ghost_write_guard.record_suspect(request, now);
+  shard_.conditions.report_condition(ConditionLog::ghost_suspected, request.volume_id, now);
+  return IoStatus::proof_required;
+}
+
+void VolumeOwner::reserve_turn(const IoRequest& request, TimePoint now) {
+  if (now - request.progress.first_arrival_time > 2 * max_hold_duration) {
+    reserved_turn_ = {request.host_id, request.progress.first_arrival_time,
+                      now + max_reserved_turn_duration};
+  }
+}
+
+bool VolumeOwner::is_behind_reserved_turn(const IoRequest& request, TimePoint now) {
+  if (now >= reserved_turn_.expiry_time || request.host_id != reserved_turn_.host_id) {
+    return false;
+  }
+  if (request.progress.first_arrival_time <= reserved_turn_.first_arrival_time) {
+    reserved_turn_ = {};
+  }
+  return now < reserved_turn_.expiry_time;
+}
+
+bool VolumeOwner::can_write_through(const IoRequest& request) const {
+  if (is_partner_required() || !shard_.options.tuning.solo_write_through ||
+      !write_through_.can_start(request) || reads_.conflicts_with(request)) {
+    return false;
+  }
+  const uint64_t end_page_index =
+      divide_round_up(request.offset_bytes + request.length_bytes, page_bytes);
+  for (uint64_t page_index = request.offset_bytes / page_bytes; page_index < end_page_index;
+       ++page_index) {
+    if (log_.may_overlap(page_index)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) const {
+  const Lsn last_lsn = log_.get_last_lsn() + record_count;
+  if (last_lsn - log_.get_commit_lsn() > max_uncommitted_record_count) {
+    return false;
+  }
+  if (journal_ != nullptr && !journal_->is_ready()) {
+    return false;
+  }
+  if (journal_ != nullptr &&
+      last_lsn >= journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn)) {
+    shard_.conditions.report_condition(ConditionLog::journal_full, request.volume_id,
+                                       shard_.reactor.get_time());
+    return false;
+  }
+  if (!destager_.is_stalled() || shard_.cache.get_usage_percent() < stalled_volume_usage_percent) {
+    return true;
+  }
+  // Overwriting an unreadable record is what lets the checkpoint pass it.
+  const CachedRecord* unreadable = destager_.find_unreadable_record();
+  return unreadable != nullptr &&
+         request.offset_bytes / page_bytes <= unreadable->descriptor.page_index &&
+         unreadable->descriptor.get_volume_offset() < request.offset_bytes + request.length_bytes;
+}
+
+// In solo, urgent records take all of destage, so a volume might never replace its own.
+bool VolumeOwner::is_within_cache_share(TimePoint now) {
+  if (shard_.is_cache_nearly_full && journal_ == nullptr) {
+    const bool is_reserve_low = shard_.cache.get_usage_percent() == 100;
+    return log_.get_last_lsn() - log_.get_commit_lsn() < full_cache_window_record_count &&
+           cache_share_.allows_write(log_.get_record_count(), is_reserve_low, now);
+  }
+  cache_share_.reset();
+  return true;
+}
+
+bool VolumeOwner::reserve_cache_space(size_t record_count) {
+  return shard_.cache.frames.ensure_available(record_count) &&
+         (!is_partner_required() || shard_.link->get_credit_count() >= record_count);
+}
+
+void VolumeOwner::commit_writes() {
+  Lsn commit_lsn = journal_ != nullptr ? journal_->get_durable_lsn() : log_.get_last_lsn();
+  if (is_partner_required()) {
+    commit_lsn = std::min(commit_lsn, sender_ ? sender_->get_acknowledged_lsn() : 0);
+  }
+  log_.commit_through(commit_lsn);
+  while (!uncommitted_writes_.empty() &&
+         uncommitted_writes_.front()->progress.awaited_sequence <= commit_lsn) {
+    complete_request(uncommitted_writes_.pop_front(), IoStatus::ok);
+  }
+}
+
+bool VolumeOwner::poll() {
+  bool has_work = reads_.poll();
+  has_work |= sender_ && sender_->poll();
+  if (journal_ != nullptr) {
+    journal_space_.mark_used();
+    has_work |= journal_->poll(journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn));
+  }
+  return loader_.poll() || has_work;
+}
+
+bool VolumeOwner::tick(bool may_trim) {
+  if (sender_) {
+    sender_->send_position();
+  }
+  Lsn urgent_lsn = 0;
+  if (journal_ != nullptr) {
+    const uint64_t capacity = assignment_.target.layout.journal_record_capacity;
+    const uint64_t retained_count = std::min(capacity / 4, max_idle_journal_record_count);
+    urgent_lsn = std::max(assignment_.record.journal_start_lsn - 1,
+                          subtract_saturating(log_.get_last_lsn(), retained_count));
+  }
+  if (!assignment_.policy.allows_pattern_records()) {
+    urgent_lsn = std::max(urgent_lsn, log_.get_last_pattern_lsn());  // A rollback waits for them.
+  }
+  destager_.set_urgent_lsn(urgent_lsn);
+  return may_trim && journal_space_.trim();
+}
+
+void VolumeOwner::abandon_requests() {
+  complete_requests(uncommitted_writes_, IoStatus::busy);
+  write_through_.abandon_requests();
+  reads_.abandon_requests();
+  if (shared_access_ != nullptr) {
+    shared_access_->abandon_requests();
+  }
+}
+
+Milestone VolumeOwner::get_milestone() const {
+  if (journal_ != nullptr) {
+    // A live drive connection shows that no write-through of a lost one can still land.
+    const bool is_in_sync = sender_ && sender_->is_in_sync() &&
+                            write_through_.get_requests().empty() && journal_->is_connected();
+    return is_in_sync ? Milestone::in_sync : Milestone::none;
+  }
+  const bool is_drained = assignment_.should_hand_over &&
+                          log_.get_commit_lsn() == log_.get_last_lsn() && reads_.is_idle() &&
+                          (shared_access_ == nullptr || shared_access_->is_idle());
+  return is_drained ? Milestone::drained : Milestone::none;
+}
+
+CacheStatistics VolumeOwner::get_statistics() const {
+  const size_t unjournaled_count =
+      journal_start_ ? journal_start_->get_preceding_count() : log_.get_record_count();
+  const size_t single_copy_count =
+      is_partner_attached() ? sender_->count_unsent_records(unjournaled_count) : unjournaled_count;
+  const size_t unsent_count =
+      is_partner_attached() ? sender_->count_unsent_records(log_.get_record_count()) : 0;
+  return {.dirty_bytes = log_.get_record_count() * page_bytes,
+          .single_copy_bytes = single_copy_count * page_bytes,
+          .unjournaled_bytes = unjournaled_count * page_bytes,
+          .resync_remaining_bytes = unsent_count * page_bytes,
+          .stalled_volume_count = destager_.is_stalled() ? 1U : 0U};
+}
+
+}  // namespace dyad

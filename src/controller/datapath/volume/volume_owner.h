@@ -1,0 +1,98 @@
+// One epoch of ownership of one volume: its ordering point.
+//
+// A write is checked, gets space in the cache and the second sink, gets its LSNs, is appended to
+// the local cache, and is then sent to the second sink. It is acknowledged when it is committed:
+// when that sink holds it and every earlier record (safety rule 1). The sink is the partner in
+// `mirrored`, the journal in `solo`, and both during a cutover.
+#pragma once
+
+#include "controller/datapath/destage/volume_destager.h"
+#include "controller/datapath/journal/journal_space.h"
+#include "controller/datapath/journal/journal_writer.h"
+#include "controller/datapath/mirror/mirror_sender.h"
+#include "controller/datapath/volume/cache_share.h"
+#include "controller/datapath/volume/read_path.h"
+#include "controller/datapath/volume/record_loader.h"
+#include "controller/datapath/volume/shared_access.h"
+#include "controller/datapath/volume/write_through.h"
+
+namespace dyad {
+
+class VolumeOwner {
+ public:
+  // `journal` continues a takeover's journal, and is otherwise null.
+  VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+              RequestList& queued_writes, std::unique_ptr<JournalWriter> journal,
+              const std::function<void()>& on_progress);
+
+  // Follows a change of the assignment within the epoch.
+  void update_mode();
+  Status attach_partner(Lsn partner_lsn);
+  MirrorSender* get_sender() { return sender_ ? &*sender_ : nullptr; }
+  RecordLoader& get_loader() { return loader_; }
+
+  bool is_accepting_requests() const;
+  void start_read(IoRequest& request) {
+    if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
+      reads_.start_read(request);
+    }
+  }
+  void resume_queued_reads() { reads_.resume_queued_reads(); }
+  // Tries to start the first queued write. Without `may_use_cache`, only if it needs no record.
+  Admission admit_write(bool may_use_cache);
+  // Completes the writes that have become committed.
+  void commit_writes();
+  // Feeds the sinks and continues stalled work. Returns whether some is left.
+  bool poll();
+  // Periodic work. If `may_trim`, it returns whether a deallocation of the journal is under way.
+  bool tick(bool may_trim);
+  // Answers every started request with `busy`. A write's records stay in the log.
+  void abandon_requests();
+
+  Milestone get_milestone() const;
+  CacheStatistics get_statistics() const;
+
+ private:
+  bool is_partner_required() const {
+    return journal_ == nullptr || (sender_ && sender_->is_required_for_commit());
+  }
+  bool is_partner_attached() const { return sender_ && sender_->get_link() != nullptr; }
+  bool needs_shared_access(const IoRequest& request) const {
+    return shared_access_ != nullptr || request.operation > IoOperation::zero;
+  }
+  SharedAccess& get_shared_access();
+  IoStatus check_origin(IoRequest& request, TimePoint now) const;
+  void reserve_turn(const IoRequest& request, TimePoint now);
+  bool is_behind_reserved_turn(const IoRequest& request, TimePoint now);
+  bool can_write_through(const IoRequest& request) const;
+  bool has_log_space(const IoRequest& request, size_t record_count) const;
+  bool is_within_cache_share(TimePoint now);
+  bool reserve_cache_space(size_t record_count);
+
+  ShardContext& shard_;
+  VolumeLog& log_;
+  const VolumeAssignment& assignment_;
+  RequestList& queued_writes_;
+  std::function<void()> on_progress_;
+  const TimePoint ownership_time_;
+
+  // The oldest write that keeps being challenged, because its host's later writes overtake it.
+  struct ReservedTurn {
+    HostId host_id = 0;
+    TimePoint first_arrival_time;
+    TimePoint expiry_time = TimePoint::min();
+  } reserved_turn_;
+  RequestList uncommitted_writes_;
+  CacheShare cache_share_;
+  std::unique_ptr<JournalWriter> journal_;
+  std::optional<LogCursor> journal_start_;  // It follows the records that the journal lacks.
+  JournalSpace journal_space_;
+  std::optional<MirrorSender> sender_;
+  WriteThrough write_through_;
+  ReadPath reads_;
+  RecordLoader loader_;
+  VolumeDestager destager_;
+  std::unique_ptr<SharedAccess> shared_access_;
+};
+
+}  // namespace dyad

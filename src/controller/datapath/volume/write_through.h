@@ -1,0 +1,33 @@
+#pragma once
+
+#include "controller/datapath/drive_io/drive_port.h"
+#include "controller/datapath/volume/request_list.h"
+
+namespace dyad {
+
+// Writes that go straight to their home extents with FUA, without a record. The caller ensures that
+// the volume is solo, that no record above the checkpoint overlaps, and that overlapping I/O waits.
+class WriteThrough : private DriveCompletionHandler {
+ public:
+  // A write that a drive fails goes back to the front of `queued_writes`, to become a record.
+  WriteThrough(DriveQueue& queue, const DriveTarget& target, RequestList& queued_writes,
+               Callback<void()> on_progress)
+      : port_(queue, target, *this),
+        queued_writes_(queued_writes),
+        on_progress_(std::move(on_progress)) {}
+
+  const RequestList& get_requests() const { return requests_; }
+  bool can_start(const IoRequest& request) const;
+  void start_write(IoRequest& request);
+  void abandon_requests();
+
+ private:
+  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
+
+  DrivePort port_;
+  RequestList& queued_writes_;
+  Callback<void()> on_progress_;
+  RequestList requests_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,1 @@
+dyad_add_module(failover DEPENDS dyad_config dyad_control_plane dyad_shard)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "common/config/array_config.h"
+#include "common/format/recovery_record.h"
+#include "common/format/reservation.h"
+#include "common/format/versions.h"
+
+namespace dyad {
+
+struct VolumeState {
+  const wire::VolumeConfig* config = nullptr;
+  Reservation reservation;  // Its value is decoded into `record`.
+  RecoveryRecord record;
+
+  Lsn get_checkpoint_lsn() const { return reservation.marker; }
+  bool is_held_by(BootId boot_id) const { return reservation.holder_boot_id == boot_id; }
+  // Returns false between a takeover's fence and its new recovery record.
+  bool is_established() const { return record.get_established_epoch() == reservation.epoch; }
+  bool is_mirrored_in(SessionId session_id) const {
+    return is_established() && record.mode == VolumeMode::mirrored &&
+           record.session_id == session_id;
+  }
+};
+
+// The reservation table at one generation, decoded. It is the only authority on ownership.
+struct ArrayState {
+  uint64_t generation = 0;
+  uint64_t drive_bytes = 0;
+  Reservation system_volume;
+  std::shared_ptr<const wire::ArrayConfig> config;
+  // Empty if this firmware cannot read the format level.
+  std::map<VolumeId, VolumeState> volumes;
+  uint64_t holder_change_count = 0;  // Of `volumes`, since each was created.
+};
+
+// Shares the configuration of `previous` if it has not changed.
+StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange readable_levels,
+                                        const ArrayState& previous);
+
+// Returns the controller that should own the volume while both are in sync.
+Slot get_target_slot(const wire::ArrayConfig& config, const wire::VolumeConfig& volume);
+
+}  // namespace dyad

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+
+#include "controller/control_plane/control_plane.h"
+
+namespace dyad {
+
+// The configuration changes that wait to be stored, or to be applied by both controllers
+// (safety rule 10).
+class ConfigUpdates {
+ public:
+  struct Update {
+    ConfigMutation mutation;
+    Callback<void(Status)> on_done;
+    uint64_t generation = 0;  // The generation that stored it.
+  };
+
+  void enqueue_update(Update update) { queued_.push_back(std::move(update)); }
+  std::optional<Update> take_update();
+  // Completes, repeats or parks an update, according to the status of its transaction.
+  void record_outcome(Update update, const Status& status, uint64_t generation);
+
+  void complete_through(uint64_t applied_generation);
+  void refuse_queued_updates(const Status& cause);
+
+ private:
+  std::deque<Update> queued_;
+  std::deque<Update> stored_;
+};
+
+}  // namespace dyad

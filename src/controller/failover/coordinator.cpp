@@ -1,0 +1,288 @@
+#include "controller/failover/coordinator.h"
+
+#include "common/base/log.h"
+#include "common/config/feature_use.h"
+#include "controller/failover/projections.h"
+
+namespace dyad {
+namespace {
+
+// After a crash, the enclosure may see the partner's connection end a little later than this
+// controller does.
+constexpr uint32_t lost_session_probe_count = 20;
+
+VersionRange get_readable_levels(const wire::FirmwareReport& firmware) {
+  return {.min = static_cast<uint16_t>(firmware.min_format_level()),
+          .max = static_cast<uint16_t>(firmware.max_format_level())};
+}
+
+}  // namespace
+
+Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
+    : reactor_(reactor),
+      options_(std::move(options)),
+      store_(reactor, options_.shard_options.access,
+             get_readable_levels(options_.get_firmware_report()), options_.on_exit),
+      heartbeats_(
+          reactor, options_.shard_options.access, options_.shard_options.failure_timeout,
+          [this] { return make_heartbeat(); },
+          [this] {
+            store_.note_generation(heartbeats_.get_generation());
+            wake_loop();
+          }),
+      tick_timer_(reactor.create_timer([this] { tick(); })) {
+  tick_timer_->start({});
+}
+
+Task<> Coordinator::load_state() {
+  for (Status last_failure; store_.get_state().config == nullptr;) {
+    const Status status = co_await store_.refresh_state();
+    if (!status.ok() && std::exchange(last_failure, status) != status) {
+      log_warning("waiting for the enclosure: {}", get_message(status));
+    }
+  }
+  loop_.start();
+}
+
+std::vector<VolumeAssignment> Coordinator::get_boot_assignments() const {
+  return make_assignments(store_.get_state(), observe(), false);
+}
+
+ShardSetEvents Coordinator::make_shard_events() {
+  return {.on_milestone = [this] { wake_loop(); },
+          .on_link_failure =
+              [this](SessionId session_id, const Status& cause) {
+                if (session_id == partnership_->get_session_id()) {
+                  get_session()->close(cause);
+                }
+              },
+          .store_reservations =
+              [this](ReservationChange change) {
+                host_reservations_.enqueue_change(std::move(change));
+              }};
+}
+
+Task<Status> Coordinator::start_serving(CacheFile cache_file, ShardSet& shards,
+                                        FrontEnd& front_end) {
+  front_end_ = &front_end;
+  co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
+
+  const wire::ArrayConfig& config = *store_.get_state().config;
+  options_.shard_options.shard_count = config.shard_count();
+  // An image may declare fewer protocols than its code has.
+  options_.shard_options.mirror_protocols.max = static_cast<uint16_t>(std::min<uint32_t>(
+      mirror_protocol_versions.max, options_.get_firmware_report().max_mirror_protocol()));
+  cache_file_ = cache_file;
+  shards_ = &shards;
+  partnership_.emplace(
+      reactor_, options_.shard_options, cache_file.get_identity().cache_id, shards, [this] {
+        feed_.note_session(get_session());
+        store_.note_generation(get_session() != nullptr ? get_session()->get_partner_generation()
+                                                        : 0);
+        wake_loop();
+      });
+  wake_loop();
+  co_return partnership_->listen(config);
+}
+
+void Coordinator::mark_listening() {
+  is_listening_ = true;
+  heartbeats_.probe_mailbox();
+}
+
+void Coordinator::refresh_catalog(Callback<void()> on_refreshed) {
+  CHECK(!on_catalog_refreshed_);
+  on_catalog_refreshed_ = std::move(on_refreshed);
+  store_.mark_stale();
+  wake_loop();
+}
+
+void Coordinator::update_config(ConfigMutation mutation, Callback<void(Status)> on_done) {
+  config_updates_.enqueue_update({.mutation = std::move(mutation), .on_done = std::move(on_done)});
+  wake_loop();
+}
+
+Task<> Coordinator::run_loop() {
+  for (;;) {
+    is_loop_woken_ = false;
+    const bool has_changed = co_await reconcile();
+    if (!has_changed && !is_loop_woken_) {
+      co_await await_callback([&](auto resume) { resume_loop_ = resume; });
+    }
+  }
+}
+
+void Coordinator::wake_loop() {
+  is_loop_woken_ = true;
+  if (resume_loop_) {
+    reactor_.post(std::exchange(resume_loop_, nullptr));
+  }
+}
+
+// Takes the most urgent step that is due, and returns false if there is none.
+Task<bool> Coordinator::reconcile() {
+  if (partnership_ && partnership_->end_closed_session()) {
+    heartbeats_.probe_mailbox(lost_session_probe_count);
+  }
+  if (store_.is_stale()) {
+    if ((co_await store_.refresh_state()).ok()) {
+      adopt_new_state();
+    }
+    co_return true;
+  }
+  if (shards_ != nullptr) {
+    if (std::get<0>(assigned_) != store_.get_state().generation) {
+      co_return assign_volumes();
+    }
+    if (const Transition transition = co_await plan_next_transition(); !transition.is_empty()) {
+      co_return !absl::IsInvalidArgument(co_await commit_transition(transition));
+    }
+    if (assign_volumes() || (!heartbeats_.has_partner_stalled() &&
+                             partnership_->begin_connected_session() && assign_volumes())) {
+      co_return true;
+    }
+  }
+  co_await announce_state();
+  auto update = shards_ != nullptr ? config_updates_.take_update() : std::nullopt;
+  if (update) {
+    co_await apply_config_update(std::move(*update));
+  }
+  co_return update.has_value();
+}
+
+Task<Transition> Coordinator::plan_next_transition() {
+  const auto report = co_await await_callback<ShardReport>(
+      [&](auto on_collected) { shards_->collect_report(on_collected); });
+  statistics_ = report.statistics;
+  feed_.note_statistics(statistics_);
+  Observations observations = observe();
+  record_format_level_ = 0;
+  for (const VolumeProgress& progress : report.volumes) {
+    record_format_level_ = std::max(record_format_level_, progress.record_format_level);
+    observations.progress[progress.volume_id] = progress;
+    if (progress.milestone == Milestone::recovery_failed) {
+      recovery_failure_times_[progress.volume_id] = reactor_.get_time();
+    }
+  }
+  const ArrayState& state = store_.get_state();
+  // The volumes of a newly initialized array have no reservations yet.
+  if (std::ssize(state.volumes) < state.config->volumes_size()) {
+    co_return plan_config_change(state, observations, *state.config, options_.initial_lsn);
+  }
+  co_return plan_failover(state, observations);
+}
+
+Task<Status> Coordinator::commit_transition(const Transition& transition) {
+  const TimePoint start_time = reactor_.get_time();
+  feed_.note_transaction_start();
+  const Status status = co_await store_.commit_transaction(transition.transaction);
+  if (status.ok()) {
+    if (transition.volume_counts[Transition::handed_over] > 0) {
+      notification_delay_.note_handover(store_.get_state().generation);
+    }
+    adopt_new_state();
+    log_info("generation {}: {}, stored in {:.2f} ms", store_.get_state().generation,
+             describe_transition(transition), to_milliseconds(reactor_.get_time() - start_time));
+  } else {
+    log_info("transaction failed ({}): {}", describe_transition(transition), get_message(status));
+  }
+  co_return status;
+}
+
+Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
+  wire::ArrayConfig config = *store_.get_state().config;
+  Status status = update.mutation(get_view(), config);
+  status = status.ok() ? validate_array_config(config, store_.get_state().drive_bytes) : status;
+  status = status.ok() ? check_new_feature_use(*store_.get_state().config, config) : status;
+  if (!status.ok()) {
+    update.on_done(status);
+    co_return;
+  }
+  const Transition transition =
+      plan_config_change(store_.get_state(), observe(), config, options_.initial_lsn);
+  status = co_await commit_transition(transition);
+  config_updates_.record_outcome(std::move(update), status, store_.get_state().generation);
+}
+
+void Coordinator::adopt_new_state() {
+  if (shards_ != nullptr) {
+    assign_volumes();
+  }
+  if (MirrorSession* session = get_session()) {
+    session->announce_generation(store_.get_state().generation);
+  } else {
+    heartbeats_.probe_mailbox();
+  }
+}
+
+// Returns whether the assignments changed. No transaction's outcome may be open when it is called:
+// a shard takes a new assignment as the answer to the milestone that it reported.
+bool Coordinator::assign_volumes() {
+  const bool may_hand_over = partnership_->is_stable();
+  const std::tuple inputs(store_.get_state().generation, partnership_->get_session_id(),
+                          may_hand_over);
+  if (std::exchange(assigned_, inputs) == inputs) {
+    return false;
+  }
+  record_format_level_ = format_levels.max;
+  auto assignments = make_assignments(store_.get_state(), observe(), may_hand_over);
+  feed_.note_assignments(store_.get_state(), observe(), assignments);
+  shards_->apply_assignments(std::move(assignments));
+  return true;
+}
+
+// Tells hosts, the partner and observers about the state once no step is due, so that a burst of
+// transitions makes one notification.
+Task<> Coordinator::announce_state() {
+  const ArrayState& state = store_.get_state();
+  const uint64_t generation = state.generation;
+  const SessionId session_id = partnership_ ? partnership_->get_session_id() : 0;
+  if (shards_ != nullptr) {
+    assigned_generation_ = generation;
+    const wire::ControllerReport* partner_report =
+        get_session() != nullptr ? get_session()->get_partner_report() : nullptr;
+    if (notification_delay_.may_notify_hosts(state, session_id, partner_report) ||
+        on_catalog_refreshed_) {
+      // A resync's transactions change no path.
+      if (const std::tuple inputs(state.config, state.volumes.size() + state.holder_change_count,
+                                  session_id);
+          std::exchange(cataloged_, inputs) != inputs) {
+        co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
+      }
+      applied_generation_ = generation;
+    }
+    if (const std::tuple inputs(assigned_generation_, applied_generation_, session_id);
+        std::exchange(reported_, inputs) != inputs) {
+      exchange_reports();
+    }
+  }
+  config_updates_.complete_through(get_common_generation());
+  if (on_catalog_refreshed_ && !store_.is_stale()) {
+    reactor_.post(std::exchange(on_catalog_refreshed_, nullptr));
+  }
+
+  const std::tuple observed(generation, get_common_generation(), session_id,
+                            heartbeats_.get_live_partner_boot_id());
+  if (std::exchange(observed_, observed) != observed) {
+    for (auto& on_change : observers_) {
+      on_change();
+    }
+  }
+}
+
+void Coordinator::publish_catalog(Callback<void()> on_applied) {
+  Catalog catalog = make_catalog(store_.get_state(), observe(), is_isolated_);
+  catalog.is_restart_pending =
+      is_restart_pending_ ||
+      get_slot_config(*store_.get_state().config, options_.shard_options.access.slot).drained();
+  front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
+                             std::move(on_applied));
+}
+
+void Coordinator::set_restart_pending(bool is_pending) {
+  if (std::exchange(is_restart_pending_, is_pending) != is_pending && front_end_ != nullptr) {
+    publish_catalog([] {});
+  }
+}
+
+}  // namespace dyad

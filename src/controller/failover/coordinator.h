@@ -1,0 +1,124 @@
+// Drives one controller towards the state that the drives, its partner's health and the
+// configuration call for. Crash, swap, upgrade and rollback all pass through the same loop:
+//
+//   read the state -> collect the shards' progress -> plan one transaction -> commit it -> assign
+//
+// The loop is level-triggered and keeps no memory of steps, so it continues correctly after any
+// lost reply or race. Each pass covers all volumes at once.
+#pragma once
+
+#include "controller/failover/config_updates.h"
+#include "controller/failover/heartbeat_monitor.h"
+#include "controller/failover/host_reservation_store.h"
+#include "controller/failover/notification_delay.h"
+#include "controller/failover/observer_feed.h"
+#include "controller/failover/partnership.h"
+#include "controller/failover/state_store.h"
+#include "controller/failover/transition.h"
+#include "controller/frontend/common/front_end.h"
+
+namespace dyad {
+
+struct CoordinatorOptions {
+  ShardOptions shard_options;
+  Lsn initial_lsn = 0;
+  Callback<wire::FirmwareReport() const> get_firmware_report;
+  Callback<void()> on_progress;
+  std::function<void(Status)> on_exit;
+  FailoverObserver* failover_observer = nullptr;
+};
+
+class Coordinator : public ControlPlane {
+ public:
+  Coordinator(Reactor& reactor, CoordinatorOptions options);
+
+  // Returns once the configuration has been read. The view stays current from then on.
+  Task<> load_state();
+  const StateStore& get_store() const { return store_; }
+  HeartbeatClient& get_heartbeat_client() { return heartbeats_.get_client(); }
+  std::vector<VolumeAssignment> get_boot_assignments() const;
+  ShardSetEvents make_shard_events();
+  // Starts to own volumes and to mirror. Returns once the front end has its first catalog.
+  Task<Status> start_serving(CacheFile cache_file, ShardSet& shards, FrontEnd& front_end);
+  // Tells the partner that hosts can connect.
+  void mark_listening();
+  // `on_refreshed` runs once the front end's catalog has every change that was stored before this
+  // call. One call may be outstanding.
+  void refresh_catalog(Callback<void()> on_refreshed);
+
+  ArrayView get_view() const override;
+  void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override;
+  void set_restart_pending(bool is_pending) override;
+  void add_observer(Callback<void()> on_change) override {
+    observers_.push_back(std::move(on_change));
+  }
+
+ private:
+  // The loop, in coordinator.cpp.
+  Task<> run_loop();
+  void wake_loop();
+  Task<bool> reconcile();
+  Task<Transition> plan_next_transition();
+  Task<Status> commit_transition(const Transition& transition);
+  Task<> apply_config_update(ConfigUpdates::Update update);
+  void adopt_new_state();
+  bool assign_volumes();
+  Task<> announce_state();
+  void publish_catalog(Callback<void()> on_applied);
+
+  // Failure detection and reporting, in coordinator_liveness.cpp.
+  void tick();
+  void check_partner(Duration elapsed);
+  void check_isolation();
+  void check_shards();
+  Observations observe() const;
+  wire::ControllerReport make_report() const;
+  void exchange_reports();
+  Heartbeat make_heartbeat();
+  MirrorSession* get_session() const {
+    return partnership_ ? partnership_->get_session() : nullptr;
+  }
+  uint64_t get_common_generation() const;
+
+  Reactor& reactor_;
+  CoordinatorOptions options_;
+  StateStore store_;
+  HeartbeatMonitor heartbeats_;
+  ConfigUpdates config_updates_;
+  HostReservationStore host_reservations_{reactor_, *this};
+  std::vector<Callback<void()>> observers_;
+  Callback<void()> on_catalog_refreshed_;
+  ObserverFeed feed_{options_.failover_observer};
+  NotificationDelay notification_delay_{reactor_, [this] { wake_loop(); }};
+
+  // Set by start_serving.
+  std::optional<CacheFile> cache_file_;
+  ShardSet* shards_ = nullptr;
+  FrontEnd* front_end_ = nullptr;
+  std::optional<Partnership> partnership_;
+  bool is_listening_ = false;
+
+  // What the shards, the front end, the partner and the observers were last told.
+  std::tuple<uint64_t, SessionId, bool> assigned_;
+  std::tuple<std::shared_ptr<const wire::ArrayConfig>, uint64_t, SessionId> cataloged_;
+  std::tuple<uint64_t, uint64_t, SessionId> reported_;
+  std::tuple<uint64_t, uint64_t, SessionId, BootId> observed_;
+  uint64_t assigned_generation_ = 0;
+  uint64_t applied_generation_ = 0;
+
+  CacheStatistics statistics_;
+  uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.
+  std::map<VolumeId, TimePoint> recovery_failure_times_;
+  Duration partner_deficit_duration_{};
+  TimePoint next_report_time_ = TimePoint::min();
+  bool is_checking_shards_ = false;
+  bool is_isolated_ = false;
+  bool is_restart_pending_ = false;
+
+  std::unique_ptr<Timer> tick_timer_;
+  bool is_loop_woken_ = false;
+  Callback<void()> resume_loop_;
+  Task<> loop_ = run_loop();
+};
+
+}  // namespace dyad

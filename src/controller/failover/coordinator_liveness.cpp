@@ -1,0 +1,228 @@
+// The coordinator's inputs: its judgements of who is alive, and the reports that it exchanges. A
+// wrong judgement costs time, never data.
+#include <ranges>
+
+#include "common/base/log.h"
+#include "controller/control_plane/shutdown.h"
+#include "controller/failover/coordinator.h"
+#include "controller/failover/projections.h"
+
+namespace dyad {
+namespace {
+
+constexpr int ticks_per_failure_timeout = 5;
+constexpr Duration report_interval = 90ms;
+constexpr Duration recovery_retry_delay = 5s;
+// Without a mirror session, an owner that has had fewer host paths than its partner for this long
+// yields to it.
+constexpr Duration yield_delay = 300ms;
+
+}  // namespace
+
+void Coordinator::tick() {
+  const Duration interval = options_.shard_options.failure_timeout / ticks_per_failure_timeout;
+  const Duration elapsed = std::min(interval, max_heartbeat_interval);
+  tick_timer_->start(elapsed);
+  heartbeats_.tick(elapsed);
+
+  if (shards_ == nullptr) {
+    config_updates_.refuse_queued_updates(
+        make_error(StatusCode::kUnavailable, "the controller has not finished booting"));
+  } else {
+    check_partner(elapsed);
+    check_isolation();
+  }
+  if (const TimePoint now = reactor_.get_time(); now >= next_report_time_) {
+    next_report_time_ = now + report_interval;
+    check_shards();
+  }
+}
+
+void Coordinator::check_partner(Duration elapsed) {
+  const ArrayState& state = store_.get_state();
+  const wire::ControllerReport& partner = heartbeats_.get_partner_report();
+  partnership_->tick(elapsed, *state.config,
+                     heartbeats_.get_live_partner_boot_id() != 0 && partner.serving());
+
+  MirrorSession* session = get_session();
+  const bool has_fewer_paths =
+      session == nullptr && partner.host_path_count() < front_end_->list_host_paths().size();
+  partner_deficit_duration_ =
+      has_fewer_paths && heartbeats_.get_live_partner_boot_id() != 0 && partner.serving()
+          ? partner_deficit_duration_ + elapsed
+          : Duration();
+  if (session == nullptr) {
+    return;
+  }
+  if (heartbeats_.has_connected_partner_stalled()) {
+    session->close(
+        make_error(StatusCode::kDeadlineExceeded, "the partner's heartbeat mailbox has stalled"));
+  }
+  // Until its handover is complete, a drained partner forwards the requests of hosts.
+  if (observe().is_partner_drained && get_common_generation() >= state.generation) {
+    const SessionPeer& peer = session->get_peer();
+    const auto volumes = state.volumes | std::views::values;
+    if (std::ranges::none_of(
+            volumes, [&](const VolumeState& volume) { return volume.is_held_by(peer.boot_id); }) &&
+        std::ranges::any_of(volumes, [&](const VolumeState& volume) {
+          return volume.is_mirrored_in(peer.session_id);
+        })) {
+      session->close(make_error(StatusCode::kCancelled, "the partner is drained"));
+    }
+  }
+}
+
+void Coordinator::check_isolation() {
+  const bool is_reachable = heartbeats_.is_enclosure_reachable();
+  if (!is_reachable) {
+    config_updates_.refuse_queued_updates(
+        make_error(StatusCode::kUnavailable, "the controller cannot reach the enclosure"));
+  }
+  // After the enclosure's power loss, each idle connection would cost a timeout at its next use.
+  if (heartbeats_.take_reconnection()) {
+    shards_->reconnect_drives();
+    reactor_.post([this] { store_.reconnect(); });  // It may resume the loop.
+  }
+  // Isolation ends only once this controller knows that it was not fenced meanwhile.
+  const bool has_session = get_session() != nullptr && get_session()->is_open();
+  const bool is_isolated =
+      (!has_session && (!is_reachable || (is_isolated_ && store_.is_stale()))) ||
+      is_shutting_down(*store_.get_state().config, options_.shard_options.access.boot_id);
+  if (std::exchange(is_isolated_, is_isolated) != is_isolated) {
+    log_warning("isolation {}", is_isolated ? "began: refusing I/O" : "ended");
+    shards_->set_isolated(is_isolated);
+    publish_catalog([] {});
+  }
+}
+
+// Reports progress to the watchdog only if every shard answers.
+void Coordinator::check_shards() {
+  if (shards_ == nullptr) {
+    options_.on_progress();
+    return;
+  }
+  if (std::exchange(is_checking_shards_, true)) {
+    return;
+  }
+  // Some steps become due only through the passage of time.
+  wake_loop();
+  shards_->collect_report([this](const ShardReport& report) {
+    is_checking_shards_ = false;
+    statistics_ = report.statistics;
+    options_.on_progress();
+    exchange_reports();
+  });
+}
+
+Observations Coordinator::observe() const {
+  const EnclosureAccess& access = options_.shard_options.access;
+  const ArrayState& state = store_.get_state();
+  Observations observations{
+      .slot = access.slot,
+      .boot_id = access.boot_id,
+      .cache_id = cache_file_ ? cache_file_->get_identity().cache_id : 0,
+      .is_partner_drained = get_slot_config(*state.config, get_partner(access.slot)).drained()};
+  if (const MirrorSession* session = get_session()) {
+    observations.session = session->get_peer();
+    observations.protected_boot_id = session->get_peer().boot_id;
+  } else if (heartbeats_.get_generation() >= state.generation &&
+             !heartbeats_.is_partner_unknown()) {
+    observations.protected_boot_id =
+        partner_deficit_duration_ < yield_delay ? heartbeats_.get_live_partner_boot_id() : 0;
+  }
+  for (const auto& [volume_id, failure_time] : recovery_failure_times_) {
+    if (reactor_.get_time() - failure_time < recovery_retry_delay) {
+      observations.unrecoverable_volume_ids.insert(volume_id);
+    }
+  }
+  return observations;
+}
+
+wire::ControllerReport Coordinator::make_report() const {
+  wire::ControllerReport report;
+  report.set_boot_id(options_.shard_options.access.boot_id);
+  *report.mutable_firmware() = options_.get_firmware_report();
+  report.set_serving(is_listening_);
+  report.set_assigned_generation(assigned_generation_);
+  report.set_applied_generation(applied_generation_);
+  for (const HostPath& path :
+       is_listening_ ? front_end_->list_host_paths() : std::vector<HostPath>()) {
+    wire::HostPath& added = *report.add_host_paths();
+    added.set_host_id(path.host_id);
+    added.set_port_index(path.port_index);
+    added.set_is_iscsi(path.is_iscsi);
+    added.set_is_unconfirmed(path.is_unconfirmed);
+    added.set_has_recent_io(path.has_recent_io);
+  }
+  report.set_host_path_count(report.host_paths_size());
+  report.set_dirty_bytes(statistics_.dirty_bytes);
+  report.set_single_copy_bytes(statistics_.single_copy_bytes);
+  report.set_unjournaled_bytes(statistics_.unjournaled_bytes);
+  report.set_stalled_volume_count(statistics_.stalled_volume_count);
+  report.set_read_count(statistics_.read_count);
+  report.set_write_count(statistics_.write_count);
+  report.set_resync_sent_bytes(statistics_.resync_sent_bytes);
+  report.set_cache_id(cache_file_ ? cache_file_->get_identity().cache_id : 0);
+  feed_.add_figures(report);
+  return report;
+}
+
+void Coordinator::exchange_reports() {
+  if (MirrorSession* session = get_session()) {
+    feed_.note_session(session);
+    wire::ControllerReport report = make_report();
+    feed_.add_events(report);
+    session->send_report(report);
+  }
+}
+
+Heartbeat Coordinator::make_heartbeat() {
+  wire::ControllerReport report = make_report();
+  report.clear_host_paths();
+  Heartbeat heartbeat{.payload = report.SerializeAsString()};
+  if (cache_file_) {
+    heartbeat.cache_id = cache_file_->get_identity().cache_id;
+    heartbeat.cache_sequence = cache_file_->advance_sequence();
+  }
+  return heartbeat;
+}
+
+// Returns the latest generation that this controller and its partner, if in session, have applied.
+uint64_t Coordinator::get_common_generation() const {
+  const MirrorSession* session = get_session();
+  if (session == nullptr) {
+    return applied_generation_;
+  }
+  const wire::ControllerReport* report = session->get_partner_report();
+  return std::min(applied_generation_, report != nullptr ? report->applied_generation() : 0);
+}
+
+ArrayView Coordinator::get_view() const {
+  const ArrayState& state = store_.get_state();
+  const MirrorSession* session =
+      get_session() != nullptr && get_session()->is_open() ? get_session() : nullptr;
+  Observations observations = observe();
+  if (session == nullptr) {
+    observations.session.reset();
+  }
+  ArrayView view{
+      .local_slot = observations.slot,
+      .config = state.config,
+      .generation = state.generation,
+      .drive_bytes = state.drive_bytes,
+      .enclosure_reachable = heartbeats_.is_enclosure_reachable(),
+      .mirror_connected = session != nullptr,
+      .mirror_protocol = session != nullptr ? session->get_peer().protocol_version : uint16_t{0}};
+  view.controllers[to_index(view.local_slot)] = {.online = true, .report = make_report()};
+  const bool has_session_report = session != nullptr && session->get_partner_report() != nullptr;
+  view.controllers[to_index(get_partner(view.local_slot))] = {
+      .online = session != nullptr || heartbeats_.get_live_partner_boot_id() != 0,
+      .report =
+          has_session_report ? *session->get_partner_report() : heartbeats_.get_partner_report()};
+  view.record_format_level = record_format_level_;
+  describe_volumes(state, observations, view);
+  view.balanced &= get_common_generation() >= state.generation;
+  return view;
+}
+
+}  // namespace dyad

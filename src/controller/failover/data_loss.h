@@ -1,0 +1,36 @@
+// The one exception to safety rule 6: with an administrator's consent, a cache that lacks
+// acknowledged writes takes over a volume. It keeps whatever the journal and that cache still hold.
+#pragma once
+
+#include "controller/failover/array_state.h"
+
+namespace dyad {
+
+// The fence raises the epoch, so a consent applies to one takeover.
+inline bool has_data_loss_consent(const VolumeState& volume, CacheId cache_id) {
+  const wire::DataLossConsent& consent = volume.config->data_loss_consent();
+  return consent.epoch() == volume.reservation.epoch && consent.cache_id() == cache_id;
+}
+
+// Edits the recovery record to say that `cache_id` holds everything that the drives lack.
+inline void abandon_lost_records(VolumeState& volume, CacheId cache_id) {
+  // A mirrored log's length is unknown. The new log starts above any LSN that it can have reached,
+  // so that the next checkpoint releases the old records if a lost cache file reappears.
+  constexpr Lsn lsn_gap = Lsn{1} << 48;
+  if (volume.record.mode == VolumeMode::mirrored) {
+    volume.record.mode = VolumeMode::solo;
+    volume.record.journal_start_lsn = volume.get_checkpoint_lsn() + lsn_gap;
+  }
+  volume.record.cache_ids = {cache_id, cache_id};
+}
+
+// Returns an upper bound of the number of records that only the listed caches hold. In `mirrored`,
+// the drives give none.
+inline std::optional<uint64_t> count_cache_only_records(const VolumeState& volume) {
+  if (volume.record.mode == VolumeMode::mirrored) {
+    return std::nullopt;
+  }
+  return subtract_saturating(volume.record.journal_start_lsn - 1, volume.get_checkpoint_lsn());
+}
+
+}  // namespace dyad

@@ -1,0 +1,181 @@
+#include "controller/failover/projections.h"
+
+#include "common/config/feature_use.h"
+#include "common/config/volume_edits.h"
+#include "controller/failover/data_loss.h"
+
+namespace dyad {
+namespace {
+
+VolumeRole get_role(const VolumeState& volume, const Observations& self) {
+  if (volume.is_held_by(self.boot_id)) {
+    return VolumeRole::owner;
+  }
+  return self.session && volume.is_held_by(self.session->boot_id) ? VolumeRole::partner
+                                                                  : VolumeRole::none;
+}
+
+PathState get_path_state(VolumeRole role) {
+  if (role == VolumeRole::none) {
+    return PathState::inaccessible;
+  }
+  return role == VolumeRole::owner ? PathState::optimized : PathState::non_optimized;
+}
+
+VolumePolicy make_policy(const wire::ArrayConfig& config, const wire::VolumeConfig& volume) {
+  // For normal, low and high priority. A host write queues behind at most this many records.
+  constexpr std::array<uint32_t, wire::ResyncPriority_ARRAYSIZE> resync_windows{64, 8, 512};
+  return {.format_level = get_usable_format_level(config),
+          .limits = {.operations_per_second = volume.max_operations_per_second(),
+                     .bytes_per_second = volume.max_bytes_per_second()},
+          .resync_window_record_count = resync_windows.at(config.resync_priority()),
+          .reservations = get_host_reservations(volume)};
+}
+
+Uuid to_uuid(const std::string& bytes) {
+  Uuid uuid{};
+  std::memcpy(uuid.data(), bytes.data(), std::min(bytes.size(), uuid.size()));
+  return uuid;
+}
+
+CatalogHost make_catalog_host(const ArrayState& state, const wire::HostConfig& config,
+                              const std::vector<uint32_t>& all_nsids) {
+  CatalogHost host{.id = config.id(),
+                   .nqn = config.nqn(),
+                   .iqn = config.iqn(),
+                   .chap = {config.chap().user(), config.chap().secret()},
+                   .mutual_chap = {config.mutual_chap().user(), config.mutual_chap().secret()},
+                   .dhchap_host_secret = config.dhchap_host_secret(),
+                   .dhchap_controller_secret = config.dhchap_controller_secret()};
+  if (config.maps_all_volumes()) {
+    host.nsids = all_nsids;
+    return host;
+  }
+  for (const VolumeId volume_id : config.volume_ids()) {
+    if (const auto volume = state.volumes.find(volume_id); volume != state.volumes.end()) {
+      host.nsids.push_back(volume->second.config->nsid());
+    }
+  }
+  std::ranges::sort(host.nsids);
+  return host;
+}
+
+void add_iscsi_target(const wire::ArrayConfig& config, Slot local_slot, Catalog& catalog) {
+  catalog.iqn = config.iqn();
+  for (const Slot slot : all_slots) {
+    for (const wire::PortConfig& port : get_slot_config(config, slot).iscsi_ports()) {
+      catalog.iscsi_portals[to_index(slot)].push_back(*parse_endpoint(port.advertised_address()));
+      if (slot == local_slot) {
+        catalog.iscsi_listen_endpoints.push_back(*parse_endpoint(port.listen_address()));
+      }
+    }
+  }
+}
+
+VolumeView make_volume_view(const VolumeState& volume, const Observations& self,
+                            const ArrayView& array) {
+  VolumeView view{.epoch = volume.reservation.epoch,
+                  .required_record_count = count_cache_only_records(volume)};
+  const Slot slot = volume.reservation.holder_slot;
+  const ControllerView& holder = array.controllers[to_index(slot)];
+  const bool is_isolated = !array.enclosure_reachable && !self.session;
+  if (is_isolated || !volume.is_established() || !holder.online ||
+      !volume.is_held_by(holder.report.boot_id())) {
+    if (!volume.record.is_complete_on_drives(volume.get_checkpoint_lsn())) {
+      view.required_cache_ids.assign(volume.record.cache_ids.begin(),
+                                     volume.record.cache_ids.end());
+    }
+    return view;
+  }
+  view.owner = slot;
+  if (volume.is_mirrored_in(self.get_session_id())) {
+    view.state = RedundancyState::redundant;
+  } else if (self.session && !get_slot_config(*array.config, get_partner(slot)).drained()) {
+    view.state = RedundancyState::resyncing;
+  } else {
+    view.state = RedundancyState::solo;
+  }
+  return view;
+}
+
+}  // namespace
+
+std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
+                                               const Observations& observations,
+                                               bool may_hand_over) {
+  const SessionId session_id = observations.get_session_id();
+  // Failback waits for the end of the resync, so that hosts are notified once.
+  const bool is_resyncing = std::ranges::any_of(state.volumes, [&](const auto& entry) {
+    return entry.second.is_held_by(observations.boot_id) &&
+           !entry.second.is_mirrored_in(session_id);
+  });
+
+  std::vector<VolumeAssignment> assignments;
+  assignments.reserve(state.volumes.size());
+  for (const auto& [volume_id, volume] : state.volumes) {
+    assignments.push_back({
+        .target = {.volume_id = volume_id,
+                   .epoch = volume.reservation.epoch,
+                   .size_bytes = volume.config->size_bytes(),
+                   .layout = {.journal_record_capacity = volume.config->journal_record_capacity(),
+                              .extents = volume.reservation.extents}},
+        .volume_index = volume.config->nsid() - 1,
+        .checkpoint_lsn = volume.get_checkpoint_lsn(),
+        .record = volume.record,
+        .role = get_role(volume, observations),
+        .session_id = session_id,
+        .should_hand_over = may_hand_over && !is_resyncing &&
+                            get_target_slot(*state.config, *volume.config) != observations.slot,
+        .policy = make_policy(*state.config, *volume.config),
+    });
+  }
+  return assignments;
+}
+
+Catalog make_catalog(const ArrayState& state, const Observations& observations, bool is_isolated) {
+  const wire::ArrayConfig& config = *state.config;
+  Catalog catalog{.nqn = config.nqn(),
+                  .array_uuid = to_uuid(config.uuid()),
+                  .format_level = config.format_level()};
+  if (catalog.has_feature(Feature::iscsi)) {
+    add_iscsi_target(config, observations.slot, catalog);
+  }
+  for (const Slot slot : all_slots) {
+    for (const wire::PortConfig& port : get_slot_config(config, slot).nvme_ports()) {
+      catalog.nvme_portals[to_index(slot)].push_back(*parse_endpoint(port.advertised_address()));
+    }
+  }
+  std::vector<uint32_t> all_nsids;
+  for (const auto& [volume_id, volume] : state.volumes) {
+    all_nsids.push_back(volume.config->nsid());
+    catalog.volumes.push_back({.id = volume_id,
+                               .nsid = volume.config->nsid(),
+                               .uuid = to_uuid(volume.config->uuid()),
+                               .size_bytes = volume.config->size_bytes(),
+                               .block_bytes = volume.config->block_bytes(),
+                               .path_state = get_path_state(
+                                   is_isolated ? VolumeRole::none : get_role(volume, observations)),
+                               .reservations = get_host_reservations(*volume.config)});
+  }
+  std::ranges::sort(all_nsids);
+  std::ranges::sort(catalog.volumes, {}, &CatalogVolume::nsid);
+  for (const wire::HostConfig& host : config.hosts()) {
+    catalog.hosts.push_back(make_catalog_host(state, host, all_nsids));
+  }
+  return catalog;
+}
+
+void describe_volumes(const ArrayState& state, const Observations& observations, ArrayView& view) {
+  view.state = observations.session ? RedundancyState::redundant : RedundancyState::solo;
+  view.balanced = true;
+  for (const wire::VolumeConfig& config : state.config->volumes()) {
+    const auto volume = state.volumes.find(config.id());
+    const VolumeView& added = view.volumes[config.id()] =
+        volume != state.volumes.end() ? make_volume_view(volume->second, observations, view)
+                                      : VolumeView();
+    view.state = std::max(view.state, added.state);
+    view.balanced &= added.owner == get_target_slot(*state.config, config);
+  }
+}
+
+}  // namespace dyad

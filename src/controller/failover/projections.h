@@ -1,0 +1,20 @@
+// What the array's state means for the shards, for hosts and for administrators.
+#pragma once
+
+#include "controller/control_plane/control_plane.h"
+#include "controller/failover/transition.h"
+#include "controller/frontend/common/catalog.h"
+
+namespace dyad {
+
+// Returns the assignments in ascending order of volume ID.
+std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
+                                               const Observations& observations,
+                                               bool may_hand_over);
+
+Catalog make_catalog(const ArrayState& state, const Observations& observations, bool is_isolated);
+
+// Fills in view.volumes, view.state and, as far as ownership decides it, view.balanced.
+void describe_volumes(const ArrayState& state, const Observations& observations, ArrayView& view);
+
+}  // namespace dyad

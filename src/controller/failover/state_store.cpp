@@ -1,0 +1,64 @@
+#include "controller/failover/state_store.h"
+
+namespace dyad {
+
+StateStore::StateStore(Reactor& reactor, const EnclosureAccess& access,
+                       VersionRange readable_levels, Callback<void(Status)> on_fatal_error)
+    : client_(reactor, access),
+      boot_id_(access.boot_id),
+      readable_levels_(readable_levels),
+      on_fatal_error_(std::move(on_fatal_error)) {}
+
+Task<Status> StateStore::refresh_state() {
+  announced_generation_ = 0;
+  auto table = co_await await_callback<StatusOr<ReservationTable>>(
+      [&](auto on_reply) { client_.read_table(on_reply); });
+  co_return co_await receive_table(std::move(table));
+}
+
+Task<Status> StateStore::commit_transaction(const ReservationTransaction& transaction) {
+  for (const auto& [volume_id, reservation] : transaction.updates) {
+    if (reservation.holder_boot_id != boot_id_) {
+      released_volume_ids_.insert(volume_id);
+    }
+  }
+  auto table = co_await await_callback<StatusOr<ReservationTable>>(
+      [&](auto on_reply) { client_.compare_and_swap(transaction, on_reply); });
+  co_return co_await receive_table(std::move(table));
+}
+
+Task<Status> StateStore::receive_table(StatusOr<ReservationTable> table) {
+  is_outcome_unknown_ = !table.ok();
+  if (!table.ok()) {
+    co_return table.status();
+  }
+  if (const Status status = adopt_table(*std::move(table)); !status.ok()) {
+    on_fatal_error_(status);
+    co_await std::suspend_always();
+  }
+  co_return Status();
+}
+
+Status StateStore::adopt_table(ReservationTable table) {
+  ASSIGN_OR_RETURN(ArrayState state,
+                   decode_array_state(std::move(table), readable_levels_, state_));
+  for (const auto& [volume_id, volume] : state.volumes) {
+    const auto previous = state_.volumes.find(volume_id);
+    if (previous != state_.volumes.end() && previous->second.is_held_by(boot_id_) &&
+        previous->second.reservation.epoch != volume.reservation.epoch &&
+        !released_volume_ids_.contains(volume_id)) {
+      return make_error(StatusCode::kAborted, "fenced: the partner took over volume {} at epoch {}",
+                        volume_id, volume.reservation.epoch);
+    }
+  }
+  if (state_.config != nullptr &&
+      is_format_readable() != readable_levels_.contains(state.config->format_level())) {
+    return make_error(StatusCode::kAborted, "the format level changed to {}",
+                      state.config->format_level());
+  }
+  released_volume_ids_.clear();
+  state_ = std::move(state);
+  return {};
+}
+
+}  // namespace dyad

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <set>
+
+#include "common/io/task.h"
+#include "controller/failover/array_state.h"
+#include "enclosure/client/reservation_client.h"
+
+namespace dyad {
+
+// This controller's copy of the array's state. One operation runs at a time.
+class StateStore {
+ public:
+  // `on_fatal_error` gets kAborted if this boot has been fenced, or the reason why the state cannot
+  // be read. The operation then never completes.
+  StateStore(Reactor& reactor, const EnclosureAccess& access, VersionRange readable_levels,
+             Callback<void(Status)> on_fatal_error);
+
+  // Its config is null until the first successful refresh.
+  const ArrayState& get_state() const { return state_; }
+  bool is_format_readable() const {
+    return readable_levels_.contains(state_.config->format_level());
+  }
+
+  // A stale state must be refreshed before it is acted on.
+  bool is_stale() const { return is_outcome_unknown_ || announced_generation_ > state_.generation; }
+  void note_generation(uint64_t generation) {
+    announced_generation_ = std::max(announced_generation_, generation);
+  }
+  // The state is then stale until a refresh that starts later has succeeded.
+  void mark_stale() { note_generation(UINT64_MAX); }
+
+  Task<Status> refresh_state();
+  // Fails as ReservationClient::compare_and_swap does, and the state is then stale.
+  Task<Status> commit_transaction(const ReservationTransaction& transaction);
+
+  void reconnect() { client_.reconnect(); }
+
+ private:
+  Task<Status> receive_table(StatusOr<ReservationTable> table);
+  Status adopt_table(ReservationTable table);
+
+  ReservationClient client_;
+  const BootId boot_id_;
+  const VersionRange readable_levels_;
+  Callback<void(Status)> on_fatal_error_;
+  ArrayState state_;
+  uint64_t announced_generation_ = 0;
+  bool is_outcome_unknown_ = true;
+  // The volumes that the last transaction gave up. Losing any other means being fenced.
+  std::set<VolumeId> released_volume_ids_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,225 @@
+#include "controller/failover/transition.h"
+
+#include "controller/failover/data_loss.h"
+
+namespace dyad {
+namespace {
+
+void add_update(Transition& transition, VolumeId volume_id, VolumeState volume) {
+  volume.reservation.value = encode_recovery_record(volume.record);
+  transition.transaction.updates[volume_id] = std::move(volume.reservation);
+}
+
+void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config) {
+  Reservation& reservation = transition.transaction.updates[system_volume_id] = state.system_volume;
+  reservation.value = config.SerializeAsString();
+}
+
+void change_holder(VolumeState& volume, Slot slot, BootId boot_id) {
+  ++volume.reservation.epoch;
+  volume.reservation.holder_slot = slot;
+  volume.reservation.holder_boot_id = boot_id;
+}
+
+void begin_epoch(VolumeState& volume, Lsn last_lsn) {
+  volume.record.begin_epoch(volume.reservation.epoch, last_lsn + 1, volume.get_checkpoint_lsn());
+}
+
+// The cache list stays, so that a dead partner remains eligible (safety rules 6 and 8).
+void enter_solo(VolumeState& volume, Lsn commit_lsn) {
+  if (volume.record.mode == VolumeMode::mirrored) {
+    volume.record.mode = VolumeMode::solo;
+    volume.record.journal_start_lsn = commit_lsn + 1;
+  }
+}
+
+void enter_mirrored(VolumeState& volume, const Observations& observations) {
+  volume.record.mode = VolumeMode::mirrored;
+  volume.record.cache_ids = {observations.cache_id, observations.session->cache_id};
+  volume.record.session_id = observations.session->session_id;
+}
+
+// In `mirrored`, the owner's cache is listed first.
+void assign_to_partner(VolumeState& volume, const Observations& self) {
+  change_holder(volume, get_partner(self.slot), self.session->boot_id);
+  volume.record.cache_ids = {self.session->cache_id, self.cache_id};
+}
+
+class FailoverPlanner {
+ public:
+  FailoverPlanner(const ArrayState& state, const Observations& observations) : self_(observations) {
+    for (const auto& [volume_id, volume] : state.volumes) {
+      if (volume.is_held_by(self_.boot_id) && has_lost_partner(volume)) {
+        lost_session_id_ = volume.record.session_id;
+      }
+    }
+  }
+
+  std::optional<Transition::Step> choose_step(const VolumeState& volume,
+                                              const VolumeProgress& progress) const {
+    if (!volume.is_held_by(self_.boot_id)) {
+      return should_take_over(volume) && (is_eligible(volume, progress) ||
+                                          has_data_loss_consent(volume, self_.cache_id))
+                 ? std::optional(Transition::fenced)
+                 : std::nullopt;
+    }
+    if (has_lost_partner(volume)) {
+      return Transition::evicted;
+    }
+    switch (progress.milestone) {
+      case Milestone::recovered:
+        return Transition::recovered;
+      case Milestone::recovery_failed:
+        return Transition::released;
+      case Milestone::in_sync:
+        return self_.session && !self_.is_partner_drained ? std::optional(Transition::cut_over)
+                                                          : std::nullopt;
+      case Milestone::drained:
+        return Transition::handed_over;
+      default:
+        return std::nullopt;
+    }
+  }
+
+  VolumeState apply_step(Transition::Step step, VolumeState volume,
+                         const VolumeProgress& progress) const {
+    switch (step) {
+      case Transition::fenced:
+        if (!is_eligible(volume, progress) && has_data_loss_consent(volume, self_.cache_id)) {
+          abandon_lost_records(volume, self_.cache_id);
+        }
+        change_holder(volume, self_.slot, self_.boot_id);
+        break;
+      case Transition::recovered:
+        enter_solo(volume, progress.commit_lsn);
+        begin_epoch(volume, progress.last_lsn);
+        break;
+      case Transition::released:
+        change_holder(volume, self_.slot, 0);
+        break;
+      case Transition::evicted:
+        enter_solo(volume, progress.commit_lsn);
+        break;
+      case Transition::cut_over:
+        enter_mirrored(volume, self_);
+        break;
+      default:
+        assign_to_partner(volume, self_);
+        begin_epoch(volume, progress.last_lsn);
+    }
+    return volume;
+  }
+
+ private:
+  bool has_lost_partner(const VolumeState& volume) const {
+    return volume.is_mirrored_in(volume.record.session_id) &&
+           volume.record.session_id != self_.get_session_id();
+  }
+
+  bool should_take_over(const VolumeState& volume) const {
+    // While a link to the holder is open, it confirms the holder's reads (safety rule 5).
+    if (self_.session && volume.is_held_by(self_.session->boot_id)) {
+      return false;
+    }
+    const bool is_holder_dead =
+        volume.is_held_by(0) || volume.reservation.holder_slot == self_.slot ||
+        (self_.protected_boot_id && !volume.is_held_by(*self_.protected_boot_id));
+    // The winner of a lost session takes all of it, without waiting to learn why it was lost.
+    return is_holder_dead || volume.is_mirrored_in(lost_session_id_);
+  }
+
+  // Safety rule 6.
+  bool is_eligible(const VolumeState& volume, const VolumeProgress& progress) const {
+    const bool has_listed_cache =
+        volume.record.lists_cache(self_.cache_id) && !progress.is_cache_damaged;
+    return (has_listed_cache || volume.record.is_complete_on_drives(volume.get_checkpoint_lsn())) &&
+           !self_.unrecoverable_volume_ids.contains(progress.volume_id);
+  }
+
+  const Observations& self_;
+  SessionId lost_session_id_ = 0;
+};
+
+VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeConfig& volume_config,
+                          const Observations& self, Lsn initial_lsn) {
+  VolumeState volume{.reservation = {.marker = initial_lsn},
+                     .record = {.journal_start_lsn = initial_lsn + 1}};
+  // Two empty logs are in sync, so the volume can start where it belongs.
+  const bool is_mirrored =
+      self.session && std::ranges::none_of(config.slots(), &wire::SlotConfig::drained);
+  const Slot slot = is_mirrored ? get_target_slot(config, volume_config) : self.slot;
+  if (is_mirrored) {
+    enter_mirrored(volume, self);
+  }
+  slot == self.slot ? change_holder(volume, slot, self.boot_id) : assign_to_partner(volume, self);
+  begin_epoch(volume, initial_lsn);
+  return volume;
+}
+
+}  // namespace
+
+std::string describe_transition(const Transition& transition) {
+  constexpr std::array<const char*, Transition::step_count> names{
+      "created",  "deleted", "fenced",   "recovered",
+      "released", "evicted", "cut_over", "handed_over"};
+  std::string text;
+  for (size_t step = 0; step < names.size(); ++step) {
+    if (transition.volume_counts[step] > 0) {
+      text += fmt::format("{}{}={}", text.empty() ? "" : " ", names[step],
+                          transition.volume_counts[step]);
+    }
+  }
+  return text.empty() ? "configuration changed" : text;
+}
+
+Transition plan_failover(const ArrayState& state, const Observations& observations) {
+  const FailoverPlanner planner(state, observations);
+  Transition transition{.transaction = {.expected_generation = state.generation}};
+  for (const auto& [volume_id, volume] : state.volumes) {
+    const VolumeProgress& progress = observations.progress.at(volume_id);
+    if (const auto step = planner.choose_step(volume, progress)) {
+      add_update(transition, volume_id, planner.apply_step(*step, volume, progress));
+      ++transition.volume_counts[*step];
+    }
+  }
+  if (transition.volume_counts[Transition::fenced] > 0) {
+    wire::ArrayConfig config = *state.config;
+    config.set_takeover_count(config.takeover_count() + 1);
+    add_config(transition, state, config);
+  }
+  return transition;
+}
+
+Transition plan_config_change(const ArrayState& state, const Observations& observations,
+                              const wire::ArrayConfig& config, Lsn initial_lsn) {
+  Transition transition{.transaction = {.expected_generation = state.generation}};
+  add_config(transition, state, config);
+
+  std::set<VolumeId> configured_ids;
+  for (const wire::VolumeConfig& volume_config : config.volumes()) {
+    configured_ids.insert(volume_config.id());
+    std::vector<Extent> extents;
+    for (const wire::ExtentConfig& extent : volume_config.extents()) {
+      extents.push_back(
+          {.offset_bytes = extent.offset_bytes(), .length_bytes = extent.length_bytes()});
+    }
+    const auto existing = state.volumes.find(volume_config.id());
+    const bool is_new = existing == state.volumes.end();
+    if (is_new || existing->second.reservation.extents != extents) {
+      VolumeState volume = is_new ? create_volume(config, volume_config, observations, initial_lsn)
+                                  : existing->second;
+      volume.reservation.extents = std::move(extents);
+      add_update(transition, volume_config.id(), std::move(volume));
+      transition.volume_counts[Transition::created] += is_new ? 1 : 0;
+    }
+  }
+  for (const auto& [volume_id, volume] : state.volumes) {
+    if (!configured_ids.contains(volume_id)) {
+      transition.transaction.removals.push_back(volume_id);
+      ++transition.volume_counts[Transition::deleted];
+    }
+  }
+  return transition;
+}
+
+}  // namespace dyad

@@ -1,0 +1,65 @@
+// Every change of ownership and mode, as pure functions from a state to one transaction.
+//
+// The transaction applies only at the generation of the state that it was planned on. So each check
+// made here still holds when it commits, and of two controllers that race, one wins
+// (safety rule 4).
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "controller/datapath/mirror/session_connector.h"
+#include "controller/datapath/volume/assignment.h"
+#include "controller/failover/array_state.h"
+
+namespace dyad {
+
+// What a controller knows beyond the reservation table.
+struct Observations {
+  Slot slot = Slot::a;
+  BootId boot_id = 0;
+  CacheId cache_id = 0;
+  // Empty only once every shard has closed its link.
+  std::optional<SessionPeer> session;
+  bool is_partner_drained = false;
+  // The partner's boot whose reservations its heartbeat protects, 0 if there is none, and empty if
+  // the mailbox has not been read at this generation.
+  std::optional<BootId> protected_boot_id;
+  std::map<VolumeId, VolumeProgress> progress;
+  // Volumes whose recovery has just failed here, which the partner should try first.
+  std::set<VolumeId> unrecoverable_volume_ids;
+
+  SessionId get_session_id() const { return session ? session->session_id : 0; }
+};
+
+struct Transition {
+  enum Step : uint8_t {
+    created,
+    deleted,
+    fenced,
+    recovered,
+    released,
+    evicted,
+    cut_over,
+    handed_over,
+    step_count
+  };
+
+  ReservationTransaction transaction;
+  std::array<uint32_t, step_count> volume_counts{};
+
+  bool is_empty() const { return transaction.updates.empty() && transaction.removals.empty(); }
+};
+
+// Returns text such as "fenced=48 evicted=48".
+std::string describe_transition(const Transition& transition);
+
+// Plans the next step of every takeover, eviction, cutover and handover that is due.
+Transition plan_failover(const ArrayState& state, const Observations& observations);
+
+// Plans storing `config`, together with the reservations of the volumes that it adds, resizes and
+// deletes. A new volume's log starts above `initial_lsn`.
+Transition plan_config_change(const ArrayState& state, const Observations& observations,
+                              const wire::ArrayConfig& config, Lsn initial_lsn);
+
+}  // namespace dyad

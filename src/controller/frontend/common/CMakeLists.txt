@@ -1,0 +1,1 @@
+dyad_add_module(frontend DEPENDS dyad_reservations dyad_io dyad_protocol)

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/format/features.h"
+#include "common/format/versions.h"
+#include "common/io/endpoint.h"
+#include "common/reservations/state.h"
+
+namespace dyad {
+
+using Uuid = std::array<uint8_t, 16>;
+
+// How this controller reaches a volume: as its owner, by forwarding, or not at all.
+enum class PathState : uint8_t { optimized, non_optimized, inaccessible };
+
+struct CatalogVolume {
+  VolumeId id = 0;
+  uint32_t nsid = 0;
+  Uuid uuid{};
+  uint64_t size_bytes = 0;
+  uint32_t block_bytes = 0;
+  PathState path_state = PathState::inaccessible;
+  // For notifications. Only the volume layer decides a conflict, since this copy may be old.
+  HostReservations reservations;
+
+  bool operator==(const CatalogVolume&) const = default;
+
+  uint64_t get_block_count() const { return size_bytes >> std::countr_zero(block_bytes); }
+  bool contains_blocks(uint64_t first_block, uint64_t block_count) const {
+    return first_block <= get_block_count() && block_count <= get_block_count() - first_block;
+  }
+};
+
+struct ChapCredentials {
+  std::string user;
+  std::string secret;  // Empty: no authentication.
+
+  bool operator==(const ChapCredentials&) const = default;
+};
+
+// It has an NQN, an IQN or both. wire::HostConfig explains the secrets.
+struct CatalogHost {
+  HostId id = 0;
+  std::string nqn;
+  std::vector<uint32_t> nsids;  // The mapped volumes, ascending.
+  std::string iqn;
+  ChapCredentials chap;
+  ChapCredentials mutual_chap;
+  std::string dhchap_host_secret;
+  std::string dhchap_controller_secret;
+
+  bool operator==(const CatalogHost&) const = default;
+};
+
+// An immutable snapshot of what this controller presents to hosts.
+struct Catalog {
+  std::string nqn;
+  Uuid array_uuid{};
+  std::array<std::vector<Endpoint>, 2> nvme_portals;  // The advertised addresses, by slot.
+  std::vector<CatalogVolume> volumes;                 // Ascending by nsid.
+  std::vector<CatalogHost> hosts;
+  // This controller is drained, or about to restart with every host connected to its partner.
+  bool is_restart_pending = false;
+  uint32_t format_level = format_levels.max;
+  // These three are empty if the format level lacks iSCSI.
+  std::string iqn;
+  std::array<std::vector<Endpoint>, 2> iscsi_portals;  // The advertised addresses, by slot.
+  std::vector<Endpoint> iscsi_listen_endpoints;        // This controller's.
+
+  bool operator==(const Catalog&) const = default;
+
+  const CatalogVolume* find_volume(uint32_t nsid) const;
+  const CatalogHost* find_host(std::string_view host_nqn) const;
+  const CatalogHost* find_host_by_iqn(std::string_view host_iqn) const;
+  bool has_feature(Feature feature) const { return dyad::has_feature(format_level, feature); }
+};
+
+}  // namespace dyad

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/base/limits.h"
+#include "controller/frontend/common/catalog.h"
+#include "controller/frontend/common/io_request.h"
+
+namespace dyad {
+
+struct FrontEndOptions {
+  Slot slot = Slot::a;
+  BootId boot_id = 0;
+  std::string firmware_version;
+  uint32_t transfer_limit_bytes = max_transfer_bytes;  // A power of two, at least 8 KiB.
+  // It also runs the heartbeats, so host commands must not be processed on it.
+  Reactor* control_reactor = nullptr;
+  std::vector<Reactor*> io_reactors;
+  VolumeService* volumes = nullptr;
+};
+
+// An association through which its host can issue I/O now.
+struct HostPath {
+  HostId host_id = 0;
+  uint32_t port_index = 0;
+  // These three are as in wire::HostPath.
+  bool is_iscsi = false;
+  bool is_unconfirmed = false;
+  bool has_recent_io = false;
+};
+
+// A host protocol's target. Its functions and their callbacks run on the control reactor. It is
+// destroyed only after all reactors have stopped, possibly with requests outstanding.
+class FrontEnd {
+ public:
+  virtual ~FrontEnd() = default;
+
+  // Notifies the affected hosts. `on_applied` runs once every core uses `catalog`.
+  virtual void update_catalog(std::shared_ptr<const Catalog> catalog,
+                              Callback<void()> on_applied) = 0;
+  // Called once, after the first catalog is applied. An endpoint's index is its port index.
+  virtual Status listen(const std::vector<Endpoint>& endpoints) = 0;
+  virtual std::vector<HostPath> list_host_paths() const = 0;
+};
+
+}  // namespace dyad

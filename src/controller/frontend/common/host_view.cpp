@@ -1,0 +1,36 @@
+#include "controller/frontend/common/host_view.h"
+
+namespace dyad {
+
+CatalogIndex::CatalogIndex(std::shared_ptr<const Catalog> indexed_catalog)
+    : catalog(std::move(indexed_catalog)) {
+  for (const CatalogVolume& volume : catalog->volumes) {
+    volume_by_nsid.at(volume.nsid) = &volume;
+  }
+  for (const CatalogHost& host : catalog->hosts) {
+    NsidSet& nsids = nsids_by_host[host.id];
+    for (const uint32_t nsid : host.nsids) {
+      nsids.set(nsid);
+    }
+  }
+}
+
+HostView::HostView(std::shared_ptr<const CatalogIndex> index, HostId host_id)
+    : index_(std::move(index)) {
+  if (const auto host = index_->nsids_by_host.find(host_id); host != index_->nsids_by_host.end()) {
+    nsids_ = host->second;
+  }
+}
+
+std::vector<const CatalogVolume*> HostView::list_volumes() const {
+  std::vector<const CatalogVolume*> volumes;
+  volumes.reserve(nsids_.count());
+  for (const CatalogVolume& volume : get_catalog().volumes) {
+    if (nsids_[volume.nsid]) {
+      volumes.push_back(&volume);
+    }
+  }
+  return volumes;
+}
+
+}  // namespace dyad

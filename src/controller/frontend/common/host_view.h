@@ -1,0 +1,42 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/base/limits.h"
+#include "controller/frontend/common/catalog.h"
+
+namespace dyad {
+
+using NsidSet = std::bitset<max_volume_count + 1>;
+
+// A catalog with constant-time lookup of a host's volume. All workers share one.
+struct CatalogIndex {
+  explicit CatalogIndex(std::shared_ptr<const Catalog> indexed_catalog);
+
+  std::shared_ptr<const Catalog> catalog;
+  std::array<const CatalogVolume*, max_volume_count + 1> volume_by_nsid{};
+  std::map<HostId, NsidSet> nsids_by_host;
+};
+
+// The part of one catalog that one host may see.
+class HostView {
+ public:
+  HostView(std::shared_ptr<const CatalogIndex> index, HostId host_id);
+
+  const Catalog& get_catalog() const { return *index_->catalog; }
+
+  const CatalogVolume* find_volume(uint32_t nsid) const {
+    return nsid < nsids_.size() && nsids_[nsid] ? index_->volume_by_nsid[nsid] : nullptr;
+  }
+  // Returns the volumes in ascending NSID order.
+  std::vector<const CatalogVolume*> list_volumes() const;
+
+ private:
+  std::shared_ptr<const CatalogIndex> index_;
+  NsidSet nsids_;
+};
+
+}  // namespace dyad

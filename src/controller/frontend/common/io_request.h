@@ -1,0 +1,147 @@
+// The interface between a host protocol's front end and the volume layer.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "common/base/ids.h"
+#include "common/io/reactor.h"
+
+namespace dyad {
+
+// There is no flush: a write is durable when it completes. `zero` serves both deallocate and write
+// zeroes, and covers at most 2^32 - 1 pages.
+enum class IoOperation : uint8_t {
+  read,
+  write,
+  zero,
+  // The rest need format level 2.
+  // Atomic. The range lies within one page. `data` has the expected contents, then the new ones.
+  compare_and_write,
+  // `data` has a ReservationCommand, at any alignment. The range is 0 to its size.
+  change_reservations,
+  // Fills `data` for decode_host_reservations. The range is 0 to max_encoded_reservations_bytes.
+  report_reservations,
+  max = report_reservations,
+};
+
+enum class IoStatus : uint8_t {
+  ok,
+  busy,              // The host must retry, on any path and without limit.
+  path_unavailable,  // This controller cannot reach the volume. The catalog says so, or soon will.
+  proof_required,    // Not executed. Prove liveness for `challenge`, then submit it again.
+  aborted,           // Not executed: the association ended or its keep-alive timer expired.
+  no_such_volume,
+  out_of_range,
+  media_error,
+  // The rest occur only at format level 2, and mean that nothing was changed.
+  miscompare,
+  reservation_conflict,  // Any operation but report_reservations may get it.
+  // See ReservationOutcome for these three.
+  invalid_reservation_parameter,
+  wrong_release_type,
+  too_many_registrations,
+  unsupported,  // A rollback is removing the operation's feature.
+  max = unsupported,
+};
+
+// An instant on the clock of one boot of one controller.
+struct ClockStamp {
+  BootId boot_id = 0;  // 0: none.
+  TimePoint time;
+};
+
+// For each slot, an instant after which the host is known to have still used the association. This
+// is the defense against ghost writes: a host retries a command elsewhere only after it has
+// abandoned the association, so no write ordered before that instant is a retry of one of its
+// commands.
+//
+// A front end starts with its own controller's clock, read before it answers the host's login. To
+// adopt a challenge, it begins a new round trip to the host after it receives the challenge, and
+// stores the stamp once the host has answered.
+using LivenessProof = std::array<ClockStamp, 2>;
+
+struct LivenessChallenge {
+  Slot slot = Slot::a;
+  ClockStamp stamp;
+};
+
+// The front end owns a request, its buffer and `deadline`, and keeps them until on_complete runs.
+// The volume layer uses the Job base in between.
+struct IoRequest : Job {
+  IoOperation operation = IoOperation::read;
+  VolumeId volume_id = 0;
+  uint64_t offset_bytes = 0;  // A multiple of sector_bytes.
+  uint64_t length_bytes = 0;  // A positive multiple of sector_bytes.
+  std::byte* data = nullptr;  // length_bytes to write or to fill. Unused by `zero`.
+
+  HostId host_id = 0;
+  uint64_t initiator_port_id = 0;  // See InitiatorId.
+  AssociationId association_id = 0;
+  // The association's keep-alive deadline, or TimePoint::min() once it has ended.
+  const std::atomic<TimePoint>* deadline = nullptr;
+  // False if the host offers no way to begin a round trip. It is then never challenged.
+  bool can_prove_liveness = false;
+  LivenessProof proof;
+
+  // The reactor that submits the request. on_complete runs there, never inside submit.
+  Reactor* origin = nullptr;
+  void (*on_complete)(IoRequest& request) = nullptr;
+
+  // When the command and all its data had arrived. If it is not set, latency counts from submit.
+  TimePoint start_time;
+
+  IoStatus status = IoStatus::ok;
+  uint32_t miscompare_offset = 0;  // With `miscompare`: the index of the first byte that differs.
+  // Always set with proof_required. With `ok` it asks for a proof in the background, so that later
+  // writes need not wait for one.
+  LivenessChallenge challenge;
+
+  // Private to telemetry::IoMeter.
+  struct Metering {
+    void* meter = nullptr;
+    void (*on_complete)(IoRequest& request) = nullptr;
+    TimePoint start_time;
+  } metering;
+
+  // Private to the volume layer.
+  struct Progress {
+    void* shard = nullptr;
+    IoRequest* previous = nullptr;
+    IoRequest* next = nullptr;
+    TimePoint arrival_time;
+    TimePoint first_arrival_time;   // Of the attempt that this write repeats.
+    uint64_t awaited_sequence = 0;  // A write's last LSN, or the probe that confirms a read.
+    uint32_t issued_bytes = 0;
+    uint32_t drive_command_count = 0;
+    bool is_from_partner = false;
+    bool has_drive_command = false;
+    bool requires_record = false;
+  } progress;
+};
+
+constexpr bool is_reservation_operation(IoOperation operation) {
+  return operation >= IoOperation::change_reservations;
+}
+
+// Return how many bytes of IoRequest::data an operation takes, and how many it fills.
+constexpr uint64_t get_input_bytes(IoOperation operation, uint64_t length_bytes) {
+  if (operation == IoOperation::write || operation == IoOperation::change_reservations) {
+    return length_bytes;
+  }
+  return operation == IoOperation::compare_and_write ? 2 * length_bytes : 0;
+}
+constexpr uint64_t get_output_bytes(IoOperation operation, uint64_t length_bytes) {
+  return operation == IoOperation::read || operation == IoOperation::report_reservations
+             ? length_bytes
+             : 0;
+}
+
+class VolumeService {
+ public:
+  virtual ~VolumeService() = default;
+  // Call it on request.origin, which may be any reactor.
+  virtual void submit(IoRequest& request) = 0;
+};
+
+}  // namespace dyad

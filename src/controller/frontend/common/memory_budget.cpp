@@ -1,0 +1,109 @@
+#include "controller/frontend/common/memory_budget.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace dyad {
+
+MemoryLimits divide_budget(size_t budget_bytes, size_t reactor_count, size_t guaranteed_bytes) {
+  constexpr size_t max_share_count = 8;
+  const size_t total_bytes = budget_bytes / std::min(reactor_count, max_share_count);
+  return {.connection_bytes = total_bytes / 8,
+          .host_bytes = total_bytes / 4,
+          .total_bytes = total_bytes,
+          .guaranteed_bytes = guaranteed_bytes};
+}
+
+MemoryAccount::MemoryAccount(MemoryBudget& budget, HostId host_id, DeferredCall& on_granted)
+    : budget_(budget),
+      host_id_(host_id),
+      on_granted_(on_granted),
+      connection_{.limit_bytes = budget.limits_.connection_bytes} {
+  MemoryBudget::Host& host = budget.hosts_[host_id];
+  host.level.limit_bytes = budget.limits_.host_bytes;
+  ++host.account_count;
+  levels_ = {&connection_, &host.level, &budget.total_};
+}
+
+MemoryAccount::~MemoryAccount() {
+  stop_waiting();
+  if (--budget_.hosts_[host_id_].account_count == 0) {
+    budget_.hosts_.erase(host_id_);
+  }
+}
+
+bool MemoryAccount::try_charge(size_t byte_count) {
+  if (pending_bytes_ == 0 || pending_bytes_ != byte_count) {
+    cancel_wait();
+    return charge_or_wait(byte_count);
+  }
+  if (is_waiting()) {
+    return false;
+  }
+  pending_bytes_ = 0;
+  return true;
+}
+
+void MemoryAccount::release(size_t byte_count) {
+  for (Level* level : levels_) {
+    level->used_bytes -= byte_count;
+  }
+  // Outermost first, so that this connection queues behind those that already wait there.
+  for (Level* level : {levels_[2], levels_[1], levels_[0]}) {
+    while (!level->waiters.empty() && level->used_bytes < level->limit_bytes) {
+      level->waiters.front()->retry_charge();
+    }
+  }
+  if (is_waiting() && find_exhausted_level(pending_bytes_) == nullptr) {
+    retry_charge();
+  }
+}
+
+void MemoryAccount::cancel_wait() {
+  const size_t byte_count = std::exchange(pending_bytes_, 0);
+  if (is_waiting()) {
+    stop_waiting();
+  } else if (byte_count != 0) {
+    release(byte_count);
+  }
+}
+
+MemoryBudget::Level* MemoryAccount::find_exhausted_level(size_t byte_count) const {
+  if (connection_.used_bytes == 0 && byte_count <= budget_.limits_.guaranteed_bytes) {
+    return nullptr;
+  }
+  for (Level* level : levels_) {
+    if (level->used_bytes >= level->limit_bytes) {
+      return level;
+    }
+  }
+  return nullptr;
+}
+
+bool MemoryAccount::charge_or_wait(size_t byte_count) {
+  awaited_level_ = find_exhausted_level(byte_count);
+  if (is_waiting()) {
+    pending_bytes_ = byte_count;
+    wait_position_ = awaited_level_->waiters.insert(awaited_level_->waiters.end(), this);
+    return false;
+  }
+  for (Level* level : levels_) {
+    level->used_bytes += byte_count;
+  }
+  return true;
+}
+
+void MemoryAccount::stop_waiting() {
+  if (is_waiting()) {
+    std::exchange(awaited_level_, nullptr)->waiters.erase(wait_position_);
+  }
+}
+
+void MemoryAccount::retry_charge() {
+  stop_waiting();
+  if (charge_or_wait(pending_bytes_)) {
+    on_granted_.schedule();
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,93 @@
+// Limits the memory that host commands hold on one reactor: per connection, per host and in total.
+//
+// A charge is admitted while every level is below its limit, whatever its size, so small commands
+// cannot starve a large one and a level exceeds its limit by at most one such charge. Connections
+// that wait for a level are served in arrival order, one charge at a time.
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+
+#include "common/base/ids.h"
+#include "common/io/reactor.h"
+
+namespace dyad {
+
+struct MemoryLimits {
+  size_t connection_bytes = 0;
+  size_t host_bytes = 0;
+  size_t total_bytes = 0;
+  // A connection that holds nothing may always make one charge of up to this size.
+  size_t guaranteed_bytes = 0;
+};
+
+// Returns one reactor's share of a controller's budget. With more than 8 reactors, a share stays
+// the same and the total grows.
+MemoryLimits divide_budget(size_t budget_bytes, size_t reactor_count, size_t guaranteed_bytes);
+
+class MemoryAccount;
+
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(const MemoryLimits& limits)
+      : limits_(limits), total_{.limit_bytes = limits.total_bytes} {}
+
+  size_t get_used_bytes() const { return total_.used_bytes; }
+
+ private:
+  friend class MemoryAccount;
+
+  struct Level {
+    size_t limit_bytes = 0;
+    size_t used_bytes = 0;
+    std::list<MemoryAccount*> waiters;
+  };
+  struct Host {
+    Level level;
+    size_t account_count = 0;
+  };
+
+  MemoryLimits limits_;
+  Level total_;
+  std::map<HostId, Host> hosts_;
+};
+
+// One connection's share of a budget. Unless the whole budget is being destroyed, cancel its wait
+// and release its charges before destroying it.
+class MemoryAccount {
+ public:
+  MemoryAccount(MemoryBudget& budget, HostId host_id, DeferredCall& on_granted);
+  MemoryAccount(const MemoryAccount&) = delete;
+  MemoryAccount& operator=(const MemoryAccount&) = delete;
+  ~MemoryAccount();
+
+  // Returns false if the charge must wait. `on_granted` is then scheduled once the memory is
+  // reserved, and the next call succeeds if its `byte_count` is the same.
+  [[nodiscard]] bool try_charge(size_t byte_count);
+  void release(size_t byte_count);
+
+  bool is_waiting() const { return awaited_level_ != nullptr; }
+  // Withdraws the charge that try_charge last refused, whether or not it has been granted since.
+  void cancel_wait();
+
+ private:
+  using Level = MemoryBudget::Level;
+
+  Level* find_exhausted_level(size_t byte_count) const;
+  bool charge_or_wait(size_t byte_count);
+  void stop_waiting();
+  void retry_charge();
+
+  MemoryBudget& budget_;
+  HostId host_id_;
+  DeferredCall& on_granted_;
+  Level connection_;
+  std::array<Level*, 3> levels_{};
+
+  size_t pending_bytes_ = 0;  // The charge that waits, or that was granted and is not yet taken.
+  Level* awaited_level_ = nullptr;
+  std::list<MemoryAccount*>::iterator wait_position_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,54 @@
+#include "controller/frontend/iscsi/handshake.h"
+
+namespace dyad::iscsi {
+
+Handshake::Handshake(WorkerContext& context, std::unique_ptr<Socket> socket, uint64_t id,
+                     uint32_t port_index)
+    : Connection(context, std::move(socket), {}, max_login_segment_bytes),
+      id_(id),
+      port_index_(port_index),
+      login_(context.reactor, scsi::get_relative_port_id(context.options.slot, port_index)),
+      timeout_timer_(context.reactor.create_timer([this] {
+        fail(fmt::format("no complete login within {} ms", to_milliseconds(login_timeout)));
+      })) {
+  timeout_timer_->start(login_timeout);
+}
+
+void Handshake::refuse_login(LoginResponse& response, const LoginRefusal& refusal) {
+  context_.error_log.log_error(describe_peer(), "refusing the login: " + refusal.cause);
+  response.set_refusal(refusal.status);
+  send_response(response);
+  close_after_output();
+}
+
+void Handshake::handle_pdu(const Pdu& pdu) {
+  if (pdu.header.get_opcode() != Opcode::login_request) {
+    fail(fmt::format("PDU with opcode={:#x} before the login", pdu.header.opcode_byte));
+    return;
+  }
+  LoginResponse response;
+  if (const auto refusal = login_.handle_request(pdu, *context_.catalog->catalog, response)) {
+    refuse_login(response, *refusal);
+  } else if (!login_.is_complete()) {
+    send_response(response);
+  } else {
+    stop_input();
+    stream_->detach([this, response = std::move(response)](std::unique_ptr<Socket> socket) {
+      context_.router.route_login(
+          context_.worker_index,
+          std::make_unique<SessionRequest>(
+              SessionRequest{std::move(socket), port_index_, login_.get_result(), response}));
+      close();
+    });
+  }
+}
+
+std::string Handshake::describe_peer() const {
+  return fmt::format("host {} port {}", quote_text(login_.get_result().host_iqn), port_index_);
+}
+
+void Handshake::send_response(const LoginResponse& response) {
+  write_pdu(*stream_, {}, view_struct(response.header), view_bytes(response.text));
+}
+
+}  // namespace dyad::iscsi

@@ -1,0 +1,255 @@
+#include "controller/frontend/iscsi/session.h"
+
+namespace dyad::iscsi {
+namespace {
+
+// Output beyond the data that is charged. A host that reads its input stays far below it.
+constexpr size_t max_uncharged_output_bytes = 4 * max_segment_bytes;
+
+void append_target(const Catalog& catalog, std::string& reply) {
+  append_key(reply, "TargetName", catalog.iqn);
+  for (const Slot slot : all_slots) {
+    const std::vector<Endpoint>& portals = catalog.iscsi_portals[to_index(slot)];
+    for (size_t index = 0; index < portals.size(); ++index) {
+      append_key(
+          reply, "TargetAddress",
+          fmt::format("{},{}", to_string(portals[index]), scsi::get_relative_port_id(slot, index)));
+    }
+  }
+}
+
+std::string answer_text_keys(const TextKeys& keys, const Catalog& catalog,
+                             SessionParameters& parameters) {
+  std::string reply;
+  for (const auto& [key, value] : keys) {
+    if (key == "MaxRecvDataSegmentLength") {
+      negotiate_key(key, value, parameters, reply);
+    } else if (key != "SendTargets") {
+      append_key(reply, key, "NotUnderstood");
+    } else if (value.empty() || value == "All" || value == catalog.iqn) {
+      append_target(catalog, reply);
+    }
+  }
+  return reply;
+}
+
+}  // namespace
+
+Session::Session(WorkerContext& context, SessionRequest& request,
+                 std::shared_ptr<SessionState> state)
+    : Connection(context, std::move(request.socket), request.login.parameters.digests,
+                 max_segment_bytes),
+      state_(std::move(state)),
+      parameters_(request.login.parameters),
+      stat_sn_(request.response.header.stat_sn + 1),
+      exp_cmd_sn_(request.response.header.exp_cmd_sn),
+      max_cmd_sn_(request.response.header.max_cmd_sn),
+      receive_time_(context.reactor.get_time()),
+      nexus_(context.reactor, context.options, *this, *state_, context.catalog),
+      on_memory_granted_(context.reactor.create_deferred_call([this] { start_waiting_tasks(); })),
+      command_account_(context.command_budget, request.login.host_id, *on_memory_granted_),
+      transfer_account_(context.transfer_budget, request.login.host_id, *on_memory_granted_),
+      prover_(state_->initial_proof),
+      liveness_timer_(context.reactor.create_timer([this] { check_liveness(); })) {
+  write_pdu(*stream_, {}, view_struct(request.response.header), view_bytes(request.response.text));
+  liveness_timer_->start(ping_interval);
+}
+
+// On this message, open-iscsi scans for new LUNs. It also reaches a host that has none yet.
+void Session::update_catalog() {
+  if (nexus_.update_catalog(context_.catalog) && !state_->login.is_discovery) {
+    const SenseSegment segment{.sense = scsi::make_sense_data(scsi::outcomes::luns_changed)};
+    send_status({.opcode = Opcode::async_message}, view_struct(segment));
+  }
+}
+
+size_t Session::on_receive(Bytes input) {
+  receive_time_ = context_.reactor.get_time();
+  const size_t consumed_bytes = Connection::on_receive(input);
+  if (is_open()) {
+    release_sent_output();
+    if (stream_->get_unsent_bytes() - output_charge_bytes_ > max_uncharged_output_bytes) {
+      fail(fmt::format("unread responses exceed {} bytes", max_uncharged_output_bytes));
+    }
+  }
+  return consumed_bytes;
+}
+
+void Session::on_drain() {
+  release_sent_output();
+  Connection::on_drain();
+}
+
+void Session::handle_pdu(const Pdu& pdu) {
+  const RequestHeader& header = pdu.header;
+  const Opcode opcode = header.get_opcode();
+  if (opcode == Opcode::data_out) {
+    handle_data_out(pdu);
+    return;
+  }
+  if (opcode > Opcode::logout_request || opcode == Opcode::login_request) {
+    send_reject(header, RejectReason::not_supported);
+    return;
+  }
+  if (!accept_cmd_sn(header)) {
+    return;
+  }
+  const bool is_normal = !state_->login.is_discovery;
+  if (opcode == Opcode::scsi_command && is_normal) {
+    handle_command(pdu);
+    return;
+  }
+  free_window_entry(header);
+  if (opcode == Opcode::task_management_request && is_normal) {
+    handle_task_management(header);
+  } else if (opcode == Opcode::nop_out) {
+    handle_nop_out(pdu);
+  } else if (opcode == Opcode::text_request) {
+    handle_text_request(pdu);
+  } else if (opcode == Opcode::logout_request) {
+    handle_logout(header);
+  } else {
+    send_reject(header, RejectReason::protocol_error);
+  }
+}
+
+void Session::on_stop() {
+  if (task_count_ == 0) {
+    context_.router.destroy_session(*state_);
+  }
+  liveness_timer_->cancel();
+  nexus_.stop();
+  abort_tasks([](const Task&) { return true; });
+  transfer_account_.cancel_wait();
+  transfer_account_.release(std::exchange(output_charge_bytes_, 0));
+}
+
+std::string Session::describe_peer() const {
+  return fmt::format("host {} port {} isid={:012x}", state_->login.host_iqn, state_->port_index,
+                     state_->login.isid);
+}
+
+// Safety rule 12. The round trip is a NOP-In that the host must answer.
+void Session::send_challenges(const ChallengeSet& challenges) {
+  prover_.add_challenges(challenges);
+  send_ping();
+}
+
+void Session::on_proof_timeout() {
+  fail("a write needs a liveness proof, and the host has not answered the NOP-In");
+}
+
+bool Session::accept_cmd_sn(const RequestHeader& header) {
+  if (header.is_immediate()) {
+    return true;
+  }
+  const uint32_t cmd_sn = header.cmd_sn;
+  if (cmd_sn - exp_cmd_sn_ >= max_cmd_sn_ + 1 - exp_cmd_sn_) {
+    return false;
+  }
+  if (cmd_sn != exp_cmd_sn_) {
+    // With one connection, no later PDU can fill the gap.
+    fail(fmt::format("CmdSN={} is ahead of ExpCmdSN={}", cmd_sn, exp_cmd_sn_));
+    return false;
+  }
+  ++exp_cmd_sn_;
+  return true;
+}
+
+void Session::send_pdu(ResponseHeader header, Bytes data) {
+  if (is_open()) {
+    header.stat_sn = stat_sn_;
+    header.exp_cmd_sn = exp_cmd_sn_;
+    header.max_cmd_sn = max_cmd_sn_;
+    write_pdu(*stream_, digests_, view_struct(header), data);
+  }
+}
+
+void Session::send_status(const ResponseHeader& header, Bytes data) {
+  send_pdu(header, data);
+  ++stat_sn_;
+}
+
+void Session::send_reject(const RequestHeader& header, RejectReason reason) {
+  context_.error_log.log_error(
+      describe_peer(), fmt::format("rejecting a PDU with opcode={:#x}", header.opcode_byte));
+  send_status({.opcode = Opcode::reject, .response = static_cast<uint8_t>(reason)},
+              view_struct(header));
+}
+
+void Session::handle_nop_out(const Pdu& pdu) {
+  const RequestHeader& header = pdu.header;
+  if (header.task_tag != reserved_tag) {
+    send_status(
+        {.opcode = Opcode::nop_in,
+         .lun = header.lun,
+         .task_tag = header.task_tag,
+         .transfer_tag = reserved_tag},
+        pdu.data.first(std::min<size_t>(pdu.data.size(), parameters_.max_send_segment_bytes)));
+  }
+  if (!ping_ || header.argument != ping_->transfer_tag) {
+    return;
+  }
+  ping_.reset();
+  state_->is_silent = false;
+  if (prover_.finish_round_trip()) {
+    nexus_.update_proof(prover_.get_proof());
+  }
+  if (prover_.needs_round_trip()) {
+    send_ping();
+  }
+}
+
+// Does nothing while a ping is outstanding.
+void Session::send_ping() {
+  if (!ping_) {
+    ping_ = Ping{allocate_transfer_tag(), context_.reactor.get_time()};
+    prover_.begin_round_trip();
+    send_pdu({.opcode = Opcode::nop_in, .transfer_tag = ping_->transfer_tag});
+  }
+}
+
+void Session::check_liveness() {
+  const TimePoint now = context_.reactor.get_time();
+  const Task* oldest_transfer = get_tasks(Phase::awaiting_data).front();
+  if ((ping_ && now - ping_->send_time >= response_timeout) ||
+      (oldest_transfer != nullptr && now - oldest_transfer->start_time >= response_timeout)) {
+    fail(fmt::format("a NOP-In or an R2T is unanswered after {} ms",
+                     to_milliseconds(response_timeout)));
+    return;
+  }
+  state_->is_silent = ping_ && now - ping_->send_time >= ping_interval;
+  if (now - receive_time_ >= ping_interval || stream_->get_unsent_bytes() > 0) {
+    send_ping();
+  }
+  liveness_timer_->start(ping_interval);
+}
+
+void Session::handle_text_request(const Pdu& pdu) {
+  if (pdu.header.argument == reserved_tag) {
+    const StatusOr<TextKeys> keys = parse_text(view_text(pdu.data));
+    if (!keys.ok() || pdu.header.has_flag(flag_continue)) {
+      send_reject(pdu.header, RejectReason::protocol_error);
+      return;
+    }
+    unsent_text_ = answer_text_keys(*keys, *context_.catalog->catalog, parameters_);
+  }
+  const std::string part = unsent_text_.substr(0, parameters_.max_send_segment_bytes);
+  unsent_text_.erase(0, part.size());
+  const bool is_last = unsent_text_.empty();
+  send_status({.opcode = Opcode::text_response,
+               .flags = is_last ? flag_final : flag_continue,
+               .task_tag = pdu.header.task_tag,
+               .transfer_tag = is_last ? reserved_tag : allocate_transfer_tag()},
+              view_bytes(part));
+}
+
+void Session::release_sent_output() {
+  if (const size_t sent_bytes =
+          subtract_saturating(output_charge_bytes_, stream_->get_unsent_bytes())) {
+    output_charge_bytes_ -= sent_bytes;
+    transfer_account_.release(sent_bytes);
+  }
+}
+
+}  // namespace dyad::iscsi

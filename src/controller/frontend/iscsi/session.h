@@ -1,0 +1,114 @@
+// A session in the full feature phase. session.cpp has its numbering, pings and text requests,
+// session_tasks.cpp its commands and their data, and task_management.cpp its aborts and logout.
+//
+// Invariants:
+// - The nexus ends before the host can see the connection close and retry elsewhere.
+// - An abort or a logout is answered only when the volume layer has returned every aborted task.
+// - Every task is in the list of its phase, and the session is destroyed only when it has none.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "controller/frontend/iscsi/connection.h"
+
+namespace dyad::iscsi {
+
+class Session final : public Connection, private scsi::Nexus::Transport {
+ public:
+  // Sends the last login response.
+  Session(WorkerContext& context, SessionRequest& request, std::shared_ptr<SessionState> state);
+
+  // Adopts the catalog of the WorkerContext.
+  void update_catalog();
+  void finish_catalog_refresh() { nexus_.finish_catalog_refresh(); }
+
+ private:
+  using Phase = Task::Phase;
+
+  enum class RejectReason : uint8_t { protocol_error = 0x04, not_supported = 0x05 };
+  enum class ManagementResponse : uint8_t {
+    complete = 0,
+    no_such_task = 1,
+    no_such_lun = 2,
+    not_supported = 5,
+    rejected = 255,
+  };
+
+  struct Ping {
+    uint32_t transfer_tag = 0;
+    TimePoint send_time;
+  };
+
+  size_t on_receive(Bytes input) override;
+  void on_drain() override;
+  void handle_pdu(const Pdu& pdu) override;
+  void on_stop() override;
+  std::string describe_peer() const override;
+  void complete_task(scsi::Task& task, const scsi::Outcome& outcome) override;
+  void send_challenges(const ChallengeSet& challenges) override;
+  void on_proof_timeout() override;
+  void request_catalog_refresh() override { context_.router.request_catalog_refresh(*state_); }
+
+  // Returns false if the request must be ignored. Otherwise it needs one free_window_entry.
+  bool accept_cmd_sn(const RequestHeader& header);
+  void free_window_entry(const RequestHeader& header) {
+    max_cmd_sn_ += header.is_immediate() ? 0 : 1;
+  }
+  // Both fill in the sequence numbers. Only the second advances StatSN.
+  void send_pdu(ResponseHeader header, Bytes data = {});
+  void send_status(const ResponseHeader& header, Bytes data = {});
+  void send_reject(const RequestHeader& header, RejectReason reason);
+  uint32_t allocate_transfer_tag() { return transfer_tag_count_++ % reserved_tag; }
+  void handle_nop_out(const Pdu& pdu);
+  void send_ping();
+  void check_liveness();
+  void handle_text_request(const Pdu& pdu);
+  void release_sent_output();
+
+  TaskList& get_tasks(Phase phase) { return tasks_[static_cast<size_t>(phase)]; }
+  Task& create_task(const RequestHeader& header);
+  void set_phase(Task& task, Phase phase);
+  void handle_command(const Pdu& pdu);
+  void start_task(Task& task, Bytes immediate_data);
+  void start_waiting_tasks();
+  void request_data_or_execute(Task& task);
+  void handle_data_out(const Pdu& pdu);
+  void send_task_response(Task& task, const scsi::Outcome& outcome);
+  void send_data_in(const ResponseHeader& response, Bytes data);
+  void destroy_task(Task& task);
+
+  void handle_task_management(const RequestHeader& header);
+  ManagementResponse abort_referenced_task(const RequestHeader& header);
+  // Returns whether any task was selected.
+  bool abort_tasks(absl::FunctionRef<bool(const Task&)> is_selected);
+  void complete_reset(const Task& task, const scsi::Outcome& outcome);
+  void defer_management_response(const RequestHeader& header, ManagementResponse response);
+  void handle_logout(const RequestHeader& header);
+  void send_deferred_responses();
+
+  const std::shared_ptr<SessionState> state_;
+  SessionParameters parameters_;
+  uint32_t stat_sn_;
+  uint32_t exp_cmd_sn_;
+  uint32_t max_cmd_sn_;
+  uint32_t transfer_tag_count_ = 0;
+  TimePoint receive_time_;
+  std::string unsent_text_;
+
+  scsi::Nexus nexus_;
+  std::array<TaskList, 4> tasks_;  // By phase, oldest first.
+  size_t task_count_ = 0;
+  size_t aborted_task_count_ = 0;
+  std::vector<ResponseHeader> deferred_responses_;  // They wait for the aborted tasks.
+
+  std::unique_ptr<DeferredCall> on_memory_granted_;
+  MemoryAccount command_account_;
+  MemoryAccount transfer_account_;
+  size_t output_charge_bytes_ = 0;  // The part of transfer_account_ that covers unsent data.
+
+  LivenessProver prover_;
+  std::optional<Ping> ping_;
+  std::unique_ptr<Timer> liveness_timer_;
+};
+
+}  // namespace dyad::iscsi

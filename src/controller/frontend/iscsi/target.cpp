@@ -1,0 +1,254 @@
+// Every message between the target's reactors is posted in this file.
+#include "controller/frontend/iscsi/target.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/base/check.h"
+#include "common/base/log.h"
+#include "controller/frontend/common/worker_group.h"
+#include "controller/frontend/iscsi/worker.h"
+#include "controller/frontend/scsi/reservations.h"
+
+namespace dyad::iscsi {
+namespace {
+
+constexpr Duration listen_retry_delay = 1s;
+constexpr Duration recent_io_duration = 500ms;
+
+bool reaches_no_volume(const Catalog& catalog) {
+  return !catalog.volumes.empty() && std::ranges::all_of(catalog.volumes, [](const auto& volume) {
+    return volume.path_state == PathState::inaccessible;
+  });
+}
+
+class Target final : public FrontEnd, private Router {
+ public:
+  Target(FrontEndOptions options, CatalogRefresher refresh_catalog)
+      : options_(std::move(options)),
+        workers_(options_, static_cast<Router&>(*this)),
+        refresh_catalog_(std::move(refresh_catalog)) {}
+
+  void update_catalog(std::shared_ptr<const Catalog> catalog,
+                      Callback<void()> on_applied) override {
+    catalog_ = std::move(catalog);
+    for (const auto& [id, session] : sessions_) {
+      if (!is_authorized(session->login, session->port_index)) {
+        end_session(*session);
+      }
+    }
+    workers_.distribute_catalog(std::make_shared<const CatalogIndex>(catalog_),
+                                std::move(on_applied));
+    if (listen_timer_) {
+      update_listeners();
+    }
+  }
+
+  Status listen(const std::vector<Endpoint>& endpoints) override {
+    CHECK(catalog_ != nullptr && endpoints.empty());
+    listen_timer_ = options_.control_reactor->create_timer([this] { update_listeners(); });
+    update_listeners();
+    return {};
+  }
+
+  std::vector<HostPath> list_host_paths() const override {
+    const TimePoint now = options_.control_reactor->get_time();
+    std::vector<HostPath> paths;
+    for (const auto& [id, session] : sessions_) {
+      if (!session->login.is_discovery && !session->deadline.has_ended()) {
+        paths.push_back(
+            {.host_id = session->login.host_id,
+             .port_index = session->port_index,
+             .is_iscsi = true,
+             .is_unconfirmed = session->is_silent || now < session->confirmation_time.load(),
+             .has_recent_io = now < session->last_io_time.load() + recent_io_duration});
+      }
+    }
+    return paths;
+  }
+
+ private:
+  struct Port {
+    Endpoint endpoint;
+    std::unique_ptr<Listener> listener;
+    Status error;
+  };
+
+  // A port opens only once the controller reaches a volume. Until then, a host with a single path
+  // keeps reconnecting, where NOT READY would fail its I/O.
+  void update_listeners() {
+    const std::vector<Endpoint>& endpoints = catalog_->iscsi_listen_endpoints;
+    ports_.resize(endpoints.size());
+    for (uint32_t index = 0; index < ports_.size(); ++index) {
+      Port& port = ports_[index];
+      if (port.endpoint != endpoints[index]) {
+        port = {.endpoint = endpoints[index]};
+      }
+      if (port.listener || reaches_no_volume(*catalog_)) {
+        continue;
+      }
+      auto listener = workers_.listen_on_port(port.endpoint, index);
+      if (listener.ok()) {
+        port.listener = *std::move(listener);
+        continue;
+      }
+      if (std::exchange(port.error, listener.status()) != listener.status()) {
+        log_error("iscsi: {}", get_message(port.error));
+      }
+      listen_timer_->start(listen_retry_delay);
+    }
+  }
+
+  bool is_authorized(const LoginResult& login, uint32_t port_index) const {
+    const CatalogHost* host = catalog_->find_host_by_iqn(login.host_iqn);
+    return host != nullptr && host->id == login.host_id &&
+           port_index < catalog_->iscsi_listen_endpoints.size();
+  }
+
+  void end_session(SessionState& session) {
+    if (session.deadline.end()) {
+      workers_.post_to_worker(session.worker_index,
+                              [id = session.id](Worker& worker) { worker.close_session(id); });
+    }
+  }
+
+  void route_login(size_t worker_index, std::unique_ptr<SessionRequest> request) override {
+    options_.control_reactor->post([this, worker_index, request = std::move(request)]() mutable {
+      decide_login(worker_index, std::move(request));
+    });
+  }
+
+  void decide_login(size_t origin_index, std::unique_ptr<SessionRequest> request) {
+    end_replaced_session(*request);
+    if (auto refusal = check_admission(*request)) {
+      workers_.post_to_worker(
+          origin_index, [request = std::move(request), refusal](Worker& worker) {
+            worker.start_handshake(std::move(request->socket), request->port_index)
+                .refuse_login(request->response, *refusal);
+          });
+      return;
+    }
+    const std::shared_ptr<SessionState> session = add_session(*request);
+    const uint64_t tsih = 1 + login_count_++ % UINT16_MAX;
+    request->response.header.lun = request->response.header.lun | tsih;
+    workers_.post_to_worker(session->worker_index,
+                            [request = std::move(request), session](Worker& worker) {
+                              worker.start_session(*request, session);
+                            });
+  }
+
+  // Session reinstatement: the old session's writes must not start once the new one exists.
+  void end_replaced_session(const SessionRequest& request) {
+    const auto get_identity = [](const LoginResult& login, uint32_t port_index) {
+      return std::tuple(login.host_id, login.isid, login.is_discovery, port_index);
+    };
+    for (const auto& [id, session] : sessions_) {
+      if (get_identity(session->login, session->port_index) ==
+          get_identity(request.login, request.port_index)) {
+        end_session(*session);
+      }
+    }
+  }
+
+  std::optional<LoginRefusal> check_admission(const SessionRequest& request) const {
+    const LoginResult& login = request.login;
+    if (!is_authorized(login, request.port_index)) {
+      return LoginRefusal{LoginStatus::authorization_failure,
+                          fmt::format("host {} or the portal has been removed", login.host_iqn)};
+    }
+    const size_t host_session_count = std::ranges::count_if(
+        sessions_, [&](const auto& entry) { return entry.second->login.host_id == login.host_id; });
+    if (sessions_.size() >= max_session_count || host_session_count >= max_session_count_per_host) {
+      return LoginRefusal{
+          LoginStatus::out_of_resources,
+          fmt::format("host {} has {} of {} sessions, and all hosts have {} of {}", login.host_iqn,
+                      host_session_count, max_session_count_per_host, sessions_.size(),
+                      max_session_count)};
+    }
+    return std::nullopt;
+  }
+
+  std::shared_ptr<SessionState> add_session(const SessionRequest& request) {
+    Reactor& reactor = *options_.control_reactor;
+    const uint32_t port_id = scsi::get_relative_port_id(options_.slot, request.port_index);
+    const auto session = std::make_shared<SessionState>();
+    session->id = reactor.generate_id();
+    session->initiator = {request.login.host_id,
+                          scsi::make_initiator_port_id(request.login.isid, port_id)};
+    session->initial_proof[to_index(options_.slot)] = {options_.boot_id, reactor.get_time()};
+    session->login = request.login;
+    session->port_index = request.port_index;
+    session->worker_index = select_worker(request.port_index);
+    return sessions_[session->id] = session;
+  }
+
+  // Balances each port's sessions first, since a host may send all its I/O through one port.
+  size_t select_worker(uint32_t port_index) const {
+    std::vector<std::pair<size_t, size_t>> loads(options_.io_reactors.size());
+    for (const auto& [id, session] : sessions_) {
+      auto& [port_session_count, session_count] = loads[session->worker_index];
+      port_session_count += session->port_index == port_index ? 1 : 0;
+      ++session_count;
+    }
+    return static_cast<size_t>(std::ranges::min_element(loads) - loads.begin());
+  }
+
+  void request_catalog_refresh(const SessionState& session) override {
+    options_.control_reactor->post([this, id = session.id] {
+      refresh_requester_ids_.insert(id);
+      start_catalog_refresh();
+    });
+  }
+
+  // A refresh answers only the requests that precede its start.
+  void start_catalog_refresh() {
+    if (refresh_requester_ids_.empty() || std::exchange(is_refreshing_, true)) {
+      return;
+    }
+    refresh_catalog_([this, ids = std::exchange(refresh_requester_ids_, {})] {
+      for (const AssociationId id : ids) {
+        if (const auto session = sessions_.find(id); session != sessions_.end()) {
+          workers_.post_to_worker(session->second->worker_index,
+                                  [id](Worker& worker) { worker.finish_catalog_refresh(id); });
+        }
+      }
+      is_refreshing_ = false;
+      start_catalog_refresh();
+    });
+  }
+
+  void destroy_handshake(size_t worker_index, uint64_t id) override {
+    workers_.post_to_worker(worker_index, [id](Worker& worker) { worker.destroy_handshake(id); });
+  }
+
+  void destroy_session(const SessionState& session) override {
+    workers_.post_to_worker(session.worker_index, [this, id = session.id](Worker& worker) {
+      worker.destroy_session(id);
+      options_.control_reactor->post([this, id] {
+        sessions_.erase(id);
+        refresh_requester_ids_.erase(id);
+      });
+    });
+  }
+
+  const FrontEndOptions options_;
+  WorkerGroup<Worker> workers_;
+
+  // Only the control reactor uses these.
+  std::shared_ptr<const Catalog> catalog_;
+  std::map<AssociationId, std::shared_ptr<SessionState>> sessions_;
+  uint64_t login_count_ = 0;
+  CatalogRefresher refresh_catalog_;
+  std::set<AssociationId> refresh_requester_ids_;
+  bool is_refreshing_ = false;
+  std::vector<Port> ports_;
+  std::unique_ptr<Timer> listen_timer_;  // Null before listen().
+};
+
+}  // namespace
+
+std::unique_ptr<FrontEnd> create_target(FrontEndOptions options, CatalogRefresher refresh_catalog) {
+  return std::make_unique<Target>(std::move(options), std::move(refresh_catalog));
+}
+
+}  // namespace dyad::iscsi

@@ -1,0 +1,32 @@
+// The target's limits. docs/iscsi.md lists them for users.
+#pragma once
+
+#include "common/base/limits.h"
+#include "common/base/time.h"
+
+namespace dyad::iscsi {
+
+constexpr uint32_t max_queue_depth = 256;
+constexpr uint32_t max_segment_bytes = 64 * kib;      // MaxRecvDataSegmentLength.
+constexpr uint32_t max_first_burst_bytes = 16 * kib;  // FirstBurstLength.
+constexpr uint32_t max_login_segment_bytes = 8 * kib;
+constexpr size_t max_login_bytes = 64 * kib;  // Of all requests of one login.
+constexpr size_t max_deferred_response_count = 256;
+
+constexpr size_t max_session_count = 2048;
+constexpr size_t max_session_count_per_host = 256;
+// Beyond this many connections that have not logged in, each new one replaces the oldest.
+constexpr size_t max_handshake_count = 1024;
+
+constexpr Duration login_timeout = 15s;
+// A session that is idle or has unsent output gets a NOP-In this often.
+constexpr Duration ping_interval = 5s;
+// A session is closed if it leaves a NOP-In or an R2T unanswered for this long.
+constexpr Duration response_timeout = 30s;
+// How long a connection stays open to deliver its last PDU.
+constexpr Duration linger_timeout = 1s;
+
+// What a task is charged beyond its buffers.
+constexpr uint32_t task_overhead_bytes = 576;
+
+}  // namespace dyad::iscsi

@@ -1,0 +1,99 @@
+#pragma once
+
+#include "common/base/intrusive_list.h"
+#include "controller/frontend/common/host_error_log.h"
+#include "controller/frontend/common/memory_budget.h"
+#include "controller/frontend/common/request_pool.h"
+#include "controller/frontend/iscsi/login.h"
+#include "controller/frontend/iscsi/target_limits.h"
+#include "controller/frontend/scsi/nexus.h"
+
+namespace dyad::iscsi {
+
+// What a session shares with the control reactor.
+struct SessionState : scsi::NexusState {
+  // Constant once the session is admitted.
+  LoginResult login;
+  uint32_t port_index = 0;
+  size_t worker_index = 0;
+
+  std::atomic<bool> is_silent = false;  // A NOP-In has been unanswered for ping_interval.
+};
+
+// A connection that moves between reactors with its last login request unanswered.
+struct SessionRequest {
+  std::unique_ptr<Socket> socket;
+  uint32_t port_index = 0;
+  LoginResult login;
+  LoginResponse response;
+};
+
+struct Task : scsi::Task {
+  enum class Phase : uint8_t { arrived, awaiting_memory, awaiting_data, executing };
+
+  // The session's part, which it resets for each command.
+  struct Transfer {
+    RequestHeader header;
+    Phase phase = Phase::arrived;
+    bool has_sequence_error = false;
+    uint32_t received_bytes = 0;
+    uint32_t r2t_count = 0;
+    // Of the outstanding R2T.
+    uint32_t transfer_tag = 0;
+    uint32_t burst_end_offset = 0;
+    uint32_t next_data_sn = 0;
+    uint32_t command_charge_bytes = 0;
+    uint32_t transfer_charge_bytes = 0;
+    Task* previous = nullptr;
+    Task* next = nullptr;
+  } transfer;
+
+  struct GetLinks {
+    Transfer& operator()(Task& task) const { return task.transfer; }
+  };
+};
+static_assert(sizeof(Task) <= task_overhead_bytes);
+
+using TaskList = IntrusiveList<Task, Task::GetLinks>;
+
+// Carries a connection's messages to other reactors. Every effect happens in a later callback.
+class Router {
+ public:
+  virtual ~Router() = default;
+
+  virtual void route_login(size_t worker_index, std::unique_ptr<SessionRequest> request) = 0;
+  virtual void request_catalog_refresh(const SessionState& session) = 0;
+  virtual void destroy_handshake(size_t worker_index, uint64_t handshake_id) = 0;
+  virtual void destroy_session(const SessionState& session) = 0;
+};
+
+// What the connections on one reactor share.
+struct WorkerContext {
+  // Each budget, for the whole controller.
+  static constexpr size_t budget_bytes = 64 * mib;
+
+  // A session is a whole path, so it may use all of its host's share.
+  MemoryLimits compute_limits() const {
+    MemoryLimits limits = divide_budget(budget_bytes, options.io_reactors.size(),
+                                        max_first_burst_bytes + task_overhead_bytes);
+    limits.connection_bytes = limits.host_bytes;
+    return limits;
+  }
+
+  const FrontEndOptions& options;
+  Router& router;
+  const size_t worker_index;
+  Reactor& reactor = *options.io_reactors[worker_index];
+  std::shared_ptr<const CatalogIndex> catalog;
+  HostErrorLog error_log{reactor, "iscsi"};
+  BufferPool buffers = BufferPool();
+  RequestPool<Task> tasks;
+
+  // Tasks and their immediate data. Beyond it, a command gets TASK SET FULL: input is never paused,
+  // since the host takes a NOP-Out that stays unanswered for a failed path.
+  MemoryBudget command_budget{compute_limits()};
+  // Reads until their data is sent, and writes from their R2T on. Tasks wait for it.
+  MemoryBudget transfer_budget{compute_limits()};
+};
+
+}  // namespace dyad::iscsi

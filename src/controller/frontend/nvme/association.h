@@ -1,0 +1,89 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "common/nvme_wire/nvme_tcp.h"
+#include "controller/frontend/common/association_deadline.h"
+#include "controller/frontend/common/catalog.h"
+#include "controller/frontend/common/io_request.h"
+#include "controller/frontend/nvme/target_limits.h"
+
+namespace dyad::nvme {
+
+// What the queues of one NVMe controller share across reactors.
+struct Association {
+  // Constant once the association is admitted.
+  AssociationId id = 0;
+  uint16_t cntlid = 0;
+  bool is_discovery = false;
+  HostId host_id = 0;
+  std::string host_nqn;
+  Uuid host_identifier{};
+  uint32_t port_index = 0;
+  size_t admin_worker_index = 0;
+  LivenessProof initial_proof;
+
+  AssociationDeadline deadline;
+
+  // Only the admin queue writes these.
+  std::atomic<Duration> keep_alive_timeout{};  // 0: none.
+  std::atomic<bool> is_enabled = false;
+  std::atomic<bool> can_prove_liveness = false;
+  std::atomic<uint32_t> granted_io_queue_count = 0;  // 0: not negotiated.
+
+  // Only claim_io_queue writes these. A bit is never cleared: the association ends with that queue.
+  std::atomic<uint64_t> io_queue_mask = 0;
+  std::atomic<TimePoint> last_io_queue_time;
+
+  static_assert(max_io_queue_count <= 64);
+  static uint64_t get_queue_bit(uint16_t qid) { return uint64_t{1} << (qid - 1); }
+  bool has_io_queue(uint16_t qid) const { return (io_queue_mask & get_queue_bit(qid)) != 0; }
+
+  // Gives `qid` to a queue that has authenticated or need not, and restarts the keep-alive timer.
+  // Returns false if another queue has it.
+  bool claim_io_queue(uint16_t qid, TimePoint now) {
+    last_io_queue_time = now;
+    if ((io_queue_mask.fetch_or(get_queue_bit(qid)) & get_queue_bit(qid)) != 0) {
+      return false;
+    }
+    renew_deadline(now);
+    return true;
+  }
+
+  // Restarts the keep-alive timer, or returns false if it has expired.
+  bool renew_deadline(TimePoint now) { return deadline.renew(now, keep_alive_timeout); }
+
+  // Linux 6.1 sends its first Keep Alive only after it has connected every queue, and gives up a
+  // path whose first connect fails. So each step of the setup restarts the timer, with at least
+  // min_setup_step_timeout for as long as no write can arrive.
+  void renew_deadline_for_setup(TimePoint now) {
+    const Duration timeout = keep_alive_timeout;
+    if (io_queue_mask == 0 && timeout != Duration::zero()) {
+      deadline.renew(now, std::max(timeout, min_setup_step_timeout));
+    }
+  }
+};
+
+// A host that disconnects closes its I/O queues first, and then sets CC.SHN through the admin
+// queue. Linux waits 60 s for that command if the admin connection closes under it. So after an
+// `orderly` end the admin queue serves properties, and nothing else, for linger_timeout.
+enum class EndMode : uint8_t { immediate, orderly };
+
+// A connection that moves between reactors with its Connect command unanswered.
+struct ConnectRequest {
+  std::unique_ptr<Socket> socket;
+  uint32_t port_index = 0;
+  PduFormat format;
+  ConnectCommand command;
+  ConnectData data;
+};
+
+struct ConnectRefusal {
+  CommandStatus status = CommandStatus::connect_invalid_parameters;
+  uint32_t result = 0;
+  std::string cause;
+};
+
+}  // namespace dyad::nvme

@@ -1,0 +1,251 @@
+#include "controller/frontend/nvme/io_queue.h"
+
+#include "controller/frontend/nvme/reservation_commands.h"
+#include "controller/frontend/nvme/supported_commands.h"
+
+namespace dyad::nvme {
+namespace {
+
+IoOpcode get_opcode(const Command& command) { return static_cast<IoOpcode>(command.opcode); }
+
+uint32_t get_range_count(const Command& command) { return (command.cdw10 & 0xFF) + 1; }
+
+DatasetRange get_range(const Request& request, uint32_t index) {
+  Bytes bytes = request.buffer.get_bytes().subspan(index * sizeof(DatasetRange));
+  return *take_struct<DatasetRange>(bytes);
+}
+
+CommandStatus check_block_range(const CatalogVolume& volume, uint64_t first_block,
+                                uint64_t block_count) {
+  return volume.contains_blocks(first_block, block_count) ? CommandStatus::success
+                                                          : CommandStatus::lba_out_of_range;
+}
+
+// `volume` is nullptr if the host sees none with the command's NSID.
+CommandStatus check_command(const Command& command, const Catalog& catalog,
+                            const CatalogVolume* volume) {
+  const IoOpcode opcode = get_opcode(command);
+  if (!is_opcode_supported(opcode, catalog)) {
+    return CommandStatus::invalid_opcode;
+  }
+  if (opcode == IoOpcode::flush && (volume != nullptr || command.nsid == broadcast_nsid)) {
+    return CommandStatus::success;
+  }
+  if (volume == nullptr) {
+    return CommandStatus::invalid_namespace;
+  }
+  if (is_reservation_opcode(opcode)) {
+    return check_reservation_command(command);
+  }
+  if (opcode == IoOpcode::dataset_management) {
+    return command.sgl.length < get_range_count(command) * sizeof(DatasetRange)
+               ? CommandStatus::invalid_sgl_length
+               : CommandStatus::success;
+  }
+  const uint64_t block_count = command.get_block_count();
+  if (opcode != IoOpcode::write_zeroes && command.sgl.length != block_count * volume->block_bytes) {
+    return CommandStatus::invalid_sgl_length;
+  }
+  return check_block_range(*volume, command.get_first_block(), block_count);
+}
+
+}  // namespace
+
+IoQueue::IoQueue(WorkerContext& context, ConnectRequest& request,
+                 std::shared_ptr<Association> association,
+                 std::shared_ptr<const CatalogIndex> catalog)
+    : Queue(context, request, std::move(association)),
+      initiator_(get_initiator_id(*association_)),
+      view_(std::move(catalog), association_->host_id),
+      proof_tracker_(context.reactor, *this, association_->initial_proof) {}
+
+void IoQueue::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
+  view_ = HostView(std::move(catalog), association_->host_id);
+}
+
+CommandStatus IoQueue::check_transfer(const Command& command) const {
+  return retry_if_catalog_is_stale(
+      check_command(command, view_.get_catalog(), view_.find_volume(command.nsid)));
+}
+
+// An admin queue on another worker may already have announced a new namespace, size or opcode.
+CommandStatus IoQueue::retry_if_catalog_is_stale(CommandStatus status) const {
+  return status == CommandStatus::success || context_.router.is_latest_catalog(view_.get_catalog())
+             ? status
+             : CommandStatus::internal_path_error;
+}
+
+// A write is durable when it completes, so FUA has nothing to do.
+void IoQueue::execute_request(Request& request) {
+  const Command& command = request.command;
+  const IoOpcode opcode = get_opcode(command);
+  const CatalogVolume* volume = view_.find_volume(command.nsid);
+  const CommandStatus status =
+      retry_if_catalog_is_stale(check_command(command, view_.get_catalog(), volume));
+  const bool is_fused = (command.flags & command_flags_fused) != 0;
+  if (status != CommandStatus::success) {
+    complete_request(request, {.status = status});
+    return;
+  }
+  if (volume == nullptr) {  // A Flush of all namespaces.
+    complete_request(request, {.status = is_fused ? CommandStatus::invalid_field : status});
+    return;
+  }
+  request.volume_id = volume->id;
+  request.block_bytes = volume->block_bytes;
+  if (is_fused) {
+    execute_fused_command(request);
+  } else if (opcode == IoOpcode::read || opcode == IoOpcode::write) {
+    submit_blocks(request, opcode == IoOpcode::read ? IoOperation::read : IoOperation::write,
+                  command.get_first_block(), command.get_block_count());
+  } else if (opcode == IoOpcode::write_zeroes) {
+    submit_blocks(request, IoOperation::zero, command.get_first_block(), command.get_block_count());
+  } else if (opcode == IoOpcode::dataset_management) {
+    start_deallocate(request, *volume);
+  } else if (opcode == IoOpcode::flush) {
+    start_flush(request, *volume);
+  } else if (opcode == IoOpcode::compare) {
+    start_compare(request);
+  } else {
+    start_reservation_command(request);
+  }
+}
+
+void IoQueue::on_stop() {
+  Queue::on_stop();
+  proof_tracker_.reject_held_writes();
+}
+
+void IoQueue::send_challenges(const ChallengeSet& challenges) {
+  context_.router.send_challenges(*association_, challenges);
+}
+
+void IoQueue::reject_write(IoRequest& request) {
+  complete_request(static_cast<Request&>(request), {.status = CommandStatus::internal_path_error});
+}
+
+void IoQueue::on_proof_timeout() {
+  fail(
+      fmt::format("a write needs a liveness proof, and the host has posted no Asynchronous Event "
+                  "Request for {} ms",
+                  to_milliseconds(ProofTracker::proof_timeout)));
+}
+
+void IoQueue::start_deallocate(Request& request, const CatalogVolume& volume) {
+  if ((request.command.cdw11 & dataset_deallocate) == 0) {
+    complete_request(request, {});  // The other attributes are hints.
+    return;
+  }
+  for (uint32_t index = 0; index < get_range_count(request.command); ++index) {
+    const DatasetRange range = get_range(request, index);
+    const CommandStatus status =
+        retry_if_catalog_is_stale(check_block_range(volume, range.first_block, range.block_count));
+    if (status != CommandStatus::success) {
+      complete_request(request, {.status = status});
+      return;
+    }
+  }
+  request.next_range_index = 0;
+  deallocate_next_range(request);
+}
+
+void IoQueue::deallocate_next_range(Request& request) {
+  while (is_open() && request.next_range_index < get_range_count(request.command)) {
+    const DatasetRange range = get_range(request, request.next_range_index++);
+    if (range.block_count > 0) {
+      submit_blocks(request, IoOperation::zero, range.first_block, range.block_count);
+      return;
+    }
+  }
+  complete_request(request, {});
+}
+
+void IoQueue::submit_blocks(Request& request, IoOperation operation, uint64_t first_block,
+                            uint64_t block_count) {
+  submit_range(request, operation, first_block * request.block_bytes,
+               block_count * request.block_bytes, request.buffer);
+}
+
+void IoQueue::submit_range(Request& request, IoOperation operation, uint64_t offset_bytes,
+                           uint64_t length_bytes, const Buffer& buffer) {
+  request.operation = operation;
+  request.offset_bytes = offset_bytes;
+  request.length_bytes = length_bytes;
+  request.data = buffer.data();
+  request.host_id = initiator_.host_id;
+  request.initiator_port_id = initiator_.port_id;
+  request.association_id = association_->id;
+  request.deadline = association_->deadline.get_atomic();
+  request.origin = &context_.reactor;
+  request.on_complete = [](IoRequest& completed) {
+    auto& own_request = static_cast<Request&>(completed);
+    static_cast<IoQueue*>(own_request.queue)->handle_volume_completion(own_request);
+  };
+  submit_to_volume(request);
+}
+
+void IoQueue::submit_to_volume(IoRequest& request) {
+  request.can_prove_liveness = association_->can_prove_liveness;
+  request.proof = proof_tracker_.get_proof();
+  request.status = IoStatus::ok;
+  request.challenge = {};
+  request.progress = {};
+  context_.options.volumes->submit(request);
+}
+
+void IoQueue::handle_volume_completion(Request& request) {
+  if (!is_open()) {
+    release_request(request);
+    return;
+  }
+  if (request.status == IoStatus::proof_required) {
+    proof_tracker_.hold_write(request, request.start_time + command_wait_timeout);
+    return;
+  }
+  if (request.status != IoStatus::ok) {
+    complete_request(request, {.status = translate_status(request)});
+    return;
+  }
+  if (request.challenge.stamp.boot_id != 0) {
+    proof_tracker_.request_proof(request.challenge);
+  }
+  if (get_opcode(request.command) == IoOpcode::dataset_management) {
+    deallocate_next_range(request);
+  } else if (request.scratch.size() > 0) {
+    complete_request(request, build_reply_from_scratch(request));
+  } else {
+    complete_request(request, {.has_data = request.operation == IoOperation::read});
+  }
+}
+
+// Internal Path Error makes the host retry on any path without limit. It also answers a volume
+// layer that disagrees with the catalog, since one of the two is about to change. In particular a
+// host told "inaccessible" reads the ANA log, which must say the same.
+CommandStatus IoQueue::translate_status(const Request& request) const {
+  switch (request.status) {
+    case IoStatus::media_error:
+      return request.operation == IoOperation::write || request.operation == IoOperation::zero
+                 ? CommandStatus::write_fault
+                 : CommandStatus::unrecovered_read_error;
+    case IoStatus::miscompare:
+      return CommandStatus::compare_failure;
+    case IoStatus::reservation_conflict:
+      return CommandStatus::reservation_conflict;
+    case IoStatus::invalid_reservation_parameter:
+    case IoStatus::wrong_release_type:
+      return CommandStatus::invalid_field;
+    case IoStatus::too_many_registrations:
+      return CommandStatus::internal_error;
+    case IoStatus::unsupported:
+      return CommandStatus::invalid_opcode;
+    default:
+      break;
+  }
+  const CatalogVolume* volume = view_.find_volume(request.command.nsid);
+  const bool is_inaccessible = volume != nullptr && volume->path_state == PathState::inaccessible;
+  return request.status == IoStatus::path_unavailable && is_inaccessible
+             ? CommandStatus::ana_inaccessible
+             : CommandStatus::internal_path_error;
+}
+
+}  // namespace dyad::nvme

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "common/reservations/commands.h"
+#include "controller/frontend/common/host_view.h"
+#include "controller/frontend/common/liveness.h"
+#include "controller/frontend/nvme/queue.h"
+
+namespace dyad::nvme {
+
+// Translates the NVM command set to volume requests.
+class IoQueue final : public Queue, private ProofTracker::Handler {
+ public:
+  IoQueue(WorkerContext& context, ConnectRequest& request, std::shared_ptr<Association> association,
+          std::shared_ptr<const CatalogIndex> catalog);
+
+  void update_catalog(std::shared_ptr<const CatalogIndex> catalog);
+  void update_proof(const LivenessProof& proof) { proof_tracker_.update_proof(proof); }
+
+ private:
+  CommandStatus check_transfer(const Command& command) const override;
+  void execute_request(Request& request) override;
+  const Catalog& get_catalog() const override { return view_.get_catalog(); }
+  void on_stop() override;
+
+  void send_challenges(const ChallengeSet& challenges) override;
+  void resubmit_write(IoRequest& request) override { submit_to_volume(request); }
+  void reject_write(IoRequest& request) override;
+  void on_proof_timeout() override;
+
+  void start_deallocate(Request& request, const CatalogVolume& volume);
+  void deallocate_next_range(Request& request);
+  void submit_blocks(Request& request, IoOperation operation, uint64_t first_block,
+                     uint64_t block_count);
+  void submit_range(Request& request, IoOperation operation, uint64_t offset_bytes,
+                    uint64_t length_bytes, const Buffer& buffer);
+  void submit_to_volume(IoRequest& request);
+  void handle_volume_completion(Request& request);
+  CommandStatus retry_if_catalog_is_stale(CommandStatus status) const;
+  CommandStatus translate_status(const Request& request) const;
+
+  // Defined in io_queue_sharing.cpp.
+  void execute_fused_command(Request& request);
+  void start_compare(Request& request);
+  void start_reservation_command(Request& request);
+  void start_flush(Request& request, const CatalogVolume& volume);
+  void submit_reservation_command(Request& request, const ReservationCommand& command);
+  // Completes the request if it fails.
+  bool acquire_scratch(Request& request, size_t byte_count);
+  static Reply build_reply_from_scratch(Request& request);
+
+  const InitiatorId initiator_;
+  HostView view_;
+  ProofTracker proof_tracker_;
+};
+
+}  // namespace dyad::nvme

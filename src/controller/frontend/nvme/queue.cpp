@@ -1,0 +1,419 @@
+#include "controller/frontend/nvme/queue.h"
+
+namespace dyad::nvme {
+namespace {
+
+// Output beyond the data that is charged. A host that respects the queue depth stays far below it.
+constexpr size_t max_uncharged_output_bytes = 32 * kib;
+
+// The low two bits of an opcode, or of a Fabrics command type.
+enum class Direction : uint8_t { none = 0, to_controller = 1, to_host = 2, both = 3 };
+
+Direction get_direction(const Command& command) {
+  return static_cast<Direction>(
+      (is_authentication_command(command) ? command.nsid : command.opcode) & 3);
+}
+
+uint32_t get_data_bytes(const Command& command) {
+  const Direction direction = get_direction(command);
+  return direction == Direction::to_controller || direction == Direction::to_host
+             ? command.sgl.length
+             : 0;
+}
+
+size_t compute_charge_bytes(size_t data_bytes) {
+  return BufferPool::get_capacity_bytes(data_bytes) + request_overhead_bytes;
+}
+
+CommandStatus check_capsule(const Command& command, size_t capsule_data_bytes,
+                            uint32_t transfer_limit_bytes, bool allows_fused) {
+  const uint32_t data_bytes = get_data_bytes(command);
+  const int max_fused_flags =
+      allows_fused && command.opcode != fabrics_opcode ? command_flag_fused_second : 0;
+  if ((command.flags & command_flags_fused) > max_fused_flags ||
+      data_bytes >
+          (is_authentication_command(command) ? admin_capsule_data_bytes : transfer_limit_bytes)) {
+    return CommandStatus::invalid_field;
+  }
+  if (data_bytes == 0 || command.sgl.type == SglType::transport) {
+    return CommandStatus::success;
+  }
+  if (command.sgl.type != SglType::in_capsule || get_direction(command) == Direction::to_host) {
+    return CommandStatus::invalid_sgl_type;
+  }
+  if (command.sgl.address > capsule_data_bytes) {
+    return CommandStatus::invalid_sgl_offset;
+  }
+  return data_bytes > capsule_data_bytes - command.sgl.address ? CommandStatus::invalid_sgl_length
+                                                               : CommandStatus::success;
+}
+
+// Only a command that is itself invalid gets DNR.
+bool forbids_retry(CommandStatus status) {
+  return status != CommandStatus::success && !is_path_error(status) &&
+         status != CommandStatus::transient_transport_error &&
+         status != CommandStatus::write_fault && status != CommandStatus::unrecovered_read_error;
+}
+
+}  // namespace
+
+Queue::Queue(WorkerContext& context, ConnectRequest& request,
+             std::shared_ptr<Association> association)
+    : Connection(context, std::move(request.socket), request.format),
+      association_(std::move(association)),
+      qid_(request.command.qid),
+      last_sqhd_(request.command.sqsize),
+      has_flow_control_((request.command.cattr & connect_disable_flow_control) == 0),
+      on_memory_granted_(context.reactor.create_deferred_call([this] {
+        start_waiting_transfers();
+        update_backpressure();
+      })),
+      capsule_account_(context.capsule_budget, association_->host_id, *on_memory_granted_),
+      transfer_account_(qid_ == 0 ? context.admin_transfer_budget : context.io_transfer_budget,
+                        association_->host_id, *on_memory_granted_),
+      backlog_account_(context.backlog_budget, association_->host_id, *on_memory_granted_),
+      wait_timer_(context.reactor.create_timer([this] { start_waiting_transfers(); })),
+      progress_timer_(context.reactor.create_timer([this] { check_transfer_progress(); })) {}
+
+void Queue::answer_connect(const ConnectCommand& command) {
+  // An association that ended while this queue moved between reactors has not closed it.
+  if (association_->deadline.has_ended()) {
+    close();
+    return;
+  }
+  begin_authentication();
+  send_completion(command.cid,
+                  {.result = association_->cntlid |
+                             (awaits_authentication_ ? connect_requires_authentication : 0)});
+}
+
+void Queue::end_association(EndMode mode) {
+  if (is_admin_queue() || !awaits_authentication_) {
+    context_.router.end_association(*association_, mode);
+  }
+}
+
+void Queue::dispatch_request(Request& request) {
+  if (is_authentication_command(request.command)) {
+    complete_request(request, execute_authentication(request.command, request.buffer.get_bytes()));
+  } else {
+    execute_request(request);
+  }
+}
+
+void Queue::complete_request(Request& request, const Reply& reply) {
+  const uint16_t cid = request.command.cid;
+  if (!reply.has_data || !is_open()) {
+    send_completion(cid, reply);
+    release_request(request);
+    return;
+  }
+  const auto flags =
+      static_cast<uint8_t>(pdu_flag_last | (has_flow_control_ ? 0 : pdu_flag_success));
+  send_pdu(TransferPdu{.common = {.type = PduType::c2h_data, .flags = flags},
+                       .cid = cid,
+                       .length_bytes = request.command.sgl.length},
+           request.buffer.get_bytes());
+  if (has_flow_control_) {
+    send_completion(cid, reply);
+  }
+  // The request's charge now covers the copy in the output.
+  output_charge_bytes_ += compute_charge_bytes(request.buffer.size());
+  context_.release_request(request);
+  --request_count_;
+}
+
+void Queue::release_request(Request& request) {
+  request.account->release(compute_charge_bytes(request.buffer.size()));
+  context_.release_request(request);
+  --request_count_;
+  destroy_if_finished();
+}
+
+void Queue::send_completion(uint16_t cid, const Reply& reply) {
+  if (!is_open()) {
+    return;
+  }
+  constexpr uint16_t sqhd_without_flow_control = 0xFFFF;
+  ResponsePdu response{.completion = {.result = reply.result,
+                                      .sqhd = has_flow_control_ ? sqhd_ : sqhd_without_flow_control,
+                                      .sqid = qid_,
+                                      .cid = cid}};
+  response.completion.set_status(reply.status, forbids_retry(reply.status));
+  send_pdu(response);
+  if (fused_commands_ != nullptr) {
+    fused_commands_->note_completion(cid, reply.status);
+  }
+}
+
+void Queue::on_stop() {
+  end_association(EndMode::immediate);
+  waiting_commands_.clear();
+  capsule_account_.cancel_wait();
+  transfer_account_.cancel_wait();
+  progress_timer_->cancel();
+  if (fused_commands_ != nullptr) {
+    fused_commands_->abort_requests();
+  }
+  for (Request* request : receiver_.take_requests()) {
+    release_request(*request);
+  }
+}
+
+void Queue::close_on_deadline() {
+  if (association_->deadline.has_ended()) {
+    close();
+  } else {
+    fail(fmt::format("no Keep Alive command within {} ms",
+                     to_milliseconds(association_->keep_alive_timeout)));
+  }
+}
+
+size_t Queue::on_receive(Bytes input) {
+  receive_time_ = context_.reactor.get_time();
+  const AssociationDeadline& deadline = association_->deadline;
+  // The admin queue of an association that has ended still serves an orderly shutdown.
+  if (deadline.has_passed(receive_time_) && !(is_admin_queue() && deadline.has_ended())) {
+    close_on_deadline();
+    return 0;
+  }
+  size_t consumed_bytes = 0;
+  while (is_open() && consumed_bytes < input.size()) {
+    const Bytes rest = input.subspan(consumed_bytes);
+    const size_t step_bytes =
+        receiver_.is_inside_pdu() ? receive_host_data(rest) : receive_pdu(rest);
+    if (step_bytes == 0) {
+      break;
+    }
+    consumed_bytes += step_bytes;
+  }
+  update_backpressure();
+  return consumed_bytes;
+}
+
+void Queue::on_close(const Status& cause) {
+  end_association(EndMode::orderly);
+  Connection::on_close(cause);
+}
+
+void Queue::on_drain() {
+  update_backpressure();
+  Connection::on_drain();
+}
+
+size_t Queue::handle_pdu(const PduLayout& layout, Bytes input) {
+  if (layout.common.type == PduType::command) {
+    return receive_command(layout, input) ? layout.common.plen : 0;
+  }
+  if (layout.common.type != PduType::h2c_data) {
+    terminate_on_unexpected_pdu(layout, input);
+  } else if (const auto error = receiver_.begin_pdu(layout, input)) {
+    terminate(*error, input);
+  }
+  return layout.data_offset;
+}
+
+void Queue::on_stream_destroyed() {
+  transfer_account_.release(std::exchange(output_charge_bytes_, 0));
+  backlog_account_.release(std::exchange(backlog_charge_bytes_, 0));
+  destroy_if_finished();
+}
+
+std::string Queue::describe_peer() const {
+  return fmt::format("host {} port {} cntlid={} qid={}", association_->host_nqn,
+                     association_->port_index, association_->cntlid, qid_);
+}
+
+bool Queue::receive_command(const PduLayout& layout, Bytes input) {
+  if (request_count_ + waiting_commands_.size() >= max_queue_depth) {
+    terminate(
+        {.status = FatalStatus::sequence_error,
+         .message = fmt::format("outstanding commands exceed max_queue_depth={}", max_queue_depth)},
+        input);
+    return false;
+  }
+  const Command command = layout.get_header<CommandPdu>(input).command;
+  CommandStatus status =
+      layout.is_data_digest_valid(input)
+          ? check_capsule(command, layout.data_bytes, context_.options.transfer_limit_bytes,
+                          !is_admin_queue())
+          : report_digest_error(command);
+  if (awaits_authentication_ && !is_authentication_command(command)) {
+    status = authentication_required;
+  }
+  const uint32_t data_bytes = get_data_bytes(command);
+  const bool needs_transfer = data_bytes > 0 && command.sgl.type == SglType::transport;
+  if (status == CommandStatus::success && !needs_transfer &&
+      !capsule_account_.try_charge(compute_charge_bytes(data_bytes))) {
+    if (try_charge_backlog(input.size())) {
+      return false;
+    }
+    capsule_account_.cancel_wait();
+    status = CommandStatus::internal_path_error;
+  }
+
+  sqhd_ = sqhd_ == last_sqhd_ ? uint16_t{0} : static_cast<uint16_t>(sqhd_ + 1);
+  if (fused_commands_ != nullptr || (command.flags & command_flags_fused) != 0) {
+    note_fused_arrival(command);
+  }
+  if (status != CommandStatus::success) {
+    send_completion(command.cid, {.status = status});
+  } else if (needs_transfer) {
+    enqueue_transfer(command);
+  } else {
+    Request& request = create_request(command, data_bytes, capsule_account_);
+    if (data_bytes > 0) {
+      std::memcpy(request.buffer.data(), &layout.get_data(input)[command.sgl.address], data_bytes);
+    }
+    dispatch_request(request);
+  }
+  return true;
+}
+
+void Queue::note_fused_arrival(const Command& command) {
+  if (fused_commands_ == nullptr) {
+    fused_commands_ = std::make_unique<FusedCommands>(
+        context_.reactor, [this](Request& request, CommandStatus status) {
+          complete_request(request, {.status = status});
+        });
+  }
+  fused_commands_->note_arrival(command);
+}
+
+bool Queue::try_charge_backlog(size_t byte_count) {
+  if (!backlog_account_.try_charge(byte_count)) {
+    backlog_account_.cancel_wait();
+    return false;
+  }
+  backlog_charge_bytes_ += byte_count;
+  return true;
+}
+
+size_t Queue::receive_host_data(Bytes input) {
+  is_stalled_ = false;
+  const auto [consumed_bytes, request] = receiver_.receive_data(input);
+  if (request != nullptr && request->has_digest_error) {
+    complete_request(*request, {.status = report_digest_error(request->command)});
+  } else if (request != nullptr) {
+    request->start_time = receive_time_;
+    dispatch_request(*request);
+  }
+  return consumed_bytes;
+}
+
+CommandStatus Queue::report_digest_error(const Command& command) {
+  context_.log_host_error(describe_peer(),
+                          fmt::format("data digest mismatch in command with cid={}", command.cid));
+  return CommandStatus::transient_transport_error;
+}
+
+Request& Queue::create_request(const Command& command, uint32_t data_bytes,
+                               MemoryAccount& account) {
+  Request& request = context_.acquire_request();
+  request.queue = this;
+  request.command = command;
+  request.account = &account;
+  request.start_time = receive_time_;
+  if (data_bytes > 0) {
+    request.buffer = context_.buffers.acquire(data_bytes);
+  }
+  ++request_count_;
+  return request;
+}
+
+void Queue::enqueue_transfer(const Command& command) {
+  if (const CommandStatus status =
+          is_authentication_command(command) ? CommandStatus::success : check_transfer(command);
+      status != CommandStatus::success) {
+    send_completion(command.cid, {.status = status});
+  } else if (!waiting_commands_.empty() || !try_start_transfer(command)) {
+    waiting_commands_.push_back({.command = command, .arrival_time = receive_time_});
+    if (!wait_timer_->is_pending()) {
+      wait_timer_->start(command_wait_timeout);
+    }
+  }
+}
+
+bool Queue::try_start_transfer(const Command& command) {
+  if (!transfer_account_.try_charge(compute_charge_bytes(command.sgl.length))) {
+    return false;
+  }
+  if (!progress_timer_->is_pending()) {
+    progress_timer_->start(transfer_timeout);
+  }
+  Request& request = create_request(command, command.sgl.length, transfer_account_);
+  if (get_direction(command) == Direction::to_controller) {
+    send_pdu(receiver_.start_transfer(request));
+  } else {
+    dispatch_request(request);
+  }
+  return true;
+}
+
+// Admin commands wait without a timeout: Linux does not repeat a failed read of the ANA log.
+void Queue::start_waiting_transfers() {
+  while (!waiting_commands_.empty()) {
+    const WaitingCommand waiting = waiting_commands_.front();
+    waiting_commands_.pop_front();
+    if (try_start_transfer(waiting.command)) {
+      continue;
+    }
+    const Duration remaining_time =
+        waiting.arrival_time + command_wait_timeout - context_.reactor.get_time();
+    if (remaining_time > Duration::zero()) {
+      wait_timer_->start(remaining_time);
+    }
+    if (remaining_time > Duration::zero() || is_admin_queue()) {
+      waiting_commands_.push_front(waiting);
+      return;
+    }
+    send_completion(waiting.command.cid, {.status = CommandStatus::internal_path_error});
+  }
+  transfer_account_.cancel_wait();
+}
+
+void Queue::release_sent_output() {
+  const size_t unsent_bytes = stream_->get_unsent_bytes();
+  if (unsent_bytes < output_charge_bytes_) {
+    transfer_account_.release(output_charge_bytes_ - unsent_bytes);
+    output_charge_bytes_ = unsent_bytes;
+    is_stalled_ = false;
+  }
+}
+
+void Queue::update_backpressure() {
+  if (!is_open()) {
+    return;
+  }
+  release_sent_output();
+  if (stream_->get_unsent_bytes() - output_charge_bytes_ > max_uncharged_output_bytes) {
+    fail(fmt::format("unread completions exceed max_queue_depth={}", max_queue_depth));
+  } else if (capsule_account_.is_waiting()) {
+    stream_->set_input_paused(true);
+  } else if (backlog_charge_bytes_ > 0) {
+    backlog_account_.release(std::exchange(backlog_charge_bytes_, 0));
+    stream_->set_input_paused(false);
+  }
+}
+
+void Queue::check_transfer_progress() {
+  release_sent_output();
+  if (is_stalled_) {
+    fail(fmt::format("the host neither sent requested data nor read its output for {} ms",
+                     to_milliseconds(transfer_timeout)));
+    return;
+  }
+  is_stalled_ =
+      output_charge_bytes_ > 0 || (receiver_.has_transfers() && !capsule_account_.is_waiting());
+  if (is_stalled_ || request_count_ > 0) {
+    progress_timer_->start(transfer_timeout);
+  }
+}
+
+void Queue::destroy_if_finished() {
+  if (!stream_ && request_count_ == 0) {
+    context_.router.destroy_queue(context_.worker_index, *association_, *this);
+  }
+}
+
+}  // namespace dyad::nvme

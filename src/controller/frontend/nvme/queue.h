@@ -1,0 +1,109 @@
+// The transport of a connected queue: it gives each command its memory, moves its data and sends
+// its completion. A subclass executes the commands.
+//
+// Invariants:
+// - No input is processed after the association's keep-alive timer has expired.
+// - When the queue stops for any reason, its association ends, unless it is an I/O queue that
+//   has not authenticated. Such a queue has no effect on the association, and may share its qid.
+// - The queue is destroyed only after every request that it passed to execute_request is complete.
+#pragma once
+
+#include <deque>
+
+#include "controller/frontend/nvme/authenticator.h"
+#include "controller/frontend/nvme/connection.h"
+#include "controller/frontend/nvme/data_receiver.h"
+#include "controller/frontend/nvme/fused_commands.h"
+#include "controller/frontend/nvme/reply.h"
+
+namespace dyad::nvme {
+
+class Queue : public Connection {
+ public:
+  void answer_connect(const ConnectCommand& command);
+  uint16_t get_qid() const { return qid_; }
+
+ protected:
+  Queue(WorkerContext& context, ConnectRequest& request, std::shared_ptr<Association> association);
+
+  // Decides whether a command whose data is not in its capsule may get memory and transfer data.
+  virtual CommandStatus check_transfer(const Command& command) const = 0;
+  // Executes a command whose data has arrived. complete_request or release_request must follow.
+  virtual void execute_request(Request& request) = 0;
+  virtual const Catalog& get_catalog() const = 0;
+
+  void complete_request(Request& request, const Reply& reply);
+  void release_request(Request& request);
+  void send_completion(uint16_t cid, const Reply& reply);
+
+  void on_stop() override;
+  // Closes the queue because its association's deadline has passed.
+  void close_on_deadline();
+
+  const std::shared_ptr<Association> association_;
+  std::unique_ptr<FusedCommands> fused_commands_;  // Null until the first fused command.
+
+ private:
+  struct WaitingCommand {
+    Command command;
+    TimePoint arrival_time;
+  };
+
+  size_t on_receive(Bytes input) override;
+  void on_close(const Status& cause) override;
+  void on_drain() override;
+  size_t handle_pdu(const PduLayout& layout, Bytes input) override;
+  void on_stream_destroyed() override;
+  std::string describe_peer() const override;
+
+  bool is_admin_queue() const { return qid_ == 0; }
+  void end_association(EndMode mode);
+  void dispatch_request(Request& request);
+
+  // In queue_authentication.cpp.
+  void begin_authentication();
+  Reply execute_authentication(const Command& command, MutableBytes buffer);
+
+  // Returns false if the command must be offered again.
+  bool receive_command(const PduLayout& layout, Bytes input);
+  void note_fused_arrival(const Command& command);
+  bool try_charge_backlog(size_t byte_count);
+  size_t receive_host_data(Bytes input);
+  CommandStatus report_digest_error(const Command& command);
+  Request& create_request(const Command& command, uint32_t data_bytes, MemoryAccount& account);
+
+  void enqueue_transfer(const Command& command);
+  bool try_start_transfer(const Command& command);
+  void start_waiting_transfers();
+
+  void release_sent_output();
+  void update_backpressure();
+  void check_transfer_progress();
+  void destroy_if_finished();
+
+  const uint16_t qid_;
+  const uint16_t last_sqhd_;
+  const bool has_flow_control_;
+  uint16_t sqhd_ = 1;  // Connect was the first entry.
+  TimePoint receive_time_;
+  uint32_t request_count_ = 0;
+
+  bool awaits_authentication_ = false;
+  std::unique_ptr<Authenticator> authenticator_;
+  std::unique_ptr<Timer> authentication_timer_;
+
+  std::unique_ptr<DeferredCall> on_memory_granted_;
+  MemoryAccount capsule_account_;
+  MemoryAccount transfer_account_;
+  MemoryAccount backlog_account_;
+  size_t backlog_charge_bytes_ = 0;  // Positive exactly while input is paused.
+  size_t output_charge_bytes_ = 0;   // The part of transfer_account_ that covers unsent data.
+  std::deque<WaitingCommand> waiting_commands_;
+  std::unique_ptr<Timer> wait_timer_;
+
+  DataReceiver receiver_;
+  std::unique_ptr<Timer> progress_timer_;
+  bool is_stalled_ = false;  // Data was due at the last progress check, and none has moved since.
+};
+
+}  // namespace dyad::nvme

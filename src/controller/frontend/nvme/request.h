@@ -1,0 +1,30 @@
+#pragma once
+
+#include "common/nvme_wire/nvme.h"
+#include "controller/frontend/common/buffer_pool.h"
+#include "controller/frontend/common/io_request.h"
+#include "controller/frontend/common/memory_budget.h"
+#include "controller/frontend/nvme/target_limits.h"
+
+namespace dyad::nvme {
+
+class Queue;
+
+// A command that has its memory.
+struct Request : IoRequest {
+  Queue* queue = nullptr;
+  Command command;
+  Buffer buffer;   // As long as the command's SGL.
+  Buffer scratch;  // What the volume layer takes or fills, if that is not `buffer`.
+  MemoryAccount* account = nullptr;
+
+  // The state of an R2T transfer.
+  uint32_t received_bytes = 0;
+  bool has_digest_error = false;
+
+  uint32_t block_bytes = 0;
+  uint32_t next_range_index = 0;  // Of Dataset Management.
+};
+static_assert(sizeof(Request) <= request_overhead_bytes);
+
+}  // namespace dyad::nvme

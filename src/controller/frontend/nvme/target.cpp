@@ -1,0 +1,123 @@
+// Every message between the target's reactors is posted in this file.
+#include "controller/frontend/nvme/target.h"
+
+#include "common/base/check.h"
+#include "controller/frontend/common/worker_group.h"
+#include "controller/frontend/nvme/association_registry.h"
+#include "controller/frontend/nvme/worker.h"
+
+namespace dyad::nvme {
+namespace {
+
+class Target final : public FrontEnd, private Router {
+ public:
+  explicit Target(FrontEndOptions options)
+      : options_(std::move(options)),
+        workers_(options_, static_cast<Router&>(*this)),
+        registry_(options_) {}
+
+  void update_catalog(std::shared_ptr<const Catalog> catalog,
+                      Callback<void()> on_applied) override {
+    catalog_ = std::make_shared<const CatalogIndex>(std::move(catalog));
+    latest_catalog_.store(catalog_->catalog.get());
+    for (const auto& association : registry_.list_unauthorized(*catalog_->catalog)) {
+      end_association(*association, EndMode::immediate);
+    }
+    workers_.distribute_catalog(catalog_, std::move(on_applied));
+  }
+
+  Status listen(const std::vector<Endpoint>& endpoints) override {
+    CHECK(catalog_ != nullptr);
+    std::vector<std::unique_ptr<Listener>> listeners;
+    for (uint32_t port_index = 0; port_index < endpoints.size(); ++port_index) {
+      ASSIGN_OR_RETURN(listeners.emplace_back(),
+                       workers_.listen_on_port(endpoints[port_index], port_index));
+    }
+    listeners_ = std::move(listeners);
+    return {};
+  }
+
+  std::vector<HostPath> list_host_paths() const override { return registry_.list_host_paths(); }
+
+ private:
+  void route_connect(size_t worker_index, std::unique_ptr<ConnectRequest> request) override {
+    options_.control_reactor->post([this, worker_index, request = std::move(request)]() mutable {
+      decide_connect(worker_index, std::move(request));
+    });
+  }
+
+  void decide_connect(size_t origin_index, std::unique_ptr<ConnectRequest> request) {
+    const auto decision = registry_.admit_queue(*request, *catalog_->catalog);
+    if (const auto* admission = std::get_if<Admission>(&decision)) {
+      workers_.post_to_worker(admission->worker_index,
+                              [request = std::move(request), association = admission->association](
+                                  Worker& worker) { worker.start_queue(*request, association); });
+    } else {
+      workers_.post_to_worker(
+          origin_index,
+          [request = std::move(request), refusal = std::get<ConnectRefusal>(decision)](
+              Worker& worker) { worker.refuse_connect(*request, refusal); });
+    }
+  }
+
+  void end_association(Association& association, EndMode mode) override {
+    if (association.deadline.end()) {
+      workers_.post_to_all_workers(
+          [id = association.id, mode](Worker& worker) { worker.close_queues(id, mode); });
+    }
+  }
+
+  void send_challenges(const Association& association, const ChallengeSet& challenges) override {
+    workers_.post_to_worker(association.admin_worker_index,
+                            [id = association.id, challenges](Worker& worker) {
+                              worker.add_challenges(id, challenges);
+                            });
+  }
+
+  void publish_proof(const Association& association, const LivenessProof& proof) override {
+    workers_.post_to_all_workers(
+        [id = association.id, proof](Worker& worker) { worker.update_proof(id, proof); });
+  }
+
+  bool is_latest_catalog(const Catalog& catalog) const override {
+    return latest_catalog_.load() == &catalog;
+  }
+
+  void destroy_handshake(size_t worker_index, uint64_t handshake_id) override {
+    workers_.post_to_worker(
+        worker_index, [handshake_id](Worker& worker) { worker.destroy_handshake(handshake_id); });
+  }
+
+  void destroy_queue(size_t worker_index, const Association& association,
+                     const Queue& queue) override {
+    workers_.post_to_worker(worker_index,
+                            [this, id = association.id, cntlid = association.cntlid,
+                             qid = queue.get_qid(), worker_index, &queue](Worker& worker) {
+                              worker.destroy_queue(id, queue);
+                              options_.control_reactor->post([this, cntlid, qid, worker_index] {
+                                registry_.remove_queue(cntlid, qid, worker_index);
+                              });
+                            });
+  }
+
+  const FrontEndOptions options_;
+  std::atomic<const Catalog*> latest_catalog_ = nullptr;  // Only compared.
+  WorkerGroup<Worker> workers_;
+
+  // Only the control reactor uses these.
+  AssociationRegistry registry_;
+  std::shared_ptr<const CatalogIndex> catalog_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+};
+
+}  // namespace
+
+std::unique_ptr<FrontEnd> create_target(FrontEndOptions options) {
+  CHECK(!options.io_reactors.empty());
+  CHECK(std::has_single_bit(options.transfer_limit_bytes));
+  CHECK(options.transfer_limit_bytes >= admin_capsule_data_bytes);
+  CHECK(options.transfer_limit_bytes <= max_transfer_bytes);
+  return std::make_unique<Target>(std::move(options));
+}
+
+}  // namespace dyad::nvme

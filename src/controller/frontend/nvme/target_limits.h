@@ -1,0 +1,34 @@
+// The target's limits. docs/hosts.md lists them for users.
+#pragma once
+
+#include "common/base/limits.h"
+#include "common/base/time.h"
+
+namespace dyad::nvme {
+
+constexpr uint32_t max_queue_depth = 256;
+constexpr uint32_t max_io_queue_count = 64;  // Per association.
+constexpr uint32_t max_capsule_data_bytes = 16 * kib;
+constexpr uint32_t max_admin_transfer_bytes = 256 * kib;  // Seven times the largest log.
+
+constexpr int max_queue_count = 8192;
+constexpr int max_queue_count_per_host = 2048;
+// Beyond this many connections without a Connect command, each new one replaces the oldest.
+constexpr size_t max_handshake_count = 2048;
+
+constexpr Duration handshake_timeout = 10s;
+constexpr Duration min_setup_step_timeout = 5s;
+// The keep-alive timeout of a discovery association that asks for none.
+constexpr Duration discovery_timeout = 120s;
+// An I/O command that waits this long for memory or for a liveness proof is returned to the host
+// for a retry, before the 250 ms I/O timeout of the host settings resets the association.
+constexpr Duration command_wait_timeout = 150ms;
+// A connection is closed if it owes data or has unread output, and moves none for this long.
+constexpr Duration transfer_timeout = 10s;
+// How long a connection stays open to deliver a C2HTermReq, or to serve an orderly shutdown.
+constexpr Duration linger_timeout = 1s;
+
+// What a command is charged beyond its buffer.
+constexpr uint32_t request_overhead_bytes = 512;
+
+}  // namespace dyad::nvme

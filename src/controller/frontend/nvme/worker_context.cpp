@@ -1,0 +1,44 @@
+#include "controller/frontend/nvme/worker_context.h"
+
+namespace dyad::nvme {
+namespace {
+
+// For the whole controller.
+constexpr size_t capsule_budget_bytes = 32 * mib;
+constexpr size_t backlog_budget_bytes = 24 * mib;
+constexpr size_t io_transfer_budget_bytes = 64 * mib;
+constexpr size_t admin_transfer_budget_bytes = 8 * mib;
+constexpr size_t retained_buffer_bytes = 16 * mib;
+
+MemoryLimits compute_limits(size_t budget_bytes, const FrontEndOptions& options) {
+  return divide_budget(budget_bytes, options.io_reactors.size(),
+                       admin_capsule_data_bytes + request_overhead_bytes);
+}
+
+}  // namespace
+
+WorkerContext::WorkerContext(const FrontEndOptions& target_options, Router& target_router,
+                             size_t index)
+    : options(target_options),
+      router(target_router),
+      worker_index(index),
+      reactor(*options.io_reactors[index]),
+      buffers(retained_buffer_bytes / options.io_reactors.size()),
+      capsule_budget(compute_limits(capsule_budget_bytes, options)),
+      backlog_budget(compute_limits(backlog_budget_bytes, options)),
+      io_transfer_budget(compute_limits(io_transfer_budget_bytes, options)),
+      admin_transfer_budget(compute_limits(admin_transfer_budget_bytes, options)) {}
+
+bool WorkerContext::try_acquire_scratch(Request& request, size_t byte_count) {
+  // Large Compare commands hold less than two transfers, which leaves one for reservation commands
+  // and compare-and-write.
+  const size_t limit_bytes = size_t{max_transfer_bytes} * (byte_count <= 8 * kib ? 3 : 1);
+  if (scratch_bytes_ >= limit_bytes) {
+    return false;
+  }
+  scratch_bytes_ += byte_count;
+  request.scratch = buffers.acquire(byte_count);
+  return true;
+}
+
+}  // namespace dyad::nvme

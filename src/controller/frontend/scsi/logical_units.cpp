@@ -1,0 +1,113 @@
+#include "controller/frontend/scsi/logical_units.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/reservations/commands.h"
+
+namespace dyad::scsi {
+namespace {
+
+// In the order of reporting. A condition's index is its bit.
+constexpr std::array unit_attentions{
+    outcomes::power_on_or_reset,      outcomes::logical_unit_reset,
+    outcomes::access_state_changed,   outcomes::registrations_preempted,
+    outcomes::reservations_preempted, outcomes::reservations_released,
+    outcomes::capacity_changed};
+
+Outcome to_attention(ReservationEvent event) {
+  if (event == ReservationEvent::registration_preempted) {
+    return outcomes::registrations_preempted;
+  }
+  return event == ReservationEvent::reservation_released ? outcomes::reservations_released
+                                                         : outcomes::reservations_preempted;
+}
+
+}  // namespace
+
+AccessState get_access_state(const Catalog& catalog, const CatalogVolume& volume) {
+  if (volume.path_state == PathState::non_optimized) {
+    return catalog.is_restart_pending ? AccessState::standby : AccessState::non_optimized;
+  }
+  return volume.path_state == PathState::optimized ? AccessState::optimized
+                                                   : AccessState::unavailable;
+}
+
+LogicalUnits::LogicalUnits(std::shared_ptr<const CatalogIndex> catalog,
+                           const InitiatorId& initiator)
+    : initiator_(initiator), view_(std::move(catalog), initiator.host_id) {
+  for (const CatalogVolume* volume : view_.list_volumes()) {
+    add_unit(volume->nsid - 1);
+  }
+}
+
+LogicalUnits::Changes LogicalUnits::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
+  const HostView old_view = std::exchange(view_, HostView(std::move(catalog), initiator_.host_id));
+  Changes changes;
+  for (const CatalogVolume* before : old_view.list_volumes()) {
+    if (view_.find_volume(before->nsid) == nullptr) {
+      unprobed_luns_.reset(before->nsid - 1);
+      changes.has_new_inventory = true;
+    }
+  }
+  for (const CatalogVolume* after : view_.list_volumes()) {
+    const uint32_t lun = after->nsid - 1;
+    const CatalogVolume* before = old_view.find_volume(after->nsid);
+    if (before == nullptr || before->id != after->id) {
+      add_unit(lun);
+      changes.has_new_inventory = true;
+      continue;
+    }
+    compare_volumes(*before, *after);
+    const AccessState old_state = get_access_state(old_view.get_catalog(), *before);
+    const AccessState new_state = get_access_state(view_.get_catalog(), *after);
+    if (old_state != new_state) {
+      raise_attention(lun, outcomes::access_state_changed);
+    }
+    if (!is_active(old_state) && is_active(new_state)) {
+      unprobed_luns_.set(lun);
+      changes.has_activated_unit = true;
+    }
+  }
+  has_new_inventory_ |= changes.has_new_inventory;
+  return changes;
+}
+
+Outcome LogicalUnits::take_pending_attention(uint32_t lun) {
+  uint8_t& bits = attentions_[lun];
+  if (bits == 0) {
+    clear_inventory_attention();
+    return outcomes::luns_changed;
+  }
+  const int index = std::countr_zero(bits);
+  bits &= bits - 1;
+  return unit_attentions[index];
+}
+
+// This unit attention also makes Linux discard the access state that it remembers for the path.
+void LogicalUnits::add_unit(uint32_t lun) {
+  attentions_[lun] = 0;
+  raise_attention(lun, outcomes::power_on_or_reset);
+  unprobed_luns_.set(lun);
+}
+
+void LogicalUnits::raise_attention(uint32_t lun, const Outcome& attention) {
+  attentions_[lun] |=
+      1U << (std::ranges::find(unit_attentions, attention) - unit_attentions.begin());
+}
+
+void LogicalUnits::compare_volumes(const CatalogVolume& before, const CatalogVolume& after) {
+  const uint32_t lun = after.nsid - 1;
+  if (before.size_bytes != after.size_bytes) {
+    raise_attention(lun, outcomes::capacity_changed);
+  }
+  if (after.reservations.reset_count > before.reservations.reset_count) {
+    raise_attention(lun, outcomes::logical_unit_reset);
+  }
+  if (const auto event =
+          find_reservation_event(before.reservations, after.reservations, initiator_)) {
+    raise_attention(lun, to_attention(*event));
+  }
+}
+
+}  // namespace dyad::scsi

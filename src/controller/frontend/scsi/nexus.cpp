@@ -1,0 +1,378 @@
+#include "controller/frontend/scsi/nexus.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "controller/frontend/scsi/block_commands.h"
+#include "controller/frontend/scsi/reports.h"
+#include "controller/frontend/scsi/reservations.h"
+
+namespace dyad::scsi {
+namespace {
+
+constexpr Duration resubmit_delay = 2ms;
+// Holds the longest parameter data: READ FULL STATUS with max_registration_count long names.
+constexpr uint32_t max_parameter_data_bytes = 64 * kib;
+
+// multipathd acts on a path check at its next tick, a second later. By default it checks a failed
+// path every 5 s, so a host that takes twice as long does not check its paths.
+constexpr Duration confirmation_delay_after_probe = 2s;
+constexpr Duration confirmation_delay_without_probe = 10s;
+
+constexpr Outcome aborted_command = outcomes::make_sense(0xB, 0x0000);
+
+// Further ones wait in the nexus, since one that expires in a volume's queue must be aborted.
+constexpr uint32_t max_non_idempotent_request_count = 8;
+
+bool is_idempotent(CommandType type) {
+  return type != CommandType::compare_and_write && type != CommandType::reserve_out;
+}
+
+// Returns the access that a reservation must allow, for a command that reaches no block.
+std::optional<ReservationAction> get_access_check(CommandType type) {
+  if (type == CommandType::mode_sense || type == CommandType::prefetch) {
+    return ReservationAction::check_read;
+  }
+  return type == CommandType::synchronize_cache ? std::optional(ReservationAction::check_write)
+                                                : std::nullopt;
+}
+
+std::nullopt_t set_up_scratch_request(Task& task, IoOperation operation) {
+  task.operation = operation;
+  task.offset_bytes = 0;
+  task.length_bytes = task.scratch.size();
+  task.data = task.scratch.data();
+  return std::nullopt;
+}
+
+std::nullopt_t set_up_reservation_request(Task& task, const ReservationCommand& command) {
+  std::ranges::copy(view_struct(command), task.scratch.data());
+  return set_up_scratch_request(task, IoOperation::change_reservations);
+}
+
+Outcome plan_parameters(Task& task) {
+  const Command& command = task.command;
+  if (returns_parameter_data(command.type)) {
+    task.plan.data_in_bytes = std::min(command.length, max_parameter_data_bytes);
+  }
+  if (command.type == CommandType::reserve_in) {
+    task.plan.scratch_bytes = max_encoded_reservations_bytes;
+  } else if (command.type == CommandType::reserve_out) {
+    if (command.length != reserve_out_parameter_bytes || task.offered_bytes < command.length) {
+      return outcomes::parameter_list_length_error;
+    }
+    task.plan.data_out_bytes = command.length;
+  }
+  return outcomes::good;
+}
+
+Outcome check_access_state(AccessState state) {
+  if (is_active(state)) {
+    return outcomes::good;
+  }
+  return state == AccessState::standby ? outcomes::port_in_standby : outcomes::port_unavailable;
+}
+
+// Returns nullopt if the request may succeed later. That includes a volume layer that disagrees
+// with the catalog, since one of the two is about to change.
+std::optional<Outcome> translate_failure(const Task& task) {
+  switch (task.status) {
+    case IoStatus::media_error:
+      return task.operation == IoOperation::read ? outcomes::unrecovered_read_error
+                                                 : outcomes::write_error;
+    case IoStatus::miscompare:
+      return outcomes::miscompare;
+    case IoStatus::reservation_conflict:
+      return outcomes::reservation_conflict;
+    case IoStatus::invalid_reservation_parameter:
+      return outcomes::invalid_field_in_parameter_list;
+    case IoStatus::wrong_release_type:
+      return outcomes::invalid_release;
+    case IoStatus::too_many_registrations:
+      return outcomes::insufficient_registration_resources;
+    case IoStatus::unsupported:
+      return outcomes::invalid_opcode;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Nexus::Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transport,
+             NexusState& state, std::shared_ptr<const CatalogIndex> catalog)
+    : reactor_(reactor),
+      options_(options),
+      transport_(transport),
+      state_(state),
+      units_(std::move(catalog), state.initiator),
+      proof_tracker_(reactor, *this, state.initial_proof),
+      resubmit_timer_(reactor.create_timer([this] { resubmit_delayed_tasks(); })) {
+  state_.confirmation_time = reactor_.get_time() + confirmation_delay_without_probe;
+}
+
+bool Nexus::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
+  const LogicalUnits::Changes changes = units_.update_catalog(std::move(catalog));
+  if (changes.has_activated_unit) {
+    state_.confirmation_time = reactor_.get_time() + confirmation_delay_without_probe;
+  }
+  return changes.has_new_inventory;
+}
+
+void Nexus::stop() {
+  state_.deadline.end();
+  proof_tracker_.reject_held_writes();
+  resubmit_delayed_tasks();
+}
+
+Outcome Nexus::prepare_task(Task& task) {
+  const Outcome outcome = plan_task(task);
+  return outcome.is_good() || try_defer_rejection(task, outcome) ? outcomes::good : outcome;
+}
+
+Outcome Nexus::plan_task(Task& task) {
+  task.plan = {};
+  if (const Outcome outcome = decode_command(task.command); !outcome.is_good()) {
+    return outcome;
+  }
+  const CommandType type = task.command.type;
+  if (!needs_logical_unit(type)) {
+    return plan_parameters(task);
+  }
+  const CatalogVolume* volume = units_.find_volume(task.lun);
+  if (volume == nullptr) {
+    return outcomes::lun_not_supported;
+  }
+  task.volume_id = volume->id;
+  if (const Outcome outcome = check_path(task, *volume); !outcome.is_good()) {
+    return outcome;
+  }
+  if (type == CommandType::reserve_out || get_access_check(type)) {
+    task.plan.scratch_bytes = sizeof(ReservationCommand);
+  }
+  return addresses_blocks(type) ? plan_block_command(task, *volume, options_.transfer_limit_bytes)
+                                : plan_parameters(task);
+}
+
+Outcome Nexus::prepare_reset(Task& task) {
+  task.plan = {.scratch_bytes = sizeof(ReservationCommand)};
+  task.command.type = CommandType::reset;
+  const CatalogVolume* volume = units_.find_volume(task.lun);
+  if (volume == nullptr) {
+    return outcomes::lun_not_supported;
+  }
+  task.volume_id = volume->id;
+  return outcomes::good;
+}
+
+void Nexus::execute_task(Task& task) {
+  task.nexus = this;
+  task.host_id = state_.initiator.host_id;
+  task.initiator_port_id = state_.initiator.port_id;
+  task.association_id = state_.id;
+  task.deadline = state_.deadline.get_atomic();
+  task.can_prove_liveness = true;
+  task.origin = &reactor_;
+  task.on_complete = [](IoRequest& request) {
+    auto& completed = static_cast<Task&>(request);
+    completed.nexus->handle_volume_completion(completed);
+  };
+  complete_or_submit(task, start_task(task));
+}
+
+const CatalogVolume* Nexus::find_task_volume(const Task& task) const {
+  const CatalogVolume* volume = units_.find_volume(task.lun);
+  return volume != nullptr && volume->id == task.volume_id ? volume : nullptr;
+}
+
+Outcome Nexus::check_path(const Task& task, const CatalogVolume& volume) {
+  if (addresses_blocks(task.command.type)) {
+    state_.last_io_time.store(task.start_time, std::memory_order_relaxed);
+  }
+  const Outcome attention = units_.take_attention(task.lun);
+  if (!attention.is_good() || !needs_active_path(task.command.type)) {
+    return attention;
+  }
+  const Outcome outcome =
+      check_access_state(get_access_state(units_.get_view().get_catalog(), volume));
+  if (outcome.is_good() && units_.mark_probed(task.lun)) {
+    state_.confirmation_time =
+        std::min(state_.confirmation_time.load(), task.start_time + confirmation_delay_after_probe);
+  }
+  return outcome;
+}
+
+std::optional<Outcome> Nexus::start_task(Task& task) {
+  if (task.plan.is_rejected) {
+    return std::nullopt;
+  }
+  if (!needs_logical_unit(task.command.type)) {
+    return start_permitted_task(task, units_.find_volume(task.lun));
+  }
+  const CatalogVolume* volume = find_task_volume(task);
+  if (volume == nullptr) {
+    return outcomes::lun_not_supported;
+  }
+  if (task.command.type == CommandType::reset) {
+    return set_up_reservation_request(task, {.action = ReservationAction::reset});
+  }
+  // This ends a task that was waiting for its data during a reset or a preemption.
+  if (const Outcome attention = units_.take_attention(task.lun); !attention.is_good()) {
+    return attention;
+  }
+  const auto access_check = get_access_check(task.command.type);
+  if (access_check && !volume->reservations.allows_write(state_.initiator)) {
+    return set_up_reservation_request(task, {.action = *access_check});
+  }
+  return start_permitted_task(task, volume);
+}
+
+std::optional<Outcome> Nexus::start_permitted_task(Task& task, const CatalogVolume* volume) {
+  const CommandType type = task.command.type;
+  if (addresses_blocks(type)) {
+    const std::optional<Outcome> outcome = start_block_command(task, *volume);
+    return outcome && try_defer_rejection(task, *outcome) ? std::nullopt : outcome;
+  }
+  if (type == CommandType::reserve_in) {
+    return set_up_scratch_request(task, IoOperation::report_reservations);
+  }
+  if (type == CommandType::reserve_out) {
+    ReservationCommand command;
+    const Outcome outcome = decode_reserve_out(task.command.cdb, task.buffer.get_bytes(), command);
+    return outcome.is_good() ? set_up_reservation_request(task, command) : std::optional(outcome);
+  }
+  return fill_data_in(task, volume);
+}
+
+std::optional<Outcome> Nexus::continue_task(Task& task) {
+  if (addresses_blocks(task.command.type)) {
+    return continue_block_command(task);
+  }
+  const CatalogVolume* volume = find_task_volume(task);
+  return volume != nullptr ? fill_data_in(task, volume) : outcomes::lun_not_supported;
+}
+
+Outcome Nexus::fill_data_in(Task& task, const CatalogVolume* volume) {
+  ParameterData data;
+  const Outcome outcome = build_parameter_data(task, volume, data);
+  task.plan.data_in_bytes = std::min(task.plan.data_in_bytes, static_cast<uint32_t>(data.size()));
+  std::ranges::copy(data.get_bytes().first(task.plan.data_in_bytes), task.buffer.data());
+  return outcome;
+}
+
+Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volume,
+                                    ParameterData& data) {
+  const ReportContext context{task.command.cdb, options_, units_.get_view(), volume,
+                              get_relative_port_id(state_.initiator)};
+  switch (task.command.type) {
+    case CommandType::inquiry:
+      return report_inquiry_data(context, data);
+    case CommandType::report_luns:
+      units_.clear_inventory_attention();
+      return report_luns(context, data);
+    case CommandType::request_sense:
+      if (context.cdb[1] != 0) {
+        return outcomes::invalid_field_in_cdb;  // It asks for the descriptor format.
+      }
+      data.add_bytes(view_struct(make_sense_data(volume != nullptr ? units_.take_attention(task.lun)
+                                                                   : outcomes::lun_not_supported)));
+      return outcomes::good;
+    case CommandType::mode_sense:
+      return report_mode_pages(context, data);
+    case CommandType::read_capacity:
+      return report_capacity(context, data);
+    case CommandType::report_port_groups:
+      return report_port_groups(context, data);
+    case CommandType::report_opcodes:
+      return report_opcodes(context, data);
+    case CommandType::reserve_in:
+      if (const auto state = decode_host_reservations(task.scratch.get_bytes()); state.ok()) {
+        report_reservations(context.cdb, *state, context.view.get_catalog(), data);
+        return outcomes::good;
+      }
+      return outcomes::busy;
+    default:
+      return outcomes::good;
+  }
+}
+
+void Nexus::complete_or_submit(Task& task, const std::optional<Outcome>& outcome) {
+  if (outcome) {
+    transport_.complete_task(task, *outcome);
+  } else {
+    submit_task(task);
+  }
+}
+
+void Nexus::submit_task(Task& task) {
+  if (task.plan.is_aborted || state_.deadline.has_ended()) {
+    transport_.complete_task(task, outcomes::busy);
+  } else if (task.plan.is_rejected) {
+    continue_rejected_task(task);
+  } else if (find_task_volume(task) == nullptr) {
+    transport_.complete_task(task, outcomes::lun_not_supported);
+  } else if (!is_idempotent(task.command.type) &&
+             non_idempotent_request_count_ == max_non_idempotent_request_count) {
+    delay_task(task);
+  } else {
+    non_idempotent_request_count_ += is_idempotent(task.command.type) ? 0 : 1;
+    task.proof = proof_tracker_.get_proof();
+    options_.volumes->submit(task);
+  }
+}
+
+void Nexus::handle_volume_completion(Task& task) {
+  non_idempotent_request_count_ -= is_idempotent(task.command.type) ? 0 : 1;
+  if (task.plan.is_aborted || state_.deadline.has_ended()) {
+    transport_.complete_task(task, outcomes::busy);
+  } else if (task.status == IoStatus::ok) {
+    if (task.challenge.stamp.boot_id != 0) {
+      proof_tracker_.request_proof(task.challenge);
+    }
+    const std::optional<Outcome> outcome = continue_task(task);
+    if (!outcome) {
+      task.start_time = reactor_.get_time();  // Each step may be held for the whole duration.
+    }
+    complete_or_submit(task, outcome);
+  } else if (task.status == IoStatus::proof_required) {
+    proof_tracker_.hold_write(task, task.start_time + max_task_hold_duration);
+  } else if (const auto failure = translate_failure(task)) {
+    // The failure claims that nothing changed, but an earlier submission may have taken effect.
+    const bool is_uncertain = task.plan.is_resubmitted && task.status != IoStatus::media_error;
+    transport_.complete_task(task, is_uncertain ? outcomes::busy : *failure);
+  } else {
+    handle_transient_failure(task);
+  }
+}
+
+// Unlike NVMe, SCSI has no status that moves a command to another path without failing this one.
+void Nexus::handle_transient_failure(Task& task) {
+  const CatalogVolume* volume = find_task_volume(task);
+  if (!is_idempotent(task.command.type)) {
+    transport_.complete_task(task, aborted_command);  // It may have taken effect.
+  } else if (volume != nullptr && volume->path_state == PathState::inaccessible) {
+    transport_.complete_task(task, outcomes::port_unavailable);
+  } else {
+    task.plan.is_resubmitted = true;
+    delay_task(task);
+  }
+}
+
+void Nexus::delay_task(Task& task) {
+  if (reactor_.get_time() - task.start_time >= max_task_hold_duration) {
+    transport_.complete_task(task, outcomes::busy);
+  } else {
+    delayed_tasks_.push_back(&task);
+    if (!resubmit_timer_->is_pending()) {
+      resubmit_timer_->start(resubmit_delay);
+    }
+  }
+}
+
+void Nexus::resubmit_delayed_tasks() {
+  for (Task* task : std::exchange(delayed_tasks_, {})) {
+    submit_task(*task);
+  }
+}
+
+}  // namespace dyad::scsi

@@ -1,0 +1,111 @@
+// The device server for one I_T nexus. It knows nothing of the transport.
+//
+// Invariants:
+// - Each task that it executes gets exactly one complete_task, possibly inside the call.
+// - A task reaches only the volume that its LUN named on arrival, and only while it is mapped.
+// - A command fails for its LUN or its LBA only after a catalog refresh that began after it
+// arrived.
+//   Another path may already have reported a new volume or a new size.
+#pragma once
+
+#include "controller/frontend/common/association_deadline.h"
+#include "controller/frontend/common/front_end.h"
+#include "controller/frontend/common/liveness.h"
+#include "controller/frontend/scsi/logical_units.h"
+#include "controller/frontend/scsi/task.h"
+
+namespace dyad::scsi {
+
+// A command that cannot start is held for this long, and then gets BUSY. Hosts time out after 30 s.
+constexpr Duration max_task_hold_duration = 5s;
+
+// What the control reactor may use of a nexus.
+struct NexusState {
+  // Constant once the nexus exists.
+  AssociationId id = 0;
+  InitiatorId initiator;
+  LivenessProof initial_proof;
+
+  AssociationDeadline deadline;  // It only ever ends: SCSI has no keep-alive timer.
+  // From this time on, the host's multipath layer is taken to accept the path.
+  std::atomic<TimePoint> confirmation_time{TimePoint::max()};
+  std::atomic<TimePoint> last_io_time{TimePoint::min()};
+};
+
+class Nexus final : private ProofTracker::Handler {
+ public:
+  class Transport {
+   public:
+    virtual ~Transport() = default;
+    // It must not call this Nexus.
+    virtual void complete_task(Task& task, const Outcome& outcome) = 0;
+    // These two are as in ProofTracker::Handler.
+    virtual void send_challenges(const ChallengeSet& challenges) = 0;
+    virtual void on_proof_timeout() = 0;
+    // finish_catalog_refresh follows, in a later callback, once update_catalog has delivered every
+    // change that was stored before this call.
+    virtual void request_catalog_refresh() = 0;
+  };
+
+  Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transport, NexusState& state,
+        std::shared_ptr<const CatalogIndex> catalog);
+
+  // Returns whether the list of LUNs has changed.
+  bool update_catalog(std::shared_ptr<const CatalogIndex> catalog);
+  void finish_catalog_refresh();
+  void update_proof(const LivenessProof& proof) { proof_tracker_.update_proof(proof); }
+  // Ends the nexus. No write starts afterwards, and tasks that the volume layer lacks complete now.
+  void stop();
+
+  // Both fill task.plan. With any outcome but `good`, the task is finished.
+  Outcome prepare_task(Task& task);
+  Outcome prepare_reset(Task& task);
+  void execute_task(Task& task);
+
+ private:
+  void send_challenges(const ChallengeSet& challenges) override {
+    transport_.send_challenges(challenges);
+  }
+  void on_proof_timeout() override { transport_.on_proof_timeout(); }
+  void resubmit_write(IoRequest& request) override { submit_task(static_cast<Task&>(request)); }
+  void reject_write(IoRequest& request) override {
+    transport_.complete_task(static_cast<Task&>(request), outcomes::busy);
+  }
+
+  Outcome plan_task(Task& task);
+  const CatalogVolume* find_task_volume(const Task& task) const;
+  Outcome check_path(const Task& task, const CatalogVolume& volume);
+
+  // In nexus_rejections.cpp. The first returns false if `outcome` does not depend on the catalog.
+  bool try_defer_rejection(Task& task, const Outcome& outcome);
+  void continue_rejected_task(Task& task);
+
+  // These return the task's outcome, or nullopt after setting up its next volume request or
+  // deferring its rejection.
+  std::optional<Outcome> start_task(Task& task);
+  std::optional<Outcome> start_permitted_task(Task& task, const CatalogVolume* volume);
+  std::optional<Outcome> continue_task(Task& task);
+
+  Outcome fill_data_in(Task& task, const CatalogVolume* volume);
+  Outcome build_parameter_data(const Task& task, const CatalogVolume* volume, ParameterData& data);
+  void complete_or_submit(Task& task, const std::optional<Outcome>& outcome);
+  void submit_task(Task& task);
+  void handle_volume_completion(Task& task);
+  void handle_transient_failure(Task& task);
+  void delay_task(Task& task);
+  void resubmit_delayed_tasks();
+
+  Reactor& reactor_;
+  const FrontEndOptions& options_;
+  Transport& transport_;
+  NexusState& state_;
+  LogicalUnits units_;
+  ProofTracker proof_tracker_;
+  uint32_t non_idempotent_request_count_ = 0;  // In the volume layer.
+  uint64_t started_refresh_count_ = 0;
+  uint64_t finished_refresh_count_ = 0;
+  std::vector<Task*> delayed_tasks_;
+  std::unique_ptr<Timer> resubmit_timer_;
+};
+
+}  // namespace dyad::scsi

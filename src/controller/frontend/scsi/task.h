@@ -1,0 +1,50 @@
+#pragma once
+
+#include "controller/frontend/common/buffer_pool.h"
+#include "controller/frontend/common/io_request.h"
+#include "controller/frontend/scsi/command.h"
+
+namespace dyad::scsi {
+
+class Nexus;
+
+// One command, from its arrival to its status.
+struct Task : IoRequest {
+  // The transport sets these before Nexus::prepare_task.
+  uint32_t lun = 0;
+  Command command;
+  uint32_t offered_bytes = 0;  // The size of the initiator's Data-Out buffer.
+
+  // Nexus::prepare_task resets these.
+  struct Plan {
+    uint32_t data_out_bytes = 0;  // To receive into `buffer`. At most offered_bytes.
+    uint32_t overflow_bytes = 0;  // What the CDB asked for beyond offered_bytes.
+    uint32_t data_in_bytes = 0;   // To send from `buffer`. Execution may lower it.
+    uint32_t scratch_bytes = 0;
+    // The part of the command that is not yet submitted.
+    uint64_t next_offset_bytes = 0;
+    uint64_t end_offset_bytes = 0;
+    uint32_t next_descriptor_index = 0;
+    uint32_t block_bytes = 0;
+    bool is_resubmitted = false;
+    bool is_rejected = false;
+    bool is_aborted = false;  // The transport sets it to prevent further submissions.
+
+    uint32_t get_buffer_bytes() const { return data_out_bytes + data_in_bytes; }
+  } plan;
+
+  // The transport provides these, with the plan's sizes, before Nexus::execute_task.
+  Buffer buffer;
+  Buffer scratch;
+
+  Nexus* nexus = nullptr;
+
+  // With plan.is_rejected: a failure that the host gets only if a refreshed catalog agrees.
+  struct Rejection {
+    Outcome outcome;
+    uint64_t unit_bytes = 0;  // The LUN's size in the catalog that caused it.
+    uint64_t refresh_sequence = 0;
+  } rejection;
+};
+
+}  // namespace dyad::scsi

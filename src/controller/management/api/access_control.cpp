@@ -1,0 +1,58 @@
+#include "controller/management/api/access_control.h"
+
+#include <absl/strings/match.h>
+#include <openssl/crypto.h>
+
+#include "common/config/access_edits.h"
+#include "common/config/credentials.h"
+
+namespace dyad::api {
+
+void AccessControl::set_config(std::shared_ptr<const wire::ArrayConfig> config) {
+  const std::lock_guard lock(config_mutex_);
+  config_.swap(config);
+}
+
+std::shared_ptr<const wire::ArrayConfig> AccessControl::get_config() const {
+  const std::lock_guard lock(config_mutex_);
+  return config_;
+}
+
+StatusOr<wire::TokenConfig> AccessControl::authenticate_request(const Request& request) const {
+  const std::string scheme = "Bearer ";
+  if (absl::StartsWithIgnoreCase(request.authorization, scheme)) {
+    const std::string hash = hash_token(request.authorization.substr(scheme.size()));
+    for (const wire::TokenConfig& token : list_tokens(get_config()->access())) {
+      if (hash.size() == token.sha256().size() &&
+          CRYPTO_memcmp(hash.data(), token.sha256().data(), hash.size()) == 0) {
+        return token;
+      }
+    }
+  }
+  return make_error(StatusCode::kUnauthenticated, "the token is missing, or is not this array's");
+}
+
+StatusOr<TlsContext> AccessControl::get_tls_context() {
+  const std::lock_guard lock(tls_mutex_);
+  const std::shared_ptr<const wire::ArrayConfig> config = get_config();
+  const wire::AccessConfig& access = config->access();
+  if (tls_context_ == nullptr || access.certificate_pem() != certificate_pem_) {
+    StatusOr<TlsContext> context =
+        create_tls_context(access.certificate_pem(), access.private_key_pem());
+    if (!context.ok() && tls_context_ == nullptr) {
+      return context;
+    }
+    tls_context_ = context.value_or(tls_context_);
+    certificate_pem_ = access.certificate_pem();
+  }
+  return tls_context_;
+}
+
+Status authorize_request(const Request& request, const wire::TokenConfig& token) {
+  if (token.read_only() && request.method != "GET") {
+    return make_error(StatusCode::kPermissionDenied, "token '{}' is read-only", token.name());
+  }
+  return {};
+}
+
+}  // namespace dyad::api

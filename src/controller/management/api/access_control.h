@@ -1,0 +1,36 @@
+#pragma once
+
+#include "controller/control_plane/control_plane.h"
+#include "controller/management/api/https_server.h"
+
+namespace dyad::api {
+
+// The current tokens and certificate, for the server's threads. It is thread-safe.
+class AccessControl {
+ public:
+  void set_config(std::shared_ptr<const wire::ArrayConfig> config);
+
+  // Fails unless the request has one of the array's tokens.
+  StatusOr<wire::TokenConfig> authenticate_request(const Request& request) const;
+  // Returns the context of the latest valid certificate, and fails only if there has been none.
+  StatusOr<TlsContext> get_tls_context();
+
+ private:
+  std::shared_ptr<const wire::ArrayConfig> get_config() const;
+
+  mutable std::mutex config_mutex_;  // The control reactor takes it, so it is held only briefly.
+  std::shared_ptr<const wire::ArrayConfig> config_;
+
+  std::mutex tls_mutex_;
+  std::string certificate_pem_;
+  TlsContext tls_context_;
+};
+
+// Fails if `token` is read-only and the request is a change.
+Status authorize_request(const Request& request, const wire::TokenConfig& token);
+
+inline std::string_view get_role_name(const wire::TokenConfig& token) {
+  return token.read_only() ? "read-only" : "administrator";
+}
+
+}  // namespace dyad::api

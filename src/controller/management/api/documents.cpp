@@ -1,0 +1,227 @@
+#include "controller/management/api/documents.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/base/limits.h"
+#include "common/config/host_edits.h"
+#include "common/config/volume_edits.h"
+#include "controller/management/api/health.h"
+#include "controller/management/api/warnings.h"
+#include "controller/management/telemetry/documents.h"
+#include "controller/management/upgrade/upgrade_status.h"
+
+namespace dyad::api {
+namespace {
+
+// A 64-bit ID is a string, because many JSON parsers round an integer above 2^53.
+std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
+
+Json describe_slot(std::optional<Slot> slot) { return slot ? Json(to_string(*slot)) : Json(); }
+
+Json describe_portals(const google::protobuf::RepeatedPtrField<wire::PortConfig>& ports) {
+  Json portals = Json::array();
+  for (const wire::PortConfig& port : ports) {
+    portals.push_back(port.advertised_address());
+  }
+  return portals;
+}
+
+Json describe_host_paths(const ArrayView& view, HostId host_id) {
+  Json paths = Json::array();
+  for (const Slot slot : all_slots) {
+    const wire::SlotConfig& config = get_slot_config(*view.config, slot);
+    for (const wire::HostPath& path : get_live_report(view, slot).host_paths()) {
+      const auto& ports = path.is_iscsi() ? config.iscsi_ports() : config.nvme_ports();
+      if (path.host_id() == host_id && std::cmp_less(path.port_index(), ports.size())) {
+        const wire::PortConfig& port = ports[static_cast<int>(path.port_index())];
+        paths.push_back({{"controller", to_string(slot)},
+                         {"protocol", path.is_iscsi() ? "iscsi" : "nvme"},
+                         {"portal", port.advertised_address()}});
+      }
+    }
+  }
+  return paths;
+}
+
+Json summarize_host(const ArrayView& view, const wire::HostConfig& host) {
+  return {{"name", host.name()},
+          {"nqn", host.nqn()},
+          {"iqn", host.iqn()},
+          {"has_dhchap_host_secret", !host.dhchap_host_secret().empty()},
+          {"has_dhchap_controller_secret", !host.dhchap_controller_secret().empty()},
+          {"chap_user", host.chap().user()},
+          {"mutual_chap_user", host.mutual_chap().user()},
+          {"all_volumes", host.maps_all_volumes()},
+          {"volume_count",
+           host.maps_all_volumes() ? view.config->volumes_size() : host.volume_ids_size()},
+          {"paths", describe_host_paths(view, host.id())}};
+}
+
+Json summarize_hosts(const ArrayView& view) {
+  Json hosts = Json::array();
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    hosts.push_back(summarize_host(view, host));
+  }
+  return hosts;
+}
+
+}  // namespace
+
+Json describe_array(const ArrayView& view) {
+  const wire::ArrayConfig& config = *view.config;
+  const Diagnosis diagnosis = diagnose_array(view);
+  const wire::ControllerReport& report_a = get_live_report(view, Slot::a);
+  const wire::ControllerReport& report_b = get_live_report(view, Slot::b);
+  return {{"state", to_string(get_array_state(view))},
+          {"cause", diagnosis.cause},
+          {"remedy", diagnosis.remedy},
+          {"warnings", describe_obstacles(find_warnings(view))},
+          {"name", config.name()},
+          {"nqn", config.nqn()},
+          {"iqn", config.iqn()},
+          {"reported_by", to_string(view.local_slot)},
+          {"generation", view.generation},
+          {"balanced", view.balanced},
+          {"enclosure_reachable", view.enclosure_reachable},
+          {"mirror_connected", view.mirror_connected},
+          {"mirror_protocol", view.mirror_protocol},
+          {"format_level", config.format_level()},
+          {"resync_priority", get_resync_priority_name(config)},
+          {"takeover_count", config.takeover_count()},
+          {"cache_bytes", config.cache_bytes()},
+          {"dirty_bytes", report_a.dirty_bytes() + report_b.dirty_bytes()},
+          {"single_copy_bytes", report_a.single_copy_bytes() + report_b.single_copy_bytes()},
+          {"capacity_bytes", view.drive_bytes * drive_count},
+          {"allocated_bytes", get_allocated_bytes(config)},
+          {"io", telemetry::describe_recent_io(view, all_slots)},
+          {"resync", telemetry::describe_resync(view)},
+          {"controllers",
+           Json::array({describe_controller(view, Slot::a), describe_controller(view, Slot::b)})},
+          {"volumes", describe_volumes(view)},
+          {"hosts", summarize_hosts(view)},
+          {"upgrade", describe_upgrade(view)}};
+}
+
+Json describe_controller(const ArrayView& view, Slot slot) {
+  const wire::SlotConfig& config = get_slot_config(*view.config, slot);
+  const ControllerView& controller = view.controllers[to_index(slot)];
+  const wire::ControllerReport& report = get_live_report(view, slot);
+  const auto is_owned = [&](const wire::VolumeConfig& volume) {
+    return get_volume_view(view, volume.id()).owner == slot;
+  };
+  return {{"slot", to_string(slot)},
+          {"online", controller.online},
+          {"serving", report.serving()},
+          {"drained", config.drained()},
+          {"safe_to_remove", is_safe_to_remove(view, slot)},
+          {"firmware", controller.report.firmware().version()},
+          {"image_id", controller.report.firmware().image_id()},
+          {"boot_id", format_id(controller.report.boot_id())},
+          {"management_address", config.management_port().advertised_address()},
+          {"nvme_portals", describe_portals(config.nvme_ports())},
+          {"iscsi_portals", describe_portals(config.iscsi_ports())},
+          {"volume_count", std::ranges::count_if(view.config->volumes(), is_owned)},
+          {"host_path_count", report.host_path_count()},
+          {"dirty_bytes", report.dirty_bytes()},
+          {"single_copy_bytes", report.single_copy_bytes()},
+          {"unjournaled_bytes", report.unjournaled_bytes()},
+          {"io", telemetry::describe_recent_io(view, std::array{slot})},
+          {"read_count", report.read_count()},
+          {"write_count", report.write_count()},
+          {"resync_sent_bytes", report.resync_sent_bytes()}};
+}
+
+Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
+  const VolumeView& volume_view = get_volume_view(view, volume.id());
+  Json required_cache_ids = Json::array();
+  for (const CacheId cache_id : volume_view.required_cache_ids) {
+    required_cache_ids.push_back(format_id(cache_id));
+  }
+  return {{"name", volume.name()},
+          {"id", volume.id()},
+          {"nsid", volume.nsid()},
+          {"lun", get_lun(volume)},
+          {"uuid", format_uuid(volume.uuid())},
+          {"size_bytes", volume.size_bytes()},
+          {"block_bytes", volume.block_bytes()},
+          {"max_iops", volume.max_operations_per_second()},
+          {"max_bytes_per_second", volume.max_bytes_per_second()},
+          {"owner", describe_slot(volume_view.owner)},
+          {"preferred_owner", to_string(to_slot(volume.preferred_slot()))},
+          {"epoch", volume_view.epoch},
+          {"state", to_string(volume_view.state)},
+          {"served", is_volume_served(view, volume.id())},
+          {"required_cache_ids", std::move(required_cache_ids)}};
+}
+
+Json describe_volumes(const ArrayView& view) {
+  Json volumes = Json::array();
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    volumes.push_back(describe_volume(view, volume));
+  }
+  return volumes;
+}
+
+Json describe_host(const ArrayView& view, const wire::HostConfig& host) {
+  Json volume_names = Json::array();
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    if (is_volume_mapped(host, volume.id())) {
+      volume_names.push_back(volume.name());
+    }
+  }
+  Json document = summarize_host(view, host);
+  document["volumes"] = std::move(volume_names);
+  return document;
+}
+
+Json describe_upgrade(const ArrayView& view) {
+  const upgrade::UpgradeStatus status = upgrade::get_upgrade_status(view);
+  Json step_names = Json::array();
+  for (const upgrade::StepInfo& step : upgrade::all_steps) {
+    step_names.push_back(step.name);
+  }
+  Json running_images;
+  for (const Slot slot : all_slots) {
+    running_images[to_string(slot)] = describe_image(status.running_images[to_index(slot)]);
+  }
+  return {{"phase", to_string(status.phase)},
+          {"in_progress", status.in_progress},
+          {"paused", status.paused},
+          {"step", upgrade::get_step_name(status.step)},
+          {"controller", describe_slot(status.current_slot)},
+          {"obstacles", describe_obstacles(status.obstacles)},
+          {"failure", status.failure},
+          {"source", describe_image(status.source)},
+          {"target", describe_image(status.target)},
+          {"running", std::move(running_images)},
+          {"assigned", {{"a", status.assigned_image_ids[0]}, {"b", status.assigned_image_ids[1]}}},
+          {"revision", status.revision},
+          {"note", status.note},
+          {"on_trial", status.on_trial},
+          {"format_level", status.format_level},
+          {"steps", std::move(step_names)}};
+}
+
+Json describe_image(const wire::FirmwareImage& image) {
+  if (image.id().empty() && image.version().empty()) {
+    return nullptr;
+  }
+  return {{"id", image.id()},
+          {"version", image.version()},
+          {"min_format_level", image.min_format_level()},
+          {"max_format_level", image.max_format_level()},
+          {"min_mirror_protocol", image.min_mirror_protocol()},
+          {"max_mirror_protocol", image.max_mirror_protocol()},
+          {"substitute", image.substitute()}};
+}
+
+Json describe_obstacles(const upgrade::Obstacles& obstacles) {
+  Json documents = Json::array();
+  for (const auto& [code, cause, remedy] : obstacles) {
+    documents.push_back({{"code", code}, {"cause", cause}, {"remedy", remedy}});
+  }
+  return documents;
+}
+
+}  // namespace dyad::api

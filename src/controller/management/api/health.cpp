@@ -1,0 +1,179 @@
+#include "controller/management/api/health.h"
+
+#include <algorithm>
+
+#include "common/base/limits.h"
+#include "common/config/array_config.h"
+#include "common/config/volume_edits.h"
+
+namespace dyad::api {
+namespace {
+
+size_t count_volumes(const ArrayView& view, absl::FunctionRef<bool(const VolumeView&)> predicate) {
+  return std::ranges::count_if(view.config->volumes(), [&](const wire::VolumeConfig& volume) {
+    return predicate(get_volume_view(view, volume.id()));
+  });
+}
+
+bool is_offline(const VolumeView& volume) { return volume.state == RedundancyState::offline; }
+
+bool is_serving(const ArrayView& view, Slot slot) {
+  const ControllerView& controller = view.controllers[to_index(slot)];
+  return controller.online && controller.report.serving();
+}
+
+bool has_applied_generation(const ArrayView& view, Slot slot) {
+  return is_serving(view, slot) &&
+         view.controllers[to_index(slot)].report.applied_generation() >= view.generation;
+}
+
+Diagnosis diagnose_offline_volumes(const ArrayView& view) {
+  const std::string_view partner = to_string(get_partner(view.local_slot));
+  const size_t blocked_count = count_volumes(view, [](const VolumeView& volume) {
+    return is_offline(volume) && !volume.required_cache_ids.empty();
+  });
+  if (blocked_count > 0) {
+    return {fmt::format("{} volume(s) have acknowledged writes that are only in a cache file that "
+                        "controller {} does not have.",
+                        blocked_count, to_string(view.local_slot)),
+            fmt::format("Start controller {}, or a controller that was removed, with its original "
+                        "cache file. Do not delete that file.",
+                        partner)};
+  }
+  return {fmt::format("{} volume(s) have no owner.", count_volumes(view, is_offline)),
+          "Wait for the boot or takeover to finish. If it does not, read the controllers' logs."};
+}
+
+std::optional<Diagnosis> diagnose_controller(const ArrayView& view, Slot slot) {
+  const std::string_view name = to_string(slot);
+  const wire::UpgradeState& upgrade = view.config->upgrade();
+  if (is_safe_to_remove(view, slot)) {
+    return Diagnosis{fmt::format("Controller {} is drained and safe to remove.", name),
+                     fmt::format("After the maintenance, run 'dyad controller rejoin {}'.", name)};
+  }
+  if (get_slot_config(*view.config, slot).drained()) {
+    return Diagnosis{fmt::format("Controller {} is draining.", name),
+                     fmt::format("Do not remove it before 'dyad controller drain {0}' returns. To "
+                                 "cancel the drain, run 'dyad controller rejoin {0}'.",
+                                 name)};
+  }
+  if (upgrade.has_evacuated_slot() && upgrade.evacuated_slot() == to_index(slot)) {
+    return Diagnosis{fmt::format("Controller {} is changing its firmware.", name),
+                     "Follow the progress with 'dyad upgrade status'."};
+  }
+  if (!view.controllers[to_index(slot)].online) {
+    return Diagnosis{
+        fmt::format("Controller {} is offline. New writes go to the journal on the drives.", name),
+        fmt::format(
+            "Restart or replace controller {}, or repair its enclosure link. It rejoins by itself.",
+            name)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+RedundancyState get_array_state(const ArrayView& view) {
+  return view.enclosure_reachable ? view.state : RedundancyState::offline;
+}
+
+Diagnosis diagnose_array(const ArrayView& view) {
+  if (!view.enclosure_reachable) {
+    return {fmt::format("Controller {} cannot reach the enclosure, so this report may be outdated.",
+                        to_string(view.local_slot)),
+            "Check the enclosure and its network links. I/O resumes by itself."};
+  }
+  if (view.state == RedundancyState::redundant) {
+    return {};
+  }
+  if (view.state == RedundancyState::offline) {
+    return diagnose_offline_volumes(view);
+  }
+  for (const Slot slot : {get_partner(view.local_slot), view.local_slot}) {
+    if (std::optional<Diagnosis> diagnosis = diagnose_controller(view, slot)) {
+      return *std::move(diagnosis);
+    }
+  }
+  if (!view.mirror_connected) {
+    return {"Both controllers are online, but they have no mirror session.",
+            "If this lasts, check the mirror link and read the controllers' logs."};
+  }
+  return {"A controller is rejoining and copying its partner's cache.",
+          "Keep both controllers running until the array is redundant."};
+}
+
+const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot) {
+  const ControllerView& controller = view.controllers[to_index(slot)];
+  return controller.online ? controller.report : wire::ControllerReport::default_instance();
+}
+
+size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id) {
+  const auto& paths = get_live_report(view, slot).host_paths();
+  return std::count_if(paths.begin(), paths.end(),
+                       [&](const wire::HostPath& path) { return path.host_id() == host_id; });
+}
+
+uint64_t get_allocated_bytes(const wire::ArrayConfig& config) {
+  uint64_t allocated_bytes = 0;
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    allocated_bytes += get_extent_bytes(volume) * drive_count;
+  }
+  return allocated_bytes;
+}
+
+const VolumeView& get_volume_view(const ArrayView& view, VolumeId volume_id) {
+  static const VolumeView unreserved_volume;
+  const auto entry = view.volumes.find(volume_id);
+  return entry != view.volumes.end() ? entry->second : unreserved_volume;
+}
+
+bool is_volume_served(const ArrayView& view, VolumeId volume_id) {
+  const VolumeView& volume = get_volume_view(view, volume_id);
+  return volume.owner && !is_offline(volume) && has_applied_generation(view, *volume.owner) &&
+         (!view.mirror_connected || has_applied_generation(view, get_partner(*volume.owner)));
+}
+
+Status check_move_target(const ArrayView& view, Slot slot) {
+  const bool is_drained = get_slot_config(*view.config, slot).drained();
+  if (is_drained || !is_serving(view, slot)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "cannot move a volume to controller {}: it is {}", to_string(slot),
+                      is_drained ? "drained" : "offline or booting");
+  }
+  return {};
+}
+
+Status check_drain(const ArrayView& view, Slot slot) {
+  if (get_slot_config(*view.config, slot).drained()) {
+    return {};
+  }
+  const Slot partner = get_partner(slot);
+  if (!is_serving(view, partner)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "cannot drain controller {}: controller {} is offline or booting",
+                      to_string(slot), to_string(partner));
+  }
+  const size_t dependent_count = count_volumes(view, [&](const VolumeView& volume) {
+    return volume.owner != partner && volume.state != RedundancyState::redundant;
+  });
+  if (dependent_count > 0) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "cannot drain controller {}: the cache of controller {} is not in sync for "
+                      "{} volume(s); wait until the array is redundant",
+                      to_string(slot), to_string(partner), dependent_count);
+  }
+  return {};
+}
+
+bool is_safe_to_remove(const ArrayView& view, Slot slot) {
+  const Slot partner = get_partner(slot);
+  const auto depends_on_slot = [&](const VolumeView& volume) {
+    return volume.owner != partner || volume.state == RedundancyState::redundant;
+  };
+  return get_slot_config(*view.config, slot).drained() && view.enclosure_reachable &&
+         has_applied_generation(view, partner) &&
+         view.controllers[to_index(partner)].report.unjournaled_bytes() == 0 &&
+         count_volumes(view, depends_on_slot) == 0;
+}
+
+}  // namespace dyad::api

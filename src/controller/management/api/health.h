@@ -1,0 +1,40 @@
+// Pure judgments about a view of the array.
+#pragma once
+
+#include <string>
+
+#include "controller/control_plane/control_plane.h"
+
+namespace dyad::api {
+
+// Both are empty while the array is redundant.
+struct Diagnosis {
+  std::string cause;
+  std::string remedy;
+};
+
+// Without the enclosure, I/O waits, so the array is offline whatever the modes of its volumes.
+RedundancyState get_array_state(const ArrayView& view);
+Diagnosis diagnose_array(const ArrayView& view);
+
+// Returns an empty report for an offline controller, whose last one does not describe the present.
+const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot);
+size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id);
+uint64_t get_allocated_bytes(const wire::ArrayConfig& config);
+
+// A volume that has no reservation yet is offline.
+const VolumeView& get_volume_view(const ArrayView& view, VolumeId volume_id);
+
+// The volume has an owner, and each controller that presents it to hosts knows which.
+bool is_volume_served(const ArrayView& view, VolumeId volume_id);
+
+// Fails unless `slot` can own volumes now or after its resync.
+Status check_move_target(const ArrayView& view, Slot slot);
+
+// Fails unless the partner can serve every volume.
+Status check_drain(const ArrayView& view, Slot slot);
+
+// The drain has completed: pulling the controller would leave no data with a single copy.
+bool is_safe_to_remove(const ArrayView& view, Slot slot);
+
+}  // namespace dyad::api

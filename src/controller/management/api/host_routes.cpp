@@ -1,0 +1,122 @@
+#include <nlohmann/json.hpp>
+
+#include "common/config/host_edits.h"
+#include "controller/management/api/documents.h"
+#include "controller/management/api/routes.h"
+
+namespace dyad::api {
+namespace {
+
+StatusOr<Json> handle_list_hosts(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  Json hosts = Json::array();
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    hosts.push_back(describe_host(view, host));
+  }
+  return Json{{"hosts", std::move(hosts)}};
+}
+
+StatusOr<Json> handle_get_host(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  ASSIGN_OR_RETURN(const wire::HostConfig* host, find_host(*view.config, name));
+  return describe_host(view, *host);
+}
+
+StatusOr<VolumeSelection> get_volume_selection(const RequestFields& fields) {
+  using Names = std::vector<std::string>;
+  VolumeSelection selection;
+  ASSIGN_OR_RETURN(selection.names, fields.get_value<Names>("volumes", Names()));
+  ASSIGN_OR_RETURN(selection.all, fields.get_value<bool>("all_volumes", false));
+  return selection;
+}
+
+StatusOr<Json> handle_add_host(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"name", "nqn", "iqn", "volumes", "all_volumes"}));
+  HostSpec spec;
+  ASSIGN_OR_RETURN(spec.name, fields.get_value<std::string>("name"));
+  ASSIGN_OR_RETURN(spec.nqn, fields.get_value<std::string>("nqn", ""));
+  ASSIGN_OR_RETURN(spec.iqn, fields.get_value<std::string>("iqn", ""));
+  ASSIGN_OR_RETURN(spec.volumes, get_volume_selection(fields));
+  RETURN_IF_ERROR(context.update_config(
+      [spec](const ArrayView&, wire::ArrayConfig& config) { return add_host(config, spec); }));
+  return handle_get_host(context, spec.name);
+}
+
+// `edit_mappings` is map_volumes or unmap_volumes.
+template <auto edit_mappings>
+StatusOr<Json> handle_mapping_change(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"volumes", "all_volumes"}));
+  ASSIGN_OR_RETURN(const VolumeSelection selection, get_volume_selection(fields));
+  if (selection.names.empty() != selection.all) {
+    return make_input_error("expected either volume names or --all");
+  }
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return edit_mappings(config, name, selection);
+  }));
+  return handle_get_host(context, name);
+}
+
+StatusOr<Json> handle_set_iqn(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"iqn"}));
+  ASSIGN_OR_RETURN(const std::string iqn, fields.get_value<std::string>("iqn"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_host_iqn(config, name, iqn);
+  }));
+  return handle_get_host(context, name);
+}
+
+StatusOr<ChapSpec> get_chap_spec(const RequestFields& fields, const std::string& prefix) {
+  ChapSpec spec;
+  ASSIGN_OR_RETURN(spec.user, fields.get_value<std::string>(prefix + "user", ""));
+  ASSIGN_OR_RETURN(spec.secret, fields.get_value<std::string>(prefix + "secret", ""));
+  return spec;
+}
+
+StatusOr<Json> handle_set_chap(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"user", "secret", "mutual_user", "mutual_secret"}));
+  ASSIGN_OR_RETURN(const ChapSpec chap, get_chap_spec(fields, ""));
+  ASSIGN_OR_RETURN(const ChapSpec mutual_chap, get_chap_spec(fields, "mutual_"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_host_chap(config, name, chap, mutual_chap);
+  }));
+  return handle_get_host(context, name);
+}
+
+StatusOr<Json> handle_set_dhchap(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"host_secret", "controller_secret"}));
+  ASSIGN_OR_RETURN(const auto host_secret, fields.get_value<std::string>("host_secret", ""));
+  ASSIGN_OR_RETURN(const auto controller_secret,
+                   fields.get_value<std::string>("controller_secret", ""));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_host_dhchap(config, name, host_secret, controller_secret);
+  }));
+  return handle_get_host(context, name);
+}
+
+StatusOr<Json> handle_remove_host(RequestContext& context, const std::string& name) {
+  RETURN_IF_ERROR(context.read_fields({}).status());
+  RETURN_IF_ERROR(context.update_config(
+      [name](const ArrayView&, wire::ArrayConfig& config) { return remove_host(config, name); }));
+  return Json{{"name", name}, {"deleted", true}};
+}
+
+constexpr auto routes = std::to_array<Route>({
+    {"GET", "/v1/hosts", handle_list_hosts},
+    {"POST", "/v1/hosts", handle_add_host},
+    {"GET", "/v1/hosts/*", handle_get_host},
+    {"DELETE", "/v1/hosts/*", handle_remove_host},
+    {"POST", "/v1/hosts/*/iqn", handle_set_iqn},
+    {"POST", "/v1/hosts/*/chap", handle_set_chap},
+    {"POST", "/v1/hosts/*/dhchap", handle_set_dhchap},
+    {"POST", "/v1/hosts/*/map", handle_mapping_change<map_volumes>},
+    {"POST", "/v1/hosts/*/unmap", handle_mapping_change<unmap_volumes>},
+});
+
+}  // namespace
+
+std::span<const Route> get_host_routes() { return routes; }
+
+}  // namespace dyad::api

@@ -1,0 +1,227 @@
+// Debian has prometheus-cpp only as a shared library, and a firmware image must boot with the
+// libraries that the previous release needed. So this file writes the text format itself.
+#include "controller/management/api/metrics.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "common/base/limits.h"
+#include "controller/management/api/health.h"
+
+namespace dyad::api {
+namespace {
+
+using telemetry::IoCounters;
+using telemetry::LatencyHistogram;
+
+constexpr uint64_t first_bucket_bound_us = 16;
+constexpr uint64_t last_bucket_bound_us = uint64_t{1} << 22;
+// Longer than the usual scrape intervals, so that no pause falls between two scrapes.
+constexpr size_t pause_sample_count = 60;
+
+double convert_us_to_seconds(uint64_t duration_us) {
+  return static_cast<double>(duration_us) / 1e6;
+}
+
+// Results can be concatenated.
+std::string format_label(std::string_view name, std::string_view value) {
+  return fmt::format(
+      ",{}=\"{}\"", name,
+      absl::StrReplaceAll(std::string(value), {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+}
+
+class MetricWriter {
+ public:
+  explicit MetricWriter(Slot slot) : slot_(slot) {}
+
+  // A family is a counter if `name` ends in "_total".
+  void begin_family(std::string_view name, std::string_view help, std::string_view type = "gauge") {
+    name_ = name;
+    text_ += fmt::format("# HELP dyad_{0} {1}\n# TYPE dyad_{0} {2}\n", name, help,
+                         name.ends_with("_total") ? "counter" : type);
+  }
+
+  template <typename Number>
+  void add_sample(std::string_view labels, Number value, std::string_view suffix = "") {
+    text_ += fmt::format("dyad_{}{}{{controller=\"{}\"{}}} {}\n", name_, suffix, to_string(slot_),
+                         labels, static_cast<double>(value));
+  }
+
+  template <typename Number>
+  void add_metric(std::string_view name, std::string_view help, Number value) {
+    begin_family(name, help);
+    add_sample("", value);
+  }
+
+  std::string take_text() { return std::move(text_); }
+
+ private:
+  Slot slot_;
+  std::string name_;
+  std::string text_;
+};
+
+// The controller as a whole, its volumes or its hosts.
+struct IoScope {
+  std::string prefix;
+  uint64_t bucket_factor = 4;
+  std::vector<std::pair<std::string, const IoCounters*>> counters_by_labels;
+};
+
+// An object that has had no request gets zeros, so that rate() counts its first requests too.
+template <typename Configs>
+IoScope make_scope(const std::string& kind, const Configs& configs,
+                   const std::map<uint32_t, IoCounters>& counters_by_id) {
+  static const IoCounters zero_counters{};
+  IoScope scope{.prefix = kind + "_"};
+  for (const auto& config : configs) {
+    const auto entry = counters_by_id.find(config.id());
+    scope.counters_by_labels.emplace_back(
+        format_label(kind, config.name()),
+        entry != counters_by_id.end() ? &entry->second : &zero_counters);
+  }
+  return scope;
+}
+
+void add_histogram(MetricWriter& writer, const std::string& labels,
+                   const telemetry::OperationCounters& counters, uint64_t bucket_factor) {
+  for (uint64_t bound_us = first_bucket_bound_us; bound_us <= last_bucket_bound_us;
+       bound_us *= bucket_factor) {
+    writer.add_sample(fmt::format("{},le=\"{}\"", labels, convert_us_to_seconds(bound_us)),
+                      counters.latency.count_samples(LatencyHistogram::get_bucket_index(bound_us)),
+                      "_bucket");
+  }
+  const uint64_t sample_count = counters.latency.count_samples();
+  writer.add_sample(labels + format_label("le", "+Inf"), sample_count, "_bucket");
+  writer.add_sample(labels, static_cast<double>(counters.latency_sum_ns.get_value()) / 1e9, "_sum");
+  writer.add_sample(labels, sample_count, "_count");
+}
+
+void add_io_metrics(MetricWriter& writer, const IoScope& scope) {
+  const std::string read_label = format_label("operation", "read");
+  const std::string write_label = format_label("operation", "write");
+  writer.begin_family(scope.prefix + "request_duration_seconds",
+                      "Time from the arrival of a host request to its completion.", "histogram");
+  for (const auto& [labels, counters] : scope.counters_by_labels) {
+    add_histogram(writer, labels + read_label, counters->read, scope.bucket_factor);
+    add_histogram(writer, labels + write_label, counters->write, scope.bucket_factor);
+  }
+  writer.begin_family(scope.prefix + "transferred_bytes_total", "Data that hosts read or wrote.");
+  for (const auto& [labels, counters] : scope.counters_by_labels) {
+    writer.add_sample(labels + read_label, counters->read.bytes.get_value());
+    writer.add_sample(labels + write_label, counters->write.bytes.get_value());
+  }
+  writer.begin_family(scope.prefix + "retries_total", "Requests that the host was told to retry.");
+  for (const auto& [labels, counters] : scope.counters_by_labels) {
+    writer.add_sample(labels, counters->retry_count.get_value());
+  }
+  writer.begin_family(scope.prefix + "media_errors_total", "Requests that got a media error.");
+  for (const auto& [labels, counters] : scope.counters_by_labels) {
+    writer.add_sample(labels, counters->error_count.get_value());
+  }
+}
+
+void add_array_metrics(MetricWriter& writer, const ArrayView& view) {
+  const wire::ArrayConfig& config = *view.config;
+  writer.begin_family("array_state", "1 for the state that this controller sees the array in.");
+  for (const RedundancyState state : {RedundancyState::redundant, RedundancyState::resyncing,
+                                      RedundancyState::solo, RedundancyState::offline}) {
+    writer.add_sample(format_label("state", to_string(state)), get_array_state(view) == state);
+  }
+  writer.add_metric("array_balanced", "1 if each volume is on its intended owner.", view.balanced);
+  writer.add_metric("array_takeovers_total", "Takeovers since the array was initialized.",
+                    config.takeover_count());
+  writer.add_metric("array_cache_bytes", "Dirty data that the array can hold.",
+                    config.cache_bytes());
+  writer.add_metric("array_capacity_bytes", "Size of all drives.", view.drive_bytes * drive_count);
+  writer.add_metric("array_allocated_bytes", "Drive space of all volumes and their journals.",
+                    get_allocated_bytes(config));
+  writer.add_metric("array_format_level", "Level of the stored formats.", config.format_level());
+  writer.add_metric("upgrade_in_progress", "1 during an upgrade, a rollback or an activation.",
+                    config.upgrade().step() != wire::UpgradeState::IDLE);
+  writer.add_metric("upgrade_failed", "1 if the latest upgrade was reversed without a command.",
+                    !config.upgrade().failure().empty());
+}
+
+void add_controller_metrics(MetricWriter& writer, const ArrayView& view) {
+  const wire::ControllerReport& report = view.controllers[to_index(view.local_slot)].report;
+  writer.begin_family("controller_info", "The controller's firmware and its array's NQN.");
+  writer.add_sample(format_label("firmware", report.firmware().version()) +
+                        format_label("nqn", view.config->nqn()),
+                    1);
+  writer.add_metric("controller_serving", "1 once the controller has booted.", report.serving());
+  writer.add_metric("controller_drained", "1 from 'controller drain' to 'controller rejoin'.",
+                    view.config->slots(static_cast<int>(view.local_slot)).drained());
+  writer.add_metric("enclosure_reachable", "1 if the enclosure answers.", view.enclosure_reachable);
+  writer.add_metric("mirror_connected", "1 if the mirror session is open.", view.mirror_connected);
+  writer.add_metric("dirty_bytes", "Dirty data of owned volumes.", report.dirty_bytes());
+  writer.add_metric("single_copy_bytes", "Acknowledged data whose only live copy is in this cache.",
+                    report.single_copy_bytes());
+  writer.add_metric("destage_stalled_volumes", "Owned volumes whose destage fails.",
+                    report.stalled_volume_count());
+  writer.add_metric("resync_sent_bytes_total", "Data that resyncs have sent to the partner.",
+                    report.resync_sent_bytes());
+  writer.add_metric("resync_remaining_bytes", "Upper bound of the data that a resync must send.",
+                    report.resync().remaining_bytes());
+}
+
+void add_volume_metrics(MetricWriter& writer, const ArrayView& view) {
+  writer.begin_family("volume_size_bytes", "Size of the volume.");
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    writer.add_sample(format_label("volume", volume.name()), volume.size_bytes());
+  }
+  writer.begin_family("volume_owned", "1 if this controller owns and serves the volume.");
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    writer.add_sample(format_label("volume", volume.name()),
+                      get_volume_view(view, volume.id()).owner == view.local_slot);
+  }
+}
+
+void add_path_metrics(MetricWriter& writer, const ArrayView& view) {
+  writer.begin_family("host_paths", "Live paths from the host to this controller.");
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    writer.add_sample(format_label("host", host.name()),
+                      count_host_paths(view, view.local_slot, host.id()));
+  }
+}
+
+void add_pause_metrics(MetricWriter& writer, const MetricSources& sources) {
+  uint64_t pause_us = 0;
+  const telemetry::Timeline& timeline = sources.timeline;
+  for (size_t age = 1; age <= std::min(timeline.size(), pause_sample_count); ++age) {
+    pause_us = std::max(pause_us, timeline[timeline.size() - age].longest_pause_us);
+  }
+  writer.add_metric("array_longest_pause_seconds", "Longest pause of host I/O in the last minute.",
+                    convert_us_to_seconds(pause_us));
+
+  std::map<std::string_view, const wire::Event*> latest_events;
+  for (const wire::Event& event : sources.events) {
+    latest_events[event.kind()] = &event;
+  }
+  writer.begin_family("array_last_phase_seconds",
+                      "Phases of the latest takeover, eviction and handover.");
+  for (const auto& [kind, event] : latest_events) {
+    for (const wire::Event::Phase& phase : event->phases()) {
+      writer.add_sample(format_label("kind", kind) + format_label("phase", phase.name()),
+                        convert_us_to_seconds(phase.duration_us()));
+    }
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const MetricSources& sources) {
+  const ArrayView& view = sources.view;
+  const telemetry::IoStatistics& statistics = sources.statistics;
+  MetricWriter writer(view.local_slot);
+  add_array_metrics(writer, view);
+  add_pause_metrics(writer, sources);
+  add_controller_metrics(writer, view);
+  add_io_metrics(writer, {.bucket_factor = 2, .counters_by_labels = {{"", &statistics.total}}});
+  add_volume_metrics(writer, view);
+  add_io_metrics(writer, make_scope("volume", view.config->volumes(), statistics.volumes));
+  add_path_metrics(writer, view);
+  add_io_metrics(writer, make_scope("host", view.config->hosts(), statistics.hosts));
+  return writer.take_text();
+}
+
+}  // namespace dyad::api

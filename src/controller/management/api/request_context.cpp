@@ -1,0 +1,103 @@
+#include "controller/management/api/request_context.h"
+
+#include <absl/strings/escaping.h>
+
+#include "common/config/access_edits.h"
+#include "common/config/array_config.h"
+#include "common/config/credentials.h"
+
+namespace dyad::api {
+namespace {
+
+constexpr size_t max_json_body_bytes = 128 * kib;
+
+// A repeated request still commits, with no edit: its reply too must wait until the partner has
+// applied the change (safety rule 10).
+ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> request_id,
+                              TimePoint deadline, wire::AuditEntry audit_entry) {
+  return [mutation = std::move(mutation), request_id, deadline,
+          audit_entry = std::move(audit_entry)](const ArrayView& view,
+                                                wire::ArrayConfig& config) mutable -> Status {
+    if (request_id && is_request_applied(config, *request_id)) {
+      return {};
+    }
+    // The client may have completed this change on the partner, and made later ones.
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(StatusCode::kUnavailable, "the request timed out before it was applied");
+    }
+    RETURN_IF_ERROR(mutation(view, config));
+    append_audit_entry(config, audit_entry);
+    if (request_id) {
+      record_request(config, *request_id);
+    }
+    return {};
+  };
+}
+
+}  // namespace
+
+StatusOr<RequestFields> RequestContext::read_fields(FieldNames known_names) {
+  ASSIGN_OR_RETURN(body_, request_.read_body(max_json_body_bytes));
+  ASSIGN_OR_RETURN(RequestFields fields,
+                   RequestFields::parse(request_.parameters, body_, known_names));
+  field_text_ = fields.format_public_fields();
+  return fields;
+}
+
+void RequestContext::set_upload_id(std::string upload_id) {
+  body_ = std::move(upload_id);
+  field_text_ = " upload=" + body_;
+  for (const auto& [name, value] : request_.parameters) {
+    field_text_ += fmt::format(" {}={}", name, value);
+  }
+}
+
+std::string RequestContext::describe_request() const {
+  return absl::CHexEscape(fmt::format("{} {}{}", request_.method, request_.path, field_text_));
+}
+
+StatusOr<ArrayView> RequestContext::get_view() {
+  using Result = StatusOr<ArrayView>;
+  Result view = services_.bridge.run_operation<Result>(
+      request_.get_deadline(),
+      [control_plane = services_.control_plane](Callback<void(Result)> on_done) {
+        on_done(control_plane->get_view());
+      });
+  const bool is_current = view.ok() && view->enclosure_reachable &&
+                          view->controllers[to_index(view->local_slot)].report.serving();
+  current_generation_ = is_current ? std::optional(view->generation) : std::nullopt;
+  return view;
+}
+
+Status RequestContext::update_config(ConfigMutation mutation) {
+  wire::AuditEntry audit_entry;
+  audit_entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  audit_entry.set_token_name(token_.name());
+  audit_entry.set_client_address(request_.peer.host);
+  audit_entry.set_request(describe_request());
+  const TimePoint deadline = request_.get_deadline();
+  return services_.bridge.run_operation<Status>(
+      deadline,
+      [control_plane = services_.control_plane,
+       mutation = guard_mutation(std::move(mutation), compute_request_id(), deadline,
+                                 std::move(audit_entry))](Callback<void(Status)> on_done) mutable {
+        control_plane->update_config(std::move(mutation), std::move(on_done));
+      });
+}
+
+// The hash covers the contents, so a different change that reuses an ID is not taken for a retry.
+std::optional<uint64_t> RequestContext::compute_request_id() const {
+  if (request_.request_id.empty()) {
+    return std::nullopt;
+  }
+  std::string identity =
+      fmt::format("{}\n{} {}\n{}", request_.request_id, request_.method, request_.path, body_);
+  for (const auto& [name, value] : request_.parameters) {
+    identity += fmt::format("\n{}={}", name, value);
+  }
+  const std::string digest = hash_token(identity);
+  Bytes digest_bytes = view_bytes(digest);
+  return take_struct<uint64_t>(digest_bytes);
+}
+
+}  // namespace dyad::api

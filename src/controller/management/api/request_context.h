@@ -1,0 +1,85 @@
+#pragma once
+
+#include "controller/control_plane/control_plane.h"
+#include "controller/management/api/control_bridge.h"
+#include "controller/management/api/https_server.h"
+#include "controller/management/api/request_fields.h"
+
+namespace dyad::telemetry {
+class Monitor;
+}
+namespace dyad::upgrade {
+class Agent;
+}
+
+namespace dyad::api {
+
+// What all requests share.
+struct Services {
+  ControlBridge bridge;
+  ControlPlane* control_plane = nullptr;
+  upgrade::Agent* upgrade_agent = nullptr;
+  telemetry::Monitor* monitor = nullptr;
+  std::mutex upload_mutex;  // Limits the memory of uploads to one image.
+};
+
+// What a route's handler may do. It lives on a server thread, for one authenticated request.
+class RequestContext {
+ public:
+  RequestContext(const Request& request, Services& services, wire::TokenConfig token)
+      : request_(request), services_(services), token_(std::move(token)) {}
+
+  // Returns the caller's token, which is empty on a public route.
+  const wire::TokenConfig& get_token() const { return token_; }
+  // Returns the method, the path and the fields, in printable ASCII and without secrets.
+  std::string describe_request() const;
+
+  const Request& get_request() const { return request_; }
+  StatusOr<RequestFields> read_fields(FieldNames known_names);
+  // Stands for the contents of an upload in update_config.
+  void set_upload_id(std::string upload_id);
+  std::unique_lock<std::mutex> try_lock_upload() {
+    return {services_.upload_mutex, std::try_to_lock};
+  }
+
+  StatusOr<ArrayView> get_view();
+  // Returns the generation of the last view, unless that view may be outdated.
+  std::optional<uint64_t> get_current_generation() const { return current_generation_; }
+
+  // Applies `mutation`, unless an earlier request with the same ID and contents has been applied.
+  // Call read_fields first. `mutation` must own what it uses: see ControlBridge::Operation.
+  Status update_config(ConfigMutation mutation);
+
+  template <typename Result>
+  Result call_agent(Callback<void(upgrade::Agent&, Callback<void(Result)>)> operation) {
+    return call_service<Result>(services_.upgrade_agent, "upgrade agent", std::move(operation));
+  }
+  template <typename Result>
+  Result call_monitor(Callback<void(telemetry::Monitor&, Callback<void(Result)>)> operation) {
+    return call_service<Result>(services_.monitor, "telemetry", std::move(operation));
+  }
+
+ private:
+  template <typename Result, typename Service, typename Operation>
+  Result call_service(Service* service, std::string_view name, Operation operation) {
+    if (service == nullptr) {
+      return make_error(StatusCode::kFailedPrecondition, "this controller has no {}", name);
+    }
+    return services_.bridge.run_operation<Result>(
+        request_.get_deadline(),
+        [service, operation = std::move(operation)](Callback<void(Result)> on_done) mutable {
+          operation(*service, std::move(on_done));
+        });
+  }
+
+  std::optional<uint64_t> compute_request_id() const;
+
+  const Request& request_;
+  Services& services_;
+  wire::TokenConfig token_;
+  std::string body_;
+  std::string field_text_;
+  std::optional<uint64_t> current_generation_;
+};
+
+}  // namespace dyad::api

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+
+#include "common/protocol/management.h"
+#include "controller/management/api/request_context.h"
+
+namespace dyad::api {
+
+// docs/openapi.yaml describes every route. A read-only token may use exactly the GET routes.
+struct Route {
+  std::string_view method;
+  // "*" matches one path segment, which the handler receives as `name`.
+  std::string_view path_pattern;
+  // Exactly one handler is set. The second is for a reply that is not JSON.
+  StatusOr<Json> (*handle)(RequestContext& context, const std::string& name) = nullptr;
+  StatusOr<Response> (*handle_raw)(RequestContext& context, const std::string& name) = nullptr;
+  bool is_public = false;  // It needs no token.
+};
+
+struct RouteMatch {
+  const Route* route = nullptr;
+  std::string name;
+};
+
+std::optional<RouteMatch> find_route(const Request& request);
+
+// The tables that find_route searches.
+std::span<const Route> get_array_routes();        // Status and controllers.
+std::span<const Route> get_access_routes();       // Tokens, certificates and the audit log.
+std::span<const Route> get_maintenance_routes();  // Shutdown and volume recovery.
+std::span<const Route> get_volume_routes();
+std::span<const Route> get_host_routes();
+std::span<const Route> get_console_routes();
+std::span<const Route> get_telemetry_routes();
+std::span<const Route> get_upgrade_routes();
+
+}  // namespace dyad::api

@@ -1,0 +1,162 @@
+#include <nlohmann/json.hpp>
+
+#include "common/config/credentials.h"
+#include "common/config/node_config.h"
+#include "common/config/volume_edits.h"
+#include "common/reservations/state.h"
+#include "controller/management/api/documents.h"
+#include "controller/management/api/health.h"
+#include "controller/management/api/routes.h"
+
+namespace dyad::api {
+namespace {
+
+StatusOr<Json> handle_list_volumes(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  return Json{{"volumes", describe_volumes(view)}};
+}
+
+StatusOr<Json> handle_get_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(*view.config, name));
+  return describe_volume(view, *volume);
+}
+
+StatusOr<Json> handle_create_volume(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"name", "size_bytes", "block_bytes", "owner"}));
+  VolumeSpec spec;
+  ASSIGN_OR_RETURN(spec.name, fields.get_value<std::string>("name"));
+  ASSIGN_OR_RETURN(spec.size_bytes, fields.get_value<uint64_t>("size_bytes"));
+  ASSIGN_OR_RETURN(spec.preferred_slot, fields.get_optional_slot("owner"));
+  ASSIGN_OR_RETURN(const uint64_t block_bytes,
+                   fields.get_value<uint64_t>("block_bytes", spec.block_bytes));
+  RETURN_IF_ERROR(validate_volume_size(spec.size_bytes, block_bytes));
+  spec.block_bytes = static_cast<uint32_t>(block_bytes);
+  RETURN_IF_ERROR(context.update_config([spec](const ArrayView& view, wire::ArrayConfig& config) {
+    return create_volume(config, view.drive_bytes, spec, fill_secure_random);
+  }));
+  return handle_get_volume(context, spec.name);
+}
+
+StatusOr<Json> handle_resize_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"size_bytes"}));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, fields.get_value<uint64_t>("size_bytes"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
+    return resize_volume(config, view.drive_bytes, name, size_bytes);
+  }));
+  return handle_get_volume(context, name);
+}
+
+StatusOr<Json> handle_move_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"owner"}));
+  ASSIGN_OR_RETURN(const std::string owner, fields.get_value<std::string>("owner"));
+  ASSIGN_OR_RETURN(const Slot slot, parse_slot(owner));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
+    RETURN_IF_ERROR(move_volume(config, name, slot));
+    return check_move_target(view, slot);
+  }));
+  return handle_get_volume(context, name);
+}
+
+StatusOr<std::optional<uint64_t>> get_limit(const RequestFields& fields, const std::string& name) {
+  std::optional<uint64_t> limit;
+  if (fields.contains(name)) {
+    ASSIGN_OR_RETURN(limit, fields.get_value<uint64_t>(name));
+  }
+  return limit;
+}
+
+StatusOr<Json> handle_limit_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"max_iops", "max_bytes_per_second"}));
+  VolumeLimitChange change;
+  ASSIGN_OR_RETURN(change.operations_per_second, get_limit(fields, "max_iops"));
+  ASSIGN_OR_RETURN(change.bytes_per_second, get_limit(fields, "max_bytes_per_second"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_volume_limits(config, name, change);
+  }));
+  return handle_get_volume(context, name);
+}
+
+Json describe_registration(const wire::ArrayConfig& config, const Registration& registration) {
+  Json host_name;  // It stays null if the host has been removed.
+  for (const wire::HostConfig& host : config.hosts()) {
+    if (host.id() == registration.initiator.host_id) {
+      host_name = host.name();
+    }
+  }
+  return {{"host", std::move(host_name)},
+          {"protocol", registration.protocol == HostProtocol::nvme ? "nvme" : "iscsi"},
+          {"key", fmt::format("{:#x}", registration.key)},
+          {"holder", registration.is_holder}};
+}
+
+StatusOr<Json> handle_get_reservations(RequestContext& context, const std::string& name) {
+  constexpr std::array type_names{"none",
+                                  "write-exclusive",
+                                  "exclusive-access",
+                                  "write-exclusive-registrants-only",
+                                  "exclusive-access-registrants-only",
+                                  "write-exclusive-all-registrants",
+                                  "exclusive-access-all-registrants"};
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(*view.config, name));
+  const HostReservations state = get_host_reservations(*volume);
+  Json registrations = Json::array();
+  for (const Registration& registration : state.registrations) {
+    registrations.push_back(describe_registration(*view.config, registration));
+  }
+  return Json{{"type", type_names.at(static_cast<size_t>(state.type))},
+              {"generation", state.generation},
+              {"registrations", std::move(registrations)}};
+}
+
+StatusOr<Json> handle_clear_reservations(RequestContext& context, const std::string& name) {
+  RETURN_IF_ERROR(context.read_fields({}).status());
+  RETURN_IF_ERROR(context.update_config([name](const ArrayView&, wire::ArrayConfig& config) {
+    return clear_volume_reservations(config, name);
+  }));
+  return handle_get_reservations(context, name);
+}
+
+// delete_volume itself refuses a volume that a host maps by name.
+Status check_no_host_uses_all_volumes(const ArrayView& view, const std::string& volume_name) {
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    const auto has_path = [&](Slot slot) { return count_host_paths(view, slot, host.id()) > 0; };
+    if (host.maps_all_volumes() && std::ranges::any_of(all_slots, has_path)) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "host '{}' is connected to volume '{}': unmap it first, or use --force",
+                        host.name(), volume_name);
+    }
+  }
+  return {};
+}
+
+StatusOr<Json> handle_delete_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
+  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
+    RETURN_IF_ERROR(delete_volume(config, name, force));
+    return force ? Status() : check_no_host_uses_all_volumes(view, name);
+  }));
+  return Json{{"name", name}, {"deleted", true}};
+}
+
+constexpr auto routes = std::to_array<Route>({
+    {"GET", "/v1/volumes", handle_list_volumes},
+    {"POST", "/v1/volumes", handle_create_volume},
+    {"GET", "/v1/volumes/*", handle_get_volume},
+    {"DELETE", "/v1/volumes/*", handle_delete_volume},
+    {"POST", "/v1/volumes/*/resize", handle_resize_volume},
+    {"POST", "/v1/volumes/*/move", handle_move_volume},
+    {"POST", "/v1/volumes/*/limits", handle_limit_volume},
+    {"GET", "/v1/volumes/*/reservations", handle_get_reservations},
+    {"POST", "/v1/volumes/*/clear-reservations", handle_clear_reservations},
+});
+
+}  // namespace
+
+std::span<const Route> get_volume_routes() { return routes; }
+
+}  // namespace dyad::api

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "common/protocol/obstacle.h"
+#include "controller/control_plane/control_plane.h"
+
+namespace dyad::api {
+
+// Returns the problems that the array's state does not show.
+upgrade::Obstacles find_warnings(const ArrayView& view);
+
+}  // namespace dyad::api

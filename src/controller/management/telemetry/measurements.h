@@ -1,0 +1,68 @@
+// What the meters on the I/O reactors share with other threads.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "common/base/ids.h"
+#include "controller/management/telemetry/io_counters.h"
+
+namespace dyad::telemetry {
+
+// A maximum that any thread may raise. Only a new maximum costs a locked instruction.
+class LongestDuration {
+ public:
+  void add_sample(Duration sample) {
+    Duration longest = get_value();
+    while (sample > longest && !value_.compare_exchange_weak(longest, sample)) {
+    }
+  }
+  Duration get_value() const { return value_.load(std::memory_order_relaxed); }
+  Duration take_value() { return value_.exchange({}); }
+
+ private:
+  std::atomic<Duration> value_{};
+};
+
+// How host I/O came back after a takeover, an eviction or a handover.
+struct ResumeFigures {
+  // From resume_time until the last host's first request for a moved volume arrived.
+  LongestDuration host_retry;
+  // The backlog is the requests that arrived before resume_time, or before their host's first
+  // request for a moved volume had completed. These are their longest wait after resume_time, and
+  // their longest pause in all.
+  LongestDuration backlog;
+  LongestDuration pause;
+};
+
+struct ResumeProbe {
+  // Later completions are ignored.
+  static constexpr Duration duration = 1s;
+
+  TimePoint resume_time;
+  std::vector<VolumeId> moved_volume_ids;  // Those whose hosts must change paths, ascending.
+  std::shared_ptr<ResumeFigures> figures;
+};
+
+// Refers to live counters. An ID has one entry for each reactor that has served it.
+struct CounterDirectory {
+  using Entries = std::vector<std::pair<uint32_t, std::shared_ptr<const IoCounters>>>;
+
+  TimePoint boot_time;
+  std::vector<const IoCounters*> totals;
+  Entries volumes;
+  Entries hosts;
+};
+
+// The sums of a directory's counters at one instant.
+struct IoStatistics {
+  Duration uptime{};
+  IoCounters total;
+  std::map<VolumeId, IoCounters> volumes;
+  std::map<HostId, IoCounters> hosts;
+};
+
+// Copies up to a few megabytes, so it should not run on a reactor.
+IoStatistics read_statistics(const CounterDirectory& directory, TimePoint now);
+
+}  // namespace dyad::telemetry

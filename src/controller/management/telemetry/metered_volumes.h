@@ -1,0 +1,41 @@
+#pragma once
+
+#include "controller/frontend/common/io_request.h"
+#include "controller/management/telemetry/measurements.h"
+
+namespace dyad::telemetry {
+
+class IoMeter;
+
+// Stands between the front ends and the volume layer, with one meter for each I/O reactor. Except
+// for submit, its functions run on the control reactor.
+class MeteredVolumes final : public VolumeService {
+ public:
+  explicit MeteredVolumes(std::vector<Reactor*> io_reactors);
+  ~MeteredVolumes() override;
+
+  void set_volumes(VolumeService* volumes) { volumes_ = volumes; }
+  void submit(IoRequest& request) override;
+
+  IoCounters sum_totals() const;
+  // Returns the latest arrival of a write that succeeded.
+  TimePoint get_last_write_start_time() const;
+  // Both cover the time since the last call of take_longest_pause.
+  Duration get_longest_pause() const;
+  Duration take_longest_pause();
+
+  // Each meter has the probe before its reactor runs anything that the caller posts later.
+  void start_probe(ResumeProbe probe);
+  // Drops the counters of every other volume and host.
+  void retain_counters(std::vector<VolumeId> volume_ids, std::vector<HostId> host_ids);
+  // Extends `directory` on each I/O reactor from `first_index` on. `on_done` runs on the last one.
+  void list_counters(CounterDirectory directory, Callback<void(CounterDirectory)> on_done,
+                     size_t first_index = 0);
+
+ private:
+  const std::vector<Reactor*> io_reactors_;
+  std::vector<std::unique_ptr<IoMeter>> meters_;
+  VolumeService* volumes_ = nullptr;
+};
+
+}  // namespace dyad::telemetry

@@ -1,0 +1,239 @@
+#include "controller/management/upgrade/commands.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "common/base/checksum.h"
+#include "controller/management/upgrade/assignment.h"
+#include "controller/management/upgrade/gates.h"
+#include "controller/management/upgrade/load_check.h"
+#include "controller/management/upgrade/transitions.h"
+
+namespace dyad::upgrade {
+namespace {
+
+std::vector<Slot> list_slots(std::optional<Slot> slot) {
+  return slot ? std::vector{*slot} : std::vector{Slot::a, Slot::b};
+}
+
+bool is_assigned_to_all(const State& state, const std::vector<Slot>& slots,
+                        const wire::FirmwareImage& image) {
+  return std::ranges::all_of(slots, [&](Slot slot) { return is_assigned(state, slot, image); });
+}
+
+bool is_in_progress(const State& state, State::Operation operation) {
+  return state.step() != State::IDLE && state.operation() == operation;
+}
+
+bool is_upgrading_to(const State& state, const wire::FirmwareImage& image) {
+  return is_in_progress(state, State::UPGRADE) && state.target().id() == image.id();
+}
+
+// Returns OK if `obstacles` is empty.
+Status make_refusal(const Obstacles& obstacles) {
+  std::string message;
+  for (const Obstacle& obstacle : obstacles) {
+    message +=
+        fmt::format("{}{} ({})", message.empty() ? "" : "; ", obstacle.cause, obstacle.remedy);
+  }
+  return message.empty() ? Status() : Status(StatusCode::kFailedPrecondition, message);
+}
+
+void check_supervised(const ArrayView& view, Obstacles& obstacles) {
+  for (const Slot slot : all_slots) {
+    if (get_controller(view, slot).online && get_firmware(view, slot).image_id().empty()) {
+      obstacles.push_back({"no_supervisor",
+                           fmt::format("controller {} runs without a supervisor", to_string(slot)),
+                           "start it with dyad-supervisor"});
+    }
+  }
+}
+
+void check_format_level(const ArrayView& view, const FormatConverter* converter,
+                        const wire::FirmwareImage& image, Obstacles& obstacles) {
+  const uint32_t level = view.config->format_level();
+  const std::string levels = fmt::format("it reads format levels {} to {}, and the array is at {}",
+                                         image.min_format_level(), image.max_format_level(), level);
+  if (image.min_format_level() > level) {
+    obstacles.push_back({"image_too_new",
+                         fmt::format("firmware {} is too new: {}", image.version(), levels),
+                         "install and activate the releases in between first"});
+  } else if (image.max_format_level() < get_firmware(view, view.local_slot).min_format_level()) {
+    obstacles.push_back({"image_too_old",
+                         fmt::format("firmware {} is too old: {}", image.version(), levels),
+                         "install the releases in between first"});
+  } else if (image.max_format_level() < level && converter != nullptr) {
+    wire::ArrayConfig config = *view.config;
+    if (const Status status = converter->convert_config(config, image.max_format_level());
+        !status.ok()) {
+      obstacles.push_back({"feature_in_use", std::string(get_message(status)),
+                           fmt::format("stop using what firmware {} lacks", image.version())});
+    }
+  }
+}
+
+void check_no_other_operation(const State& state, const wire::FirmwareImage& image,
+                              Obstacles& obstacles) {
+  if (state.step() != State::IDLE && state.operation() != State::CONVERGENCE &&
+      !is_upgrading_to(state, image)) {
+    obstacles.push_back({"operation_in_progress",
+                         "another upgrade, rollback or activation is in progress",
+                         "wait for it, resume it or roll it back"});
+  } else if (is_assignment_mixed(state) && !is_assigned_to_any(state, image)) {
+    obstacles.push_back({"mixed_versions",
+                         fmt::format("the controllers run firmware {} and {}",
+                                     state.source().version(), state.target().version()),
+                         "finish that upgrade or roll it back"});
+  }
+}
+
+// Returns the obstacles that do not depend on the array's health.
+Obstacles find_image_obstacles(const ArrayView& view, const FormatConverter* converter,
+                               const wire::FirmwareImage& image, std::optional<Slot> slot) {
+  Obstacles obstacles;
+  check_format_level(view, converter, image, obstacles);
+  check_mirror_protocol(view, slot.value_or(Slot::a), image, obstacles);
+  check_no_other_operation(view.config->upgrade(), image, obstacles);
+  check_supervised(view, obstacles);
+  return obstacles;
+}
+
+// The image that `image` replaces becomes the source.
+void set_target(State& state, const wire::FirmwareImage& image) {
+  const Slot slot = is_assigned(state, Slot::a, image) ? Slot::b : Slot::a;
+  *state.mutable_source() = wire::FirmwareImage(get_assigned_image(state, slot));
+  *state.mutable_target() = image;
+  state.set_on_trial(true);
+}
+
+}  // namespace
+
+Obstacles check_upgrade(const ArrayView& view, const FormatConverter* converter,
+                        const wire::FirmwareImage& image, std::optional<Slot> slot) {
+  Obstacles obstacles = find_image_obstacles(view, converter, image, slot);
+  check_redundancy(view, obstacles);
+  check_load(view, obstacles);
+  for (const Slot restarted_slot : list_slots(slot)) {
+    if (!runs_image(view, restarted_slot, image)) {
+      check_host_paths(view, restarted_slot, obstacles);
+    }
+  }
+  return obstacles;
+}
+
+Status start_upgrade(const ArrayView& view, const FormatConverter* converter,
+                     const wire::FirmwareImage& image, const RollOptions& options, State& state) {
+  const bool repeated = is_upgrading_to(state, image);
+  if (!repeated) {
+    Obstacles obstacles = find_image_obstacles(view, converter, image, options.slot);
+    check_online(view, get_partner(view.local_slot), obstacles);
+    check_not_drained(view, obstacles);
+    RETURN_IF_ERROR(make_refusal(obstacles));
+  }
+  if (!has_assignment(state)) {
+    reset_assignment(state, get_running_image(view, view.local_slot));
+  }
+  state.clear_failure();
+  const std::vector<Slot> slots = list_slots(options.slot);
+  if (is_assigned_to_all(state, slots, image)) {
+    return state.step() == State::IDLE ? resume_operation(state) : Status();
+  }
+  set_target(state, image);
+  for (const Slot slot : slots) {
+    assign_image(state, slot, image);
+  }
+  state.set_staging_boot_id(get_controller(view, view.local_slot).report.boot_id());
+  begin_operation(view, State::UPGRADE, options.pause_step, state);
+  return {};
+}
+
+Status start_rollback(const ArrayView& view, const FormatConverter* converter,
+                      const RollOptions& options, State& state) {
+  if (!has_assignment(state) || !state.has_source()) {
+    return make_error(StatusCode::kFailedPrecondition, "there is no upgrade to roll back");
+  }
+  const wire::FirmwareImage& source = state.source();
+  state.clear_failure();
+  if (is_assigned_to_all(state, list_slots(options.slot), source)) {
+    return state.step() == State::IDLE ? resume_operation(state) : Status();
+  }
+  Obstacles obstacles;
+  check_supervised(view, obstacles);
+  check_format_level(view, converter, source, obstacles);
+  if (is_image_lost(view, source)) {
+    obstacles.push_back({"image_not_staged",
+                         fmt::format("neither controller stores firmware {}", source.version()),
+                         "install it with `dyad upgrade start`"});
+  }
+  RETURN_IF_ERROR(make_refusal(obstacles));
+  for (const Slot slot : all_slots) {
+    // The rollback of one controller also cancels its partner's upgrade, unless that has happened.
+    if (options.slot.value_or(slot) == slot ||
+        (is_in_progress(state, State::UPGRADE) && runs_image(view, slot, source))) {
+      assign_image(state, slot, source);
+    }
+  }
+  state.set_on_trial(state.on_trial() && is_assigned_to_any(state, state.target()));
+  begin_operation(view, State::ROLLBACK, options.pause_step, state);
+  return {};
+}
+
+Status start_activation(const ArrayView& view, State& state) {
+  if (is_in_progress(state, State::ACTIVATION)) {
+    return {};
+  }
+  Obstacles obstacles;
+  check_supervised(view, obstacles);
+  check_redundancy(view, obstacles);
+  RETURN_IF_ERROR(make_refusal(obstacles));
+  const wire::FirmwareImage& image = get_assigned_image(state, Slot::a);
+  if (state.step() != State::IDLE || is_assignment_mixed(state) ||
+      !runs_image(view, Slot::a, image) || !runs_image(view, Slot::b, image)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "activation needs both controllers on the same firmware, with no upgrade or "
+                      "rollback in progress");
+  }
+  state.clear_failure();
+  state.set_on_trial(false);
+  if (image.max_format_level() > view.config->format_level()) {
+    begin_operation(view, State::ACTIVATION, State::IDLE, state);
+  }
+  return {};
+}
+
+Status pause_operation(State& state) {
+  if (state.step() == State::IDLE) {
+    return make_error(StatusCode::kFailedPrecondition, "no upgrade or rollback is in progress");
+  }
+  state.set_paused(true);
+  return {};
+}
+
+Status resume_operation(State& state) {
+  state.set_paused(false);
+  state.set_attempt(state.attempt() + 1);
+  return {};
+}
+
+std::string get_revision(const State& state) {
+  return fmt::format("{}-{:08x}", state.attempt(), compute_crc32c(view_bytes(state.note())));
+}
+
+Status apply_client_options(const ClientOptions& options, State& state) {
+  if (!options.expected_revision.empty() && options.expected_revision != get_revision(state)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "if_revision does not match: the upgrade's revision is {}",
+                      get_revision(state));
+  }
+  if (options.note.size() > max_note_bytes ||
+      !std::ranges::all_of(options.note, absl::ascii_isprint)) {
+    return make_input_error("note must be at most {} printable ASCII characters", max_note_bytes);
+  }
+  if (!options.note.empty()) {
+    state.set_note(options.note);
+  }
+  return {};
+}
+
+}  // namespace dyad::upgrade

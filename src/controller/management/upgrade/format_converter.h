@@ -1,0 +1,24 @@
+#pragma once
+
+#include "controller/control_plane/control_plane.h"
+
+namespace dyad::upgrade {
+
+// The data path's part in a change of the format level. Firmware that has one level needs none.
+// It learns of a change from UpgradeState.pending_format_level, which may also be withdrawn.
+class FormatConverter {
+ public:
+  virtual ~FormatConverter() = default;
+
+  // Whether `level` may be persisted now. For a lower level, this controller must write only that
+  // level's formats, and hold no others in its cache, journals and recovery records.
+  virtual bool is_ready_for_level(const ArrayView& view, uint32_t level) const = 0;
+
+  // Rewrites `config` for `level`, or names the feature in use that `level` lacks.
+  virtual Status convert_config(wire::ArrayConfig& config, uint32_t level) const = 0;
+};
+
+// Returns the converter for the levels in common/format/features.h.
+const FormatConverter& get_firmware_converter();
+
+}  // namespace dyad::upgrade

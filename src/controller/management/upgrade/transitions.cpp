@@ -1,0 +1,231 @@
+#include "controller/management/upgrade/transitions.h"
+
+#include <algorithm>
+
+#include "common/image/image.h"
+#include "controller/management/upgrade/assignment.h"
+#include "controller/management/upgrade/gates.h"
+
+namespace dyad::upgrade {
+namespace {
+
+void update_evacuated_slot(const ArrayView& view, State& state) {
+  if (state.step() == State::EVACUATE) {
+    state.set_current_slot(static_cast<uint32_t>(*select_next_slot(view, state)));
+    state.set_evacuated_slot(state.current_slot());
+  } else if (!has_current_slot(state.step()) &&
+             !needs_restart(view, state, to_slot(state.evacuated_slot()))) {
+    state.clear_evacuated_slot();
+  }
+}
+
+void enter_step(const ArrayView& view, Step step, State& state) {
+  state.set_step(step);
+  update_evacuated_slot(view, state);
+  if (step == State::RESTART) {
+    const Slot slot = get_current_slot(state);
+    const std::vector<HostId> host_ids = get_connected_hosts(view, slot);
+    state.set_restart_boot_id(get_controller(view, slot).report.boot_id());
+    state.mutable_restart_host_ids()->Assign(host_ids.begin(), host_ids.end());
+  }
+  const bool changes_format = step == State::LOWER_FORMAT || step == State::RAISE_FORMAT;
+  state.set_pending_format_level(changes_format ? get_required_format_level(view, state) : 0);
+  state.set_paused(step != State::IDLE && step == state.pause_step());
+  if (state.paused() || step == State::IDLE) {
+    state.clear_pause_step();
+  }
+}
+
+// Returns the first step of the work that remains.
+Step plan_step(const ArrayView& view, const State& state) {
+  if (select_next_slot(view, state)) {
+    return State::PRECHECK;
+  }
+  const uint32_t level = get_required_format_level(view, state);
+  if (level == view.config->format_level()) {
+    return State::REBALANCE;
+  }
+  return level < view.config->format_level() ? State::LOWER_FORMAT : State::RAISE_FORMAT;
+}
+
+// Whether a failure or a command has invalidated the reason for being in the current step.
+bool is_step_obsolete(const ArrayView& view, const State& state) {
+  const Slot slot = get_current_slot(state);
+  switch (state.step()) {
+    case State::PRECHECK:
+    case State::REBALANCE:
+    case State::LOWER_FORMAT:
+    case State::RAISE_FORMAT:
+      return plan_step(view, state) != state.step();
+    case State::EVACUATE:
+      return select_next_slot(view, state) != slot;
+    case State::RESTART:
+      return state.restart_boot_id() == get_controller(view, view.local_slot).report.boot_id() &&
+             !should_restart_now(view, state);
+    case State::REJOIN:
+    case State::RESTORE_PATHS:
+      return get_controller(view, slot).online && needs_restart(view, state, slot) &&
+             get_controller(view, slot).report.boot_id() != state.restart_boot_id();
+    default:
+      return false;
+  }
+}
+
+Step get_following_step(const ArrayView& view, const State& state) {
+  switch (state.step()) {
+    case State::LOWER_FORMAT:
+      return State::PRECHECK;
+    case State::PRECHECK:
+      return State::EVACUATE;
+    case State::EVACUATE:
+      return State::RESTART;
+    case State::RESTART:
+      return State::REJOIN;
+    case State::REJOIN:
+      return State::RESTORE_PATHS;
+    case State::REBALANCE:
+    case State::RAISE_FORMAT:
+      return State::IDLE;
+    default:
+      return plan_step(view, state);
+  }
+}
+
+// Moves both controllers to `image`, which is the source or the target, without a command.
+void abort_upgrade(const ArrayView& view, const wire::FirmwareImage& image, std::string failure,
+                   State& state) {
+  assign_image(state, Slot::a, image);
+  assign_image(state, Slot::b, image);
+  state.set_on_trial(false);
+  begin_operation(view, image.id() == state.source().id() ? State::ROLLBACK : State::CONVERGENCE,
+                  State::IDLE, state);
+  state.set_failure(std::move(failure));
+}
+
+bool end_trial(const ArrayView& view, ExpiredTimeouts expired, State& state) {
+  if (!state.on_trial() || !state.has_source()) {
+    return false;
+  }
+  for (const Slot slot : all_slots) {
+    const wire::BootFailure& failure = get_firmware(view, slot).boot_failure();
+    if (failure.image_id() == state.target().id() && failure.attempt() == state.attempt()) {
+      abort_upgrade(view, state.source(), describe_boot_failure(view, slot, state.target()), state);
+      return true;
+    }
+  }
+  if (expired.join && is_join_stalled(view)) {
+    abort_upgrade(view, state.source(),
+                  fmt::format("firmware {} on controller {} did not rejoin its partner",
+                              state.target().version(), to_string(get_current_slot(state))),
+                  state);
+    return true;
+  }
+  state.set_on_trial(!expired.trial || state.step() != State::IDLE);
+  return !state.on_trial();
+}
+
+// After replacements, neither controller may have the image that one of them has to boot.
+bool replace_lost_image(const ArrayView& view, State& state) {
+  const bool staging_boot_runs = std::ranges::any_of(all_slots, [&](Slot slot) {
+    return get_controller(view, slot).report.boot_id() == state.staging_boot_id();
+  });
+  const auto* slot = std::ranges::find_if(all_slots, [&](Slot candidate) {
+    const wire::FirmwareImage& image = get_assigned_image(state, candidate);
+    return !runs_image(view, candidate, image) && is_image_lost(view, image) &&
+           !(staging_boot_runs && image.id() == state.target().id());
+  });
+  if (slot == all_slots.end()) {
+    return false;
+  }
+  const std::string failure = fmt::format("firmware {} is no longer stored on either controller",
+                                          get_assigned_image(state, *slot).version());
+  for (const wire::FirmwareImage* image : {&state.target(), &state.source()}) {
+    if (!is_image_lost(view, *image) &&
+        image::can_read_level(*image, view.config->format_level())) {
+      abort_upgrade(view, *image, failure, state);
+      return true;
+    }
+  }
+  const wire::FirmwareImage local_image = get_running_image(view, view.local_slot);
+  if (is_image_lost(view, local_image)) {
+    return false;
+  }
+  reset_assignment(state, local_image);
+  abort_upgrade(view, local_image, failure, state);
+  return true;
+}
+
+// Newer firmware may have stored one of its own steps and then been removed from both controllers.
+bool leave_unknown_step(const ArrayView& view, State& state) {
+  if (State::Step_IsValid(state.step()) || !are_both_images_known(view) ||
+      !runs_image(view, Slot::a, get_running_image(view, Slot::b))) {
+    return false;
+  }
+  enter_step(view, State::STAGE, state);
+  return true;
+}
+
+}  // namespace
+
+std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts expired) {
+  Transition transition{view.config->upgrade(), view.config->format_level()};
+  State& state = transition.state;
+  const wire::FirmwareImage local_image = get_running_image(view, view.local_slot);
+  if (local_image.id().empty() || !image::can_read_level(local_image, transition.format_level)) {
+    return std::nullopt;
+  }
+  if (!has_assignment(state)) {
+    reset_assignment(state, local_image);
+    return transition;
+  }
+  if (end_trial(view, expired, state) || replace_lost_image(view, state) ||
+      leave_unknown_step(view, state)) {
+    return transition;
+  }
+  if (state.paused()) {
+    return std::nullopt;
+  }
+  if (state.step() == State::IDLE && needs_convergence(view, state)) {
+    state.set_operation(State::CONVERGENCE);
+    enter_step(view, State::STAGE, state);
+  } else if (is_step_obsolete(view, state)) {
+    enter_step(view, plan_step(view, state), state);
+  } else if (state.step() != State::IDLE && find_step_obstacles(view, state).empty()) {
+    if (state.pending_format_level() != 0) {
+      transition.format_level = state.pending_format_level();
+    }
+    enter_step(view, get_following_step(view, state), state);
+  } else {
+    return std::nullopt;
+  }
+  return transition;
+}
+
+bool is_join_stalled(const ArrayView& view) {
+  const State& state = view.config->upgrade();
+  const Slot slot = get_current_slot(state);
+  // A converging spare is exempt: it may still be allocating its cache file.
+  return state.operation() == State::UPGRADE && state.step() == State::REJOIN &&
+         view.state == RedundancyState::solo && view.enclosure_reachable &&
+         are_both_images_known(view) && runs_image(view, slot, state.target()) &&
+         count_owned_volumes(view, slot) == 0 && !get_slot_config(view, slot).drained();
+}
+
+void begin_operation(const ArrayView& view, State::Operation operation, Step pause_step,
+                     State& state) {
+  state.set_operation(operation);
+  state.set_attempt(state.attempt() + 1);
+  state.set_paused(false);
+  state.set_pause_step(pause_step);
+  if (state.step() != State::RESTART) {
+    enter_step(view, State::STAGE, state);
+  }
+}
+
+std::string describe_boot_failure(const ArrayView& view, Slot slot,
+                                  const wire::FirmwareImage& image) {
+  return fmt::format("firmware {} on controller {} {}", image.version(), to_string(slot),
+                     get_firmware(view, slot).boot_failure().reason());
+}
+
+}  // namespace dyad::upgrade

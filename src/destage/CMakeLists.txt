@@ -1,1 +1,0 @@
-dyad_add_module(destage DEPENDS dyad_cache dyad_drives)

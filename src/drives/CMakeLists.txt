@@ -1,1 +1,0 @@
-dyad_add_module(drives DEPENDS dyad_enclosure_client dyad_wire)

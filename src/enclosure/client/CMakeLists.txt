@@ -1,0 +1,1 @@
+dyad_add_module(enclosure_client DEPENDS dyad_io dyad_link dyad_protocol)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "common/base/array_secret.h"
+#include "common/base/ids.h"
+#include "common/io/endpoint.h"
+
+namespace dyad {
+
+// What a client needs to connect to the enclosure. Each client keeps one connection, and reconnects
+// after a reset or a reply timeout. The enclosure serves a new connection only after the commands
+// of the one that it replaces (same slot, kind and index) have finished or been aborted.
+struct EnclosureAccess {
+  Endpoint endpoint;
+  ArraySecret secret;
+  Slot slot = Slot::a;
+  // 0 identifies an administrative tool, whose connection replaces no other.
+  BootId boot_id = 0;
+};
+
+}  // namespace dyad

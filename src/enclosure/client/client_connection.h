@@ -1,0 +1,63 @@
+#pragma once
+
+#include "common/link/channel.h"
+#include "enclosure/client/access.h"
+
+namespace dyad::enclosure {
+
+// Receives a ClientConnection's events from the reactor's loop. Any of them may destroy it.
+class ClientConnectionHandler {
+ public:
+  virtual ~ClientConnectionHandler() = default;
+  virtual void on_ready() = 0;
+  // An error ends the connection.
+  virtual Status on_reply(uint16_t type, Bytes body) = 0;
+  // A connection has ended, or an attempt to connect has failed.
+  virtual void on_failure(const Status& cause) = 0;
+  virtual bool is_awaiting_reply() const = 0;
+};
+
+// Keeps one connection to the enclosure: it reconnects after a failure or a reply timeout.
+class ClientConnection {
+ public:
+  ClientConnection(Reactor& reactor, const EnclosureAccess& access, uint32_t channel_index,
+                   uint32_t max_body_bytes, ClientConnectionHandler& handler);
+  ~ClientConnection();
+
+  bool is_ready() const { return ready_; }
+
+  // Abandons the connection for a new one.
+  void fail_connection(const Status& cause);
+
+  // Queues a message that expects a reply, and returns its body. Requires is_ready().
+  MutableBytes append_request(uint16_t type, size_t body_bytes);
+
+  // Returns a pointer that expires with this object, for a loop over callbacks that may destroy it.
+  std::weak_ptr<void> watch_lifetime() const { return lifetime_; }
+
+ private:
+  struct Attempt;
+
+  void connect();
+  Status handle_message(uint16_t type, Bytes body);
+  void start_reply_timer();
+  void check_reply_timeout();
+
+  Reactor& reactor_;
+  ClientConnectionHandler& handler_;
+  Endpoint endpoint_;
+  ChannelOptions options_;
+  std::unique_ptr<Attempt> attempt_;
+  // A connection that timed out stays open until it is replaced. Closing it would set
+  // Mailbox::disconnected, and a paused enclosure would then cause a takeover when it resumes.
+  std::unique_ptr<Attempt> timed_out_attempt_;
+  bool ready_ = false;
+  // Intervals are counted, not measured, so that a pause of this process is not a timeout.
+  int silent_interval_count_ = 0;
+  Duration reconnect_delay_{};
+  std::unique_ptr<Timer> reconnect_timer_;
+  std::unique_ptr<Timer> reply_timer_;
+  std::shared_ptr<void> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace dyad::enclosure

@@ -1,0 +1,166 @@
+#include "enclosure/client/drive_client.h"
+
+#include "common/base/check.h"
+#include "enclosure/client/client_connection.h"
+
+namespace dyad {
+
+using enclosure::ConnectionKind;
+using enclosure::Opcode;
+
+// The pending commands of one connection. A command's ID is its index in `commands_`.
+class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandler {
+ public:
+  CommandQueue(Reactor& reactor, const EnclosureAccess& access, uint32_t channel_index,
+               Callback<void()> on_connected, Callback<void()> on_disconnected)
+      : on_connected_(std::move(on_connected)),
+        on_disconnected_(std::move(on_disconnected)),
+        connection_(reactor, access, channel_index, enclosure::max_drive_message_bytes, *this) {}
+
+  size_t get_free_command_count() const {
+    return connected_ ? max_command_count - get_pending_count() : 0;
+  }
+
+  // Returns the buffer for a write's data.
+  MutableBytes submit_command(Opcode opcode, const DriveCommand& command,
+                              const DriveRange& range = {}, uint64_t marker = 0) {
+    CHECK(get_free_command_count() > 0 && command.handler != nullptr);
+    const enclosure::CommandHeader header{.command_id = allocate_id(),
+                                          .opcode = opcode,
+                                          .volume_id = command.volume_id,
+                                          .epoch = command.epoch,
+                                          .drive_index = range.drive_index,
+                                          .offset_bytes = range.offset_bytes,
+                                          .length_bytes = range.length_bytes,
+                                          .marker = marker};
+    CHECK(is_well_formed(header));
+    commands_[header.command_id] = {.handler = command.handler,
+                                    .tag = command.tag,
+                                    .read_bytes = opcode == Opcode::read ? range.length_bytes : 0};
+    const size_t data_bytes = header.is_write() ? range.length_bytes : 0;
+    const MutableBytes body =
+        connection_.append_request(enclosure::drive_command_message, sizeof(header) + data_bytes);
+    std::memcpy(body.data(), &header, sizeof(header));
+    return body.subspan(sizeof(header));
+  }
+
+ private:
+  struct PendingCommand {
+    DriveCompletionHandler* handler = nullptr;  // Null if the ID is not in use.
+    uint64_t tag = 0;
+    uint64_t read_bytes = 0;
+  };
+
+  void on_ready() override {
+    connected_ = true;
+    if (on_connected_) {
+      on_connected_();
+    }
+  }
+
+  Status on_reply(uint16_t type, Bytes body) override {
+    if (type == enclosure::sync_failure_message) {
+      return make_error(StatusCode::kDataLoss, "a drive sync failed");
+    }
+    const auto header = take_struct<enclosure::CompletionHeader>(body);
+    if (type != enclosure::drive_completion_message || !header ||
+        !is_expected(*header, body.size())) {
+      return make_input_error("unexpected or malformed completion with type={}", type);
+    }
+    complete_command(header->command_id, header->status, body);
+    return {};
+  }
+
+  void on_failure(const Status& /*cause*/) override {
+    if (!std::exchange(connected_, false)) {
+      return;
+    }
+    const auto lifetime = connection_.watch_lifetime();
+    if (on_disconnected_) {
+      on_disconnected_();
+    }
+    for (size_t id = 0; !lifetime.expired() && id < commands_.size(); ++id) {
+      if (commands_[id].handler != nullptr) {
+        complete_command(id, DriveStatus::disconnected, {});
+      }
+    }
+  }
+
+  bool is_awaiting_reply() const override { return get_pending_count() > 0; }
+
+  size_t get_pending_count() const { return commands_.size() - free_ids_.size(); }
+
+  uint16_t allocate_id() {
+    if (free_ids_.empty()) {
+      commands_.emplace_back();
+      return static_cast<uint16_t>(commands_.size() - 1);
+    }
+    const uint16_t id = free_ids_.back();
+    free_ids_.pop_back();
+    return id;
+  }
+
+  bool is_expected(const enclosure::CompletionHeader& header, size_t data_bytes) const {
+    if (header.command_id >= commands_.size() || header.status >= DriveStatus::disconnected) {
+      return false;
+    }
+    const PendingCommand& command = commands_[header.command_id];
+    return command.handler != nullptr &&
+           data_bytes == (header.status == DriveStatus::ok ? command.read_bytes : 0);
+  }
+
+  void complete_command(size_t id, DriveStatus status, Bytes data) {
+    const PendingCommand command = std::exchange(commands_[id], {});
+    free_ids_.push_back(static_cast<uint16_t>(id));
+    command.handler->on_drive_completion(command.tag, status, data);
+  }
+
+  Callback<void()> on_connected_;
+  Callback<void()> on_disconnected_;
+  bool connected_ = false;
+  std::vector<PendingCommand> commands_;  // Grows to the highest queue depth used.
+  std::vector<uint16_t> free_ids_;
+  enclosure::ClientConnection connection_;
+};
+
+DriveClient::DriveClient(Reactor& reactor, const EnclosureAccess& access, uint32_t shard_index,
+                         DrivePriority priority, Callback<void()> on_connected,
+                         Callback<void()> on_disconnected) {
+  CHECK(shard_index < enclosure::max_shard_count);
+  const ConnectionKind kind = priority == DrivePriority::foreground ? ConnectionKind::foreground
+                                                                    : ConnectionKind::background;
+  queue_ = std::make_unique<CommandQueue>(reactor, access, make_channel_index(kind, shard_index),
+                                          std::move(on_connected), std::move(on_disconnected));
+}
+
+DriveClient::~DriveClient() = default;
+
+size_t DriveClient::get_free_command_count() const { return queue_->get_free_command_count(); }
+
+void DriveClient::read(const DriveCommand& command, const DriveRange& range) {
+  queue_->submit_command(Opcode::read, command, range);
+}
+
+MutableBytes DriveClient::write(const DriveCommand& command, const DriveRange& range,
+                                Durability durability) {
+  const bool is_fua = durability == Durability::force_unit_access;
+  return queue_->submit_command(is_fua ? Opcode::write_fua : Opcode::write, command, range);
+}
+
+void DriveClient::deallocate(const DriveCommand& command, const DriveRange& range) {
+  queue_->submit_command(Opcode::deallocate, command, range);
+}
+
+void DriveClient::flush(const DriveCommand& command) {
+  queue_->submit_command(Opcode::flush, command);
+}
+
+void DriveClient::confirm_epoch(const DriveCommand& command) {
+  queue_->submit_command(Opcode::confirm_epoch, command);
+}
+
+void DriveClient::advance_marker(const DriveCommand& command, uint64_t marker) {
+  queue_->submit_command(Opcode::advance_marker, command, {}, marker);
+}
+
+}  // namespace dyad

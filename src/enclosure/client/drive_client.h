@@ -1,0 +1,69 @@
+#pragma once
+
+#include "common/format/extent.h"
+#include "common/io/reactor.h"
+#include "common/protocol/enclosure_protocol.h"
+#include "enclosure/client/access.h"
+
+namespace dyad {
+
+class DriveCompletionHandler {
+ public:
+  virtual ~DriveCompletionHandler() = default;
+  // `data` is a successful read's result, valid only during the call. The handler may submit more
+  // commands if DriveClient::get_free_command_count allows it.
+  virtual void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) = 0;
+};
+
+// What every drive command carries. `handler` is called exactly once, from the reactor's loop,
+// unless the client is destroyed first.
+struct DriveCommand {
+  VolumeId volume_id = 0;
+  Epoch epoch = 0;
+  DriveCompletionHandler* handler = nullptr;
+  uint64_t tag = 0;
+};
+
+// Under the write rate cap, foreground writes go first, but cannot starve background writes.
+enum class DrivePriority : uint8_t { foreground, background };
+enum class Durability : uint8_t { volatile_cache, force_unit_access };
+
+// One batched connection for drive commands. It does not allocate per command.
+//
+// Writes and deallocations take effect in the order submitted. Commands complete in any order.
+// Offsets and lengths are multiples of sector_bytes. A read or write is at most stripe_unit_bytes.
+class DriveClient {
+ public:
+  static constexpr size_t max_command_count = enclosure::max_pending_command_count;
+
+  // `on_connected` runs after each successful connect. When a connection ends, the free command
+  // count drops to 0, then `on_disconnected` runs, then its commands complete as `disconnected`.
+  DriveClient(Reactor& reactor, const EnclosureAccess& access, uint32_t shard_index,
+              DrivePriority priority, Callback<void()> on_connected,
+              Callback<void()> on_disconnected);
+  ~DriveClient();
+
+  // Returns how many commands may be submitted now: 0 while disconnected.
+  size_t get_free_command_count() const;
+
+  void read(const DriveCommand& command, const DriveRange& range);
+  // Returns the buffer for the data, to be filled before the next call on this client.
+  MutableBytes write(const DriveCommand& command, const DriveRange& range, Durability durability);
+  // Makes a range of any length read as zeros. It is durable after a flush.
+  void deallocate(const DriveCommand& command, const DriveRange& range);
+  // Makes durable all writes and deallocations, of any volume, that had completed on this
+  // connection when it was submitted. After a failure they must be written again. The rate cap
+  // does not delay it, and concurrent flushes share their syncs. A failed sync also ends the
+  // connection, so that no later flush can report the lost writes as durable.
+  void flush(const DriveCommand& command);
+  // Succeeds if the epoch is current, without touching a drive.
+  void confirm_epoch(const DriveCommand& command);
+  // Durably raises the reservation's marker. Concurrent updates share one sync.
+  void advance_marker(const DriveCommand& command, uint64_t marker);
+
+ private:
+  class CommandQueue;
+  std::unique_ptr<CommandQueue> queue_;
+};
+
+}  // namespace dyad

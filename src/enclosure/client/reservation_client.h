@@ -1,0 +1,40 @@
+#pragma once
+
+#include "common/format/reservation.h"
+#include "common/io/reactor.h"
+#include "enclosure/client/access.h"
+
+namespace dyad {
+
+namespace enclosure {
+class RequestQueue;
+}
+
+// Reads and changes the reservation table. Replies show only durable state. A call made while
+// disconnected waits for the next connection attempt. Callbacks run from the reactor's loop, and
+// never after the client is destroyed.
+class ReservationClient {
+ public:
+  using TableCallback = Callback<void(StatusOr<ReservationTable>)>;
+
+  ReservationClient(Reactor& reactor, const EnclosureAccess& access);
+  ~ReservationClient();
+
+  // The result includes the outcome of every earlier transaction of this client, answered or not.
+  void read_table(TableCallback on_reply);
+
+  // Replies with the resulting table. kAborted: the generation differs. kInvalidArgument: the
+  // transaction breaks a rule. After any other error the outcome is unknown.
+  void compare_and_swap(const ReservationTransaction& transaction, TableCallback on_reply);
+
+  // Replaces an established connection. Its calls fail before this returns.
+  void reconnect();
+
+  // Changes the cap on the write rate of all drives together. 0 removes it.
+  void set_write_rate(uint64_t bytes_per_second, Callback<void(Status)> on_reply);
+
+ private:
+  std::unique_ptr<enclosure::RequestQueue> queue_;
+};
+
+}  // namespace dyad

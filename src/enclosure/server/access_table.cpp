@@ -1,0 +1,69 @@
+#include "enclosure/server/access_table.h"
+
+#include "common/base/check.h"
+
+namespace dyad::enclosure {
+
+DriveStatus AccessTable::check_command(const CommandHeader& command,
+                                       const LinkIdentity& client) const {
+  const auto entry = entries_.find(command.volume_id);
+  if (entry == entries_.end()) {
+    return DriveStatus::fenced;
+  }
+  const Access& access = entry->second.access;
+  if (access.epoch != command.epoch || access.holder_slot != client.slot ||
+      access.holder_boot_id != client.boot_id ||
+      entry->second.epoch_generation > published_generation_.load()) {
+    return DriveStatus::fenced;
+  }
+  if (command.has_range() &&
+      (command.drive_index >= drive_count ||
+       !access.extents.contains({command.offset_bytes, command.length_bytes}))) {
+    return DriveStatus::out_of_range;
+  }
+  return DriveStatus::ok;
+}
+
+AccessTable::Pin AccessTable::pin_volume(VolumeId volume_id) {
+  Entry& entry = entries_.at(volume_id);
+  ++entry.pin_count;
+  return {volume_id, entry.generation};
+}
+
+void AccessTable::unpin_volume(const Pin& pin) {
+  const auto entry = entries_.find(pin.volume_id);
+  if (entry != entries_.end() && entry->second.generation == pin.generation) {
+    --entry->second.pin_count;
+    return;
+  }
+  CHECK(draining_pin_count_ > 0);
+  --draining_pin_count_;
+  notify_if_drained();
+}
+
+void AccessTable::apply_update(const AccessUpdate& update, Callback<void()> on_drained) {
+  CHECK(!on_drained_);
+  for (const auto& [volume_id, access] : update.changes) {
+    const auto [position, is_new] = entries_.try_emplace(volume_id);
+    Entry& entry = position->second;
+    draining_pin_count_ += entry.pin_count;
+    if (!access) {
+      entries_.erase(position);
+      continue;
+    }
+    const bool has_new_epoch = is_new || access->epoch != entry.access.epoch;
+    entry = {.access = *access,
+             .epoch_generation = has_new_epoch ? update.generation : entry.epoch_generation,
+             .generation = update.generation};
+  }
+  on_drained_ = std::move(on_drained);
+  notify_if_drained();
+}
+
+void AccessTable::notify_if_drained() {
+  if (draining_pin_count_ == 0) {
+    std::exchange(on_drained_, nullptr)();
+  }
+}
+
+}  // namespace dyad::enclosure

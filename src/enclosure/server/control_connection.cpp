@@ -1,0 +1,116 @@
+#include "enclosure/server/control_connection.h"
+
+#include "common/link/protobuf_message.h"
+#include "common/protocol/enclosure_codec.h"
+
+namespace dyad::enclosure {
+
+Status ControlConnection::handle_message(uint16_t type, Bytes body) {
+  if (type != control_request_message) {
+    return make_input_error("message type={} is not a control request", type);
+  }
+  ASSIGN_OR_RETURN(auto request, parse_protobuf<wire::EnclosureRequest>(body));
+  has_request_ = true;
+  begin_operation();
+  const bool is_heartbeat_connection =
+      get_connection_kind(get_client().channel_index) == ConnectionKind::heartbeat;
+  if (request.has_heartbeat() && is_heartbeat_connection) {
+    handle_heartbeat(request.heartbeat());
+  } else if (request.has_read_table()) {
+    request_table(std::nullopt);
+  } else if (request.has_transaction()) {
+    handle_transaction(*request.mutable_transaction());
+  } else if (request.has_write_bytes_per_second()) {
+    core_.drive_service.set_write_rate(request.write_bytes_per_second(),
+                                       [this] { send_reply({}); });
+  } else {
+    send_error(
+        make_error(StatusCode::kUnimplemented, "this connection does not support the operation"));
+  }
+  return {};
+}
+
+void ControlConnection::handle_close(bool is_closed_by_client) {
+  core_.reservation_service.cancel_request(*this);
+  // A slot has one open heartbeat connection, so this one carried the latest heartbeat.
+  if (is_closed_by_client && has_posted_heartbeat_) {
+    core_.mailboxes[to_index(get_client().slot)].set_disconnected(true);
+  }
+}
+
+void ControlConnection::handle_transaction(wire::EnclosureRequest::Transaction& message) {
+  auto updates = decode_reservations(*message.mutable_updates());
+  if (!updates.ok()) {
+    send_error(updates.status());
+    return;
+  }
+  request_table(
+      ReservationTransaction{.expected_generation = message.expected_generation(),
+                             .updates = *std::move(updates),
+                             .removals = {message.removals().begin(), message.removals().end()}});
+}
+
+void ControlConnection::request_table(std::optional<ReservationTransaction> transaction) {
+  const auto send_table = [this](const Status& status) {
+    if (!status.ok()) {
+      send_error(status);
+      return;
+    }
+    const ReservationTable& table = core_.committer.get_durable_state().table;
+    wire::EnclosureReply reply;
+    reply.set_generation(table.generation);
+    reply.set_drive_bytes(table.drive_bytes);
+    encode_reservations(table.reservations, *reply.mutable_reservations());
+    send_reply(reply);
+  };
+  core_.reservation_service.submit_request(*this, std::move(transaction), send_table);
+}
+
+void ControlConnection::handle_heartbeat(const wire::EnclosureRequest::Heartbeat& heartbeat) {
+  if (heartbeat.payload().size() > max_heartbeat_payload_bytes) {
+    send_error(make_input_error("payload_bytes={} exceeds max_heartbeat_payload_bytes={}",
+                                heartbeat.payload().size(), max_heartbeat_payload_bytes));
+    return;
+  }
+  if (get_client().boot_id != 0) {
+    auto& mailbox = core_.mailboxes[to_index(get_client().slot)];
+    mailbox.set_boot_id(get_client().boot_id);
+    mailbox.set_heartbeat_count(mailbox.heartbeat_count() + 1);
+    mailbox.set_disconnected(false);
+    mailbox.set_payload(heartbeat.payload());
+    has_posted_heartbeat_ = true;
+  }
+  StateCommitter& committer = core_.committer;
+  const uint64_t max_sequence = committer.get_cache_registry().record_sequence(
+      heartbeat.cache_id(), heartbeat.cache_sequence());
+  if (heartbeat.cache_sequence() == 0 ||
+      committer.get_durable_state().caches.contains(heartbeat.cache_id())) {
+    send_heartbeat_reply(max_sequence);
+  } else {
+    committer.commit_pending_changes([this, max_sequence] { send_heartbeat_reply(max_sequence); });
+  }
+}
+
+void ControlConnection::send_heartbeat_reply(uint64_t max_cache_sequence) {
+  wire::EnclosureReply reply;
+  reply.set_generation(core_.drive_service.get_published_generation());
+  reply.set_max_cache_sequence(max_cache_sequence);
+  *reply.mutable_partner() = core_.mailboxes[to_index(get_partner(get_client().slot))];
+  send_reply(reply);
+}
+
+void ControlConnection::send_error(const Status& error) {
+  wire::EnclosureReply reply;
+  reply.set_status_code(error.raw_code());
+  reply.set_error_message(std::string(error.message()));
+  send_reply(reply);
+}
+
+void ControlConnection::send_reply(const wire::EnclosureReply& reply) {
+  send_message(control_reply_message, view_bytes(reply.SerializeAsString()));
+  has_request_ = false;
+  update_flow_control();
+  end_operation();
+}
+
+}  // namespace dyad::enclosure

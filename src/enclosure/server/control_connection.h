@@ -1,0 +1,41 @@
+#pragma once
+
+#include "common/protocol/enclosure.pb.h"
+#include "enclosure/server/reservation_service.h"
+
+namespace dyad::enclosure {
+
+// What the control reactor's connections share.
+struct ControlCore {
+  StateCommitter& committer;
+  DriveService& drive_service;
+  ReservationService& reservation_service;
+  std::array<wire::EnclosureReply::Mailbox, all_slots.size()> mailboxes;
+  ConnectionSet connections;
+};
+
+// Serves a reservation or heartbeat connection, one request at a time.
+class ControlConnection final : public Connection {
+ public:
+  ControlConnection(ControlCore& core, DetachedChannel channel)
+      : Connection(core.connections, std::move(channel)), core_(core) {}
+
+ private:
+  Status handle_message(uint16_t type, Bytes body) override;
+  void handle_close(bool is_closed_by_client) override;
+  bool has_pending_replies() const override { return has_request_; }
+  bool is_saturated() const override { return has_request_; }
+
+  void handle_transaction(wire::EnclosureRequest::Transaction& message);
+  void request_table(std::optional<ReservationTransaction> transaction);
+  void handle_heartbeat(const wire::EnclosureRequest::Heartbeat& heartbeat);
+  void send_heartbeat_reply(uint64_t max_cache_sequence);
+  void send_error(const Status& error);
+  void send_reply(const wire::EnclosureReply& reply);
+
+  ControlCore& core_;
+  bool has_request_ = false;
+  bool has_posted_heartbeat_ = false;
+};
+
+}  // namespace dyad::enclosure

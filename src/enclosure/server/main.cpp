@@ -1,0 +1,81 @@
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "common/base/log.h"
+#include "common/base/process_setup.h"
+#include "common/base/version.h"
+#include "common/config/node_config.h"
+#include "common/config/secret_watcher.h"
+#include "common/io/event_loop.h"
+#include "enclosure/server/drive_directory.h"
+#include "enclosure/server/server.h"
+#include "enclosure/server/write_audit_file.h"
+
+namespace dyad::enclosure {
+namespace {
+
+Status run_enclosure(const std::string& config_path) {
+  ASSIGN_OR_RETURN(const FileDescriptor stop_signals, open_signal_descriptor({SIGTERM, SIGINT}));
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  retain_freed_memory();
+  ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(config_path));
+  ASSIGN_OR_RETURN(const ArraySecret secret, load_array_secret(config.secret_file));
+  const std::jthread secret_watcher = watch_array_secret(config.secret_file, secret);
+  ASSIGN_OR_RETURN(const auto control_loop,
+                   EventLoopGroup::create("control", 1, config.io_backend));
+  ASSIGN_OR_RETURN(
+      const auto drive_loops,
+      EventLoopGroup::create("drive", config.cores, config.io_backend, config.poll_duration));
+  ASSIGN_OR_RETURN(const DriveDirectory directory,
+                   open_drive_directory(config.drive_directory, config.drive_size));
+  std::unique_ptr<WriteAudit> write_audit;
+  if (!config.write_audit_file.empty()) {
+    ASSIGN_OR_RETURN(write_audit, open_write_audit_file(config.write_audit_file));
+  }
+  const ServerOptions options{.listen_endpoint = config.listen,
+                              .secret = secret,
+                              .write_bytes_per_second = config.write_rate,
+                              .control_reactor = &control_loop->get_loop(0),
+                              .drive_reactors = drive_loops->get_reactors(),
+                              .drives = directory.drives.get(),
+                              .store = directory.store.get(),
+                              .write_audit = write_audit.get()};
+  ASSIGN_OR_RETURN(const auto server, start_server(options));
+  log_info("serving {} on {} with cores={} io_backend={}", config.drive_directory,
+           to_string(server->get_endpoint()), config.cores,
+           to_string(control_loop->get_loop(0).get_backend()));
+  drive_loops->start(config.first_cpu);
+  control_loop->get_loop(0).post([] { raise_thread_priority(); });
+  control_loop->start();
+
+  signalfd_siginfo signal{};
+  TEMP_FAILURE_RETRY(::read(stop_signals.get(), &signal, sizeof(signal)));
+  log_info("stopping on signal {}", signal.ssi_signo);
+  control_loop->stop();
+  drive_loops->stop();
+  return {};
+}
+
+}  // namespace
+}  // namespace dyad::enclosure
+
+int main(int argc, char** argv) {
+  CLI::App app("Serves a Dyad array's drives, reservations and heartbeat mailboxes.",
+               "dyad-enclosure");
+  std::string config_path;
+  app.add_option("--config", config_path, "The enclosure's TOML configuration file")
+      ->type_name("FILE")
+      ->required();
+  app.set_version_flag("--version", std::string(dyad::get_firmware_version()));
+  CLI11_PARSE(app, argc, argv);
+
+  const dyad::Status status = dyad::enclosure::run_enclosure(config_path);
+  if (!status.ok()) {
+    dyad::log_error("{}", dyad::get_message(status));
+  }
+  return status.ok() ? 0 : 1;
+}

@@ -1,0 +1,106 @@
+#include "enclosure/server/reclaimer.h"
+
+#include "common/base/limits.h"
+
+namespace dyad::enclosure {
+namespace {
+
+constexpr Duration retry_delay = 200ms;
+
+}  // namespace
+
+Reclaimer::Reclaimer(Reactor& reactor, Drives& drives, Callback<void()> on_progress)
+    : reactor_(reactor),
+      drives_(drives),
+      on_progress_(std::move(on_progress)),
+      start_timer_(reactor.create_timer([this] { start_pass(); })) {}
+
+void Reclaimer::add_dirty_extents(const ExtentSet& extents) {
+  if (!extents.empty()) {
+    dirty_extents_.add_all(extents);
+    start_timer_->start(Duration::zero());
+  }
+}
+
+bool Reclaimer::request_clean_extents(const ExtentSet& extents) {
+  const ExtentSet dirty_part = extents.get_intersection(dirty_extents_);
+  urgent_extents_.add_all(dirty_part);
+  return dirty_part.empty();
+}
+
+void Reclaimer::start_pass() {
+  if (pass_ || dirty_extents_.empty()) {
+    return;
+  }
+  const bool is_urgent = !urgent_extents_.empty();
+  pass_ = Pass{.extents = is_urgent ? urgent_extents_ : dirty_extents_,
+               .is_urgent = is_urgent,
+               .initial_failure_count = count_sync_failures()};
+  for (const Extent& extent : pass_->extents.get_extents()) {
+    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+      pass_->remaining_ranges.push_back({drive_index, extent.offset_bytes, extent.length_bytes});
+    }
+  }
+  continue_pass();
+}
+
+void Reclaimer::continue_pass() {
+  if (pass_->remaining_ranges.empty()) {
+    pass_->pending_sync_count = drive_count;
+    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+      drives_.sync(drive_index, reactor_, [this] { finish_sync(); });
+    }
+  } else if (!pass_->is_urgent && !urgent_extents_.empty()) {
+    // Little work is lost: a later pass skips the holes that this one made.
+    pass_.reset();
+    start_pass();
+  } else {
+    drives_.deallocate_prefix(pass_->remaining_ranges.back(), reactor_,
+                              [this](const auto& result) { finish_deallocation(result); });
+  }
+}
+
+void Reclaimer::finish_deallocation(const StatusOr<uint64_t>& zeroed_bytes) {
+  if (!zeroed_bytes.ok()) {
+    finish_pass(zeroed_bytes.status());
+    return;
+  }
+  DriveRange& range = pass_->remaining_ranges.back();
+  range.offset_bytes += *zeroed_bytes;
+  range.length_bytes -= *zeroed_bytes;
+  if (range.length_bytes == 0) {
+    pass_->remaining_ranges.pop_back();
+  }
+  continue_pass();
+}
+
+void Reclaimer::finish_sync() {
+  if (--pass_->pending_sync_count == 0) {
+    finish_pass(count_sync_failures() == pass_->initial_failure_count
+                    ? Status()
+                    : make_error(StatusCode::kDataLoss, "a drive sync failed"));
+  }
+}
+
+void Reclaimer::finish_pass(const Status& status) {
+  const ExtentSet extents = std::exchange(pass_, std::nullopt)->extents;
+  last_error_ = status;
+  if (!status.ok()) {
+    start_timer_->start(retry_delay);
+    return;
+  }
+  dirty_extents_.remove_all(extents);
+  urgent_extents_.remove_all(extents);
+  start_pass();
+  on_progress_();
+}
+
+uint64_t Reclaimer::count_sync_failures() const {
+  uint64_t failure_count = 0;
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    failure_count += drives_.get_sync_failure_count(drive_index);
+  }
+  return failure_count;
+}
+
+}  // namespace dyad::enclosure

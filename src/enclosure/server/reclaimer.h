@@ -1,0 +1,53 @@
+#pragma once
+
+#include "enclosure/server/extent_set.h"
+#include "enclosure/server/storage.h"
+
+namespace dyad::enclosure {
+
+// Durably zeroes released extents in the background, on the control reactor.
+//
+// Every unreserved range is either durably zero or dirty, and a dirty range is never granted. So
+// a grant needs no drive I/O, and zeroing never touches a reservation.
+class Reclaimer {
+ public:
+  // `on_progress` runs when some extents have ceased to be dirty.
+  Reclaimer(Reactor& reactor, Drives& drives, Callback<void()> on_progress);
+
+  // `extents` are unreserved, and no command can write them any more.
+  void add_dirty_extents(const ExtentSet& extents);
+
+  // Returns true if none of `extents` is dirty. Otherwise they are zeroed before all others.
+  bool request_clean_extents(const ExtentSet& extents);
+
+  // Returns the error of the latest pass.
+  const Status& get_last_error() const { return last_error_; }
+
+ private:
+  void start_pass();
+  void continue_pass();
+  void finish_deallocation(const StatusOr<uint64_t>& zeroed_bytes);
+  void finish_sync();
+  void finish_pass(const Status& status);
+  uint64_t count_sync_failures() const;
+
+  // Deallocates a snapshot of the dirty or urgent extents, one step at a time, then syncs.
+  struct Pass {
+    ExtentSet extents;
+    bool is_urgent;
+    uint64_t initial_failure_count;
+    std::vector<DriveRange> remaining_ranges;
+    uint32_t pending_sync_count;
+  };
+
+  Reactor& reactor_;
+  Drives& drives_;
+  Callback<void()> on_progress_;
+  ExtentSet dirty_extents_;
+  ExtentSet urgent_extents_;  // A subset of dirty_extents_.
+  std::optional<Pass> pass_;
+  Status last_error_;
+  std::unique_ptr<Timer> start_timer_;
+};
+
+}  // namespace dyad::enclosure

@@ -1,0 +1,89 @@
+#include "enclosure/server/reservation_service.h"
+
+#include <algorithm>
+
+namespace dyad::enclosure {
+
+ReservationService::ReservationService(Reactor& reactor, Drives& drives, StateCommitter& committer,
+                                       DriveService& drive_service)
+    : reactor_(reactor),
+      committer_(committer),
+      drive_service_(drive_service),
+      run_call_(reactor.create_deferred_call([this] { run_requests(); })),
+      deadline_timer_(reactor.create_timer([this] { run_call_->schedule(); })),
+      reclaimer_(reactor, drives, [this] { run_call_->schedule(); }) {
+  // The dirty set is not stored: after a restart, all unreserved space is zeroed again.
+  const ReservationTable& table = committer.get_durable_state().table;
+  if (table.generation > 0) {
+    ExtentSet unreserved_extents;
+    unreserved_extents.add_extent({0, table.drive_bytes});
+    unreserved_extents.remove_all(get_reserved_extents(table));
+    reclaimer_.add_dirty_extents(unreserved_extents);
+  }
+}
+
+void ReservationService::submit_request(const Connection& connection,
+                                        std::optional<ReservationTransaction> transaction,
+                                        Callback<void(const Status&)> on_done) {
+  requests_.push_back({&connection, std::move(transaction), reactor_.get_time() + zeroing_timeout,
+                       std::move(on_done)});
+  run_call_->schedule();
+}
+
+void ReservationService::cancel_request(const Connection& connection) {
+  const auto request = std::ranges::find(requests_, &connection, &Request::connection);
+  if (request != requests_.end()) {
+    request->on_done(make_error(StatusCode::kCancelled, "the connection is closed"));
+    requests_.erase(request);
+  }
+}
+
+void ReservationService::run_requests() {
+  for (auto request = requests_.begin(); request != requests_.end() && !active_;) {
+    request = try_request(*request) ? requests_.erase(request) : std::next(request);
+  }
+  if (!active_ && !requests_.empty()) {
+    deadline_timer_->start(
+        std::max(requests_.front().zeroing_deadline - reactor_.get_time(), Duration::zero()));
+  }
+}
+
+bool ReservationService::try_request(Request& request) {
+  if (!request.transaction) {
+    request.on_done({});
+    return true;
+  }
+  auto plan = plan_transaction(committer_.get_durable_state().table, *request.transaction);
+  if (!plan.ok()) {
+    request.on_done(plan.status());
+    return true;
+  }
+  if (reclaimer_.request_clean_extents(plan->granted_extents)) {
+    execute_transaction(request, *std::move(plan));
+    return true;
+  }
+  if (reactor_.get_time() < request.zeroing_deadline) {
+    return false;
+  }
+  const Status& error = reclaimer_.get_last_error();
+  request.on_done(make_error(StatusCode::kUnavailable,
+                             "the requested extents are still being zeroed: {}",
+                             error.ok() ? "retry the request" : get_message(error)));
+  return true;
+}
+
+void ReservationService::execute_transaction(Request& request, TransactionPlan plan) {
+  active_ = ActiveTransaction{std::move(plan), std::move(request.on_done)};
+  committer_.commit_transaction(*std::move(request.transaction), [this] {
+    drive_service_.publish_table(active_->plan.access_changes, [this] { finish_transaction(); });
+  });
+}
+
+void ReservationService::finish_transaction() {
+  ActiveTransaction finished = *std::exchange(active_, std::nullopt);
+  reclaimer_.add_dirty_extents(finished.plan.released_extents);
+  finished.on_done({});
+  run_call_->schedule();
+}
+
+}  // namespace dyad::enclosure

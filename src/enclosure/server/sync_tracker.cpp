@@ -1,0 +1,61 @@
+#include "enclosure/server/sync_tracker.h"
+
+namespace dyad::enclosure {
+
+SyncTracker::SyncTracker(Reactor& reactor, Drives& drives, RoundCallback on_round)
+    : reactor_(reactor),
+      drives_(drives),
+      on_round_(std::move(on_round)),
+      start_call_(reactor.create_deferred_call([this] { start_round(); })) {}
+
+void SyncTracker::mark_dirty(uint32_t drive_index, uint64_t failure_count) {
+  if (drives_.is_sync_required()) {
+    std::optional<uint64_t>& oldest_count = next_round_.failure_counts[drive_index];
+    oldest_count = std::min(oldest_count.value_or(failure_count), failure_count);
+  }
+}
+
+void SyncTracker::add_waiter(const Waiter& waiter) {
+  next_round_.waiters.push_back(waiter);
+  start_call_->schedule();
+}
+
+void SyncTracker::start_round() {
+  if (pending_sync_count_ > 0 || next_round_.waiters.empty()) {
+    return;
+  }
+  std::swap(current_round_, next_round_);
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    if (current_round_.failure_counts[drive_index]) {
+      ++pending_sync_count_;
+      drives_.sync(drive_index, reactor_, [this] {
+        if (--pending_sync_count_ == 0) {
+          finish_round();
+          start_call_->schedule();
+        }
+      });
+    }
+  }
+  if (pending_sync_count_ == 0) {
+    finish_round();
+  }
+}
+
+void SyncTracker::finish_round() {
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    const auto failure_count =
+        std::exchange(current_round_.failure_counts[drive_index], std::nullopt);
+    if (failure_count && *failure_count != drives_.get_sync_failure_count(drive_index)) {
+      has_failed_ = true;
+    }
+  }
+  if (has_failed_) {
+    for (Waiter& waiter : current_round_.waiters) {
+      waiter.status = DriveStatus::media_error;
+    }
+  }
+  on_round_(current_round_.waiters, has_failed_);
+  current_round_.waiters.clear();
+}
+
+}  // namespace dyad::enclosure

@@ -1,1 +1,0 @@
-dyad_add_module(enclosure_client DEPENDS dyad_io dyad_link dyad_wire)

@@ -1,1 +1,0 @@
-dyad_add_module(failover DEPENDS dyad_config dyad_control dyad_volume)

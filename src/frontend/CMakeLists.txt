@@ -1,1 +1,0 @@
-dyad_add_module(frontend DEPENDS dyad_host_reservations dyad_io dyad_wire)

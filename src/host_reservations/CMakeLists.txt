@@ -1,1 +1,0 @@
-dyad_add_module(host_reservations DEPENDS dyad_base)

@@ -1,1 +1,0 @@
-dyad_add_module(install DEPENDS dyad_cache dyad_provision dyad_supervisor)

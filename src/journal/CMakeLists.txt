@@ -1,1 +1,0 @@
-dyad_add_module(journal DEPENDS dyad_cache dyad_drives)

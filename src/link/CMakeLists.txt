@@ -1,2 +1,0 @@
-dyad_add_module(link DEPENDS dyad_io TEST_DEPENDS dyad_wire)
-target_link_libraries(dyad_link PRIVATE OpenSSL::Crypto)

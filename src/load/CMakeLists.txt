@@ -1,2 +1,0 @@
-dyad_add_module(load DEPENDS dyad_api_client dyad_host)
-dyad_add_program(dyad-host DEPENDS CLI11::CLI11 dyad_load)

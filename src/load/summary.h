@@ -1,9 +1,0 @@
-#pragma once
-
-#include "load/load_run.h"
-
-namespace dyad::load {
-
-std::string format_summary(const LoadResult& result, uint64_t seed, bool as_json);
-
-}  // namespace dyad::load

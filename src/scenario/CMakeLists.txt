@@ -1,1 +1,0 @@
-dyad_add_module(scenario DEPENDS dyad_enclosure dyad_history dyad_lab)

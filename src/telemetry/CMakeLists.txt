@@ -1,2 +1,0 @@
-dyad_add_module(telemetry DEPENDS dyad_control dyad_frontend dyad_upgrade
-                nlohmann_json::nlohmann_json)

@@ -1,0 +1,30 @@
+"""The part of the audit that CI runs. `python3 -m conformance.audit` runs all of it."""
+
+import os
+
+import pytest
+
+from upgrade_harness import needs_level_1_image
+
+from .catalog import SCENARIOS
+from .runner import Case, run_case
+
+HAS_PAUSE_LIMITS = "--no-pause-limits" not in os.environ.get("DYAD_RUN_FLAGS", "")
+CASES = [
+    pytest.param(
+        Case(name, "nvme", "1", has_pause_limits=HAS_PAUSE_LIMITS),
+        marks=[needs_level_1_image] if scenario.needs_older_firmware else [],
+    )
+    for name, scenario in SCENARIOS.items()
+    if "nvme" in scenario.modes
+]
+# Up to 19 hosts share one Python thread, so on a busy machine their waits measure the client.
+CASES += [
+    Case("kill_both_and_restart_one", "mixed", "1", has_pause_limits=False),
+    Case("clear_reservation_without_recording", "iscsi", "1", has_pause_limits=False),
+]
+
+
+@pytest.mark.parametrize("case", CASES, ids=str)
+def test_promises_hold(lab, tmp_path, case):
+    run_case(case, lab, tmp_path)

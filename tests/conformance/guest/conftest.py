@@ -1,0 +1,22 @@
+import platform
+
+import pytest
+
+from conformance.guest.guest_image import KERNEL_METAPACKAGES, build_guest_image
+from conformance.guest.linux_guest import Guest
+
+
+@pytest.fixture
+def cpu_count():
+    return 1
+
+
+@pytest.fixture(params=KERNEL_METAPACKAGES, ids="linux-{}".format)
+def guest(request, tmp_path, cpu_count):
+    """Returns a booted guest, once for each kernel series."""
+    if platform.machine() != "x86_64":
+        pytest.skip("the guest is built from the host's packages, which must be for amd64")
+    image = build_guest_image(request.param, tmp_path)
+    with Guest(image, tmp_path / "console.log", cpu_count) as booted_guest:
+        yield booted_guest
+        print(booted_guest.read_console_tail())  # pytest shows it if the test failed.

@@ -1,0 +1,125 @@
+"""Unmodified open-iscsi and multipathd as a host of a lab array."""
+
+import re
+import secrets
+import threading
+
+import pytest
+
+from firmware_images import pack_image
+from conformance.guest import iscsi_initiator, nvme_initiator
+from conformance.guest.ext4_workload import Ext4Workload
+from conformance.guest.iscsi_initiator import list_disks, list_portals, log_in_to_all_portals, start_iscsid
+from conformance.guest.login_proxy import LoginProxy
+from conformance.guest.postgres_workload import PostgresWorkload
+from conformance.iscsi.client import HOST_IQN
+
+pytestmark = pytest.mark.parametrize("guest", ["6.1"], indirect=True)
+
+# An error on a path (sdX, nvme0c0n1) is retried on another. These are errors that a program sees.
+KERNEL_ERROR_PATTERN = re.compile(
+    r".*(?:error, dev dm-|Buffer I/O error|EXT4-fs error|failing I/O|WARNING:).*"
+)
+
+
+def restart_controller(lab, slot):
+    lab.inject_fault("kill", slot)
+    lab.inject_fault("restart", slot)
+    lab.wait_until_balanced()
+
+
+@pytest.mark.parametrize("cpu_count", [2])
+def test_fio_and_postgres_have_no_error_through_crash_swap_upgrade_and_rollback(
+    guest, lab, tmp_path
+):
+    lab.create(volumes=3, volume_size="256MiB", host_iqn=HOST_IQN, host_nqn=nvme_initiator.HOST_NQN)
+    lab.run_command("volume", "move", "vol2", "a")
+    # Two databases keep the emulated CPUs too busy for the short NVMe timeouts.
+    guest.run_command("rm /etc/udev/rules.d/71-dyad-nvme.rules; udevadm control --reload")
+    nvme_initiator.connect_all(guest, lab, "--reconnect-delay=1 --ctrl-loss-tmo=-1")
+    guest.forward_portals(list_portals(lab) + list_portals(lab, "nvme"))
+    log_in_to_all_portals(guest, lab)
+    nvme_initiator.wait_for_all_paths(guest, lab, io_timeout_ms=30_000)
+    disks = list_disks(guest)
+    guest.start_all_cpus()
+    workloads = [
+        PostgresWorkload(guest, disks[1], port=5001),
+        PostgresWorkload(guest, nvme_initiator.find_disk(guest, nsid=3), port=5002),
+        Ext4Workload(guest, disks[0]),
+    ]
+    for workload in workloads:
+        workload.start_io()
+
+    def wait_for_progress():
+        for workload in workloads:
+            workload.wait_for_progress()
+
+    for recovery in ["restart", "replace"]:
+        lab.inject_fault("kill", "a")
+        wait_for_progress()
+        lab.inject_fault(recovery, "a")
+        lab.wait_until_balanced()
+        iscsi_initiator.wait_for_all_paths(guest, lab)
+    for arguments in [["start", pack_image(tmp_path)], ["rollback"]]:
+        lab.run_command("upgrade", *arguments, "--wait")
+        wait_for_progress()
+
+    for workload in reversed(workloads):
+        workload.stop_and_verify()
+    assert KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg")) == []
+    assert lab.get_status()["takeover_count"] >= 2
+
+
+def test_host_follows_volume_changes(guest, lab):
+    lab.create(volumes=1, block_size=512, host_iqn=HOST_IQN)
+    guest.forward_portals(list_portals(lab))
+    log_in_to_all_portals(guest, lab)
+    assert guest.run_command("cat /sys/kernel/rcu_expedited").strip() == "1"
+
+    lab.run_command("volume", "create", "added", "--size", "16MiB")
+    iscsi_initiator.wait_for_all_paths(guest, lab)
+    disk = list_disks(guest)[1]
+    lab.run_command("volume", "resize", "added", "--size", "32MiB")
+    guest.run_command(f"""
+        until [ "$(blockdev --getsize64 {disk})" = {32 << 20} ]; do sleep 0.5; done
+        dd if=/dev/urandom of=/tmp/expected bs=1M count=1
+        dd if=/tmp/expected of={disk} bs=1M seek=31 oflag=direct
+        dd if={disk} bs=1M skip=31 iflag=direct | cmp /tmp/expected -
+    """)
+
+
+def test_session_recovers_from_a_restart_at_each_login_step(guest, lab, tmp_path):
+    lab.create(volumes=1, host_iqn=HOST_IQN)
+    secret_path = tmp_path / "secret"
+    secret_path.touch(mode=0o600)
+    secret_path.write_text(secrets.token_hex(8))
+    lab.run_command("host", "set-chap", "host1", "--user=db", "--secret-file", secret_path)
+    with LoginProxy(list_portals(lab)[0]) as proxy:
+        guest.forward_portals([proxy.portal])
+        start_iscsid(guest)
+        guest.run_command(f"""
+            iscsiadm -m node -T {lab.get_status()["iqn"]} -p {proxy.portal},1 -o new
+            iscsiadm -m node -o update -n node.session.auth.authmethod -v CHAP \\
+              -n node.session.auth.username -v db \\
+              -n node.session.auth.password -v {secret_path.read_text()} \\
+              -n 'node.conn[0].iscsi.HeaderDigest' -v CRC32C
+            iscsiadm -m node --login
+            until [ -e /dev/sda ]; do sleep 0.5; done
+        """)
+        has_restarted = threading.Event()
+
+        def restart_during_login():
+            restart_controller(lab, "a")
+            has_restarted.set()
+
+        # The responses carry the method, the challenge, the verdict and the operational keys.
+        for response_index in range(4):
+            has_restarted.clear()
+            proxy.interrupt_login(response_index, restart_during_login)
+            restart_controller(lab, "a")
+            assert has_restarted.wait(timeout=180)
+            guest.run_command("""
+                dd if=/dev/urandom of=/tmp/expected bs=64k count=1
+                dd if=/tmp/expected of=/dev/sda bs=64k oflag=direct
+                dd if=/dev/sda bs=64k count=1 iflag=direct | cmp /tmp/expected -
+            """)

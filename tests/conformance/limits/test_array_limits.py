@@ -1,0 +1,133 @@
+"""Exceeds the limits of the array's configuration and of input files, with capped memory."""
+
+import json
+import os
+
+import pytest
+
+from api_harness import send_request
+from lab_harness import BUILD_DIRECTORY, DYAD, DYAD_HOST, DYAD_IMAGE, run_program
+from conformance.limits.memory_cap import MIB
+
+CAP_COMMAND = ["prlimit", f"--data={256 * MIB}"]
+NQN_PREFIX = "nqn.2025-01.com.example:"
+
+
+def post_change(lab, path, body, headers=None):
+    """Returns the error message, or None after a success."""
+    _, reply = send_request(lab, "a", "POST", f"/v1{path}", body, headers)
+    return reply.get("error", {}).get("message")
+
+
+def get_capped_error(*command):
+    result = run_program(*CAP_COMMAND, *command, check=False)
+    assert result.returncode in (1, 2), result.stderr
+    return result.stderr
+
+
+def test_volume_and_host_counts_are_limited(lab, start_capped_lab):
+    host_nqns = [f"{NQN_PREFIX}{index}" for index in range(255)]
+    start_capped_lab("a", 64 * MIB, volumes=1024, volume_size="1MiB", host_nqn=host_nqns)
+    lab.expect_failure("1024", "volume", "create", "extra", "--size=1MiB")
+    lab.run_command("host", "add", "last", "--nqn", f"{NQN_PREFIX}last")
+    lab.expect_failure("256", "host", "add", "extra", "--nqn", f"{NQN_PREFIX}extra")
+    lab.run_command("host", "remove", "last")
+
+
+def test_sizes_names_and_portals_are_limited(lab, start_capped_lab):
+    start_capped_lab("a", 32 * MIB)
+    assert not post_change(lab, "/volumes", {"name": "v" * 64, "size_bytes": 64 << 40})
+    assert "64 TiB" in post_change(lab, "/volumes", {"name": "v", "size_bytes": (64 << 40) + 4096})
+    assert "1 to 64" in post_change(lab, "/volumes", {"name": "v" * 65, "size_bytes": MIB})
+    assert not post_change(lab, "/hosts", {"name": "h1", "nqn": NQN_PREFIX.ljust(223, "x")})
+    for key, prefix in [("nqn", NQN_PREFIX), ("iqn", "iqn.2025-01.example:")]:
+        assert "223" in post_change(lab, "/hosts", {"name": "h2", key: prefix.ljust(224, "x")})
+    port = lab.get_status()["controllers"][0]["iscsi_portals"][0].split(":")[1]
+    portals = [f"127.0.0.{index}:{port}" for index in range(1, 10)]
+    lab.expect_failure(" 8", "controller", "set-iscsi-portals", "a", *portals)
+
+
+def test_extent_count_is_limited(lab, start_capped_lab):
+    start_capped_lab("a", 32 * MIB)
+    # Each resize takes the space after the other volume's last extent.
+    for index in range(1, 66):
+        size = {"size_bytes": index << 30}
+        errors = [post_change(lab, f"/volumes/{name}/resize", size) for name in ("vol1", "vol2")]
+        if errors[0]:
+            break
+    assert index > 60
+    assert "extents" in errors[0]
+
+
+def test_only_the_latest_changes_are_recognized_as_retries(lab, start_capped_lab):
+    def send_change(index, path, body):
+        return post_change(lab, path, body, {"Idempotency-Key": f"{index:032}"})
+
+    start_capped_lab("a", 32 * MIB)
+    creation = (0, "/volumes", {"name": "ledger", "size_bytes": MIB})
+    assert not send_change(*creation)
+    for index in range(1, 256):
+        assert not send_change(index, "/volumes/vol1/limits", {"max_iops": 1000 + index})
+    assert not send_change(*creation)
+    assert not send_change(256, "/volumes/vol1/limits", {"max_iops": 1000})
+    assert "exists" in send_change(*creation)
+
+
+def test_oversized_files_are_refused(tmp_path):
+    path = tmp_path / "oversized"
+    path.touch()
+    os.truncate(path, 8 << 30)
+    for *command, max_bytes in [
+        (DYAD, "status", "--array", MIB),
+        (DYAD, "init", MIB),
+        (DYAD, "fleet", "status", "--inventory", MIB),
+        (DYAD, "lab", "run", MIB),
+        (DYAD_HOST, "--array", tmp_path, MIB),
+        (BUILD_DIRECTORY / "bin/dyad-enclosure", "--config", MIB),
+        (BUILD_DIRECTORY / "bin/dyad-supervisor", "--config", MIB),
+        (DYAD_IMAGE, "inspect", 128 * MIB),
+    ]:
+        assert str(max_bytes) in get_capped_error(*command, path)
+
+
+def test_inventory_and_job_sizes_are_limited(tmp_path):
+    path = tmp_path / "input"
+    path.write_text("".join(map('[[array]]\nname="a{0}"\nprofile="p{0}"\n'.format, range(4097))))
+    assert "4096" in get_capped_error(DYAD, "fleet", "status", "--inventory", path)
+    for options, expected_text in [
+        ("numjobs=4097", "4096"),
+        ("iodepth=65537", "65536"),
+        ("bs=4m\niodepth=1025", "4 GiB"),
+    ]:
+        path.write_text(f"[job]\n{options}\n")
+        assert expected_text in get_capped_error(DYAD_HOST, "--array", tmp_path, path)
+
+
+@pytest.mark.parametrize(
+    "cache_size, portal_count, expected_text",
+    [("1025GiB", 1, "cache"), ("1GiB", 9, "1 to 8")],
+    ids=["size", "portals"],
+)
+def test_array_file_values_are_limited(tmp_path, cache_size, portal_count, expected_text):
+    text = f"""
+        name = "ledger-01"
+        cache_size = "{cache_size}"
+        [enclosure]
+        address = "127.0.7.3:7400"
+        drive_directory = "/srv/drives"
+        drive_size = "1TiB"
+    """
+    for slot, address in [("a", "127.0.7.1"), ("b", "127.0.7.2")]:
+        portals = [f"{address}:{4420 + index}" for index in range(portal_count)]
+        text += f"""
+            [controller.{slot}]
+            management_address = "{address}:8443"
+            mirror_address = "{address}:7401"
+            image_address = "{address}:7402"
+            nvme_portals = {json.dumps(portals)}
+            cache_directory = "/srv/cache"
+        """
+    path = tmp_path / "array.toml"
+    path.write_text(text)
+    assert expected_text in get_capped_error(DYAD, "init", path, "--timeout=0s")
+    assert list(tmp_path.iterdir()) == [path]

@@ -1,0 +1,127 @@
+"""`dyad fleet` on a few real arrays."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from firmware_images import make_untrusted_image, read_manifest
+from system.fleet.fault_run import FaultRun
+from system.fleet.fleet_commands import Fleet
+from system.fleet.simulated_endpoints import run_simulation
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, Lab
+from upgrade_harness import needs_level_1_image
+
+
+@pytest.fixture
+def fleet(lab):
+    lab.create(arrays=3, firmware=PREVIOUS_IMAGE, cache_size="8MiB")
+    return Fleet(lab.directory)
+
+
+def list_results(report):
+    return [array["result"] for array in report["arrays"]]
+
+
+def list_phases(fleet):
+    return [status["upgrade"]["phase"] for status in fleet.list_statuses()]
+
+
+@needs_level_1_image
+def test_upgrade_and_rollback_under_load_and_kills_lose_nothing(lab):
+    result = FaultRun(lab.directory, array_count=3, seed=1).run_and_verify()
+    assert result["operations"] > 0
+    assert (result["host_errors"], result["verification_failures"]) == (0, 0)
+
+
+def test_simulated_arrays_get_each_command_once(tmp_path):
+    result = run_simulation(tmp_path / "fleet", array_count=6, operation_seconds=0)
+    assert [entry["simulated_arrays"] for entry in result.values()] == [6, 6]
+
+
+def test_dry_run_check_and_refused_upgrades_start_no_array(fleet, tmp_path):
+    plan = fleet.run_json("upgrade", CURRENT_IMAGE, "--dry-run")
+    assert [wave["arrays"] for wave in plan["waves"]] == [["array1"], ["array2", "array3"]]
+    assert plan["estimated_seconds"] == 2 * (15 + 600)
+    assert "3 pending" in fleet.run_command("check", CURRENT_IMAGE).stdout
+    for arguments, cause in [
+        (["upgrade", make_untrusted_image(tmp_path)], "untrusted"),
+        (["upgrade", CURRENT_IMAGE, "--deadline=2020-01-31T05:30"], "the deadline passed"),
+        (["upgrade", CURRENT_IMAGE, "--deadline=05:30"], "--deadline: expected"),
+        (["upgrade", CURRENT_IMAGE, "--report=missing/report"], "missing/report"),
+        (["rollback"], "has an upgrade to roll back"),
+    ]:
+        result = fleet.run_command(*arguments, check=False)
+        assert result.returncode == 1
+        assert cause in result.stderr
+    assert list_phases(fleet) == ["none"] * 3
+
+
+def test_concurrent_commands_restart_each_controller_once(fleet, lab):
+    def run_upgrade(report_name):
+        return fleet.run_json("upgrade", CURRENT_IMAGE, "--soak=0", "--report", report_name)
+
+    with ThreadPoolExecutor() as executor:
+        reports = list(executor.map(run_upgrade, ["first", "second"]))
+
+    assert [list_results(report) for report in reports] == [["done"] * 3] * 2
+    logs = lab.directory.glob("array*/[ab].log")
+    assert [log.read_text().count("restarting into firmware") for log in logs] == [1] * 6
+
+
+def test_activation_ends_each_trial_and_allows_a_rollback(fleet):
+    def list_trial_flags():
+        return [status["upgrade"]["on_trial"] for status in fleet.list_statuses()]
+
+    fleet.run_json("upgrade", CURRENT_IMAGE, "--soak=0")
+    assert list_trial_flags() == [True] * 3
+    assert list_results(fleet.run_json("activate")) == ["done"] * 3
+    assert list_trial_flags() == [False] * 3
+    assert list_results(fleet.run_json("rollback")) == ["done"] * 3
+    assert fleet.list_versions() == {read_manifest(PREVIOUS_IMAGE)["version"]}
+
+
+def test_unreachable_array_is_reported_and_blocks_no_other(fleet, lab, tmp_path):
+    Lab(lab.directory / "array1").stop()
+    fleet.inventory.write_text(fleet.inventory.read_text().replace("rack1", "<i>&"))
+    flags = ["--soak=0", "--array-timeout=5s", "--report=report.json"]
+
+    report = fleet.run_json("upgrade", CURRENT_IMAGE, *flags, expected_exit_code=1)
+
+    assert list_results(report) == ["unreachable", "done", "done"]
+    assert [status["state"] for status in fleet.list_statuses()] == ["offline"] + ["redundant"] * 2
+    canary = report["arrays"][1]
+    assert canary["wave"] == 1
+    assert canary["version_before"] == read_manifest(PREVIOUS_IMAGE)["version"]
+    assert canary["version_after"] == read_manifest(CURRENT_IMAGE)["version"]
+    assert canary["duration_seconds"] > 0
+    page = (tmp_path / "report.html").read_text()
+    assert "<td>array2</td><td>&lt;i&gt;&amp;</td>" in page
+    assert "2 done, 1 unreachable" in page
+    assert page.count('<tr class="problem">') == 1
+
+
+def test_long_pause_halts_every_rerun_until_retry(fleet, lab):
+    command = ["upgrade", CURRENT_IMAGE, "--soak=0"]
+    with Lab(lab.directory / "array2").run_load("load", "rw=randwrite bs=4k rate_iops=500"):
+        report = fleet.run_json(*command, "--max-pause=1us", expected_exit_code=1)
+
+    assert list_results(report) == ["pending", "rolled-back", "pending"]
+    assert report["arrays"][1]["longest_pause_ms"] is not None
+    assert "paused" in fleet.run_json(*command, expected_exit_code=1)["cause"]
+    assert list_phases(fleet) == ["none", "rolled-back", "none"]
+    assert list_results(fleet.run_json(*command, "--retry")) == ["done"] * 3
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("", "expected 1 to 4096"),
+        ('[[array]]\nname = "x"\nprofile = "x"\nrack = "1"', "fleet.toml:4"),
+        ('[[array]]\nname = "x"\nprofile = "x"\n[[array]]\nname = "x"\nprofile = "y"', "same name"),
+        ('\ufeff[[array]]\r\n\r\nname = "x"\r\nprofile = "x"\r\n', "no array is reachable"),
+    ],
+)
+def test_inventory_error_names_its_cause(tmp_path, text, cause):
+    fleet = Fleet(tmp_path)
+    fleet.inventory.write_text(text, "utf-8")
+    assert cause in fleet.run_command("status", check=False).stderr

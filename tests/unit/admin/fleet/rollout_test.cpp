@@ -1,0 +1,335 @@
+// Runs rollouts on model arrays, in simulated time.
+#include "admin/fleet/rollout.h"
+
+#include <algorithm>
+#include <map>
+
+#include "support/status_assertions.h"
+
+namespace dyad::fleet {
+namespace {
+
+constexpr Time initial_time(1000h);
+
+struct ModelArray {
+  void advance_time(Time now) {
+    if (snapshot.in_progress && snapshot.is_redundant && now >= finish_time) {
+      snapshot.in_progress = false;
+      snapshot.phase = "";
+      snapshot.running_ids = snapshot.assigned_ids;
+    }
+  }
+
+  void assign_image(const std::string& image_id, Time now) {
+    snapshot.source_id = "old";
+    snapshot.target_id = "new";
+    snapshot.assigned_ids = {image_id, image_id};
+    snapshot.phase = image_id == "new" ? "upgrading" : "rolling-back";
+    snapshot.in_progress = true;
+    snapshot.failure = "";
+    snapshot.revision += "+";
+    finish_time = now + 15s;
+  }
+
+  Reply execute_request(const Request& request, Time now) {
+    if (!is_reachable) {
+      return {absl::UnavailableError("no answer"), {}, absl::UnavailableError("no answer")};
+    }
+    check_count += request.kind == RequestKind::check ? 1 : 0;
+    if (request.kind == RequestKind::query || request.kind == RequestKind::check) {
+      return {.obstacles = obstacles, .snapshot = snapshot};
+    }
+    if (request.revision != snapshot.revision) {
+      return {.change_status = absl::FailedPreconditionError("revision"), .snapshot = snapshot};
+    }
+    snapshot.record = request.record;
+    snapshot.revision += "+";
+    if (request.kind == RequestKind::start) {
+      ++start_count;
+      assign_image(request.record.operation == Operation::upgrade ? "new" : "old", now);
+    }
+    return {.snapshot = snapshot};
+  }
+
+  bool is_upgraded() const { return snapshot.running_ids[0] == "new"; }
+
+  Snapshot snapshot{.is_redundant = true,
+                    .health = {.host_path_count = 8, .latency_p99_ms = 1},
+                    .target_id = "old",
+                    .assigned_ids = {"old", "old"},
+                    .running_ids = {"old", "old"}};
+  upgrade::Obstacles obstacles;
+  bool is_reachable = true;
+  Time finish_time;
+  int check_count = 0;
+  int start_count = 0;
+};
+
+class RolloutTest : public ::testing::Test {
+ protected:
+  RolloutTest() { create_fleet(10); }
+
+  void create_fleet(size_t array_count) {
+    arrays_.assign(array_count, {});
+    inventory_.clear();
+    for (size_t index = 0; index < array_count; ++index) {
+      inventory_.push_back(
+          {.name = "array" + std::to_string(index), .failure_domain = std::to_string(index / 10)});
+    }
+  }
+
+  // Each request reaches its array after all rollouts have made their decisions.
+  void run_tick(const std::vector<Rollout*>& rollouts) {
+    now_ += 1s;
+    std::vector<std::vector<std::pair<size_t, Request>>> requests(rollouts.size());
+    for (size_t index = 0; index < rollouts.size(); ++index) {
+      requests[index] = rollouts[index]->take_requests(now_, SIZE_MAX);
+    }
+    for (size_t index = 0; index < rollouts.size(); ++index) {
+      for (const auto& [array_index, request] : requests[index]) {
+        rollouts[index]->handle_reply(array_index,
+                                      arrays_[array_index].execute_request(request, now_), now_);
+      }
+    }
+    std::map<size_t, size_t> domain_counts;
+    size_t running_count = 0;
+    for (size_t index = 0; index < arrays_.size(); ++index) {
+      arrays_[index].advance_time(now_);
+      if (arrays_[index].snapshot.in_progress) {
+        max_running_count_ = std::max(max_running_count_, ++running_count);
+        max_domain_count_ = std::max(max_domain_count_, ++domain_counts[index / 10]);
+      }
+    }
+  }
+
+  void run_until(Rollout& rollout, const std::function<bool()>& predicate) {
+    const Time deadline = now_ + 12h;
+    while (!predicate()) {
+      ASSERT_TRUE(!rollout.has_ended() && now_ < deadline);
+      run_tick({&rollout});
+    }
+  }
+
+  void run_to_end(Rollout& rollout) {
+    run_until(rollout, [&] { return rollout.has_ended(); });
+  }
+
+  void run_for(Rollout& rollout, Duration duration) {
+    run_until(rollout, [&, end_time = now_ + duration] { return now_ >= end_time; });
+  }
+
+  void run_until_upgraded(Rollout& rollout, size_t array_index) {
+    run_until(rollout, [&] { return arrays_[array_index].is_upgraded(); });
+  }
+
+  size_t count_started_once() const {
+    return std::ranges::count(arrays_, 1, &ModelArray::start_count);
+  }
+
+  std::vector<int> list_wave_sizes() const {
+    std::vector<int> sizes;
+    for (const ModelArray& array : arrays_) {
+      const size_t wave = array.snapshot.record.value().wave;
+      sizes.resize(std::max(sizes.size(), wave));
+      ++sizes.at(wave - 1);
+    }
+    return sizes;
+  }
+
+  Inventory inventory_;
+  std::vector<ModelArray> arrays_;
+  RolloutOptions options_{.image_id = "new"};
+  Time now_ = initial_time;
+  size_t max_running_count_ = 0;
+  size_t max_domain_count_ = 0;
+};
+
+TEST_F(RolloutTest, DefaultsUpgrade200ArraysInGrowingWavesWithinTwoHoursAndTheLimits) {
+  create_fleet(200);
+  Rollout plan(inventory_, {.scope = Scope::plan, .image_id = "new"});
+  run_to_end(plan);
+  EXPECT_EQ(arrays_[0].check_count + arrays_[0].start_count, 0);
+
+  Rollout rollout(inventory_, options_);
+  run_until(rollout, [&] { return count_started_once() > 0; });
+  EXPECT_EQ(std::ranges::count(arrays_, 0, &ModelArray::check_count), 0);
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 200);
+  EXPECT_EQ(list_wave_sizes(), (std::vector{1, 4, 16, 50, 50, 50, 29}));
+  EXPECT_EQ(max_running_count_, options_.concurrency);
+  EXPECT_EQ(max_domain_count_, options_.domain_concurrency);
+  EXPECT_TRUE(now_ - initial_time > 7 * options_.soak_duration && now_ - initial_time < 2h);
+  EXPECT_LT(std::chrono::abs(now_ - initial_time - plan.estimate_remaining_duration()) / 1s, 120);
+}
+
+TEST_F(RolloutTest, RerunAfterKillAtAnyTimeKeepsWavesAndSoak) {
+  options_.soak_duration = 20s;
+  for (Duration kill_delay{}; kill_delay < 150s; kill_delay += 1s) {
+    create_fleet(10);
+    const Time start_time = now_;
+    Rollout killed(inventory_, options_);
+    run_for(killed, kill_delay);
+    Rollout rerun(inventory_, options_);
+    run_to_end(rerun);
+    ASSERT_EQ(rerun.count_arrays(ArrayState::done), 10);
+    ASSERT_EQ(count_started_once(), 10);
+    ASSERT_EQ(list_wave_sizes(), (std::vector{1, 4, 5}));
+    ASSERT_GE((now_ - start_time) / 1s, 3 * 20 + 6 * 15);
+  }
+  EXPECT_EQ(max_domain_count_, options_.domain_concurrency);
+}
+
+TEST_F(RolloutTest, ConcurrentCommandsStartEachArrayOnceWithinTheDomainLimit) {
+  options_.soak_duration = 20s;
+  for (Duration delay{}; delay < 100s; delay += 1s) {
+    create_fleet(30);
+    Rollout first(inventory_, options_);
+    Rollout second(inventory_, options_);
+    run_for(first, delay);
+    for (int count = 0; count < 1000 && !(first.has_ended() && second.has_ended()); ++count) {
+      run_tick(count % 2 == 0 ? std::vector{&first, &second} : std::vector{&second, &first});
+    }
+    ASSERT_EQ(first.count_arrays(ArrayState::done) + second.count_arrays(ArrayState::done), 60);
+    ASSERT_EQ(count_started_once(), 30);
+    ASSERT_EQ(list_wave_sizes(), (std::vector{1, 4, 16, 9}));
+  }
+  EXPECT_EQ(max_domain_count_, options_.domain_concurrency);
+}
+
+TEST_F(RolloutTest, EachKindOfRegressionRollsBackItsWaveOnly) {
+  const std::map<std::string, Health> regressions{
+      {"paused", {.host_path_count = 8, .longest_pause_ms = 1001}},
+      {"latency", {.host_path_count = 8, .latency_p99_ms = 3.5}},
+      {"paths", {.host_path_count = 6, .missing_path_count = 2}},
+      {"takeovers", {.takeover_count = 6, .host_path_count = 8}}};
+  for (const auto& [cause, health] : regressions) {
+    create_fleet(10);
+    Rollout rollout(inventory_, options_);
+    run_until_upgraded(rollout, 4);
+    arrays_[2].snapshot.health = health;
+    run_to_end(rollout);
+    EXPECT_NE(rollout.get_halt_cause().find(cause), std::string::npos) << cause;
+    EXPECT_EQ(rollout.list_arrays_to_roll_back(), (std::vector<size_t>{1, 2, 3, 4}));
+    EXPECT_EQ(count_started_once(), 5);
+  }
+}
+
+TEST_F(RolloutTest, ArrayThatWasAlreadySlowIsNoRegression) {
+  arrays_[0].snapshot.health = {.latency_p99_ms = 900, .longest_pause_ms = 1500};
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 0);
+  arrays_[0].snapshot.health = {.latency_p99_ms = 1000, .longest_pause_ms = 1700};
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 10);
+}
+
+TEST_F(RolloutTest, CrashInEarlierWaveAlsoRollsBackWaveInProgress) {
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 9);
+  arrays_[0].assign_image("old", now_);
+  arrays_[0].snapshot.failure = "crashed";
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.list_arrays_to_roll_back(), (std::vector<size_t>{0, 5, 6, 7, 8, 9}));
+}
+
+TEST_F(RolloutTest, RerunContinuesInterruptedHaltUnlessItRetries) {
+  Rollout killed(inventory_, options_);
+  run_until_upgraded(killed, 4);
+  Rollout rollback({inventory_[0], inventory_[1]},
+                   {.operation = Operation::rollback, .image_id = "new", .regression = "slow"});
+  arrays_[0].is_reachable = false;
+  run_to_end(rollback);
+  arrays_[0].is_reachable = true;
+
+  Rollout rerun(inventory_, options_);
+  run_to_end(rerun);
+  EXPECT_EQ(rerun.get_halt_cause(), "array1: slow");
+  EXPECT_EQ(rerun.list_arrays_to_roll_back(), (std::vector<size_t>{1, 2, 3, 4}));
+
+  options_.ignores_earlier_regression = true;
+  Rollout retry(inventory_, options_);
+  run_to_end(retry);
+  EXPECT_EQ(retry.count_arrays(ArrayState::done), 10);
+}
+
+TEST_F(RolloutTest, MachineFailureAndHostShutdownOnlyDelayTheNextWave) {
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 0);
+  arrays_[0].snapshot.is_redundant = false;
+  arrays_[0].snapshot.health = {.takeover_count = 1, .longest_pause_ms = 1800};
+  run_for(rollout, 10s);
+  arrays_[0].snapshot.health = {.takeover_count = 1, .host_path_count = 4};
+  run_for(rollout, 14min);
+  EXPECT_EQ(count_started_once(), 1);
+  arrays_[0].snapshot.is_redundant = true;
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 10);
+}
+
+TEST_F(RolloutTest, UnreachableBlockedOrIdleArrayIsNotTheCanaryAndBlocksNoOther) {
+  arrays_[0].is_reachable = false;
+  arrays_[1].obstacles = {{"last_host_path", "cause", "remedy"}};
+  arrays_[2].snapshot.health = {};
+  Rollout rollout(inventory_, options_);
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.get_tasks()[0].get_state(), ArrayState::unreachable);
+  EXPECT_EQ(rollout.get_tasks()[1].describe_state(), "cause (remedy)");
+  EXPECT_EQ(arrays_[3].snapshot.record.value().wave, 1);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 8);
+}
+
+TEST_F(RolloutTest, ChecksAgainBeforeStartAndStartsWhenObstacleIsGone) {
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 0);
+  arrays_[1].obstacles = {{"load_too_high", "cause", "remedy"}};
+  run_until_upgraded(rollout, 9);
+  EXPECT_EQ(arrays_[1].start_count, 0);
+  arrays_[1].obstacles.clear();
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 10);
+}
+
+TEST_F(RolloutTest, HaltsIfCanaryStopsAnswering) {
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 0);
+  arrays_[0].is_reachable = false;
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.get_halt_cause(), "only 0 of 1 arrays passed wave 1");
+  EXPECT_EQ(count_started_once(), 1);
+}
+
+TEST_F(RolloutTest, HaltsWithoutRollbackIfAnotherCommandReversesAnArray) {
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 4);
+  arrays_[4].assign_image("old", now_);
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.get_halt_cause(), "array4: another command reversed the upgrade");
+  EXPECT_TRUE(rollout.list_arrays_to_roll_back().empty());
+  EXPECT_EQ(count_started_once(), 5);
+}
+
+TEST_F(RolloutTest, StartsNoArrayAfterDeadlineAndFinishesTheOthers) {
+  options_.deadline = now_ + 15min;
+  Rollout rollout(inventory_, options_);
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 5);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::pending), 5);
+}
+
+TEST_F(RolloutTest, RollbackReversesOnlyTheLatestUpgradeAndOnlyIfItIsRecent) {
+  arrays_[9].snapshot.source_id = "older";
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 4);
+  const std::vector snapshots{arrays_[9].snapshot, arrays_[0].snapshot};
+  RolloutOptions options{.operation = Operation::rollback};
+  EXPECT_ERROR(select_rollback_image(snapshots, "", now_ + 100h, options), "4 days old");
+  ASSERT_OK(select_rollback_image(snapshots, "", now_, options));
+  Rollout rollback(inventory_, options);
+  run_to_end(rollback);
+  EXPECT_EQ(rollback.count_arrays(ArrayState::done), 5);
+  EXPECT_EQ(arrays_[9].start_count, 0);
+  EXPECT_TRUE(std::ranges::none_of(arrays_, &ModelArray::is_upgraded));
+}
+
+}  // namespace
+}  // namespace dyad::fleet

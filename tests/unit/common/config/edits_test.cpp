@@ -1,0 +1,223 @@
+#include <algorithm>
+#include <random>
+
+#include "common/config/host_edits.h"
+#include "common/config/volume_edits.h"
+#include "common/format/volume_layout.h"
+#include "support/status_assertions.h"
+
+namespace dyad {
+namespace {
+
+constexpr const char* host_nqn = "nqn.2024-01.com.example:db1";
+
+void fill_zeros(MutableBytes output) { std::ranges::fill(output, std::byte{0}); }
+
+// The addresses of `before` map to the same drive ranges in `after`.
+bool is_extension_of(const wire::VolumeConfig& after, const wire::VolumeConfig& before) {
+  for (int index = 0; index < before.extents_size(); ++index) {
+    const wire::ExtentConfig& old_extent = before.extents(index);
+    const wire::ExtentConfig& new_extent = after.extents().at(index);
+    const bool may_grow = index + 1 == before.extents_size();
+    if (new_extent.offset_bytes() != old_extent.offset_bytes() ||
+        new_extent.length_bytes() < old_extent.length_bytes() ||
+        (new_extent.length_bytes() > old_extent.length_bytes() && !may_grow)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+class ConfigEdits : public testing::Test {
+ protected:
+  ConfigEdits() {
+    const PortSpec port{.listen = {"127.0.0.1", 1}};
+    const SlotSpec slot{{port}, port, port, port};
+    config_ =
+        build_initial_config({.cache_bytes = 4 * mib, .slots = {slot, slot}}, fill_zeros).value();
+  }
+
+  Status add_volume(const std::string& name, uint64_t size_bytes = mib) {
+    return create_volume(config_, drive_bytes_, {.name = name, .size_bytes = size_bytes},
+                         fill_zeros);
+  }
+
+  void add_volumes(uint32_t count) {
+    for (uint32_t number = 1; number <= count; ++number) {
+      ASSERT_OK(add_volume(fmt::format("vol{}", number)));
+    }
+  }
+
+  wire::VolumeConfig get_volume(const std::string& name) const {
+    return *find_volume(config_, name).value();
+  }
+
+  std::vector<VolumeId> get_mapped_ids() const {
+    return {config_.hosts(0).volume_ids().begin(), config_.hosts(0).volume_ids().end()};
+  }
+
+  wire::ArrayConfig config_;
+  uint64_t drive_bytes_ = 15 * tib;
+};
+
+TEST_F(ConfigEdits, BalancesPreferredSlots) {
+  add_volumes(2);
+  EXPECT_EQ(get_volume("vol1").preferred_slot(), 0);
+  EXPECT_EQ(get_volume("vol2").preferred_slot(), 1);
+  ASSERT_OK(move_volume(config_, "vol2", Slot::a));
+  ASSERT_OK(add_volume("vol3"));
+  EXPECT_EQ(get_volume("vol3").preferred_slot(), 1);
+}
+
+TEST_F(ConfigEdits, ReusesNeitherAnIdNorAnNsidWhileOthersRemain) {
+  add_volumes(2);
+  ASSERT_OK(delete_volume(config_, "vol2", false));
+  ASSERT_OK(add_volume("vol2"));
+  EXPECT_EQ(get_volume("vol2").id(), 3);
+  EXPECT_EQ(get_volume("vol2").nsid(), 3);
+}
+
+TEST_F(ConfigEdits, ReusesTheNsidThatWasReleasedFirstAtTheVolumeLimit) {
+  add_volumes(max_volume_count);
+  EXPECT_ERROR(add_volume("extra"), "limit of 1024 volumes");
+  ASSERT_OK(delete_volume(config_, "vol700", false));
+  ASSERT_OK(delete_volume(config_, "vol5", false));
+  ASSERT_OK(add_volume("extra"));
+  EXPECT_EQ(get_volume("extra").nsid(), 700);
+  EXPECT_OK(validate_array_config(config_, drive_bytes_));
+}
+
+TEST_F(ConfigEdits, RoundsASizeUpToABlockAndNeverShrinks) {
+  ASSERT_OK(add_volume("vol1", 5000));
+  EXPECT_EQ(get_volume("vol1").size_bytes(), 8192);
+  EXPECT_ERROR(resize_volume(config_, drive_bytes_, "vol1", 4096), "cannot shrink");
+  EXPECT_OK(resize_volume(config_, drive_bytes_, "vol1", max_volume_bytes));
+}
+
+TEST_F(ConfigEdits, NamesTheCauseOfAnInvalidVolume) {
+  add_volumes(1);
+  EXPECT_ERROR(add_volume("vol1"), "volume 'vol1' already exists");
+  EXPECT_ERROR(add_volume("empty", 0), "invalid volume size");
+  EXPECT_ERROR(add_volume("huge", max_volume_bytes + 1), "at most 64 TiB");
+  EXPECT_ERROR(validate_volume_size(mib, 1024), "invalid block size 1024");
+  EXPECT_ERROR(add_volume(std::string(65, 'v')), "expected 1 to 64");
+  for (const char* name : {"", "-v", "a b", "a/b", "..", "é"}) {
+    EXPECT_ERROR(add_volume(name), "invalid volume name") << name;
+  }
+}
+
+TEST_F(ConfigEdits, RandomEditsOnFullDrivesKeepDataInPlaceAndUseAllSpace) {
+  drive_bytes_ = 100 * stripe_unit_bytes;
+  const uint64_t journal_capacity = choose_journal_record_capacity(config_.cache_bytes());
+  std::mt19937 random(1);
+  int refusal_count = 0;
+  for (int step = 0; step < 5000; ++step) {
+    const std::string name = fmt::format("vol{}", random() % 12);
+    const bool exists = find_volume(config_, name).ok();
+    if (exists && random() % 3 == 0) {
+      ASSERT_OK(delete_volume(config_, name, false));
+      continue;
+    }
+    const wire::VolumeConfig old_volume = exists ? get_volume(name) : wire::VolumeConfig();
+    const std::string old_config = config_.SerializeAsString();
+    const uint64_t size_bytes = old_volume.size_bytes() + (1 + random() % 50) * mib;
+    uint64_t required_bytes = get_required_extent_bytes(size_bytes, journal_capacity);
+    for (const wire::VolumeConfig& volume : config_.volumes()) {
+      required_bytes += volume.name() == name ? 0 : get_extent_bytes(volume);
+    }
+
+    const Status status = exists ? resize_volume(config_, drive_bytes_, name, size_bytes)
+                                 : add_volume(name, size_bytes);
+
+    ASSERT_EQ(status.ok(), required_bytes <= drive_bytes_) << status;
+    ASSERT_TRUE(status.ok() ? is_extension_of(get_volume(name), old_volume)
+                            : config_.SerializeAsString() == old_config);
+    ASSERT_OK(validate_array_config(config_, drive_bytes_));
+    refusal_count += status.ok() ? 0 : 1;
+  }
+  EXPECT_GT(refusal_count, 100);
+}
+
+TEST_F(ConfigEdits, DeletesAMappedVolumeOnlyWithForce) {
+  add_volumes(2);
+  ASSERT_OK(add_host(config_, {.name = "db1", .nqn = host_nqn, .volumes = {{"vol2", "vol1"}}}));
+  EXPECT_ERROR(delete_volume(config_, "vol1", false), "mapped to host 'db1'");
+  EXPECT_EQ(get_mapped_ids(), (std::vector<VolumeId>{1, 2}));
+  ASSERT_OK(delete_volume(config_, "vol1", true));
+  EXPECT_EQ(get_mapped_ids(), std::vector<VolumeId>{2});
+}
+
+TEST_F(ConfigEdits, MapsNoVolumeIfOneIsUnknown) {
+  add_volumes(1);
+  ASSERT_OK(add_host(config_, {.name = "db1", .nqn = host_nqn}));
+  EXPECT_ERROR(map_volumes(config_, "db1", {{"vol1", "vol9"}}), "volume 'vol9' does not exist");
+  EXPECT_TRUE(get_mapped_ids().empty());
+}
+
+TEST_F(ConfigEdits, UnmappingOneOfAllVolumesKeepsTheOthers) {
+  add_volumes(3);
+  ASSERT_OK(add_host(config_, {.name = "db1", .nqn = host_nqn, .volumes = {.all = true}}));
+  ASSERT_OK(unmap_volumes(config_, "db1", {{"vol2"}}));
+  EXPECT_FALSE(is_volume_mapped(config_.hosts(0), 2));
+  EXPECT_EQ(get_mapped_ids(), (std::vector<VolumeId>{1, 3}));
+}
+
+TEST_F(ConfigEdits, NamesTheCauseOfAnInvalidHost) {
+  ASSERT_OK(add_host(config_, {.name = "db1", .nqn = host_nqn}));
+  EXPECT_ERROR(add_host(config_, {.name = "db2"}), "needs an NQN");
+  EXPECT_ERROR(add_host(config_, {.name = "db2", .nqn = host_nqn}), "belongs to host 'db1'");
+  EXPECT_ERROR(add_host(config_, {.name = "db2", .nqn = "db2"}), "invalid nqn 'db2'");
+  EXPECT_ERROR(add_host(config_, {.name = "db2", .iqn = host_nqn}), "invalid iqn");
+  EXPECT_ERROR(add_host(config_, {.name = "db2", .nqn = host_nqn + std::string(200, 'x')}), "223");
+  for (uint32_t number = 2; number <= max_host_count; ++number) {
+    const std::string name = std::to_string(number);
+    ASSERT_OK(add_host(config_, {.name = name, .nqn = host_nqn + name}));
+  }
+  EXPECT_ERROR(add_host(config_, {.name = "db2", .iqn = "eui.01"}), "limit of 256 hosts");
+}
+
+TEST_F(ConfigEdits, RefusesToDrainTheLastController) {
+  ASSERT_OK(drain_controller(config_, Slot::a));
+  EXPECT_ERROR(drain_controller(config_, Slot::b), "controller a is drained");
+  rejoin_controller(config_, Slot::a);
+  config_.mutable_upgrade()->set_evacuated_slot(0);
+  EXPECT_ERROR(drain_controller(config_, Slot::b), "an upgrade is restarting controller a");
+}
+
+TEST_F(ConfigEdits, ValidationNamesEachCorruptField) {
+  using Config = wire::ArrayConfig;
+  const std::vector<std::pair<const char*, void (*)(Config&)>> corruptions{
+      {"slot_count=1", [](Config& config) { config.mutable_slots()->RemoveLast(); }},
+      {"slot b: image_port", [](Config& config) { config.mutable_slots(1)->clear_image_port(); }},
+      {"shard_count=0", [](Config& config) { config.set_shard_count(0); }},
+      {"cache_bytes=0", [](Config& config) { config.set_cache_bytes(0); }},
+      {"uuid_length=0", [](Config& config) { config.mutable_volumes(0)->clear_uuid(); }},
+      {"duplicate id=2", [](Config& config) { config.mutable_volumes(0)->set_id(2); }},
+      {"id=2 is outside", [](Config& config) { config.set_last_volume_id(1); }},
+      {"nsid=1025", [](Config& config) { config.mutable_volumes(0)->set_nsid(1025); }},
+      {"duplicate nsid=1", [](Config& config) { config.add_released_nsids(1); }},
+      {"block size 0", [](Config& config) { config.mutable_volumes(0)->set_block_bytes(0); }},
+      {"slot=2", [](Config& config) { config.mutable_volumes(0)->set_preferred_slot(2); }},
+      {"extent_bytes", [](Config& config) { config.mutable_volumes(0)->set_size_bytes(tib); }},
+      {"volume_id=9", [](Config& config) { config.mutable_hosts(0)->add_volume_ids(9); }},
+      {"capacity=0",
+       [](Config& config) { config.mutable_volumes(0)->set_journal_record_capacity(0); }},
+      {"overlap",
+       [](Config& config) { config.mutable_volumes(1)->mutable_extents(0)->set_offset_bytes(0); }},
+      {"length_bytes",
+       [](Config& config) {
+         config.mutable_volumes(1)->mutable_extents(0)->set_length_bytes(-stripe_unit_bytes);
+       }},
+  };
+  add_volumes(2);
+  ASSERT_OK(add_host(config_, {.name = "db1", .nqn = host_nqn}));
+  ASSERT_OK(validate_array_config(config_, drive_bytes_));
+  for (const auto& [expected_text, corrupt_config] : corruptions) {
+    Config config = config_;
+    corrupt_config(config);
+    EXPECT_ERROR(validate_array_config(config, drive_bytes_), expected_text);
+  }
+}
+
+}  // namespace
+}  // namespace dyad

@@ -1,0 +1,133 @@
+#include "common/io/mapped_cache_medium.h"
+
+#include <glob.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "common/base/file.h"
+#include "support/run_until.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace dyad {
+namespace {
+
+class MappedCacheMediumTest : public ::testing::Test {
+ protected:
+  MappedCacheMediumTest() { restart_medium(); }
+
+  void restart_medium(bool is_battery_backed = false) {
+    medium_.reset();
+    medium_ = create_mapped_cache_medium(*loop_, path_, is_battery_backed).value();
+  }
+
+  StatusOr<MutableBytes> create_file(uint64_t size_bytes, const std::string& prefix) {
+    std::optional<StatusOr<MutableBytes>> result;
+    medium_->create(size_bytes, prefix,
+                    [&](const StatusOr<MutableBytes>& bytes) { result = bytes; });
+    RETURN_IF_ERROR(run_until(*loop_, [&] { return result.has_value(); }));
+    return *result;
+  }
+
+  std::vector<std::string> find_files(std::string_view pattern) const {
+    glob_t matches{};
+    ::glob(directory_.get_path(pattern).c_str(), 0, nullptr, &matches);
+    std::vector<std::string> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+    ::globfree(&matches);
+    return paths;
+  }
+
+  uint64_t get_allocated_bytes() const {
+    struct stat metadata{};
+    ::stat(path_.c_str(), &metadata);
+    return metadata.st_blocks * S_BLKSIZE;
+  }
+
+  TemporaryDirectory directory_;
+  std::string path_ = directory_.get_path("cache");
+  std::unique_ptr<EventLoop> loop_ = create_event_loop().value();
+  std::unique_ptr<CacheMedium> medium_;
+};
+
+TEST_F(MappedCacheMediumTest, ReportsMissingFileAsNotFound) {
+  EXPECT_TRUE(absl::IsNotFound(medium_->open().status()));
+}
+
+TEST_F(MappedCacheMediumTest, CreatesAllocatedFileOfPrefixAndZeros) {
+  ASSERT_OK_AND_ASSIGN(const MutableBytes bytes, create_file(5 * mib, "head"));
+  EXPECT_GE(get_allocated_bytes(), 5 * mib);
+  EXPECT_TRUE(view_text(bytes) == "head" + std::string(5 * mib - 4, '\0'));
+}
+
+TEST_F(MappedCacheMediumTest, KeepsStoresAcrossRestart) {
+  ASSERT_OK_AND_ASSIGN(MutableBytes bytes, create_file(mib, "head"));
+  bytes.back() = std::byte{'z'};
+  EXPECT_OK(medium_->sync());
+  restart_medium();
+  ASSERT_OK_AND_ASSIGN(bytes, medium_->open());
+  EXPECT_EQ(view_text(bytes).substr(mib - 1), "z");
+}
+
+TEST_F(MappedCacheMediumTest, AllocatesSparseFileOnOpen) {
+  ASSERT_OK(write_file_atomically(path_, "head"));
+  ASSERT_EQ(::truncate(path_.c_str(), 4 * mib), 0);
+  ASSERT_OK(medium_->open());
+  EXPECT_GE(get_allocated_bytes(), 4 * mib);
+}
+
+TEST_F(MappedCacheMediumTest, OpensEmptyFile) {
+  ASSERT_OK(write_file_atomically(path_, ""));
+  EXPECT_TRUE(medium_->open().value().empty());
+}
+
+TEST_F(MappedCacheMediumTest, KeepsReplacedFileUntilItsRemovalIsRequested) {
+  ASSERT_OK(write_file_atomically(path_, "old"));
+  ASSERT_OK(medium_->open());
+  ASSERT_OK(create_file(mib, "new"));
+  restart_medium();
+  EXPECT_EQ(read_file(find_files("cache.quarantined-*").at(0), kib).value(), "old");
+  medium_->remove_quarantined_files();
+  ASSERT_OK(run_until(*loop_, [&] { return find_files("cache.quarantined-*").empty(); }));
+  EXPECT_TRUE(view_text(medium_->open().value()).starts_with("new"));
+}
+
+TEST_F(MappedCacheMediumTest, KeepsExistingFileWhenThereIsNoSpace) {
+  ASSERT_OK(write_file_atomically(path_, "old"));
+  struct statvfs file_system{};
+  ASSERT_EQ(::statvfs(path_.c_str(), &file_system), 0);
+  const Status status = create_file(file_system.f_blocks * file_system.f_bsize + mib, "").status();
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+  EXPECT_EQ(view_text(medium_->open().value()), "old");
+  EXPECT_TRUE(find_files("cache.new").empty());
+}
+
+TEST_F(MappedCacheMediumTest, ReplacesPartialFileOfKilledPredecessor) {
+  ASSERT_OK(write_file_atomically(path_ + ".new", "partial"));
+  ASSERT_OK_AND_ASSIGN(const MutableBytes bytes, create_file(kib, ""));
+  EXPECT_EQ(view_text(bytes), std::string(kib, '\0'));
+}
+
+TEST_F(MappedCacheMediumTest, DropsCallbackWhenDestroyedDuringCreation) {
+  bool was_called = false;
+  medium_->create(16 * mib, "", [&](const StatusOr<MutableBytes>&) { was_called = true; });
+  medium_.reset();
+  loop_->stop();
+  loop_->run();
+  EXPECT_FALSE(was_called);
+}
+
+TEST_F(MappedCacheMediumTest, RefusesSecondUserOfOneFile) {
+  EXPECT_TRUE(absl::IsUnavailable(create_mapped_cache_medium(*loop_, path_, false).status()));
+}
+
+TEST_F(MappedCacheMediumTest, HasStableRetentionIdUnlessBatteryBacked) {
+  const uint64_t retention_id = medium_->get_retention_id();
+  EXPECT_NE(retention_id, 0);
+  restart_medium();
+  EXPECT_EQ(medium_->get_retention_id(), retention_id);
+  restart_medium(/*is_battery_backed=*/true);
+  EXPECT_EQ(medium_->get_retention_id(), 0);
+}
+
+}  // namespace
+}  // namespace dyad

@@ -1,0 +1,76 @@
+#include "controller/management/api/health.h"
+
+#include "common/config/volume_edits.h"
+#include "support/status_assertions.h"
+#include "unit/controller/management/api/fake_array.h"
+
+namespace dyad::api {
+namespace {
+
+// Controller a owns volume 1, and controller b owns volume 2.
+ArrayView build_view(bool is_a_drained) {
+  wire::ArrayConfig config = build_test_config();
+  for (const char* name : {"vol1", "vol2"}) {
+    EXPECT_OK(create_volume(config, tib, {.name = name, .size_bytes = mib}, fill_secure_random));
+  }
+  config.mutable_slots(0)->set_drained(is_a_drained);
+  return build_healthy_view(config, /*generation=*/5);
+}
+
+TEST(Health, ADrainCompletesOnlyWhenEveryConditionHolds) {
+  ArrayView drained_view = build_view(true);
+  drained_view.volumes[1] = {.owner = Slot::b, .state = RedundancyState::solo};
+  drained_view.volumes[2] = drained_view.volumes[1];
+  ASSERT_TRUE(is_safe_to_remove(drained_view, Slot::a));
+
+  const std::vector<void (*)(ArrayView&)> changes{
+      [](ArrayView& view) { view.volumes[1].owner = Slot::a; },
+      [](ArrayView& view) { view.volumes[1] = {}; },
+      [](ArrayView& view) { view.volumes[2].state = RedundancyState::redundant; },
+      [](ArrayView& view) { view.controllers[1].report.set_unjournaled_bytes(512); },
+      [](ArrayView& view) { view.controllers[1].report.set_applied_generation(4); },
+      [](ArrayView& view) { view.controllers[1].online = false; },
+      [](ArrayView& view) { view.enclosure_reachable = false; },
+      [](ArrayView& view) { view.config = build_view(false).config; },
+  };
+  for (size_t index = 0; index < changes.size(); ++index) {
+    ArrayView view = drained_view;
+    changes[index](view);
+    EXPECT_FALSE(is_safe_to_remove(view, Slot::a)) << "change " << index;
+  }
+}
+
+TEST(Health, RefusesToDrainTheOnlyControllerThatCanServe) {
+  ArrayView view = build_view(false);
+  EXPECT_OK(check_drain(view, Slot::a));
+  view.volumes[1].state = RedundancyState::resyncing;
+  EXPECT_ERROR(check_drain(view, Slot::a), "controller b is not in sync for 1 volume");
+  EXPECT_OK(check_drain(view, Slot::b));
+  view.controllers[1].online = false;
+  EXPECT_ERROR(check_drain(view, Slot::a), "controller b is offline");
+}
+
+TEST(Health, AVolumeIsServedOnceEachConnectedControllerHasAppliedIt) {
+  ArrayView view = build_view(false);
+  EXPECT_TRUE(is_volume_served(view, 1));
+  view.controllers[1].report.set_applied_generation(4);
+  EXPECT_FALSE(is_volume_served(view, 1));
+  view.mirror_connected = false;
+  EXPECT_TRUE(is_volume_served(view, 1));
+  view.volumes.erase(1);
+  EXPECT_FALSE(is_volume_served(view, 1));
+}
+
+TEST(Health, TheRemedyNamesTheControllerThatIsNeeded) {
+  ArrayView view = build_view(false);
+  EXPECT_EQ(diagnose_array(view).remedy, "");
+  view.state = RedundancyState::solo;
+  view.controllers[1].online = false;
+  EXPECT_TRUE(diagnose_array(view).remedy.starts_with("Restart or replace controller b"));
+  view.state = RedundancyState::offline;
+  view.volumes[2] = {.required_cache_ids = {7}};
+  EXPECT_TRUE(diagnose_array(view).remedy.starts_with("Start controller b"));
+}
+
+}  // namespace
+}  // namespace dyad::api
