@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(dyad VERSION 1.2.0 LANGUAGES CXX)
+project(dyad VERSION 1.3.0 LANGUAGES CXX)
 
 set(DYAD_FIRMWARE_VERSION "" CACHE STRING "Overrides the version that the programs report")
 set(DYAD_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
@@ -10,8 +10,11 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
+# Objects do not depend on the checkout's path, so checkouts share the compiler cache.
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
 if(DYAD_SANITIZERS)
   add_compile_options(-fsanitize=${DYAD_SANITIZERS} -fno-sanitize-recover=all -O1)
+  add_compile_definitions(DYAD_HAS_SANITIZER)
   add_link_options(-fsanitize=${DYAD_SANITIZERS})
 endif()
 

@@ -14,7 +14,9 @@ std::string format_path_line(std::string_view key, const std::string& path) {
                       : fmt::format("{} = {}", key, format_toml_string(path));
 }
 
-bool is_build_image(std::string_view name) { return name == "current" || name == "previous"; }
+bool is_build_image(std::string_view name) {
+  return name == "current" || name == "previous" || name == "level-3";
+}
 
 }  // namespace
 
@@ -61,6 +63,7 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .controller_settings =
           table.contains("setting") ? table.get_strings("setting") : defaults.controller_settings,
       .firmware_path = read_firmware_path(table, defaults.firmware_path),
+      .program_directory = table.get_path("program_dir", defaults.program_directory),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
       .io_backend = table.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
       .has_dedicated_cpus = table.get_bool("dedicated_cpus", defaults.has_dedicated_cpus)};
@@ -79,6 +82,7 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           "host_iqn = " + format_toml_strings(options.host_iqns),
           "setting = " + format_toml_strings(options.controller_settings),
           format_path_line("firmware", options.firmware_path),
+          format_path_line("program_dir", options.program_directory),
           fmt::format("link_faults = {}", options.has_link_faults),
           "io_backend = " + format_toml_string(to_string(options.io_backend)),
           fmt::format("dedicated_cpus = {}", options.has_dedicated_cpus)};

@@ -24,6 +24,8 @@ struct ArrayOptions {
   // Lines of TOML that replace or add to those of both controllers' configuration files.
   std::vector<std::string> controller_settings;
   std::string firmware_path;
+  // The directory of dyad-enclosure and dyad-supervisor. The default is this program's.
+  std::string program_directory;
   bool has_link_faults = false;
   IoBackend io_backend = IoBackend::automatic;
   // On a machine with enough CPUs, gives each reactor one of its own, on which it polls while it is

@@ -10,12 +10,15 @@ namespace {
 
 constexpr Duration signal_timeout = 60s;
 
-std::vector<std::string> build_arguments(Node node, const std::string& config_path) {
+std::vector<std::string> build_arguments(const ArrayLayout& layout, Node node) {
+  const std::string config_path = layout.get_config_path(node);
   if (node == Node::proxy) {
     return {get_program_path("dyad-link-proxy"), config_path};
   }
-  return {get_program_path(node == Node::enclosure ? "dyad-enclosure" : "dyad-supervisor"),
-          "--config", config_path};
+  const std::string name = node == Node::enclosure ? "dyad-enclosure" : "dyad-supervisor";
+  const std::string& directory = layout.options.program_directory;
+  return {directory.empty() ? get_program_path(name) : directory + "/" + name, "--config",
+          config_path};
 }
 
 std::string get_request_path(const ArrayLayout& layout) {
@@ -55,7 +58,7 @@ Status LabArray::start_node(Node node) const {
   } else if (node == Node::proxy) {
     RETURN_IF_ERROR(write_file(get_request_path(layout_), link_proxy::heal_request));
   }
-  const ProcessSpec spec{.arguments = build_arguments(node, layout_.get_config_path(node)),
+  const ProcessSpec spec{.arguments = build_arguments(layout_, node),
                          .working_directory = layout_.directory,
                          .log_path = layout_.get_log_path(node),
                          .dies_with_parent = lifetime_ == ProcessLifetime::tied_to_caller};

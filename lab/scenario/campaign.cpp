@@ -16,7 +16,7 @@ namespace {
 
 // The volumes are twice the size of the cache, so reads also come from the drives. Each job is a
 // closed loop, and all hosts run all jobs.
-constexpr std::string_view scenario_template =
+constexpr std::string_view campaign_template =
     R"(description = "Fault campaign: {cycles} cycles, {hosts} hosts, cores={cores}"
 steps = [
 {steps}]
@@ -280,7 +280,7 @@ struct CycleTotals {
 StatusOr<std::string> generate_campaign_scenario(const CampaignOptions& options, uint64_t seed) {
   ASSIGN_OR_RETURN(const auto kinds, parse_kinds(options.kind_names));
   return fmt::format(
-      fmt::runtime(scenario_template), fmt::arg("cycles", options.cycle_count),
+      fmt::runtime(campaign_template), fmt::arg("cycles", options.cycle_count),
       fmt::arg("hosts", options.host_count), fmt::arg("cores", options.core_count),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
       fmt::arg("steps", CycleWriter(seed).format_cycles(kinds, options.cycle_count)));

@@ -11,8 +11,6 @@
 namespace dyad::fuzz {
 namespace {
 
-using iscsi::Opcode;
-
 constexpr uint32_t volume_block_count = 1024;
 constexpr const char* array_iqn = "iqn.2026-01.test:array";
 // No mutation turns one of these into another.
@@ -115,15 +113,15 @@ class IscsiHost {
 
   void send_command(const scsi::Cdb& cdb, uint8_t direction, uint32_t byte_count,
                     std::string_view data = {}) {
-    send_request(Opcode::scsi_command,
+    send_request(iscsi::Opcode::scsi_command,
                  {.flags = static_cast<uint8_t>(iscsi::flag_final | direction),
                   .argument = input_.mutate_number(byte_count),
                   .tail = input_.mutate_struct(cdb)},
                  data);
   }
 
-  void send_request(Opcode opcode, iscsi::RequestHeader header, std::string_view data = {}) {
-    const bool is_immediate = opcode == Opcode::login_request || input_.take_index(8) == 1;
+  void send_request(iscsi::Opcode opcode, iscsi::RequestHeader header, std::string_view data = {}) {
+    const bool is_immediate = opcode == iscsi::Opcode::login_request || input_.take_index(8) == 1;
     header.opcode_byte =
         static_cast<uint8_t>(opcode) | (is_immediate ? iscsi::opcode_immediate : 0);
     header.lun = scsi::encode_lun(input_.mutate_number(id_));
@@ -153,7 +151,7 @@ class IscsiHost {
     for (const auto& [key, value] : keys) {
       iscsi::append_key(text, key, input_.mutate_message(value));
     }
-    send_request(Opcode::login_request, {.flags = flags}, text);
+    send_request(iscsi::Opcode::login_request, {.flags = flags}, text);
     exchange_pdus();
   }
 
@@ -167,7 +165,7 @@ class IscsiHost {
   }
 
   void handle_response(const iscsi::ResponseHeader& header, std::string_view data) {
-    if (header.opcode == Opcode::login_response) {
+    if (header.opcode == iscsi::Opcode::login_response) {
       iscsi::TextKeys keys = iscsi::parse_text(data).value_or(iscsi::TextKeys());
       for (const auto& [key, has_digest] : {std::pair("HeaderDigest", &negotiated_digests_.header),
                                             std::pair("DataDigest", &negotiated_digests_.data)}) {
@@ -177,14 +175,15 @@ class IscsiHost {
         digests_ = negotiated_digests_;
         ++login_count;
       }
-    } else if (header.opcode == Opcode::data_in) {
+    } else if (header.opcode == iscsi::Opcode::data_in) {
       data_in_bytes += data.size();
-    } else if (header.opcode == Opcode::nop_in && header.transfer_tag != iscsi::reserved_tag) {
+    } else if (header.opcode == iscsi::Opcode::nop_in &&
+               header.transfer_tag != iscsi::reserved_tag) {
       send_pdu({.opcode_byte = iscsi::opcode_immediate,
                 .task_tag = iscsi::reserved_tag,
                 .argument = header.transfer_tag},
                {});
-    } else if (header.opcode == Opcode::r2t) {
+    } else if (header.opcode == iscsi::Opcode::r2t) {
       send_data_out(header);
     }
   }
@@ -195,7 +194,7 @@ class IscsiHost {
       const uint32_t remaining_bytes = r2t.byte_count - offset;
       const std::array<scsi::BigEndian<4>, 4> tail{
           0, offset / segment_bytes, input_.mutate_number(r2t.buffer_offset + offset), 0};
-      send_pdu({.opcode_byte = static_cast<uint8_t>(Opcode::data_out),
+      send_pdu({.opcode_byte = static_cast<uint8_t>(iscsi::Opcode::data_out),
                 .flags = remaining_bytes <= segment_bytes ? iscsi::flag_final : uint8_t{0},
                 .task_tag = r2t.task_tag,
                 .argument = r2t.transfer_tag,
@@ -258,9 +257,9 @@ void send_any_command(Input& input, IscsiHost& host) {
 }
 
 void send_other_request(Input& input, IscsiHost& host) {
-  const Opcode opcode =
-      input.choose_value({Opcode::nop_out, Opcode::text_request, Opcode::task_management_request,
-                          Opcode::task_management_request, Opcode::logout_request});
+  const iscsi::Opcode opcode = input.choose_value(
+      {iscsi::Opcode::nop_out, iscsi::Opcode::text_request, iscsi::Opcode::task_management_request,
+       iscsi::Opcode::task_management_request, iscsi::Opcode::logout_request});
   std::string text;
   iscsi::append_key(text, "SendTargets", "All");
   host.send_request(opcode,

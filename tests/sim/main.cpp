@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "common/base/check.h"
 #include "sim/campaign/campaign.h"
 
 namespace {
@@ -21,6 +22,7 @@ bool parse_seed_range(const std::string& text, dyad::sim::CampaignOptions& optio
 
 int main(int argc, char** argv) {
   using dyad::sim::TraceLevel;
+  dyad::are_debug_checks_enabled = true;
   CLI::App app("Tests a Dyad array under random faults. One seed gives one run.", "dyad-sim");
   dyad::sim::CampaignOptions options;
   std::string seeds;

@@ -66,7 +66,7 @@ def refuse_substitute_image():
 def test_level_1_image_has_an_older_mirror_protocol_and_format_level():
     old, current = read_manifest(LEVEL_1_IMAGE), read_manifest(CURRENT_IMAGE)
     for key in ("max_mirror_protocol", "max_format_level"):
-        assert current[key] == old[key] + 1
+        assert current[key] > old[key]
 
 
 @parametrize_mixed_array

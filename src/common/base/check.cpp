@@ -6,9 +6,19 @@
 
 namespace dyad {
 
+#ifdef DYAD_HAS_SANITIZER
+bool are_debug_checks_enabled = true;
+#else
+bool are_debug_checks_enabled = false;
+#endif
+
 void fail_check(const char* condition, const char* file, int line) {
   log_error("{}:{}: check failed: {}", file, line, condition);
   std::abort();
+}
+
+void fail_check(const char* condition, const char* file, int line, fmt::format_args operands) {
+  fail_check((condition + fmt::vformat(" ({} vs. {})", operands)).c_str(), file, line);
 }
 
 }  // namespace dyad

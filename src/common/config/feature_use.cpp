@@ -46,6 +46,12 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
       });
     case Feature::pattern_records:    // A checkpoint removes them.
     case Feature::compare_and_write:  // It leaves no state.
+    case Feature::page_checksums:     // A rollback converts each feature of level 3.
+    case Feature::journaled_mode:
+    case Feature::journal_pool:
+    case Feature::enclosure_counters:
+    case Feature::saved_cache:
+    case Feature::encrypted_secrets:
       break;
   }
   return {};

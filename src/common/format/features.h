@@ -16,6 +16,12 @@ enum class Feature : uint8_t {
   resync_priority,
   iscsi,
   nvme_authentication,
+  page_checksums,
+  journaled_mode,
+  journal_pool,
+  enclosure_counters,
+  saved_cache,
+  encrypted_secrets,
 };
 
 struct FeatureDefinition {
@@ -33,6 +39,12 @@ constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
     {Feature::resync_priority, 2, "resync priority"},
     {Feature::iscsi, 2, "iSCSI"},
     {Feature::nvme_authentication, 2, "NVMe host authentication"},
+    {Feature::page_checksums, 3, "page checksums"},
+    {Feature::journaled_mode, 3, "journaled mode"},
+    {Feature::journal_pool, 3, "the journal pool"},
+    {Feature::enclosure_counters, 3, "the enclosure's digest and counters"},
+    {Feature::saved_cache, 3, "the saved cache"},
+    {Feature::encrypted_secrets, 3, "encrypted secrets"},
 });
 
 constexpr uint32_t get_feature_level(Feature feature) {

@@ -12,11 +12,14 @@ struct VersionRange {
   constexpr bool contains(uint32_t version) const { return min <= version && version <= max; }
 };
 
-constexpr VersionRange enclosure_protocol_versions{.min = 1, .max = 1};
-constexpr VersionRange mirror_protocol_versions{.min = 1, .max = 2};
+constexpr VersionRange enclosure_protocol_versions{.min = 1, .max = 2};
+constexpr VersionRange mirror_protocol_versions{.min = 1, .max = 3};
 
 // The format level covers the system volume, recovery records, the journal and the cache file.
 // common/format/features.h lists what each level adds.
-constexpr VersionRange format_levels{.min = 1, .max = 2};
+constexpr VersionRange format_levels{.min = 1, .max = 3};
+
+// The highest level that an image offers, unless `dyad-image pack --max-format-level` raises it.
+constexpr uint32_t default_format_level = 2;
 
 }  // namespace dyad

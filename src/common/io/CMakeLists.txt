@@ -2,6 +2,3 @@ pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing>=2.3)
 
 dyad_add_module(io DEPENDS dyad_base)
 target_link_libraries(dyad_io PRIVATE PkgConfig::liburing)
-if(DYAD_SANITIZERS)
-  set_source_files_properties(exit_guard.cpp PROPERTIES COMPILE_DEFINITIONS DYAD_HAS_SANITIZER)
-endif()

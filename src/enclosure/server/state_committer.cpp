@@ -6,7 +6,7 @@
 namespace dyad::enclosure {
 namespace {
 
-constexpr Duration retry_delay = 100ms;
+constexpr Duration commit_retry_delay = 100ms;
 
 }  // namespace
 
@@ -88,7 +88,7 @@ void StateCommitter::finish_commit(const Status& status) {
     if (!was_retrying) {
       log_error("retrying a failed commit of the reservation table: {}", get_message(status));
     }
-    retry_timer_->start(retry_delay);
+    retry_timer_->start(commit_retry_delay);
     return;
   }
   if (was_retrying) {

@@ -13,6 +13,7 @@
 namespace dyad::sim {
 
 constexpr const char* array_secret = "the secret of a simulated array.";
+constexpr const char* factory_version = "1.0.0";
 constexpr uint64_t simulated_drive_bytes = gib;
 constexpr uint16_t enclosure_port = 7000;
 constexpr uint16_t mirror_port = 7001;
@@ -63,6 +64,7 @@ struct ArrayOptions {
   uint64_t initial_generation = 1;
   // The array starts on firmware that has only format level 1 and mirror protocol 1.
   bool starts_on_previous_release = false;
+  std::string initial_version = factory_version;  // Otherwise. See make_image.
   // Further hosts, for a ClusterWorkload. If there are any, the last volume is theirs.
   uint32_t cluster_host_count = 0;
   // A command may exceed its pause limit by the allowance of WriteBacklog.

@@ -17,7 +17,7 @@ ControllerNode::ControllerNode(Network& network, const ArrayOptions& options, Sl
       machine_(network.add_machine(std::string(to_string(slot)), options_.clock_offset)),
       cache_(simulation_, options_.battery_backed),
       firmware_(make_image(options.starts_on_previous_release ? previous_release_version
-                                                              : factory_version)) {}
+                                                              : options.initial_version)) {}
 
 void ControllerNode::start() {
   if (std::exchange(is_supervised_, true)) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/boot/watchdog.h"
+#include "common/format/versions.h"
 #include "controller/control_plane/control_plane.h"
 #include "controller/management/upgrade/agent.h"
 #include "sim/array/array_options.h"
@@ -12,7 +13,6 @@
 namespace dyad::sim {
 
 // Every image runs the same code. A version that ends in one of these suffixes has that defect.
-constexpr const char* factory_version = "1.0.0";
 constexpr std::string_view unbootable_suffix = "-unbootable";
 constexpr std::string_view hanging_suffix = "-hangs";
 constexpr std::string_view crashing_suffix = "-crashes";
@@ -20,8 +20,22 @@ constexpr std::string_view crashing_suffix = "-crashes";
 // An image whose version starts with this has only format level 1 and mirror protocol 1.
 constexpr const char* previous_release_version = "0.1.0";
 
+// One whose version starts with this has format level 2 and mirror protocol 2.
+constexpr const char* protocol_2_version = "0.2.0";
+// One whose major version is this one's offers format level 3. Others offer default_format_level.
+constexpr const char* level_3_version = "30.0.0";
+
 inline wire::FirmwareImage make_image(const std::string& version) {
-  return upgrade::make_manifest(version, 1, version.starts_with(previous_release_version) ? 1 : 2);
+  if (version.starts_with(previous_release_version)) {
+    return upgrade::make_manifest(version, 1, 1);
+  }
+  if (version.starts_with(protocol_2_version)) {
+    return upgrade::make_manifest(version, 1, 2);
+  }
+  wire::FirmwareImage image =
+      upgrade::make_manifest(version, 1, version.starts_with("30.") ? 3 : default_format_level);
+  image.set_max_mirror_protocol(mirror_protocol_versions.max);
+  return image;
 }
 
 class ControllerNode {

@@ -135,7 +135,7 @@ class UpgradeFromLevel1 : public testing::Test, protected Scenario {
   void SetUp() override {
     ASSERT_EQ(get_view(a).mirror_protocol, 1);
     ASSERT_OK(run_operation(*this, administrator.start_upgrade("1.1.0")));
-    ASSERT_EQ(get_view(a).mirror_protocol, 2);
+    ASSERT_EQ(get_view(a).mirror_protocol, mirror_protocol_versions.max);
   }
 };
 

@@ -269,7 +269,7 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
       return report_inquiry_data(context, data);
     case CommandType::report_luns:
       units_.clear_inventory_attention();
-      return report_luns(context, data);
+      return execute_report_luns(context, data);
     case CommandType::request_sense:
       if (context.cdb[1] != 0) {
         return outcomes::invalid_field_in_cdb;  // It asks for the descriptor format.
@@ -282,9 +282,9 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
     case CommandType::read_capacity:
       return report_capacity(context, data);
     case CommandType::report_port_groups:
-      return report_port_groups(context, data);
+      return execute_report_port_groups(context, data);
     case CommandType::report_opcodes:
-      return report_opcodes(context, data);
+      return execute_report_opcodes(context, data);
     case CommandType::reserve_in:
       if (const auto state = decode_host_reservations(task.scratch.get_bytes()); state.ok()) {
         report_reservations(context.cdb, *state, context.view.get_catalog(), data);

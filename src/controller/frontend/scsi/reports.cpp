@@ -53,7 +53,7 @@ Outcome report_capacity(const ReportContext& context, ParameterData& data) {
   return outcomes::good;
 }
 
-Outcome report_luns(const ReportContext& context, ParameterData& data) {
+Outcome execute_report_luns(const ReportContext& context, ParameterData& data) {
   enum class Selection : uint8_t { ordinary, well_known, all };
   const auto selection = static_cast<Selection>(context.cdb[2]);
   if (selection > Selection::all) {
@@ -71,7 +71,7 @@ Outcome report_luns(const ReportContext& context, ParameterData& data) {
 
 // Linux applies one reply to both groups, and sends no I/O to a group that it believes inactive.
 // So the partner's group is always reported as active, and only the partner says otherwise.
-Outcome report_port_groups(const ReportContext& context, ParameterData& data) {
+Outcome execute_report_port_groups(const ReportContext& context, ParameterData& data) {
   const int header_format = context.cdb[1] >> 5;
   if (header_format > 1) {
     return outcomes::invalid_field_in_cdb;
@@ -100,7 +100,7 @@ Outcome report_port_groups(const ReportContext& context, ParameterData& data) {
   return outcomes::good;
 }
 
-Outcome report_opcodes(const ReportContext& context, ParameterData& data) {
+Outcome execute_report_opcodes(const ReportContext& context, ParameterData& data) {
   enum class Selection : uint8_t { all, opcode, service_action, either };
   const Cdb& cdb = context.cdb;
   const auto selection = static_cast<Selection>(cdb[2] & 0x07);

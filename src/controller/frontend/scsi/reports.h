@@ -19,9 +19,9 @@ struct ReportContext {
 Outcome report_inquiry_data(const ReportContext& context, ParameterData& data);
 Outcome report_mode_pages(const ReportContext& context, ParameterData& data);
 Outcome report_capacity(const ReportContext& context, ParameterData& data);
-Outcome report_luns(const ReportContext& context, ParameterData& data);
-Outcome report_port_groups(const ReportContext& context, ParameterData& data);
-Outcome report_opcodes(const ReportContext& context, ParameterData& data);
+Outcome execute_report_luns(const ReportContext& context, ParameterData& data);
+Outcome execute_report_port_groups(const ReportContext& context, ParameterData& data);
+Outcome execute_report_opcodes(const ReportContext& context, ParameterData& data);
 
 // Appends `name` and from 1 to 4 zeros, so that their size is a multiple of 4.
 inline void add_scsi_name(ParameterData& data, std::string_view name) {

@@ -124,7 +124,7 @@ StatusOr<Json> handle_get_audit_log(RequestContext& context, const std::string&)
   return Json{{"entries", std::move(entries)}};
 }
 
-constexpr auto routes = std::to_array<Route>({
+constexpr auto access_routes = std::to_array<Route>({
     {"GET", "/v1/tokens", handle_list_tokens},
     {"POST", "/v1/tokens", handle_create_token},
     {"POST", "/v1/tokens/*/rotate", handle_rotate_token},
@@ -137,6 +137,6 @@ constexpr auto routes = std::to_array<Route>({
 
 }  // namespace
 
-std::span<const Route> get_access_routes() { return routes; }
+std::span<const Route> get_access_routes() { return access_routes; }
 
 }  // namespace dyad::api

@@ -79,7 +79,7 @@ StatusOr<Json> handle_set_resync_priority(RequestContext& context, const std::st
   return Json{{"priority", priority}};
 }
 
-constexpr auto routes = std::to_array<Route>({
+constexpr auto array_routes = std::to_array<Route>({
     {"GET", "/v1/ping", handle_ping},
     {"GET", "/v1/status", handle_get_status},
     {"POST", "/v1/resync-priority", handle_set_resync_priority},
@@ -91,6 +91,6 @@ constexpr auto routes = std::to_array<Route>({
 
 }  // namespace
 
-std::span<const Route> get_array_routes() { return routes; }
+std::span<const Route> get_array_routes() { return array_routes; }
 
 }  // namespace dyad::api

@@ -16,7 +16,7 @@ StatusOr<Response> handle_get_asset(RequestContext&, const std::string& name) {
                   .body = std::move(asset->contents)};
 }
 
-constexpr auto routes = std::to_array<Route>({
+constexpr auto console_routes = std::to_array<Route>({
     {.method = "GET", .path_pattern = "/", .handle_raw = handle_get_asset, .is_public = true},
     {.method = "GET",
      .path_pattern = "/console/*",
@@ -26,7 +26,7 @@ constexpr auto routes = std::to_array<Route>({
 
 }  // namespace
 
-std::span<const Route> get_console_routes() { return routes; }
+std::span<const Route> get_console_routes() { return console_routes; }
 
 HttpsServer::Handler allow_cross_origin_requests(HttpsServer::Handler handler) {
   return [handler = std::move(handler)](const Request& request) {

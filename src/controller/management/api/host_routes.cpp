@@ -103,7 +103,7 @@ StatusOr<Json> handle_remove_host(RequestContext& context, const std::string& na
   return Json{{"name", name}, {"deleted", true}};
 }
 
-constexpr auto routes = std::to_array<Route>({
+constexpr auto host_routes = std::to_array<Route>({
     {"GET", "/v1/hosts", handle_list_hosts},
     {"POST", "/v1/hosts", handle_add_host},
     {"GET", "/v1/hosts/*", handle_get_host},
@@ -117,6 +117,6 @@ constexpr auto routes = std::to_array<Route>({
 
 }  // namespace
 
-std::span<const Route> get_host_routes() { return routes; }
+std::span<const Route> get_host_routes() { return host_routes; }
 
 }  // namespace dyad::api

@@ -144,7 +144,7 @@ StatusOr<Json> handle_recover_volume(RequestContext& context, const std::string&
   return Json{{"name", name}, {"possible_loss", describe_possible_loss(offline_view, *volume)}};
 }
 
-constexpr auto routes = std::to_array<Route>({
+constexpr auto maintenance_routes = std::to_array<Route>({
     {"GET", "/v1/shutdown", handle_get_shutdown},
     {"POST", "/v1/shutdown/start", handle_start_shutdown},
     {"POST", "/v1/shutdown/confirm", handle_shutdown_change<confirm_shutdown>},
@@ -154,6 +154,6 @@ constexpr auto routes = std::to_array<Route>({
 
 }  // namespace
 
-std::span<const Route> get_maintenance_routes() { return routes; }
+std::span<const Route> get_maintenance_routes() { return maintenance_routes; }
 
 }  // namespace dyad::api

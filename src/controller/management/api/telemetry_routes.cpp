@@ -94,7 +94,7 @@ StatusOr<Response> handle_get_metrics(RequestContext& context, const std::string
                   .body = format_metrics(sources)};
 }
 
-constexpr auto routes = std::to_array<Route>({
+constexpr auto telemetry_routes = std::to_array<Route>({
     {"GET", "/v1/events", handle_list_events},
     {"GET", "/v1/log", handle_get_log},
     {"GET", "/v1/statistics", handle_get_statistics},
@@ -104,6 +104,6 @@ constexpr auto routes = std::to_array<Route>({
 
 }  // namespace
 
-std::span<const Route> get_telemetry_routes() { return routes; }
+std::span<const Route> get_telemetry_routes() { return telemetry_routes; }
 
 }  // namespace dyad::api

@@ -141,7 +141,7 @@ StatusOr<Json> handle_command(RequestContext& context, const std::string&) {
   return run_command(context, std::move(arguments), command);
 }
 
-constexpr auto routes = std::to_array<Route>({
+constexpr auto upgrade_routes = std::to_array<Route>({
     {"GET", "/v1/upgrade", handle_get_upgrade},
     {"POST", "/v1/upgrade/check", handle_check},
     {"POST", "/v1/upgrade/start", handle_start},
@@ -154,6 +154,6 @@ constexpr auto routes = std::to_array<Route>({
 
 }  // namespace
 
-std::span<const Route> get_upgrade_routes() { return routes; }
+std::span<const Route> get_upgrade_routes() { return upgrade_routes; }
 
 }  // namespace dyad::api

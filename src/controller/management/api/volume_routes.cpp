@@ -143,7 +143,7 @@ StatusOr<Json> handle_delete_volume(RequestContext& context, const std::string& 
   return Json{{"name", name}, {"deleted", true}};
 }
 
-constexpr auto routes = std::to_array<Route>({
+constexpr auto volume_routes = std::to_array<Route>({
     {"GET", "/v1/volumes", handle_list_volumes},
     {"POST", "/v1/volumes", handle_create_volume},
     {"GET", "/v1/volumes/*", handle_get_volume},
@@ -157,6 +157,6 @@ constexpr auto routes = std::to_array<Route>({
 
 }  // namespace
 
-std::span<const Route> get_volume_routes() { return routes; }
+std::span<const Route> get_volume_routes() { return volume_routes; }
 
 }  // namespace dyad::api

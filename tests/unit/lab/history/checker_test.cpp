@@ -11,7 +11,6 @@ using Kinds = std::vector<ViolationKind>;
 
 constexpr WriteId old_id = make_write_id(0, 1);
 constexpr WriteId new_id = make_write_id(0, 2);
-constexpr WriteId unrecorded_id = make_write_id(9, 0);
 
 Kinds list_kinds(const HistoryBuilder& builder) {
   Kinds kinds;

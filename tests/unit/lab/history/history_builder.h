@@ -2,9 +2,12 @@
 
 #include <deque>
 
+#include ""
 #include "lab/history/checker.h"
 
 namespace dyad::history {
+
+constexpr WriteId unrecorded_id = make_write_id(9, 0);
 
 constexpr TimePoint make_time(int64_t microseconds) {
   return TimePoint(std::chrono::microseconds(microseconds));

@@ -11,8 +11,6 @@
 namespace dyad::history {
 namespace {
 
-constexpr WriteId unrecorded_id = make_write_id(9, 0);
-
 // Tries every order of the reads and of the writes' effects on one sector.
 class BruteForceChecker {
  public:

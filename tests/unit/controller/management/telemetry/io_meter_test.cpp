@@ -8,25 +8,25 @@
 namespace dyad::telemetry {
 namespace {
 
-constexpr TimePoint base_time(1h);
+constexpr TimePoint meter_start_time(1h);
 
 class IoMeterTest : public ::testing::Test {
  protected:
   void complete_write(Duration start, Duration end, IoStatus status = IoStatus::ok,
                       VolumeId volume_id = 1, HostId host_id = 1) {
-    meter_.record_completion({.start_time = base_time + start,
+    meter_.record_completion({.start_time = meter_start_time + start,
                               .length_bytes = 4096,
                               .volume_id = volume_id,
                               .host_id = host_id,
                               .operation = IoOperation::write,
                               .status = status},
-                             base_time + end);
+                             meter_start_time + end);
   }
 
   IoStatistics get_statistics() const {
     CounterDirectory directory;
     meter_.list_counters(directory);
-    return read_statistics(directory, base_time);
+    return read_statistics(directory, meter_start_time);
   }
 
   std::unique_ptr<EventLoop> loop_ = *create_event_loop(IoBackend::epoll);
@@ -85,13 +85,13 @@ TEST_F(IoMeterTest, ARefusalThatIsRetriedElsewhereStartsNoPause) {
 TEST_F(IoMeterTest, ALateCompletionDoesNotProveThatThePartnerStillWorks) {
   complete_write(5ms, 6ms);
   complete_write(4ms, 60ms);
-  EXPECT_EQ(meter_.get_last_write_start_time(), base_time + 5ms);
+  EXPECT_EQ(meter_.get_last_write_start_time(), meter_start_time + 5ms);
 }
 
 TEST_F(IoMeterTest, TheProbeWaitsForTheLastHostAndIgnoresLaterRequests) {
   const auto figures = std::make_shared<ResumeFigures>();
-  meter_.start_probe(std::make_shared<ResumeProbe>(
-      ResumeProbe{.resume_time = base_time + 10ms, .moved_volume_ids = {2}, .figures = figures}));
+  meter_.start_probe(std::make_shared<ResumeProbe>(ResumeProbe{
+      .resume_time = meter_start_time + 10ms, .moved_volume_ids = {2}, .figures = figures}));
   complete_write(1ms, 13ms, IoStatus::ok, 1, 1);  // It waited through the takeover.
   complete_write(12ms, 14ms, IoStatus::ok, 2, 1);
   complete_write(40ms, 45ms, IoStatus::ok, 2, 2);
