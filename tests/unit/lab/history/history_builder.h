@@ -2,12 +2,9 @@
 
 #include <deque>
 
-#include ""
 #include "lab/history/checker.h"
 
 namespace dyad::history {
-
-constexpr WriteId unrecorded_id = make_write_id(9, 0);
 
 constexpr TimePoint make_time(int64_t microseconds) {
   return TimePoint(std::chrono::microseconds(microseconds));
@@ -16,6 +13,7 @@ constexpr TimePoint make_time(int64_t microseconds) {
 constexpr WriteId make_write_id(uint64_t host_index, uint64_t sequence) {
   return min_write_id + host_index * max_writes_per_run + sequence;
 }
+constexpr WriteId unrecorded_id = make_write_id(9, 0);
 
 // An operation on one volume whose sectors all have, or get, the contents `write_id`.
 struct Step {
