@@ -8,11 +8,24 @@
 namespace dyad {
 namespace {
 
-constexpr uint32_t record_version = 1;
+// Version 2 adds the mode `journaled` and the flags. A record that needs neither has version 1, so
+// firmware for the lower format levels can read it.
+uint16_t get_stored_version(const RecoveryRecord& record) {
+  return record.get_format_level() >= 3 ? 2 : 1;
+}
+
+constexpr uint16_t home_map_flag = 1;
+constexpr uint16_t journal_pool_flag = 2;
+
+uint16_t get_stored_flags(const RecoveryRecord& record) {
+  return (record.has_home_map ? home_map_flag : 0) |
+         (record.uses_journal_pool ? journal_pool_flag : 0);
+}
 
 // EpochStart entries follow it.
 struct StoredHeader {
-  uint32_t version;
+  uint16_t version;
+  uint16_t flags;
   VolumeMode mode;
   std::array<CacheId, 2> cache_ids;  // In `mirrored`, the owner's is first.
   SessionId session_id;
@@ -20,6 +33,11 @@ struct StoredHeader {
 };
 
 }  // namespace
+
+std::string_view to_string(VolumeMode mode) {
+  constexpr std::array names{"mirrored", "solo", "journaled"};
+  return names.at(static_cast<size_t>(mode) - 1);
+}
 
 bool RecoveryRecord::is_cut_off(Epoch epoch, Lsn lsn) const {
   return std::ranges::any_of(epoch_starts, [&](const EpochStart& start) {
@@ -37,7 +55,8 @@ void RecoveryRecord::begin_epoch(Epoch epoch, Lsn first_lsn, Lsn checkpoint_lsn)
 }
 
 std::string encode_recovery_record(const RecoveryRecord& record) {
-  const StoredHeader header{.version = record_version,
+  const StoredHeader header{.version = get_stored_version(record),
+.flags = get_stored_flags(record),
                             .mode = record.mode,
                             .cache_ids = record.cache_ids,
                             .session_id = record.session_id,
@@ -52,17 +71,20 @@ StatusOr<RecoveryRecord> decode_recovery_record(std::string_view encoded) {
   if (!header || input.empty() || input.size() % sizeof(EpochStart) != 0) {
     return make_input_error("recovery record has an invalid size of {} bytes", encoded.size());
   }
-  if (header->version != record_version || header->journal_start_lsn == 0 ||
-      header->journal_start_lsn > lsn_limit ||
-      (header->mode != VolumeMode::mirrored && header->mode != VolumeMode::solo)) {
-    return make_input_error("unsupported recovery record: version={} mode={} journal_start_lsn={}",
-                            header->version, static_cast<uint32_t>(header->mode),
-                            header->journal_start_lsn);
-  }
   RecoveryRecord record{.mode = header->mode,
                         .cache_ids = header->cache_ids,
                         .session_id = header->session_id,
-                        .journal_start_lsn = header->journal_start_lsn};
+                        .journal_start_lsn = header->journal_start_lsn,
+                        .has_home_map = (header->flags & home_map_flag) != 0,
+                        .uses_journal_pool = (header->flags & journal_pool_flag) != 0};
+  if (header->version != get_stored_version(record) || header->flags != get_stored_flags(record) ||
+      header->mode < VolumeMode::mirrored || header->mode > VolumeMode::journaled ||
+      header->journal_start_lsn == 0 || header->journal_start_lsn > lsn_limit) {
+    return make_input_error(
+        "unsupported recovery record: version={} flags={} mode={} journal_start_lsn={}",
+        header->version, header->flags, static_cast<uint32_t>(header->mode),
+        header->journal_start_lsn);
+  }
   for (EpochStart previous; const auto start = take_struct<EpochStart>(input); previous = *start) {
     if (start->epoch <= previous.epoch || start->epoch > UINT32_MAX ||
         start->first_lsn <= previous.first_lsn || start->first_lsn > lsn_limit) {

@@ -13,7 +13,13 @@ namespace dyad {
 
 constexpr Epoch first_epoch = 1;
 
-enum class VolumeMode : uint32_t { mirrored = 1, solo = 2 };
+// Which sinks must hold a record, besides the owner's cache, before it is committed.
+enum class VolumeMode : uint32_t {
+  mirrored = 1,   // The partner's cache.
+  solo = 2,       // The journal.
+  journaled = 3,  // Both, because a cache has no battery. Format level 3.
+};
+std::string_view to_string(VolumeMode mode);
 
 struct EpochStart {
   uint64_t epoch = 0;
@@ -27,13 +33,23 @@ struct RecoveryRecord {
   // The caches that were in sync at the last cutover, and the mirror session that joined them.
   std::array<CacheId, 2> cache_ids{};
   SessionId session_id = 0;
-  // In solo, the journal holds every committed record that is at or above this LSN and above the
-  // checkpoint. The listed caches hold the records below it.
+  // Outside `mirrored`, the journal holds every committed record that is at or above this LSN and
+  // above the checkpoint. The listed caches hold the records below it. It never decreases.
   Lsn journal_start_lsn = 1;
   std::vector<EpochStart> epoch_starts;  // Ascending, and never empty.
+  // Format level 3: the home area's allocation map and checksum table are in use.
+  bool has_home_map = false;
+  // Format level 3: the journal is in the pool instead of the volume's ring. False in `mirrored`.
+  bool uses_journal_pool = false;
 
   bool operator==(const RecoveryRecord&) const = default;
 
+  bool has_partner() const { return mode != VolumeMode::solo; }
+  bool has_journal() const { return mode != VolumeMode::mirrored; }
+  // Returns the lowest format level that can store this record.
+  uint32_t get_format_level() const {
+    return mode == VolumeMode::journaled || has_home_map || uses_journal_pool ? 3 : 1;
+  }
   // Returns the latest epoch whose takeover completed.
   Epoch get_established_epoch() const { return static_cast<Epoch>(epoch_starts.back().epoch); }
   bool lists_cache(CacheId cache_id) const {
@@ -41,7 +57,13 @@ struct RecoveryRecord {
   }
   // Returns whether the drives alone hold every committed write (safety rule 6).
   bool is_complete_on_drives(Lsn checkpoint_lsn) const {
-    return mode == VolumeMode::solo && checkpoint_lsn + 1 >= journal_start_lsn;
+    return has_journal() && checkpoint_lsn + 1 >= journal_start_lsn;
+  }
+  // Returns whether a recovery with data loss has made another cache the only valid copy of the
+  // records below journal_start_lsn. Only such a recovery lists one cache twice.
+  bool excludes_cache(CacheId cache_id, Lsn checkpoint_lsn) const {
+    return cache_ids[0] == cache_ids[1] && cache_ids[0] != 0 && cache_ids[0] != cache_id &&
+           !is_complete_on_drives(checkpoint_lsn);
   }
   // Returns whether a later epoch began at or below `lsn`, which voids the record (safety rule 7).
   bool is_cut_off(Epoch epoch, Lsn lsn) const;

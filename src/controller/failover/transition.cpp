@@ -77,8 +77,12 @@ class FailoverPlanner {
       case Milestone::drained:
         return Transition::handed_over;
       default:
-        return std::nullopt;
+        break;
     }
+    if (progress.requested_home_map == !volume.record.has_home_map) {
+      return Transition::home_map_changed;
+    }
+    return std::nullopt;
   }
 
   VolumeState apply_step(Transition::Step step, VolumeState volume,
@@ -102,6 +106,9 @@ class FailoverPlanner {
         break;
       case Transition::cut_over:
         enter_mirrored(volume, self_);
+        break;
+      case Transition::home_map_changed:
+        volume.record.has_home_map = !volume.record.has_home_map;
         break;
       default:
         assign_to_partner(volume, self_);
@@ -161,7 +168,7 @@ VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeCon
 std::string describe_transition(const Transition& transition) {
   constexpr std::array<const char*, Transition::step_count> names{
       "created",  "deleted", "fenced",   "recovered",
-      "released", "evicted", "cut_over", "handed_over"};
+      "released", "evicted", "cut_over", "handed_over", "home_map_changed"};
   std::string text;
   for (size_t step = 0; step < names.size(); ++step) {
     if (transition.volume_counts[step] > 0) {

@@ -42,6 +42,7 @@ struct Transition {
     evicted,
     cut_over,
     handed_over,
+    home_map_changed,
     step_count
   };
 

@@ -83,9 +83,9 @@ void VolumeLog::insert(const RecordDescriptor& descriptor, std::optional<Bytes> 
   }
 }
 
-bool VolumeLog::contains_record(Lsn lsn) {
-  const CachedRecord* position = find_position(lsn);
-  return position != nullptr && position->descriptor.lsn == lsn;
+CachedRecord* VolumeLog::find_record(Lsn lsn) {
+  CachedRecord* position = find_position(lsn);
+  return position != nullptr && position->descriptor.lsn == lsn ? position : nullptr;
 }
 
 CachedRecord* VolumeLog::find_position(Lsn lsn) {
@@ -226,6 +226,16 @@ void VolumeLog::discard_above(Lsn lsn) {
   while (!records_.empty() && records_.back()->descriptor.lsn > lsn) {
     free_record(*records_.back());
   }
+}
+
+void VolumeLog::invalidate() {
+  // Stored before anything is freed, so that a kill leaves no log that claims to be complete.
+  entry_.complete_lsn = checkpoint_lsn_;
+  entry_.is_damaged = true;
+  cache_.file.store_volume_entry(volume_index_, entry_);
+  is_backfilling_ = true;
+  discard_above(0);
+  commit_lsn_ = checkpoint_lsn_;
 }
 
 void VolumeLog::discard_uncommitted(const std::function<bool(const RecordDescriptor&)>& is_void) {

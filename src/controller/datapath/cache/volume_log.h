@@ -57,7 +57,7 @@ class VolumeLog {
   // As append, but at any LSN. A record that is already here only gains the data that it lacks.
   // Without `data` the record is journal-only.
   void insert(const RecordDescriptor& descriptor, std::optional<Bytes> data);
-  bool contains_record(Lsn lsn);
+  CachedRecord* find_record(Lsn lsn);
   // Stores the data of a record that lacks it.
   void restore_data(CachedRecord& record, Bytes data);
 
@@ -72,6 +72,14 @@ class VolumeLog {
   void discard_above(Lsn lsn);
   // Frees the uncommitted records for which `is_void` returns true.
   void discard_uncommitted(const std::function<bool(const RecordDescriptor&)>& is_void);
+  // Returns whether `record` voids a committed record. A takeover that lost an acknowledged write
+  // causes that, and this cache must then be invalidated.
+  bool has_void_commit(const RecoveryRecord& record) const {
+    return last_committed_ != nullptr &&
+           record.is_cut_off(last_committed_->descriptor.epoch, last_committed_->descriptor.lsn);
+  }
+  // Frees all records, and marks the log damaged until a resync or a replay has rebuilt it.
+  void invalidate();
 
   // Copies the latest committed contents of consecutive sectors of one page to `output`.
   PageLookup read_sectors(uint64_t offset_bytes, MutableBytes output);

@@ -111,7 +111,7 @@ void JournalReplay::scan_descriptors(Lsn first_lsn, Bytes data) {
 // it.
 void JournalReplay::insert_committed_records() {
   for (; !tail_.empty() && tail_.front().lsn <= known_commit_lsn_; tail_.pop_front()) {
-    if (log_.contains_record(tail_.front().lsn) || make_frame_available_()) {
+    if (log_.find_record(tail_.front().lsn) != nullptr || make_frame_available_()) {
       log_.insert(tail_.front(), std::nullopt);
     } else {
       has_skipped_record_ = true;
@@ -140,7 +140,7 @@ void JournalReplay::insert_tail_record(const RecordDescriptor& descriptor, Bytes
     log_info("volume {}: unacknowledged journal record lsn={} is torn", descriptor.volume_id,
              descriptor.lsn);
     end_lsn_ = std::min(end_lsn_, descriptor.lsn - 1);
-  } else if (log_.contains_record(descriptor.lsn) || make_frame_available_()) {
+  } else if (log_.find_record(descriptor.lsn) != nullptr || make_frame_available_()) {
     log_.insert(descriptor, data);
   } else {
     error_ = make_cache_full_error();

@@ -2,6 +2,7 @@
 // ownership or mode itself: it prepares for a change, reports that, and follows the result.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/format/recovery_record.h"
@@ -51,6 +52,8 @@ struct VolumeProgress {
   Lsn last_lsn = 0;
   bool is_cache_damaged = false;
   uint32_t record_format_level = 0;  // See ArrayView.
+  // The value of RecoveryRecord::has_home_map that the owner has prepared, if any.
+  std::optional<bool> requested_home_map;
 };
 
 // See wire::ControllerReport.

@@ -213,8 +213,8 @@ VolumeProgress Volume::get_progress() const {
           .last_lsn = log_.get_last_lsn(),
           .is_cache_damaged = log_.is_damaged(),
           .record_format_level =
-              std::max(assignment_.policy.format_level,
-                       has_patterns ? get_feature_level(Feature::pattern_records) : 0)};
+              std::max({assignment_.policy.format_level, assignment_.record.get_format_level(),
+                       has_patterns ? get_feature_level(Feature::pattern_records) : 0})};
 }
 
 }  // namespace dyad
