@@ -683,6 +683,7 @@ components:
         mirror_protocol: {type: integer}
         format_level: {type: integer}
         resync_priority: {enum: [low, normal, high]}
+        power_loss_protection: {enum: [battery, journal, none]}
         takeover_count: {type: integer}
         cache_bytes: {type: integer}
         dirty_bytes: {type: integer}

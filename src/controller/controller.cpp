@@ -14,6 +14,7 @@ Controller::Controller(ControllerOptions options)
       *options_.control_reactor,
       CoordinatorOptions{.shard_options = get_shard_options(),
                          .initial_lsn = options_.initial_lsn,
+                         .has_battery = options_.has_battery,
                          .get_firmware_report = [this] { return options_.get_firmware_report(); },
                          .on_progress = std::move(options_.on_progress),
                          .on_exit = [this](Status cause) { options_.on_exit(std::move(cause)); },

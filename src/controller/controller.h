@@ -33,6 +33,8 @@ struct ControllerOptions {
   // The checkpoint_lsn of a new volume.
   Lsn initial_lsn = 0;
   Tuning tuning;
+  // The cache survives a power loss. At format level 3, commits otherwise wait for the drives.
+  bool has_battery = false;
 
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;

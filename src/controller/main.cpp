@@ -134,6 +134,7 @@ Status run_controller(const std::string& config_path) {
   options.control_reactor = control_loop.get();
   options.io_reactors = io_loops->get_reactors();
   options.cache_medium = medium.get();
+  options.has_battery = config.cache_battery_backed;
   options.failover_observer = monitor.get();
   options.wrap_volumes = [&](VolumeService* volumes) { return monitor->wrap_volumes(volumes); };
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };

@@ -98,6 +98,15 @@ std::string summarize_io(const Json& io) {
                      io.at("window_seconds").get<double>());
 }
 
+// Releases before 1.3.0 do not send the member.
+std::string summarize_power_loss_protection(const Json& status) {
+  const std::string protection = status.value("power_loss_protection", "");
+  if (protection == "journal") {
+    return "no battery; writes wait for the drives, so a power loss loses nothing";
+  }
+  return protection == "none" ? "no battery; a power loss can lose acknowledged writes" : "";
+}
+
 // Release 1.0.0 sends no warnings, resync or io.
 std::string format_status(const Json& status) {
   return format_state(status) + format_warnings(status.value("warnings", Json())) +
@@ -113,6 +122,7 @@ std::string format_status(const Json& status) {
          format_line("drives", fmt::format("{} of {} allocated",
                                            format_size_member(status, "allocated_bytes"),
                                            format_size_member(status, "capacity_bytes"))) +
+         format_line("power", summarize_power_loss_protection(status)) +
          format_line("takeovers", format_member(status, "takeover_count")) +
          format_line("upgrade", summarize_upgrade(status.at("upgrade"))) + "\n" +
          format_controllers(status.at("controllers"));

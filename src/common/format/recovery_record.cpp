@@ -56,7 +56,7 @@ void RecoveryRecord::begin_epoch(Epoch epoch, Lsn first_lsn, Lsn checkpoint_lsn)
 
 std::string encode_recovery_record(const RecoveryRecord& record) {
   const StoredHeader header{.version = get_stored_version(record),
-.flags = get_stored_flags(record),
+                            .flags = get_stored_flags(record),
                             .mode = record.mode,
                             .cache_ids = record.cache_ids,
                             .session_id = record.session_id,

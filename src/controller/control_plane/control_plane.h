@@ -27,6 +27,8 @@ struct VolumeView {
   std::vector<CacheId> required_cache_ids;
   // An upper bound of the number of records that only those caches hold, if the drives give one.
   std::optional<uint64_t> required_record_count;
+  // For an offline volume: a record that this controller found damaged in its journal, or 0.
+  Lsn damaged_journal_lsn = 0;
 };
 
 struct ControllerView {

@@ -20,8 +20,7 @@ struct VolumeState {
   // Returns false between a takeover's fence and its new recovery record.
   bool is_established() const { return record.get_established_epoch() == reservation.epoch; }
   bool is_mirrored_in(SessionId session_id) const {
-    return is_established() && record.mode == VolumeMode::mirrored &&
-           record.session_id == session_id;
+    return is_established() && record.has_partner() && record.session_id == session_id;
   }
 };
 

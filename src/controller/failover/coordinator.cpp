@@ -160,11 +160,9 @@ Task<Transition> Coordinator::plan_next_transition() {
   for (const VolumeProgress& progress : report.volumes) {
     record_format_level_ = std::max(record_format_level_, progress.record_format_level);
     observations.progress[progress.volume_id] = progress;
-    if (progress.milestone == Milestone::recovery_failed) {
-      recovery_failure_times_[progress.volume_id] = reactor_.get_time();
-    }
   }
   const ArrayState& state = store_.get_state();
+  recovery_failures_.update(state, report, reactor_.get_time());
   // The volumes of a newly initialized array have no reservations yet.
   if (std::ssize(state.volumes) < state.config->volumes_size()) {
     co_return plan_config_change(state, observations, *state.config, options_.initial_lsn);
@@ -220,7 +218,7 @@ void Coordinator::adopt_new_state() {
 bool Coordinator::assign_volumes() {
   const bool may_hand_over = partnership_->is_stable();
   const std::tuple inputs(store_.get_state().generation, partnership_->get_session_id(),
-                          may_hand_over);
+                          may_hand_over, do_both_have_batteries());
   if (std::exchange(assigned_, inputs) == inputs) {
     return false;
   }

@@ -13,6 +13,7 @@
 #include "controller/failover/notification_delay.h"
 #include "controller/failover/observer_feed.h"
 #include "controller/failover/partnership.h"
+#include "controller/failover/recovery_failures.h"
 #include "controller/failover/state_store.h"
 #include "controller/failover/transition.h"
 #include "controller/frontend/common/front_end.h"
@@ -22,6 +23,7 @@ namespace dyad {
 struct CoordinatorOptions {
   ShardOptions shard_options;
   Lsn initial_lsn = 0;
+  bool has_battery = false;
   Callback<wire::FirmwareReport() const> get_firmware_report;
   Callback<void()> on_progress;
   std::function<void(Status)> on_exit;
@@ -71,6 +73,7 @@ class Coordinator : public ControlPlane {
   void check_partner(Duration elapsed);
   void check_isolation();
   void check_shards();
+  bool do_both_have_batteries() const;
   Observations observe() const;
   wire::ControllerReport make_report() const;
   void exchange_reports();
@@ -99,7 +102,7 @@ class Coordinator : public ControlPlane {
   bool is_listening_ = false;
 
   // What the shards, the front end, the partner and the observers were last told.
-  std::tuple<uint64_t, SessionId, bool> assigned_;
+  std::tuple<uint64_t, SessionId, bool, bool> assigned_;
   std::tuple<std::shared_ptr<const wire::ArrayConfig>, uint64_t, SessionId> cataloged_;
   std::tuple<uint64_t, uint64_t, SessionId> reported_;
   std::tuple<uint64_t, uint64_t, SessionId, BootId> observed_;
@@ -108,7 +111,7 @@ class Coordinator : public ControlPlane {
 
   CacheStatistics statistics_;
   uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.
-  std::map<VolumeId, TimePoint> recovery_failure_times_;
+  RecoveryFailures recovery_failures_;
   Duration partner_deficit_duration_{};
   TimePoint next_report_time_ = TimePoint::min();
   bool is_checking_shards_ = false;

@@ -12,7 +12,6 @@ namespace {
 
 constexpr int ticks_per_failure_timeout = 5;
 constexpr Duration report_interval = 90ms;
-constexpr Duration recovery_retry_delay = 5s;
 // Without a mirror session, an owner that has had fewer host paths than its partner for this long
 // yields to it.
 constexpr Duration yield_delay = 300ms;
@@ -114,6 +113,18 @@ void Coordinator::check_shards() {
   });
 }
 
+// A partner whose report has not arrived counts as having no battery.
+bool Coordinator::do_both_have_batteries() const {
+  const MirrorSession* session = get_session();
+  if (!options_.has_battery || session == nullptr) {
+    return false;
+  }
+  const wire::ControllerReport& report = session->get_partner_report() != nullptr
+                                             ? *session->get_partner_report()
+                                             : heartbeats_.get_partner_report();
+  return report.boot_id() == session->get_peer().boot_id && !report.lacks_battery();
+}
+
 Observations Coordinator::observe() const {
   const EnclosureAccess& access = options_.shard_options.access;
   const ArrayState& state = store_.get_state();
@@ -130,11 +141,9 @@ Observations Coordinator::observe() const {
     observations.protected_boot_id =
         partner_deficit_duration_ < yield_delay ? heartbeats_.get_live_partner_boot_id() : 0;
   }
-  for (const auto& [volume_id, failure_time] : recovery_failure_times_) {
-    if (reactor_.get_time() - failure_time < recovery_retry_delay) {
-      observations.unrecoverable_volume_ids.insert(volume_id);
-    }
-  }
+  observations.unrecoverable_volume_ids =
+      recovery_failures_.list_deferred_volumes(reactor_.get_time());
+  observations.do_both_have_batteries = do_both_have_batteries();
   return observations;
 }
 
@@ -143,6 +152,7 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_boot_id(options_.shard_options.access.boot_id);
   *report.mutable_firmware() = options_.get_firmware_report();
   report.set_serving(is_listening_);
+  report.set_lacks_battery(!options_.has_battery);
   report.set_assigned_generation(assigned_generation_);
   report.set_applied_generation(applied_generation_);
   for (const HostPath& path :
@@ -221,6 +231,10 @@ ArrayView Coordinator::get_view() const {
           has_session_report ? *session->get_partner_report() : heartbeats_.get_partner_report()};
   view.record_format_level = record_format_level_;
   describe_volumes(state, observations, view);
+  for (auto& [volume_id, volume] : view.volumes) {
+    volume.damaged_journal_lsn =
+        volume.owner ? 0 : recovery_failures_.get_damaged_journal_lsn(volume_id);
+  }
   view.balanced &= get_common_generation() >= state.generation;
   return view;
 }

@@ -12,6 +12,21 @@ inline bool has_data_loss_consent(const VolumeState& volume, CacheId cache_id) {
   return consent.epoch() == volume.reservation.epoch && consent.cache_id() == cache_id;
 }
 
+// Damage is found by a takeover, so only a consent given after a failed one covers it. That consent
+// applies to each further attempt until one completes.
+inline bool has_journal_loss_consent(const VolumeState& volume, CacheId cache_id) {
+  const wire::DataLossConsent& consent = volume.config->data_loss_consent();
+  return consent.epoch() > volume.record.get_established_epoch() &&
+         consent.epoch() < volume.reservation.epoch && consent.cache_id() == cache_id;
+}
+
+// Edits the recovery record to say that only `cache_id` holds the log up to `last_lsn`. No replay
+// then meets the damage again, and no other cache can bring the lost records back.
+inline void abandon_damaged_journal(VolumeState& volume, CacheId cache_id, Lsn last_lsn) {
+  volume.record.journal_start_lsn = last_lsn + 1;
+  volume.record.cache_ids = {cache_id, cache_id};
+}
+
 // Edits the recovery record to say that `cache_id` holds everything that the drives lack.
 inline void abandon_lost_records(VolumeState& volume, CacheId cache_id) {
   // A mirrored log's length is unknown. The new log starts above any LSN that it can have reached,

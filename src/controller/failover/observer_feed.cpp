@@ -33,7 +33,7 @@ void ObserverFeed::note_assignments(const ArrayState& state, const Observations&
   OwnershipSummary summary{.generation = state.generation,
                            .takeover_count = state.config->takeover_count()};
   for (const VolumeAssignment& assignment : assignments) {
-    const bool is_mirrored = assignment.record.mode == VolumeMode::mirrored;
+    const bool is_mirrored = assignment.record.has_partner();
     summary.is_any_volume_mirrored |= is_mirrored;
     if (assignment.role == VolumeRole::owner) {
       summary.held_volume_ids.push_back(assignment.target.volume_id);

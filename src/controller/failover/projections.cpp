@@ -110,6 +110,9 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
            !entry.second.is_mirrored_in(session_id);
   });
 
+  const bool should_journal =
+      observations.session && choose_paired_mode(state, observations) == VolumeMode::journaled;
+
   std::vector<VolumeAssignment> assignments;
   assignments.reserve(state.volumes.size());
   for (const auto& [volume_id, volume] : state.volumes) {
@@ -126,6 +129,8 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
         .session_id = session_id,
         .should_hand_over = may_hand_over && !is_resyncing &&
                             get_target_slot(*state.config, *volume.config) != observations.slot,
+        .should_journal = should_journal,
+        .may_skip_damaged_records = has_journal_loss_consent(volume, observations.cache_id),
         .policy = make_policy(*state.config, *volume.config),
     });
   }

@@ -1,5 +1,7 @@
 #include "controller/failover/transition.h"
 
+#include "common/base/check.h"
+#include "common/config/feature_use.h"
 #include "controller/failover/data_loss.h"
 
 namespace dyad {
@@ -25,29 +27,38 @@ void begin_epoch(VolumeState& volume, Lsn last_lsn) {
   volume.record.begin_epoch(volume.reservation.epoch, last_lsn + 1, volume.get_checkpoint_lsn());
 }
 
-// The cache list stays, so that a dead partner remains eligible (safety rules 6 and 8).
-void enter_solo(VolumeState& volume, Lsn commit_lsn) {
+// Only leaving `mirrored` sets journal_start_lsn. In any other change the journal continues, so a
+// volume that is complete on the drives stays so (safety rules 6 and 8).
+void change_mode(VolumeState& volume, VolumeMode mode, Lsn commit_lsn) {
   if (volume.record.mode == VolumeMode::mirrored) {
-    volume.record.mode = VolumeMode::solo;
     volume.record.journal_start_lsn = commit_lsn + 1;
   }
+  volume.record.mode = mode;
 }
 
-void enter_mirrored(VolumeState& volume, const Observations& observations) {
-  volume.record.mode = VolumeMode::mirrored;
+// The caches stay listed in `solo`, so that a dead partner remains eligible (safety rule 6).
+void list_session_caches(VolumeState& volume, const Observations& observations) {
   volume.record.cache_ids = {observations.cache_id, observations.session->cache_id};
   volume.record.session_id = observations.session->session_id;
 }
 
-// In `mirrored`, the owner's cache is listed first.
+// Outside `solo`, the owner's cache is listed first.
 void assign_to_partner(VolumeState& volume, const Observations& self) {
   change_holder(volume, get_partner(self.slot), self.session->boot_id);
   volume.record.cache_ids = {self.session->cache_id, self.cache_id};
 }
 
+// A takeover from `journaled` relies on the cache alone. One from `solo` replays the journal.
+void require_replay(VolumeState& volume) {
+  if (volume.record.mode == VolumeMode::journaled) {
+    volume.record.mode = VolumeMode::solo;
+  }
+}
+
 class FailoverPlanner {
  public:
-  FailoverPlanner(const ArrayState& state, const Observations& observations) : self_(observations) {
+  FailoverPlanner(const ArrayState& state, const Observations& observations)
+      : self_(observations), paired_mode_(choose_paired_mode(state, observations)) {
     for (const auto& [volume_id, volume] : state.volumes) {
       if (volume.is_held_by(self_.boot_id) && has_lost_partner(volume)) {
         lost_session_id_ = volume.record.session_id;
@@ -69,6 +80,8 @@ class FailoverPlanner {
     switch (progress.milestone) {
       case Milestone::recovered:
         return Transition::recovered;
+      case Milestone::salvaged:
+        return Transition::salvaged;
       case Milestone::recovery_failed:
         return Transition::released;
       case Milestone::in_sync:
@@ -76,8 +89,14 @@ class FailoverPlanner {
                                                           : std::nullopt;
       case Milestone::drained:
         return Transition::handed_over;
-      default:
+      case Milestone::journaling:
+        return Transition::journaling_began;
+      case Milestone::none:
         break;
+    }
+    if (volume.is_established() && volume.record.mode == VolumeMode::journaled &&
+        paired_mode_ == VolumeMode::mirrored) {
+      return Transition::journaling_ended;
     }
     if (progress.requested_home_map == !volume.record.has_home_map) {
       return Transition::home_map_changed;
@@ -92,27 +111,45 @@ class FailoverPlanner {
         if (!is_eligible(volume, progress) && has_data_loss_consent(volume, self_.cache_id)) {
           abandon_lost_records(volume, self_.cache_id);
         }
+        if (!has_listed_cache(volume, progress)) {
+          require_replay(volume);
+        }
         change_holder(volume, self_.slot, self_.boot_id);
         break;
       case Transition::recovered:
-        enter_solo(volume, progress.commit_lsn);
+        change_mode(volume, VolumeMode::solo, progress.commit_lsn);
+        begin_epoch(volume, progress.last_lsn);
+        break;
+      case Transition::salvaged:
+        abandon_damaged_journal(volume, self_.cache_id, progress.last_lsn);
         begin_epoch(volume, progress.last_lsn);
         break;
       case Transition::released:
+        require_replay(volume);
         change_holder(volume, self_.slot, 0);
         break;
       case Transition::evicted:
-        enter_solo(volume, progress.commit_lsn);
+        change_mode(volume, VolumeMode::solo, progress.commit_lsn);
         break;
       case Transition::cut_over:
-        enter_mirrored(volume, self_);
+        list_session_caches(volume, self_);
+        change_mode(volume, paired_mode_, progress.commit_lsn);
+        break;
+      case Transition::journaling_began:
+        change_mode(volume, VolumeMode::journaled, progress.commit_lsn);
+        break;
+      case Transition::journaling_ended:
+        change_mode(volume, VolumeMode::mirrored, progress.commit_lsn);
         break;
       case Transition::home_map_changed:
         volume.record.has_home_map = !volume.record.has_home_map;
         break;
-      default:
+      case Transition::handed_over:
         assign_to_partner(volume, self_);
         begin_epoch(volume, progress.last_lsn);
+        break;
+      default:
+        CHECK(false);
     }
     return volume;
   }
@@ -135,20 +172,24 @@ class FailoverPlanner {
     return is_holder_dead || volume.is_mirrored_in(lost_session_id_);
   }
 
+  bool has_listed_cache(const VolumeState& volume, const VolumeProgress& progress) const {
+    return volume.record.lists_cache(self_.cache_id) && !progress.is_cache_damaged;
+  }
+
   // Safety rule 6.
   bool is_eligible(const VolumeState& volume, const VolumeProgress& progress) const {
-    const bool has_listed_cache =
-        volume.record.lists_cache(self_.cache_id) && !progress.is_cache_damaged;
-    return (has_listed_cache || volume.record.is_complete_on_drives(volume.get_checkpoint_lsn())) &&
+    return (has_listed_cache(volume, progress) ||
+            volume.record.is_complete_on_drives(volume.get_checkpoint_lsn())) &&
            !self_.unrecoverable_volume_ids.contains(progress.volume_id);
   }
 
   const Observations& self_;
+  const VolumeMode paired_mode_;
   SessionId lost_session_id_ = 0;
 };
 
 VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeConfig& volume_config,
-                          const Observations& self, Lsn initial_lsn) {
+                          const Observations& self, VolumeMode paired_mode, Lsn initial_lsn) {
   VolumeState volume{.reservation = {.marker = initial_lsn},
                      .record = {.journal_start_lsn = initial_lsn + 1}};
   // Two empty logs are in sync, so the volume can start where it belongs.
@@ -156,7 +197,8 @@ VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeCon
       self.session && std::ranges::none_of(config.slots(), &wire::SlotConfig::drained);
   const Slot slot = is_mirrored ? get_target_slot(config, volume_config) : self.slot;
   if (is_mirrored) {
-    enter_mirrored(volume, self);
+    list_session_caches(volume, self);
+    volume.record.mode = paired_mode;
   }
   slot == self.slot ? change_holder(volume, slot, self.boot_id) : assign_to_partner(volume, self);
   begin_epoch(volume, initial_lsn);
@@ -167,8 +209,9 @@ VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeCon
 
 std::string describe_transition(const Transition& transition) {
   constexpr std::array<const char*, Transition::step_count> names{
-      "created",  "deleted", "fenced",   "recovered",
-      "released", "evicted", "cut_over", "handed_over", "home_map_changed"};
+      "created",     "deleted",          "fenced",           "recovered",
+      "salvaged",    "released",         "evicted",          "cut_over",
+      "handed_over", "journaling_began", "journaling_ended", "home_map_changed"};
   std::string text;
   for (size_t step = 0; step < names.size(); ++step) {
     if (transition.volume_counts[step] > 0) {
@@ -177,6 +220,13 @@ std::string describe_transition(const Transition& transition) {
     }
   }
   return text.empty() ? "configuration changed" : text;
+}
+
+VolumeMode choose_paired_mode(const ArrayState& state, const Observations& observations) {
+  const bool is_available =
+      has_feature(get_usable_format_level(*state.config), Feature::journaled_mode);
+  return is_available && !observations.do_both_have_batteries ? VolumeMode::journaled
+                                                              : VolumeMode::mirrored;
 }
 
 Transition plan_failover(const ArrayState& state, const Observations& observations) {
@@ -213,8 +263,10 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
     const auto existing = state.volumes.find(volume_config.id());
     const bool is_new = existing == state.volumes.end();
     if (is_new || existing->second.reservation.extents != extents) {
-      VolumeState volume = is_new ? create_volume(config, volume_config, observations, initial_lsn)
-                                  : existing->second;
+      VolumeState volume = is_new
+                               ? create_volume(config, volume_config, observations,
+                                               choose_paired_mode(state, observations), initial_lsn)
+                               : existing->second;
       volume.reservation.extents = std::move(extents);
       add_update(transition, volume_config.id(), std::move(volume));
       transition.volume_counts[Transition::created] += is_new ? 1 : 0;

@@ -28,6 +28,8 @@ struct Observations {
   std::map<VolumeId, VolumeProgress> progress;
   // Volumes whose recovery has just failed here, which the partner should try first.
   std::set<VolumeId> unrecoverable_volume_ids;
+  // This controller's cache and that of the session's peer survive a power loss.
+  bool do_both_have_batteries = false;
 
   SessionId get_session_id() const { return session ? session->session_id : 0; }
 };
@@ -38,10 +40,13 @@ struct Transition {
     deleted,
     fenced,
     recovered,
+    salvaged,
     released,
     evicted,
     cut_over,
     handed_over,
+    journaling_began,
+    journaling_ended,
     home_map_changed,
     step_count
   };
@@ -55,7 +60,10 @@ struct Transition {
 // Returns text such as "fenced=48 evicted=48".
 std::string describe_transition(const Transition& transition);
 
-// Plans the next step of every takeover, eviction, cutover and handover that is due.
+// Returns the mode for volumes whose two caches are in sync: `mirrored` or `journaled`.
+VolumeMode choose_paired_mode(const ArrayState& state, const Observations& observations);
+
+// Plans the next step of every takeover, eviction, cutover, handover and mode change that is due.
 Transition plan_failover(const ArrayState& state, const Observations& observations);
 
 // Plans storing `config`, together with the reservations of the volumes that it adds, resizes and

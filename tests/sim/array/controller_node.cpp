@@ -129,6 +129,7 @@ void ControllerNode::construct_firmware() {
       .transfer_limit_bytes = array_options_.transfer_limit_bytes,
       .initial_lsn = array_options_.initial_lsn,
       .tuning = options_.tuning,
+      .has_battery = options_.battery_backed,
       .control_reactor = &reactor,
       .io_reactors = process.get_worker_reactors(),
       .cache_medium = &medium,

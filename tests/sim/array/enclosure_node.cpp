@@ -222,7 +222,7 @@ void EnclosureNode::trace_reservation(VolumeId volume_id) {
       "journal_start_lsn={} epoch_start_lsn={}",
       state_.table.generation, volume_id,
       reservation.holder_boot_id != 0 ? to_string(reservation.holder_slot) : "none",
-      reservation.epoch, record->mode == VolumeMode::solo ? "solo" : "mirrored",
+      reservation.epoch, to_string(record->mode),
       record->get_established_epoch() == reservation.epoch       ? "established"
       : record->get_established_epoch() + 1 == reservation.epoch ? "recovering"
                                                                  : "recovering again",

@@ -64,6 +64,7 @@ class VolumeLog {
   // Between these calls records below commit_lsn may be absent, so complete_lsn stands still.
   void begin_backfill() { is_backfilling_ = true; }
   void end_backfill();
+  bool is_backfilling() const { return is_backfilling_; }
 
   void commit_through(Lsn lsn);
   // `lsn` must be a persisted checkpoint_lsn (safety rule 3).

@@ -1,150 +1,172 @@
 #include "controller/datapath/journal/journal_replay.h"
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 
 namespace dyad {
 namespace {
 
-constexpr uint64_t max_chunk_record_count = 2048;
-constexpr uint32_t max_tail_read_count = 64;
-
-Status make_cache_full_error() {
-  return make_error(StatusCode::kResourceExhausted,
-                    "the cache has no space for the journal's records");
-}
+// A step costs 1. A zero range costs more, because its commit searches for superseded records.
+constexpr uint32_t max_slice_cost = 512;
+constexpr uint32_t zero_range_cost = 128;
+constexpr uint32_t load_cost = 8;
+constexpr size_t max_load_count = 32;
 
 }  // namespace
 
-JournalReplay::JournalReplay(VolumeLog& log, DriveQueue& queue, const DriveTarget& target,
-                             RecoveryRecord record, Callback<bool()> make_frame_available)
+JournalReplay::JournalReplay(VolumeLog& log, JournalReader& reader, const RecoveryRecord& record,
+                             DamagePolicy damage_policy, Callback<bool()> make_frame_available)
     : log_(log),
-      port_(queue, target, *this),
-      record_(std::move(record)),
+      reader_(reader),
+      damage_policy_(damage_policy),
       make_frame_available_(std::move(make_frame_available)),
       // An eligible cache holds every live record below journal_start_lsn.
-      end_lsn_(std::max(log.get_complete_lsn(), record_.journal_start_lsn - 1)),
-      known_commit_lsn_(std::max(log.get_commit_lsn(), end_lsn_)) {
+      end_lsn_(std::max(log.get_complete_lsn(), record.journal_start_lsn - 1)) {
   log_.begin_backfill();
   log_.commit_through(end_lsn_);
+  reader_.start_scan(end_lsn_ + 1, JournalEvidence(record, log.get_commit_lsn()));
+  reader_.on_data = std::bind_front(&JournalReplay::receive_data, this);
 }
 
-std::optional<Status> JournalReplay::poll() {
-  if (error_.ok() && command_count_ == 0 && port_.can_submit(max_tail_read_count)) {
-    submit_reads();
+JournalReplay::State JournalReplay::poll() {
+  slice_cost_ = 0;
+  while (!has_failed() && slice_cost_ < max_slice_cost && take_step()) {
+    ++slice_cost_;
   }
-  return !error_.ok() || phase_ == Phase::done ? std::optional(error_) : std::nullopt;
+  const size_t load_count = loading_lsns_.size();
+  reader_.poll();
+  if (has_failed()) {
+    return State::damaged;
+  }
+  if (slice_cost_ >= max_slice_cost || loading_lsns_.size() < load_count) {
+    return State::runnable;
+  }
+  return is_end_found_ && loading_lsns_.empty() ? finish() : State::waiting;
 }
 
-void JournalReplay::submit_reads() {
-  const VolumeLayout& layout = port_.get_layout();
-  if (phase_ == Phase::scanning) {
-    read_descriptors();
+bool JournalReplay::take_step() {
+  if (found_records_.empty()) {
+    return find_next_record();
   }
-  if (phase_ != Phase::reading_tail) {
+  const RecordDescriptor descriptor = found_records_.front();
+  const bool is_committed = reader_.get_evidence().is_committed(descriptor.lsn);
+  if (!is_committed && !is_end_found_) {
+    return find_next_record();
+  }
+  if (is_committed && damage_policy_ == DamagePolicy::fail) {
+    commit_record(descriptor);
+  } else if (loading_lsns_.size() < max_load_count) {
+    load_record(descriptor);
+  } else {
+    return false;
+  }
+  found_records_.pop_front();
+  return true;
+}
+
+bool JournalReplay::find_next_record() {
+  if (is_end_found_) {
+    return false;
+  }
+  const Lsn lsn = end_lsn_ + 1;
+  const auto [finding, descriptor] = reader_.find_descriptor(lsn);
+  if (finding == Finding::pending) {
+    return false;
+  }
+  JournalEvidence& evidence = reader_.get_evidence();
+  if (finding == Finding::intact) {
+    found_records_.push_back(descriptor);
+  } else if (const CachedRecord* cached = log_.find_record(lsn);
+             cached != nullptr && evidence.add_descriptor(cached->descriptor)) {
+    found_records_.push_back(cached->descriptor);
+  } else if (evidence.is_damaged(lsn, finding)) {
+    note_damage(lsn);
+  } else {
+    is_end_found_ = true;
+    return true;
+  }
+  end_lsn_ = lsn;
+  return true;
+}
+
+void JournalReplay::commit_record(const RecordDescriptor& descriptor) {
+  insert_record(descriptor, std::nullopt);
+  if (descriptor.lsn > log_.get_commit_lsn() && !has_lacked_frame_ && log_.is_backfilling()) {
+    // The log has no gap left, so complete_lsn may advance. A later replay starts above it.
+    log_.end_backfill();
+  }
+  log_.commit_through(descriptor.lsn);
+  slice_cost_ += descriptor.has_sectors() ? 0 : zero_range_cost;
+}
+
+void JournalReplay::load_record(const RecordDescriptor& descriptor) {
+  slice_cost_ += load_cost;
+  if (damage_policy_ == DamagePolicy::skip && reader_.get_evidence().is_committed(descriptor.lsn)) {
+    // Frees superseded records, so that the log needs no more frames than its old owner's did.
+    log_.commit_through((loading_lsns_.empty() ? descriptor.lsn : *loading_lsns_.begin()) - 1);
+  }
+  CachedRecord* cached = log_.find_record(descriptor);
+  if (descriptor.lsn <= end_lsn_ && (cached == nullptr || !log_.verify_data(*cached))) {
+    loading_lsns_.insert(descriptor.lsn);
+    reader_.request_data(descriptor);
+  }
+}
+
+void JournalReplay::receive_data(const RecordDescriptor& descriptor, Finding finding, Bytes data) {
+  if (loading_lsns_.erase(descriptor.lsn) == 0 || descriptor.lsn > end_lsn_) {
     return;
   }
-  for (; submitted_tail_count_ < tail_.size() && command_count_ < max_tail_read_count;
-       ++submitted_tail_count_) {
-    port_.read(layout.get_journal_page_address(tail_[submitted_tail_count_].lsn), page_bytes,
-               submitted_tail_count_);
-    ++command_count_;
-  }
-  if (command_count_ == 0) {
-    log_.discard_uncommitted(
-        [&](const RecordDescriptor& descriptor) { return descriptor.lsn > end_lsn_; });
-    log_.end_backfill();
-    phase_ = Phase::reading_commit_sector;
-    const Lsn sector_lsn = round_down(log_.get_commit_lsn() + 1, descriptors_per_sector);
-    port_.read(layout.get_descriptor_address(sector_lsn), sector_bytes, 0);
-    ++command_count_;
-  }
-}
-
-void JournalReplay::read_descriptors() {
-  const VolumeLayout& layout = port_.get_layout();
-  const Lsn first_lsn = round_down(end_lsn_ + 1, descriptors_per_sector);
-  const uint64_t count_before_wrap =
-      layout.journal_record_capacity - first_lsn % layout.journal_record_capacity;
-  port_.read(layout.get_descriptor_address(first_lsn),
-             std::min(chunk_record_count_, count_before_wrap) * descriptor_bytes, first_lsn);
-  ++command_count_;
-  chunk_record_count_ = std::min(2 * chunk_record_count_, max_chunk_record_count);
-}
-
-void JournalReplay::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
-  --command_count_;
-  if (status != DriveStatus::ok) {
-    const StatusCode code =
-        status == DriveStatus::media_error ? StatusCode::kDataLoss : StatusCode::kUnavailable;
-    error_ = make_error(code, "cannot read the journal: drive status {}", static_cast<int>(status));
-  } else if (phase_ == Phase::scanning) {
-    scan_descriptors(tag, data);
-  } else if (phase_ == Phase::reading_tail) {
-    insert_tail_record(tail_[tag], data.first(tail_[tag].get_payload_bytes()));
+  if (finding == Finding::intact) {
+    insert_record(descriptor, data);
+  } else if (!reader_.get_evidence().is_damaged(descriptor.lsn, finding)) {
+    log_info("volume {}: unacknowledged journal record lsn={} is torn", descriptor.volume_id,
+             descriptor.lsn);
+    end_lsn_ = descriptor.lsn - 1;
   } else {
-    const size_t committed_count = (log_.get_commit_lsn() + 1) % descriptors_per_sector;
-    std::memcpy(commit_sector_.data(), data.data(), committed_count * descriptor_bytes);
-    phase_ = Phase::done;
-  }
-}
-
-void JournalReplay::scan_descriptors(Lsn first_lsn, Bytes data) {
-  Lsn lsn = first_lsn;
-  for (; const auto descriptor = take_struct<RecordDescriptor>(data); ++lsn) {
-    if (descriptor->lsn != lsn || descriptor->volume_id != log_.get_volume_id() ||
-        !descriptor->is_well_formed() || record_.is_cut_off(descriptor->epoch, lsn)) {
-      continue;
+    note_damage(descriptor.lsn);
+    if (damage_policy_ == DamagePolicy::skip) {
+      // The record fails its checksum in the cache, so a read of its sectors gets a media error.
+      static constexpr std::array<std::byte, page_bytes> zeros{};
+      insert_record(descriptor, Bytes(zeros).first(descriptor.get_payload_bytes()));
     }
-    known_commit_lsn_ = std::max(known_commit_lsn_, descriptor->get_known_commit_lsn());
-    if (lsn == end_lsn_ + 1) {
-      end_lsn_ = lsn;
-      tail_.push_back(*descriptor);
-    }
-  }
-  insert_committed_records();
-  if (end_lsn_ + 1 < lsn) {
-    end_scan();
   }
 }
 
 // A record that does not fit is left for the next replay: later ones may free space, or supersede
 // it.
-void JournalReplay::insert_committed_records() {
-  for (; !tail_.empty() && tail_.front().lsn <= known_commit_lsn_; tail_.pop_front()) {
-    if (log_.find_record(tail_.front().lsn) != nullptr || make_frame_available_()) {
-      log_.insert(tail_.front(), std::nullopt);
-    } else {
-      has_skipped_record_ = true;
-    }
-    log_.commit_through(tail_.front().lsn);
-  }
-}
-
-void JournalReplay::end_scan() {
-  phase_ = Phase::reading_tail;
-  if (end_lsn_ < known_commit_lsn_) {
-    error_ =
-        make_error(StatusCode::kDataLoss, "the journal lacks lsn={}, although lsn={} is committed",
-                   end_lsn_ + 1, known_commit_lsn_);
-  } else if (has_skipped_record_) {
-    error_ = make_cache_full_error();
-  }
-}
-
-void JournalReplay::insert_tail_record(const RecordDescriptor& descriptor, Bytes data) {
-  if (CachedRecord* cached = log_.find_record(descriptor);
-      cached != nullptr && log_.verify_data(*cached)) {
-    return;
-  }
-  if (!descriptor.matches_data(data)) {
-    log_info("volume {}: unacknowledged journal record lsn={} is torn", descriptor.volume_id,
-             descriptor.lsn);
-    end_lsn_ = std::min(end_lsn_, descriptor.lsn - 1);
-  } else if (log_.find_record(descriptor.lsn) != nullptr || make_frame_available_()) {
+void JournalReplay::insert_record(const RecordDescriptor& descriptor, std::optional<Bytes> data) {
+  if (log_.find_record(descriptor.lsn) != nullptr || make_frame_available_()) {
     log_.insert(descriptor, data);
   } else {
-    error_ = make_cache_full_error();
+    has_lacked_frame_ = true;
+    log_.begin_backfill();
   }
+}
+
+void JournalReplay::note_damage(Lsn lsn) {
+  if (damaged_record_count_++ == 0) {
+    damaged_lsn_ = lsn;
+  }
+}
+
+JournalReplay::State JournalReplay::finish() {
+  if (has_lacked_frame_) {
+    return State::cache_full;
+  }
+  log_.discard_uncommitted(
+      [&](const RecordDescriptor& descriptor) { return descriptor.lsn > end_lsn_; });
+  if (damage_policy_ == DamagePolicy::skip) {
+    log_.commit_through(end_lsn_);
+  } else {
+    log_.end_backfill();
+  }
+  return State::complete;
+}
+
+void JournalReplay::check_invariants() const {
+  DCHECK_LE(loading_lsns_.size(), max_load_count);
+  DCHECK_LE(log_.get_commit_lsn(), reader_.get_evidence().get_commit_lsn());
+  DCHECK_LE(log_.get_complete_lsn(), end_lsn_);
 }
 
 }  // namespace dyad

@@ -1,53 +1,74 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
-#include "controller/datapath/journal/journal_writer.h"
+#include "controller/datapath/cache/volume_log.h"
+#include "controller/datapath/journal/journal_reader.h"
 
 namespace dyad {
 
-// Extends a volume's log with what its journal holds, for a takeover in solo mode (safety rule 7).
+// Extends a volume's log with what its journal holds, for a takeover (safety rule 7).
 //
-// Records that a later descriptor shows to be committed enter the log as journal-only, without
-// their data. The rest, the tail, is read and checked, and the log ends before the first record
-// that is missing or torn. The tail is left uncommitted, for the new owner to journal again.
-class JournalReplay : private DriveCompletionHandler {
+// Records that the evidence shows to be committed enter the log as journal-only, without their
+// data. The rest, the tail, is read and checked, and is left uncommitted for the new owner to
+// journal again. The cache supplies any record that it holds and the journal lacks. The log ends
+// before the first torn record, and a damaged one fails the replay.
+class JournalReplay {
  public:
+  enum class DamagePolicy : uint8_t {
+    fail,
+    // Omit damaged records. The journal is then no copy of the log, so every record is loaded and
+    // committed. The caller ends the log's backfill once the recovery record says so.
+    skip,
+  };
+
+  enum class State : uint8_t {
+    waiting,   // For the reader.
+    runnable,  // The slice has ended, and the next may follow at once.
+    complete,
+    damaged,
+    cache_full,  // A new replay may succeed once frames are free.
+  };
+
   // `make_frame_available` returns false if the cache is full.
-  JournalReplay(VolumeLog& log, DriveQueue& queue, const DriveTarget& target, RecoveryRecord record,
-                Callback<bool()> make_frame_available);
+  JournalReplay(VolumeLog& log, JournalReader& reader, const RecoveryRecord& record,
+                DamagePolicy damage_policy, Callback<bool()> make_frame_available);
+  ~JournalReplay() { reader_.on_data = nullptr; }
 
-  // Returns nullopt while there is more to do. A replay that failed may be run again.
-  std::optional<Status> poll();
+  // Does one bounded slice of the work.
+  State poll();
 
-  // After success, returns the `first_sector` for a JournalWriter.
-  const DescriptorSector& get_commit_sector() const { return commit_sector_; }
+  // Returns the first LSN that was found damaged, or 0.
+  Lsn get_damaged_lsn() const { return damaged_lsn_; }
+  uint64_t get_damaged_record_count() const { return damaged_record_count_; }
+
+  void check_invariants() const;
 
  private:
-  enum class Phase : uint8_t { scanning, reading_tail, reading_commit_sector, done };
-
-  void submit_reads();
-  void read_descriptors();
-  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
-  void scan_descriptors(Lsn first_lsn, Bytes data);
-  void insert_committed_records();
-  void insert_tail_record(const RecordDescriptor& descriptor, Bytes data);
-  void end_scan();
+  // These two return false if they must wait for the reader, or if nothing is left to do.
+  bool take_step();
+  bool find_next_record();
+  void commit_record(const RecordDescriptor& descriptor);
+  void load_record(const RecordDescriptor& descriptor);
+  void receive_data(const RecordDescriptor& descriptor, Finding finding, Bytes data);
+  void insert_record(const RecordDescriptor& descriptor, std::optional<Bytes> data);
+  void note_damage(Lsn lsn);
+  State finish();
+  bool has_failed() const { return damaged_lsn_ != 0 && damage_policy_ == DamagePolicy::fail; }
 
   VolumeLog& log_;
-  DrivePort port_;
-  const RecoveryRecord record_;
+  JournalReader& reader_;
+  const DamagePolicy damage_policy_;
   Callback<bool()> make_frame_available_;
-  Phase phase_ = Phase::scanning;
-  Status error_;
-  bool has_skipped_record_ = false;
-  uint32_t command_count_ = 0;
-  uint64_t chunk_record_count_ = journal_capacity_granularity;
-  Lsn end_lsn_;           // The last LSN of the log, as far as is known.
-  Lsn known_commit_lsn_;  // The highest LSN that is known to be committed.
-  std::deque<RecordDescriptor> tail_;
-  size_t submitted_tail_count_ = 0;
-  DescriptorSector commit_sector_{};
+  Lsn end_lsn_;  // The last LSN of the log, as far as is known.
+  bool is_end_found_ = false;
+  std::deque<RecordDescriptor> found_records_;  // Neither inserted nor being loaded, in LSN order.
+  std::set<Lsn> loading_lsns_;
+  bool has_lacked_frame_ = false;
+  Lsn damaged_lsn_ = 0;
+  uint64_t damaged_record_count_ = 0;
+  uint32_t slice_cost_ = 0;
 };
 
 }  // namespace dyad

@@ -25,14 +25,18 @@ struct VolumeAssignment {
   VolumeRole role = VolumeRole::none;
   SessionId session_id = 0;  // The current mirror session, or 0.
   bool should_hand_over = false;
+  // A change from `mirrored` to `journaled` is due, so commits must wait for the journal already.
+  bool should_journal = false;
+  // An administrator has accepted the loss of the journal's damaged records in this takeover.
+  bool may_skip_damaged_records = false;
   VolumePolicy policy;
 
   bool is_established() const { return record.get_established_epoch() == target.epoch; }
   // Returns the end of the log at the start of the established epoch.
   Lsn get_inherited_lsn() const { return record.epoch_starts.back().first_lsn - 1; }
-  // A volume that is still `mirrored` from an earlier session must be evicted first.
+  // A volume that still has the partner of an earlier session must be evicted first.
   bool can_attach() const {
-    return is_established() && (record.mode == VolumeMode::solo || record.session_id == session_id);
+    return is_established() && (!record.has_partner() || record.session_id == session_id);
   }
 };
 
@@ -40,8 +44,10 @@ struct VolumeAssignment {
 enum class Milestone : uint8_t {
   none,
   recovered,        // The log ends at last_lsn, and has a second copy up to commit_lsn.
+  salvaged,         // The log ends at last_lsn, lacks damaged records, and has no second copy.
   recovery_failed,  // This controller cannot rebuild the log.
   in_sync,          // Both caches hold every live committed record, and commits wait for both.
+  journaling,       // The volume is `mirrored`, and commits also wait for the journal.
   drained,          // Every record is committed, and no request will start.
 };
 
@@ -51,6 +57,7 @@ struct VolumeProgress {
   Lsn commit_lsn = 0;
   Lsn last_lsn = 0;
   bool is_cache_damaged = false;
+  Lsn damaged_journal_lsn = 0;       // With `recovery_failed`: the record that caused it, or 0.
   uint32_t record_format_level = 0;  // See ArrayView.
   // The value of RecoveryRecord::has_home_map that the owner has prepared, if any.
   std::optional<bool> requested_home_map;

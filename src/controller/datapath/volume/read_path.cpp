@@ -120,7 +120,7 @@ void ReadPath::read_from_drives(IoRequest& request, const Run& run) {
 bool ReadPath::confirm_epoch(IoRequest& request) {
   if (!request.progress.has_drive_command) {
     const RecoveryRecord& record = assignment_.record;
-    if (record.mode == VolumeMode::mirrored && shard_.link != nullptr &&
+    if (record.has_partner() && shard_.link != nullptr &&
         shard_.link->get_session_id() == record.session_id) {
       request.progress.awaited_sequence = shard_.link->request_probe();
       shard_.unconfirmed_reads.push_back(request);

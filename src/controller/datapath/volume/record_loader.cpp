@@ -13,13 +13,9 @@ constexpr uint32_t max_failure_count = 20;
 
 }  // namespace
 
-RecordLoader::RecordLoader(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+RecordLoader::RecordLoader(ShardContext& shard, VolumeLog& log, VolumeJournal& journal,
                            Callback<void()> on_progress)
-    : shard_(shard),
-      log_(log),
-      record_(assignment.record),
-      on_progress_(std::move(on_progress)),
-      port_(shard.foreground_drives, assignment.target, *this) {
+    : shard_(shard), log_(log), journal_(journal), on_progress_(std::move(on_progress)) {
   log_.on_data_missing = [this](const CachedRecord& record) { request_load(record); };
   if (!log.is_complete()) {
     background_.emplace(log, 0);
@@ -53,7 +49,9 @@ bool RecordLoader::poll() {
       entry = loads_.erase(entry);
       continue;
     }
-    if (!load.is_reading_journal && port_.get_time() >= load.retry_time) {
+    // A cutover to `mirrored` ends the journal's reads.
+    load.is_reading_journal &= journal_.contains_record(load.descriptor.lsn);
+    if (!load.is_reading_journal && shard_.reactor.get_time() >= load.retry_time) {
       start_attempt(load, *record);
     }
     ++entry;
@@ -67,20 +65,23 @@ void RecordLoader::start_attempt(Load& load, CachedRecord& record) {
     log_error("volume {}: record lsn={} has no readable copy", log_.get_volume_id(), lsn);
     record.data_state = DataState::unreadable;
   }
-  if (record_.mode != VolumeMode::solo || lsn < record_.journal_start_lsn) {
+  if (!journal_.contains_record(lsn)) {
     ask_partner(load);
-  } else if (port_.can_submit(1)) {
-    load.is_reading_journal = true;
-    port_.read(port_.get_layout().get_journal_page_address(lsn), load.descriptor.get_data_bytes(),
-               lsn);
+    return;
   }
+  load.is_reading_journal = true;
+  JournalReader& reader = journal_.get_reader();
+  reader.on_data = [this](const RecordDescriptor& descriptor, Finding finding, Bytes data) {
+    receive_journal_data(descriptor, finding, data);
+  };
+  reader.request_data(load.descriptor);
 }
 
 void RecordLoader::ask_partner(Load& load) {
   if (shard_.link != nullptr) {
     shard_.link->send(MirrorMessage::repair_request, load.descriptor);
   }
-  load.retry_time = port_.get_time() + retry_delay;
+  load.retry_time = shard_.reactor.get_time() + retry_delay;
   ++load.failure_count;
 }
 
@@ -96,18 +97,17 @@ void RecordLoader::restore_record(const RecordDescriptor& descriptor, Bytes data
   on_progress_();
 }
 
-void RecordLoader::on_drive_completion(uint64_t lsn, DriveStatus status, Bytes data) {
-  const auto entry = loads_.find(lsn);
+void RecordLoader::receive_journal_data(const RecordDescriptor& descriptor, Finding finding,
+                                        Bytes data) {
+  const auto entry = loads_.find(descriptor.lsn);
   if (entry == loads_.end()) {
     return;
   }
-  Load& load = entry->second;
-  load.is_reading_journal = false;
-  load.retry_time = port_.get_time() + drive_retry_delay;
-  if (status == DriveStatus::ok && load.descriptor.matches_data(data)) {
-    restore_record(load.descriptor, data);
-  } else if (status == DriveStatus::ok || status == DriveStatus::media_error) {
-    ask_partner(load);
+  entry->second.is_reading_journal = false;
+  if (finding == Finding::intact) {
+    restore_record(descriptor, data);
+  } else {
+    ask_partner(entry->second);
   }
 }
 

@@ -1,19 +1,19 @@
 #pragma once
 
 #include "controller/datapath/cache/log_cursor.h"
-#include "controller/datapath/volume/assignment.h"
 #include "controller/datapath/volume/shard_context.h"
+#include "controller/datapath/volume/volume_journal.h"
 
 namespace dyad {
 
 // Fetches the data that an owner's cache lacks from the record's second copy: the journal or the
 // partner. Journal-only records are loaded in the background, and sooner when something needs them.
 // Corrupt records are repaired the same way.
-class RecordLoader : private DriveCompletionHandler {
+class RecordLoader {
  public:
-  RecordLoader(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+  RecordLoader(ShardContext& shard, VolumeLog& log, VolumeJournal& journal,
                Callback<void()> on_progress);
-  ~RecordLoader() override { log_.on_data_missing = nullptr; }
+  ~RecordLoader() { log_.on_data_missing = nullptr; }
 
   // Returns whether any load is outstanding.
   bool poll();
@@ -32,13 +32,12 @@ class RecordLoader : private DriveCompletionHandler {
   void request_load(const CachedRecord& record);
   void start_attempt(Load& load, CachedRecord& record);
   void ask_partner(Load& load);
-  void on_drive_completion(uint64_t lsn, DriveStatus status, Bytes data) override;
+  void receive_journal_data(const RecordDescriptor& descriptor, Finding finding, Bytes data);
 
   ShardContext& shard_;
   VolumeLog& log_;
-  const RecoveryRecord& record_;
+  VolumeJournal& journal_;
   Callback<void()> on_progress_;
-  DrivePort port_;
   std::optional<LogCursor> background_;
   std::map<Lsn, Load> loads_;
 };

@@ -33,9 +33,7 @@ void Volume::apply_assignment(VolumeAssignment assignment) {
 
   if (owner_ == nullptr && takeover_ == nullptr) {
     if (is_new_history) {
-      log_.discard_uncommitted([&](const RecordDescriptor& descriptor) {
-        return assignment_.record.is_cut_off(descriptor.epoch, descriptor.lsn);
-      });
+      discard_void_records(log_, assignment_, shard_.cache.file.get_identity().cache_id);
     }
     log_.release_through(assignment_.checkpoint_lsn);
   }
@@ -49,7 +47,9 @@ void Volume::assume_role() {
   if (owner_ != nullptr) {
     owner_->update_mode();
   } else if (assignment_.role == VolumeRole::owner && assignment_.is_established()) {
-    auto journal = takeover_ != nullptr ? takeover_->release_journal() : nullptr;
+    auto journal = takeover_ != nullptr
+                       ? takeover_->finish()
+                       : std::make_unique<VolumeJournal>(shard_, log_, assignment_, on_progress);
     takeover_.reset();
     owner_ = std::make_unique<VolumeOwner>(shard_, log_, assignment_, queued_writes_,
                                            std::move(journal), on_progress);
@@ -212,9 +212,10 @@ VolumeProgress Volume::get_progress() const {
           .commit_lsn = takeover_ != nullptr ? takeover_->get_commit_lsn() : log_.get_commit_lsn(),
           .last_lsn = log_.get_last_lsn(),
           .is_cache_damaged = log_.is_damaged(),
+          .damaged_journal_lsn = takeover_ != nullptr ? takeover_->get_damaged_lsn() : 0,
           .record_format_level =
               std::max({assignment_.policy.format_level, assignment_.record.get_format_level(),
-                       has_patterns ? get_feature_level(Feature::pattern_records) : 0})};
+                        has_patterns ? get_feature_level(Feature::pattern_records) : 0})};
 }
 
 }  // namespace dyad

@@ -5,8 +5,6 @@
 namespace dyad {
 namespace {
 
-// A journal longer than this makes its destage urgent, which bounds the next takeover's replay.
-constexpr uint64_t max_idle_journal_record_count = 16384;
 constexpr Duration max_reserved_turn_duration = 20ms;
 // A volume that cannot destage leaves the rest of the cache to the others.
 constexpr uint32_t stalled_volume_usage_percent = 75;
@@ -19,7 +17,7 @@ constexpr Lsn full_cache_window_record_count = 16;
 }  // namespace
 
 VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-                         RequestList& queued_writes, std::unique_ptr<JournalWriter> journal,
+                         RequestList& queued_writes, std::unique_ptr<VolumeJournal> journal,
                          const std::function<void()>& on_progress)
     : shard_(shard),
       log_(log),
@@ -29,18 +27,17 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
       ownership_time_(assignment.target.epoch == first_epoch ? GhostWriteGuard::never
                                                              : shard.reactor.get_time()),
       journal_(std::move(journal)),
-      journal_space_(log, shard.background_drives, assignment.target),
       write_through_(shard.foreground_drives, assignment.target, queued_writes, on_progress),
       reads_(shard, log, assignment, write_through_.get_requests(), on_progress),
-      loader_(shard, log, assignment, on_progress),
+      loader_(shard, log, *journal_, on_progress),
       destager_(shard.destage, log, shard.background_drives, assignment.target, [this] {
         if (sender_) {
           sender_->send_position();
         }
       }) {
-  // Without a takeover's journal, both caches hold the records of earlier epochs.
-  log_.commit_through(journal_ != nullptr ? journal_->get_durable_lsn()
-                                          : assignment.get_inherited_lsn());
+  // Without a takeover's journal, the mode's sinks hold the records of earlier epochs.
+  log_.commit_through(journal_->is_active() ? journal_->get_sink().get_durable_lsn()
+                                            : assignment.get_inherited_lsn());
   update_mode();
 }
 
@@ -56,24 +53,19 @@ void VolumeOwner::update_mode() {
   if (assignment_.policy.reservations.type != ReservationType::none) {
     get_shared_access();
   }
-  const RecoveryRecord& record = assignment_.record;
-  if (record.mode == VolumeMode::mirrored) {
-    journal_.reset();
-    journal_start_.reset();
+  if (assignment_.record.has_journal() || assignment_.should_journal) {
+    // An eviction from `mirrored` relies on commit_lsn having stood still.
+    CHECK(journal_->is_active() || get_mode() != VolumeMode::solo ||
+          assignment_.record.journal_start_lsn == log_.get_commit_lsn() + 1);
+    journal_->start();
+  } else {
+    journal_->stop();
+  }
+  if (get_mode() != VolumeMode::solo) {
     // If the link closed during the cutover, an eviction reads commit_lsn before the next poll.
     commit_writes();
-    return;
-  }
-  if (journal_ == nullptr) {
-    CHECK(record.journal_start_lsn == log_.get_commit_lsn() + 1);
-    journal_ = std::make_unique<JournalWriter>(log_, shard_.foreground_drives, assignment_.target,
-                                               DescriptorSector{}, on_progress_);
-  }
-  if (!journal_start_) {
-    journal_start_.emplace(log_, record.journal_start_lsn - 1);
-  }
-  // A closed link alone does not release the sender: a cutover might still have been persisted.
-  if (sender_ && sender_->get_session_id() != assignment_.session_id) {
+  } else if (sender_ && sender_->get_session_id() != assignment_.session_id) {
+    // A closed link alone does not release the sender: a cutover might still have been persisted.
     sender_.reset();
   }
 }
@@ -81,7 +73,7 @@ void VolumeOwner::update_mode() {
 Status VolumeOwner::attach_partner(Lsn partner_lsn) {
   const VolumeMode mode = assignment_.record.mode;
   if (sender_ || partner_lsn > std::max(log_.get_commit_lsn(), assignment_.get_inherited_lsn()) ||
-      (mode == VolumeMode::mirrored && partner_lsn != log_.get_last_lsn())) {
+      (mode != VolumeMode::solo && partner_lsn != log_.get_last_lsn())) {
     return make_input_error("volume {}: unexpected attach at lsn={}, with commit_lsn={}",
                             log_.get_volume_id(), partner_lsn, log_.get_commit_lsn());
   }
@@ -214,11 +206,10 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
   if (last_lsn - log_.get_commit_lsn() > max_uncommitted_record_count) {
     return false;
   }
-  if (journal_ != nullptr && !journal_->is_ready()) {
+  if (journal_->is_active() && !journal_->get_sink().is_ready()) {
     return false;
   }
-  if (journal_ != nullptr &&
-      last_lsn >= journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn)) {
+  if (journal_->is_active() && !journal_->get_sink().has_space(last_lsn, destager_.is_stalled())) {
     shard_.conditions.report_condition(ConditionLog::journal_full, request.volume_id,
                                        shard_.reactor.get_time());
     return false;
@@ -235,7 +226,7 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
 
 // In solo, urgent records take all of destage, so a volume might never replace its own.
 bool VolumeOwner::is_within_cache_share(TimePoint now) {
-  if (shard_.is_cache_nearly_full && journal_ == nullptr) {
+  if (shard_.is_cache_nearly_full && get_mode() != VolumeMode::solo) {
     const bool is_reserve_low = shard_.cache.get_usage_percent() == 100;
     return log_.get_last_lsn() - log_.get_commit_lsn() < full_cache_window_record_count &&
            cache_share_.allows_write(log_.get_record_count(), is_reserve_low, now);
@@ -250,7 +241,8 @@ bool VolumeOwner::reserve_cache_space(size_t record_count) {
 }
 
 void VolumeOwner::commit_writes() {
-  Lsn commit_lsn = journal_ != nullptr ? journal_->get_durable_lsn() : log_.get_last_lsn();
+  Lsn commit_lsn =
+      journal_->is_active() ? journal_->get_sink().get_durable_lsn() : log_.get_last_lsn();
   if (is_partner_required()) {
     commit_lsn = std::min(commit_lsn, sender_ ? sender_->get_acknowledged_lsn() : 0);
   }
@@ -264,29 +256,20 @@ void VolumeOwner::commit_writes() {
 bool VolumeOwner::poll() {
   bool has_work = reads_.poll();
   has_work |= sender_ && sender_->poll();
-  if (journal_ != nullptr) {
-    journal_space_.mark_used();
-    has_work |= journal_->poll(journal_space_.get_limit_lsn(assignment_.record.journal_start_lsn));
-  }
-  return loader_.poll() || has_work;
+  has_work |= loader_.poll();
+  return journal_->poll() || has_work;
 }
 
 bool VolumeOwner::tick(bool may_trim) {
   if (sender_) {
     sender_->send_position();
   }
-  Lsn urgent_lsn = 0;
-  if (journal_ != nullptr) {
-    const uint64_t capacity = assignment_.target.layout.journal_record_capacity;
-    const uint64_t retained_count = std::min(capacity / 4, max_idle_journal_record_count);
-    urgent_lsn = std::max(assignment_.record.journal_start_lsn - 1,
-                          subtract_saturating(log_.get_last_lsn(), retained_count));
-  }
+  Lsn urgent_lsn = journal_->get_urgent_lsn();
   if (!assignment_.policy.allows_pattern_records()) {
     urgent_lsn = std::max(urgent_lsn, log_.get_last_pattern_lsn());  // A rollback waits for them.
   }
   destager_.set_urgent_lsn(urgent_lsn);
-  return may_trim && journal_space_.trim();
+  return journal_->tick(may_trim);
 }
 
 void VolumeOwner::abandon_requests() {
@@ -299,11 +282,15 @@ void VolumeOwner::abandon_requests() {
 }
 
 Milestone VolumeOwner::get_milestone() const {
-  if (journal_ != nullptr) {
+  if (get_mode() == VolumeMode::solo) {
     // A live drive connection shows that no write-through of a lost one can still land.
     const bool is_in_sync = sender_ && sender_->is_in_sync() &&
-                            write_through_.get_requests().empty() && journal_->is_connected();
+                            write_through_.get_requests().empty() &&
+                            journal_->get_sink().is_connected();
     return is_in_sync ? Milestone::in_sync : Milestone::none;
+  }
+  if (get_mode() == VolumeMode::mirrored && journal_->is_active()) {
+    return Milestone::journaling;
   }
   const bool is_drained = assignment_.should_hand_over &&
                           log_.get_commit_lsn() == log_.get_last_lsn() && reads_.is_idle() &&
@@ -312,8 +299,7 @@ Milestone VolumeOwner::get_milestone() const {
 }
 
 CacheStatistics VolumeOwner::get_statistics() const {
-  const size_t unjournaled_count =
-      journal_start_ ? journal_start_->get_preceding_count() : log_.get_record_count();
+  const size_t unjournaled_count = journal_->count_unjournaled_records();
   const size_t single_copy_count =
       is_partner_attached() ? sender_->count_unsent_records(unjournaled_count) : unjournaled_count;
   const size_t unsent_count =

@@ -3,26 +3,25 @@
 // A write is checked, gets space in the cache and the second sink, gets its LSNs, is appended to
 // the local cache, and is then sent to the second sink. It is acknowledged when it is committed:
 // when that sink holds it and every earlier record (safety rule 1). The sink is the partner in
-// `mirrored`, the journal in `solo`, and both during a cutover.
+// `mirrored`, the journal in `solo`, and both in `journaled` and during a change of mode.
 #pragma once
 
 #include "controller/datapath/destage/volume_destager.h"
-#include "controller/datapath/journal/journal_space.h"
-#include "controller/datapath/journal/journal_writer.h"
 #include "controller/datapath/mirror/mirror_sender.h"
 #include "controller/datapath/volume/cache_share.h"
 #include "controller/datapath/volume/read_path.h"
 #include "controller/datapath/volume/record_loader.h"
 #include "controller/datapath/volume/shared_access.h"
+#include "controller/datapath/volume/volume_journal.h"
 #include "controller/datapath/volume/write_through.h"
 
 namespace dyad {
 
 class VolumeOwner {
  public:
-  // `journal` continues a takeover's journal, and is otherwise null.
+  // `journal` is active only if it continues a takeover's.
   VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-              RequestList& queued_writes, std::unique_ptr<JournalWriter> journal,
+              RequestList& queued_writes, std::unique_ptr<VolumeJournal> journal,
               const std::function<void()>& on_progress);
 
   // Follows a change of the assignment within the epoch.
@@ -53,8 +52,9 @@ class VolumeOwner {
   CacheStatistics get_statistics() const;
 
  private:
+  VolumeMode get_mode() const { return assignment_.record.mode; }
   bool is_partner_required() const {
-    return journal_ == nullptr || (sender_ && sender_->is_required_for_commit());
+    return get_mode() != VolumeMode::solo || (sender_ && sender_->is_required_for_commit());
   }
   bool is_partner_attached() const { return sender_ && sender_->get_link() != nullptr; }
   bool needs_shared_access(const IoRequest& request) const {
@@ -84,9 +84,7 @@ class VolumeOwner {
   } reserved_turn_;
   RequestList uncommitted_writes_;
   CacheShare cache_share_;
-  std::unique_ptr<JournalWriter> journal_;
-  std::optional<LogCursor> journal_start_;  // It follows the records that the journal lacks.
-  JournalSpace journal_space_;
+  const std::unique_ptr<VolumeJournal> journal_;
   std::optional<MirrorSender> sender_;
   WriteThrough write_through_;
   ReadPath reads_;

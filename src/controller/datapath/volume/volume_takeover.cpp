@@ -1,6 +1,7 @@
 #include "controller/datapath/volume/volume_takeover.h"
 
 #include "common/base/log.h"
+#include "controller/datapath/journal/journal_replay.h"
 
 namespace dyad {
 namespace {
@@ -10,20 +11,53 @@ constexpr uint32_t max_cache_full_count = 100;
 
 }  // namespace
 
+VolumeTakeover::VolumeTakeover(ShardContext& shard, VolumeLog& log,
+                               const VolumeAssignment& assignment,
+                               const std::function<void()>& on_progress)
+    : shard_(shard),
+      log_(log),
+      assignment_(assignment),
+      skips_damaged_records_(assignment.may_skip_damaged_records),
+      slice_timer_(shard.reactor.create_timer(on_progress)),
+      journal_(std::make_unique<VolumeJournal>(shard, log, assignment, on_progress)) {}
+
+VolumeTakeover::~VolumeTakeover() = default;
+
 bool VolumeTakeover::poll() {
-  if (milestone_ == Milestone::none && journal_ == nullptr) {
-    assignment_.record.mode == VolumeMode::solo ? replay_journal() : start_journal({});
+  if (milestone_ == Milestone::none && !journal_->is_active()) {
+    if (assignment_.record.has_partner()) {
+      start_journal();
+    } else {
+      replay_journal();
+    }
   }
-  if (milestone_ == Milestone::none && journal_ != nullptr) {
-    journal_->poll(~Lsn{0});
-    if (journal_->get_durable_lsn() == log_.get_last_lsn()) {
+  if (milestone_ == Milestone::none && journal_->is_active()) {
+    journal_->poll();
+    if (journal_->get_sink().get_durable_lsn() == log_.get_last_lsn()) {
       milestone_ = Milestone::recovered;
-    } else if (journal_->has_had_drive_error()) {
+    } else if (journal_->get_sink().has_been_rejected()) {
       log_warning("volume {}: the takeover leaves records uncommitted", log_.get_volume_id());
       milestone_ = Milestone::recovered;
     }
   }
+  DEBUG_ONLY(check_invariants());
   return milestone_ == Milestone::none;
+}
+
+std::unique_ptr<VolumeJournal> VolumeTakeover::finish() {
+  // Until now another cache could still have recovered the skipped records, and this log, which
+  // lacks them, must not have claimed to be complete.
+  if (milestone_ == Milestone::salvaged) {
+    log_.end_backfill();
+  }
+  return std::move(journal_);
+}
+
+void VolumeTakeover::check_invariants() const {
+  if (replay_ != nullptr) {
+    DCHECK(!journal_->is_active() && milestone_ == Milestone::none);
+    replay_->check_invariants();
+  }
 }
 
 bool VolumeTakeover::was_partner() const {
@@ -33,30 +67,54 @@ bool VolumeTakeover::was_partner() const {
 }
 
 void VolumeTakeover::replay_journal() {
-  if (shard_.reactor.get_time() < retry_time_) {
+  if (shard_.reactor.get_time() < retry_time_ || slice_timer_->is_pending()) {
     return;
   }
   if (replay_ == nullptr) {
-    replay_ = std::make_unique<JournalReplay>(log_, shard_.foreground_drives, assignment_.target,
-                                              assignment_.record,
+    using enum JournalReplay::DamagePolicy;
+    replay_ = std::make_unique<JournalReplay>(log_, journal_->get_reader(), assignment_.record,
+                                              skips_damaged_records_ ? skip : fail,
                                               [this] { return make_frame_available(); });
   }
-  const std::optional<Status> result = replay_->poll();
-  if (!result) {
-    return;
-  }
-  if (result->ok()) {
-    start_journal(replay_->get_commit_sector());
-  } else if (absl::IsDataLoss(*result) ||
-             (absl::IsResourceExhausted(*result) && ++cache_full_count_ > max_cache_full_count)) {
-    fail_recovery(*result);
-  }
-  if (absl::IsResourceExhausted(*result)) {
-    // Later records that the cache kept take space beside those that they supersede. Without them,
-    // a replay passes only through states that fitted the old owner's cache.
-    log_.discard_above(std::max(log_.get_complete_lsn(), assignment_.record.journal_start_lsn - 1));
+  switch (replay_->poll()) {
+    case JournalReplay::State::waiting:
+      return;
+    case JournalReplay::State::runnable:
+      slice_timer_->start({});
+      return;
+    case JournalReplay::State::complete:
+      complete_replay();
+      break;
+    case JournalReplay::State::damaged:
+      damaged_lsn_ = replay_->get_damaged_lsn();
+      fail_recovery(fmt::format(
+          "journal record lsn={} is damaged, and may hold an acknowledged write", damaged_lsn_));
+      break;
+    case JournalReplay::State::cache_full:
+      postpone_replay();
+      break;
   }
   replay_.reset();
+}
+
+void VolumeTakeover::complete_replay() {
+  if (skips_damaged_records_) {
+    log_error("volume {}: accepted the loss of {} damaged journal record(s), the first at lsn={}",
+              log_.get_volume_id(), replay_->get_damaged_record_count(),
+              replay_->get_damaged_lsn());
+    milestone_ = Milestone::salvaged;
+  } else {
+    start_journal();
+  }
+}
+
+void VolumeTakeover::postpone_replay() {
+  if (++cache_full_count_ > max_cache_full_count) {
+    fail_recovery("the cache has no space for the journal's records");
+  }
+  // Later records that the cache kept take space beside those that they supersede. Without them,
+  // a replay passes only through states that fitted the old owner's cache.
+  log_.discard_above(std::max(log_.get_complete_lsn(), assignment_.record.journal_start_lsn - 1));
   retry_time_ = shard_.reactor.get_time() + drive_retry_delay;
 }
 
@@ -68,28 +126,42 @@ bool VolumeTakeover::make_frame_available() {
   return frames.ensure_available(1);
 }
 
-void VolumeTakeover::start_journal(const DescriptorSector& first_sector) {
-  const bool is_mirrored = assignment_.record.mode == VolumeMode::mirrored;
-  if ((is_mirrored && !log_.is_complete()) || !log_.has_contiguous_tail()) {
-    fail_recovery(make_error(StatusCode::kDataLoss, "the cache lacks records up to last_lsn={}",
-                             log_.get_last_lsn()));
+void VolumeTakeover::start_journal() {
+  if ((assignment_.record.has_partner() && !log_.is_complete()) || !log_.has_contiguous_tail()) {
+    fail_recovery(fmt::format("the cache lacks records up to last_lsn={}", log_.get_last_lsn()));
     return;
   }
   if (was_partner()) {
     milestone_ = Milestone::recovered;
     return;
   }
-  if (is_mirrored) {
+  if (assignment_.record.mode == VolumeMode::mirrored) {
     // The receiver of a handover may have ended before it learned that these are committed.
     log_.commit_through(std::min(assignment_.get_inherited_lsn(), log_.get_last_lsn()));
   }
-  journal_ = std::make_unique<JournalWriter>(log_, shard_.foreground_drives, assignment_.target,
-                                             first_sector, on_progress_);
+  journal_->start();
 }
 
-void VolumeTakeover::fail_recovery(const Status& cause) {
-  log_error("volume {}: recovery failed: {}", log_.get_volume_id(), get_message(cause));
+void VolumeTakeover::fail_recovery(std::string_view cause) {
+  log_error("volume {}: recovery failed: {}", log_.get_volume_id(), cause);
   milestone_ = Milestone::recovery_failed;
+}
+
+void discard_void_records(VolumeLog& log, const VolumeAssignment& assignment, CacheId cache_id) {
+  const RecoveryRecord& record = assignment.record;
+  log.discard_uncommitted([&](const RecordDescriptor& descriptor) {
+    return record.is_cut_off(descriptor.epoch, descriptor.lsn);
+  });
+  // A lost record that reappeared would overwrite later write-throughs, and a void one would take
+  // the place of the record that now has its LSN.
+  if (log.get_record_count() > 0 && log.get_last_lsn() > assignment.checkpoint_lsn &&
+      (log.has_void_commit(record) || record.excludes_cache(cache_id, assignment.checkpoint_lsn))) {
+    log_error(
+        "volume {}: a recovery lost acknowledged writes, so this cache drops its records from "
+        "lsn={} to lsn={} and needs a resync",
+        log.get_volume_id(), assignment.checkpoint_lsn + 1, log.get_last_lsn());
+    log.invalidate();
+  }
 }
 
 }  // namespace dyad

@@ -1,24 +1,26 @@
 #pragma once
 
-#include "controller/datapath/journal/journal_replay.h"
-#include "controller/datapath/volume/assignment.h"
 #include "controller/datapath/volume/shard_context.h"
+#include "controller/datapath/volume/volume_journal.h"
 
 namespace dyad {
 
+class JournalReplay;
+
 // The part of a takeover between the fence and the new recovery record (safety rule 7): it finds
-// the end of the volume's log, and journals the records that are not known to have a second copy.
+// the end of the volume's log, and journals the records that are not known to be committed.
 //
-// From `mirrored` the cache already holds the whole log, so the time does not depend on dirty
-// bytes. The old owner stored each record before it sent it, so its partner journals nothing.
+// From `mirrored` and `journaled` the cache already holds the whole log, so the time does not
+// depend on dirty bytes. In `mirrored` the old owner's partner journals nothing, because the owner
+// stored each record before it sent it. In `journaled` that copy would not survive a power loss.
 //
-// If a drive rejects the journal, the epoch begins with those records uncommitted. The owner then
-// serves once the journal or a rejoined partner has them.
+// If the journal rejects them, the epoch begins with those records uncommitted. The owner then
+// serves once it has committed them.
 class VolumeTakeover {
  public:
   VolumeTakeover(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-                 std::function<void()> on_progress)
-      : shard_(shard), log_(log), assignment_(assignment), on_progress_(std::move(on_progress)) {}
+                 const std::function<void()>& on_progress);
+  ~VolumeTakeover();
 
   // Returns whether there is more to do.
   bool poll();
@@ -26,26 +28,37 @@ class VolumeTakeover {
 
   // Returns the LSN up to which the new recovery record may count the log as committed.
   Lsn get_commit_lsn() const { return was_partner() ? log_.get_last_lsn() : log_.get_commit_lsn(); }
+  // Returns the damaged journal record that made the recovery fail, or 0.
+  Lsn get_damaged_lsn() const { return damaged_lsn_; }
 
-  // After `recovered`, returns the writer that continues the journal, or null if none was needed.
-  std::unique_ptr<JournalWriter> release_journal() { return std::move(journal_); }
+  // Ends the takeover once its recovery record is persisted. Returns the journal for the owner.
+  std::unique_ptr<VolumeJournal> finish();
+
+  void check_invariants() const;
 
  private:
   bool was_partner() const;
   void replay_journal();
+  void complete_replay();
+  void postpone_replay();
   bool make_frame_available();
-  void start_journal(const DescriptorSector& first_sector);
-  void fail_recovery(const Status& cause);
+  void start_journal();
+  void fail_recovery(std::string_view cause);
 
   ShardContext& shard_;
   VolumeLog& log_;
   const VolumeAssignment& assignment_;
-  std::function<void()> on_progress_;
+  const bool skips_damaged_records_;
+  std::unique_ptr<Timer> slice_timer_;
+  std::unique_ptr<VolumeJournal> journal_;
   std::unique_ptr<JournalReplay> replay_;
-  std::unique_ptr<JournalWriter> journal_;
   Milestone milestone_ = Milestone::none;
+  Lsn damaged_lsn_ = 0;
   TimePoint retry_time_ = TimePoint::min();
   uint32_t cache_full_count_ = 0;
 };
+
+// Removes from `log` what the takeovers in the assignment's recovery record did not keep.
+void discard_void_records(VolumeLog& log, const VolumeAssignment& assignment, CacheId cache_id);
 
 }  // namespace dyad

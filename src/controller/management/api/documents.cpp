@@ -87,6 +87,7 @@ Json describe_array(const ArrayView& view) {
           {"mirror_connected", view.mirror_connected},
           {"mirror_protocol", view.mirror_protocol},
           {"format_level", config.format_level()},
+          {"power_loss_protection", get_power_loss_protection(view)},
           {"resync_priority", get_resync_priority_name(config)},
           {"takeover_count", config.takeover_count()},
           {"cache_bytes", config.cache_bytes()},

@@ -4,7 +4,9 @@
 
 #include "common/base/limits.h"
 #include "common/config/array_config.h"
+#include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
+#include "common/format/features.h"
 
 namespace dyad::api {
 namespace {
@@ -29,6 +31,16 @@ bool has_applied_generation(const ArrayView& view, Slot slot) {
 
 Diagnosis diagnose_offline_volumes(const ArrayView& view) {
   const std::string_view partner = to_string(get_partner(view.local_slot));
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    if (const Lsn lsn = get_volume_view(view, volume.id()).damaged_journal_lsn; lsn != 0) {
+      return {fmt::format("The journal of volume '{}' is damaged at lsn={}, and controller {} has "
+                          "no copy of that record.",
+                          volume.name(), lsn, to_string(view.local_slot)),
+              fmt::format("Start controller {} with its original cache file. If that file is "
+                          "destroyed, run 'dyad volume recover {}'.",
+                          partner, volume.name())};
+    }
+  }
   const size_t blocked_count = count_volumes(view, [](const VolumeView& volume) {
     return is_offline(volume) && !volume.required_cache_ids.empty();
   });
@@ -100,6 +112,19 @@ Diagnosis diagnose_array(const ArrayView& view) {
   }
   return {"A controller is rejoining and copying its partner's cache.",
           "Keep both controllers running until the array is redundant."};
+}
+
+std::string_view get_power_loss_protection(const ArrayView& view) {
+  const auto lacks_battery = [&](Slot slot) { return get_live_report(view, slot).lacks_battery(); };
+  if (std::ranges::none_of(all_slots, lacks_battery)) {
+    return "battery";
+  }
+  const bool is_journaled =
+      has_feature(get_usable_format_level(*view.config), Feature::journaled_mode);
+  const auto needs_cache = [](const VolumeView& volume) {
+    return volume.required_record_count != 0U;
+  };
+  return is_journaled && count_volumes(view, needs_cache) == 0 ? "journal" : "none";
 }
 
 const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot) {

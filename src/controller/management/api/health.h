@@ -16,6 +16,9 @@ struct Diagnosis {
 // Without the enclosure, I/O waits, so the array is offline whatever the modes of its volumes.
 RedundancyState get_array_state(const ArrayView& view);
 Diagnosis diagnose_array(const ArrayView& view);
+// Returns what keeps acknowledged writes through a power loss of all machines: "battery", "journal"
+// or "none".
+std::string_view get_power_loss_protection(const ArrayView& view);
 
 // Returns an empty report for an offline controller, whose last one does not describe the present.
 const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot);

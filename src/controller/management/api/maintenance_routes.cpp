@@ -82,6 +82,13 @@ StatusOr<Json> handle_shutdown_change(RequestContext& context, const std::string
 }
 
 std::string describe_possible_loss(const ArrayView& view, const wire::VolumeConfig& volume) {
+  if (const Lsn lsn = get_volume_view(view, volume.id()).damaged_journal_lsn; lsn != 0) {
+    return fmt::format(
+        "Volume '{}' may lose the acknowledged writes in its journal's damaged records, the first "
+        "at lsn={}. It keeps all other records. The affected blocks return older data or a media "
+        "error, and the result need not be crash-consistent.",
+        volume.name(), lsn);
+  }
   const std::optional<uint64_t> record_count =
       get_volume_view(view, volume.id()).required_record_count;
   uint64_t max_lost_bytes = std::min(volume.size_bytes(), view.config->cache_bytes());
@@ -111,7 +118,7 @@ CacheId choose_recovery_cache(const ArrayView& view, const VolumeView& volume) {
 
 Status store_consent(const ArrayView& view, wire::VolumeConfig& volume, bool accepts_loss) {
   const VolumeView& volume_view = get_volume_view(view, volume.id());
-  if (volume_view.required_cache_ids.empty()) {
+  if (volume_view.required_cache_ids.empty() && volume_view.damaged_journal_lsn == 0) {
     return make_error(StatusCode::kFailedPrecondition,
                       "volume '{}' does not wait for a cache file: its state is {}", volume.name(),
                       to_string(volume_view.state));

@@ -1,4 +1,4 @@
-#include "controller/datapath/journal/journal_writer.h"
+#include "controller/datapath/journal/ring_writer.h"
 
 #include "common/base/log.h"
 
@@ -15,21 +15,38 @@ void add_descriptor(DescriptorSector& sector, const RecordDescriptor& descriptor
 
 }  // namespace
 
-JournalWriter::JournalWriter(VolumeLog& log, DriveQueue& queue, const DriveTarget& target,
-                             const DescriptorSector& first_sector, Callback<void()> on_progress)
+RingWriter::RingWriter(VolumeLog& log, DriveQueue& queue, const DriveTarget& target,
+                       RingSpace& space, Lsn journal_start_lsn, Callback<void()> on_progress)
     : log_(log),
       port_(queue, target, *this),
+      space_(space),
+      journal_start_lsn_(journal_start_lsn),
       on_progress_(std::move(on_progress)),
       submitted_(log, log.get_commit_lsn()),
       durable_(log, log.get_commit_lsn()),
-      durable_lsn_(log.get_commit_lsn()),
-      submitted_sector_(first_sector),
-      durable_sector_(first_sector) {}
+      durable_lsn_(log.get_commit_lsn()) {
+  if (durable_lsn_ >= std::max(journal_start_lsn, log.get_checkpoint_lsn() + 1) &&
+      (durable_lsn_ + 1) % descriptors_per_sector != 0) {
+    first_sector_ = FirstSector::unread;
+  }
+}
 
-bool JournalWriter::poll(Lsn limit_lsn) {
+bool RingWriter::poll() {
+  space_.mark_used();
   if (retry_time_ && port_.get_time() >= *retry_time_) {
     retry_time_.reset();
   }
+  if (first_sector_ == FirstSector::unread && !retry_time_ && port_.can_submit(1)) {
+    first_sector_ = FirstSector::being_read;
+    const Lsn sector_lsn = round_down(durable_lsn_ + 1, descriptors_per_sector);
+    port_.read(port_.get_layout().get_descriptor_address(sector_lsn), sector_bytes,
+               first_sector_tag);
+  }
+  if (first_sector_ != FirstSector::known) {
+    return true;
+  }
+  // The limit is a multiple of descriptors_per_sector, so no batch crosses it.
+  const Lsn limit_lsn = get_limit_lsn();
   while (submitted_.get_next() != nullptr && submitted_.get_next()->descriptor.lsn < limit_lsn &&
          !retry_time_ && port_.can_submit(descriptors_per_sector + 1) &&
          submitted_batch_count_ - durable_batch_count_ < batches_.size()) {
@@ -38,7 +55,48 @@ bool JournalWriter::poll(Lsn limit_lsn) {
   return submitted_.get_next() != nullptr;
 }
 
-void JournalWriter::submit_batch() {
+void RingWriter::receive_first_sector(DriveStatus status, Bytes data) {
+  first_sector_ = FirstSector::known;
+  if (status == DriveStatus::ok) {
+    const size_t committed_count = (durable_lsn_ + 1) % descriptors_per_sector;
+    std::memcpy(durable_sector_.data(), data.data(), committed_count * descriptor_bytes);
+    submitted_sector_ = durable_sector_;
+  } else if (status == DriveStatus::media_error) {
+    // This cache holds the records. A replay by another one will find them damaged.
+    log_error("volume {}: the journal's descriptors up to lsn={} are unreadable",
+              log_.get_volume_id(), durable_lsn_);
+  } else {
+    first_sector_ = FirstSector::unread;
+    retry_time_ = port_.get_time() + drive_retry_delay;
+  }
+}
+
+// While records are pending, their descriptors state the commit_lsn.
+void RingWriter::write_commit_mark() {
+  const Lsn commit_lsn = log_.get_commit_lsn();
+  const Lsn position = get_commit_mark_position(log_.get_last_lsn());
+  if (commit_lsn <= std::max({marked_lsn_, journal_start_lsn_ - 1, log_.get_checkpoint_lsn()}) ||
+      durable_lsn_ < log_.get_last_lsn() || is_writing_mark_ || position >= get_limit_lsn() ||
+      !port_.can_submit(1)) {
+    return;
+  }
+  DescriptorSector sector{};
+  sector.back() =
+      make_commit_mark(log_.get_volume_id(), port_.get_target().epoch, position, commit_lsn);
+  const Lsn sector_lsn = round_down(position, descriptors_per_sector);
+  port_.write(port_.get_layout().get_descriptor_address(sector_lsn), view_struct(sector),
+              Durability::force_unit_access, commit_mark_tag);
+  marked_lsn_ = commit_lsn;
+  is_writing_mark_ = true;
+}
+
+void RingWriter::check_invariants() const {
+  DCHECK_LE(log_.get_commit_lsn(), durable_lsn_);
+  DCHECK_LE(durable_lsn_, log_.get_last_lsn());
+  DCHECK_LE(submitted_batch_count_ - durable_batch_count_, batches_.size());
+}
+
+void RingWriter::submit_batch() {
   const VolumeLayout& layout = port_.get_layout();
   const uint64_t sequence = submitted_batch_count_++;
   Batch batch;
@@ -55,7 +113,7 @@ void JournalWriter::submit_batch() {
 
 // Writes the next record together with those whose data continues it, within its stripe unit and
 // its descriptor sector. Returns the LSN of the last.
-Lsn JournalWriter::submit_adjacent_records(uint64_t batch_sequence, uint32_t& command_count) {
+Lsn RingWriter::submit_adjacent_records(uint64_t batch_sequence, uint32_t& command_count) {
   const CachedRecord* last = submitted_.get_next();
   const uint64_t address = port_.get_layout().get_journal_page_address(last->descriptor.lsn);
   uint64_t length_bytes = last->descriptor.get_payload_bytes();
@@ -80,8 +138,21 @@ Lsn JournalWriter::submit_adjacent_records(uint64_t batch_sequence, uint32_t& co
   return last->descriptor.lsn;
 }
 
-void JournalWriter::on_drive_completion(uint64_t batch_sequence, DriveStatus status,
-                                        Bytes /*data*/) {
+void RingWriter::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
+  if (tag == commit_mark_tag) {
+    is_writing_mark_ = false;
+    marked_lsn_ = status == DriveStatus::ok ? marked_lsn_ : 0;
+    return;
+  }
+  if (tag == first_sector_tag) {
+    receive_first_sector(status, data);
+  } else {
+    complete_batch_command(tag, status);
+  }
+  on_progress_();
+}
+
+void RingWriter::complete_batch_command(uint64_t batch_sequence, DriveStatus status) {
   if (status == DriveStatus::ok) {
     --get_batch(batch_sequence).command_count;
   } else {
@@ -106,7 +177,6 @@ void JournalWriter::on_drive_completion(uint64_t batch_sequence, DriveStatus sta
       add_descriptor(durable_sector_, descriptor);
     }
   }
-  on_progress_();
 }
 
 }  // namespace dyad

@@ -1,4 +1,4 @@
-#include "controller/datapath/journal/journal_space.h"
+#include "controller/datapath/journal/ring_space.h"
 
 namespace dyad {
 namespace {
@@ -10,7 +10,7 @@ constexpr uint64_t inherited_record_count = 2 * max_trim_record_count;
 
 }  // namespace
 
-JournalSpace::JournalSpace(const VolumeLog& log, DriveQueue& queue, const DriveTarget& target)
+RingSpace::RingSpace(const VolumeLog& log, DriveQueue& queue, const DriveTarget& target)
     : log_(log),
       port_(queue, target, *this),
       used_start_lsn_(
@@ -19,14 +19,14 @@ JournalSpace::JournalSpace(const VolumeLog& log, DriveQueue& queue, const DriveT
   mark_used();
 }
 
-Lsn JournalSpace::get_limit_lsn(Lsn journal_start_lsn) const {
+Lsn RingSpace::get_limit_lsn(Lsn journal_start_lsn) const {
   const Lsn first_live_lsn = round_down(std::max(journal_start_lsn, log_.get_checkpoint_lsn() + 1),
                                         journal_capacity_granularity);
   return std::min(first_live_lsn, trim_start_lsn_.value_or(first_live_lsn)) +
          port_.get_layout().journal_record_capacity;
 }
 
-bool JournalSpace::trim() {
+bool RingSpace::trim() {
   if (command_count_ > 0 || !port_.can_submit(2 * port_.get_max_deallocate_command_count())) {
     return trim_start_lsn_.has_value();
   }
@@ -55,7 +55,7 @@ bool JournalSpace::trim() {
   return command_count_ > 0;
 }
 
-void JournalSpace::on_drive_completion(uint64_t end_lsn, DriveStatus status, Bytes /*data*/) {
+void RingSpace::on_drive_completion(uint64_t end_lsn, DriveStatus status, Bytes /*data*/) {
   if (status == DriveStatus::disconnected) {
     port_.cancel_completions();
     command_count_ = 0;

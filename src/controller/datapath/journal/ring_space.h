@@ -7,9 +7,9 @@ namespace dyad {
 
 // Tracks the free part of a volume's journal ring, and deallocates what a checkpoint has released,
 // so that a journal occupies the drives only while it is in use.
-class JournalSpace : private DriveCompletionHandler {
+class RingSpace : private DriveCompletionHandler {
  public:
-  JournalSpace(const VolumeLog& log, DriveQueue& queue, const DriveTarget& target);
+  RingSpace(const VolumeLog& log, DriveQueue& queue, const DriveTarget& target);
 
   // Returns the first LSN that must not be journaled yet.
   Lsn get_limit_lsn(Lsn journal_start_lsn) const;

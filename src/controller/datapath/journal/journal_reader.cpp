@@ -1,0 +1,56 @@
+#include "controller/datapath/journal/journal_reader.h"
+
+namespace dyad {
+
+void JournalReader::request_data(const RecordDescriptor& descriptor) {
+  reads_.try_emplace(descriptor.lsn, DataRead{.descriptor = descriptor});
+}
+
+bool JournalReader::poll() {
+  for (auto entry = reads_.begin(); entry != reads_.end();) {
+    DataRead& read = (entry++)->second;  // submit_read may erase it.
+    if (!read.is_submitted) {
+      submit_read(read);
+    }
+  }
+  return !reads_.empty();
+}
+
+void JournalReader::submit_read(DataRead& read) {
+  if (read.descriptor.get_payload_bytes() == 0) {
+    complete_read(read.descriptor, Finding::intact, {});
+    return;
+  }
+  const CopyLocation copy = locate_copy(read.descriptor, read.copy_index);
+  if (copy.finding == Finding::absent) {
+    complete_read(read.descriptor, read.failure, {});
+  } else if (copy.finding == Finding::intact && copy.port->can_submit(1) &&
+             copy.port->get_time() >= read.retry_time) {
+    read.is_submitted = true;
+    read.retry_time = copy.port->get_time() + drive_retry_delay;
+    copy.port->read(copy.address, read.descriptor.get_payload_bytes(), read.descriptor.lsn);
+  }
+}
+
+void JournalReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
+  DataRead& read = reads_.at(tag);
+  read.is_submitted = false;
+  if (status == DriveStatus::ok && read.descriptor.matches_data(data)) {
+    complete_read(read.descriptor, Finding::intact, data);
+  } else if (status == DriveStatus::ok || status == DriveStatus::media_error) {
+    ++read.copy_index;
+    read.retry_time = TimePoint::min();
+    if (status == DriveStatus::media_error) {
+      read.failure = Finding::corrupt;
+    }
+  }
+}
+
+void JournalReader::complete_read(RecordDescriptor descriptor, Finding finding, Bytes data) {
+  reads_.erase(descriptor.lsn);
+  if (on_data) {
+    on_data(descriptor, finding, data);
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "common/base/ids.h"
+
+namespace dyad {
+
+// Makes one volume's uncommitted records durable on the drives, in LSN order. A sink starts above
+// the log's commit_lsn, and no record may be committed before the sink has made it durable.
+class JournalSink {
+ public:
+  // The most records that a ready sink has yet to make durable.
+  static constexpr uint64_t max_pending_record_count = 256;
+
+  virtual ~JournalSink() = default;
+
+  virtual Lsn get_durable_lsn() const = 0;
+  // Returns whether a drive has failed a write, or the next record waits for journal space.
+  virtual bool has_been_rejected() const = 0;
+  virtual bool is_connected() const = 0;
+  // Returns whether a record appended now would be submitted without delay.
+  virtual bool is_ready() const = 0;
+  // Returns whether the log may grow to `last_lsn`.
+  virtual bool has_space(Lsn last_lsn, bool is_checkpoint_stalled) const = 0;
+
+  // Submits new records. Returns whether some are left for a later call.
+  virtual bool poll() = 0;
+  // Starts to write a commit mark, if a committed record has none. Call it every 10 ms.
+  virtual void write_commit_mark() = 0;
+
+  virtual void check_invariants() const = 0;
+};
+
+}  // namespace dyad

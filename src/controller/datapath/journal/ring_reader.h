@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+
+#include "controller/datapath/journal/journal_reader.h"
+
+namespace dyad {
+
+// Reads the journal in a volume's ring. A scan reads ahead only as far as a lookup needs.
+class RingReader final : public JournalReader {
+ public:
+  RingReader(DriveQueue& queue, const DriveTarget& target) : port_(queue, target, *this) {}
+
+  void start_scan(Lsn first_lsn, JournalEvidence evidence) override;
+  DescriptorLookup find_descriptor(Lsn lsn) override;
+
+ private:
+  CopyLocation locate_copy(const RecordDescriptor& descriptor, size_t copy_index) override;
+  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
+  Lsn get_scan_lsn() const { return first_entry_lsn_ + entries_.size(); }
+  void read_descriptors();
+  void add_entries(DriveStatus status, Bytes data);
+  Finding classify_entry(const RecordDescriptor& entry, Lsn position);
+
+  DrivePort port_;
+  std::deque<DescriptorLookup> entries_;  // Consecutive positions, from first_entry_lsn_.
+  Lsn first_entry_lsn_ = 0;
+  Lsn last_intact_lsn_ = 0;
+  std::optional<Lsn> submitted_lsn_;  // The first position of the descriptor read in flight.
+  Lsn single_sector_end_lsn_ = 0;     // A larger read below this position had a media error.
+  TimePoint retry_time_ = TimePoint::min();
+};
+
+}  // namespace dyad

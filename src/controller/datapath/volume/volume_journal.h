@@ -1,0 +1,57 @@
+#pragma once
+
+#include "controller/datapath/cache/log_cursor.h"
+#include "controller/datapath/journal/journal_reader.h"
+#include "controller/datapath/journal/journal_sink.h"
+#include "controller/datapath/journal/ring_space.h"
+#include "controller/datapath/volume/assignment.h"
+
+namespace dyad {
+
+struct ShardContext;
+
+// A volume's journal during one epoch of ownership, from the takeover on. It hides the journal's
+// format, and is active while commits wait for the journal.
+class VolumeJournal {
+ public:
+  VolumeJournal(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+                std::function<void()> on_progress);
+
+  // Begins to journal the records above commit_lsn, unless the journal is active.
+  void start();
+  void stop();
+  bool is_active() const { return sink_ != nullptr; }
+  // The journal must be active.
+  JournalSink& get_sink() const { return *sink_; }
+
+  // Returns whether the recovery record says that the journal holds this committed record.
+  bool contains_record(Lsn lsn) const {
+    return assignment_.record.has_journal() && lsn >= assignment_.record.journal_start_lsn;
+  }
+  // The recovery record must have a journal. The reader and its requests last until stop.
+  JournalReader& get_reader();
+
+  // Submits writes and reads. Returns whether some are left.
+  bool poll();
+  // Periodic work. If `may_trim`, it returns whether a deallocation of the ring is under way.
+  bool tick(bool may_trim);
+
+  // Returns the LSN up to which destage should go first, for redundancy or for journal space.
+  Lsn get_urgent_lsn() const;
+  // Returns how many of the log's records the journal lacks.
+  size_t count_unjournaled_records() const;
+
+  void check_invariants() const;
+
+ private:
+  ShardContext& shard_;
+  VolumeLog& log_;
+  const VolumeAssignment& assignment_;
+  std::function<void()> on_progress_;
+  RingSpace ring_space_;
+  std::unique_ptr<JournalSink> sink_;
+  std::unique_ptr<JournalReader> reader_;
+  std::optional<LogCursor> first_journaled_;
+};
+
+}  // namespace dyad
