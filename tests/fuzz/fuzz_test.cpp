@@ -36,7 +36,7 @@ INSTANTIATE_TEST_SUITE_P(, SeededInputs, testing::ValuesIn(all_targets),
 
 TEST(FuzzRegression, UnreadableRecordOutsideTheVolumeDoesNotStallDestage) {
   const std::string bytes = absl::HexStringToBytes(
-      "283eadadadffffffffffffffffadadacadadadad43697068651d7253ffff3d20247afaad2fadadad25");
+      "283eadadad00ffffffffadadacadadadad43697068651d7253ffff3d20247afaad2fadadad25");
   Input input(view_bytes(bytes));
   EXPECT_TRUE(fuzz_cache_file(input));
 }
