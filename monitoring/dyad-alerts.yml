@@ -101,6 +101,24 @@ groups:
           summary: Host {{ $labels.host }} reaches only one controller of {{ $labels.array }}.
           remedy: Run 'dyad host paths', and connect the missing paths.
 
+      - alert: DyadHostLostAllPaths
+        expr: >
+          sum by (array, host) (dyad_host_paths) == 0
+          and sum by (array, host) (max_over_time(dyad_host_paths[1h])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} has lost all its paths to {{ $labels.array }}.
+          remedy: Unless the host was shut down, run 'dyad host paths' and reconnect it.
+
+      - alert: DyadAddressUnbound
+        expr: dyad_unbound_addresses > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Controller {{ $labels.controller }} of {{ $labels.array }} cannot listen on an address.
+          remedy: *see_status
+
       - alert: DyadUpgradeFailed
         expr: max by (array) (dyad_upgrade_failed) == 1
         labels: {severity: warning}

@@ -48,6 +48,8 @@ ALERT_CASES = {
         'dyad_controller_serving{controller="a"}': ("1", "1"),
         'dyad_controller_serving{controller="b"}': ("1", "1"),
     },
+    "DyadHostLostAllPaths": {'dyad_host_paths{host="h"}': ("2+0x30 0+0", "0")},
+    "DyadAddressUnbound": {"dyad_unbound_addresses{}": ("1", "0")},
     "DyadUpgradeFailed": {"dyad_upgrade_failed{}": ("1", "0")},
     "DyadUpgradeStalled": {"dyad_upgrade_in_progress{}": ("1", "0")},
     "DyadMixedFirmware": {

@@ -167,6 +167,9 @@ Status print_report(const fleet::Report& report, const std::string& path_prefix,
   if (as_json) {
     fmt::print("{}", fleet::format_json_report(report));
   } else {
+    if (const std::string changes = fleet::summarize_version_changes(report); !changes.empty()) {
+      fmt::print("firmware changed: {}\n", changes);
+    }
     fmt::print("{0} {1} after {2}\nreport: {3}.json, {3}.html\n", operation, report.outcome,
                fleet::format_duration(report.end_time - report.start_time), path_prefix);
   }
@@ -212,11 +215,23 @@ OptionSet<Options> add_rollout_options(const Command& command, const Options& de
                  &Options::ignores_load, true);
     set.add_flag("--retry", "Install an image again that an earlier run rolled back",
                  &Options::ignores_earlier_regression, true);
+    set.add_flag("--allow-downgrade", "Also install the image on arrays with newer firmware",
+                 &Options::allows_downgrade, true);
+  }
+  if (defaults.scope == fleet::Scope::full) {
+    const auto keep_text = [](const std::string& text) { return StatusOr<std::string>(text); };
+    set.add_option("--ticket", "A change ticket, for the report", &Options::ticket, keep_text);
+    set.add_option("--operator", "Who runs the change, for the report (default: $USER)",
+                   &Options::operator_name, keep_text);
   }
   return set;
 }
 
-void set_rollout_action(const Command& command, const Options& defaults, Preparation prepare) {
+void set_rollout_action(const Command& command, Options defaults, Preparation prepare) {
+  const char* user_name = std::getenv("USER");
+  defaults.operator_name = user_name != nullptr ? user_name : "";
+  const auto& only_names = command.add_list("--only", "Limit it to this array; repeatable");
+  const auto& excluded_names = command.add_list("--exclude", "Leave out this array; repeatable");
   const std::string& inventory_path = add_inventory_option(command);
   const OptionSet option_set = add_rollout_options(command, defaults);
   const bool* is_dry_run = nullptr;
@@ -226,22 +241,23 @@ void set_rollout_action(const Command& command, const Options& defaults, Prepara
     report_path = &command.add_option(
         "--report", "Write the report to PATH.json and PATH.html (default: fleet-OPERATION-TIME)");
   }
-  command.set_action(
-      [=, &inventory_path, prepare = std::move(prepare)](const GlobalOptions& global) {
-        ASSIGN_OR_RETURN(Options options, option_set.read_options(defaults));
-        ASSIGN_OR_RETURN(fleet::Inventory inventory, fleet::load_inventory(inventory_path));
-        fleet::FleetClient client(std::move(inventory));
-        ASSIGN_OR_RETURN(const std::string image, prepare(client, options));
-        if (is_dry_run != nullptr && *is_dry_run) {
-          options.scope = fleet::Scope::plan;
-        }
-        if (options.scope != fleet::Scope::full) {
-          return run_plan(client, options, image, global.json);
-        }
-        const std::string prefix = get_report_path_prefix(*report_path, options.operation);
-        ASSIGN_OR_RETURN(const auto report, fleet::run_operation(client, options, image, prefix));
-        return print_report(report, prefix, global.json);
-      });
+  command.set_action([=, &inventory_path, &only_names, &excluded_names,
+                      prepare = std::move(prepare)](const GlobalOptions& global) {
+    ASSIGN_OR_RETURN(Options options, option_set.read_options(defaults));
+    ASSIGN_OR_RETURN(fleet::Inventory inventory, fleet::load_inventory(inventory_path));
+    RETURN_IF_ERROR(fleet::select_arrays(only_names, excluded_names, inventory));
+    fleet::FleetClient client(std::move(inventory));
+    ASSIGN_OR_RETURN(const std::string image, prepare(client, options));
+    if (is_dry_run != nullptr && *is_dry_run) {
+      options.scope = fleet::Scope::plan;
+    }
+    if (options.scope != fleet::Scope::full) {
+      return run_plan(client, options, image, global.json);
+    }
+    const std::string prefix = get_report_path_prefix(*report_path, options.operation);
+    ASSIGN_OR_RETURN(const auto report, fleet::run_operation(client, options, image, prefix));
+    return print_report(report, prefix, global.json);
+  });
 }
 
 void set_image_action(const Command& command, fleet::Scope scope) {

@@ -1,6 +1,8 @@
 #include "admin/fleet/array_task.h"
 
+#include <absl/strings/str_split.h>
 #include <algorithm>
+#include <cstring>
 
 namespace dyad::fleet {
 namespace {
@@ -39,8 +41,33 @@ bool is_in_progress(const RolloutOptions& options, const Snapshot& snapshot) {
   return snapshot.phase == phases.at(static_cast<size_t>(options.operation));
 }
 
+// Returns why the array must not start, if the image is older than its firmware.
+std::string find_downgrade(const RolloutOptions& options, const Snapshot& snapshot) {
+  if (options.operation != Operation::upgrade || options.allows_downgrade) {
+    return "";
+  }
+  for (const absl::string_view version : absl::StrSplit(snapshot.running_version, '/')) {
+    if (::strverscmp(options.image_version.c_str(), std::string(version).c_str()) < 0) {
+      return fmt::format("firmware {} is older than the running {} (use --allow-downgrade)",
+                         options.image_version, snapshot.running_version);
+    }
+  }
+  return "";
+}
+
 const std::string& get_image_id(const RolloutOptions& options, const Snapshot& snapshot) {
   return options.operation == Operation::activation ? snapshot.target_id : options.image_id;
+}
+
+std::string format_obstacles(const RolloutOptions& options, const upgrade::Obstacles& obstacles) {
+  std::string text;
+  for (const auto& [code, cause, remedy] : obstacles) {
+    if (code != "load_too_high" || !options.ignores_load) {
+      text += fmt::format("{}{}{}", text.empty() ? "" : "; ", cause,
+                          remedy.empty() ? "" : fmt::format(" ({})", remedy));
+    }
+  }
+  return text;
 }
 
 // Returns the stored record, of any operation, if it concerns the rollout's image.
@@ -75,6 +102,9 @@ std::string ArrayTask::describe_state() const {
   const std::string prefix = state_ == ArrayState::failed ? "timed out: " : "";
   if (snapshot_->in_progress) {
     return fmt::format("{}{}, {}", prefix, snapshot_->phase, snapshot_->step);
+  }
+  if (state_ == ArrayState::blocked && !find_downgrade(*options_, *snapshot_).empty()) {
+    return find_downgrade(*options_, *snapshot_);
   }
   return prefix + (snapshot_->is_redundant && !has_started_ ? obstacles_ : snapshot_->cause);
 }
@@ -179,7 +209,9 @@ ArrayState ArrayTask::compute_state() const {
   if (!snapshot_ || needs_first_check()) {
     return ArrayState::checking;
   }
-  return can_start() && obstacles_.empty() ? ArrayState::pending : ArrayState::blocked;
+  return can_start() && obstacles_.empty() && find_downgrade(*options_, *snapshot_).empty()
+             ? ArrayState::pending
+             : ArrayState::blocked;
 }
 
 std::optional<RequestKind> ArrayTask::find_due_request(Time now) const {
@@ -263,13 +295,7 @@ void ArrayTask::handle_change_result(RequestKind kind, const Reply& reply) {
 }
 
 void ArrayTask::handle_obstacles(const upgrade::Obstacles& obstacles) {
-  obstacles_.clear();
-  for (const auto& [code, cause, remedy] : obstacles) {
-    if (code != "load_too_high" || !options_->ignores_load) {
-      obstacles_ += fmt::format("{}{}{}", obstacles_.empty() ? "" : "; ", cause,
-                                remedy.empty() ? "" : fmt::format(" ({})", remedy));
-    }
-  }
+  obstacles_ = format_obstacles(*options_, obstacles);
   check_time_ = reply_time_;
   recheck_interval_ =
       obstacles_.empty() ? 0s : std::clamp(2 * recheck_interval_, retry_delay, max_backoff);
@@ -281,6 +307,9 @@ void ArrayTask::handle_snapshot(Snapshot snapshot) {
     first_revision_ = snapshot.revision;
   }
   snapshot_ = std::move(snapshot);
+  if (options_->operation == Operation::upgrade && options_->scope == Scope::plan) {
+    obstacles_ = format_obstacles(*options_, snapshot_->known_obstacles);
+  }
   if (could_start != can_start()) {
     recheck_interval_ = {};
   }

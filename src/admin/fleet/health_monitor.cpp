@@ -16,9 +16,11 @@ constexpr double min_latency_limit_ms = 2;
 constexpr double latency_limit_without_baseline_ms = 20;
 
 // A host that shuts down changes only the first figure, and a new host with few paths the second.
+// Hosts that cannot connect at all look like hosts that shut down, so at most half may leave.
 bool has_lost_paths(const Health& health, const Health& baseline) {
-  return health.host_path_count < baseline.host_path_count &&
-         health.missing_path_count > baseline.missing_path_count;
+  return 2 * health.host_path_count < baseline.host_path_count ||
+         (health.host_path_count < baseline.host_path_count &&
+          health.missing_path_count > baseline.missing_path_count);
 }
 
 // The array's window can still hold the pause that the baseline saw.

@@ -55,6 +55,10 @@ constexpr auto columns = std::to_array<Column>({
     {"duration_seconds", "Duration (s)", number_attributes},
     {"longest_pause_ms", "Longest pause&nbsp;(ms)", number_attributes},
     {"takeover_count", "Takeovers", number_attributes},
+    {"hosts_before", "Hosts before", number_attributes},
+    {"hosts_after", "Hosts after", number_attributes},
+    {"paths_before", "Paths before", number_attributes},
+    {"paths_after", "Paths after", number_attributes},
     {"detail", "Detail"},
 });
 
@@ -102,6 +106,8 @@ std::string format_summary(const Json& document) {
   add_entry("Arrays", format_result_counts(arrays));
   add_entry("Longest pause", format_maximum(arrays, "longest_pause_ms", "ms"));
   add_entry("Slowest array", format_maximum(arrays, "duration_seconds", "s"));
+  add_entry("Operator", format_value(document, "operator"));
+  add_entry("Ticket", format_value(document, "ticket"));
   add_entry("Image ID", format_value(document, "image_id"));
   add_entry("Soak", format_value(document, "soak_seconds") + " s");
   add_entry("This run", fmt::format("{} to {} ({} s)", format_value(document, "start_time"),

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include <algorithm>
 #include "common/config/names.h"
 #include "common/config/toml_table.h"
 
@@ -38,6 +39,22 @@ StatusOr<Inventory> load_inventory(const std::string& path) {
                             max_array_count, inventory.size());
   }
   return inventory;
+}
+
+Status select_arrays(const std::vector<std::string>& only_names,
+                     const std::vector<std::string>& excluded_names, Inventory& inventory) {
+  for (const auto* names : {&only_names, &excluded_names}) {
+    for (const std::string& name : *names) {
+      if (std::ranges::count(inventory, name, &InventoryEntry::name) == 0) {
+        return make_input_error("the inventory has no array '{}'", name);
+      }
+    }
+  }
+  std::erase_if(inventory, [&](const InventoryEntry& entry) {
+    return std::ranges::count(excluded_names, entry.name) > 0 ||
+           (!only_names.empty() && std::ranges::count(only_names, entry.name) == 0);
+  });
+  return inventory.empty() ? make_input_error("--only and --exclude leave no array") : Status();
 }
 
 }  // namespace dyad::fleet

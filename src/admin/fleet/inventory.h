@@ -21,4 +21,8 @@ using Inventory = std::vector<InventoryEntry>;
 // Does not open the profiles: a missing one makes only its array unreachable.
 StatusOr<Inventory> load_inventory(const std::string& path);
 
+// Keeps the arrays in `only_names`, or all if it is empty, except those in `excluded_names`.
+Status select_arrays(const std::vector<std::string>& only_names,
+                     const std::vector<std::string>& excluded_names, Inventory& inventory);
+
 }  // namespace dyad::fleet

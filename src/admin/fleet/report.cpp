@@ -5,6 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include <absl/strings/str_join.h>
 #include "admin/fleet/html_report.h"
 #include "common/base/file.h"
 
@@ -19,6 +20,7 @@ Json round_number(std::optional<double> number, double divisor) {
 
 Json describe_array(const ArrayResult& array) {
   const std::optional<RolloutRecord>& record = array.record;
+  const std::optional<Health> baseline = record ? std::optional(record->baseline) : array.health;
   return {{"name", array.entry.name},
           {"failure_domain", array.entry.failure_domain},
           {"wave", record && record->wave != 0 ? Json(record->wave) : Json()},
@@ -29,6 +31,10 @@ Json describe_array(const ArrayResult& array) {
           {"duration_seconds", record ? round_number(record->duration_ms, 1000) : Json()},
           {"longest_pause_ms", record ? round_number(record->longest_pause_ms, 1) : Json()},
           {"takeover_count", array.takeover_count},
+          {"hosts_before", baseline ? Json(baseline->host_count) : Json()},
+          {"hosts_after", array.health ? Json(array.health->host_count) : Json()},
+          {"paths_before", baseline ? Json(baseline->host_path_count) : Json()},
+          {"paths_after", array.health ? Json(array.health->host_path_count) : Json()},
           {"detail", array.detail}};
 }
 
@@ -42,6 +48,8 @@ Json describe_report(const Report& report) {
           {"operation", get_operation_name(report.options.operation)},
           {"image_version", report.options.image_version},
           {"image_id", report.options.image_id},
+          {"operator", report.options.operator_name},
+          {"ticket", report.options.ticket},
           {"outcome", report.outcome},
           {"cause", report.cause},
           {"start_time", format_time(report.start_time)},
@@ -59,6 +67,7 @@ ArrayResult make_array_result(const ArrayTask& task) {
   if (const std::optional<Snapshot>& snapshot = task.get_snapshot()) {
     const uint64_t count = snapshot->health.takeover_count;
     result.version = snapshot->running_version;
+    result.health = snapshot->health;
     result.takeover_count =
         result.record ? count - std::min(count, result.record->baseline.takeover_count) : 0;
   }
@@ -91,6 +100,19 @@ std::string summarize_states(const Rollout& rollout) {
   return text;
 }
 
+std::string summarize_version_changes(const Report& report) {
+  std::map<std::string, size_t> counts_by_change;
+  for (const ArrayResult& array : report.arrays) {
+    if (array.record && array.record->initial_version != array.version) {
+      ++counts_by_change[fmt::format("from {} to {}", array.record->initial_version,
+                                     array.version)];
+    }
+  }
+  return absl::StrJoin(counts_by_change, ", ", [](std::string* text, const auto& entry) {
+    *text += fmt::format("{} {}", entry.second, entry.first);
+  });
+}
+
 Report make_report(const Rollout& rollout, Time start_time, Time now) {
   Report report{.options = rollout.get_options(), .start_time = start_time, .end_time = now};
   for (const ArrayTask& task : rollout.get_tasks()) {
@@ -104,6 +126,10 @@ Report make_report(const Rollout& rollout, Time start_time, Time now) {
     report.cause = rollout.get_halt_cause();
   } else if (unfinished == rollout.get_tasks().end()) {
     report.outcome = "complete";
+  } else if (const ArrayTask* canary = rollout.find_unready_canary()) {
+    report.outcome = "incomplete";
+    report.cause = fmt::format("the canary {} is {}: {}", canary->get_entry().name,
+                               get_state_name(canary->get_state()), canary->describe_state());
   } else {
     const bool is_pending = unfinished->get_state() == ArrayState::pending;
     report.outcome = "incomplete";
@@ -125,6 +151,7 @@ void add_rollback_results(const Rollout& rollback, std::span<const size_t> array
     }
     if (task.get_snapshot()) {
       result.version = task.get_snapshot()->running_version;
+      result.health = task.get_snapshot()->health;
     }
   }
 }

@@ -11,6 +11,7 @@ struct ArrayResult {
   std::string detail;
   std::string version;
   uint64_t takeover_count = 0;
+  std::optional<Health> health;  // The latest that the array reported.
   std::optional<RolloutRecord> record;
 };
 
@@ -28,6 +29,8 @@ std::string format_time(Time time);
 std::string format_duration(Duration duration);
 // Returns a text like "3 done, 1 unreachable".
 std::string summarize_states(const Rollout& rollout);
+// Returns a text like "3 from 1.2.0 to 1.3.0", or an empty one if no array changed its version.
+std::string summarize_version_changes(const Report& report);
 
 Report make_report(const Rollout& rollout, Time start_time, Time now);
 // `rollback` followed a halt. Its arrays are those of `report` at `array_indexes`.

@@ -151,6 +151,17 @@ Duration Rollout::estimate_remaining_duration() const {
   return total;
 }
 
+const ArrayTask* Rollout::find_unready_canary() const {
+  if (options_.operation != Operation::upgrade || current_wave_ > 1) {
+    return nullptr;
+  }
+  const auto canary = std::ranges::find_if(tasks_, [](const ArrayTask& task) {
+    return task.get_entry().is_canary && !task.get_record() &&
+           task.get_state() != ArrayState::pending && task.get_state() != ArrayState::unchanged;
+  });
+  return canary != tasks_.end() ? &*canary : nullptr;
+}
+
 void Rollout::advance_wave() {
   if (options_.operation == Operation::rollback) {
     return;
@@ -188,6 +199,9 @@ void Rollout::admit_arrays(Time now) {
   }
   for (const size_t index : waves.front().array_indexes) {
     ArrayTask& task = tasks_[index];
+    if (!task.get_entry().is_canary && find_unready_canary() != nullptr) {
+      return;
+    }
     const std::string& domain = task.get_entry().failure_domain;
     const bool has_capacity =
         running_count < options_.concurrency &&
@@ -206,9 +220,10 @@ bool Rollout::has_work(Time now) const {
     return false;
   }
   const bool may_start = now < options_.deadline.value_or(Time::max());
+  const bool awaits_canary = find_unready_canary() != nullptr;
   return std::ranges::any_of(tasks_, [&](const ArrayTask& task) {
     return is_active(task) || task.get_state() == ArrayState::checking ||
-           (may_start &&
+           (may_start && (!awaits_canary || task.get_entry().is_canary) &&
             (task.get_state() == ArrayState::pending || task.is_recovery_expected(now)));
   });
 }
@@ -243,9 +258,24 @@ std::vector<std::pair<size_t, Request>> Rollout::take_requests(Time now, size_t 
   return requests;
 }
 
+void Rollout::check_identity(size_t array_index) {
+  const std::optional<Snapshot>& snapshot = tasks_[array_index].get_snapshot();
+  if (!snapshot || snapshot->nqn.empty()) {
+    return;
+  }
+  const size_t first_index =
+      array_indexes_by_nqn_.emplace(snapshot->nqn, array_index).first->second;
+  if (first_index != array_index && halt_cause_.empty()) {
+    halt_cause_ = fmt::format("the profiles of {} and {} lead to the same array, {}",
+                              tasks_[first_index].get_entry().name,
+                              tasks_[array_index].get_entry().name, snapshot->nqn);
+  }
+}
+
 void Rollout::handle_reply(size_t array_index, Reply reply, Time now) {
   ArrayTask& task = tasks_[array_index];
   task.handle_reply(std::move(reply), now);
+  check_identity(array_index);
   if (halt_cause_.empty() &&
       (task.get_state() == ArrayState::regressed || task.was_reversed_by_other_command())) {
     halt_cause_ = fmt::format("{}: {}", task.get_entry().name, task.describe_state());

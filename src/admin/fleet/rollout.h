@@ -4,12 +4,14 @@
 // Invariants:
 // - No array starts before every reachable array has been checked.
 // - A wave begins only when no array is running or soaking.
+// - If the inventory names canaries, an upgrade starts no other array before all of them.
 // - Arrays start in one order, which the inventory defines. So concurrent commands choose the same
 //   arrays, and the arrays' revisions let only one of them start each.
 #pragma once
 
 #include <span>
 
+#include <map>
 #include "admin/fleet/array_task.h"
 
 namespace dyad::fleet {
@@ -42,6 +44,8 @@ class Rollout {
   bool has_ended() const;
   // Empty unless the rollout has halted.
   const std::string& get_halt_cause() const { return halt_cause_; }
+  // Returns a canary of the inventory that keeps the other arrays from starting, or null.
+  const ArrayTask* find_unready_canary() const;
   // After a regression: the arrays of its wave and of the wave in progress.
   std::vector<size_t> list_arrays_to_roll_back() const;
 
@@ -50,6 +54,7 @@ class Rollout {
   size_t count_wave_members(std::optional<ArrayState> state = {}) const;
   Duration estimate_array_duration() const;
   Duration estimate_wave_duration(std::span<const size_t> array_indexes) const;
+  void check_identity(size_t array_index);
   void advance_wave();
   void admit_arrays(Time now);
   bool has_work(Time now) const;
@@ -58,6 +63,7 @@ class Rollout {
   std::vector<ArrayTask> tasks_;
   std::vector<size_t> start_order_;
   size_t canary_count_ = 0;
+  std::map<std::string, size_t> array_indexes_by_nqn_;
 
   bool has_checked_all_ = false;
   uint32_t current_wave_ = 1;

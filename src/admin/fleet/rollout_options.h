@@ -40,6 +40,11 @@ struct RolloutOptions {
   std::optional<Duration> max_latency;
   bool ignores_load = false;
   bool ignores_earlier_regression = false;
+  bool allows_downgrade = false;
+
+  // For the report.
+  std::string operator_name;
+  std::string ticket;
 
   // For the rollback that follows a halt: its cause, which the arrays store.
   std::string regression;

@@ -29,14 +29,21 @@ class ProgressPrinter {
   explicit ProgressPrinter(const Rollout& rollout)
       : rollout_(rollout), states_(rollout.get_tasks().size(), ArrayState::pending) {}
 
-  void print_progress(Time now) {
+  // Returns whether any array has changed its state.
+  bool print_changes(Time now) {
+    bool has_changed = false;
     for (size_t index = 0; index < states_.size(); ++index) {
       const ArrayTask& task = rollout_.get_tasks()[index];
       if (task.get_state() != ArrayState::checking &&
           std::exchange(states_[index], task.get_state()) != task.get_state()) {
         print_array(task, now);
+        has_changed = true;
       }
     }
+    return has_changed;
+  }
+
+  void print_summary(Time now) {
     if (now - summary_time_ < min_summary_interval) {
       return;
     }
@@ -98,7 +105,8 @@ Time get_time() {
   return origin + std::chrono::steady_clock::now().time_since_epoch();
 }
 
-void run_rollout(Rollout& rollout, FleetClient& client, std::string_view image) {
+void run_rollout(Rollout& rollout, FleetClient& client, std::string_view image,
+                 const std::function<void()>& on_state_change) {
   ProgressPrinter printer(rollout);
   std::list<Call> calls;
   while (!rollout.has_ended()) {
@@ -121,7 +129,10 @@ void run_rollout(Rollout& rollout, FleetClient& client, std::string_view image) 
                                   std::move(request), image)});
     }
     if (rollout.get_options().scope == Scope::full) {
-      printer.print_progress(now);
+      if (printer.print_changes(now)) {
+        on_state_change();
+      }
+      printer.print_summary(now);
     }
   }
 }
@@ -130,9 +141,12 @@ StatusOr<Report> run_operation(FleetClient& client, const RolloutOptions& option
                                std::string_view image, const std::string& report_path_prefix) {
   const Time start_time = get_time();
   Rollout rollout(client.get_inventory(), options);
+  const auto save_report = [&] {
+    return write_report(make_report(rollout, start_time, get_time()), report_path_prefix);
+  };
   // An unwritable report fails the command before any array changes.
-  RETURN_IF_ERROR(write_report(make_report(rollout, start_time, start_time), report_path_prefix));
-  run_rollout(rollout, client, image);
+  RETURN_IF_ERROR(save_report());
+  run_rollout(rollout, client, image, [&] { save_report().IgnoreError(); });
   Report report = make_report(rollout, start_time, get_time());
   if (const auto indexes = rollout.list_arrays_to_roll_back(); !indexes.empty()) {
     roll_back_arrays(client.get_inventory(), indexes, report);

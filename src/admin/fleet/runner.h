@@ -1,6 +1,7 @@
 // Runs rollouts on real arrays, in real time. Progress goes to standard error.
 #pragma once
 
+#include <functional>
 #include "admin/fleet/fleet_client.h"
 #include "admin/fleet/report.h"
 
@@ -9,7 +10,9 @@ namespace dyad::fleet {
 Time get_time();
 
 // Returns when `rollout` has ended. `image` is the contents of the image file, for an upgrade.
-void run_rollout(Rollout& rollout, FleetClient& client, std::string_view image);
+void run_rollout(
+    Rollout& rollout, FleetClient& client, std::string_view image,
+    const std::function<void()>& on_state_change = [] {});
 
 // Also rolls back the affected waves after a regression, and writes the report.
 StatusOr<Report> run_operation(FleetClient& client, const RolloutOptions& options,

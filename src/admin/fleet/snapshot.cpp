@@ -47,6 +47,7 @@ std::optional<RolloutRecord> decode_record(const std::string& note) try {
       .duration_ms = find_number(record, "duration_ms"),
       .longest_pause_ms = find_number(record, "pause_ms"),
       .baseline = {.takeover_count = baseline.at("takeovers"),
+                   .host_count = baseline.value("hosts", uint64_t{0}),
                    .host_path_count = baseline.at("paths"),
                    .missing_path_count = baseline.at("missing_paths"),
                    .latency_p99_ms = find_number(baseline, "p99_ms"),
@@ -64,6 +65,7 @@ Health read_health(const Json& status) {
   }
   for (const Json& host : status.at("hosts")) {
     if (const size_t path_count = host.at("paths").size()) {
+      ++health.host_count;
       health.host_path_count += path_count;
       health.missing_path_count += portal_count - std::min(path_count, portal_count);
     }
@@ -73,6 +75,18 @@ Health read_health(const Json& status) {
     health.longest_pause_ms = find_number(*io, "longest_pause_ms");
   }
   return health;
+}
+
+upgrade::Obstacles read_known_obstacles(const Json& status) {
+  constexpr auto codes = std::to_array<std::string_view>(
+      {"destage_stalled", "host_paths_not_redundant", "listen_failed", "media_errors"});
+  upgrade::Obstacles obstacles;
+  for (const Json& warning : status.value("warnings", Json())) {
+    if (std::ranges::count(codes, warning.at("code").get<std::string>()) > 0) {
+      obstacles.push_back({warning.at("code"), warning.at("cause"), warning.at("remedy")});
+    }
+  }
+  return obstacles;
 }
 
 std::string describe_step(const Json& upgrade) {
@@ -107,9 +121,11 @@ void read_controllers(const Json& status, Snapshot& snapshot) {
 
 StatusOr<Snapshot> parse_snapshot(const Json& status) try {
   const Json& upgrade = status.at("upgrade");
-  Snapshot snapshot{.is_redundant = status.at("state") == "redundant",
+  Snapshot snapshot{.nqn = status.at("nqn"),
+                    .is_redundant = status.at("state") == "redundant",
                     .cause = status.at("cause"),
                     .health = read_health(status),
+                    .known_obstacles = read_known_obstacles(status),
                     .phase = upgrade.at("phase"),
                     .in_progress = upgrade.at("in_progress"),
                     .step = describe_step(upgrade),
@@ -128,6 +144,7 @@ StatusOr<Snapshot> parse_snapshot(const Json& status) try {
 
 std::string encode_record(const RolloutRecord& record) {
   const Json baseline{{"takeovers", record.baseline.takeover_count},
+                      {"hosts", record.baseline.host_count},
                       {"paths", record.baseline.host_path_count},
                       {"missing_paths", record.baseline.missing_path_count},
                       {"p99_ms", encode_number(record.baseline.latency_p99_ms)},

@@ -11,6 +11,7 @@ namespace dyad::fleet {
 
 struct Health {
   uint64_t takeover_count = 0;
+  uint64_t host_count = 0;  // Of hosts that have a path.
   uint64_t host_path_count = 0;
   uint64_t missing_path_count = 0;  // Over the hosts that have at least one path.
   // These cover the last 10 s. Firmware 1.0.0 reports neither.
@@ -36,10 +37,13 @@ struct RolloutRecord {
 };
 
 struct Snapshot {
+  std::string nqn;
   bool is_redundant = false;
   bool has_drained_controller = false;
   std::string cause;  // Why the array is not redundant.
   Health health;
+  upgrade::Obstacles
+      known_obstacles;  // Those of an upgrade that the status shows without an image.
 
   std::string phase;
   bool in_progress = false;

@@ -15,8 +15,8 @@ from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
 from firmware_images import read_manifest
-from system.fleet.fleet_commands import Fleet, read_events
 from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, Lab, run_program
+from system.fleet.fleet_commands import Fleet, read_events
 
 ARRAYS_PER_DOMAIN = 10
 
@@ -102,6 +102,7 @@ async def serve_arrays(directory, arrays, pipe):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
     for name, array in arrays:
+        array.status["nqn"] = name
         profile = f'nqn = "{name}"\ncertificate_file = "certificate.pem"\ntoken_file = "token"\n'
         for slot in "ab":
             server = await asyncio.start_server(array.serve_connection, "127.0.0.1", 0, ssl=context)

@@ -1,14 +1,16 @@
 """`dyad fleet` on a few real arrays."""
 
+import json
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from firmware_images import make_untrusted_image, read_manifest
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, Lab, wait_until
 from system.fleet.fault_run import FaultRun
 from system.fleet.fleet_commands import Fleet
 from system.fleet.simulated_endpoints import run_simulation
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE, Lab
 from upgrade_harness import needs_level_1_image
 
 
@@ -48,6 +50,7 @@ def test_dry_run_check_and_refused_upgrades_start_no_array(fleet, tmp_path):
         (["upgrade", CURRENT_IMAGE, "--deadline=2020-01-31T05:30"], "the deadline passed"),
         (["upgrade", CURRENT_IMAGE, "--deadline=05:30"], "--deadline: expected"),
         (["upgrade", CURRENT_IMAGE, "--report=missing/report"], "missing/report"),
+        (["upgrade", CURRENT_IMAGE, "--only=array9"], "no array 'array9'"),
         (["rollback"], "has an upgrade to roll back"),
     ]:
         result = fleet.run_command(*arguments, check=False)
@@ -66,6 +69,27 @@ def test_concurrent_commands_restart_each_controller_once(fleet, lab):
     assert [list_results(report) for report in reports] == [["done"] * 3] * 2
     logs = lab.directory.glob("array*/[ab].log")
     assert [log.read_text().count("restarting into firmware") for log in logs] == [1] * 6
+
+
+def test_report_of_a_killed_command_has_its_progress_and_the_change_record(fleet, tmp_path):
+    report_path = tmp_path / "report.json"
+    flags = ["--exclude=array1", "--ticket=CHG-7", "--operator=alice", f"--report={report_path}"]
+    command = [DYAD, "fleet", "upgrade", CURRENT_IMAGE, "--inventory", fleet.inventory, *flags]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(
+                lambda: report_path.exists() and "soaking" in report_path.read_text(), "soak"
+            )
+        finally:
+            process.kill()
+    report = json.loads(report_path.read_text())
+    assert (report["outcome"], report["ticket"], report["operator"]) == (
+        "running",
+        "CHG-7",
+        "alice",
+    )
+    assert list_results(report) == ["soaking", "pending"]
+    assert list_phases(fleet) == ["none", "complete", "none"]
 
 
 def test_activation_ends_each_trial_and_allows_a_rollback(fleet):

@@ -214,6 +214,60 @@ TEST_F(RolloutTest, EachKindOfRegressionRollsBackItsWaveOnly) {
   }
 }
 
+TEST_F(RolloutTest, HaltsIfTheCanaryLosesAllItsHosts) {
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 0);
+  arrays_[0].snapshot.health = {};
+  run_to_end(rollout);
+  EXPECT_TRUE(rollout.get_halt_cause().starts_with("array0: hosts have had 0 paths"));
+  EXPECT_EQ(count_started_once(), 1);
+}
+
+TEST_F(RolloutTest, StartsNoArrayIfTwoEntriesLeadToOne) {
+  arrays_[3].snapshot.nqn = arrays_[7].snapshot.nqn = "nqn.one";
+  Rollout rollout(inventory_, options_);
+  run_to_end(rollout);
+  EXPECT_TRUE(rollout.get_halt_cause().starts_with("the profiles of array3 and array7"));
+  EXPECT_EQ(count_started_once(), 0);
+}
+
+TEST_F(RolloutTest, NoArrayReplacesADesignatedCanaryThatIsBlocked) {
+  inventory_[5].is_canary = true;
+  arrays_[5].obstacles = {{"last_host_path", "cause", "remedy"}};
+  Rollout stopped(inventory_, options_);
+  run_to_end(stopped);
+  EXPECT_EQ(count_started_once(), 0);
+
+  Rollout waiting(inventory_, options_);
+  run_for(waiting, 3s);
+  arrays_[5].obstacles.clear();
+  run_to_end(waiting);
+  EXPECT_EQ(arrays_[5].snapshot.record.value().wave, 1);
+  EXPECT_EQ(list_wave_sizes(), (std::vector{1, 4, 5}));
+}
+
+TEST_F(RolloutTest, InstallsAnOlderImageOnlyIfThatIsAllowed) {
+  options_.image_version = "1.9.0";
+  arrays_[2].snapshot.running_version = "1.10.0";
+  Rollout rollout(inventory_, options_);
+  run_to_end(rollout);
+  EXPECT_EQ(arrays_[2].start_count, 0);
+  EXPECT_EQ(rollout.get_tasks()[2].describe_state(),
+            "firmware 1.9.0 is older than the running 1.10.0 (use --allow-downgrade)");
+  options_.allows_downgrade = true;
+  Rollout downgrade(inventory_, options_);
+  run_to_end(downgrade);
+  EXPECT_EQ(count_started_once(), 10);
+}
+
+TEST_F(RolloutTest, PlanDoesNotScheduleAnArrayWhoseStatusShowsAnObstacle) {
+  arrays_[2].snapshot.known_obstacles = {{"destage_stalled", "cause", "remedy"}};
+  Rollout plan(inventory_, {.scope = Scope::plan, .image_id = "new"});
+  run_to_end(plan);
+  EXPECT_EQ(plan.get_tasks()[2].get_state(), ArrayState::blocked);
+  EXPECT_EQ(arrays_[2].check_count, 0);
+}
+
 TEST_F(RolloutTest, ArrayThatWasAlreadySlowIsNoRegression) {
   arrays_[0].snapshot.health = {.latency_p99_ms = 900, .longest_pause_ms = 1500};
   Rollout rollout(inventory_, options_);
