@@ -18,7 +18,10 @@ std::vector<std::string> FailureMonitor::read_new_failures() {
                                        line.substr(index + failure_marker.size()),
                                        log.previous_line));
       }
-      log.previous_line = std::move(line);
+      // The frames of a stack trace end with "[ADDRESS]".
+      if (line.find("[0x") == std::string::npos) {
+        log.previous_line = std::move(line);
+      }
     }
   }
   return failures;

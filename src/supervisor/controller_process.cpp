@@ -20,7 +20,16 @@ namespace {
 constexpr int exec_failure_exit_code = 126;
 
 StatusOr<FileDescriptor> create_program_file(std::string_view program) {
-  FileDescriptor file(::memfd_create("dyad-controller", MFD_CLOEXEC));
+  // MFD_EXEC, which vm.memfd_noexec=1 requires and kernels before 6.3 refuse.
+  constexpr unsigned executable_flag = 0x10;
+  FileDescriptor file(::memfd_create("dyad-controller", MFD_CLOEXEC | executable_flag));
+  if (!file.is_open() && errno == EACCES) {
+    return make_errno_error(
+        "cannot create an executable memory file (vm.memfd_noexec must be 0 or 1)");
+  }
+  if (!file.is_open()) {
+    file.reset(::memfd_create("dyad-controller", MFD_CLOEXEC));
+  }
   if (!file.is_open() ||
       ::write(file.get(), program.data(), program.size()) != std::ssize(program)) {
     return make_errno_error("cannot copy the program to a memory file");

@@ -1,6 +1,8 @@
 // dyad-supervisor: the boot loader and watchdog of one controller.
 #include <CLI/CLI.hpp>
 
+#include "common/base/crash_policy.h"
+#include "common/base/log_relay.h"
 #include "common/base/version.h"
 #include "common/boot/firmware_directory.h"
 #include "common/config/node_config.h"
@@ -18,6 +20,8 @@ Status run_command(const std::string& config_path, const std::string& factory_im
     return install_factory_image(config.firmware_directory, factory_image_path,
                                  config.trusted_key_files);
   }
+  apply_crash_policy();
+  RETURN_IF_ERROR(start_log_relay());
   return run_supervisor({.firmware_directory = config.firmware_directory,
                          .trusted_key_paths = config.trusted_key_files,
                          .controller_arguments = {"--config", config_path}});

@@ -86,10 +86,14 @@ class Supervisor {
     Watchdog watchdog(options_.watchdog, policy_.is_new_image());
     Status health;
     TimePoint tick_time = get_time() + options_.watchdog.tick_interval;
-    while (health.ok() && !stopping_) {
+    while (health.ok()) {
       wait_for_signal(tick_time);
       if (auto exit = process.poll_exit()) {
         return *std::move(exit);
+      }
+      if (stopping_ && !watchdog.is_stopping()) {
+        watchdog.record_stop_request();
+        process.send_signal(SIGTERM);
       }
       if (get_time() >= tick_time) {
         while (const auto progress = process.poll_progress()) {
@@ -99,8 +103,10 @@ class Supervisor {
         tick_time = get_time() + options_.watchdog.tick_interval;
       }
     }
-    // A shutdown has no timeout here, because the controller may be syncing a large cache file.
-    process.send_signal(health.ok() ? SIGTERM : SIGKILL);
+    if (stopping_) {
+      log_error("supervisor: the controller {}", get_message(health));
+    }
+    process.send_signal(SIGKILL);
     return {ExitKind::failure, std::string(get_message(health)), wait_for_exit(process).uptime};
   }
 

@@ -15,7 +15,8 @@ struct SupervisorOptions {
 };
 
 // Boots the controller, again whenever it ends. On SIGTERM or SIGINT it sends the controller
-// SIGTERM, waits for it and returns. The calling process must have no other thread.
+// SIGTERM, waits for as long as it reports progress, and returns. The calling process must have no
+// other thread.
 Status run_supervisor(const SupervisorOptions& options);
 
 }  // namespace dyad::supervisor

@@ -43,8 +43,14 @@ def list_audit_entries(lab):
     return lab.run_json("audit")["entries"]
 
 
-def read_logs(lab):
-    return "".join(path.read_text() for path in lab.directory.glob("*.log"))
+def wait_for_log_text(lab, expected_text):
+    """Returns all logs, once they contain expected_text."""
+
+    def read_logs():
+        logs = "".join(path.read_text() for path in lab.directory.glob("*.log"))
+        return expected_text in logs and logs
+
+    return wait_until(read_logs, f"'{expected_text}' in a log")
 
 
 def test_read_only_token_is_refused_on_every_change_route(lab):
@@ -56,7 +62,7 @@ def test_read_only_token_is_refused_on_every_change_route(lab):
         status, _ = send_request(client, "b", route["method"], route["path"].replace("*", "a"))
         assert (status == 403) == (route["method"] != "GET"), route
     assert len(list_audit_entries(lab)) == 1
-    assert "token=metrics client=127.0.0.1 outcome=PERMISSION_DENIED" in read_logs(lab)
+    wait_for_log_text(lab, "token=metrics client=127.0.0.1 outcome=PERMISSION_DENIED")
 
 
 def test_rotated_and_revoked_tokens_are_refused_by_both_controllers(lab):
@@ -162,8 +168,7 @@ def test_logs_have_no_secrets_and_no_lines_from_a_client(lab):
     operator = create_client(lab, "operator")
     body = {"name": "x\nforged", "read_only": True, "secret_sha256": "c" * 64}
     assert send_request(operator, "a", "POST", "/v1/tokens", body)[0] == 400
-    logs = read_logs(lab)
-    assert "name=x\\nforged" in logs
+    logs = wait_for_log_text(lab, "name=x\\nforged")
     for secret in (read_token(lab), read_token(operator), "c" * 64, "PRIVATE KEY"):
         assert secret not in logs
 

@@ -14,6 +14,8 @@ constexpr uint32_t max_trial_kill_count = 3;
 constexpr uint32_t restart_loop_count = 10;
 constexpr Duration restart_loop_uptime = 1s;
 
+// This many consecutive failures, each sooner than stable_uptime, remove even a confirmed image.
+constexpr uint32_t crash_loop_count = 8;
 constexpr Duration stable_uptime = 10s;
 constexpr Duration min_backoff = 100ms;
 constexpr uint32_t max_backoff_doubling_count = 5;
@@ -62,11 +64,13 @@ Duration BootPolicy::record_exit(const ControllerExit& exit) {
 
 Duration BootPolicy::record_failure(const ControllerExit& exit) {
   counts_.kills += exit.kind == ExitKind::killed ? 1 : 0;
+  counts_.consecutive_failures = exit.uptime < stable_uptime ? counts_.consecutive_failures + 1 : 1;
+  const bool is_early_crash = exit.kind == ExitKind::failure && exit.uptime < stable_uptime;
+  counts_.consecutive_crashes = is_early_crash ? counts_.consecutive_crashes + 1 : 0;
   if (should_fall_back(exit.kind)) {
     fall_back(exit.reason);
     return {};
   }
-  counts_.consecutive_failures = exit.uptime < stable_uptime ? counts_.consecutive_failures + 1 : 1;
   return compute_backoff(counts_.consecutive_failures);
 }
 
@@ -78,7 +82,8 @@ bool BootPolicy::should_fall_back(ExitKind kind) const {
   }
   const bool fails_trial = kind == ExitKind::failure ||
                            (kind == ExitKind::killed && counts_.kills >= max_trial_kill_count);
-  return kind == ExitKind::unloadable || (state_.on_trial() && fails_trial);
+  return kind == ExitKind::unloadable || (state_.on_trial() && fails_trial) ||
+         counts_.consecutive_crashes >= crash_loop_count;
 }
 
 void BootPolicy::fall_back(const std::string& reason) {

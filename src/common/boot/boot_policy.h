@@ -2,8 +2,9 @@
 //
 // Invariants:
 // - The running image is always the primary.
-// - The fallback replaces the primary only if the primary fails its trial or cannot be loaded, and
-//   only if the fallback can read the format level. A failed image never becomes the fallback.
+// - The fallback replaces the primary only if the primary fails its trial, crashes in a loop or
+//   cannot be loaded, and only if the fallback can read the format level.
+// - A failed image never becomes the fallback.
 #pragma once
 
 #include <string>
@@ -53,6 +54,7 @@ class BootPolicy {
   struct ExitCounts {
     uint32_t consecutive_restarts = 0;
     uint32_t consecutive_failures = 0;
+    uint32_t consecutive_crashes = 0;  // Only those of ExitKind::failure.
     uint32_t kills = 0;
   };
 

@@ -25,6 +25,9 @@ void Watchdog::record_progress(Progress progress) {
 Status Watchdog::record_tick() {
   uptime_ += options_.tick_interval;
   silent_time_ += options_.tick_interval;
+  if (is_stopping_) {
+    return check_timeout(silent_time_, options_.stop_timeout, "hung during its stop: no progress");
+  }
   if (is_booting_) {
     return check_timeout(silent_time_,
                          new_image_ ? options_.trial_boot_timeout : options_.boot_timeout,

@@ -22,6 +22,8 @@ struct WatchdogOptions {
   Duration trial_boot_timeout = 10s;
   // For a new image to load the array's configuration.
   Duration trial_configure_timeout = 60s;
+  // After SIGTERM. The controller reports no progress while it frees a large cache's index.
+  Duration stop_timeout = 20s;
 };
 
 // Detects the hang of one boot. It counts ticks and reads no clock, so time for which the
@@ -31,6 +33,8 @@ class Watchdog {
   Watchdog(const WatchdogOptions& options, bool new_image);
 
   void record_progress(Progress progress);
+  void record_stop_request() { is_stopping_ = true; }
+  bool is_stopping() const { return is_stopping_; }
   // Call it every tick_interval, without making up for missed ticks. An error means a hang.
   Status record_tick();
 
@@ -39,6 +43,7 @@ class Watchdog {
   bool new_image_;
   bool is_booting_ = true;
   bool configured_ = false;
+  bool is_stopping_ = false;
   Duration uptime_{};
   Duration silent_time_{};
 };

@@ -108,6 +108,15 @@ StatusOr<std::unique_ptr<TcpSocket>> open_listening_socket(const Endpoint& endpo
   return socket;
 }
 
+Status check_bindable(const Endpoint& endpoint) {
+  const std::string operation = "cannot bind " + to_string(endpoint);
+  const SocketAddress address = to_socket_address(endpoint);
+  const FileDescriptor socket = create_socket(address);
+  return socket.is_open() && ::bind(socket.get(), &address.generic, address.length) == 0
+             ? Status()
+             : make_errno_error(operation);
+}
+
 StatusOr<std::unique_ptr<TcpSocket>> accept_connection(const TcpSocket& listening_socket) {
   SocketAddress address;
   FileDescriptor descriptor(::accept4(listening_socket.descriptor.get(), &address.generic,

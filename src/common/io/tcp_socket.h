@@ -26,6 +26,8 @@ struct TcpSocket final : Socket {
 std::unique_ptr<TcpSocket> start_connection(const Endpoint& peer);
 
 StatusOr<std::unique_ptr<TcpSocket>> open_listening_socket(const Endpoint& endpoint);
+// Fails if open_listening_socket would. No client can connect meanwhile.
+Status check_bindable(const Endpoint& endpoint);
 
 // Returns null if no connection is pending.
 StatusOr<std::unique_ptr<TcpSocket>> accept_connection(const TcpSocket& listening_socket);

@@ -119,7 +119,8 @@ class SupervisorTest : public ::testing::Test {
   TestFirmware firmware_{make_script("old")};
   SupervisorOptions options_{.firmware_directory = firmware_.path,
                              .trusted_key_paths = {firmware_.public_key_path},
-                             .controller_arguments = {firmware_.root.get_path()}};
+                             .controller_arguments = {firmware_.root.get_path()},
+                             .watchdog = {.stop_timeout = 1s}};
   pid_t supervisor_id_ = 0;
   pid_t controller_id_ = 0;
   size_t boot_count_ = 0;
@@ -146,6 +147,41 @@ TEST_F(SupervisorTest, ForwardsSigtermWithoutFailingTrial) {
   EXPECT_EQ(wait_for_exit(supervisor_id_), 0);
   EXPECT_EQ(read_log("terminated"), "\n");
   EXPECT_EQ(load_state().primary().version(), "2.0.0");
+}
+
+TEST_F(SupervisorTest, KillsControllerThatHangsDuringItsStop) {
+  ::kill(controller_id_, SIGSTOP);
+  ::kill(supervisor_id_, SIGTERM);
+  EXPECT_EQ(wait_for_exit(supervisor_id_), 0);
+  EXPECT_EQ(read_log("terminated"), "");
+}
+
+TEST(WatchdogTest, WaitsForAStopForAsLongAsItMakesProgress) {
+  const WatchdogOptions options;
+  Watchdog watchdog(options, /*new_image=*/true);
+  watchdog.record_stop_request();
+  for (int report_count = 0; report_count < 10; ++report_count) {
+    watchdog.record_progress(Progress::starting);
+    for (int count = 1; count < options.stop_timeout / options.tick_interval; ++count) {
+      ASSERT_OK(watchdog.record_tick());
+    }
+  }
+  EXPECT_ERROR(watchdog.record_tick(), "hung during its stop");
+}
+
+TEST_F(SupervisorTest, ConfirmedImageFallsBackOnlyAfterACrashLoop) {
+  wire::BootState state = load_state();
+  *state.mutable_fallback() = state.primary();
+  state.mutable_primary()->set_id("new");
+  BootPolicy policy(state);
+  for (const ExitKind kind : {ExitKind::killed, ExitKind::failure}) {
+    for (int count = 0; count < 8; ++count) {
+      ASSERT_EQ(policy.get_state().primary().id(), "new");
+      policy.record_exit({kind, "crashed"});
+    }
+  }
+  EXPECT_EQ(policy.get_state().primary().id(), state.fallback().id());
+  EXPECT_EQ(policy.get_state().failure().image_id(), "new");
 }
 
 TEST_F(SupervisorTest, FallsBackAfterCrash) {
