@@ -1,5 +1,6 @@
 #include "controller/failover/partnership.h"
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 #include "controller/failover/array_state.h"
 
@@ -50,6 +51,7 @@ Status Partnership::listen(const wire::ArrayConfig& config) {
 }
 
 void Partnership::tick(Duration elapsed, const wire::ArrayConfig& config, bool is_partner_serving) {
+  DEBUG_ONLY(check_invariants());
   if (session_ != nullptr) {
     session_->tick(elapsed, failure_timeout_);
   } else if (slot_ == Slot::a && is_partner_serving &&
@@ -99,6 +101,12 @@ bool Partnership::begin_connected_session() {
 
 Duration Partnership::get_backoff(Duration base) const {
   return flap_count_ == 0 ? Duration() : base * (1 << (flap_count_ - 1));
+}
+
+void Partnership::check_invariants() const {
+  DCHECK_LE(flap_count_, max_flap_count);
+  DCHECK_LE(change_time_, reactor_.get_time());
+  DCHECK_EQ(get_session_id() != 0, session_ != nullptr);
 }
 
 }  // namespace dyad

@@ -29,6 +29,8 @@ class Partnership {
   bool end_closed_session();
   bool begin_connected_session();
 
+  void check_invariants() const;
+
  private:
   Duration get_backoff(Duration base) const;
 

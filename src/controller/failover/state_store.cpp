@@ -1,5 +1,7 @@
 #include "controller/failover/state_store.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 
 StateStore::StateStore(Reactor& reactor, const EnclosureAccess& access,
@@ -58,7 +60,19 @@ Status StateStore::adopt_table(ReservationTable table) {
   }
   released_volume_ids_.clear();
   state_ = std::move(state);
+  DEBUG_ONLY(check_invariants());
   return {};
+}
+
+void StateStore::check_invariants() const {
+  if (state_.config == nullptr || !is_format_readable()) {
+    return;
+  }
+  DCHECK_GT(state_.generation, 0U);
+  DCHECK_LE(std::ssize(state_.volumes), state_.config->volumes_size());
+  for (const auto& [volume_id, volume] : state_.volumes) {
+    DCHECK_LE(volume.record.get_established_epoch(), volume.reservation.epoch);
+  }
 }
 
 }  // namespace dyad

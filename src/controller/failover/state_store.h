@@ -36,6 +36,8 @@ class StateStore {
 
   void reconnect() { client_.reconnect(); }
 
+  void check_invariants() const;
+
  private:
   Task<Status> receive_table(StatusOr<ReservationTable> table);
   Status adopt_table(ReservationTable table);

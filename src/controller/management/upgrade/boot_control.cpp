@@ -1,5 +1,6 @@
 #include "controller/management/upgrade/boot_control.h"
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/gates.h"
@@ -41,6 +42,7 @@ void BootControl::apply_view(const ArrayView& view) {
     restarting_ = true;
     platform_.restart_controller();
   }
+  DEBUG_ONLY(check_invariants());
 }
 
 wire::BootDirective BootControl::make_directive(const ArrayView& view) const {
@@ -92,6 +94,11 @@ bool BootControl::has_host_io_moved(const wire::ControllerReport& report) {
   }
   return report.host_path_count() == 0 || now - host_io_->change_time >= host_io_idle_time ||
          now - host_io_->start_time >= host_io_timeout;
+}
+
+void BootControl::check_invariants() const {
+  DCHECK(!storing_ || !stored_directive_.configured());
+  DCHECK(!restarting_ || stored_directive_.has_next_image());
 }
 
 }  // namespace dyad::upgrade

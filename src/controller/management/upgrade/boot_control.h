@@ -24,6 +24,8 @@ class BootControl {
   uint32_t get_stored_format_level() const { return stored_directive_.format_level(); }
   const Status& get_error() const { return error_; }
 
+  void check_invariants() const;
+
  private:
   struct HostIoSample {
     TimePoint start_time;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/upgrade_status.h"
@@ -60,6 +61,7 @@ uint32_t Driver::get_load_percent() const {
 }
 
 void Driver::poll_view() {
+  DEBUG_ONLY(check_invariants());
   if (boot_control_.is_restarting()) {
     return;
   }
@@ -164,6 +166,11 @@ Status Driver::apply_transition(const ArrayView& view, wire::ArrayConfig& config
   config.set_format_level(transition->format_level);
   *config.mutable_upgrade() = std::move(transition->state);
   return {};
+}
+
+void Driver::check_invariants() const {
+  DCHECK_LE(join_stall_time_, state_age_);
+  DCHECK_LE(format_ready_attempt_, polled_state_.attempt());
 }
 
 }  // namespace dyad::upgrade

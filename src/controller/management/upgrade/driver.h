@@ -21,6 +21,8 @@ class Driver {
   uint64_t get_format_ready_attempt() const { return format_ready_attempt_; }
   uint32_t get_load_percent() const;
 
+  void check_invariants() const;
+
  private:
   void poll_view();
   void track_load();

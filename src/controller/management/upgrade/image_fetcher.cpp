@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 #include "common/image/image.h"
 #include "controller/management/upgrade/assignment.h"
@@ -88,6 +89,7 @@ ImageFetcher::ImageFetcher(Reactor& reactor, FirmwarePlatform& platform, Channel
 ImageFetcher::~ImageFetcher() = default;
 
 void ImageFetcher::fetch_missing_image(const ArrayView& view) {
+  DEBUG_ONLY(check_invariants());
   const State& state = view.config->upgrade();
   const ControllerView& partner = get_controller(view, get_partner(view.local_slot));
   retained_ids_ = {state.source().id(), state.target().id()};
@@ -168,6 +170,11 @@ void ImageFetcher::finish_fetch(Status status) {
   retry_time_ = reactor_.get_time() + retry_delay_;
   error_ = std::move(status);
   fetching_ = false;
+}
+
+void ImageFetcher::check_invariants() const {
+  DCHECK(fetching_ || download_ == nullptr);
+  DCHECK_LE(retry_delay_, max_retry_delay);
 }
 
 }  // namespace dyad::upgrade

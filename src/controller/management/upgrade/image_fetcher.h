@@ -22,6 +22,8 @@ class ImageFetcher {
   // Returns the latest failure, while an image is missing.
   const Status& get_error() const { return error_; }
 
+  void check_invariants() const;
+
  private:
   class Download;
 
