@@ -1,6 +1,17 @@
+import os
+
 import pytest
 
 from lab_harness import Lab
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """With DYAD_FORBID_SKIPS set, as in CI, a skipped test fails."""
+    report = (yield).get_result()
+    if report.skipped and os.environ.get("DYAD_FORBID_SKIPS"):
+        report.outcome = "failed"
+        report.longrepr = f"DYAD_FORBID_SKIPS is set. {report.longrepr[2]}"
 
 
 @pytest.fixture

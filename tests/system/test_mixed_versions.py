@@ -1,4 +1,4 @@
-"""An older release's controller beside the current one, on the current enclosure."""
+"""An older release's controller, enclosure and supervisor beside the current ones."""
 
 import json
 import re
@@ -14,6 +14,7 @@ from lab_harness import (
     DYAD,
     LEVEL_1_IMAGE,
     PREVIOUS_IMAGE,
+    PREVIOUS_PROGRAM_DIRECTORY,
     run_program,
 )
 from upgrade_harness import (
@@ -25,12 +26,15 @@ from upgrade_harness import (
     wait_for_versions,
 )
 
+# An array that was installed with the previous release keeps its enclosure and supervisors.
+PREVIOUS_PACKAGE_OPTIONS = {"firmware": PREVIOUS_IMAGE, "program_dir": PREVIOUS_PROGRAM_DIRECTORY}
 parametrize_mixed_array = pytest.mark.parametrize(
-    ("old_image", "new_slot"),
+    ("old_options", "new_slot"),
     [
-        pytest.param(PREVIOUS_IMAGE, "a", id="previous-a"),
-        pytest.param(LEVEL_1_IMAGE, "a", id="level-1-a", marks=needs_level_1_image),
-        pytest.param(LEVEL_1_IMAGE, "b", id="level-1-b", marks=needs_level_1_image),
+        pytest.param({"firmware": PREVIOUS_IMAGE}, "a", id="previous-a"),
+        pytest.param(PREVIOUS_PACKAGE_OPTIONS, "b", id="previous-b-with-previous-package"),
+        pytest.param({"firmware": LEVEL_1_IMAGE}, "a", id="level-1-a", marks=needs_level_1_image),
+        pytest.param({"firmware": LEVEL_1_IMAGE}, "b", id="level-1-b", marks=needs_level_1_image),
     ],
 )
 
@@ -45,14 +49,17 @@ def run_on_controller(lab, slot, command):
 
 
 @contextmanager
-def run_mixed_array(lab, old_image, new_slot):
+def run_mixed_array(lab, old_options, new_slot):
     """Yields the versions of an array under load, in which only new_slot is upgraded."""
-    lab.create(firmware=old_image, **ARRAY_OPTIONS)
+    lab.create(**old_options, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller", new_slot, "--wait")
         status = lab.wait_until_balanced()
         assert len(set(get_versions(status))) == 2
-        assert status["mirror_protocol"] == read_manifest(old_image)["max_mirror_protocol"]
+        assert (
+            status["mirror_protocol"]
+            == read_manifest(old_options["firmware"])["max_mirror_protocol"]
+        )
         yield get_versions(status)
 
 
@@ -70,23 +77,23 @@ def test_level_1_image_has_an_older_mirror_protocol_and_format_level():
 
 
 @parametrize_mixed_array
-def test_each_version_takes_over_from_and_resyncs_the_other(lab, old_image, new_slot):
-    with run_mixed_array(lab, old_image, new_slot) as versions:
+def test_each_version_takes_over_from_and_resyncs_the_other(lab, old_options, new_slot):
+    with run_mixed_array(lab, old_options, new_slot) as versions:
         for slot in "ab":
             for recovery in ("restart", "replace"):
                 takeover_count = lab.wait_until_balanced()["takeover_count"]
                 lab.inject_fault("kill", slot)
                 assert lab.wait_for_state("solo")["takeover_count"] > takeover_count
                 lab.wait_for_writes(50)
-                image = CURRENT_IMAGE if slot == new_slot else old_image
+                image = CURRENT_IMAGE if slot == new_slot else old_options["firmware"]
                 flags = ["--firmware", image] if recovery == "replace" else []
                 lab.inject_fault(recovery, slot, *flags)
                 wait_for_versions(lab, versions)
 
 
 @parametrize_mixed_array
-def test_each_version_recovers_alone_after_both_are_killed(lab, old_image, new_slot):
-    with run_mixed_array(lab, old_image, new_slot) as versions:
+def test_each_version_recovers_alone_after_both_are_killed(lab, old_options, new_slot):
+    with run_mixed_array(lab, old_options, new_slot) as versions:
         # From the second round on, the survivor replays the journal that the other version wrote.
         for slot in "aba":
             lab.inject_fault("kill", "both")
@@ -98,8 +105,8 @@ def test_each_version_recovers_alone_after_both_are_killed(lab, old_image, new_s
 
 
 @parametrize_mixed_array
-def test_each_version_applies_the_configuration_changes_of_the_other(lab, old_image, new_slot):
-    with run_mixed_array(lab, old_image, new_slot) as versions:
+def test_each_version_applies_the_configuration_changes_of_the_other(lab, old_options, new_slot):
+    with run_mixed_array(lab, old_options, new_slot) as versions:
         for first, second in ("ab", "ba"):
             for slot, command in [
                 (first, f"volume create extra --size 1MiB --owner {second}"),
@@ -115,6 +122,23 @@ def test_each_version_applies_the_configuration_changes_of_the_other(lab, old_im
             run_on_controller(lab, second, "volume delete extra --force")
             run_on_controller(lab, first, "host remove db")
         wait_for_versions(lab, versions)
+
+
+def test_current_firmware_runs_under_the_previous_enclosure_and_supervisor(lab):
+    old, new = (read_manifest(image)["version"] for image in (PREVIOUS_IMAGE, CURRENT_IMAGE))
+    lab.create(**PREVIOUS_PACKAGE_OPTIONS, **ARRAY_OPTIONS)
+    with run_verified_load(lab):
+        lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+        lab.run_command("upgrade", "activate")
+        for node in ("enclosure", "a", "b"):
+            lab.inject_fault("restart", node)
+            wait_for_versions(lab, [new, new])
+            lab.wait_for_writes(50)
+            program = f"/proc/{lab.list_processes(node)[0].group_id}/exe"
+            assert run_program(program, "--version").stdout.strip() == old
+        lab.wait_until_balanced()
+        lab.run_command("upgrade", "rollback", "--wait")
+        wait_for_versions(lab, [old, old])
 
 
 @needs_level_1_image
