@@ -131,6 +131,11 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
       &Options::events, [](const std::string& text) { return StatusOr<std::string>(text); });
   set.add_option("--event-duration", "How long a controller stays away (default: 2.5s)",
                  &Options::event_duration, parse_duration);
+  set.add_option("--workload",
+                 "Traffic beside the reference load: " + scenario::list_workload_names(),
+                 &Options::workload, scenario::find_workload);
+  set.add_option("--firmware", "The image to measure (default: current)", &Options::firmware,
+                 lab::resolve_firmware_path);
   set.add_flag("--uniform-writes", "Issue only writes, without skew", &Options::has_uniform_writes,
                true);
   set.add_list("--setting", "As for 'lab up'", &Options::controller_settings);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 
@@ -25,7 +26,7 @@ constexpr uint64_t drive_megabytes_per_second = 1000;
 // Each stream of both jobs has this rate.
 constexpr uint64_t stream_rate = 375;
 constexpr std::string_view skewed_job_options =
-    "rw=randrw\nrate_iops=150,225\nfile_service_type=zipf:0.99\nrandom_distribution=zipf:0.99";
+    "rw=randrw\nrate_iops=150,225\nrandom_distribution=zipf:0.99\nfile_service_type=";
 constexpr std::string_view uniform_job_options =
     "rw=randwrite\nrate_iops=375\nfile_service_type=random";
 
@@ -37,6 +38,7 @@ steps = [
 
 [array]
 volumes = {volumes}
+block_size = {block_bytes}
 volume_size = "{volume_mib}MiB"
 cache_size = "{cache_megabytes}MB"
 drive_write_rate = "{drive_megabytes}MB"
@@ -46,24 +48,35 @@ cores = {cores}
 dedicated_cpus = {dedicated_cpus}
 setting = {settings}
 io_backend = {io_backend}
-firmware = "{firmware}"
+firmware = {firmware}
 
 [load]
 hosts = {hosts}
 streams = {streams}
 prefill = true
+host_flags = ["--path-policy={path_policy}"]
 job_text = """
+{global_options}
 [reference]
 {job_options}
 bs=4k
-norandommap
 rate_process=poisson
 iodepth=32
 numjobs=${{STREAMS}}
-time_based
-runtime=1000h
+{host_jobs}
+"""
+neighbor_hosts = {neighbor_hosts}
+neighbor_job_text = """
+{global_options}
+{neighbor_jobs}
 """
 )";
+
+std::string format_job_lines(std::string_view words) {
+  std::string lines(words);
+  std::ranges::replace(lines, ' ', '\n');
+  return lines;
+}
 
 StatusOr<std::set<EventKind>> parse_events(const std::string& text) {
   const std::vector<std::string> known_names =
@@ -78,12 +91,17 @@ StatusOr<std::set<EventKind>> parse_events(const std::string& text) {
   return kinds;
 }
 
+std::string format_firmware_key(const BenchmarkOptions& options) {
+  return ", firmware = " + format_toml_string(options.firmware);
+}
+
 // Returns the steps from a balanced array, through the event, back to a balanced array.
 std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const std::string& slot) {
-  const auto begin_cycle = [&](std::string_view action, std::string_view name) {
-    return options.fills_cache
-               ? format_step("fill-cache") + format_step(action, name, ", when = \"cache-full\"")
-               : format_step(action, name);
+  const auto begin_cycle = [&](std::string_view action, std::string_view name,
+                               const std::string& keys = "") {
+    return options.fills_cache ? format_step("fill-cache") +
+                                     format_step(action, name, keys + ", when = \"cache-full\"")
+                               : format_step(action, name, keys);
   };
   const std::string run_action =
       fmt::format("run {:.0f}ms", to_milliseconds(options.event_duration));
@@ -100,7 +118,7 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
              format_step("resume " + slot, "rejoin") + end_cycle;
     case EventKind::swap:
       return begin_cycle("kill " + slot, "crash") + serve_solo +
-             format_step("replace " + slot, "swap", ", firmware = \"current\"") + end_cycle;
+             format_step("replace " + slot, "swap", format_firmware_key(options)) + end_cycle;
     case EventKind::cold_restart:
       return begin_cycle("kill both", "kill both") +
              format_step("restart " + slot, "cold-restart") + serve_solo +
@@ -110,8 +128,8 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
              format_step("rejoin " + slot, "rejoin") + end_cycle;
     case EventKind::upgrade:
     case EventKind::rollback:
-      return begin_cycle("upgrade", "upgrade") + end_cycle + begin_cycle("rollback", "rollback") +
-             end_cycle;
+      return begin_cycle("upgrade", "upgrade", format_firmware_key(options)) + end_cycle +
+             begin_cycle("rollback", "rollback") + end_cycle;
   }
 }
 
@@ -132,7 +150,8 @@ std::string format_steps(const BenchmarkOptions& options, std::set<EventKind> ki
   if (kinds.erase(EventKind::upgrade) > 0) {
     steps += format_cycles(options, EventKind::upgrade);
     if (!kinds.empty()) {
-      steps += format_step("upgrade", "setup") + format_step("dyad upgrade activate", "setup");
+      steps += format_step("upgrade", "setup", format_firmware_key(options)) +
+               format_step("dyad upgrade activate", "setup");
     }
   }
   for (const EventKind kind : kinds) {
@@ -157,10 +176,11 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
     return make_input_error("hosts={} exceeds the {} streams of scale={}", host_count,
                             apply_scale(stream_count), options.scale);
   }
+  const Workload& workload = options.workload;
   const std::string description = fmt::format(
-      "Reference load at scale {}: {} hosts, {} streams, {} {} op/s, cores={}", options.scale,
-      host_count, apply_scale(stream_count), stream_rate * apply_scale(stream_count),
-      options.has_uniform_writes ? "uniform write" : "skewed", options.core_count);
+      "Reference load at scale {}: {} hosts, {} streams, {} {} op/s, cores={}, workload={}",
+      options.scale, host_count, apply_scale(stream_count), stream_rate * apply_scale(stream_count),
+      options.has_uniform_writes ? "uniform write" : "skewed", options.core_count, workload.name);
   return fmt::format(
       fmt::runtime(scenario_template), fmt::arg("description", description),
       fmt::arg("steps", format_steps(options, kinds)),
@@ -172,10 +192,19 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("cores", options.core_count), fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
       fmt::arg("settings", format_toml_strings(options.controller_settings)),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
-      fmt::arg("firmware", kinds.contains(EventKind::upgrade) ? "previous" : "current"),
+      fmt::arg("firmware", format_toml_string(
+                               kinds.contains(EventKind::upgrade) ? "previous" : options.firmware)),
+      fmt::arg("block_bytes", workload.block_bytes), fmt::arg("path_policy", workload.path_policy),
+      fmt::arg("global_options", format_job_lines("[global] norandommap time_based runtime=1000h")),
+      fmt::arg("host_jobs", format_job_lines(workload.host_jobs)),
+      fmt::arg("neighbor_jobs", format_job_lines(workload.neighbor_jobs)),
+      fmt::arg("neighbor_hosts",
+               workload.neighbor_count > 0 ? apply_scale(workload.neighbor_count) : 0),
       fmt::arg("hosts", host_count), fmt::arg("streams", apply_scale(stream_count)),
       fmt::arg("job_options",
-               options.has_uniform_writes ? uniform_job_options : skewed_job_options));
+               options.has_uniform_writes
+                   ? std::string(uniform_job_options)
+                   : std::string(skewed_job_options).append(workload.volume_distribution)));
 }
 
 }  // namespace dyad::scenario

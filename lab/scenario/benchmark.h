@@ -5,6 +5,7 @@
 
 #include "common/base/status.h"
 #include "common/io/event_loop.h"
+#include "lab/scenario/workloads.h"
 
 namespace dyad::scenario {
 
@@ -20,6 +21,8 @@ struct BenchmarkOptions {
   uint32_t cycle_count = 2;
   std::string events{all_benchmark_events};
   Duration event_duration = 2500ms;  // How long a controller stays away.
+  Workload workload{.name = "reference"};
+  std::string firmware = "current";
   bool has_uniform_writes = false;
   bool has_dedicated_cpus = true;
   bool fills_cache = true;

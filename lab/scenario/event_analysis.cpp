@@ -6,6 +6,7 @@ namespace dyad::scenario {
 namespace {
 
 using history::TimeWindow;
+using SizeClass = SizeClassResult EventResult::*;
 
 Duration get_overlap(TimeWindow left, TimeWindow right) {
   return std::max(std::min(left.end, right.end) - std::max(left.begin, right.begin), Duration{});
@@ -22,7 +23,7 @@ TimeWindow get_event_window(const std::vector<Event>& events, size_t index, Time
           index + 1 < events.size() ? events[index + 1].begin_time : end_time};
 }
 
-void charge_wait(const std::vector<Event>& events, TimeWindow wait,
+void charge_wait(const std::vector<Event>& events, TimeWindow wait, SizeClass size_class,
                  std::vector<EventResult>& results) {
   size_t charged_index = find_event_index(events, wait.begin);
   Duration longest_overlap{};
@@ -40,20 +41,31 @@ void charge_wait(const std::vector<Event>& events, TimeWindow wait,
     results[charged_index].longest_wait_start_time = wait.begin;
   }
   results[charged_index].waits.add_wait(wait.end - wait.begin);
+  (results[charged_index].*size_class).waits.add_wait(wait.end - wait.begin);
   results[charged_index].late_count += wait.end - wait.begin > limit ? 1 : 0;
 }
 
-void charge_operation(const Timeline& timeline, TimeWindow wait,
+void charge_operation(const Timeline& timeline, const history::Operation& operation,
                       std::vector<EventResult>& results) {
+  const uint64_t length_bytes = uint64_t{operation.sector_count} * sector_bytes;
+  const SizeClass size_class = length_bytes < large_request_bytes ? &EventResult::small_requests
+                                                                  : &EventResult::large_requests;
+  TimeWindow wait{operation.scheduled_time, operation.completion_time};
+  if (operation.outcome == history::Outcome::success &&
+      wait.end >= timeline.events.front().begin_time && wait.end < timeline.end_time) {
+    SizeClassResult& result = results[find_event_index(timeline.events, wait.end)].*size_class;
+    result.read_bytes += operation.type == history::OperationType::read ? length_bytes : 0;
+    result.written_bytes += operation.type == history::OperationType::write ? length_bytes : 0;
+  }
   auto outage = std::ranges::upper_bound(timeline.outages, wait.begin, {}, &TimeWindow::end);
   for (; outage != timeline.outages.end() && outage->begin < wait.end; ++outage) {
     if (wait.begin < outage->begin) {
-      charge_wait(timeline.events, {wait.begin, outage->begin}, results);
+      charge_wait(timeline.events, {wait.begin, outage->begin}, size_class, results);
     }
     wait.begin = outage->end;
   }
   if (wait.begin <= wait.end) {
-    charge_wait(timeline.events, wait, results);
+    charge_wait(timeline.events, wait, size_class, results);
   }
 }
 
@@ -106,7 +118,7 @@ StatusOr<std::vector<EventResult>> analyze_events(const Timeline& timeline,
   add_takeover_counts(timeline, results);
   for (const history::HistorySource* source : sources) {
     RETURN_IF_ERROR(source->read_operations([&](const history::Operation& operation) {
-      charge_operation(timeline, {operation.scheduled_time, operation.completion_time}, results);
+      charge_operation(timeline, operation, results);
     }));
   }
   return results;

@@ -1,9 +1,20 @@
 // Charges the wait of each host operation to an event, and checks it against the pause limits.
 #pragma once
 
+#include "common/base/limits.h"
 #include "lab/scenario/timeline.h"
 
 namespace dyad::scenario {
+
+// A request of at least this size is large.
+constexpr uint64_t large_request_bytes = 64 * kib;
+
+struct SizeClassResult {
+  history::WaitHistogram waits;
+  // Of the requests that succeeded during the event.
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+};
 
 struct EventResult {
   Event event;
@@ -13,6 +24,8 @@ struct EventResult {
   // An upper bound for the last resync that began in this event.
   std::optional<Duration> resync_time;
   history::WaitHistogram waits;
+  SizeClassResult small_requests;
+  SizeClassResult large_requests;
   TimePoint longest_wait_start_time;
   uint64_t takeover_count = 0;
   uint64_t late_count = 0;  // Waits above their limit.

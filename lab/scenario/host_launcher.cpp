@@ -28,15 +28,25 @@ std::string get_host_nqn(size_t index) {
 
 std::vector<std::string> list_host_nqns(const Load& load) {
   std::vector<std::string> nqns;
-  while (nqns.size() < std::min(load.host_count + get_auxiliary_host_count(), max_host_count)) {
+  while (nqns.size() < std::min(load.host_count + get_auxiliary_host_count() + load.neighbor_count,
+                                max_host_count)) {
     nqns.push_back(get_host_nqn(nqns.size()));
   }
   return nqns;
 }
 
 Status HostLauncher::start_load(ChildGroup& group) {
-  HostRun run{
-      .name = "load", .job_path = load_.job_path, .job_text = load_.job_text, .is_load = true};
+  if (load_.neighbor_count > 0) {
+    RETURN_IF_ERROR(
+        start_hosts(group, {.name = "neighbor",
+                            .job_text = load_.neighbor_job_text,
+                            .first_load_index = load_.host_count + get_auxiliary_host_count(),
+                            .variables = {load_.neighbor_count, "STREAMS=1"}}));
+  }
+  HostRun run{.name = "load",
+              .job_path = load_.job_path,
+              .job_text = load_.job_text,
+              .first_load_index = 0};
   const uint32_t stream_count = std::max(load_.stream_count, load_.host_count);
   for (uint32_t index = 0; index < load_.host_count; ++index) {
     run.variables.push_back(fmt::format("STREAMS={}", (stream_count + index) / load_.host_count));
@@ -107,19 +117,20 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
     const std::string& stem = last_path_stems_.emplace_back(fmt::format("{}-{}", prefix, index));
     lab::ProcessSpec spec{
         .arguments = {get_program_path("dyad-host"), job_path, "--array=" + layout_.directory,
-                      "--host-nqn=" + get_host_nqn(run.is_load ? index : load_.host_count + index),
+                      "--host-nqn=" +
+                          get_host_nqn(run.first_load_index.value_or(load_.host_count) + index),
                       fmt::format("--host-index={}", index), fmt::format("--seed={}", seed),
                       fmt::format("--history={}.history", stem),
                       fmt::format("--ready-file={}.ready", stem)},
         .variables = {run.variables[index]},
         .working_directory = output_directory_,
         .log_path = stem + ".log",
-        .cpus = run.is_load ? plan.get_load_host_cpus(index) : plan.auxiliary_hosts};
-    if (run.is_load) {
+        .cpus = run.first_load_index == 0 ? plan.get_load_host_cpus(index) : plan.auxiliary_hosts};
+    if (run.first_load_index) {
       std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));
     }
     RETURN_IF_ERROR(group.start_child(std::move(spec)));
-    (run.is_load ? histories_.load : histories_.auxiliary).push_back(stem + ".history");
+    (run.first_load_index ? histories_.load : histories_.auxiliary).push_back(stem + ".history");
   }
   return {};
 }

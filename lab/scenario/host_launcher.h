@@ -42,7 +42,8 @@ class HostLauncher {
     std::string name;
     std::string job_path;  // If it is empty, job_text is written to a file.
     std::string job_text;
-    bool is_load = false;
+    // Of the load's first host. Auxiliary hosts follow the load's main hosts.
+    std::optional<uint32_t> first_load_index;
     std::vector<std::string> variables;  // One host is started for each.
   };
 

@@ -102,6 +102,29 @@ std::string format_timeline(const Report& report) {
   return format_table(rows);
 }
 
+// Returns nothing unless the load had large requests.
+std::string format_size_classes(const Report& report) {
+  TextTable rows{{"EVENT", "SMALL_P99", "SMALL_LONGEST", "SMALL_WRITES", "LARGE_P99",
+                  "LARGE_LONGEST", "LARGE_WRITES", "LARGE_READS"}};
+  bool has_large_requests = false;
+  for (const EventResult& result : report.events) {
+    const auto format_rate = [&](uint64_t bytes) {
+      return result.duration > 0s ? fmt::format("{:.0f} MB/s", static_cast<double>(bytes) / 1e6 /
+                                                                   to_seconds(result.duration))
+                                  : "";
+    };
+    auto& row = rows.emplace_back(1, result.event.name);
+    for (const SizeClassResult* requests : {&result.small_requests, &result.large_requests}) {
+      row.insert(row.end(), {format_time(requests->waits.get_percentile(99)),
+                             format_time(requests->waits.get_maximum()),
+                             format_rate(requests->written_bytes)});
+    }
+    row.push_back(format_rate(result.large_requests.read_bytes));
+    has_large_requests |= result.large_requests.waits.get_count() > 0;
+  }
+  return has_large_requests ? format_table(rows) + "\n" : "";
+}
+
 // Attributes the takeovers to events, so that a false one stands out.
 std::string format_takeovers(const Report& report) {
   std::map<std::string, uint64_t> counts;
@@ -136,6 +159,14 @@ std::string format_checks(const Report& report) {
   return text + fmt::format("Takeovers: {}\nSeed: {}\n", format_takeovers(report), report.seed);
 }
 
+Json build_size_class_json(const SizeClassResult& requests) {
+  return {{"operation_count", requests.waits.get_count()},
+          {"p99_ms", to_milliseconds(requests.waits.get_percentile(99))},
+          {"longest_wait_ms", to_milliseconds(requests.waits.get_maximum())},
+          {"read_bytes", requests.read_bytes},
+          {"written_bytes", requests.written_bytes}};
+}
+
 Json build_event_json(const EventResult& result) {
   return {
       {"name", result.event.name},
@@ -148,6 +179,8 @@ Json build_event_json(const EventResult& result) {
       {"p99_ms", to_milliseconds(result.waits.get_percentile(99))},
       {"longest_wait_ms", to_milliseconds(result.waits.get_maximum())},
       {"longest_wait_start_ms", to_milliseconds(result.longest_wait_start_time.time_since_epoch())},
+      {"small", build_size_class_json(result.small_requests)},
+      {"large", build_size_class_json(result.large_requests)},
       {"pause_limit_ms", to_milliseconds(result.event.pause_limit)},
       {"takeover_count", result.takeover_count},
       {"late_count", result.late_count},
@@ -179,8 +212,8 @@ Json build_history_json(const history::CheckResult& check) {
 }  // namespace
 
 std::string format_report(const Report& report, std::string_view summary) {
-  std::string text = fmt::format("\n{}\n\n{}\n{}{}", report.description, format_timeline(report),
-                                 summary, format_checks(report));
+  std::string text = fmt::format("\n{}\n\n{}\n{}{}{}", report.description, format_timeline(report),
+                                 format_size_classes(report), summary, format_checks(report));
   for (const std::string& note : report.notes) {
     text += fmt::format("Note: {}\n", note);
   }

@@ -163,6 +163,12 @@ void read_load(const TomlTable& table, Load& load) {
       static_cast<uint32_t>(table.get_integer("hosts", 1, max_host_count, load.host_count));
   load.stream_count =
       static_cast<uint32_t>(table.get_integer("streams", 1, max_stream_count, load.stream_count));
+  load.neighbor_count = static_cast<uint32_t>(
+      table.get_integer("neighbor_hosts", 0, max_host_count, load.neighbor_count));
+  load.neighbor_job_text = table.get_string("neighbor_job_text", load.neighbor_job_text);
+  if (load.neighbor_count > 0 && load.neighbor_job_text.empty()) {
+    table.reject_value("neighbor_hosts", "it needs neighbor_job_text");
+  }
   load.has_prefill = table.get_bool("prefill", load.has_prefill);
   if (table.contains("host_flags")) {
     load.host_flags = table.get_strings("host_flags");

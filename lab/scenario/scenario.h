@@ -49,6 +49,9 @@ struct Load {
   uint32_t stream_count = 0;  // Divided among the hosts as ${STREAMS}. 0 is one for each.
   bool has_prefill = false;
   std::vector<std::string> host_flags;
+  // Further hosts, with a job of their own.
+  uint32_t neighbor_count = 0;
+  std::string neighbor_job_text;
 };
 
 struct Scenario {

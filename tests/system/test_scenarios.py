@@ -59,6 +59,19 @@ def test_benchmark_measures_every_kind_of_event(tmp_path):
     assert {row["state"] for row in rows} >= {"redundant", "solo"}
 
 
+def test_benchmark_reports_the_bulk_writes_of_neighbor_hosts_separately(tmp_path):
+    flags = ["--scale=0.01", "--cycles=1", "--event-duration=500ms", "--no-fill", "--json"]
+    flags += ["--events=swap", "--workload=misaligned"]
+    result = run_program(DYAD, "lab", "benchmark", *flags, *RUN_FLAGS, cwd=tmp_path)
+
+    events = json.loads(result.stdout)["events"]
+    for size in ("small", "large"):
+        assert sum(event[size]["written_bytes"] for event in events) > 0
+    for event in events:
+        counts = [event[size]["operation_count"] for size in ("small", "large")]
+        assert sum(counts) == event["operation_count"]
+
+
 def test_benchmark_refuses_to_upgrade_from_a_substitute_image(tmp_path):
     for name in ("bin", "firmware"):
         shutil.copytree(BUILD_DIRECTORY / name, tmp_path / name)

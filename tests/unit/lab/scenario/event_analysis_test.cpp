@@ -53,6 +53,31 @@ TEST(EventAnalysis, ExcludesOnlyTheOutageFromAWait) {
   EXPECT_EQ(results[2].waits.get_maximum(), 300ms);
 }
 
+TEST(EventAnalysis, SeparatesSmallAndLargeRequests) {
+  history::MemoryHistory history("host", {.volumes = {{.key = 1, .name = "vol1"}}});
+  const auto record_operation = [&](history::OperationType type, uint32_t sector_count,
+                                    Duration wait) {
+    history.record_operation({.type = type,
+                              .sector_count = sector_count,
+                              .scheduled_time = TimePoint(11s),
+                              .issue_time = TimePoint(11s),
+                              .completion_time = TimePoint(11s + wait)});
+  };
+  record_operation(history::OperationType::write, 127, 3ms);
+  record_operation(history::OperationType::write, 128, 90ms);
+  record_operation(history::OperationType::read, 256, 5ms);
+  record_operation(history::OperationType::deallocate, 4096, 1ms);
+  const std::array<const history::HistorySource*, 1> sources{&history};
+
+  const EventResult result = analyze_events(make_timeline(), sources).value()[1];
+
+  EXPECT_EQ(result.small_requests.waits.get_maximum(), 3ms);
+  EXPECT_EQ(result.small_requests.written_bytes, 127 * sector_bytes);
+  EXPECT_EQ(result.large_requests.waits.get_maximum(), 90ms);
+  EXPECT_EQ(result.large_requests.written_bytes, 64 * kib);
+  EXPECT_EQ(result.large_requests.read_bytes, 128 * kib);
+}
+
 TEST(EventAnalysis, MeasuresResyncFromLastSoloSample) {
   Timeline timeline = make_timeline();
   timeline.samples = {{TimePoint(11s), {.state = "solo"}},
