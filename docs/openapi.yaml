@@ -323,8 +323,10 @@ paths:
       summary: Get a host
       responses: *host_responses
     delete:
-      summary: Remove a host and end its access
-      parameters: [*key]
+      summary: Remove a host. If it is connected and maps a volume, this needs `force`
+      parameters:
+        - *key
+        - {name: force, in: query, schema: {type: boolean}, example: true}
       responses: *deletion_responses
   /v1/hosts/{host}/iqn:
     post:
@@ -370,7 +372,7 @@ paths:
     post:
       summary: Give a host access to volumes
       parameters: [*host, *key]
-      requestBody: &volume_selection
+      requestBody:
         content:
           application/json:
             schema: {type: object, properties: {volumes: *strings, all_volumes: {type: boolean}}}
@@ -378,9 +380,15 @@ paths:
       responses: *host_responses
   /v1/hosts/{host}/unmap:
     post:
-      summary: End a host's access to volumes
+      summary: End a host's access to volumes. If it is connected, this needs `force`
       parameters: [*host, *key]
-      requestBody: *volume_selection
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {volumes: *strings, all_volumes: {type: boolean}, force: {type: boolean}}
+            example: {volumes: [ledger]}
       responses: *host_responses
 
   /v1/upgrade:
@@ -617,8 +625,12 @@ paths:
       responses: *controller_responses
   /v1/controllers/{controller}/drain:
     post:
-      summary: Hand over a controller's volumes, and let its partner run solo
+      summary: Hand over a controller's volumes. If it has `dependent_hosts`, this needs `force`
       parameters: [*controller, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {force: {type: boolean}}}
       responses: *controller_responses
   /v1/controllers/{controller}/rejoin:
     post:
@@ -766,6 +778,7 @@ components:
         iscsi_portals: *strings
         volume_count: {type: integer}
         host_path_count: {type: integer}
+        dependent_hosts: *strings  # Those whose paths of one protocol all lead to this controller.
         dirty_bytes: {type: integer}
         single_copy_bytes: {type: integer}
         unjournaled_bytes: {type: integer}

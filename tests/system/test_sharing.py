@@ -276,7 +276,7 @@ async def test_resize_and_mappings_reach_a_host_without_a_reconnect(lab, node):
         entry = build_entry(WRITE, NSID, [8191])
         assert (await path.execute_io(entry, encode_block(1), 0)).status == 0
 
-    await run_json(lab, "host", "unmap", host_name, "vol2")
+    await run_json(lab, "host", "unmap", host_name, "vol2", "--force")
     await wait_for(lambda: all(path.nsids == {1} for path in paths))
     await run_json(lab, "host", "map", host_name, "vol2")
     await wait_for(lambda: all(path.nsids == {1, 2} for path in paths))

@@ -6,9 +6,11 @@
 
 #include "admin/api_client/transfer_group.h"
 #include "common/base/file.h"
+#include "common/base/file_tree.h"
 #include "common/config/array_config.h"
 #include "common/config/credentials.h"
 #include "common/config/node_config.h"
+#include "common/config/secret_watcher.h"
 
 namespace dyad::api {
 namespace {
@@ -19,6 +21,7 @@ constexpr Duration hedge_delay = 50ms;
 constexpr Duration current_answer_timeout = 500ms;
 // A change whose outcome is unknown is retried for this long.
 constexpr Duration unknown_outcome_timeout = 30s;
+constexpr Duration token_rotation_timeout = 2s;
 constexpr Duration min_poll_interval = 2ms;
 constexpr Duration max_poll_interval = 100ms;
 constexpr size_t max_certificate_bytes = 64 * kib;
@@ -93,7 +96,25 @@ bool Client::accept_if_current(const HttpReply& reply) {
   return true;
 }
 
+// A rotation renames the staged file only after the array has replaced the token.
+bool Client::reload_token() {
+  const TimePoint deadline = get_time() + token_rotation_timeout;
+  while (path_exists(get_staged_secret_path(profile_.token_file)) && get_time() < deadline) {
+    std::this_thread::sleep_for(max_poll_interval);
+  }
+  const std::string token = read_secret_file(profile_.token_file).value_or(token_);
+  return std::exchange(token_, token) != token;
+}
+
 StatusOr<HttpReply> Client::query_controllers(const std::string& path) {
+  StatusOr<HttpReply> reply = send_hedged_query(path);
+  if (reply.ok() && reply->http_status == 401 && reload_token()) {
+    return send_hedged_query(path);
+  }
+  return reply;
+}
+
+StatusOr<HttpReply> Client::send_hedged_query(const std::string& path) {
   const std::array slots{preferred_slot_, get_partner(preferred_slot_)};
   const size_t slot_count = options_.slot ? 1 : slots.size();
   TransferGroup transfers;
@@ -184,6 +205,9 @@ StatusOr<Json> Client::send_change(const std::string& method, const std::string&
   bool may_be_applied = false;
   while (true) {
     StatusOr<Json> result = attempt_change(method, path, body, request_id);
+    if (absl::IsUnauthenticated(result.status()) && reload_token()) {
+      continue;
+    }
     if (!is_transient(result.status())) {
       return result;
     }

@@ -51,6 +51,9 @@ class Client {
   HttpRequest build_request(Slot slot, const std::string& method, const std::string& path) const;
   // If `reply` is current, remembers its controller and its generation, and returns true.
   bool accept_if_current(const HttpReply& reply);
+  // Reads the token file again, as after `dyad token rotate`. Returns whether the token changed.
+  bool reload_token();
+  StatusOr<HttpReply> send_hedged_query(const std::string& path);
   StatusOr<HttpReply> query_controllers(const std::string& path);
   StatusOr<HttpReply> get_current_reply(const std::string& path);
   StatusOr<Json> attempt_change(const std::string& method, const std::string& path,

@@ -19,6 +19,10 @@ std::string format_value(const Json& value) {
   return text;
 }
 
+std::string format_body(const Json& body) {
+  return body.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
 }  // namespace
 
 Status run_array_action(const GlobalOptions& options,
@@ -35,8 +39,20 @@ Status run_array_action(const GlobalOptions& options,
 }
 
 StatusOr<Json> ArraySession::post_change(const std::string& path, const Json& body) {
-  return client.send_change("POST", path,
-                            body.dump(-1, ' ', false, Json::error_handler_t::replace));
+  return client.send_change("POST", path, format_body(body));
+}
+
+// Earlier firmware refuses the field, and does not make the check that it overrides.
+StatusOr<Json> ArraySession::send_forcible_change(const std::string& method,
+                                                  const std::string& path, bool force,
+                                                  const Json& body) {
+  if (force) {
+    StatusOr<Json> reply = client.send_change(method, path + "?force=true", format_body(body));
+    if (get_message(reply.status()) != "unknown field 'force'") {
+      return reply;
+    }
+  }
+  return client.send_change(method, path, format_body(body));
 }
 
 Status ArraySession::print_result(const StatusOr<Json>& document,

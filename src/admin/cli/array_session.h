@@ -12,6 +12,9 @@ using api::Json;
 // What a command that operates an array works with.
 struct ArraySession {
   StatusOr<Json> post_change(const std::string& path, const Json& body = Json::object());
+  // Sends a change for which firmware since 1.3.0 has the field "force".
+  StatusOr<Json> send_forcible_change(const std::string& method, const std::string& path,
+                                      bool force, const Json& body = Json::object());
 
   // Prints the document: as JSON with --json, else with `format_text`. Returns its error, if any.
   Status print_result(const StatusOr<Json>& document,

@@ -10,9 +10,30 @@ std::string get_controller_path(Slot slot) {
   return fmt::format("/v1/controllers/{}", to_string(slot));
 }
 
-Status run_drain(ArraySession& session, Slot slot, Duration timeout) {
+// After the partner's restart, a Linux host reconnects to it within 10 s. The result is ignored,
+// because the drain request reports any cause that remains.
+void wait_for_partner_paths(ArraySession& session, Slot slot, Duration timeout) {
+  constexpr Duration reconnect_timeout = 12s;
+  const auto has_no_dependent_hosts = [](const Json& controller) {
+    return controller.value("dependent_hosts", Json()).empty();
+  };
   const std::string path = get_controller_path(slot);
-  RETURN_IF_ERROR(session.post_change(path + "/drain").status());
+  const StatusOr<Json> controller = session.client.get_document(path);
+  if (controller.ok() && !has_no_dependent_hosts(*controller)) {
+    session.print_progress(fmt::format("Waiting for paths to controller {} from: {}\n",
+                                       to_string(get_partner(slot)),
+                                       format_member(*controller, "dependent_hosts")));
+    session.client.wait_until(path, has_no_dependent_hosts, std::min(timeout, reconnect_timeout))
+        .IgnoreError();
+  }
+}
+
+Status run_drain(ArraySession& session, Slot slot, Duration timeout, bool force) {
+  if (!force) {
+    wait_for_partner_paths(session, slot, timeout);
+  }
+  const std::string path = get_controller_path(slot);
+  RETURN_IF_ERROR(session.send_forcible_change("POST", path + "/drain", force).status());
   const auto is_drained = [](const Json& controller) -> StatusOr<bool> {
     if (controller.at("drained") == false) {
       return make_error(StatusCode::kAborted, "a rejoin command cancelled the drain");
@@ -47,13 +68,22 @@ Status run_rejoin(ArraySession& session, Slot slot, Duration timeout) {
 }
 
 void set_controller_action(const Command& command,
-                           Status (*action)(ArraySession&, Slot, Duration)) {
+                           const std::function<Status(ArraySession&, Slot, Duration)>& action) {
   const std::string& slot_name = command.add_argument("CONTROLLER", "a or b");
   const std::string& timeout_text = command.add_option("--timeout", "How long to wait", "10m");
   set_array_action(command, [&, action](ArraySession& session) -> Status {
     ASSIGN_OR_RETURN(const Slot slot, parse_slot(slot_name));
     ASSIGN_OR_RETURN(const Duration timeout, parse_duration(timeout_text));
     return action(session, slot, timeout);
+  });
+}
+
+void add_drain_command(const Command& parent) {
+  const Command command =
+      parent.add_subcommand("drain", "Hand over its volumes, and wait until it is safe to remove");
+  const bool& force = command.add_flag("--force", "Even if it has a host's last path");
+  set_controller_action(command, [&](ArraySession& session, Slot slot, Duration timeout) {
+    return run_drain(session, slot, timeout, force);
   });
 }
 
@@ -95,9 +125,7 @@ void add_iscsi_portals_command(const Command& parent) {
 void add_controller_commands(const Command& program) {
   const Command parent =
       program.add_subcommand("controller", "Drain, rejoin or configure a controller");
-  set_controller_action(
-      parent.add_subcommand("drain", "Hand over its volumes, and wait until it is safe to remove"),
-      run_drain);
+  add_drain_command(parent);
   set_controller_action(
       parent.add_subcommand("rejoin", "End its drain, and wait until the array is redundant"),
       run_rejoin);

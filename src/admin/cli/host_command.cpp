@@ -123,26 +123,46 @@ void add_dhchap_commands(const Command& parent) {
   });
 }
 
-// `action` is "map" or "unmap".
-void add_mapping_command(const Command& parent, const std::string& action,
-                         const std::string& description) {
-  const Command command = parent.add_subcommand(action, description);
-  const std::string& name = command.add_argument("HOST", "The host");
+// Adds the arguments that select volumes, and returns a function that builds their request fields.
+std::function<Json()> add_volume_selection(const Command& command) {
   const std::vector<std::string>& volumes = command.add_list("VOLUME", "The volumes");
   const bool& all = command.add_flag("--all", "Every volume, including those created later");
-  set_array_action(command, [&, action](ArraySession& session) {
-    return change_host(session, name, action, {{"volumes", volumes}, {"all_volumes", all}});
+  return [&] { return Json{{"volumes", volumes}, {"all_volumes", all}}; };
+}
+
+const bool& add_force_flag(const Command& command) {
+  return command.add_flag("--force", "Even if the host is connected, so that its I/O fails");
+}
+
+void add_map_command(const Command& parent) {
+  const Command command = parent.add_subcommand("map", "Give a host access to volumes");
+  const std::string& name = command.add_argument("HOST", "The host");
+  set_array_action(command, [&, get_fields = add_volume_selection(command)](ArraySession& session) {
+    return change_host(session, name, "map", get_fields());
+  });
+}
+
+void add_unmap_command(const Command& parent) {
+  const Command command = parent.add_subcommand("unmap", "End a host's access to volumes");
+  const std::string& name = command.add_argument("HOST", "The host");
+  const auto get_fields = add_volume_selection(command);
+  const bool& force = add_force_flag(command);
+  set_array_action(command, [&, get_fields](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
+    return session.print_result(
+        session.send_forcible_change("POST", path + "/unmap", force, get_fields()), format_host);
   });
 }
 
 void add_remove_command(const Command& parent) {
   const Command command = parent.add_subcommand("remove", "Remove a host and end its access");
   const std::string& name = command.add_argument("NAME", "The host");
+  const bool& force = add_force_flag(command);
   set_array_action(command, [&](ArraySession& session) -> Status {
     ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
-    return session.print_result(session.client.send_change("DELETE", path), [&](const Json&) {
-      return fmt::format("Removed host {}.\n", name);
-    });
+    return session.print_result(
+        session.send_forcible_change("DELETE", path, force),
+        [&](const Json&) { return fmt::format("Removed host {}.\n", name); });
   });
 }
 
@@ -157,8 +177,8 @@ void add_host_commands(const Command& program) {
   add_chap_commands(parent);
   add_dhchap_commands(parent);
   add_paths_command(parent);
-  add_mapping_command(parent, "map", "Give a host access to volumes");
-  add_mapping_command(parent, "unmap", "End a host's access to volumes");
+  add_map_command(parent);
+  add_unmap_command(parent);
   add_remove_command(parent);
 }
 

@@ -343,10 +343,10 @@ def unmap_volume(array):
     for volume in (unmapped, unmapped_while_solo):
         array.run_command("host", "map", host.name, volume.name)
         array.workload.access_volume("write", volume, host)
-    array.run_command("host", "unmap", host.name, unmapped.name)
+    array.run_command("host", "unmap", host.name, unmapped.name, "--force")
     attempt_unmapped_io(array, host, unmapped)
     array.inject_fault("kill", slot)
-    array.run_command("host", "unmap", host.name, unmapped_while_solo.name)
+    array.run_command("host", "unmap", host.name, unmapped_while_solo.name, "--force")
     array.inject_fault("restart", slot)
     array.wait_for_recovery()
     for volume in (never_mapped, unmapped, unmapped_while_solo):

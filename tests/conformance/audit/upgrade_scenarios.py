@@ -42,7 +42,7 @@ def use_iscsi_between_upgrade_and_rollback(array):
         array.run_command("volume", "reservations", cluster.volume.name, "--clear")
     for name in host_names:
         array.workload.disconnect_host(name)
-        array.run_command("host", "remove", name)
+        array.run_command("host", "remove", name, "--force")
     array.run_command("upgrade", "rollback", "--wait")
     assert get_image_ids(array) == original_ids
     array.access_volumes("read")

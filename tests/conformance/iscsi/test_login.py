@@ -192,5 +192,5 @@ def test_iscsi_begins_at_activation_and_a_rollback_names_it(lab):
     lab.run_command("host", "map", "db1", "--all")
     assert log_in(lab.get_status(), "a").write_blocks(0, 0, os.urandom(512)) == GOOD
     assert "iSCSI (host 'db1')" in lab.run_command("upgrade", "rollback", check=False).stderr
-    lab.run_command("host", "remove", "db1")
+    lab.run_command("host", "remove", "db1", "--force")
     lab.run_command("upgrade", "rollback", "--wait")

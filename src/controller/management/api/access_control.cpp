@@ -20,16 +20,9 @@ std::shared_ptr<const wire::ArrayConfig> AccessControl::get_config() const {
 
 StatusOr<wire::TokenConfig> AccessControl::authenticate_request(const Request& request) const {
   const std::string scheme = "Bearer ";
-  if (absl::StartsWithIgnoreCase(request.authorization, scheme)) {
-    const std::string hash = hash_token(request.authorization.substr(scheme.size()));
-    for (const wire::TokenConfig& token : list_tokens(get_config()->access())) {
-      if (hash.size() == token.sha256().size() &&
-          CRYPTO_memcmp(hash.data(), token.sha256().data(), hash.size()) == 0) {
-        return token;
-      }
-    }
-  }
-  return make_error(StatusCode::kUnauthenticated, "the token is missing, or is not this array's");
+  const bool has_token = absl::StartsWithIgnoreCase(request.authorization, scheme);
+  return find_token(get_config()->access(),
+                    has_token ? hash_token(request.authorization.substr(scheme.size())) : "");
 }
 
 StatusOr<TlsContext> AccessControl::get_tls_context() {
@@ -46,6 +39,16 @@ StatusOr<TlsContext> AccessControl::get_tls_context() {
     certificate_pem_ = access.certificate_pem();
   }
   return tls_context_;
+}
+
+StatusOr<wire::TokenConfig> find_token(const wire::AccessConfig& access, std::string_view hash) {
+  for (const wire::TokenConfig& token : list_tokens(access)) {
+    if (!hash.empty() && hash.size() == token.sha256().size() &&
+        CRYPTO_memcmp(hash.data(), token.sha256().data(), hash.size()) == 0) {
+      return token;
+    }
+  }
+  return make_error(StatusCode::kUnauthenticated, "the token is missing, or is not this array's");
 }
 
 Status authorize_request(const Request& request, const wire::TokenConfig& token) {

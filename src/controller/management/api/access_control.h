@@ -26,6 +26,9 @@ class AccessControl {
   TlsContext tls_context_;
 };
 
+// Returns the token whose SHA-256 is `hash`, or fails with kUnauthenticated.
+StatusOr<wire::TokenConfig> find_token(const wire::AccessConfig& access, std::string_view hash);
+
 // Fails if `token` is read-only and the request is a change.
 Status authorize_request(const Request& request, const wire::TokenConfig& token);
 

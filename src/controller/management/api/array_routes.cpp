@@ -51,11 +51,13 @@ StatusOr<Json> handle_set_iscsi_portals(RequestContext& context, const std::stri
 }
 
 StatusOr<Json> handle_drain_controller(RequestContext& context, const std::string& name) {
-  RETURN_IF_ERROR(context.read_fields({}).status());
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
+  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
   ASSIGN_OR_RETURN(const Slot slot, parse_slot(name));
-  RETURN_IF_ERROR(context.update_config([slot](const ArrayView& view, wire::ArrayConfig& config) {
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
     RETURN_IF_ERROR(drain_controller(config, slot));
-    return check_drain(view, slot);
+    RETURN_IF_ERROR(check_drain(view, slot));
+    return force ? Status() : check_no_dependent_hosts(view, slot);
   }));
   return handle_get_controller(context, name);
 }

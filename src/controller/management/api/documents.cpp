@@ -124,6 +124,7 @@ Json describe_controller(const ArrayView& view, Slot slot) {
           {"iscsi_portals", describe_portals(config.iscsi_ports())},
           {"volume_count", std::ranges::count_if(view.config->volumes(), is_owned)},
           {"host_path_count", report.host_path_count()},
+          {"dependent_hosts", list_dependent_hosts(view, slot)},
           {"dirty_bytes", report.dirty_bytes()},
           {"single_copy_bytes", report.single_copy_bytes()},
           {"unjournaled_bytes", report.unjournaled_bytes()},

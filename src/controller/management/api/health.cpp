@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include <set>
 #include "common/base/limits.h"
 #include "common/config/array_config.h"
 #include "common/config/feature_use.h"
+#include "common/config/host_edits.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 
@@ -138,6 +140,31 @@ size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id) {
                        [&](const wire::HostPath& path) { return path.host_id() == host_id; });
 }
 
+bool is_host_connected(const ArrayView& view, HostId host_id) {
+  return count_host_paths(view, Slot::a, host_id) + count_host_paths(view, Slot::b, host_id) > 0;
+}
+
+std::vector<std::string> list_dependent_hosts(const ArrayView& view, Slot slot) {
+  // Only the mirror session carries the partner's host paths.
+  if (!view.mirror_connected) {
+    return {};
+  }
+  std::set<std::pair<HostId, bool>> initiators;
+  for (const wire::HostPath& path : get_live_report(view, slot).host_paths()) {
+    initiators.emplace(path.host_id(), path.is_iscsi());
+  }
+  for (const wire::HostPath& path : get_live_report(view, get_partner(slot)).host_paths()) {
+    initiators.erase({path.host_id(), path.is_iscsi()});
+  }
+  std::vector<std::string> names;
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    if (initiators.contains({host.id(), false}) || initiators.contains({host.id(), true})) {
+      names.push_back(host.name());
+    }
+  }
+  return names;
+}
+
 uint64_t get_allocated_bytes(const wire::ArrayConfig& config) {
   uint64_t allocated_bytes = 0;
   for (const wire::VolumeConfig& volume : config.volumes()) {
@@ -186,6 +213,40 @@ Status check_drain(const ArrayView& view, Slot slot) {
                       "cannot drain controller {}: the cache of controller {} is not in sync for "
                       "{} volume(s); wait until the array is redundant",
                       to_string(slot), to_string(partner), dependent_count);
+  }
+  return {};
+}
+
+Status check_no_dependent_hosts(const ArrayView& view, Slot slot) {
+  const std::vector<std::string> names = list_dependent_hosts(view, slot);
+  if (names.empty() || get_slot_config(*view.config, slot).drained()) {
+    return {};
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "cannot drain controller {}: it has the last path of {} host(s), such as '{}'; "
+                    "connect them to controller {}, or use --force",
+                    to_string(slot), names.size(), names.front(), to_string(get_partner(slot)));
+}
+
+Status check_connected_hosts_keep_access(const ArrayView& view,
+                                         const wire::ArrayConfig& next_config) {
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    const wire::HostConfig& next_host =
+        *find_host(next_config, host.name()).value_or(&wire::HostConfig::default_instance());
+    if (next_host.maps_all_volumes() == host.maps_all_volumes() &&
+        std::ranges::equal(next_host.volume_ids(), host.volume_ids())) {
+      continue;
+    }
+    const auto& volumes = view.config->volumes();
+    const auto lost_volume = std::find_if(volumes.begin(), volumes.end(), [&](const auto& volume) {
+      return is_volume_mapped(host, volume.id()) && !is_volume_mapped(next_host, volume.id());
+    });
+    if (lost_volume != volumes.end() && is_host_connected(view, host.id())) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "host '{}' is connected and may be using volume '{}': disconnect it first, "
+                        "or use --force",
+                        host.name(), lost_volume->name());
+    }
   }
   return {};
 }

@@ -23,6 +23,9 @@ std::string_view get_power_loss_protection(const ArrayView& view);
 // Returns an empty report for an offline controller, whose last one does not describe the present.
 const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot);
 size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id);
+bool is_host_connected(const ArrayView& view, HostId host_id);
+// Returns the names of the hosts whose NVMe paths, or whose iSCSI paths, all lead to `slot`.
+std::vector<std::string> list_dependent_hosts(const ArrayView& view, Slot slot);
 uint64_t get_allocated_bytes(const wire::ArrayConfig& config);
 
 // A volume that has no reservation yet is offline.
@@ -36,6 +39,12 @@ Status check_move_target(const ArrayView& view, Slot slot);
 
 // Fails unless the partner can serve every volume.
 Status check_drain(const ArrayView& view, Slot slot);
+// Fails if a new drain of `slot` would take a host's last path.
+Status check_no_dependent_hosts(const ArrayView& view, Slot slot);
+
+// Fails if `next_config` takes a volume from a host that has a live path.
+Status check_connected_hosts_keep_access(const ArrayView& view,
+                                         const wire::ArrayConfig& next_config);
 
 // The drain has completed: pulling the controller would leave no data with a single copy.
 bool is_safe_to_remove(const ArrayView& view, Slot slot);

@@ -2,6 +2,7 @@
 
 #include "common/config/host_edits.h"
 #include "controller/management/api/documents.h"
+#include "controller/management/api/health.h"
 #include "controller/management/api/routes.h"
 
 namespace dyad::api {
@@ -43,16 +44,39 @@ StatusOr<Json> handle_add_host(RequestContext& context, const std::string&) {
   return handle_get_host(context, spec.name);
 }
 
-// `edit_mappings` is map_volumes or unmap_volumes.
-template <auto edit_mappings>
-StatusOr<Json> handle_mapping_change(RequestContext& context, const std::string& name) {
-  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"volumes", "all_volumes"}));
-  ASSIGN_OR_RETURN(const VolumeSelection selection, get_volume_selection(fields));
+StatusOr<VolumeSelection> get_required_selection(const RequestFields& fields) {
+  ASSIGN_OR_RETURN(VolumeSelection selection, get_volume_selection(fields));
   if (selection.names.empty() != selection.all) {
     return make_input_error("expected either volume names or --all");
   }
+  return selection;
+}
+
+// Applies `edit_config`. Without the field "force", it must not affect a connected host.
+Status revoke_access(RequestContext& context, const RequestFields& fields,
+                     const std::function<Status(wire::ArrayConfig&)>& edit_config) {
+  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
+  return context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
+    RETURN_IF_ERROR(edit_config(config));
+    return force ? Status() : check_connected_hosts_keep_access(view, config);
+  });
+}
+
+StatusOr<Json> handle_map_volumes(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"volumes", "all_volumes"}));
+  ASSIGN_OR_RETURN(const VolumeSelection selection, get_required_selection(fields));
   RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
-    return edit_mappings(config, name, selection);
+    return map_volumes(config, name, selection);
+  }));
+  return handle_get_host(context, name);
+}
+
+StatusOr<Json> handle_unmap_volumes(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"volumes", "all_volumes", "force"}));
+  ASSIGN_OR_RETURN(const VolumeSelection selection, get_required_selection(fields));
+  RETURN_IF_ERROR(revoke_access(context, fields, [=](wire::ArrayConfig& config) {
+    return unmap_volumes(config, name, selection);
   }));
   return handle_get_host(context, name);
 }
@@ -97,9 +121,9 @@ StatusOr<Json> handle_set_dhchap(RequestContext& context, const std::string& nam
 }
 
 StatusOr<Json> handle_remove_host(RequestContext& context, const std::string& name) {
-  RETURN_IF_ERROR(context.read_fields({}).status());
-  RETURN_IF_ERROR(context.update_config(
-      [name](const ArrayView&, wire::ArrayConfig& config) { return remove_host(config, name); }));
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
+  RETURN_IF_ERROR(revoke_access(
+      context, fields, [name](wire::ArrayConfig& config) { return remove_host(config, name); }));
   return Json{{"name", name}, {"deleted", true}};
 }
 
@@ -111,8 +135,8 @@ constexpr auto host_routes = std::to_array<Route>({
     {"POST", "/v1/hosts/*/iqn", handle_set_iqn},
     {"POST", "/v1/hosts/*/chap", handle_set_chap},
     {"POST", "/v1/hosts/*/dhchap", handle_set_dhchap},
-    {"POST", "/v1/hosts/*/map", handle_mapping_change<map_volumes>},
-    {"POST", "/v1/hosts/*/unmap", handle_mapping_change<unmap_volumes>},
+    {"POST", "/v1/hosts/*/map", handle_map_volumes},
+    {"POST", "/v1/hosts/*/unmap", handle_unmap_volumes},
 });
 
 }  // namespace

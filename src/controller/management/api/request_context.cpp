@@ -5,6 +5,7 @@
 #include "common/config/access_edits.h"
 #include "common/config/array_config.h"
 #include "common/config/credentials.h"
+#include "controller/management/api/access_control.h"
 
 namespace dyad::api {
 namespace {
@@ -14,8 +15,9 @@ constexpr size_t max_json_body_bytes = 128 * kib;
 // A repeated request still commits, with no edit: its reply too must wait until the partner has
 // applied the change (safety rule 10).
 ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> request_id,
-                              TimePoint deadline, wire::AuditEntry audit_entry) {
-  return [mutation = std::move(mutation), request_id, deadline,
+                              TimePoint deadline, std::string token_hash,
+                              wire::AuditEntry audit_entry) {
+  return [mutation = std::move(mutation), request_id, deadline, token_hash = std::move(token_hash),
           audit_entry = std::move(audit_entry)](const ArrayView& view,
                                                 wire::ArrayConfig& config) mutable -> Status {
     if (request_id && is_request_applied(config, *request_id)) {
@@ -25,6 +27,8 @@ ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> r
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error(StatusCode::kUnavailable, "the request timed out before it was applied");
     }
+    // The compare-and-swap orders this change with the token's revocation.
+    RETURN_IF_ERROR(find_token(config.access(), token_hash).status());
     RETURN_IF_ERROR(mutation(view, config));
     append_audit_entry(config, audit_entry);
     if (request_id) {
@@ -77,10 +81,10 @@ Status RequestContext::update_config(ConfigMutation mutation) {
   audit_entry.set_request(describe_request());
   const TimePoint deadline = request_.get_deadline();
   return services_.bridge.run_operation<Status>(
-      deadline,
-      [control_plane = services_.control_plane,
-       mutation = guard_mutation(std::move(mutation), compute_request_id(), deadline,
-                                 std::move(audit_entry))](Callback<void(Status)> on_done) mutable {
+      deadline, [control_plane = services_.control_plane,
+                 mutation = guard_mutation(std::move(mutation), compute_request_id(), deadline,
+                                           token_.sha256(), std::move(audit_entry))](
+                    Callback<void(Status)> on_done) mutable {
         control_plane->update_config(std::move(mutation), std::move(on_done));
       });
 }

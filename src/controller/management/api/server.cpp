@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include <atomic>
 #include "common/base/log.h"
 #include "common/config/array_config.h"
 #include "controller/management/api/access_control.h"
@@ -81,9 +82,17 @@ class RunningServer final : public Server {
     StatusOr<wire::TokenConfig> token =
         is_public ? wire::TokenConfig() : access_control_.authenticate_request(request);
     if (!token.ok()) {
+      log_refused_token(request);
       return build_error_response(token.status());
     }
-    RequestContext context(request, services_, *std::move(token));
+    // The token may be revoked while a slow client sends its body.
+    Request checked_request = request;
+    checked_request.read_body = [&](size_t max_bytes) -> StatusOr<std::string> {
+      ASSIGN_OR_RETURN(std::string body, request.read_body(max_bytes));
+      RETURN_IF_ERROR(access_control_.authenticate_request(request).status());
+      return body;
+    };
+    RequestContext context(checked_request, services_, *std::move(token));
     StatusOr<Response> result = dispatch_request(context, match);
     if (!is_public && request.method != "GET") {
       log_change(context, result.status());
@@ -95,6 +104,18 @@ class RunningServer final : public Server {
     return response;
   }
 
+  // Logs at most one line per second, because any client can cause it.
+  void log_refused_token(const Request& request) {
+    const uint64_t refusal_count = ++refused_token_count_;
+    const int64_t second = std::chrono::steady_clock::now().time_since_epoch() / 1s;
+    if (last_refusal_second_.exchange(second) != second) {
+      log_warning("audit: client={} outcome=UNAUTHENTICATED count_since_boot={}", request.peer.host,
+                  refusal_count);
+    }
+  }
+
+  std::atomic<uint64_t> refused_token_count_ = 0;
+  std::atomic<int64_t> last_refusal_second_ = -1;
   Services services_;
   AccessControl access_control_;
   std::unique_ptr<HttpsServer> https_server_;  // Last, so that its threads end first.

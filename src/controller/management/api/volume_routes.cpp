@@ -123,8 +123,7 @@ StatusOr<Json> handle_clear_reservations(RequestContext& context, const std::str
 // delete_volume itself refuses a volume that a host maps by name.
 Status check_no_host_uses_all_volumes(const ArrayView& view, const std::string& volume_name) {
   for (const wire::HostConfig& host : view.config->hosts()) {
-    const auto has_path = [&](Slot slot) { return count_host_paths(view, slot, host.id()) > 0; };
-    if (host.maps_all_volumes() && std::ranges::any_of(all_slots, has_path)) {
+    if (host.maps_all_volumes() && is_host_connected(view, host.id())) {
       return make_error(StatusCode::kFailedPrecondition,
                         "host '{}' is connected to volume '{}': unmap it first, or use --force",
                         host.name(), volume_name);

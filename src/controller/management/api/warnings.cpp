@@ -3,21 +3,6 @@
 #include "controller/management/api/health.h"
 
 namespace dyad::api {
-namespace {
-
-// Returns the connected hosts whose paths all lead to `slot`.
-std::vector<std::string_view> list_dependent_hosts(const ArrayView& view, Slot slot) {
-  std::vector<std::string_view> names;
-  for (const wire::HostConfig& host : view.config->hosts()) {
-    if (count_host_paths(view, slot, host.id()) > 0 &&
-        count_host_paths(view, get_partner(slot), host.id()) == 0) {
-      names.emplace_back(host.name());
-    }
-  }
-  return names;
-}
-
-}  // namespace
 
 upgrade::Obstacles find_warnings(const ArrayView& view) {
   upgrade::Obstacles warnings;
