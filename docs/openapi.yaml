@@ -698,8 +698,8 @@ components:
         power_loss_protection: {enum: [battery, journal, none]}
         takeover_count: {type: integer}
         cache_bytes: {type: integer}
-        dirty_bytes: {type: integer}
-        single_copy_bytes: {type: integer}
+        dirty_bytes: &cache_total {type: [integer, "null"], description: Null while a volume needs an absent cache.}
+        single_copy_bytes: *cache_total
         capacity_bytes: {type: integer}
         allocated_bytes: {type: integer}
         io: &io {$ref: "#/components/schemas/RecentIo"}

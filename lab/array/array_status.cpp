@@ -19,13 +19,26 @@ ControllerStatus parse_controller(const Json& document) {
           .resync_sent_bytes = document.at("resync_sent_bytes")};
 }
 
+// The figure is null only while the array is offline.
+uint64_t parse_byte_count(const Json& value) { return value.is_null() ? 0 : value.get<uint64_t>(); }
+
+std::string find_listen_error(const Json& document) {
+  for (const Json& warning : document.value("warnings", Json())) {
+    if (warning.at("code") == "listen_failed") {
+      return warning.at("cause");
+    }
+  }
+  return "";
+}
+
 ArrayStatus parse_status(const Json& document) {
   const Json& controllers = document.at("controllers");
   return {
       .state = document.at("state"),
       .is_ownership_balanced = document.at("balanced"),
-      .dirty_bytes = document.at("dirty_bytes"),
-      .single_copy_bytes = document.at("single_copy_bytes"),
+      .dirty_bytes = parse_byte_count(document.at("dirty_bytes")),
+      .single_copy_bytes = parse_byte_count(document.at("single_copy_bytes")),
+      .listen_error = find_listen_error(document),
       .takeover_count = document.at("takeover_count"),
       .volume_count = static_cast<uint32_t>(document.at("volumes").size()),
       .controllers = {parse_controller(controllers.at(0)), parse_controller(controllers.at(1))}};

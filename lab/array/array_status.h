@@ -23,6 +23,7 @@ struct ArrayStatus {
   bool is_ownership_balanced = false;
   uint64_t dirty_bytes = 0;
   uint64_t single_copy_bytes = 0;
+  std::string listen_error;  // Empty if the controllers listen on all their addresses.
   uint64_t takeover_count = 0;
   uint32_t volume_count = 0;
   std::array<ControllerStatus, 2> controllers;

@@ -115,11 +115,16 @@ Status wait_until_ready(const LabArray& array, FailureMonitor& monitor) {
     if (const auto failures = monitor.read_new_failures(); !failures.empty()) {
       return absl::InternalError(failures.front());
     }
-    return std::ranges::all_of(all_slots, [&](Slot slot) {
+    bool are_both_ready = true;
+    for (const Slot slot : all_slots) {
       const StatusOr<ArrayStatus> status = reader.read_status(slot);
       last_status = status.ok() ? describe_status(*status) : get_message(status.status());
-      return status.ok() && is_ready(*status);
-    });
+      if (status.ok() && !status->listen_error.empty()) {
+        return absl::InternalError(status->listen_error);
+      }
+      are_both_ready &= status.ok() && is_ready(*status);
+    }
+    return are_both_ready;
   };
   const Status status = wait_until("a redundant, balanced array", timeout, check_ready, 20ms);
   if (status.ok()) {

@@ -55,6 +55,7 @@ def test_drain_takes_the_last_path_of_a_host_only_with_force(lab):
 @pytest.mark.parametrize("route", ["DELETE /v1/volumes/vol1", "POST /v1/upgrade/check"])
 def test_token_that_is_revoked_before_the_body_arrives_changes_nothing(lab, tmp_path, route):
     lab.create()
+    image_paths = set(lab.directory.rglob("*.img"))
     token_path = tmp_path / "alice.token"
     lab.run_command("token", "create", "alice", "--output", token_path)
     body = pack_image(tmp_path).read_bytes() if "upgrade" in route else b'{"force": true}'
@@ -67,7 +68,7 @@ def test_token_that_is_revoked_before_the_body_arrives_changes_nothing(lab, tmp_
         connection.send(body[-1:])
         assert connection.getresponse().status == 401
     assert len(lab.get_status()["volumes"]) == 4
-    assert len(list(lab.directory.glob("a/firmware/*.img"))) == 1
+    assert set(lab.directory.rglob("*.img")) == image_paths
 
 
 def test_refused_token_is_logged_without_its_value(lab):

@@ -81,7 +81,8 @@ std::string format_member(const Json& document, const char* key) {
 }
 
 std::string format_size_member(const Json& document, const char* key) {
-  return format_size(document.at(key).get<uint64_t>());
+  const Json& value = document.at(key);
+  return value.is_null() ? "unknown" : format_size(value.get<uint64_t>());
 }
 
 StatusOr<Json> explain_timeout(StatusOr<Json> result, std::string_view pending_state) {

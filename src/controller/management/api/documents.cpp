@@ -73,6 +73,10 @@ Json describe_array(const ArrayView& view) {
   const Diagnosis diagnosis = diagnose_array(view);
   const wire::ControllerReport& report_a = get_live_report(view, Slot::a);
   const wire::ControllerReport& report_b = get_live_report(view, Slot::b);
+  // No running controller knows how much data an absent cache holds.
+  const auto describe_total = [is_known = count_volumes_without_cache(view) == 0](uint64_t bytes) {
+    return is_known ? Json(bytes) : Json();
+  };
   return {{"state", to_string(get_array_state(view))},
           {"cause", diagnosis.cause},
           {"remedy", diagnosis.remedy},
@@ -91,8 +95,9 @@ Json describe_array(const ArrayView& view) {
           {"resync_priority", get_resync_priority_name(config)},
           {"takeover_count", config.takeover_count()},
           {"cache_bytes", config.cache_bytes()},
-          {"dirty_bytes", report_a.dirty_bytes() + report_b.dirty_bytes()},
-          {"single_copy_bytes", report_a.single_copy_bytes() + report_b.single_copy_bytes()},
+          {"dirty_bytes", describe_total(report_a.dirty_bytes() + report_b.dirty_bytes())},
+          {"single_copy_bytes",
+           describe_total(report_a.single_copy_bytes() + report_b.single_copy_bytes())},
           {"capacity_bytes", view.drive_bytes * drive_count},
           {"allocated_bytes", get_allocated_bytes(config)},
           {"io", telemetry::describe_recent_io(view, all_slots)},
@@ -140,21 +145,22 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
   for (const CacheId cache_id : volume_view.required_cache_ids) {
     required_cache_ids.push_back(format_id(cache_id));
   }
-  return {{"name", volume.name()},
-          {"id", volume.id()},
-          {"nsid", volume.nsid()},
-          {"lun", get_lun(volume)},
-          {"uuid", format_uuid(volume.uuid())},
-          {"size_bytes", volume.size_bytes()},
-          {"block_bytes", volume.block_bytes()},
-          {"max_iops", volume.max_operations_per_second()},
-          {"max_bytes_per_second", volume.max_bytes_per_second()},
-          {"owner", describe_slot(volume_view.owner)},
-          {"preferred_owner", to_string(to_slot(volume.preferred_slot()))},
-          {"epoch", volume_view.epoch},
-          {"state", to_string(volume_view.state)},
-          {"served", is_volume_served(view, volume.id())},
-          {"required_cache_ids", std::move(required_cache_ids)}};
+  return {
+      {"name", volume.name()},
+      {"id", volume.id()},
+      {"nsid", volume.nsid()},
+      {"lun", get_lun(volume)},
+      {"uuid", format_uuid(volume.uuid())},
+      {"size_bytes", volume.size_bytes()},
+      {"block_bytes", volume.block_bytes()},
+      {"max_iops", volume.max_operations_per_second()},
+      {"max_bytes_per_second", volume.max_bytes_per_second()},
+      {"owner", describe_slot(volume_view.owner)},
+      {"preferred_owner", to_string(to_slot(volume.preferred_slot()))},
+      {"epoch", volume_view.epoch},
+      {"state", to_string(view.enclosure_reachable ? volume_view.state : RedundancyState::offline)},
+      {"served", is_volume_served(view, volume.id())},
+      {"required_cache_ids", std::move(required_cache_ids)}};
 }
 
 Json describe_volumes(const ArrayView& view) {

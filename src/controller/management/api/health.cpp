@@ -43,9 +43,7 @@ Diagnosis diagnose_offline_volumes(const ArrayView& view) {
                           partner, volume.name())};
     }
   }
-  const size_t blocked_count = count_volumes(view, [](const VolumeView& volume) {
-    return is_offline(volume) && !volume.required_cache_ids.empty();
-  });
+  const size_t blocked_count = count_volumes_without_cache(view);
   if (blocked_count > 0) {
     return {fmt::format("{} volume(s) have acknowledged writes that are only in a cache file that "
                         "controller {} does not have.",
@@ -71,11 +69,14 @@ std::optional<Diagnosis> diagnose_controller(const ArrayView& view, Slot slot) {
                                  "cancel the drain, run 'dyad controller rejoin {0}'.",
                                  name)};
   }
-  if (upgrade.has_evacuated_slot() && upgrade.evacuated_slot() == to_index(slot)) {
+  const bool is_online = view.controllers[to_index(slot)].online;
+  const bool is_restarting = upgrade.step() == wire::UpgradeState::RESTART && !upgrade.paused();
+  if (upgrade.has_evacuated_slot() && upgrade.evacuated_slot() == to_index(slot) &&
+      (is_online || is_restarting)) {
     return Diagnosis{fmt::format("Controller {} is changing its firmware.", name),
                      "Follow the progress with 'dyad upgrade status'."};
   }
-  if (!view.controllers[to_index(slot)].online) {
+  if (!is_online) {
     return Diagnosis{
         fmt::format("Controller {} is offline. New writes go to the journal on the drives.", name),
         fmt::format(
@@ -179,9 +180,16 @@ const VolumeView& get_volume_view(const ArrayView& view, VolumeId volume_id) {
   return entry != view.volumes.end() ? entry->second : unreserved_volume;
 }
 
+size_t count_volumes_without_cache(const ArrayView& view) {
+  return count_volumes(view, [](const VolumeView& volume) {
+    return is_offline(volume) && !volume.required_cache_ids.empty();
+  });
+}
+
 bool is_volume_served(const ArrayView& view, VolumeId volume_id) {
   const VolumeView& volume = get_volume_view(view, volume_id);
-  return volume.owner && !is_offline(volume) && has_applied_generation(view, *volume.owner) &&
+  return view.enclosure_reachable && volume.owner && !is_offline(volume) &&
+         has_applied_generation(view, *volume.owner) &&
          (!view.mirror_connected || has_applied_generation(view, get_partner(*volume.owner)));
 }
 

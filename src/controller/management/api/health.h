@@ -31,6 +31,9 @@ uint64_t get_allocated_bytes(const wire::ArrayConfig& config);
 // A volume that has no reservation yet is offline.
 const VolumeView& get_volume_view(const ArrayView& view, VolumeId volume_id);
 
+// Counts the volumes that are offline because their dirty data is in a cache that is absent.
+size_t count_volumes_without_cache(const ArrayView& view);
+
 // The volume has an owner, and each controller that presents it to hosts knows which.
 bool is_volume_served(const ArrayView& view, VolumeId volume_id);
 

@@ -5,6 +5,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "common/base/limits.h"
+#include "common/base/recent_log.h"
 #include "controller/management/api/health.h"
 
 namespace dyad::api {
@@ -162,6 +163,10 @@ void add_controller_metrics(MetricWriter& writer, const ArrayView& view) {
                     report.resync_sent_bytes());
   writer.add_metric("resync_remaining_bytes", "Upper bound of the data that a resync must send.",
                     report.resync().remaining_bytes());
+  writer.add_metric("unbound_addresses", "Addresses on which the controller cannot listen.",
+                    report.listen_errors_size());
+  writer.add_metric("log_dropped_lines_total", "Lines that were dropped because the log blocked.",
+                    get_dropped_log_line_count());
 }
 
 void add_volume_metrics(MetricWriter& writer, const ArrayView& view) {

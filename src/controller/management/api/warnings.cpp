@@ -1,12 +1,71 @@
 #include "controller/management/api/warnings.h"
 
+#include <absl/strings/str_join.h>
+#include <algorithm>
 #include "controller/management/api/health.h"
 
 namespace dyad::api {
+namespace {
+
+// Far above the age of a partner's report.
+constexpr uint64_t max_clock_offset_seconds = 10;
+
+void check_controller(const ArrayView& view, Slot slot, upgrade::Obstacles& warnings) {
+  const wire::ControllerReport& report = get_live_report(view, slot);
+  for (const std::string& error : report.listen_errors()) {
+    warnings.push_back({"listen_failed", fmt::format("Controller {}: {}.", to_string(slot), error),
+                        "Configure the address on its machine, or free the port. It retries."});
+  }
+  if (const uint64_t error_count = report.recent_io().error_count()) {
+    warnings.push_back(
+        {"media_errors",
+         fmt::format("Controller {} returned {} media error(s) to hosts in the last 10 s.",
+                     to_string(slot), error_count),
+         "Run 'dyad iostat --by volume', and find the failing drive in the enclosure's log."});
+  }
+}
+
+void check_pathless_hosts(const ArrayView& view, upgrade::Obstacles& warnings) {
+  std::vector<std::string> names;
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    const auto reports_host = [&](Slot slot) {
+      return std::ranges::count(get_live_report(view, slot).pathless_host_ids(), host.id()) > 0;
+    };
+    if (std::ranges::any_of(all_slots, reports_host) && !is_host_connected(view, host.id())) {
+      names.push_back(host.name());
+    }
+  }
+  if (!names.empty()) {
+    warnings.push_back(
+        {"host_has_no_path",
+         fmt::format("{} host(s) have had no path since a controller went offline: {}.",
+                     names.size(), absl::StrJoin(names, ", ")),
+         "Connect them to a running controller: see 'dyad host connect'."});
+  }
+}
+
+void check_clocks(const ArrayView& view, upgrade::Obstacles& warnings) {
+  const auto [earlier_us, later_us] = std::minmax({get_live_report(view, Slot::a).unix_time_us(),
+                                                   get_live_report(view, Slot::b).unix_time_us()});
+  const uint64_t offset_seconds = (later_us - earlier_us) / 1'000'000;
+  // A booting controller repeats one report in its mailbox, so only the session's is current.
+  if (view.mirror_connected && earlier_us != 0 && offset_seconds > max_clock_offset_seconds) {
+    warnings.push_back(
+        {"clock_offset",
+         fmt::format("The controllers' clocks differ by {} s, so events are listed out of order.",
+                     offset_seconds),
+         "Synchronize the clocks of both machines, for example with NTP."});
+  }
+}
+
+}  // namespace
 
 upgrade::Obstacles find_warnings(const ArrayView& view) {
   upgrade::Obstacles warnings;
+  check_pathless_hosts(view, warnings);
+  check_clocks(view, warnings);
   for (const Slot slot : all_slots) {
+    check_controller(view, slot, warnings);
     const wire::ControllerReport& report = get_live_report(view, slot);
     if (report.stalled_volume_count() > 0) {
       warnings.push_back({"destage_stalled",

@@ -5,6 +5,7 @@
 #include "controller/management/telemetry/interruption_tracker.h"
 #include "controller/management/telemetry/io_window.h"
 #include "controller/management/telemetry/metered_volumes.h"
+#include "controller/management/telemetry/path_loss_tracker.h"
 #include "controller/management/telemetry/resync_tracker.h"
 #include "controller/management/telemetry/view_events.h"
 
@@ -19,6 +20,7 @@ class RunningMonitor final : public Monitor {
  public:
   explicit RunningMonitor(const MonitorOptions& options)
       : reactor_(*options.control_reactor),
+        list_listen_errors_(options.list_listen_errors),
         meters_(options.io_reactors),
         events_(options.slot, reactor_.generate_id()),
         event_file_(options.event_file_path) {
@@ -48,6 +50,7 @@ class RunningMonitor final : public Monitor {
   }
 
   void on_partner_report(const wire::ControllerReport& report) override {
+    path_losses_.note_partner_report(report);
     interruptions_.note_partner_generation(
         std::max(report.assigned_generation(), report.applied_generation()), reactor_.get_time());
     if (report.has_event_exchange()) {
@@ -87,6 +90,13 @@ class RunningMonitor final : public Monitor {
     if (const auto progress = resyncs_.get_progress(now)) {
       *report.mutable_resync() = *progress;
     }
+    for (std::string& error : list_listen_errors_()) {
+      report.add_listen_errors(std::move(error));
+    }
+    for (const HostId host_id : path_losses_.get_pathless_hosts()) {
+      report.add_pathless_host_ids(host_id);
+    }
+    report.set_unix_time_us(get_unix_time_us());
   }
 
   void add_events(wire::ControllerReport& report) override {
@@ -136,6 +146,7 @@ class RunningMonitor final : public Monitor {
       has_reached_enclosure_ = view_.enclosure_reachable = view.enclosure_reachable;
     }
     record_view_changes(view_, view, events_);
+    path_losses_.note_view(view, reactor_.get_time());
     has_config_changed_ |= view.config != view_.config;
     view_ = std::move(view);
   }
@@ -204,6 +215,7 @@ class RunningMonitor final : public Monitor {
   }
 
   Reactor& reactor_;
+  const std::function<std::vector<std::string>()> list_listen_errors_;
   const TimePoint boot_time_ = reactor_.get_time();
   MeteredVolumes meters_;
   EventLog events_;
@@ -211,6 +223,7 @@ class RunningMonitor final : public Monitor {
   uint64_t saved_sequence_ = 0;
   uint64_t scanned_sequence_ = 0;  // The changes of events_ that recent_io_ reflects.
   ResyncTracker resyncs_{events_};
+  PathLossTracker path_losses_;
   InterruptionTracker interruptions_{
       events_, [this](ResumeProbe probe) { meters_.start_probe(std::move(probe)); }};
 

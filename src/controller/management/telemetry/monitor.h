@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include <functional>
 #include "controller/control_plane/control_plane.h"
 #include "controller/control_plane/failover_observer.h"
 #include "controller/management/telemetry/measurements.h"
@@ -32,6 +33,9 @@ struct MonitorOptions {
   std::string event_file_path;
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;
+  std::function<std::vector<std::string>()> list_listen_errors = [] {
+    return std::vector<std::string>();
+  };
 };
 
 // The telemetry of one boot of a controller. It only observes: the controller behaves the same

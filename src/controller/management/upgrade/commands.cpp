@@ -50,6 +50,17 @@ void check_supervised(const ArrayView& view, Obstacles& obstacles) {
   }
 }
 
+// The partner needs the image port, and hosts and clients need the other addresses.
+void check_listening(const ArrayView& view, Obstacles& obstacles) {
+  for (const Slot slot : all_slots) {
+    for (const std::string& error : get_controller(view, slot).report.listen_errors()) {
+      obstacles.push_back({"listen_failed",
+                           fmt::format("controller {}: {}", to_string(slot), error),
+                           "configure the address on its machine, or free the port"});
+    }
+  }
+}
+
 void check_format_level(const ArrayView& view, const FormatConverter* converter,
                         const wire::FirmwareImage& image, Obstacles& obstacles) {
   const uint32_t level = view.config->format_level();
@@ -113,6 +124,8 @@ Obstacles check_upgrade(const ArrayView& view, const FormatConverter* converter,
                         const wire::FirmwareImage& image, std::optional<Slot> slot) {
   Obstacles obstacles = find_image_obstacles(view, converter, image, slot);
   check_redundancy(view, obstacles);
+  check_drives(view, obstacles);
+  check_listening(view, obstacles);
   check_load(view, obstacles);
   for (const Slot restarted_slot : list_slots(slot)) {
     if (!runs_image(view, restarted_slot, image)) {

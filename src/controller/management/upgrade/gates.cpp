@@ -45,18 +45,6 @@ void check_staged(const ArrayView& view, Slot slot, const wire::FirmwareImage& i
   check_online(view, get_partner(slot), obstacles);
 }
 
-// Records that cannot be destaged would keep a single copy for as long as a controller is away.
-void check_destage(const ArrayView& view, Obstacles& obstacles) {
-  for (const Slot slot : all_slots) {
-    if (const uint64_t count = get_controller(view, slot).report.stalled_volume_count()) {
-      obstacles.push_back(
-          {"destage_stalled",
-           fmt::format("controller {} cannot destage {} volumes", to_string(slot), count),
-           "repair the drive or record that its log names"});
-    }
-  }
-}
-
 void check_evacuated(const ArrayView& view, Slot slot, Obstacles& obstacles) {
   if (count_owned_volumes(view, slot) > 0 || !is_ownership_settled(view)) {
     obstacles.push_back({"handover_pending",
@@ -189,6 +177,24 @@ void check_redundancy(const ArrayView& view, Obstacles& obstacles) {
   }
 }
 
+void check_drives(const ArrayView& view, Obstacles& obstacles) {
+  for (const Slot slot : all_slots) {
+    const wire::ControllerReport& report = get_controller(view, slot).report;
+    if (const uint64_t count = report.stalled_volume_count()) {
+      obstacles.push_back(
+          {"destage_stalled",
+           fmt::format("controller {} cannot destage {} volumes", to_string(slot), count),
+           "repair the drive or record that its log names"});
+    }
+    if (const uint64_t count = report.recent_io().error_count()) {
+      obstacles.push_back({"media_errors",
+                           fmt::format("controller {} returned {} media errors in the last 10 s",
+                                       to_string(slot), count),
+                           "repair the drive that the enclosure's log names"});
+    }
+  }
+}
+
 void check_host_paths(const ArrayView& view, Slot slot, Obstacles& obstacles) {
   // Only the mirror session carries the partner's host paths.
   if (!view.mirror_connected) {
@@ -285,7 +291,7 @@ Obstacles find_restart_obstacles(const ArrayView& view, const State& state, Slot
     check_staged(view, slot, image, obstacles);
   }
   if (state.operation() == State::UPGRADE) {
-    check_destage(view, obstacles);
+    check_drives(view, obstacles);
   }
   check_mirror_protocol(view, slot, image, obstacles);
   check_host_paths(view, slot, obstacles);

@@ -14,6 +14,8 @@ void check_online(const ArrayView& view, Slot slot, Obstacles& obstacles);
 void check_not_drained(const ArrayView& view, Obstacles& obstacles);
 // Includes the two above.
 void check_redundancy(const ArrayView& view, Obstacles& obstacles);
+// While a controller is away, every write depends on the drives.
+void check_drives(const ArrayView& view, Obstacles& obstacles);
 // Finds the hosts that would lose their last path if `slot` restarted.
 void check_host_paths(const ArrayView& view, Slot slot, Obstacles& obstacles);
 void check_mirror_protocol(const ArrayView& view, Slot slot, const wire::FirmwareImage& next_image,

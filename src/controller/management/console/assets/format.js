@@ -12,6 +12,7 @@ export function formatMilliseconds(value) {
 }
 
 export function formatSize(byteCount) {
+  if (typeof byteCount !== "number") return missingFigure;
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
   const exponent = Math.floor(Math.log2(Math.max(byteCount, 1)) / 10);
   return `${formatNumber(byteCount / 1024 ** exponent)} ${units[exponent]}`;

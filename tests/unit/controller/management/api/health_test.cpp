@@ -1,6 +1,8 @@
 #include "controller/management/api/health.h"
 
 #include "common/config/volume_edits.h"
+#include "controller/management/api/warnings.h"
+#include "controller/management/upgrade/commands.h"
 #include "support/status_assertions.h"
 #include "unit/controller/management/api/fake_array.h"
 
@@ -70,6 +72,46 @@ TEST(Health, TheRemedyNamesTheControllerThatIsNeeded) {
   view.state = RedundancyState::offline;
   view.volumes[2] = {.required_cache_ids = {7}};
   EXPECT_TRUE(diagnose_array(view).remedy.starts_with("Start controller b"));
+}
+
+TEST(Health, AControllerThatFailsInAPausedUpgradeIsOffline) {
+  ArrayView view = build_view(false);
+  const auto config = std::make_shared<wire::ArrayConfig>(*view.config);
+  view.config = config;
+  view.state = RedundancyState::solo;
+  view.controllers[1].online = false;
+  config->mutable_upgrade()->set_evacuated_slot(1);
+  config->mutable_upgrade()->set_step(wire::UpgradeState::RESTART);
+  EXPECT_EQ(diagnose_array(view).cause, "Controller b is changing its firmware.");
+  config->mutable_upgrade()->set_step(wire::UpgradeState::EVACUATE);
+  EXPECT_TRUE(diagnose_array(view).cause.starts_with("Controller b is offline."));
+}
+
+bool has_code(const upgrade::Obstacles& obstacles, const std::string& code) {
+  return std::ranges::count(obstacles, code, &upgrade::Obstacle::code) > 0;
+}
+
+TEST(Health, WarnsOfAClockOffsetOnlyIfBothControllersReportTheTime) {
+  ArrayView view = build_view(false);
+  view.controllers[0].report.set_unix_time_us(100'000'000);
+  EXPECT_FALSE(has_code(find_warnings(view), "clock_offset"));
+  view.controllers[1].report.set_unix_time_us(101'000'000);
+  EXPECT_FALSE(has_code(find_warnings(view), "clock_offset"));
+  view.controllers[1].report.set_unix_time_us(1'000'000);
+  EXPECT_TRUE(has_code(find_warnings(view), "clock_offset"));
+}
+
+TEST(Health, FailingDrivesAndAddressesAreWarningsAndUpgradeObstacles) {
+  const ArrayView healthy_view = build_view(false);
+  ArrayView view = healthy_view;
+  view.controllers[1].report.mutable_recent_io()->set_error_count(3);
+  view.controllers[1].report.set_stalled_volume_count(1);
+  view.controllers[1].report.add_listen_errors("cannot listen");
+  for (const char* code : {"media_errors", "destage_stalled", "listen_failed"}) {
+    EXPECT_TRUE(has_code(find_warnings(view), code)) << code;
+    EXPECT_TRUE(has_code(upgrade::check_upgrade(view, nullptr, {}, {}), code)) << code;
+    EXPECT_FALSE(has_code(upgrade::check_upgrade(healthy_view, nullptr, {}, {}), code)) << code;
+  }
 }
 
 }  // namespace
