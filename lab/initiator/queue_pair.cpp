@@ -128,7 +128,18 @@ Status QueuePair::handle_transfer(const nvme::PduLayout& layout, Bytes input) {
              : Status();
 }
 
+void QueuePair::set_data_paused(bool is_paused) {
+  is_data_paused_ = is_paused;
+  for (const auto& [request, data] : std::exchange(paused_transfers_, {})) {
+    send_data(request, data);
+  }
+}
+
 void QueuePair::send_data(nvme::TransferPdu request, Bytes data) {
+  if (is_data_paused_) {
+    paused_transfers_.emplace_back(request, data);
+    return;
+  }
   for (; !data.empty(); data = data.subspan(request.length_bytes)) {
     request.length_bytes = std::min<uint32_t>(data.size(), max_data_pdu_bytes_);
     request.common = {

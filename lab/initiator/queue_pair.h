@@ -25,6 +25,8 @@ class QueuePair : private StreamHandler {
   void cancel_commands();
 
   void set_capsule_data_limit(uint32_t byte_count) { capsule_data_limit_bytes_ = byte_count; }
+  // While paused, R2Ts wait.
+  void set_data_paused(bool is_paused);
   size_t get_command_count() const { return commands_.get_used_count(); }
 
   // Sets the command's identifier and SGL. Commands that are `is_timed` count for advance_age.
@@ -70,6 +72,8 @@ class QueuePair : private StreamHandler {
   uint32_t capsule_data_limit_bytes_ = nvme::admin_capsule_data_bytes;
   IndexTable<PendingCommand> commands_;
   IntrusiveList<PendingCommand, std::identity> timed_commands_;
+  bool is_data_paused_ = false;
+  std::vector<std::pair<nvme::TransferPdu, Bytes>> paused_transfers_;
   Duration age_{};
   Duration input_age_{};
 };

@@ -72,15 +72,14 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   log_info("cache {:016x} indexed in {:.0f} ms", file->get_identity().cache_id,
            to_milliseconds(reactor.get_time() - scan_time));
 
-  front_end_ =
-      create_host_targets({.slot = options_.slot,
-                           .boot_id = boot_id_,
-                           .firmware_version = options_.get_firmware_report().version(),
-                           .transfer_limit_bytes = options_.transfer_limit_bytes,
-                           .control_reactor = &reactor,
-                           .io_reactors = options_.io_reactors,
-                           .volumes = options_.wrap_volumes(shards_.get())},
-                          std::bind_front(&Coordinator::refresh_catalog, coordinator_.get()));
+  front_end_ = create_host_targets({.slot = options_.slot,
+                                    .boot_id = boot_id_,
+                                    .firmware_version = options_.get_firmware_report().version(),
+                                    .transfer_limit_bytes = options_.transfer_limit_bytes,
+                                    .control_reactor = &reactor,
+                                    .io_reactors = options_.io_reactors,
+                                    .volumes = options_.wrap_volumes(shards_.get()),
+                                    .catalog_source = coordinator_.get()});
   Status status = co_await coordinator_->start_serving(*file, *shards_, *front_end_);
   std::vector<Endpoint> portals;
   for (const wire::PortConfig& port : get_slot_config(config, options_.slot).nvme_ports()) {

@@ -1,5 +1,6 @@
 #include "controller/host_targets.h"
 
+#include "controller/frontend/iscsi/target.h"
 #include "controller/frontend/nvme/target.h"
 
 namespace dyad {
@@ -7,9 +8,8 @@ namespace {
 
 class HostTargets final : public FrontEnd {
  public:
-  HostTargets(const FrontEndOptions& options, iscsi::CatalogRefresher refresh_catalog)
-      : nvme_(nvme::create_target(options)),
-        iscsi_(iscsi::create_target(options, std::move(refresh_catalog))) {}
+  explicit HostTargets(const FrontEndOptions& options)
+      : nvme_(nvme::create_target(options)), iscsi_(iscsi::create_target(options)) {}
 
   // Both targets post to the same reactors, so the first has applied the catalog when the second
   // has.
@@ -38,9 +38,8 @@ class HostTargets final : public FrontEnd {
 
 }  // namespace
 
-std::unique_ptr<FrontEnd> create_host_targets(const FrontEndOptions& options,
-                                              iscsi::CatalogRefresher refresh_catalog) {
-  return std::make_unique<HostTargets>(options, std::move(refresh_catalog));
+std::unique_ptr<FrontEnd> create_host_targets(const FrontEndOptions& options) {
+  return std::make_unique<HostTargets>(options);
 }
 
 }  // namespace dyad

@@ -7,6 +7,7 @@
 #include "controller/frontend/iscsi/text.h"
 #include "fuzz/environment.h"
 #include "fuzz/targets.h"
+#include "support/current_catalog_source.h"
 
 namespace dyad::fuzz {
 namespace {
@@ -24,10 +25,8 @@ class IscsiFixture final : private VolumeService {
       : target_(iscsi::create_target({.boot_id = 1,
                                       .control_reactor = &environment.get_reactor(),
                                       .io_reactors = {&environment.get_reactor()},
-                                      .volumes = this},
-                                     [this](Callback<void()> on_refreshed) {
-                                       environment.get_reactor().post(std::move(on_refreshed));
-                                     })) {
+                                      .volumes = this,
+                                      .catalog_source = CurrentCatalogSource::get_instance()})) {
     for (const uint32_t id : {1, 2}) {
       catalog_.hosts.push_back({.id = id, .nsids = {id + 1}, .iqn = host_iqns[id]});
       catalog_.volumes.push_back(

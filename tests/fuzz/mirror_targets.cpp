@@ -144,7 +144,7 @@ class FaultyController {
         .keep_alive_remaining_ns = input_.mutate_number<uint64_t>(100'000'000),
         .proof = {shard_boot_id,
                   input_.mutate_number(get_time_ns() - input_.take_index(2) * 5'000'000L)}};
-    return encode_message(ExtendedForwardRequest{message, input_.take_index(2)},
+    return encode_message(RevocableForwardRequest{{message, input_.take_index(2)}},
                           generate_payload(request));
   }
 

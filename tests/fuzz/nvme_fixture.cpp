@@ -2,6 +2,7 @@
 
 #include "controller/datapath/volume/request_list.h"
 #include "controller/frontend/nvme/target.h"
+#include "support/current_catalog_source.h"
 
 namespace dyad::fuzz {
 namespace {
@@ -16,7 +17,8 @@ NvmeFixture::NvmeFixture()
     : target_(nvme::create_target({.boot_id = 1,
                                    .control_reactor = &environment.get_reactor(),
                                    .io_reactors = {&environment.get_reactor()},
-                                   .volumes = this})) {
+                                   .volumes = this,
+                                   .catalog_source = CurrentCatalogSource::get_instance()})) {
   Catalog catalog{.nqn = std::string(array_nqn), .nvme_portals = {{{portal}, {portal}}}};
   for (const uint32_t id : {1, 2}) {
     catalog.hosts.push_back({id, get_host_nqn(id), {id}});

@@ -10,6 +10,7 @@
 #include "common/config/names.h"
 #include "common/config/volume_edits.h"
 #include "common/nvme_wire/nvme_authentication.h"
+#include "common/reservations/commands.h"
 
 namespace dyad {
 namespace {
@@ -119,6 +120,16 @@ StatusOr<std::string> parse_dhchap_key(std::string_view field_name, const std::s
   return parsed->key;
 }
 
+// A stored registration names its host's entry, and would otherwise pass to the entry's next
+// initiator, or outlive every initiator that could use it.
+void unregister_initiator(wire::ArrayConfig& config, HostId host_id, HostProtocol protocol) {
+  for (wire::VolumeConfig& volume : *config.mutable_volumes()) {
+    HostReservations state = get_host_reservations(volume);
+    remove_host_registrations(state, host_id, protocol);
+    volume.set_host_reservations(encode_host_reservations(state));
+  }
+}
+
 }  // namespace
 
 StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config,
@@ -148,6 +159,9 @@ Status add_host(wire::ArrayConfig& config, const HostSpec& spec) {
 
 Status remove_host(wire::ArrayConfig& config, std::string_view name) {
   ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  for (const HostProtocol protocol : {HostProtocol::nvme, HostProtocol::iscsi}) {
+    unregister_initiator(config, config.hosts(index).id(), protocol);
+  }
   config.mutable_hosts()->DeleteSubrange(index, 1);
   return {};
 }
@@ -161,6 +175,9 @@ Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std:
       return make_error(StatusCode::kAlreadyExists, "{} already belongs to host '{}'", iqn,
                         other.name());
     }
+  }
+  if (host.iqn() != iqn) {
+    unregister_initiator(config, host.id(), HostProtocol::iscsi);
   }
   host.set_iqn(iqn);
   return iqn.empty() ? set_host_chap(config, name, {}, {}) : Status();

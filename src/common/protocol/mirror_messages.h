@@ -6,8 +6,10 @@
 namespace dyad {
 
 enum class SessionMessage : uint16_t {
-  heartbeat = 1,  // The sender's latest generation, as uint64_t.
-  report = 2,     // wire::ControllerReport
+  heartbeat = 1,         // The sender's latest generation, as uint64_t.
+  report = 2,            // wire::ControllerReport
+  generation_probe = 3,  // No body.
+  generation_reply = 4,  // As `heartbeat`. It answers the oldest unanswered probe.
 };
 
 enum class MirrorMessage : uint16_t {
@@ -82,6 +84,14 @@ constexpr uint16_t shared_access_mirror_protocol = 2;
 struct ExtendedForwardRequest {
   ForwardRequest request;
   uint64_t initiator_port_id;
+};
+
+// Protocol 3 adds the status `revoked`, generation probes, and this header of forward_request.
+constexpr uint16_t revocation_mirror_protocol = 3;
+
+struct RevocableForwardRequest {
+  ExtendedForwardRequest request;
+  uint64_t access_generation;
 };
 
 struct ForwardReply {

@@ -12,6 +12,16 @@ bool is_valid(ReservationType type) {
   return type != ReservationType::none && type <= ReservationType::max;
 }
 
+// A reservation ends with its last holder. Returns the count removed.
+template <typename Predicate>
+size_t remove_registrations(HostReservations& state, Predicate is_removed) {
+  const size_t removed_count = std::erase_if(state.registrations, is_removed);
+  if (state.find_holder() == nullptr) {
+    state.type = ReservationType::none;
+  }
+  return removed_count;
+}
+
 // One command of one initiator.
 class CommandExecutor {
  public:
@@ -65,7 +75,7 @@ class CommandExecutor {
     auto& registrations = state_.registrations;
     if (command_.argument_key == 0) {
       remove_registrations(
-          [&](const Registration& other) { return other.initiator == initiator_; });
+          state_, [&](const Registration& other) { return other.initiator == initiator_; });
     } else if (current_key_ != 0) {
       std::ranges::find(registrations, initiator_, &Registration::initiator)->key =
           command_.argument_key;
@@ -119,8 +129,8 @@ class CommandExecutor {
     if (holder != nullptr && victim_key == 0) {
       return Outcome::invalid_parameter;
     }
-    if (remove_registrations([&](const Registration& other) { return other.key == victim_key; }) ==
-        0) {
+    if (remove_registrations(
+            state_, [&](const Registration& other) { return other.key == victim_key; }) == 0) {
       return Outcome::conflict;
     }
     ++state_.generation;
@@ -131,7 +141,7 @@ class CommandExecutor {
     if (!is_valid(command_.type)) {
       return Outcome::invalid_parameter;
     }
-    remove_registrations([&](const Registration& other) {
+    remove_registrations(state_, [&](const Registration& other) {
       return other.initiator != initiator_ &&
              (command_.argument_key == 0 || other.key == command_.argument_key);
     });
@@ -147,16 +157,6 @@ class CommandExecutor {
           is_held_by_all_registrants(type) ||
           (type != ReservationType::none && registration.initiator == initiator_);
     }
-  }
-
-  // A reservation ends with its last holder. Returns the count removed.
-  template <typename Predicate>
-  size_t remove_registrations(Predicate is_removed) {
-    const size_t removed_count = std::erase_if(state_.registrations, is_removed);
-    if (state_.find_holder() == nullptr) {
-      state_.type = ReservationType::none;
-    }
-    return removed_count;
   }
 
   HostReservations& state_;
@@ -184,6 +184,17 @@ void clear_host_reservations(HostReservations& state) {
     state = {.generation = state.generation + 1,
              .reset_count = state.reset_count,
              .last_action = Action::clear};
+  }
+}
+
+void remove_host_registrations(HostReservations& state, HostId host_id, HostProtocol protocol) {
+  const auto is_removed = [&](const Registration& registration) {
+    return registration.initiator.host_id == host_id && registration.protocol == protocol;
+  };
+  if (remove_registrations(state, is_removed) > 0) {
+    ++state.generation;
+    state.last_action = Action::register_ignoring_key;
+    state.last_initiator = {};
   }
 }
 

@@ -36,6 +36,9 @@ ReservationOutcome apply_reservation_command(HostReservations& state, const Init
 // Removes the reservation and all registrations, on behalf of an administrator.
 void clear_host_reservations(HostReservations& state);
 
+// Unregisters the host's initiators of `protocol`, on behalf of an administrator.
+void remove_host_registrations(HostReservations& state, HostId host_id, HostProtocol protocol);
+
 // The values are NVMe's log page types.
 enum class ReservationEvent : uint8_t {
   registration_preempted = 1,

@@ -61,9 +61,9 @@ enum class ReservationAction : uint8_t {
   release = 5,
   clear = 6,
   // Removes the registrations with `argument_key`. It is always a preempt-and-abort: once it has
-  // completed, every write that they were allowed to start has been committed.
+  // completed, no command that they sent before it takes effect.
   preempt = 7,
-  // Waits for the volume's started writes, and increments reset_count.
+  // Waits for the volume's started writes, aborts all other commands, and increments reset_count.
   reset = 8,
   // These two change nothing. They fail with a conflict if a read or a write would.
   check_read = 9,

@@ -69,10 +69,16 @@ class ControlPlane {
   // Builds a view, in time linear in the volume count.
   virtual ArrayView get_view() const = 0;
 
-  // Works on either controller. `on_done` gets OK once the change is durable and applied here, and
-  // the partner has applied it or is out of the mirror session. It gets kUnavailable if the
-  // enclosure is unreachable and nothing changed, and kUnknown if the outcome is unknown.
+  // Works on either controller. `on_done` gets OK once the change is durable and applied here, the
+  // partner has applied it or is out of the mirror session, and the owner of each changed volume
+  // has applied it or is fenced. It gets kUnavailable if the enclosure is unreachable and nothing
+  // changed, and kUnknown if the outcome is unknown.
   virtual void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) = 0;
+
+  // `on_done` gets OK once get_view() has every change that either controller had acknowledged or
+  // shown before this call (safety rule 15). That takes one round trip to the partner or to the
+  // enclosure. It gets kUnavailable within a second otherwise.
+  virtual void confirm_config(Callback<void(Status)> on_done) = 0;
 
   // Adds a callback for each change of the generation, the mirror session or the partner's
   // presence. Reports change without a call.

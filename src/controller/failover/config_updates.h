@@ -21,6 +21,10 @@ class ConfigUpdates {
   // Completes, repeats or parks an update, according to the status of its transaction.
   void record_outcome(Update update, const Status& status, uint64_t generation);
 
+  // Returns the generation of the oldest update that is stored and not complete, if there is one.
+  std::optional<uint64_t> get_oldest_stored_generation() const {
+    return stored_.empty() ? std::nullopt : std::optional(stored_.front().generation);
+  }
   void complete_through(uint64_t applied_generation);
   void refuse_queued_updates(const Status& cause);
 

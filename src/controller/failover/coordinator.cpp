@@ -29,6 +29,9 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
           [this] {
             store_.note_generation(heartbeats_.get_generation());
             wake_loop();
+          },
+          [this](const HeartbeatReply& reply) {
+            record_round_trip(heartbeat_confirmation_sequence_, reply.generation);
           }),
       tick_timer_(reactor.create_timer([this] { tick(); })) {
   tick_timer_->start({});
@@ -41,11 +44,12 @@ Task<> Coordinator::load_state() {
       log_warning("waiting for the enclosure: {}", get_message(status));
     }
   }
+  advance_access_generation();
   loop_.start();
 }
 
 std::vector<VolumeAssignment> Coordinator::get_boot_assignments() const {
-  return make_assignments(store_.get_state(), observe(), false);
+  return make_assignments(store_.get_state(), observe(), revocations_, false);
 }
 
 ShardSetEvents Coordinator::make_shard_events() {
@@ -90,18 +94,6 @@ void Coordinator::mark_listening() {
   heartbeats_.probe_mailbox();
 }
 
-void Coordinator::refresh_catalog(Callback<void()> on_refreshed) {
-  CHECK(!on_catalog_refreshed_);
-  on_catalog_refreshed_ = std::move(on_refreshed);
-  store_.mark_stale();
-  wake_loop();
-}
-
-void Coordinator::update_config(ConfigMutation mutation, Callback<void(Status)> on_done) {
-  config_updates_.enqueue_update({.mutation = std::move(mutation), .on_done = std::move(on_done)});
-  wake_loop();
-}
-
 Task<> Coordinator::run_loop() {
   for (;;) {
     is_loop_woken_ = false;
@@ -137,8 +129,11 @@ Task<bool> Coordinator::reconcile() {
     if (const Transition transition = co_await plan_next_transition(); !transition.is_empty()) {
       co_return !absl::IsInvalidArgument(co_await commit_transition(transition));
     }
-    if (assign_volumes() || (!heartbeats_.has_partner_stalled() &&
-                             partnership_->begin_connected_session() && assign_volumes())) {
+    if (assign_volumes()) {
+      co_return true;
+    }
+    if (!heartbeats_.has_partner_stalled() && partnership_->begin_connected_session()) {
+      adopt_new_state();
       co_return true;
     }
   }
@@ -156,6 +151,7 @@ Task<Transition> Coordinator::plan_next_transition() {
   statistics_ = report.statistics;
   feed_.note_statistics(statistics_);
   Observations observations = observe();
+  observations.volume_ids_to_fence = list_volumes_to_fence();
   record_format_level_ = 0;
   for (const VolumeProgress& progress : report.volumes) {
     record_format_level_ = std::max(record_format_level_, progress.record_format_level);
@@ -206,6 +202,7 @@ void Coordinator::adopt_new_state() {
   if (shards_ != nullptr) {
     assign_volumes();
   }
+  advance_access_generation();
   if (MirrorSession* session = get_session()) {
     session->announce_generation(store_.get_state().generation);
   } else {
@@ -223,7 +220,8 @@ bool Coordinator::assign_volumes() {
     return false;
   }
   record_format_level_ = format_levels.max;
-  auto assignments = make_assignments(store_.get_state(), observe(), may_hand_over);
+  revocations_.update_state(store_.get_state());
+  auto assignments = make_assignments(store_.get_state(), observe(), revocations_, may_hand_over);
   feed_.note_assignments(store_.get_state(), observe(), assignments);
   shards_->apply_assignments(std::move(assignments));
   return true;
@@ -239,14 +237,14 @@ Task<> Coordinator::announce_state() {
     assigned_generation_ = generation;
     const wire::ControllerReport* partner_report =
         get_session() != nullptr ? get_session()->get_partner_report() : nullptr;
-    if (notification_delay_.may_notify_hosts(state, session_id, partner_report) ||
-        on_catalog_refreshed_) {
+    if (notification_delay_.may_notify_hosts(state, session_id, partner_report)) {
       // A resync's transactions change no path.
       if (const std::tuple inputs(state.config, state.volumes.size() + state.holder_change_count,
                                   session_id);
           std::exchange(cataloged_, inputs) != inputs) {
         co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
       }
+      advance_access_generation();
       applied_generation_ = generation;
     }
     if (const std::tuple inputs(assigned_generation_, applied_generation_, session_id);
@@ -254,10 +252,7 @@ Task<> Coordinator::announce_state() {
       exchange_reports();
     }
   }
-  config_updates_.complete_through(get_common_generation());
-  if (on_catalog_refreshed_ && !store_.is_stale()) {
-    reactor_.post(std::exchange(on_catalog_refreshed_, nullptr));
-  }
+  complete_config_updates();
 
   const std::tuple observed(generation, get_common_generation(), session_id,
                             heartbeats_.get_live_partner_boot_id());

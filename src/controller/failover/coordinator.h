@@ -7,6 +7,7 @@
 // lost reply or race. Each pass covers all volumes at once.
 #pragma once
 
+#include "controller/failover/config_confirmations.h"
 #include "controller/failover/config_updates.h"
 #include "controller/failover/heartbeat_monitor.h"
 #include "controller/failover/host_reservation_store.h"
@@ -30,7 +31,7 @@ struct CoordinatorOptions {
   FailoverObserver* failover_observer = nullptr;
 };
 
-class Coordinator : public ControlPlane {
+class Coordinator : public ControlPlane, public CatalogSource {
  public:
   Coordinator(Reactor& reactor, CoordinatorOptions options);
 
@@ -44,12 +45,10 @@ class Coordinator : public ControlPlane {
   Task<Status> start_serving(CacheFile cache_file, ShardSet& shards, FrontEnd& front_end);
   // Tells the partner that hosts can connect.
   void mark_listening();
-  // `on_refreshed` runs once the front end's catalog has every change that was stored before this
-  // call. One call may be outstanding.
-  void refresh_catalog(Callback<void()> on_refreshed);
 
   ArrayView get_view() const override;
   void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override;
+  void confirm_config(Callback<void(Status)> on_done) override;
   void set_restart_pending(bool is_pending) override;
   void add_observer(Callback<void()> on_change) override {
     observers_.push_back(std::move(on_change));
@@ -67,6 +66,14 @@ class Coordinator : public ControlPlane {
   bool assign_volumes();
   Task<> announce_state();
   void publish_catalog(Callback<void()> on_applied);
+
+  // Completion and confirmation of the configuration, in coordinator_config.cpp.
+  void record_round_trip(uint64_t sequence, uint64_t generation);
+  void expire_confirmations();
+  void advance_access_generation();
+  void complete_config_updates();
+  std::set<VolumeId> list_volumes_to_fence() const;
+  bool is_outside_session(BootId boot_id) const;
 
   // Failure detection and reporting, in coordinator_liveness.cpp.
   void tick();
@@ -88,9 +95,11 @@ class Coordinator : public ControlPlane {
   StateStore store_;
   HeartbeatMonitor heartbeats_;
   ConfigUpdates config_updates_;
-  HostReservationStore host_reservations_{reactor_, *this};
+  ConfigConfirmations confirmations_;
+  uint64_t heartbeat_confirmation_sequence_ = 0;  // At the start of the last heartbeat.
+  RevocationTracker revocations_{options_.shard_options.access.boot_id};
+  HostReservationStore host_reservations_{reactor_, *this, revocations_};
   std::vector<Callback<void()>> observers_;
-  Callback<void()> on_catalog_refreshed_;
   ObserverFeed feed_{options_.failover_observer};
   NotificationDelay notification_delay_{reactor_, [this] { wake_loop(); }};
 

@@ -23,6 +23,7 @@ void Coordinator::tick() {
   const Duration elapsed = std::min(interval, max_heartbeat_interval);
   tick_timer_->start(elapsed);
   heartbeats_.tick(elapsed);
+  expire_confirmations();
 
   if (shards_ == nullptr) {
     config_updates_.refuse_queued_updates(
@@ -51,6 +52,9 @@ void Coordinator::check_partner(Duration elapsed) {
           ? partner_deficit_duration_ + elapsed
           : Duration();
   if (session == nullptr) {
+    if (config_updates_.get_oldest_stored_generation()) {
+      wake_loop();  // The update may wait for the report in the partner's mailbox.
+    }
     return;
   }
   if (heartbeats_.has_connected_partner_stalled()) {
@@ -187,6 +191,7 @@ void Coordinator::exchange_reports() {
 }
 
 Heartbeat Coordinator::make_heartbeat() {
+  heartbeat_confirmation_sequence_ = confirmations_.get_last_sequence();
   wire::ControllerReport report = make_report();
   report.clear_host_paths();
   Heartbeat heartbeat{.payload = report.SerializeAsString()};

@@ -14,11 +14,13 @@ constexpr Duration reconnect_allowance = 500ms;
 
 HeartbeatMonitor::HeartbeatMonitor(Reactor& reactor, const EnclosureAccess& access,
                                    Duration failure_timeout, Callback<Heartbeat()> make_heartbeat,
-                                   Callback<void()> on_change)
+                                   Callback<void()> on_change,
+                                   Callback<void(const HeartbeatReply&)> on_reply)
     : client_(reactor, access),
       failure_timeout_(failure_timeout),
       make_heartbeat_(std::move(make_heartbeat)),
       on_change_(std::move(on_change)),
+      on_reply_(std::move(on_reply)),
       probe_timer_(reactor.create_timer([this] { exchange_heartbeat(); })) {}
 
 void HeartbeatMonitor::tick(Duration elapsed) {
@@ -77,6 +79,7 @@ void HeartbeatMonitor::receive_reply(StatusOr<HeartbeatReply> reply) {
   }
   enclosure_silence_ = {};
   generation_ = reply->generation;
+  on_reply_(*reply);
 
   const Mailbox& mailbox = reply->partner;
   partner_silence_ += std::exchange(uncounted_silence_, {});

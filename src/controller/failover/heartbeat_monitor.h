@@ -15,9 +15,11 @@ constexpr Duration max_heartbeat_interval = 25ms;
 // suspect.
 class HeartbeatMonitor {
  public:
-  // `on_change` runs when the result of one of the getters may have changed.
+  // `on_change` runs when the result of one of the getters may have changed. `on_reply` gets the
+  // reply to the heartbeat from the last call of `make_heartbeat`.
   HeartbeatMonitor(Reactor& reactor, const EnclosureAccess& access, Duration failure_timeout,
-                   Callback<Heartbeat()> make_heartbeat, Callback<void()> on_change);
+                   Callback<Heartbeat()> make_heartbeat, Callback<void()> on_change,
+                   Callback<void(const HeartbeatReply&)> on_reply);
 
   HeartbeatClient& get_client() { return client_; }
 
@@ -50,6 +52,7 @@ class HeartbeatMonitor {
   const Duration failure_timeout_;
   Callback<Heartbeat()> make_heartbeat_;
   Callback<void()> on_change_;
+  Callback<void(const HeartbeatReply&)> on_reply_;
   std::unique_ptr<Timer> probe_timer_;
   uint32_t pending_probe_count_ = 0;
   bool is_exchanging_ = false;

@@ -11,7 +11,7 @@ constexpr Duration transaction_interval = 1ms;
 constexpr Duration retry_delay = 10ms;
 
 IoStatus apply_change(const ArrayView& view, wire::ArrayConfig& config,
-                      const ReservationChange& change) {
+                      const ReservationChange& change, const Revocations& revocations) {
   auto& volumes = *config.mutable_volumes();
   const auto volume = std::find_if(volumes.begin(), volumes.end(), [&](const auto& candidate) {
     return candidate.id() == change.volume_id;
@@ -21,6 +21,9 @@ IoStatus apply_change(const ArrayView& view, wire::ArrayConfig& config,
   }
   if (volume->host_reservations() == change.new_state) {
     return IoStatus::ok;  // An attempt whose reply was lost has stored it.
+  }
+  if (revocations.is_revoked(change.initiator, change.access_generation)) {
+    return IoStatus::revoked;
   }
   if (volume->host_reservations() != change.expected_state) {
     return IoStatus::busy;  // An administrator has cleared the reservations.
@@ -36,8 +39,10 @@ IoStatus apply_change(const ArrayView& view, wire::ArrayConfig& config,
 
 }  // namespace
 
-HostReservationStore::HostReservationStore(Reactor& reactor, ControlPlane& control_plane)
+HostReservationStore::HostReservationStore(Reactor& reactor, ControlPlane& control_plane,
+                                           const RevocationTracker& revocations)
     : control_plane_(control_plane),
+      revocations_(revocations),
       pause_timer_(reactor.create_timer([this] { start_transaction(); })) {}
 
 void HostReservationStore::enqueue_change(ReservationChange change) {
@@ -62,7 +67,8 @@ void HostReservationStore::start_transaction() {
 
 Status HostReservationStore::apply_batch(const ArrayView& view, wire::ArrayConfig& config) {
   for (Entry& entry : batch_) {
-    entry.status = apply_change(view, config, entry.change);
+    entry.status = apply_change(view, config, entry.change,
+                                revocations_.get_revocations(entry.change.volume_id));
   }
   return {};
 }

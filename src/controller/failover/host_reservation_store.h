@@ -2,6 +2,7 @@
 
 #include "controller/control_plane/control_plane.h"
 #include "controller/datapath/volume/volume_policy.h"
+#include "controller/failover/revocation_tracker.h"
 
 namespace dyad {
 
@@ -11,7 +12,8 @@ namespace dyad {
 // it. So hosts cannot advance the generation fast enough to starve the partner's transactions.
 class HostReservationStore {
  public:
-  HostReservationStore(Reactor& reactor, ControlPlane& control_plane);
+  HostReservationStore(Reactor& reactor, ControlPlane& control_plane,
+                       const RevocationTracker& revocations);
 
   void enqueue_change(ReservationChange change);
 
@@ -26,6 +28,7 @@ class HostReservationStore {
   void finish_transaction(const Status& status);
 
   ControlPlane& control_plane_;
+  const RevocationTracker& revocations_;
   std::unique_ptr<Timer> pause_timer_;
   std::vector<ReservationChange> queued_;
   std::vector<Entry> batch_;

@@ -22,14 +22,16 @@ PathState get_path_state(VolumeRole role) {
   return role == VolumeRole::owner ? PathState::optimized : PathState::non_optimized;
 }
 
-VolumePolicy make_policy(const wire::ArrayConfig& config, const wire::VolumeConfig& volume) {
+VolumePolicy make_policy(const wire::ArrayConfig& config, const wire::VolumeConfig& volume,
+                         const Revocations& revocations) {
   // For normal, low and high priority. A host write queues behind at most this many records.
   constexpr std::array<uint32_t, wire::ResyncPriority_ARRAYSIZE> resync_windows{64, 8, 512};
   return {.format_level = get_usable_format_level(config),
           .limits = {.operations_per_second = volume.max_operations_per_second(),
                      .bytes_per_second = volume.max_bytes_per_second()},
           .resync_window_record_count = resync_windows.at(config.resync_priority()),
-          .reservations = get_host_reservations(volume)};
+          .reservations = get_host_reservations(volume),
+          .revocations = revocations};
 }
 
 Uuid to_uuid(const std::string& bytes) {
@@ -102,6 +104,7 @@ VolumeView make_volume_view(const VolumeState& volume, const Observations& self,
 
 std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
                                                const Observations& observations,
+                                               const RevocationTracker& revocations,
                                                bool may_hand_over) {
   const SessionId session_id = observations.get_session_id();
   // Failback waits for the end of the resync, so that hosts are notified once.
@@ -131,7 +134,8 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
                             get_target_slot(*state.config, *volume.config) != observations.slot,
         .should_journal = should_journal,
         .may_skip_damaged_records = has_journal_loss_consent(volume, observations.cache_id),
-        .policy = make_policy(*state.config, *volume.config),
+        .policy =
+            make_policy(*state.config, *volume.config, revocations.get_revocations(volume_id)),
     });
   }
   return assignments;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/control_plane/control_plane.h"
+#include "controller/failover/revocation_tracker.h"
 #include "controller/failover/transition.h"
 #include "controller/frontend/common/catalog.h"
 
@@ -10,6 +11,7 @@ namespace dyad {
 // Returns the assignments in ascending order of volume ID.
 std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
                                                const Observations& observations,
+                                               const RevocationTracker& revocations,
                                                bool may_hand_over);
 
 Catalog make_catalog(const ArrayState& state, const Observations& observations, bool is_isolated);

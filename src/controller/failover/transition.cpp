@@ -69,9 +69,14 @@ class FailoverPlanner {
   std::optional<Transition::Step> choose_step(const VolumeState& volume,
                                               const VolumeProgress& progress) const {
     if (!volume.is_held_by(self_.boot_id)) {
-      return should_take_over(volume) && (is_eligible(volume, progress) ||
-                                          has_data_loss_consent(volume, self_.cache_id))
-                 ? std::optional(Transition::fenced)
+      if (!should_take_over(volume)) {
+        return std::nullopt;
+      }
+      if (is_eligible(volume, progress) || has_data_loss_consent(volume, self_.cache_id)) {
+        return Transition::fenced;
+      }
+      return self_.volume_ids_to_fence.contains(progress.volume_id)
+                 ? std::optional(Transition::released)
                  : std::nullopt;
     }
     if (has_lost_partner(volume)) {

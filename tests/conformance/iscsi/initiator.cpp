@@ -56,6 +56,7 @@ void InitiatorSession::close() {
   stream_.reset();
   is_logged_in_ = false;
   queued_tags_.clear();
+  paused_r2ts_.clear();
   for (uint32_t task_tag = 0; task_tag < commands_.size(); ++task_tag) {
     if (commands_[task_tag] != nullptr) {
       complete_command(task_tag, std::nullopt);
@@ -73,6 +74,19 @@ void InitiatorSession::submit_command(InitiatorCommand& command) {
   queued_tags_.push_back(free_tags_.back());
   free_tags_.pop_back();
   send_queued_commands();
+}
+
+void InitiatorSession::send_nop_out(uint32_t transfer_tag) {
+  send_request({.opcode_byte = to_byte(Opcode::nop_out) | opcode_immediate,
+                .task_tag = reserved_tag,
+                .argument = transfer_tag});
+}
+
+void InitiatorSession::set_data_paused(bool is_paused) {
+  is_data_paused_ = is_paused;
+  for (const ResponseHeader& r2t : std::exchange(paused_r2ts_, {})) {
+    send_data_out(r2t);
+  }
 }
 
 size_t InitiatorSession::on_receive(Bytes input) {
@@ -96,9 +110,7 @@ void InitiatorSession::handle_response(const ResponseHeader& header, Bytes data)
       handle_login_response(header);
       break;
     case Opcode::nop_in:
-      send_request({.opcode_byte = to_byte(Opcode::nop_out) | opcode_immediate,
-                    .task_tag = reserved_tag,
-                    .argument = header.transfer_tag});
+      send_nop_out(header.transfer_tag);
       break;
     case Opcode::r2t:
       send_data_out(header);
@@ -116,6 +128,11 @@ void InitiatorSession::handle_response(const ResponseHeader& header, Bytes data)
     case Opcode::scsi_response:
       exp_stat_sn_ = header.stat_sn + 1;
       complete_command(header.task_tag, get_outcome(header, data));
+      break;
+    case Opcode::task_management_response:
+      exp_stat_sn_ = header.stat_sn + 1;
+      complete_command(header.task_tag,
+                       header.response == 0 ? scsi::outcomes::good : scsi::outcomes::busy);
       break;
     default:
       CHECK(header.opcode == Opcode::async_message);
@@ -140,6 +157,14 @@ void InitiatorSession::send_queued_commands() {
   auto tag = queued_tags_.begin();
   for (; tag != queued_tags_.end() && static_cast<int32_t>(max_cmd_sn_ - cmd_sn_) >= 0; ++tag) {
     const InitiatorCommand& command = *commands_[*tag];
+    if (command.management_function != 0) {
+      send_request({.opcode_byte = to_byte(Opcode::task_management_request) | opcode_immediate,
+                    .flags = static_cast<uint8_t>(flag_final | command.management_function),
+                    .lun = scsi::encode_lun(command.lun),
+                    .task_tag = *tag,
+                    .argument = reserved_tag});
+      continue;
+    }
     const int direction =
         (command.data_in.empty() ? 0 : flag_read) | (command.data_out.empty() ? 0 : flag_write);
     send_request({.opcode_byte = to_byte(Opcode::scsi_command),
@@ -148,13 +173,18 @@ void InitiatorSession::send_queued_commands() {
                   .task_tag = *tag,
                   .argument = command.data_in.size() + command.data_out.size(),
                   .tail = command.cdb},
-                 command.data_out.first(std::min(command.data_out.size(), segment_bytes)));
+                 command.data_out.first(
+                     std::min(command.data_out.size(), is_data_paused_ ? 0 : segment_bytes)));
     ++cmd_sn_;
   }
   queued_tags_.erase(queued_tags_.begin(), tag);
 }
 
 void InitiatorSession::send_data_out(const ResponseHeader& r2t) {
+  if (is_data_paused_) {
+    paused_r2ts_.push_back(r2t);
+    return;
+  }
   Bytes rest = commands_.at(r2t.task_tag)->data_out.subspan(r2t.buffer_offset, r2t.byte_count);
   for (uint32_t data_sn = 0; !rest.empty(); ++data_sn) {
     const Bytes data = rest.first(std::min(rest.size(), segment_bytes));

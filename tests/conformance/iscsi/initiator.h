@@ -16,6 +16,7 @@ struct InitiatorCommand {
   MutableBytes data_in;
   // Gets nullopt if the session has closed. It never runs inside submit_command.
   Callback<void(std::optional<scsi::Outcome>)> on_complete;
+  uint8_t management_function = 0;  // If it is not 0, it replaces the SCSI command.
 };
 
 // Returns a 16-byte CDB.
@@ -40,6 +41,10 @@ class InitiatorSession final : private StreamHandler {
   bool is_logged_in() const { return is_logged_in_; }
   // The session must be logged in.
   void submit_command(InitiatorCommand& command);
+  // Sends a NOP-Out that has no answer. A target that has lost the session resets the connection.
+  void send_nop_out(uint32_t transfer_tag = reserved_tag);
+  // While paused, commands carry no immediate data, and R2Ts wait.
+  void set_data_paused(bool is_paused);
 
  private:
   size_t on_receive(Bytes input) override;
@@ -56,6 +61,8 @@ class InitiatorSession final : private StreamHandler {
   const Options options_;
   std::unique_ptr<Stream> stream_;
   bool is_logged_in_ = false;
+  bool is_data_paused_ = false;
+  std::vector<ResponseHeader> paused_r2ts_;
   uint32_t cmd_sn_ = 0;
   uint32_t max_cmd_sn_ = 0;
   uint32_t exp_stat_sn_ = 0;

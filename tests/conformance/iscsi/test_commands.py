@@ -9,6 +9,7 @@ import pytest
 from conformance.iscsi.client import (
     ACCESS_STATE_CHANGED,
     ASYNC_MESSAGE,
+    BUSY,
     COMMAND,
     DATA_IN,
     FINAL,
@@ -33,6 +34,7 @@ OPTIMIZED, NON_OPTIMIZED, STANDBY, TRANSITIONING = 0, 1, 2, 15
 REPORT_PORT_GROUPS = struct.pack(">BB4xI2x", 0xA3, 0x0A, 256)
 REGISTER, RESERVE, PREEMPT_AND_ABORT = 0, 1, 5
 WRITE_EXCLUSIVE_REGISTRANTS_ONLY = 5
+LOGICAL_UNIT_RESET, TARGET_WARM_RESET, RESET_OCCURRED = 5, 6, 0x062903
 
 
 def read_group_states(session, lun):
@@ -187,7 +189,7 @@ def test_resize_and_mapping_changes_reach_a_connected_host(lab, status):
     lab.run_command("volume", "create", "added", "--size", "16MiB")
     assert session.take_attentions(1) == [LUNS_CHANGED]
     assert ASYNC_MESSAGE in [pdu.opcode for pdu in session.received_pdus]
-    lab.run_command("host", "unmap", "host1", "vol1")
+    lab.run_command("host", "unmap", "host1", "vol1", "--force")
     assert session.write_blocks(0, 0, bytes(512)) == LUN_NOT_SUPPORTED
     assert list_luns(session) == [1, 2]
 
@@ -217,6 +219,30 @@ def test_aborted_write_is_not_executed_when_its_data_arrives(status):
     assert session.receive_pdu().header[:3] == b"\x22\x80\x00"
     session.answer_r2t(r2t, data)
     assert session.read_blocks(0, 0, 2) == bytes(1024)
+
+
+@pytest.mark.parametrize("function", [LOGICAL_UNIT_RESET, TARGET_WARM_RESET])
+def test_reset_aborts_another_hosts_forwarded_writes(status, function):
+    victim, winner = log_in(status, "a"), log_in(status, "b", OTHER_HOST_IQN)
+    victim.take_attentions(1)
+    data, r2ts = os.urandom(512), []
+    for block_index in range(3):
+        victim.send_command(1, make_block_cdb(0x8A, block_index, 1), data, immediate_bytes=0)
+        r2ts.append(victim.receive_pdu())
+    winner.send_request(MANAGEMENT_REQUEST | IMMEDIATE, FINAL | function, lun_field=1 << 48)
+    assert winner.receive_pdu().header[:3] == b"\x22\x80\x00"
+    for r2t, expected_outcome in zip(r2ts, [RESET_OCCURRED, BUSY, BUSY], strict=True):
+        victim.answer_r2t(r2t, data)
+        assert victim.finish_command()[0] == expected_outcome
+    assert victim.read_blocks(1, 0, 3) == bytes(3 * 512)
+
+
+def test_registration_does_not_pass_to_the_next_iqn_of_its_host_entry(lab, status):
+    renamed_iqn, read_keys = "iqn.2025-01.example:renamed", struct.pack(">B6xHx", 0x5E, 512)
+    for key, iqn in enumerate([HOST_IQN, OTHER_HOST_IQN], start=1):
+        assert change_reservation(log_in(status, "a", iqn), REGISTER, 0, key) == GOOD
+    lab.run_command("host", "set-iqn", "host1", renamed_iqn)
+    assert log_in(status, "a", renamed_iqn).read_data(0, read_keys, 512)[8:] == (2).to_bytes(8)
 
 
 def test_preempted_host_stays_fenced_after_a_takeover(lab, status):

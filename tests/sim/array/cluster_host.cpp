@@ -86,7 +86,7 @@ dyad::Task<host::QueuePair*> ClusterHost::select_queue() {
   // The first sleep leaves the completion callback of the previous command.
   for (Duration delay = 20us;; delay = std::min<Duration>(4 * delay, 500ms)) {
     co_await sleep(delay);
-    if (host::QueuePair* queue = simulation_.get_random().choose_element(paths_).get_io_queue()) {
+    if (host::QueuePair* queue = simulation_.get_random().choose_element(paths_).find_queue(1)) {
       co_return queue;
     }
   }

@@ -26,14 +26,21 @@ class ClusterHost {
   dyad::Task<> sleep(Duration max_duration);
   void interrupt_sleep();
 
+  Reactor& get_reactor() { return process_.get_reactor(0); }
+  // Queue 0 is the admin queue, and 1 the I/O queue. Returns null while the path is down.
+  host::QueuePair* find_queue(Slot slot, size_t queue_id) const {
+    return paths_[to_index(slot)].find_queue(queue_id);
+  }
+
  private:
   class Path final : public host::Association {
    public:
     Path(Reactor& reactor, const host::InitiatorOptions& options, Endpoint portal)
         : Association(reactor, options, std::move(portal), options.subsystem_nqn) {}
 
-    // Returns null while the path is down.
-    host::QueuePair* get_io_queue() const { return is_live_ ? &get_queue(1) : nullptr; }
+    host::QueuePair* find_queue(size_t queue_id) const {
+      return is_live_ ? &get_queue(queue_id) : nullptr;
+    }
 
    private:
     dyad::Task<> use_controller() override;

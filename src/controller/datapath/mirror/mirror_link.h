@@ -27,6 +27,7 @@ class MirrorLink : private ChannelHandler {
              FrameAllocator& frames, DeferredCall& on_activity, MirrorLinkHandler& handler);
 
   SessionId get_session_id() const { return session_id_; }
+  bool supports_revocation() const { return channel_->get_version() >= revocation_mirror_protocol; }
   bool supports_shared_access() const {
     return channel_->get_version() >= shared_access_mirror_protocol;
   }

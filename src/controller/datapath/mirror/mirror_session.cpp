@@ -45,6 +45,15 @@ void MirrorSession::send_report(const wire::ControllerReport& report) {
   }
 }
 
+bool MirrorSession::can_probe() const {
+  return is_open() && peer_.protocol_version >= revocation_mirror_protocol;
+}
+
+void MirrorSession::probe_generation(Callback<void(uint64_t)> on_reply) {
+  probe_callbacks_.push_back(std::move(on_reply));
+  channel_->send_message(static_cast<uint16_t>(SessionMessage::generation_probe), {});
+}
+
 Status MirrorSession::on_message(uint16_t type, Bytes body) {
   silence_ = {};
   last_message_time_ = reactor_.get_time();
@@ -57,6 +66,13 @@ Status MirrorSession::on_message(uint16_t type, Bytes body) {
     is_changed = !report_ || report_->applied_generation() != report.applied_generation() ||
                  report_->assigned_generation() != report.assigned_generation();
     report_ = std::move(report);
+  } else if (type == static_cast<uint16_t>(SessionMessage::generation_probe) && body.empty()) {
+    channel_->send_message(static_cast<uint16_t>(SessionMessage::generation_reply),
+                           view_struct(generation_));
+  } else if (type == static_cast<uint16_t>(SessionMessage::generation_reply) &&
+             body.size() == sizeof(uint64_t) && !probe_callbacks_.empty()) {
+    probe_callbacks_.front()(*take_struct<uint64_t>(body));
+    probe_callbacks_.pop_front();
   } else {
     return make_input_error("invalid session message: type={} body_bytes={}", type, body.size());
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "common/protocol/controller_report.pb.h"
 #include "controller/datapath/mirror/session_connector.h"
 
@@ -23,6 +25,11 @@ class MirrorSession : private ChannelHandler {
   void announce_generation(uint64_t generation);
   void send_report(const wire::ControllerReport& report);
 
+  bool can_probe() const;
+  // `on_reply` gets the generation that the partner has at some time after this call, unless the
+  // session closes first.
+  void probe_generation(Callback<void(uint64_t)> on_reply);
+
   uint64_t get_partner_generation() const { return partner_generation_; }
   // Returns null before the first report.
   const wire::ControllerReport* get_partner_report() const { return report_ ? &*report_ : nullptr; }
@@ -40,6 +47,7 @@ class MirrorSession : private ChannelHandler {
   Duration silence_{};
   uint64_t generation_ = 0;
   uint64_t partner_generation_ = 0;
+  std::deque<Callback<void(uint64_t)>> probe_callbacks_;  // Oldest first.
   std::optional<wire::ControllerReport> report_;
 };
 

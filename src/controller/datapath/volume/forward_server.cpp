@@ -28,7 +28,9 @@ bool has_valid_range(const ForwardRequest& message, uint32_t transfer_limit_byte
 StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   const auto message = take_struct<ForwardRequest>(body);
   const auto port_id = shard_.link->supports_shared_access() ? take_struct<uint64_t>(body) : 0;
-  if (!message || !port_id) {
+  const auto access_generation =
+      shard_.link->supports_revocation() ? take_struct<uint64_t>(body) : unknown_access_generation;
+  if (!message || !port_id || !access_generation) {
     return make_input_error("forward_request is truncated");
   }
   RETURN_IF_ERROR(validate_request(*message, body));
@@ -51,6 +53,7 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   std::copy_n(body.data(), body.size(), request.data);
   request.host_id = message->host_id;
   request.initiator_port_id = *port_id;
+  request.access_generation = *access_generation;
   request.association_id = message->association_id;
   request.deadline = &request.session_deadline;
   request.can_prove_liveness = message->can_prove_liveness != 0;
@@ -74,8 +77,8 @@ Status ForwardServer::validate_request(const ForwardRequest& message, Bytes data
   if (message.operation > static_cast<uint16_t>(IoOperation::max) ||
       !has_valid_range(message, shard_.options.transfer_limit_bytes) ||
       data.size() != input_bytes ||
-      outstanding_bytes_ + transfer_bytes > get_max_forwarded_bytes(shard_.options) ||
-      outstanding_count_ >= max_forwarded_request_count) {
+      !fits_forwarding_window(shard_, operation, outstanding_count_ + 1,
+                              outstanding_bytes_ + transfer_bytes)) {
     return make_input_error(
         "invalid forward_request: operation={} offset_bytes={} length_bytes={} "
         "outstanding_count={}",

@@ -16,9 +16,9 @@ bool is_retried_write(const IoRequest& request, IoStatus status) {
 }  // namespace
 
 bool Forwarder::can_forward(const IoRequest& request) const {
-  return shard_.link != nullptr && requests_.get_used_count() < max_forwarded_request_count &&
-         outstanding_bytes_ + get_transfer_bytes(request) <=
-             get_max_forwarded_bytes(shard_.options);
+  return shard_.link != nullptr &&
+         fits_forwarding_window(shard_, request.operation, requests_.get_used_count() + 1,
+                                outstanding_bytes_ + get_transfer_bytes(request));
 }
 
 void Forwarder::forward_request(IoRequest& request) {
@@ -51,9 +51,12 @@ void Forwarder::forward_request(IoRequest& request) {
           (std::min(deadline, get_hold_deadline(request, now)) - now).count()),
       .proof = {.boot_id = proof.boot_id, .time_ns = proof.time.time_since_epoch().count()}};
   const Bytes payload(request.data, get_input_bytes(request.operation, request.length_bytes));
-  if (is_extended) {
+  const ExtendedForwardRequest extended{message, request.initiator_port_id};
+  if (shard_.link->supports_revocation()) {
     shard_.link->send(MirrorMessage::forward_request,
-                      ExtendedForwardRequest{message, request.initiator_port_id}, payload);
+                      RevocableForwardRequest{extended, request.access_generation}, payload);
+  } else if (is_extended) {
+    shard_.link->send(MirrorMessage::forward_request, extended, payload);
   } else {
     shard_.link->send(MirrorMessage::forward_request, message, payload);
   }

@@ -16,6 +16,18 @@ inline uint64_t get_transfer_bytes(const IoRequest& request) {
          get_output_bytes(request.operation, request.length_bytes);
 }
 
+// Returns whether the forwarding window can have `request_count` requests of `byte_count` bytes,
+// the last of which is an `operation`. Reservation commands have room beyond that of the writes
+// which they may have to stop.
+inline bool fits_forwarding_window(const ShardContext& shard, IoOperation operation,
+                                   size_t request_count, uint64_t byte_count) {
+  const uint32_t extra_count =
+      is_reservation_operation(operation) && shard.link->supports_revocation() ? 32 : 0;
+  return request_count <= max_forwarded_request_count + extra_count &&
+         byte_count <= get_max_forwarded_bytes(shard.options) +
+                           uint64_t{extra_count} * max_encoded_reservations_bytes;
+}
+
 // Sends the requests that arrive on a non-preferred path to the volume's owner.
 class Forwarder {
  public:

@@ -57,11 +57,8 @@ bool SharedAccess::check_read(IoRequest& request) {
 
 std::optional<Admission> SharedAccess::check_write(RequestList& queued_writes) {
   IoRequest& request = *queued_writes.front();
-  if (change_) {
+  if (change_ || is_draining_) {
     return Admission::blocked;
-  }
-  if (request.operation == IoOperation::change_reservations) {
-    return execute_command(queued_writes);
   }
   std::optional<IoStatus> status = IoStatus::ok;
   if (!reservations_.allows_write(get_initiator(request))) {
@@ -90,28 +87,33 @@ void SharedAccess::abandon_requests() {
   }
 }
 
-Admission SharedAccess::execute_command(RequestList& queued_writes) {
-  IoRequest& request = *queued_writes.front();
+bool SharedAccess::execute_command(RequestList& commands) {
+  if (change_) {
+    return false;
+  }
+  IoRequest& request = *commands.front();
   Bytes input(request.data, request.length_bytes);
   HostReservations state = reservations_;
   const ReservationOutcome outcome = apply_reservation_command(
       state, get_initiator(request), take_struct<ReservationCommand>(input).value());
   if (state == reservations_) {
-    answer_after_confirmation(take_write(queued_writes), to_io_status(outcome));
-    return Admission::dequeued;
+    answer_after_confirmation(take_write(commands), to_io_status(outcome));
+    return true;
   }
   if (log_.get_commit_lsn() < log_.get_last_lsn() || !write_through_requests_.empty() ||
       !port_.can_start_request()) {
-    return Admission::blocked;
+    return false;
   }
-  change_ = Change{.request = &take_write(queued_writes),
+  change_ = Change{.request = &take_write(commands),
                    .proposal = {.volume_id = request.volume_id,
                                 .epoch = port_.get_target().epoch,
+                                .initiator = get_initiator(request),
+                                .access_generation = request.access_generation,
                                 .expected_state = encode_host_reservations(reservations_),
                                 .new_state = encode_host_reservations(state)}};
   // A reply on this connection shows that no write-through of a lost one can still land.
   port_.confirm_epoch(change_tag);
-  return Admission::dequeued;
+  return true;
 }
 
 // A refused command counts as a write for safety rule 12: its ghost must not succeed later.

@@ -24,6 +24,11 @@ class SharedAccess : private DriveCompletionHandler {
   bool check_read(IoRequest& request);
   // Returns nullopt if the first of `queued_writes` may start.
   std::optional<Admission> check_write(RequestList& queued_writes);
+  // Starts or answers the first reservation command. Returns false if it must wait.
+  bool execute_command(RequestList& commands);
+  // Holds new writes for a command that waits for the started ones. Writes get one turn after each
+  // change, so that a stream of commands cannot starve them.
+  void set_command_waiting(bool is_waiting) { is_draining_ = is_waiting && !change_; }
   void note_started_write() { comparator_.discard_snapshot(); }
 
   bool is_idle() const { return !change_ && unconfirmed_.empty(); }
@@ -36,7 +41,6 @@ class SharedAccess : private DriveCompletionHandler {
     bool is_being_stored = false;
   };
 
-  Admission execute_command(RequestList& queued_writes);
   IoRequest& take_write(RequestList& queued_writes);
   void store_change();
   void finish_change(IoStatus status);
@@ -52,6 +56,7 @@ class SharedAccess : private DriveCompletionHandler {
   Comparator comparator_;
   RequestList unconfirmed_;
   std::optional<Change> change_;
+  bool is_draining_ = false;
   // A change's outcome may arrive after the epoch has ended.
   const std::shared_ptr<SharedAccess*> self_ = std::make_shared<SharedAccess*>(this);
 };

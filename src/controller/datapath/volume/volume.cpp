@@ -93,6 +93,7 @@ void Volume::abandon_requests(IoStatus status) {
   }
   complete_requests(queued_reads_, status);
   complete_requests(queued_writes_, status);
+  complete_requests(queued_reservation_commands_, status);
   if (owner_ != nullptr) {
     owner_->abandon_requests();
   }
@@ -105,6 +106,8 @@ void Volume::enqueue_request(IoRequest& request) {
        request.length_bytes > size_bytes - request.offset_bytes) &&
       has_range) {
     complete_request(request, IoStatus::out_of_range);
+  } else if (owner_ != nullptr && assignment_.policy.revocations.is_revoked(request)) {
+    complete_request(request, IoStatus::revoked);
   } else if (limiter_ != nullptr && is_limited(request, assignment_.role)) {
     limiter_->submit_request(request);
   } else {
@@ -117,6 +120,8 @@ void Volume::add_to_queue(IoRequest& request) {
   if (request.operation == IoOperation::read ||
       request.operation == IoOperation::report_reservations) {
     queued_reads_.push_back(request);
+  } else if (request.operation == IoOperation::change_reservations) {
+    queued_reservation_commands_.push_back(request);
   } else {
     shard_.seniority.enqueue_write(queued_writes_, request);
   }
@@ -140,6 +145,7 @@ Status Volume::route_requests(Forwarder& forwarder) {
       owner_->start_read(queued_reads_.pop_front());
     }
   } else if (takeover_ == nullptr && (!attach_ || attach_->epoch <= get_epoch())) {
+    route_to_partner(queued_reservation_commands_, forwarder);
     route_to_partner(queued_reads_, forwarder);
     route_to_partner(queued_writes_, forwarder);
   }
@@ -171,8 +177,10 @@ const IoRequest* Volume::get_admissible_write() const {
 }
 
 void Volume::expire_requests(TimePoint now) {
-  while (!queued_reads_.empty() && has_expired(*queued_reads_.front(), now)) {
-    complete_request(queued_reads_.pop_front(), IoStatus::busy);
+  for (RequestList* requests : {&queued_reads_, &queued_reservation_commands_}) {
+    while (!requests->empty() && has_expired(*requests->front(), now)) {
+      complete_request(requests->pop_front(), IoStatus::busy);
+    }
   }
   // Retries leave the writes unordered. Scanning a long queue in every tick would slow its drain.
   if (now < next_expiry_scan_time_) {
@@ -189,7 +197,11 @@ void Volume::expire_requests(TimePoint now) {
 }
 
 bool Volume::poll() {
-  bool has_work = !queued_reads_.empty() || !queued_writes_.empty();
+  if (owner_ != nullptr) {
+    owner_->execute_reservation_commands(queued_reservation_commands_);
+  }
+  bool has_work =
+      !queued_reads_.empty() || !queued_writes_.empty() || !queued_reservation_commands_.empty();
   if (receiver_) {
     receiver_->send_ack();
   }

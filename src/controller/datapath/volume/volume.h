@@ -62,6 +62,7 @@ class Volume {
   std::unique_ptr<RateLimiter> limiter_;  // Null without limits.
   RequestList queued_reads_;
   RequestList queued_writes_;
+  RequestList queued_reservation_commands_;
   TimePoint next_expiry_scan_time_ = TimePoint::min();
   std::optional<VolumeLsn> attach_;
   std::unique_ptr<VolumeTakeover> takeover_;

@@ -27,7 +27,8 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
       ownership_time_(assignment.target.epoch == first_epoch ? GhostWriteGuard::never
                                                              : shard.reactor.get_time()),
       journal_(std::move(journal)),
-      write_through_(shard.foreground_drives, assignment.target, queued_writes, on_progress),
+      write_through_(shard.foreground_drives, assignment.target, assignment.policy.revocations,
+                     queued_writes, on_progress),
       reads_(shard, log, assignment, write_through_.get_requests(), on_progress),
       loader_(shard, log, *journal_, on_progress),
       destager_(shard.destage, log, shard.background_drives, assignment.target, [this] {
@@ -50,6 +51,10 @@ SharedAccess& VolumeOwner::get_shared_access() {
 }
 
 void VolumeOwner::update_mode() {
+  if (const uint64_t generation = assignment_.policy.revocations.get_last_generation();
+      std::exchange(barrier_generation_, generation) != generation) {
+    barrier_lsn_ = log_.get_last_lsn();
+  }
   if (assignment_.policy.reservations.type != ReservationType::none) {
     get_shared_access();
   }
@@ -87,7 +92,7 @@ Status VolumeOwner::attach_partner(Lsn partner_lsn) {
 bool VolumeOwner::is_accepting_requests() const {
   // An inherited record that still lacks a second copy may have been acknowledged.
   return !assignment_.should_hand_over &&
-         log_.get_commit_lsn() >= assignment_.get_inherited_lsn() &&
+         log_.get_commit_lsn() >= std::max(assignment_.get_inherited_lsn(), barrier_lsn_) &&
          (!is_partner_required() || is_partner_attached());
 }
 
@@ -141,8 +146,25 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
   return Admission::dequeued;
 }
 
-// Safety rule 12.
+void VolumeOwner::execute_reservation_commands(RequestList& commands) {
+  while (!commands.empty() && is_accepting_requests()) {
+    const IoStatus status = check_origin(*commands.front(), shard_.reactor.get_time());
+    if (status != IoStatus::ok) {
+      complete_request(commands.pop_front(), status);
+    } else if (!get_shared_access().execute_command(commands)) {
+      break;
+    }
+  }
+  if (shared_access_ != nullptr) {
+    shared_access_->set_command_waiting(!commands.empty());
+  }
+}
+
+// Safety rules 12 and 14. It must run in the same callback that starts the write.
 IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
+  if (assignment_.policy.revocations.is_revoked(request)) {
+    return IoStatus::revoked;
+  }
   if (now >= request.deadline->load(std::memory_order_acquire)) {
     return IoStatus::aborted;
   }
@@ -249,7 +271,8 @@ void VolumeOwner::commit_writes() {
   log_.commit_through(commit_lsn);
   while (!uncommitted_writes_.empty() &&
          uncommitted_writes_.front()->progress.awaited_sequence <= commit_lsn) {
-    complete_request(uncommitted_writes_.pop_front(), IoStatus::ok);
+    IoRequest& request = uncommitted_writes_.pop_front();
+    complete_request(request, assignment_.policy.revocations.get_write_status(request));
   }
 }
 

@@ -32,13 +32,17 @@ class VolumeOwner {
 
   bool is_accepting_requests() const;
   void start_read(IoRequest& request) {
-    if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
+    if (assignment_.policy.revocations.is_revoked(request)) {
+      complete_request(request, IoStatus::revoked);
+    } else if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
       reads_.start_read(request);
     }
   }
   void resume_queued_reads() { reads_.resume_queued_reads(); }
   // Tries to start the first queued write. Without `may_use_cache`, only if it needs no record.
   Admission admit_write(bool may_use_cache);
+  // Starts the reservation commands that can start. They pass the queued writes.
+  void execute_reservation_commands(RequestList& commands);
   // Completes the writes that have become committed.
   void commit_writes();
   // Feeds the sinks and continues stalled work. Returns whether some is left.
@@ -83,6 +87,10 @@ class VolumeOwner {
     TimePoint expiry_time = TimePoint::min();
   } reserved_turn_;
   RequestList uncommitted_writes_;
+  // The end of the log at the last revocation. No request starts until it is committed, so that
+  // nobody can observe a revoked host's write take effect.
+  Lsn barrier_lsn_ = 0;
+  uint64_t barrier_generation_ = 0;
   CacheShare cache_share_;
   const std::unique_ptr<VolumeJournal> journal_;
   std::optional<MirrorSender> sender_;

@@ -3,7 +3,7 @@
 
 #include "common/format/features.h"
 #include "common/reservations/state.h"
-#include "controller/frontend/common/io_request.h"
+#include "controller/datapath/volume/revocations.h"
 
 namespace dyad {
 
@@ -20,6 +20,7 @@ struct VolumePolicy {
   RateLimits limits;
   uint32_t resync_window_record_count = 64;  // It applies to the shard's whole mirror link.
   HostReservations reservations;
+  Revocations revocations;
 
   bool allows_pattern_records() const {
     return has_feature(format_level, Feature::pattern_records);
@@ -30,6 +31,8 @@ struct VolumePolicy {
 struct ReservationChange {
   VolumeId volume_id = 0;
   Epoch epoch = 0;
+  InitiatorId initiator;
+  uint64_t access_generation = 0;
   std::string expected_state;
   std::string new_state;
   // It runs only once the outcome is known, and with `ok` only after the shard has the new policy.

@@ -36,10 +36,12 @@ void WriteThrough::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /
     return;
   }
   requests_.erase(request);
-  if (request.progress.requires_record && request.status == IoStatus::ok) {
+  if (request.status != IoStatus::ok) {
+    complete_request(request, request.status);
+  } else if (request.progress.requires_record) {
     queued_writes_.insert_after(nullptr, request);
   } else {
-    complete_request(request, request.status);
+    complete_request(request, revocations_.get_write_status(request));
   }
   on_progress_();
 }

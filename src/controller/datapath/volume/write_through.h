@@ -2,6 +2,7 @@
 
 #include "controller/datapath/drive_io/drive_port.h"
 #include "controller/datapath/volume/request_list.h"
+#include "controller/datapath/volume/revocations.h"
 
 namespace dyad {
 
@@ -10,9 +11,10 @@ namespace dyad {
 class WriteThrough : private DriveCompletionHandler {
  public:
   // A write that a drive fails goes back to the front of `queued_writes`, to become a record.
-  WriteThrough(DriveQueue& queue, const DriveTarget& target, RequestList& queued_writes,
-               Callback<void()> on_progress)
+  WriteThrough(DriveQueue& queue, const DriveTarget& target, const Revocations& revocations,
+               RequestList& queued_writes, Callback<void()> on_progress)
       : port_(queue, target, *this),
+        revocations_(revocations),
         queued_writes_(queued_writes),
         on_progress_(std::move(on_progress)) {}
 
@@ -25,6 +27,7 @@ class WriteThrough : private DriveCompletionHandler {
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
 
   DrivePort port_;
+  const Revocations& revocations_;
   RequestList& queued_writes_;
   Callback<void()> on_progress_;
   RequestList requests_;

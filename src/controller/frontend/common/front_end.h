@@ -5,6 +5,7 @@
 
 #include "common/base/limits.h"
 #include "controller/frontend/common/catalog.h"
+#include "controller/frontend/common/catalog_source.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {
@@ -18,6 +19,7 @@ struct FrontEndOptions {
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;
   VolumeService* volumes = nullptr;
+  CatalogSource* catalog_source = nullptr;
 };
 
 // An association through which its host can issue I/O now.

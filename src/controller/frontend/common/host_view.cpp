@@ -22,6 +22,13 @@ HostView::HostView(std::shared_ptr<const CatalogIndex> index, HostId host_id)
   }
 }
 
+VolumeGeometry HostView::get_geometry(uint32_t nsid) const {
+  const CatalogVolume* volume = find_volume(nsid);
+  return {.volume_id = volume != nullptr ? volume->id : 0,
+          .size_bytes = volume != nullptr ? volume->size_bytes : 0,
+          .format_level = get_catalog().format_level};
+}
+
 std::vector<const CatalogVolume*> HostView::list_volumes() const {
   std::vector<const CatalogVolume*> volumes;
   volumes.reserve(nsids_.count());

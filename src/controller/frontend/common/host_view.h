@@ -21,6 +21,15 @@ struct CatalogIndex {
   std::map<HostId, NsidSet> nsids_by_host;
 };
 
+// What the validity of a command depends on, beyond the command itself.
+struct VolumeGeometry {
+  VolumeId volume_id = 0;  // 0: the host sees no volume with the NSID.
+  uint64_t size_bytes = 0;
+  uint32_t format_level = 0;
+
+  bool operator==(const VolumeGeometry&) const = default;
+};
+
 // The part of one catalog that one host may see.
 class HostView {
  public:
@@ -31,6 +40,7 @@ class HostView {
   const CatalogVolume* find_volume(uint32_t nsid) const {
     return nsid < nsids_.size() && nsids_[nsid] ? index_->volume_by_nsid[nsid] : nullptr;
   }
+  VolumeGeometry get_geometry(uint32_t nsid) const;
   // Returns the volumes in ascending NSID order.
   std::vector<const CatalogVolume*> list_volumes() const;
 

@@ -42,7 +42,10 @@ enum class IoStatus : uint8_t {
   wrong_release_type,
   too_many_registrations,
   unsupported,  // A rollback is removing the operation's feature.
-  max = unsupported,
+  // Not executed: a preempt, a reset or an unmap followed the command's arrival. Only the host may
+  // repeat it.
+  revoked,
+  max = revoked,
 };
 
 // An instant on the clock of one boot of one controller.
@@ -66,6 +69,9 @@ struct LivenessChallenge {
   ClockStamp stamp;
 };
 
+// A request that is forwarded with mirror protocol 1 or 2 has this value, and is never revoked.
+constexpr uint64_t unknown_access_generation = UINT64_MAX;
+
 // The front end owns a request, its buffer and `deadline`, and keeps them until on_complete runs.
 // The volume layer uses the Job base in between.
 struct IoRequest : Job {
@@ -78,6 +84,9 @@ struct IoRequest : Job {
   HostId host_id = 0;
   uint64_t initiator_port_id = 0;  // See InitiatorId.
   AssociationId association_id = 0;
+  // CatalogSource::get_access_generation() at the arrival of the command's header. It stays the
+  // same for every request and retry of that command.
+  uint64_t access_generation = unknown_access_generation;
   // The association's keep-alive deadline, or TimePoint::min() once it has ended.
   const std::atomic<TimePoint>* deadline = nullptr;
   // False if the host offers no way to begin a round trip. It is then never challenged.

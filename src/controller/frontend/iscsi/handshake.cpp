@@ -8,6 +8,7 @@ Handshake::Handshake(WorkerContext& context, std::unique_ptr<Socket> socket, uin
       id_(id),
       port_index_(port_index),
       login_(context.reactor, scsi::get_relative_port_id(context.options.slot, port_index)),
+      confirmer_(context.options, context.reactor, login_confirmation_timeout),
       timeout_timer_(context.reactor.create_timer([this] {
         fail(fmt::format("no complete login within {} ms", to_milliseconds(login_timeout)));
       })) {
@@ -21,6 +22,20 @@ void Handshake::refuse_login(LoginResponse& response, const LoginRefusal& refusa
   close_after_output();
 }
 
+// open-iscsi stops logging in after such a refusal, so it needs a current catalog.
+void Handshake::refuse_host(LoginResponse response, LoginRefusal refusal) {
+  stop_input();
+  confirmer_.confirm_catalog([this, response = std::move(response),
+                              refusal = std::move(refusal)](bool is_confirmed) mutable {
+    if (!is_confirmed || !login_.get_result().matches_catalog(*context_.catalog->catalog)) {
+      refusal = {LoginStatus::service_unavailable, "the configuration may be out of date"};
+    }
+    if (is_open()) {
+      refuse_login(response, refusal);
+    }
+  });
+}
+
 void Handshake::handle_pdu(const Pdu& pdu) {
   if (pdu.header.get_opcode() != Opcode::login_request) {
     fail(fmt::format("PDU with opcode={:#x} before the login", pdu.header.opcode_byte));
@@ -28,7 +43,12 @@ void Handshake::handle_pdu(const Pdu& pdu) {
   }
   LoginResponse response;
   if (const auto refusal = login_.handle_request(pdu, *context_.catalog->catalog, response)) {
-    refuse_login(response, *refusal);
+    if (refusal->status == LoginStatus::authentication_failure ||
+        refusal->status == LoginStatus::authorization_failure) {
+      refuse_host(std::move(response), *refusal);
+    } else {
+      refuse_login(response, *refusal);
+    }
   } else if (!login_.is_complete()) {
     send_response(response);
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/frontend/common/catalog_confirmer.h"
 #include "controller/frontend/iscsi/connection.h"
 
 namespace dyad::iscsi {
@@ -17,11 +18,13 @@ class Handshake final : public Connection {
   void on_stop() override { context_.router.destroy_handshake(context_.worker_index, id_); }
   std::string describe_peer() const override;
 
+  void refuse_host(LoginResponse response, LoginRefusal refusal);
   void send_response(const LoginResponse& response);
 
   const uint64_t id_;
   const uint32_t port_index_;
   Login login_;
+  CatalogConfirmer confirmer_;
   std::unique_ptr<Timer> timeout_timer_;
 };
 

@@ -23,6 +23,13 @@ void LoginResponse::set_refusal(LoginStatus status) {
   text.clear();
 }
 
+bool LoginResult::matches_catalog(const Catalog& catalog) const {
+  const CatalogHost* host = catalog.find_host_by_iqn(host_iqn);
+  return host == nullptr
+             ? host_id == 0
+             : host->id == host_id && host->chap == chap && host->mutual_chap == mutual_chap;
+}
+
 std::optional<LoginRefusal> Login::handle_request(const Pdu& request, const Catalog& catalog,
                                                   LoginResponse& response) {
   const RequestHeader& header = request.header;
@@ -131,11 +138,13 @@ std::optional<LoginRefusal> Login::identify_host(TextKeys& keys, const Catalog& 
   if (host == nullptr) {
     return make_refusal(LoginStatus::authorization_failure, "unknown host IQN");
   }
+  result_.host_id = host->id;
+  result_.chap = host->chap;
+  result_.mutual_chap = host->mutual_chap;
   if (!result_.is_discovery && target_name != catalog.iqn) {
     return make_refusal(LoginStatus::target_not_found, "unknown TargetName {}",
                         quote_text(target_name));
   }
-  result_.host_id = host->id;
   authenticator_.emplace(reactor_, *host);
   return std::nullopt;
 }

@@ -18,6 +18,7 @@ enum class LoginStatus : uint16_t {
   missing_parameter = 0x0207,
   unsupported_session_type = 0x0209,
   no_such_session = 0x020A,
+  service_unavailable = 0x0301,
   out_of_resources = 0x0302,
 };
 
@@ -40,6 +41,12 @@ struct LoginResult {
   uint64_t isid = 0;
   bool is_discovery = false;
   SessionParameters parameters;
+  // The host's credentials in the catalog that the login began with.
+  ChapCredentials chap;
+  ChapCredentials mutual_chap;
+
+  // Returns whether a login that began with `catalog` would have had the same outcome.
+  bool matches_catalog(const Catalog& catalog) const;
 };
 
 class Login {

@@ -20,7 +20,6 @@ class Session final : public Connection, private scsi::Nexus::Transport {
 
   // Adopts the catalog of the WorkerContext.
   void update_catalog();
-  void finish_catalog_refresh() { nexus_.finish_catalog_refresh(); }
 
  private:
   using Phase = Task::Phase;
@@ -47,7 +46,6 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void complete_task(scsi::Task& task, const scsi::Outcome& outcome) override;
   void send_challenges(const ChallengeSet& challenges) override;
   void on_proof_timeout() override;
-  void request_catalog_refresh() override { context_.router.request_catalog_refresh(*state_); }
 
   // Returns false if the request must be ignored. Otherwise it needs one free_window_entry.
   bool accept_cmd_sn(const RequestHeader& header);
@@ -71,6 +69,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void handle_command(const Pdu& pdu);
   void start_task(Task& task, Bytes immediate_data);
   void start_waiting_tasks();
+  void acquire_buffers(Task& task);
   void request_data_or_execute(Task& task);
   void handle_data_out(const Pdu& pdu);
   void send_task_response(Task& task, const scsi::Outcome& outcome);
@@ -81,6 +80,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   ManagementResponse abort_referenced_task(const RequestHeader& header);
   // Returns whether any task was selected.
   bool abort_tasks(absl::FunctionRef<bool(const Task&)> is_selected);
+  void start_reset(const RequestHeader& header, bool is_target_reset);
   void complete_reset(const Task& task, const scsi::Outcome& outcome);
   void defer_management_response(const RequestHeader& header, ManagementResponse response);
   void handle_logout(const RequestHeader& header);

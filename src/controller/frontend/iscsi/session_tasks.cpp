@@ -63,7 +63,10 @@ void Session::handle_command(const Pdu& pdu) {
 
 void Session::start_task(Task& task, Bytes immediate_data) {
   const auto immediate_bytes = static_cast<uint32_t>(immediate_data.size());
-  const uint32_t charge_bytes = task_overhead_bytes + get_capacity_bytes(immediate_bytes);
+  // A fencing command must not wait for the memory of the writes that it is to stop.
+  const bool is_fencing = scsi::is_fencing_command(task.command.type);
+  const uint32_t charge_bytes = task_overhead_bytes + get_capacity_bytes(immediate_bytes) +
+                                (is_fencing ? compute_transfer_charge(task) : 0);
   if (!command_account_.try_charge(charge_bytes)) {
     command_account_.cancel_wait();
     complete_task(task, task_count_ > 1 ? scsi::outcomes::task_set_full : scsi::outcomes::busy);
@@ -75,7 +78,8 @@ void Session::start_task(Task& task, Bytes immediate_data) {
     task.buffer = context_.buffers.acquire(immediate_bytes);
     std::memcpy(task.buffer.data(), immediate_data.data(), immediate_bytes);
   }
-  if (compute_transfer_charge(task) == 0) {
+  if (is_fencing || compute_transfer_charge(task) == 0) {
+    acquire_buffers(task);
     request_data_or_execute(task);
   } else {
     set_phase(task, Phase::awaiting_memory);
@@ -90,18 +94,22 @@ void Session::start_waiting_tasks() {
       return;
     }
     task->transfer.transfer_charge_bytes = charge_bytes;
-    if (const uint32_t buffer_bytes = task->plan.get_buffer_bytes();
-        buffer_bytes > task->buffer.size()) {
-      const Buffer immediate_data =
-          std::exchange(task->buffer, context_.buffers.acquire(buffer_bytes));
-      std::copy_n(immediate_data.data(), immediate_data.size(), task->buffer.data());
-    }
-    if (task->plan.scratch_bytes > 0) {
-      task->scratch = context_.buffers.acquire(task->plan.scratch_bytes);
-    }
+    acquire_buffers(*task);
     request_data_or_execute(*task);
   }
   transfer_account_.cancel_wait();  // An aborted task may have left its charge pending.
+}
+
+void Session::acquire_buffers(Task& task) {
+  if (const uint32_t buffer_bytes = task.plan.get_buffer_bytes();
+      buffer_bytes > task.buffer.size()) {
+    const Buffer immediate_data =
+        std::exchange(task.buffer, context_.buffers.acquire(buffer_bytes));
+    std::copy_n(immediate_data.data(), immediate_data.size(), task.buffer.data());
+  }
+  if (task.plan.scratch_bytes > 0) {
+    task.scratch = context_.buffers.acquire(task.plan.scratch_bytes);
+  }
 }
 
 void Session::request_data_or_execute(Task& task) {

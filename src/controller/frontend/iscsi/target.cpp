@@ -2,7 +2,6 @@
 #include "controller/frontend/iscsi/target.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/base/check.h"
 #include "common/base/log.h"
@@ -24,10 +23,8 @@ bool reaches_no_volume(const Catalog& catalog) {
 
 class Target final : public FrontEnd, private Router {
  public:
-  Target(FrontEndOptions options, CatalogRefresher refresh_catalog)
-      : options_(std::move(options)),
-        workers_(options_, static_cast<Router&>(*this)),
-        refresh_catalog_(std::move(refresh_catalog)) {}
+  explicit Target(FrontEndOptions options)
+      : options_(std::move(options)), workers_(options_, static_cast<Router&>(*this)) {}
 
   void update_catalog(std::shared_ptr<const Catalog> catalog,
                       Callback<void()> on_applied) override {
@@ -114,13 +111,21 @@ class Target final : public FrontEnd, private Router {
 
   void route_login(size_t worker_index, std::unique_ptr<SessionRequest> request) override {
     options_.control_reactor->post([this, worker_index, request = std::move(request)]() mutable {
-      decide_login(worker_index, std::move(request));
+      options_.catalog_source->confirm_config(
+          [this, worker_index, request = std::move(request)](const Status& confirmation) mutable {
+            decide_login(worker_index, std::move(request), confirmation);
+          });
     });
   }
 
-  void decide_login(size_t origin_index, std::unique_ptr<SessionRequest> request) {
-    end_replaced_session(*request);
-    if (auto refusal = check_admission(*request)) {
+  void decide_login(size_t origin_index, std::unique_ptr<SessionRequest> request,
+                    const Status& confirmation) {
+    std::optional<LoginRefusal> refusal = check_authorization(*request, confirmation);
+    if (!refusal) {
+      end_replaced_session(*request);
+      refusal = check_session_limits(request->login);
+    }
+    if (refusal) {
       workers_.post_to_worker(
           origin_index, [request = std::move(request), refusal](Worker& worker) {
             worker.start_handshake(std::move(request->socket), request->port_index)
@@ -150,12 +155,24 @@ class Target final : public FrontEnd, private Router {
     }
   }
 
-  std::optional<LoginRefusal> check_admission(const SessionRequest& request) const {
+  std::optional<LoginRefusal> check_authorization(const SessionRequest& request,
+                                                  const Status& confirmation) const {
     const LoginResult& login = request.login;
+    if (!confirmation.ok()) {
+      return LoginRefusal{LoginStatus::service_unavailable, std::string(get_message(confirmation))};
+    }
     if (!is_authorized(login, request.port_index)) {
       return LoginRefusal{LoginStatus::authorization_failure,
                           fmt::format("host {} or the portal has been removed", login.host_iqn)};
     }
+    if (!login.matches_catalog(*catalog_)) {
+      return LoginRefusal{LoginStatus::service_unavailable,
+                          fmt::format("the credentials of host {} have changed", login.host_iqn)};
+    }
+    return std::nullopt;
+  }
+
+  std::optional<LoginRefusal> check_session_limits(const LoginResult& login) const {
     const size_t host_session_count = std::ranges::count_if(
         sessions_, [&](const auto& entry) { return entry.second->login.host_id == login.host_id; });
     if (sessions_.size() >= max_session_count || host_session_count >= max_session_count_per_host) {
@@ -193,30 +210,6 @@ class Target final : public FrontEnd, private Router {
     return static_cast<size_t>(std::ranges::min_element(loads) - loads.begin());
   }
 
-  void request_catalog_refresh(const SessionState& session) override {
-    options_.control_reactor->post([this, id = session.id] {
-      refresh_requester_ids_.insert(id);
-      start_catalog_refresh();
-    });
-  }
-
-  // A refresh answers only the requests that precede its start.
-  void start_catalog_refresh() {
-    if (refresh_requester_ids_.empty() || std::exchange(is_refreshing_, true)) {
-      return;
-    }
-    refresh_catalog_([this, ids = std::exchange(refresh_requester_ids_, {})] {
-      for (const AssociationId id : ids) {
-        if (const auto session = sessions_.find(id); session != sessions_.end()) {
-          workers_.post_to_worker(session->second->worker_index,
-                                  [id](Worker& worker) { worker.finish_catalog_refresh(id); });
-        }
-      }
-      is_refreshing_ = false;
-      start_catalog_refresh();
-    });
-  }
-
   void destroy_handshake(size_t worker_index, uint64_t id) override {
     workers_.post_to_worker(worker_index, [id](Worker& worker) { worker.destroy_handshake(id); });
   }
@@ -224,10 +217,7 @@ class Target final : public FrontEnd, private Router {
   void destroy_session(const SessionState& session) override {
     workers_.post_to_worker(session.worker_index, [this, id = session.id](Worker& worker) {
       worker.destroy_session(id);
-      options_.control_reactor->post([this, id] {
-        sessions_.erase(id);
-        refresh_requester_ids_.erase(id);
-      });
+      options_.control_reactor->post([this, id] { sessions_.erase(id); });
     });
   }
 
@@ -238,17 +228,14 @@ class Target final : public FrontEnd, private Router {
   std::shared_ptr<const Catalog> catalog_;
   std::map<AssociationId, std::shared_ptr<SessionState>> sessions_;
   uint64_t login_count_ = 0;
-  CatalogRefresher refresh_catalog_;
-  std::set<AssociationId> refresh_requester_ids_;
-  bool is_refreshing_ = false;
   std::vector<Port> ports_;
   std::unique_ptr<Timer> listen_timer_;  // Null before listen().
 };
 
 }  // namespace
 
-std::unique_ptr<FrontEnd> create_target(FrontEndOptions options, CatalogRefresher refresh_catalog) {
-  return std::make_unique<Target>(std::move(options), std::move(refresh_catalog));
+std::unique_ptr<FrontEnd> create_target(FrontEndOptions options) {
+  return std::make_unique<Target>(std::move(options));
 }
 
 }  // namespace dyad::iscsi

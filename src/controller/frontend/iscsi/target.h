@@ -8,12 +8,8 @@
 
 namespace dyad::iscsi {
 
-// Calls `on_refreshed` once the target's catalog has every change that either controller stored
-// before the call. Both run on the control reactor. The target has at most one call outstanding.
-using CatalogRefresher = Callback<void(Callback<void()> on_refreshed)>;
-
 // Call it on the control reactor. Its portals can change online, so listen() takes no endpoints,
 // and the target follows Catalog::iscsi_listen_endpoints from then on.
-std::unique_ptr<FrontEnd> create_target(FrontEndOptions options, CatalogRefresher refresh_catalog);
+std::unique_ptr<FrontEnd> create_target(FrontEndOptions options);
 
 }  // namespace dyad::iscsi

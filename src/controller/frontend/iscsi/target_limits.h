@@ -19,6 +19,8 @@ constexpr size_t max_session_count_per_host = 256;
 constexpr size_t max_handshake_count = 1024;
 
 constexpr Duration login_timeout = 15s;
+// A refusal that the catalog's confirmation does not follow in this time becomes a retryable one.
+constexpr Duration login_confirmation_timeout = 1s;
 // A session that is idle or has unsent output gets a NOP-In this often.
 constexpr Duration ping_interval = 5s;
 // A session is closed if it leaves a NOP-In or an R2T unanswered for this long.

@@ -9,6 +9,7 @@ enum class ManagementFunction : uint8_t {
   abort_task_set = 2,
   clear_task_set = 4,  // The same as abort_task_set, since each nexus has its own task set.
   logical_unit_reset = 5,
+  target_warm_reset = 6,
 };
 
 constexpr uint8_t function_or_reason_bits = 0x7F;
@@ -35,16 +36,14 @@ void Session::handle_task_management(const RequestHeader& header) {
       abort_tasks(is_command_for_lun);
       defer_management_response(header, ManagementResponse::complete);
       break;
-    case ManagementFunction::logical_unit_reset: {
+    case ManagementFunction::logical_unit_reset:
       abort_tasks(is_command_for_lun);
-      Task& task = create_task(header);
-      if (const scsi::Outcome outcome = nexus_.prepare_reset(task); outcome.is_good()) {
-        start_task(task, {});
-      } else {
-        complete_task(task, outcome);
-      }
+      start_reset(header, /*is_target_reset=*/false);
       break;
-    }
+    case ManagementFunction::target_warm_reset:
+      abort_tasks([](const Task& task) { return task.command.type != scsi::CommandType::reset; });
+      start_reset(header, /*is_target_reset=*/true);
+      break;
     default:
       defer_management_response(header, ManagementResponse::not_supported);
   }
@@ -84,8 +83,17 @@ bool Session::abort_tasks(absl::FunctionRef<bool(const Task&)> is_selected) {
       complete_task(*task, scsi::outcomes::busy);
     }
   }
+  if (!selected_tasks.empty()) {
+    nexus_.cancel_confirmations();
+  }
   on_memory_granted_->schedule();  // Another task may now be the first that waits.
   return !selected_tasks.empty();
+}
+
+void Session::start_reset(const RequestHeader& header, bool is_target_reset) {
+  Task& task = create_task(header);
+  nexus_.prepare_reset(task, is_target_reset);
+  start_task(task, {});
 }
 
 void Session::complete_reset(const Task& task, const scsi::Outcome& outcome) {

@@ -29,11 +29,6 @@ class Worker {
   void start_session(SessionRequest& request, const std::shared_ptr<SessionState>& state) {
     sessions_.try_emplace(state->id, context_, request, state);
   }
-  void finish_catalog_refresh(AssociationId id) {
-    if (const auto session = sessions_.find(id); session != sessions_.end()) {
-      session->second.finish_catalog_refresh();
-    }
-  }
   void close_session(AssociationId id) {
     if (const auto session = sessions_.find(id); session != sessions_.end()) {
       session->second.close();

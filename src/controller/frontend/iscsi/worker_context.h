@@ -62,7 +62,6 @@ class Router {
   virtual ~Router() = default;
 
   virtual void route_login(size_t worker_index, std::unique_ptr<SessionRequest> request) = 0;
-  virtual void request_catalog_refresh(const SessionState& session) = 0;
   virtual void destroy_handshake(size_t worker_index, uint64_t handshake_id) = 0;
   virtual void destroy_session(const SessionState& session) = 0;
 };

@@ -1,5 +1,6 @@
 #include "controller/frontend/nvme/admin_queue.h"
 
+#include "common/nvme_wire/nvme_data.h"
 #include "controller/frontend/nvme/features.h"
 #include "controller/frontend/nvme/identify.h"
 #include "controller/frontend/nvme/reservation_commands.h"
@@ -13,6 +14,21 @@ constexpr uint64_t capabilities = (max_queue_depth - 1) | 1ULL << 16 | 15ULL << 
 
 constexpr uint64_t abort_not_performed = 1;
 
+// The ANA log is exempt: an isolated controller must be able to send its hosts to other paths.
+bool needs_current_catalog(const Command& command) {
+  switch (static_cast<AdminOpcode>(command.opcode)) {
+    case AdminOpcode::identify:
+      return true;
+    case AdminOpcode::get_log_page:
+      return static_cast<LogId>(command.cdw10 & 0xFF) == LogId::discovery;
+    case AdminOpcode::get_features:
+    case AdminOpcode::set_features:
+      return command.nsid != 0 && command.nsid != broadcast_nsid;
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 AdminQueue::AdminQueue(WorkerContext& context, ConnectRequest& request,
@@ -24,6 +40,7 @@ AdminQueue::AdminQueue(WorkerContext& context, ConnectRequest& request,
                  association_->is_discovery, context.options.firmware_version,
                  get_initiator_id(*association_)),
       prover_(association_->initial_proof),
+      confirmer_(context.options, context.reactor, admin_confirmation_timeout),
       keep_alive_timer_(context.reactor.create_timer([this] { check_keep_alive(); })),
       long_poll_timer_(context.reactor.create_timer([this] { complete_long_poll(); })) {
   keep_alive_timer_->start({});
@@ -52,6 +69,30 @@ CommandStatus AdminQueue::check_transfer(const Command& command) const {
 }
 
 void AdminQueue::execute_request(Request& request) {
+  if (!needs_current_catalog(request.command)) {
+    answer_request(request);
+    return;
+  }
+  confirmer_.confirm_catalog([this, &request](bool is_confirmed) {
+    if (is_confirmed) {
+      answer_request(request);
+      return;
+    }
+    release_request(request);
+    // Linux does not repeat a scan that has failed, but it scans again when it reconnects.
+    if (is_open()) {
+      fail(fmt::format("the configuration is unconfirmed after {} ms",
+                       to_milliseconds(admin_confirmation_timeout)));
+    }
+  });
+}
+
+void AdminQueue::on_stop() {
+  Queue::on_stop();
+  confirmer_.fail_waiters();
+}
+
+void AdminQueue::answer_request(Request& request) {
   std::optional<Reply> reply;
   if (request.command.opcode == fabrics_opcode) {
     reply = execute_fabrics_command(request.command);
@@ -123,6 +164,8 @@ Reply AdminQueue::execute_fabrics_command(const Command& command) {
 }
 
 Reply AdminQueue::get_property(Property property) const {
+  // A reset is complete only when no command can take effect any more, a forwarded one included.
+  const bool is_ready = (configuration_ & cc_enable) != 0 || association_->io_queue_count > 0;
   switch (property) {
     case Property::cap:
       return {.result = capabilities};
@@ -131,7 +174,7 @@ Reply AdminQueue::get_property(Property property) const {
     case Property::cc:
       return {.result = configuration_};
     case Property::csts:
-      return {.result = ((configuration_ & cc_enable) != 0 ? csts_ready : 0) |
+      return {.result = (is_ready ? csts_ready : 0) |
                         ((configuration_ & cc_shutdown_mask) != 0 ? csts_shutdown_complete : 0)};
   }
   return {.status = CommandStatus::invalid_field};

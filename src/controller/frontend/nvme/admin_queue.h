@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "controller/frontend/common/catalog_confirmer.h"
 #include "controller/frontend/common/liveness.h"
 #include "controller/frontend/nvme/log_pages.h"
 #include "controller/frontend/nvme/queue.h"
@@ -13,8 +14,7 @@ namespace dyad::nvme {
 // event would also cost Linux a uevent, and a notice a log read.
 constexpr uint32_t event_liveness_probe = 0x00FF05;
 
-// An association's admin queue: its properties, keep-alive timer and asynchronous events. Every
-// command but Asynchronous Event Request and Long Poll completes at once.
+// An association's admin queue: its properties, keep-alive timer and asynchronous events.
 class AdminQueue final : public Queue {
  public:
   AdminQueue(WorkerContext& context, ConnectRequest& request,
@@ -27,7 +27,9 @@ class AdminQueue final : public Queue {
   CommandStatus check_transfer(const Command& command) const override;
   void execute_request(Request& request) override;
   const Catalog& get_catalog() const override { return log_pages_.get_view().get_catalog(); }
+  void on_stop() override;
 
+  void answer_request(Request& request);
   // Returns nullopt if the command stays outstanding.
   std::optional<Reply> execute_admin_command(const Command& command, MutableBytes buffer);
   Reply execute_fabrics_command(const Command& command);
@@ -44,6 +46,7 @@ class AdminQueue final : public Queue {
   Notices notices_;
   LogPages log_pages_;
   LivenessProver prover_;
+  CatalogConfirmer confirmer_;
   std::optional<uint16_t> event_request_cid_;
   std::unique_ptr<Timer> keep_alive_timer_;
   std::optional<uint16_t> long_poll_cid_;

@@ -33,6 +33,9 @@ struct Association {
   std::atomic<bool> can_prove_liveness = false;
   std::atomic<uint32_t> granted_io_queue_count = 0;  // 0: not negotiated.
 
+  // The IoQueue objects, each of which exists until the volume layer has returned its requests.
+  std::atomic<uint32_t> io_queue_count = 0;
+
   // Only claim_io_queue writes these. A bit is never cleared: the association ends with that queue.
   std::atomic<uint64_t> io_queue_mask = 0;
   std::atomic<TimePoint> last_io_queue_time;

@@ -57,22 +57,26 @@ IoQueue::IoQueue(WorkerContext& context, ConnectRequest& request,
     : Queue(context, request, std::move(association)),
       initiator_(get_initiator_id(*association_)),
       view_(std::move(catalog), association_->host_id),
-      proof_tracker_(context.reactor, *this, association_->initial_proof) {}
+      proof_tracker_(context.reactor, *this, association_->initial_proof),
+      confirmer_(context.options, context.reactor, command_wait_timeout) {
+  ++association_->io_queue_count;
+}
 
 void IoQueue::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
   view_ = HostView(std::move(catalog), association_->host_id);
 }
 
 CommandStatus IoQueue::check_transfer(const Command& command) const {
-  return retry_if_catalog_is_stale(
-      check_command(command, view_.get_catalog(), view_.find_volume(command.nsid)));
+  return check_command(command, view_.get_catalog(), view_.find_volume(command.nsid));
 }
 
-// An admin queue on another worker may already have announced a new namespace, size or opcode.
-CommandStatus IoQueue::retry_if_catalog_is_stale(CommandStatus status) const {
-  return status == CommandStatus::success || context_.router.is_latest_catalog(view_.get_catalog())
-             ? status
-             : CommandStatus::internal_path_error;
+// Hosts do not retry `status`, and another path may have announced a new namespace, size or opcode.
+void IoQueue::reject_command(const Command& command, CommandStatus status) {
+  confirmer_.confirm_catalog([this, cid = command.cid, nsid = command.nsid, status,
+                              geometry = view_.get_geometry(command.nsid)](bool is_confirmed) {
+    const bool is_final = is_confirmed && view_.get_geometry(nsid) == geometry;
+    send_completion(cid, {.status = is_final ? status : CommandStatus::internal_path_error});
+  });
 }
 
 // A write is durable when it completes, so FUA has nothing to do.
@@ -80,11 +84,11 @@ void IoQueue::execute_request(Request& request) {
   const Command& command = request.command;
   const IoOpcode opcode = get_opcode(command);
   const CatalogVolume* volume = view_.find_volume(command.nsid);
-  const CommandStatus status =
-      retry_if_catalog_is_stale(check_command(command, view_.get_catalog(), volume));
+  const CommandStatus status = check_command(command, view_.get_catalog(), volume);
   const bool is_fused = (command.flags & command_flags_fused) != 0;
   if (status != CommandStatus::success) {
-    complete_request(request, {.status = status});
+    reject_command(command, status);
+    release_request(request);
     return;
   }
   if (volume == nullptr) {  // A Flush of all namespaces.
@@ -114,6 +118,7 @@ void IoQueue::execute_request(Request& request) {
 void IoQueue::on_stop() {
   Queue::on_stop();
   proof_tracker_.reject_held_writes();
+  confirmer_.fail_waiters();
 }
 
 void IoQueue::send_challenges(const ChallengeSet& challenges) {
@@ -138,10 +143,10 @@ void IoQueue::start_deallocate(Request& request, const CatalogVolume& volume) {
   }
   for (uint32_t index = 0; index < get_range_count(request.command); ++index) {
     const DatasetRange range = get_range(request, index);
-    const CommandStatus status =
-        retry_if_catalog_is_stale(check_block_range(volume, range.first_block, range.block_count));
+    const CommandStatus status = check_block_range(volume, range.first_block, range.block_count);
     if (status != CommandStatus::success) {
-      complete_request(request, {.status = status});
+      reject_command(request.command, status);
+      release_request(request);
       return;
     }
   }

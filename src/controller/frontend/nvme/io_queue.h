@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/reservations/commands.h"
+#include "controller/frontend/common/catalog_confirmer.h"
 #include "controller/frontend/common/host_view.h"
 #include "controller/frontend/common/liveness.h"
 #include "controller/frontend/nvme/queue.h"
@@ -12,12 +13,15 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
  public:
   IoQueue(WorkerContext& context, ConnectRequest& request, std::shared_ptr<Association> association,
           std::shared_ptr<const CatalogIndex> catalog);
+  ~IoQueue() override { --association_->io_queue_count; }
 
   void update_catalog(std::shared_ptr<const CatalogIndex> catalog);
   void update_proof(const LivenessProof& proof) { proof_tracker_.update_proof(proof); }
 
  private:
   CommandStatus check_transfer(const Command& command) const override;
+  void reject_command(const Command& command, CommandStatus status) override;
+  size_t get_rejected_command_count() const override { return confirmer_.get_waiter_count(); }
   void execute_request(Request& request) override;
   const Catalog& get_catalog() const override { return view_.get_catalog(); }
   void on_stop() override;
@@ -35,7 +39,6 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
                     uint64_t length_bytes, const Buffer& buffer);
   void submit_to_volume(IoRequest& request);
   void handle_volume_completion(Request& request);
-  CommandStatus retry_if_catalog_is_stale(CommandStatus status) const;
   CommandStatus translate_status(const Request& request) const;
 
   // Defined in io_queue_sharing.cpp.
@@ -51,6 +54,7 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
   const InitiatorId initiator_;
   HostView view_;
   ProofTracker proof_tracker_;
+  CatalogConfirmer confirmer_;
 };
 
 }  // namespace dyad::nvme

@@ -225,7 +225,7 @@ std::string Queue::describe_peer() const {
 }
 
 bool Queue::receive_command(const PduLayout& layout, Bytes input) {
-  if (request_count_ + waiting_commands_.size() >= max_queue_depth) {
+  if (request_count_ + waiting_commands_.size() + get_rejected_command_count() >= max_queue_depth) {
     terminate(
         {.status = FatalStatus::sequence_error,
          .message = fmt::format("outstanding commands exceed max_queue_depth={}", max_queue_depth)},
@@ -261,7 +261,9 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
   } else if (needs_transfer) {
     enqueue_transfer(command);
   } else {
-    Request& request = create_request(command, data_bytes, capsule_account_);
+    Request& request =
+        create_request(command, context_.options.catalog_source->get_access_generation(),
+                       data_bytes, capsule_account_);
     if (data_bytes > 0) {
       std::memcpy(request.buffer.data(), &layout.get_data(input)[command.sgl.address], data_bytes);
     }
@@ -307,11 +309,12 @@ CommandStatus Queue::report_digest_error(const Command& command) {
   return CommandStatus::transient_transport_error;
 }
 
-Request& Queue::create_request(const Command& command, uint32_t data_bytes,
-                               MemoryAccount& account) {
+Request& Queue::create_request(const Command& command, uint64_t access_generation,
+                               uint32_t data_bytes, MemoryAccount& account) {
   Request& request = context_.acquire_request();
   request.queue = this;
   request.command = command;
+  request.access_generation = access_generation;
   request.account = &account;
   request.start_time = receive_time_;
   if (data_bytes > 0) {
@@ -322,26 +325,30 @@ Request& Queue::create_request(const Command& command, uint32_t data_bytes,
 }
 
 void Queue::enqueue_transfer(const Command& command) {
+  const uint64_t access_generation = context_.options.catalog_source->get_access_generation();
   if (const CommandStatus status =
           is_authentication_command(command) ? CommandStatus::success : check_transfer(command);
       status != CommandStatus::success) {
-    send_completion(command.cid, {.status = status});
-  } else if (!waiting_commands_.empty() || !try_start_transfer(command)) {
-    waiting_commands_.push_back({.command = command, .arrival_time = receive_time_});
+    reject_command(command, status);
+  } else if (!waiting_commands_.empty() || !try_start_transfer(command, access_generation)) {
+    waiting_commands_.push_back({.command = command,
+                                 .arrival_time = receive_time_,
+                                 .access_generation = access_generation});
     if (!wait_timer_->is_pending()) {
       wait_timer_->start(command_wait_timeout);
     }
   }
 }
 
-bool Queue::try_start_transfer(const Command& command) {
+bool Queue::try_start_transfer(const Command& command, uint64_t access_generation) {
   if (!transfer_account_.try_charge(compute_charge_bytes(command.sgl.length))) {
     return false;
   }
   if (!progress_timer_->is_pending()) {
     progress_timer_->start(transfer_timeout);
   }
-  Request& request = create_request(command, command.sgl.length, transfer_account_);
+  Request& request =
+      create_request(command, access_generation, command.sgl.length, transfer_account_);
   if (get_direction(command) == Direction::to_controller) {
     send_pdu(receiver_.start_transfer(request));
   } else {
@@ -355,7 +362,7 @@ void Queue::start_waiting_transfers() {
   while (!waiting_commands_.empty()) {
     const WaitingCommand waiting = waiting_commands_.front();
     waiting_commands_.pop_front();
-    if (try_start_transfer(waiting.command)) {
+    if (try_start_transfer(waiting.command, waiting.access_generation)) {
       continue;
     }
     const Duration remaining_time =

@@ -28,6 +28,12 @@ class Queue : public Connection {
 
   // Decides whether a command whose data is not in its capsule may get memory and transfer data.
   virtual CommandStatus check_transfer(const Command& command) const = 0;
+  // Answers a command that check_transfer has failed.
+  virtual void reject_command(const Command& command, CommandStatus status) {
+    send_completion(command.cid, {.status = status});
+  }
+  // Returns how many commands reject_command has yet to answer.
+  virtual size_t get_rejected_command_count() const { return 0; }
   // Executes a command whose data has arrived. complete_request or release_request must follow.
   virtual void execute_request(Request& request) = 0;
   virtual const Catalog& get_catalog() const = 0;
@@ -47,6 +53,7 @@ class Queue : public Connection {
   struct WaitingCommand {
     Command command;
     TimePoint arrival_time;
+    uint64_t access_generation = 0;
   };
 
   size_t on_receive(Bytes input) override;
@@ -70,10 +77,11 @@ class Queue : public Connection {
   bool try_charge_backlog(size_t byte_count);
   size_t receive_host_data(Bytes input);
   CommandStatus report_digest_error(const Command& command);
-  Request& create_request(const Command& command, uint32_t data_bytes, MemoryAccount& account);
+  Request& create_request(const Command& command, uint64_t access_generation, uint32_t data_bytes,
+                          MemoryAccount& account);
 
   void enqueue_transfer(const Command& command);
-  bool try_start_transfer(const Command& command);
+  bool try_start_transfer(const Command& command, uint64_t access_generation);
   void start_waiting_transfers();
 
   void release_sent_output();

@@ -19,7 +19,6 @@ class Target final : public FrontEnd, private Router {
   void update_catalog(std::shared_ptr<const Catalog> catalog,
                       Callback<void()> on_applied) override {
     catalog_ = std::make_shared<const CatalogIndex>(std::move(catalog));
-    latest_catalog_.store(catalog_->catalog.get());
     for (const auto& association : registry_.list_unauthorized(*catalog_->catalog)) {
       end_association(*association, EndMode::immediate);
     }
@@ -42,12 +41,28 @@ class Target final : public FrontEnd, private Router {
  private:
   void route_connect(size_t worker_index, std::unique_ptr<ConnectRequest> request) override {
     options_.control_reactor->post([this, worker_index, request = std::move(request)]() mutable {
-      decide_connect(worker_index, std::move(request));
+      confirm_connect(worker_index, std::move(request));
     });
   }
 
-  void decide_connect(size_t origin_index, std::unique_ptr<ConnectRequest> request) {
-    const auto decision = registry_.admit_queue(*request, *catalog_->catalog);
+  // Only a current catalog accepts or refuses a host. An I/O queue joins an accepted association.
+  void confirm_connect(size_t origin_index, std::unique_ptr<ConnectRequest> request) {
+    if (request->command.qid != 0) {
+      decide_connect(origin_index, std::move(request), Status());
+      return;
+    }
+    options_.catalog_source->confirm_config(
+        [this, origin_index, request = std::move(request)](const Status& confirmation) mutable {
+          decide_connect(origin_index, std::move(request), confirmation);
+        });
+  }
+
+  void decide_connect(size_t origin_index, std::unique_ptr<ConnectRequest> request,
+                      const Status& confirmation) {
+    const AssociationRegistry::Decision decision =
+        confirmation.ok() ? registry_.admit_queue(*request, *catalog_->catalog)
+                          : ConnectRefusal{.status = CommandStatus::connect_controller_busy,
+                                           .cause = std::string(get_message(confirmation))};
     if (const auto* admission = std::get_if<Admission>(&decision)) {
       workers_.post_to_worker(admission->worker_index,
                               [request = std::move(request), association = admission->association](
@@ -79,10 +94,6 @@ class Target final : public FrontEnd, private Router {
         [id = association.id, proof](Worker& worker) { worker.update_proof(id, proof); });
   }
 
-  bool is_latest_catalog(const Catalog& catalog) const override {
-    return latest_catalog_.load() == &catalog;
-  }
-
   void destroy_handshake(size_t worker_index, uint64_t handshake_id) override {
     workers_.post_to_worker(
         worker_index, [handshake_id](Worker& worker) { worker.destroy_handshake(handshake_id); });
@@ -101,7 +112,6 @@ class Target final : public FrontEnd, private Router {
   }
 
   const FrontEndOptions options_;
-  std::atomic<const Catalog*> latest_catalog_ = nullptr;  // Only compared.
   WorkerGroup<Worker> workers_;
 
   // Only the control reactor uses these.

@@ -23,6 +23,8 @@ constexpr Duration discovery_timeout = 120s;
 // An I/O command that waits this long for memory or for a liveness proof is returned to the host
 // for a retry, before the 250 ms I/O timeout of the host settings resets the association.
 constexpr Duration command_wait_timeout = 150ms;
+// An association ends if an admin command waits this long for the confirmation of the catalog.
+constexpr Duration admin_confirmation_timeout = 5s;
 // A connection is closed if it owes data or has unread output, and moves none for this long.
 constexpr Duration transfer_timeout = 10s;
 // How long a connection stays open to deliver a C2HTermReq, or to serve an orderly shutdown.

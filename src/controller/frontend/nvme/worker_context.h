@@ -21,8 +21,6 @@ class Router {
   virtual void send_challenges(const Association& association, const ChallengeSet& challenges) = 0;
   virtual void publish_proof(const Association& association, const LivenessProof& proof) = 0;
 
-  // Returns false while a newer catalog is on its way to the caller.
-  virtual bool is_latest_catalog(const Catalog& catalog) const = 0;
   virtual void destroy_handshake(size_t worker_index, uint64_t handshake_id) = 0;
   virtual void destroy_queue(size_t worker_index, const Association& association,
                              const Queue& queue) = 0;

@@ -26,7 +26,7 @@ enum class CommandType : uint8_t {
   report_opcodes,
   reserve_in,
   reserve_out,
-  reset,  // The task management function LOGICAL UNIT RESET.
+  reset,  // The task management function LOGICAL UNIT RESET or TARGET WARM RESET.
   // The rest need an active path.
   test_unit_ready,
   start_stop_unit,
@@ -43,6 +43,12 @@ enum class CommandType : uint8_t {
 
 constexpr bool needs_logical_unit(CommandType type) { return type > CommandType::request_sense; }
 constexpr bool returns_parameter_data(CommandType type) { return type <= CommandType::reserve_in; }
+constexpr bool reports_configuration(CommandType type) {
+  return type <= CommandType::read_capacity;
+}
+constexpr bool is_fencing_command(CommandType type) {
+  return type >= CommandType::reserve_in && type <= CommandType::reset;
+}
 constexpr bool needs_active_path(CommandType type) { return type >= CommandType::test_unit_ready; }
 constexpr bool addresses_blocks(CommandType type) { return type >= CommandType::prefetch; }
 

@@ -27,6 +27,7 @@ class LogicalUnits {
 
   const HostView& get_view() const { return view_; }
   const CatalogVolume* find_volume(uint32_t lun) const { return view_.find_volume(lun + 1); }
+  VolumeGeometry get_geometry(uint32_t lun) const { return view_.get_geometry(lun + 1); }
 
   struct Changes {
     bool has_new_inventory = false;

@@ -92,6 +92,8 @@ std::optional<Outcome> translate_failure(const Task& task) {
       return outcomes::insufficient_registration_resources;
     case IoStatus::unsupported:
       return outcomes::invalid_opcode;
+    case IoStatus::revoked:
+      return task.command.type == CommandType::reset ? std::nullopt : std::optional(outcomes::busy);
     default:
       return std::nullopt;
   }
@@ -107,6 +109,7 @@ Nexus::Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transp
       state_(state),
       units_(std::move(catalog), state.initiator),
       proof_tracker_(reactor, *this, state.initial_proof),
+      confirmer_(options, reactor, max_task_hold_duration),
       resubmit_timer_(reactor.create_timer([this] { resubmit_delayed_tasks(); })) {
   state_.confirmation_time = reactor_.get_time() + confirmation_delay_without_probe;
 }
@@ -122,6 +125,7 @@ bool Nexus::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
 void Nexus::stop() {
   state_.deadline.end();
   proof_tracker_.reject_held_writes();
+  cancel_confirmations();
   resubmit_delayed_tasks();
 }
 
@@ -132,6 +136,7 @@ Outcome Nexus::prepare_task(Task& task) {
 
 Outcome Nexus::plan_task(Task& task) {
   task.plan = {};
+  task.access_generation = options_.catalog_source->get_access_generation();
   if (const Outcome outcome = decode_command(task.command); !outcome.is_good()) {
     return outcome;
   }
@@ -154,15 +159,21 @@ Outcome Nexus::plan_task(Task& task) {
                                 : plan_parameters(task);
 }
 
-Outcome Nexus::prepare_reset(Task& task) {
-  task.plan = {.scratch_bytes = sizeof(ReservationCommand)};
+void Nexus::prepare_reset(Task& task, bool is_target_reset) {
+  task.plan = {.scratch_bytes = sizeof(ReservationCommand), .is_target_reset = is_target_reset};
   task.command.type = CommandType::reset;
-  const CatalogVolume* volume = units_.find_volume(task.lun);
-  if (volume == nullptr) {
-    return outcomes::lun_not_supported;
+  task.volume_id = units_.get_geometry(task.lun).volume_id;
+}
+
+bool Nexus::select_reset_unit(Task& task, uint32_t lun) const {
+  for (; lun < max_volume_count; ++lun) {
+    if (const CatalogVolume* volume = units_.find_volume(lun)) {
+      task.lun = lun;
+      task.volume_id = volume->id;
+      return true;
+    }
   }
-  task.volume_id = volume->id;
-  return outcomes::good;
+  return false;
 }
 
 void Nexus::execute_task(Task& task) {
@@ -177,7 +188,12 @@ void Nexus::execute_task(Task& task) {
     auto& completed = static_cast<Task&>(request);
     completed.nexus->handle_volume_completion(completed);
   };
-  complete_or_submit(task, start_task(task));
+  if (task.plan.is_rejected || task.plan.is_target_reset ||
+      reports_configuration(task.command.type)) {
+    confirm_catalog(task);
+  } else {
+    complete_or_submit(task, start_task(task));
+  }
 }
 
 const CatalogVolume* Nexus::find_task_volume(const Task& task) const {
@@ -203,8 +219,8 @@ Outcome Nexus::check_path(const Task& task, const CatalogVolume& volume) {
 }
 
 std::optional<Outcome> Nexus::start_task(Task& task) {
-  if (task.plan.is_rejected) {
-    return std::nullopt;
+  if (task.plan.is_target_reset && !select_reset_unit(task, 0)) {
+    return outcomes::good;
   }
   if (!needs_logical_unit(task.command.type)) {
     return start_permitted_task(task, units_.find_volume(task.lun));
@@ -216,7 +232,7 @@ std::optional<Outcome> Nexus::start_task(Task& task) {
   if (task.command.type == CommandType::reset) {
     return set_up_reservation_request(task, {.action = ReservationAction::reset});
   }
-  // This ends a task that was waiting for its data during a reset or a preemption.
+  // A unit attention may have been raised while the task waited for its data or a confirmation.
   if (const Outcome attention = units_.take_attention(task.lun); !attention.is_good()) {
     return attention;
   }
@@ -230,8 +246,7 @@ std::optional<Outcome> Nexus::start_task(Task& task) {
 std::optional<Outcome> Nexus::start_permitted_task(Task& task, const CatalogVolume* volume) {
   const CommandType type = task.command.type;
   if (addresses_blocks(type)) {
-    const std::optional<Outcome> outcome = start_block_command(task, *volume);
-    return outcome && try_defer_rejection(task, *outcome) ? std::nullopt : outcome;
+    return start_block_command(task, *volume);
   }
   if (type == CommandType::reserve_in) {
     return set_up_scratch_request(task, IoOperation::report_reservations);
@@ -247,6 +262,9 @@ std::optional<Outcome> Nexus::start_permitted_task(Task& task, const CatalogVolu
 std::optional<Outcome> Nexus::continue_task(Task& task) {
   if (addresses_blocks(task.command.type)) {
     return continue_block_command(task);
+  }
+  if (task.plan.is_target_reset) {
+    return select_reset_unit(task, task.lun + 1) ? std::nullopt : std::optional(outcomes::good);
   }
   const CatalogVolume* volume = find_task_volume(task);
   return volume != nullptr ? fill_data_in(task, volume) : outcomes::lun_not_supported;
@@ -297,7 +315,7 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
 }
 
 void Nexus::complete_or_submit(Task& task, const std::optional<Outcome>& outcome) {
-  if (outcome) {
+  if (outcome && (outcome->is_good() || !try_defer_rejection(task, *outcome))) {
     transport_.complete_task(task, *outcome);
   } else {
     submit_task(task);
@@ -308,15 +326,19 @@ void Nexus::submit_task(Task& task) {
   if (task.plan.is_aborted || state_.deadline.has_ended()) {
     transport_.complete_task(task, outcomes::busy);
   } else if (task.plan.is_rejected) {
-    continue_rejected_task(task);
+    confirm_catalog(task);
   } else if (find_task_volume(task) == nullptr) {
-    transport_.complete_task(task, outcomes::lun_not_supported);
+    try_defer_rejection(task, outcomes::lun_not_supported);
+    confirm_catalog(task);
   } else if (!is_idempotent(task.command.type) &&
              non_idempotent_request_count_ == max_non_idempotent_request_count) {
     delay_task(task);
   } else {
     non_idempotent_request_count_ += is_idempotent(task.command.type) ? 0 : 1;
     task.proof = proof_tracker_.get_proof();
+    if (task.command.type == CommandType::reset) {  // Another reset does not abort it.
+      task.access_generation = options_.catalog_source->get_access_generation();
+    }
     options_.volumes->submit(task);
   }
 }

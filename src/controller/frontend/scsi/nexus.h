@@ -3,13 +3,12 @@
 // Invariants:
 // - Each task that it executes gets exactly one complete_task, possibly inside the call.
 // - A task reaches only the volume that its LUN named on arrival, and only while it is mapped.
-// - A command fails for its LUN or its LBA only after a catalog refresh that began after it
-// arrived.
-//   Another path may already have reported a new volume or a new size.
+// - A size, or a failure for a LUN or an LBA, comes only from a catalog that was confirmed after
+//   the command arrived. Another path may already have reported a new volume or a new size.
 #pragma once
 
 #include "controller/frontend/common/association_deadline.h"
-#include "controller/frontend/common/front_end.h"
+#include "controller/frontend/common/catalog_confirmer.h"
 #include "controller/frontend/common/liveness.h"
 #include "controller/frontend/scsi/logical_units.h"
 #include "controller/frontend/scsi/task.h"
@@ -42,9 +41,6 @@ class Nexus final : private ProofTracker::Handler {
     // These two are as in ProofTracker::Handler.
     virtual void send_challenges(const ChallengeSet& challenges) = 0;
     virtual void on_proof_timeout() = 0;
-    // finish_catalog_refresh follows, in a later callback, once update_catalog has delivered every
-    // change that was stored before this call.
-    virtual void request_catalog_refresh() = 0;
   };
 
   Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transport, NexusState& state,
@@ -52,14 +48,15 @@ class Nexus final : private ProofTracker::Handler {
 
   // Returns whether the list of LUNs has changed.
   bool update_catalog(std::shared_ptr<const CatalogIndex> catalog);
-  void finish_catalog_refresh();
   void update_proof(const LivenessProof& proof) { proof_tracker_.update_proof(proof); }
   // Ends the nexus. No write starts afterwards, and tasks that the volume layer lacks complete now.
   void stop();
+  // Completes the tasks that wait for a confirmation, so that no abort waits for one.
+  void cancel_confirmations() { confirmer_.fail_waiters(); }
 
   // Both fill task.plan. With any outcome but `good`, the task is finished.
   Outcome prepare_task(Task& task);
-  Outcome prepare_reset(Task& task);
+  void prepare_reset(Task& task, bool is_target_reset);
   void execute_task(Task& task);
 
  private:
@@ -74,14 +71,15 @@ class Nexus final : private ProofTracker::Handler {
 
   Outcome plan_task(Task& task);
   const CatalogVolume* find_task_volume(const Task& task) const;
+  // Moves a target reset to the first logical unit from `lun` on. Returns false if there is none.
+  bool select_reset_unit(Task& task, uint32_t lun) const;
   Outcome check_path(const Task& task, const CatalogVolume& volume);
 
-  // In nexus_rejections.cpp. The first returns false if `outcome` does not depend on the catalog.
+  // In nexus_confirmation.cpp. The first returns false if `outcome` is independent of the catalog.
   bool try_defer_rejection(Task& task, const Outcome& outcome);
-  void continue_rejected_task(Task& task);
+  void confirm_catalog(Task& task);
 
-  // These return the task's outcome, or nullopt after setting up its next volume request or
-  // deferring its rejection.
+  // These return the task's outcome, or nullopt after setting up its next volume request.
   std::optional<Outcome> start_task(Task& task);
   std::optional<Outcome> start_permitted_task(Task& task, const CatalogVolume* volume);
   std::optional<Outcome> continue_task(Task& task);
@@ -101,9 +99,8 @@ class Nexus final : private ProofTracker::Handler {
   NexusState& state_;
   LogicalUnits units_;
   ProofTracker proof_tracker_;
+  CatalogConfirmer confirmer_;
   uint32_t non_idempotent_request_count_ = 0;  // In the volume layer.
-  uint64_t started_refresh_count_ = 0;
-  uint64_t finished_refresh_count_ = 0;
   std::vector<Task*> delayed_tasks_;
   std::unique_ptr<Timer> resubmit_timer_;
 };

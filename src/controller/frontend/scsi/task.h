@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/frontend/common/buffer_pool.h"
+#include "controller/frontend/common/host_view.h"
 #include "controller/frontend/common/io_request.h"
 #include "controller/frontend/scsi/command.h"
 
@@ -26,6 +27,7 @@ struct Task : IoRequest {
     uint64_t end_offset_bytes = 0;
     uint32_t next_descriptor_index = 0;
     uint32_t block_bytes = 0;
+    bool is_target_reset = false;
     bool is_resubmitted = false;
     bool is_rejected = false;
     bool is_aborted = false;  // The transport sets it to prevent further submissions.
@@ -39,11 +41,10 @@ struct Task : IoRequest {
 
   Nexus* nexus = nullptr;
 
-  // With plan.is_rejected: a failure that the host gets only if a refreshed catalog agrees.
+  // With plan.is_rejected: a failure that the host gets only if a current catalog agrees.
   struct Rejection {
     Outcome outcome;
-    uint64_t unit_bytes = 0;  // The LUN's size in the catalog that caused it.
-    uint64_t refresh_sequence = 0;
+    VolumeGeometry geometry;  // In the catalog that caused it.
   } rejection;
 };
 

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "controller/frontend/common/stall_gate.h"
+#include "support/current_catalog_source.h"
 
 namespace dyad::nvme {
 
@@ -97,7 +98,8 @@ TestTarget::TestTarget(Slot slot, uint32_t transfer_limit_bytes)
                            .transfer_limit_bytes = transfer_limit_bytes,
                            .control_reactor = reactors_[0].get(),
                            .io_reactors = {reactors_[1].get(), reactors_[2].get()},
-                           .volumes = &volumes});
+                           .volumes = &volumes,
+                           .catalog_source = CurrentCatalogSource::get_instance()});
   loops_->start();
   apply_catalog();
   run_on_reactor(0, [this] { CHECK(target_->listen({{"127.0.0.1", 0}, {"127.0.0.1", 0}}).ok()); });

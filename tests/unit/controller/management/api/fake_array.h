@@ -71,6 +71,8 @@ class FakeControlPlane final : public ControlPlane {
     on_done(apply_mutation(mutation));
   }
 
+  void confirm_config(Callback<void(Status)> on_done) override { on_done({}); }
+
   void add_observer(Callback<void()>) override {}
 
  private:

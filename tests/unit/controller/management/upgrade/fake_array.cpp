@@ -51,6 +51,8 @@ class FakeArray::FakeControlPlane : public ControlPlane {
     });
   }
 
+  void confirm_config(Callback<void(Status)> on_done) override { on_done({}); }
+
   void add_observer(Callback<void()> on_change) override { on_change_ = std::move(on_change); }
   void notify_observer() {
     reactor_.post([this] { on_change_(); });

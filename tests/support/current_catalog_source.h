@@ -1,0 +1,18 @@
+#pragma once
+
+#include "controller/frontend/common/catalog_source.h"
+
+namespace dyad {
+
+// For a target without a coordinator: the catalog that the test gives it is always current.
+class CurrentCatalogSource final : public CatalogSource {
+ public:
+  static CatalogSource* get_instance() {
+    static CurrentCatalogSource instance;
+    return &instance;
+  }
+
+  void confirm_config(Callback<void(Status)> on_done) override { on_done({}); }
+};
+
+}  // namespace dyad
