@@ -5,25 +5,57 @@
 namespace dyad {
 namespace {
 
-// Sends `sequence` for the cache, and returns the highest one that the enclosure had seen before.
-Task<uint64_t> exchange_sequence(const BootHeartbeats& heartbeats, CacheId cache_id,
-                                 uint64_t sequence) {
+Task<StatusOr<HeartbeatReply>> send_sequence(const BootHeartbeats& heartbeats, CacheId cache_id,
+                                             uint64_t sequence) {
   const Heartbeat heartbeat{
       .cache_id = cache_id, .cache_sequence = sequence, .payload = heartbeats.payload};
+  co_return co_await await_callback<StatusOr<HeartbeatReply>>(
+      [&](auto on_reply) { heartbeats.client.exchange_heartbeat(heartbeat, on_reply); });
+}
+
+Task<uint64_t> query_max_sequence(const BootHeartbeats& heartbeats, CacheId cache_id) {
   for (;;) {
-    const auto reply = co_await await_callback<StatusOr<HeartbeatReply>>(
-        [&](auto on_reply) { heartbeats.client.exchange_heartbeat(heartbeat, on_reply); });
-    if (reply.ok()) {
+    if (const auto reply = co_await send_sequence(heartbeats, cache_id, 0); reply.ok()) {
       co_return reply->max_cache_sequence;
     }
+  }
+}
+
+// Makes any copy of the file from before this boot stale, before the file changes.
+Task<StatusOr<CacheFile>> claim_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
+                                     const StatusOr<MutableBytes>& memory) {
+  auto file = memory.ok() ? CacheFile::open(medium, *memory) : memory.status();
+  if (const Status status = file.ok() ? file->mark_unsynced() : file.status(); !status.ok()) {
+    co_return status;
+  }
+  for (;;) {
+    const uint64_t sequence = file->advance_sequence();
+    const auto reply = co_await send_sequence(heartbeats, file->get_identity().cache_id, sequence);
+    if (!reply.ok()) {
+      continue;
+    }
+    if (const Status status = check_sequence_is_newest(sequence, reply->max_cache_sequence);
+        !status.ok()) {
+      file->get_header().invalidate(get_message(status));
+      co_return status;
+    }
+    co_return file;
   }
 }
 
 // Fails with kNotFound or kDataLoss if a new file is needed.
 Task<StatusOr<CacheFile>> open_existing_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
                                              CacheIdentity expected) {
-  const auto memory = medium.open();
-  auto file = memory.ok() ? CacheFile::open(medium, *memory) : memory.status();
+  auto memory = medium.open();
+  if (!memory.ok()) {
+    co_return memory.status();
+  }
+  const auto file = CacheFile::open(medium, *memory);
+  // This firmware reads the array's format level, so it knows the format of the array's caches.
+  if (absl::IsInvalidArgument(file.status()) &&
+      memory->size() == CacheFile::get_file_bytes(expected.frame_count)) {
+    co_return make_error(StatusCode::kDataLoss, "its header is corrupt");
+  }
   if (!file.ok()) {
     co_return file;
   }
@@ -34,13 +66,15 @@ Task<StatusOr<CacheFile>> open_existing_file(CacheMedium& medium, const BootHear
   if (file->may_have_lost_pages()) {
     co_return make_error(StatusCode::kDataLoss, "its machine rebooted before it was synced");
   }
-  const uint64_t max_sequence = co_await exchange_sequence(heartbeats, identity.cache_id, 0);
+  const uint64_t max_sequence = co_await query_max_sequence(heartbeats, identity.cache_id);
   if (file->get_sequence() < max_sequence) {
     co_return make_error(StatusCode::kDataLoss,
                          "it is stale: sequence={}, but the enclosure has seen {}",
                          file->get_sequence(), max_sequence);
   }
-  co_return file;
+  memory = co_await await_callback<StatusOr<MutableBytes>>(
+      [&](auto on_mapped) { medium.start_use(on_mapped); });
+  co_return co_await claim_file(medium, heartbeats, memory);
 }
 
 }  // namespace
@@ -57,13 +91,8 @@ Task<StatusOr<CacheFile>> open_cache_file(CacheMedium& medium, const BootHeartbe
       medium.create(CacheFile::get_file_bytes(new_identity.frame_count),
                     CacheFile::make_prefix(new_identity), on_created);
     });
-    file = memory.ok() ? CacheFile::open(medium, *memory) : memory.status();
+    file = co_await claim_file(medium, heartbeats, memory);
   }
-  if (const Status status = file.ok() ? file->mark_unsynced() : file.status(); !status.ok()) {
-    co_return status;
-  }
-  // Any copy of the file from before this boot becomes stale before the file changes.
-  co_await exchange_sequence(heartbeats, file->get_identity().cache_id, file->advance_sequence());
   co_return file;
 }
 

@@ -13,7 +13,7 @@ struct BootHeartbeats {
 };
 
 // Returns the existing cache file if it can be trusted, and otherwise quarantines it and creates
-// one with `new_identity` (safety rule 11). Fails on another array's file or an unknown format.
+// one with `new_identity` (safety rule 11). Fails on another array's file or an unrelated one.
 Task<StatusOr<CacheFile>> open_cache_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
                                           CacheIdentity new_identity);
 

@@ -13,6 +13,7 @@
 #include "common/config/array_config.h"
 #include "common/config/node_config.h"
 #include "common/config/secret_watcher.h"
+#include "common/format/features.h"
 #include "common/image/image.h"
 #include "common/io/exit_guard.h"
 #include "common/io/mapped_cache_medium.h"
@@ -80,15 +81,30 @@ void report_idle_polling(const FileDescriptor& signals, const EventLoopGroup& lo
   log_info("idle_polling_seconds={:.6f}", to_milliseconds(total) / 1000);
 }
 
-// Syncing a cache file on a disk can take minutes. Without reports, the supervisor's watchdog would
+// Leaves a cache that survives a reboot, unless the cache is invalid.
+Status close_cache(CacheFile& cache_file, MappedCacheMedium& medium) {
+  if (!cache_file.get_header().is_valid()) {
+    return medium.get_storage().quarantine_cache();
+  }
+  RETURN_IF_ERROR(cache_file.sync());
+  return medium.save_cache();
+}
+
+// Writing a cache to a disk can take minutes. Without reports, the supervisor's watchdog would
 // kill the controller and boot it again, which cancels a shutdown and fails an image on trial.
-Status sync_with_progress(CacheFile& cache_file, upgrade::LocalPlatform& platform) {
+Status close_cache_with_progress(CacheFile& cache_file, MappedCacheMedium& medium,
+                                 upgrade::LocalPlatform& platform) {
   constexpr Duration report_interval = 100ms;
-  std::future<Status> result = std::async(std::launch::async, [&] { return cache_file.sync(); });
+  std::future<Status> result =
+      std::async(std::launch::async, [&] { return close_cache(cache_file, medium); });
   do {
     platform.report_progress(/*is_serving=*/false);
   } while (result.wait_for(report_interval) != std::future_status::ready);
   return result.get();
+}
+
+bool uses_live_cache(const ControlPlane& control_plane) {
+  return has_feature(control_plane.get_view().config->format_level(), Feature::saved_cache);
 }
 
 // Returns only if the controller cannot start.
@@ -110,13 +126,27 @@ Status run_controller(const std::string& config_path) {
       EventLoopGroup::create("io", config.cores, config.io_backend, config.poll_duration));
   ASSIGN_OR_RETURN(const auto medium, create_mapped_cache_medium(*control_loop, config.cache_file,
                                                                  config.cache_battery_backed));
-  ASSIGN_OR_RETURN(const auto platform,
-                   upgrade::LocalPlatform::open(
-                       *control_loop, {.firmware_directory = config.firmware_directory,
-                                       .trusted_key_paths = config.trusted_key_files,
-                                       .on_restart = [] {
-                                         exit_process(absl::AbortedError("booting another image"));
-                                       }}));
+  int exit_code = EXIT_SUCCESS;
+  // An orderly stop closes the cache.
+  const auto stop_orderly = [&](std::string_view cause, int code) {
+    log_info("stopping on {}", cause);
+    exit_code = code;
+    control_loop->stop();
+  };
+  medium->on_displaced = [&] { stop_orderly("the loss of the cache's path", restart_exit_code); };
+  const ControlPlane* attached_control_plane = nullptr;
+  const auto restart_controller = [&] {
+    if (medium->is_live() && !uses_live_cache(*attached_control_plane)) {
+      stop_orderly("a restart after the format level was lowered", restart_exit_code);
+    } else {
+      exit_process(absl::AbortedError("booting another image"));
+    }
+  };
+  ASSIGN_OR_RETURN(
+      const auto platform,
+      upgrade::LocalPlatform::open(*control_loop, {.firmware_directory = config.firmware_directory,
+                                                   .trusted_key_paths = config.trusted_key_files,
+                                                   .on_restart = restart_controller}));
   upgrade::Agent agent(*control_loop, *platform, {.secret = options.secret, .get_busy_time = [&] {
                                                     return io_loops->get_busy_time();
                                                   }});
@@ -129,7 +159,6 @@ Status run_controller(const std::string& config_path) {
   std::unique_ptr<api::Server> api_server;
   std::unique_ptr<Controller> controller;
   std::optional<ShutdownSequencer> shutdown_sequencer;
-  int exit_code = EXIT_SUCCESS;
 
   options.control_reactor = control_loop.get();
   options.io_reactors = io_loops->get_reactors();
@@ -138,8 +167,11 @@ Status run_controller(const std::string& config_path) {
   options.failover_observer = monitor.get();
   options.wrap_volumes = [&](VolumeService* volumes) { return monitor->wrap_volumes(volumes); };
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };
-  options.on_progress = [&] { platform->report_progress(controller->is_serving()); };
   options.on_configured = [&](ControlPlane& control_plane) {
+    attached_control_plane = &control_plane;
+    if (uses_live_cache(control_plane)) {
+      medium->enable_live_cache();
+    }
     prefault_loops(*io_loops, config.cores, control_plane.get_view().config->cache_bytes());
     set_urgent_ports(list_link_ports(config, *control_plane.get_view().config));
     agent.attach_control_plane(control_plane);
@@ -149,33 +181,42 @@ Status run_controller(const std::string& config_path) {
       exit_process(started.status());
     }
     api_server = *std::move(started);
-    shutdown_sequencer.emplace(*control_loop, control_plane, [&] {
-      exit_code = shutdown_exit_code;
-      control_loop->stop();
-    });
+    shutdown_sequencer.emplace(*control_loop, control_plane,
+                               [&] { stop_orderly("a shutdown command", shutdown_exit_code); });
   };
-  options.on_exit = [&](const Status& cause) {
+  const auto end_boot = [&](const Status& cause) {
     // If a hung core is why this controller was fenced, this blocks until the watchdog kills the
     // process, which counts against the image.
     io_loops->stop();
+    // The next boot must not open a file that another program may still be writing.
+    if (const auto file = controller->get_cache_file(); file && !file->get_header().is_valid()) {
+      medium->get_storage().quarantine_cache().IgnoreError();
+    }
     exit_process(cause);
+  };
+  options.on_exit = end_boot;
+  options.on_progress = [&] {
+    platform->report_progress(controller->is_serving());
+    if (const auto file = controller->get_cache_file(); file && !file->get_header().is_valid()) {
+      end_boot(absl::AbortedError("the cache file must be replaced"));
+    }
   };
 
   controller = std::make_unique<Controller>(std::move(options));
   const auto signal_watch =
-      control_loop->watch_readable(signals.get(), [&] { control_loop->stop(); });
+      control_loop->watch_readable(signals.get(), [&] { stop_orderly("a signal", EXIT_SUCCESS); });
   const auto report_watch = control_loop->watch_readable(
       report_signals.get(), [&] { report_idle_polling(report_signals, *io_loops, config.cores); });
   io_loops->start(config.first_cpu);
   raise_thread_priority();
   control_loop->run();
 
-  log_info("stopping on {}", exit_code == shutdown_exit_code ? "a shutdown command" : "a signal");
   io_loops->stop();
   api_server.reset();
   std::optional<CacheFile> cache_file = controller->get_cache_file();
   controller.reset();  // The partner takes over while the cache is synced.
-  exit_process(cache_file ? sync_with_progress(*cache_file, *platform) : Status(), exit_code);
+  exit_process(cache_file ? close_cache_with_progress(*cache_file, *medium, *platform) : Status(),
+               exit_code);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "admin/cli/administration_commands.h"
 #include "admin/cli/array_session.h"
 #include "admin/install/array_setup.h"
+#include "admin/install/cache_maintenance.h"
 #include "admin/install/node_maintenance.h"
 #include "admin/install/node_setup.h"
 #include "admin/provision/secret_files.h"
@@ -155,6 +156,24 @@ void add_node_secret_commands(const Command& parent) {
   });
 }
 
+void add_node_cache_commands(const Command& parent) {
+  const auto add_config_option = [](const Command& command) -> const std::string& {
+    return command.add_option("--config", "The controller's file", install::controller_config_path);
+  };
+  const Command sync =
+      parent.add_subcommand("sync-cache", "Make a stopped controller's cache survive a reboot");
+  sync.set_action([&config_path = add_config_option(sync)](const GlobalOptions&) {
+    return install::sync_cache_file(config_path);
+  });
+
+  const Command restore =
+      parent.add_subcommand("restore-cache", "Replace a stopped controller's cache by a saved one");
+  const std::string& source_path = restore.add_argument("FILE", "A cache file of this array");
+  restore.set_action([&, &config_path = add_config_option(restore)](const GlobalOptions&) {
+    return install::restore_cache_file(config_path, source_path);
+  });
+}
+
 }  // namespace
 
 void add_install_commands(const Command& program) {
@@ -186,11 +205,7 @@ void add_node_commands(const Command& program) {
     return install::reset_admin_token(node, token);
   });
 
-  const Command sync =
-      parent.add_subcommand("sync-cache", "Make a stopped controller's cache survive a reboot");
-  const std::string& config_path =
-      sync.add_option("--config", "The controller's file", install::controller_config_path);
-  sync.set_action([&](const GlobalOptions&) { return install::sync_cache_file(config_path); });
+  add_node_cache_commands(parent);
 }
 
 }  // namespace dyad::cli

@@ -11,8 +11,6 @@
 #include "common/config/node_config.h"
 #include "common/config/secret_watcher.h"
 #include "common/config/toml_table.h"
-#include "common/io/mapped_cache_medium.h"
-#include "controller/datapath/cache/cache_file.h"
 #include "controller/management/upgrade/image_protocol.h"
 
 namespace dyad::install {
@@ -136,20 +134,6 @@ Status reset_admin_token(const LocalNode& node, const std::string& new_token) {
         {.expected_generation = table.generation, .updates = {{system_volume_id, system_volume}}});
   } while (absl::IsAborted(status));
   return status;
-}
-
-Status sync_cache_file(const std::string& config_path) {
-  ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
-  ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
-  ASSIGN_OR_RETURN(const auto medium, create_mapped_cache_medium(*loop, config.cache_file,
-                                                                 config.cache_battery_backed));
-  const StatusOr<MutableBytes> memory = medium->open();
-  if (!memory.ok()) {
-    return absl::IsNotFound(memory.status()) ? Status() : memory.status();
-  }
-  ASSIGN_OR_RETURN(CacheFile file, CacheFile::open(*medium, *memory));
-  // A sync would hide that an earlier reboot has made the file unusable.
-  return file.may_have_lost_pages() ? Status() : file.sync();
 }
 
 }  // namespace dyad::install

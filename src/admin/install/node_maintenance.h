@@ -28,8 +28,4 @@ Status commit_secret(const LocalNode& node, const std::string& new_secret,
 // Replaces the token "admin" directly on the drives, on the authority of the array secret.
 Status reset_admin_token(const LocalNode& node, const std::string& new_token);
 
-// Makes a stopped controller's cache file survive a reboot (safety rule 11). A controller does this
-// itself on SIGTERM, but not if it is killed, fenced or still booting.
-Status sync_cache_file(const std::string& config_path);
-
 }  // namespace dyad::install

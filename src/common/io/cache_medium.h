@@ -10,6 +10,8 @@ namespace dyad {
 // order_stores run on the control reactor, as do their callbacks.
 class CacheMedium {
  public:
+  using MappingCallback = Callback<void(StatusOr<MutableBytes>)>;
+
   virtual ~CacheMedium() = default;
 
   // Maps the existing file, page-aligned. Fails with kNotFound if there is none.
@@ -18,8 +20,11 @@ class CacheMedium {
   // Creates and maps a file of `size_bytes` that holds `prefix` and then zeros, with all its space
   // allocated. A kill leaves either no new file or a whole one. An existing file is unmapped and
   // quarantined under another name, never overwritten.
-  virtual void create(uint64_t size_bytes, std::string prefix,
-                      Callback<void(StatusOr<MutableBytes>)> on_created) = 0;
+  virtual void create(uint64_t size_bytes, std::string prefix, MappingCallback on_created) = 0;
+
+  // Prepares the opened file for stores, once it is verified. The medium may move it, so the result
+  // replaces that of open().
+  virtual void start_use(MappingCallback on_mapped) { on_mapped(open()); }
 
   // Deletes the files that create() quarantined, without blocking.
   virtual void remove_quarantined_files() = 0;
@@ -30,6 +35,10 @@ class CacheMedium {
   // Identifies the period in which unsynced stores are retained: a hash of the kernel's boot ID, or
   // 0 if the medium keeps them through a power loss.
   virtual uint64_t get_retention_id() const = 0;
+  // Returns whether the period `retention_id`, which is not 0, has lasted until now.
+  virtual bool has_retained_stores(uint64_t retention_id) const {
+    return retention_id == get_retention_id();
+  }
 
   // Writes all stores to stable storage. It blocks, so it is only for shutdown.
   virtual Status sync() = 0;

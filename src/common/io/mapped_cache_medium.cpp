@@ -1,41 +1,24 @@
-// A new cache file is built as "<path>.new" and renamed only when it is complete. The file that it
-// replaces becomes "<path>.quarantined-<id>".
 #include "common/io/mapped_cache_medium.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
-#include <cerrno>
-#include <filesystem>
+#include <condition_variable>
 #include <thread>
 #include <vector>
 
 #include "common/base/check.h"
 #include "common/base/checksum.h"
 #include "common/base/log.h"
-#include "common/io/mapped_file.h"
 
 namespace dyad {
 namespace {
 
-constexpr Duration lock_timeout = 1s;
-constexpr Duration lock_retry_interval = 1ms;
-constexpr const char* quarantine_infix = ".quarantined-";
+constexpr Duration watch_interval = 100ms;
 
-// A predecessor that has just been killed may hold the lock for a moment.
-StatusOr<FileDescriptor> wait_for_lock(const std::string& path) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + lock_timeout;
-  while (true) {
-    StatusOr<FileDescriptor> lock = lock_file(path);
-    if (!absl::IsUnavailable(lock.status()) || std::chrono::steady_clock::now() >= deadline) {
-      return lock;
-    }
-    std::this_thread::sleep_for(lock_retry_interval);
-  }
-}
+using FileResult = StatusOr<std::unique_ptr<MappedFile>>;
 
-// The result is stored in cache files, so the computation must not change. It is never 0.
+// The result is stored in cache files, so the computation must not change. It is always odd.
 StatusOr<uint64_t> hash_kernel_boot_id() {
   ASSIGN_OR_RETURN(const std::string boot_id, read_file("/proc/sys/kernel/random/boot_id", kib));
   const Bytes bytes = view_bytes(boot_id);
@@ -43,161 +26,194 @@ StatusOr<uint64_t> hash_kernel_boot_id() {
   return (high_bits << 32) | compute_crc32c(bytes) | 1;
 }
 
-// Frees the file's space in steps. Freeing gigabytes in one uninterruptible system call would delay
-// the process's exit after a kill, and with it the partner's takeover.
-void remove_large_file(const std::string& path) {
-  const StatusOr<FileDescriptor> file = open_file(path, O_WRONLY | O_NOFOLLOW | O_NONBLOCK);
-  if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
-    log_warning("{}", get_message(make_errno_error("cannot remove " + path)));
-  }
-  struct stat metadata{};
-  if (file.ok() && ::fstat(file->get(), &metadata) == 0 && metadata.st_nlink == 0) {
-    constexpr off_t step_bytes = 4 * mib;
-    off_t size_bytes = metadata.st_size - step_bytes;
-    while (size_bytes > 0 && ::ftruncate(file->get(), size_bytes) == 0) {
-      size_bytes -= step_bytes;
-    }
-  }
+bool is_on_persistent_memory(const FileDescriptor& file) {
+  struct statx metadata{};
+  return ::statx(file.get(), "", AT_EMPTY_PATH, 0, &metadata) == 0 &&
+         (metadata.stx_attributes & STATX_ATTR_DAX) != 0;
 }
 
-struct CreateRequest {
-  std::string path;
-  std::string temporary_path;
-  std::string quarantine_path;
-  uint64_t size_bytes = 0;
-  std::string prefix;
-};
-
-StatusOr<std::unique_ptr<MappedFile>> create_cache_file(const CreateRequest& request,
-                                                        const std::stop_token& stop_token) {
-  remove_large_file(request.temporary_path);
-  ASSIGN_OR_RETURN(auto file,
-                   MappedFile::create(request.temporary_path, request.size_bytes, stop_token));
-  std::memcpy(file->get_bytes().data(), request.prefix.data(), request.prefix.size());
-  RETURN_IF_ERROR(file->sync());
-  if (::rename(request.path.c_str(), request.quarantine_path.c_str()) != 0 && errno != ENOENT) {
-    return make_errno_error("cannot quarantine " + request.path);
-  }
-  if (::rename(request.temporary_path.c_str(), request.path.c_str()) != 0) {
-    return make_errno_error("cannot create " + request.path);
-  }
-  RETURN_IF_ERROR(sync_parent_directory(request.path));
-  return file;
-}
-
-class MappedCacheMedium final : public CacheMedium {
+class Medium final : public MappedCacheMedium {
  public:
-  MappedCacheMedium(Reactor& reactor, std::string path, FileDescriptor lock, uint64_t retention_id)
+  Medium(Reactor& reactor, CacheStorage storage, FileDescriptor lock, uint64_t boot_hash,
+         bool is_battery_backed)
       : reactor_(reactor),
-        path_(std::move(path)),
+        storage_(std::move(storage)),
         lock_(std::move(lock)),
-        retention_id_(retention_id) {}
+        boot_hash_(boot_hash),
+        is_battery_backed_(is_battery_backed),
+        is_directory_in_memory_(is_on_tmpfs(lock_) ||
+                                (is_battery_backed && is_on_persistent_memory(lock_))) {}
+
+  const CacheStorage& get_storage() const override { return storage_; }
+  void enable_live_cache() override { prefers_live_cache_ = !is_directory_in_memory_; }
+  bool is_live() const override { return prefers_live_cache_ && file_ && file_->is_in_memory(); }
 
   StatusOr<MutableBytes> open() override {
-    CHECK(on_created_ == nullptr);
+    CHECK(on_mapped_ == nullptr);
     if (file_ == nullptr) {
-      ASSIGN_OR_RETURN(file_, MappedFile::open(path_));
-      mapping_thread_ = std::jthread(
-          [file = file_.get()](const std::stop_token& stop_token) { file->populate(stop_token); });
+      ASSIGN_OR_RETURN(file_, storage_.open_cache());
     }
     return file_->get_bytes();
   }
 
-  void create(uint64_t size_bytes, std::string prefix,
-              Callback<void(StatusOr<MutableBytes>)> on_created) override {
-    CHECK(on_created_ == nullptr && size_bytes > 0 && prefix.size() <= size_bytes);
-    on_created_ = std::move(on_created);
-    CreateRequest request{.path = path_,
-                          .temporary_path = path_ + ".new",
-                          .quarantine_path = fmt::format("{}{}{:016x}", path_, quarantine_infix,
-                                                         reactor_.generate_id()),
-                          .size_bytes = size_bytes,
-                          .prefix = std::move(prefix)};
-    mapping_thread_ = {};  // It may still be populating the old file.
-    mapping_thread_ =
-        std::jthread([this, request = std::move(request),
-                      old_file = std::move(file_)](const std::stop_token& stop_token) mutable {
+  void create(uint64_t size_bytes, std::string prefix, MappingCallback on_created) override {
+    CHECK(size_bytes > 0 && prefix.size() <= size_bytes);
+    replace_mapping(
+        [this, size_bytes, prefix = std::move(prefix),
+         old_file = std::move(file_)](const std::stop_token& stop_token) mutable {
           old_file.reset();
-          run_creation(request, stop_token);
-        });
+          return create_file(size_bytes, view_bytes(prefix), stop_token);
+        },
+        std::move(on_created));
+  }
+
+  void start_use(MappingCallback on_mapped) override {
+    CHECK(file_ != nullptr);
+    replace_mapping(
+        [this, file = std::move(file_)](const std::stop_token& stop_token) mutable {
+          return prefers_live_cache_ ? move_to_memory(std::move(file), stop_token)
+                                     : move_to_directory(std::move(file));
+        },
+        std::move(on_mapped));
   }
 
   void remove_quarantined_files() override {
-    std::vector<std::string> paths = list_quarantined_files();
-    if (!paths.empty()) {
-      removal_threads_.emplace_back([paths = std::move(paths)] {
-        for (const std::string& path : paths) {
-          remove_large_file(path);
-        }
-      });
-    }
+    removal_threads_.emplace_back(
+        [this] { std::ranges::for_each(storage_.list_quarantined_files(), remove_cache_file); });
   }
 
   void order_stores() override { std::atomic_thread_fence(std::memory_order_release); }
-  uint64_t get_retention_id() const override { return retention_id_; }
+
+  uint64_t get_retention_id() const override {
+    return is_battery_backed_ && (is_live() || !prefers_live_cache_) ? 0 : boot_hash_;
+  }
+  bool has_retained_stores(uint64_t retention_id) const override {
+    return retention_id == boot_hash_;
+  }
   Status sync() override { return file_ ? file_->sync() : Status(); }
 
- private:
-  // Runs on mapping_thread_.
-  void run_creation(const CreateRequest& request, const std::stop_token& stop_token) {
-    auto file = create_cache_file(request, stop_token);
-    if (!file.ok()) {
-      remove_large_file(request.temporary_path);
+  Status save_cache() override {
+    mapping_thread_ = {};
+    if (file_->is_displaced_from(storage_.get_path())) {
+      return storage_.restore_cache(file_->get_bytes());
     }
-    reactor_.post([weak_self = std::weak_ptr(self_), file = std::move(file)]() mutable {
-      if (const auto self = weak_self.lock()) {
-        (*self)->finish_creation(std::move(file));
+    return storage_.is_live() ? storage_.save_cache(file_->get_bytes()) : Status();
+  }
+
+ private:
+  // Runs `map_file` on mapping_thread_, and adopts its result on the reactor.
+  void replace_mapping(Callback<FileResult(const std::stop_token&)> map_file,
+                       MappingCallback on_mapped) {
+    CHECK(on_mapped_ == nullptr);
+    on_mapped_ = std::move(on_mapped);
+    mapping_thread_ = {};  // It may still be watching the old file.
+    mapping_thread_ = std::jthread(
+        [this, map_file = std::move(map_file)](const std::stop_token& stop_token) mutable {
+          post([this, file = map_file(stop_token)]() mutable { adopt_file(std::move(file)); });
+        });
+  }
+
+  void adopt_file(FileResult file) {
+    auto on_mapped = std::exchange(on_mapped_, nullptr);
+    if (!file.ok()) {
+      on_mapped(file.status());
+      return;
+    }
+    file_ = *std::move(file);
+    mapping_thread_ = std::jthread([this, &mapped = *file_](const std::stop_token& stop_token) {
+      mapped.populate(stop_token);
+      watch_file(mapped, stop_token);
+    });
+    on_mapped(file_->get_bytes());
+  }
+
+  // The remaining functions run on mapping_thread_.
+
+  // Runs `callback` on the reactor, unless the medium has been destroyed.
+  void post(Callback<void()> callback) {
+    reactor_.post([token = std::weak_ptr(lifetime_token_), run = std::move(callback)]() mutable {
+      if (!token.expired()) {
+        run();
       }
     });
   }
 
-  void finish_creation(StatusOr<std::unique_ptr<MappedFile>> file) {
-    auto on_created = std::exchange(on_created_, nullptr);
-    if (!file.ok()) {
-      on_created(file.status());
-      return;
+  FileResult create_file(uint64_t size_bytes, Bytes prefix, const std::stop_token& stop_token) {
+    if (prefers_live_cache_) {
+      FileResult file = storage_.create_cache(size_bytes, prefix, /*is_live=*/true, stop_token);
+      if (file.ok() || stop_token.stop_requested()) {
+        return file;
+      }
+      report_missing_live_cache(file.status());
     }
-    file_ = *std::move(file);
-    on_created(file_->get_bytes());
+    return storage_.create_cache(size_bytes, prefix, /*is_live=*/false, stop_token);
   }
 
-  std::vector<std::string> list_quarantined_files() const {
-    std::error_code error;
-    const auto prefix = std::filesystem::absolute(path_ + quarantine_infix, error);
-    std::vector<std::string> paths;
-    for (std::filesystem::directory_iterator entry(prefix.parent_path(), error), end; entry != end;
-         entry.increment(error)) {
-      if (entry->path().filename().native().starts_with(prefix.filename().native())) {
-        paths.push_back(entry->path());
+  FileResult move_to_memory(std::unique_ptr<MappedFile> file, const std::stop_token& stop_token) {
+    if (!storage_.is_live()) {
+      FileResult live_file = storage_.load_cache(file->get_bytes(), stop_token);
+      if (!live_file.ok()) {
+        report_missing_live_cache(live_file.status());
+        return file;
+      }
+      file = *std::move(live_file);
+      log_info("loaded the cache into shared memory");
+    }
+    RETURN_IF_ERROR(storage_.prepare_live_cache(file->get_bytes().size()));
+    return file;
+  }
+
+  FileResult move_to_directory(std::unique_ptr<MappedFile> file) {
+    if (!storage_.is_live()) {
+      return file;
+    }
+    RETURN_IF_ERROR(storage_.save_cache(file->get_bytes()));
+    return storage_.open_cache();
+  }
+
+  static void report_missing_live_cache(const Status& cause) {
+    log_warning("the cache stays on its disk, where it is slow and a power loss destroys it: {}",
+                get_message(cause));
+  }
+
+  void watch_file(const MappedFile& file, const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    for (std::condition_variable_any timer; !stop_token.stop_requested();
+         timer.wait_for(lock, stop_token, watch_interval, [] { return false; })) {
+      file.restore_file_size();  // The next boot would quarantine a short file.
+      if (file.is_displaced_from(storage_.get_path())) {
+        log_error("another program has removed or replaced {}", storage_.get_path());
+        post([this] { on_displaced(); });
+        return;
       }
     }
-    return paths;
   }
 
   Reactor& reactor_;
-  const std::string path_;
+  const CacheStorage storage_;
   const FileDescriptor lock_;
-  const uint64_t retention_id_;
-  // Lets a posted result detect that the medium has been destroyed.
-  const std::shared_ptr<MappedCacheMedium*> self_ = std::make_shared<MappedCacheMedium*>(this);
+  const uint64_t boot_hash_;
+  const bool is_battery_backed_;
+  const bool is_directory_in_memory_;
+  bool prefers_live_cache_ = false;
+  const std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
   std::unique_ptr<MappedFile> file_;
-  Callback<void(StatusOr<MutableBytes>)> on_created_;
-  std::jthread mapping_thread_;  // Populates file_, or creates its successor.
+  MappingCallback on_mapped_;
+  std::jthread mapping_thread_;  // Populates and watches file_, or maps its successor.
   std::vector<std::jthread> removal_threads_;
 };
 
 }  // namespace
 
-StatusOr<std::unique_ptr<CacheMedium>> create_mapped_cache_medium(Reactor& control_reactor,
-                                                                  const std::string& path,
-                                                                  bool is_battery_backed) {
-  uint64_t retention_id = 0;
-  if (!is_battery_backed) {
-    ASSIGN_OR_RETURN(retention_id, hash_kernel_boot_id());
-  }
-  // A mapping keeps its file open, so a lock on the cache file itself would outlive the process.
-  ASSIGN_OR_RETURN(FileDescriptor lock, wait_for_lock(path + ".lock"));
-  return std::make_unique<MappedCacheMedium>(control_reactor, path, std::move(lock), retention_id);
+StatusOr<std::unique_ptr<MappedCacheMedium>> create_mapped_cache_medium(Reactor& control_reactor,
+                                                                        const std::string& path,
+                                                                        bool is_battery_backed) {
+  ASSIGN_OR_RETURN(const uint64_t boot_hash, hash_kernel_boot_id());
+  CacheStorage storage(path);
+  ASSIGN_OR_RETURN(FileDescriptor lock, storage.acquire_lock());
+  return std::make_unique<Medium>(control_reactor, std::move(storage), std::move(lock), boot_hash,
+                                  is_battery_backed);
 }
 
 }  // namespace dyad

@@ -4,14 +4,17 @@
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/sysinfo.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <thread>
 #include <vector>
 
+#include "common/base/log.h"
 #include "common/base/units.h"
 
 namespace dyad {
@@ -53,8 +56,7 @@ Status wait_for_space(const FileDescriptor& file, uint64_t size_bytes, const std
   }
 }
 
-// Returns the file's size.
-StatusOr<uint64_t> allocate_holes(const FileDescriptor& file, const std::string& path) {
+StatusOr<struct stat> stat_regular_file(const FileDescriptor& file, const std::string& path) {
   struct stat metadata{};
   if (::fstat(file.get(), &metadata) != 0) {
     return make_errno_error("cannot stat " + path);
@@ -62,6 +64,12 @@ StatusOr<uint64_t> allocate_holes(const FileDescriptor& file, const std::string&
   if (!S_ISREG(metadata.st_mode)) {
     return make_input_error("{} is not a regular file", path);
   }
+  return metadata;
+}
+
+// Returns the file's size.
+StatusOr<uint64_t> allocate_holes(const FileDescriptor& file, const std::string& path) {
+  ASSIGN_OR_RETURN(const struct stat metadata, stat_regular_file(file, path));
   if (metadata.st_blocks * S_BLKSIZE < metadata.st_size) {
     errno = ::posix_fallocate(file.get(), 0, metadata.st_size);
     if (errno != 0) {
@@ -85,7 +93,7 @@ bool collapse_chunk(MutableBytes chunk) {
 }
 
 // Maps the file at a multiple of huge_page_bytes. Returns MAP_FAILED with errno set on failure.
-void* map_aligned(const FileDescriptor& file, uint64_t size_bytes) {
+void* map_aligned(const FileDescriptor& file, uint64_t size_bytes, int protection) {
   const size_t range_bytes = size_bytes + huge_page_bytes;
   void* range = ::mmap(nullptr, range_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   void* hint = nullptr;
@@ -94,7 +102,16 @@ void* map_aligned(const FileDescriptor& file, uint64_t size_bytes) {
     size_t space_bytes = range_bytes;
     hint = std::align(huge_page_bytes, size_bytes, range, space_bytes);
   }
-  return ::mmap(hint, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  return ::mmap(hint, size_bytes, protection, MAP_SHARED, file.get(), 0);
+}
+
+// Locked pages cost more to map and unmap, so a machine without swap space gets no lock.
+void prevent_swapping(void* address, uint64_t size_bytes, const std::string& path) {
+  if (struct sysinfo system{}; ::sysinfo(&system) == 0 && system.totalswap > 0 &&
+                               ::mlock2(address, size_bytes, MLOCK_ONFAULT) != 0) {
+    log_warning("{}; raise RLIMIT_MEMLOCK, or the kernel may swap it out",
+                get_message(make_errno_error("cannot lock " + path + " in memory")));
+  }
 }
 
 // Unlike madvise, this cannot be descheduled while it holds the mmap lock, which would stall the
@@ -139,7 +156,13 @@ bool is_on_tmpfs(const FileDescriptor& file) {
 StatusOr<std::unique_ptr<MappedFile>> MappedFile::open(const std::string& path) {
   ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDWR));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, allocate_holes(file, path));
-  return map_file(std::move(file), size_bytes, path);
+  return map_file(std::move(file), size_bytes, PROT_READ | PROT_WRITE, path);
+}
+
+StatusOr<std::unique_ptr<MappedFile>> MappedFile::open_read_only(const std::string& path) {
+  ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY | O_NONBLOCK));
+  ASSIGN_OR_RETURN(const struct stat metadata, stat_regular_file(file, path));
+  return map_file(std::move(file), metadata.st_size, PROT_READ, path);
 }
 
 StatusOr<std::unique_ptr<MappedFile>> MappedFile::create(const std::string& path,
@@ -150,7 +173,8 @@ StatusOr<std::unique_ptr<MappedFile>> MappedFile::create(const std::string& path
   if (::ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
     return make_errno_error("cannot resize " + path);
   }
-  ASSIGN_OR_RETURN(auto mapped_file, map_file(std::move(file), size_bytes, path));
+  ASSIGN_OR_RETURN(auto mapped_file,
+                   map_file(std::move(file), size_bytes, PROT_READ | PROT_WRITE, path));
   if (is_on_tmpfs(mapped_file->file_) && size_bytes >= min_collapsed_file_bytes) {
     populate_in_parallel(mapped_file->bytes_, collapse_chunk, stop_token, collapse_chunk_bytes);
   }
@@ -168,10 +192,11 @@ StatusOr<std::unique_ptr<MappedFile>> MappedFile::create(const std::string& path
 }
 
 StatusOr<std::unique_ptr<MappedFile>> MappedFile::map_file(FileDescriptor file, uint64_t size_bytes,
+                                                           int protection,
                                                            const std::string& path) {
   void* address = nullptr;
   if (size_bytes > 0) {
-    address = map_aligned(file, size_bytes);
+    address = map_aligned(file, size_bytes, protection);
     if (address == MAP_FAILED) {
       return make_errno_error("cannot map " + path);
     }
@@ -181,6 +206,7 @@ StatusOr<std::unique_ptr<MappedFile>> MappedFile::map_file(FileDescriptor file, 
       ::madvise(address, size_bytes, MADV_HUGEPAGE);
       // Unmapping then leaves the LRU lists, and their lock, alone.
       ::madvise(address, size_bytes, MADV_RANDOM);
+      prevent_swapping(address, size_bytes, path);
     }
   }
   return std::unique_ptr<MappedFile>(
@@ -201,6 +227,17 @@ void MappedFile::populate(const std::stop_token& stop_token) const {
 // On Linux, fsync also covers stores through a shared mapping.
 Status MappedFile::sync() const {
   return ::fsync(file_.get()) == 0 ? Status() : make_errno_error("cannot sync the cache file");
+}
+
+bool MappedFile::is_displaced_from(const std::string& path) const {
+  struct stat named{};
+  if (::stat(path.c_str(), &named) != 0) {
+    return errno == ENOENT &&
+           ::access(std::filesystem::path(path).parent_path().c_str(), F_OK) == 0;
+  }
+  struct stat mapped{};
+  return ::fstat(file_.get(), &mapped) == 0 &&
+         (named.st_dev != mapped.st_dev || named.st_ino != mapped.st_ino);
 }
 
 }  // namespace dyad

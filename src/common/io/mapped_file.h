@@ -6,6 +6,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/file.h"
+#include "common/io/mapping_recovery.h"
 
 namespace dyad {
 
@@ -17,6 +18,8 @@ class MappedFile {
  public:
   // Does not populate the mapping.
   static StatusOr<std::unique_ptr<MappedFile>> open(const std::string& path);
+  // The mapping must not be changed.
+  static StatusOr<std::unique_ptr<MappedFile>> open_read_only(const std::string& path);
   // Creates a file of zeros and populates its mapping, which takes seconds. `path` must not exist.
   static StatusOr<std::unique_ptr<MappedFile>> create(const std::string& path, uint64_t size_bytes,
                                                       const std::stop_token& stop_token);
@@ -28,14 +31,21 @@ class MappedFile {
   void populate(const std::stop_token& stop_token) const;
   Status sync() const;
 
+  bool is_in_memory() const { return is_on_tmpfs(file_); }
+  // Returns whether `path` is absent from its directory, or leads to another file.
+  bool is_displaced_from(const std::string& path) const;
+  // Extends the file to the size of the mapping, if another program has truncated it.
+  void restore_file_size() const { recovery_.restore_file_size(); }
+
  private:
   MappedFile(FileDescriptor file, MutableBytes bytes) : file_(std::move(file)), bytes_(bytes) {}
 
   static StatusOr<std::unique_ptr<MappedFile>> map_file(FileDescriptor file, uint64_t size_bytes,
-                                                        const std::string& path);
+                                                        int protection, const std::string& path);
 
   FileDescriptor file_;
   MutableBytes bytes_;
+  MappingRecovery recovery_{file_, bytes_};
 };
 
 }  // namespace dyad

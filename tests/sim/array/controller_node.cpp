@@ -74,6 +74,13 @@ void ControllerNode::corrupt_cache(uint32_t word_count) {
   has_intact_cache_ = false;
 }
 
+void ControllerNode::overwrite_cache(const CacheImage& image) {
+  simulation_.record_fault("overwrite the cache file of {}", machine_.name);
+  cache_.overwrite_file(image);
+  has_intact_cache_ = false;
+  overwritten_boot_count_ = boot_count_;
+}
+
 void ControllerNode::resume() {
   if (process_ != nullptr) {
     const bool is_hung_by_defect = has_defective_image() && process_->get_reactor(0).is_hung();

@@ -58,10 +58,13 @@ class ControllerNode {
   void replace_with_spare(const wire::FirmwareImage& factory_image);
   void restore_cache(const CacheImage& image);
   void corrupt_cache(uint32_t word_count);
+  // Copies `image` over the cache file, while the controller may be running.
+  void overwrite_cache(const CacheImage& image);
 
   // Returns false from the moment that a fault damages the cache until mark_cache_intact().
   bool has_intact_cache() const { return has_intact_cache_; }
-  void mark_cache_intact() { has_intact_cache_ = true; }
+  // A boot whose cache was overwritten reports redundancy until its next heartbeat.
+  void mark_cache_intact() { has_intact_cache_ = overwritten_boot_count_ != boot_count_; }
   bool is_healthy() const;
 
   Machine& get_machine() { return machine_; }
@@ -101,6 +104,7 @@ class ControllerNode {
   bool is_supervised_ = false;
   uint32_t boot_count_ = 0;
   uint32_t exit_count_ = 0;
+  std::optional<uint32_t> overwritten_boot_count_;  // boot_count_ at the last overwrite_cache.
   Duration power_loss_time_ = Duration::min();
 
   // The state of one boot.

@@ -5,8 +5,6 @@ namespace {
 
 // A kill cannot interrupt an instruction, and one instruction stores this many aligned bytes.
 constexpr size_t atomic_store_bytes = 16;
-// The magic and the version. A file in which they differ fails the boot by design.
-constexpr size_t format_word_count = 2;
 
 }  // namespace
 
@@ -33,6 +31,11 @@ class CacheDevice::Medium final : public CacheMedium {
     creation_timer_ = process_.get_reactor(0).create_timer(
         [this, callback = std::move(on_created)]() mutable { callback(open()); });
     creation_timer_->start(simulation_.get_random().draw_duration(100us, 50ms));
+  }
+
+  void start_use(MappingCallback on_mapped) override {
+    process_.get_reactor(0).post(
+        [this, callback = std::move(on_mapped)]() mutable { callback(open()); });
   }
 
   void remove_quarantined_files() override {}
@@ -116,6 +119,10 @@ void CacheDevice::restore_file(const CacheImage& image) {
   }
 }
 
+void CacheDevice::overwrite_file(const CacheImage& image, size_t first_page_index) {
+  std::ranges::copy(std::span(image).subspan(first_page_index), &file_->at(first_page_index));
+}
+
 void CacheDevice::corrupt_file(uint32_t word_count) {
   Random& random = simulation_.get_random();
   for (int attempt = 0; has_file() && word_count > 0 && attempt < 10'000; ++attempt) {
@@ -126,7 +133,7 @@ void CacheDevice::corrupt_file(uint32_t word_count) {
     auto& words = (*file_)[page_index].words;
     const size_t word_index = random.draw_index(random.draw_percent(50) ? words.size() : 8);
     uint64_t& word = words[word_index];
-    if (word != 0 && (page_index > 0 || word_index >= format_word_count)) {
+    if (word != 0) {
       word ^= uint64_t{1} << random.draw_index(64);
       --word_count;
     }

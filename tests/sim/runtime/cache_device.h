@@ -34,6 +34,9 @@ class CacheDevice {
   // Returns the first page of the file that starts with `prefix`, or null.
   CachePage* find_page(Bytes prefix);
 
+  // Copies an image of the same size over the file, as another program can while it is mapped.
+  void overwrite_file(const CacheImage& image, size_t first_page_index = 0);
+
   // Except for corrupt_file, these require that no live process maps the file.
   void remove_file() { file_.reset(); }
   void restore_file(const CacheImage& image);

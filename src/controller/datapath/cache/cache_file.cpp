@@ -1,22 +1,10 @@
 #include "controller/datapath/cache/cache_file.h"
 
 #include "common/base/checksum.h"
+#include "common/base/log.h"
 
 namespace dyad {
-
-struct CacheFile::Header {
-  std::array<char, 8> magic;
-  uint32_t version;
-  uint32_t identity_checksum;
-  CacheIdentity identity;
-  uint64_t sequence;
-  uint64_t retention_id;  // 0 if every store is on stable storage.
-};
-
 namespace {
-
-constexpr std::array cache_magic{'D', 'Y', 'A', 'D', 'C', 'A', 'C', 'H'};
-constexpr uint32_t cache_version = 1;
 
 // One instruction stores it, so a kill cannot tear it.
 using AtomicUnit = uint64_t __attribute__((vector_size(16), may_alias));
@@ -57,6 +45,16 @@ StoredVolumeEntry encode_entry(const VolumeEntry& entry) {
   return stored;
 }
 
+VolumeEntry decode_entry(const void* encoded) {
+  StoredVolumeEntry stored;
+  std::memcpy(&stored, encoded, sizeof(stored));
+  return {.volume_id = stored.volume_id_xor_checksum ^ compute_checksum(stored),
+          .complete_lsn = stored.complete_lsn,
+          .record_count = stored.record_count,
+          .is_changing = stored.is_changing != 0,
+          .is_damaged = stored.is_damaged != 0};
+}
+
 }  // namespace
 
 uint64_t CacheFile::get_file_bytes(uint64_t frame_count) {
@@ -64,11 +62,7 @@ uint64_t CacheFile::get_file_bytes(uint64_t frame_count) {
 }
 
 std::string CacheFile::make_prefix(const CacheIdentity& identity) {
-  const Header header{.magic = cache_magic,
-                      .version = cache_version,
-                      .identity_checksum = compute_crc32c(view_struct(identity)),
-                      .identity = identity};
-  std::string prefix(view_text(view_struct(header)));
+  std::string prefix = CacheHeader::encode_header(identity);
   prefix.resize(entries_offset);
   const StoredVolumeEntry unused_entry = encode_entry({});
   while (prefix.size() < descriptors_offset) {
@@ -78,72 +72,91 @@ std::string CacheFile::make_prefix(const CacheIdentity& identity) {
 }
 
 StatusOr<CacheFile> CacheFile::open(CacheMedium& medium, MutableBytes memory) {
-  Bytes input = memory;
-  const auto header = take_struct<Header>(input);
-  if (!header || header->magic != cache_magic) {
-    return make_input_error("the cache file has an unknown format");
+  ASSIGN_OR_RETURN(std::shared_ptr<CacheHeader> header, CacheHeader::open(memory));
+  const uint64_t frame_count = header->get_identity().frame_count;
+  if (frame_count > memory.size() / page_bytes || memory.size() < get_file_bytes(frame_count)) {
+    return make_error(StatusCode::kDataLoss, "it is truncated to {} bytes", memory.size());
   }
-  if (header->version != cache_version) {
-    return make_input_error("the cache file has format version {}, but this firmware reads {}",
-                            header->version, cache_version);
-  }
-  const uint64_t frame_count = header->identity.frame_count;
-  if (header->identity_checksum != compute_crc32c(view_struct(header->identity)) ||
-      frame_count > memory.size() / page_bytes || memory.size() < get_file_bytes(frame_count)) {
-    return make_error(StatusCode::kDataLoss, "it is truncated or its header is corrupt");
-  }
-  return CacheFile(medium, memory.data(), frame_count);
+  return CacheFile(medium, std::move(header), memory.data());
 }
 
-CacheFile::CacheFile(CacheMedium& medium, std::byte* memory, uint64_t frame_count)
+CacheFile::CacheFile(CacheMedium& medium, std::shared_ptr<CacheHeader> header, std::byte* memory)
     : medium_(&medium),
-      header_(reinterpret_cast<Header*>(memory)),
+      header_(std::move(header)),
       volume_entries_(memory + entries_offset),
       descriptors_(reinterpret_cast<RecordDescriptor*>(memory + descriptors_offset)),
-      pages_(memory + get_pages_offset(frame_count)) {}
-
-const CacheIdentity& CacheFile::get_identity() const { return header_->identity; }
-
-uint64_t CacheFile::get_sequence() const { return header_->sequence; }
+      pages_(memory + get_pages_offset(get_identity().frame_count)),
+      expected_entries_(max_volume_count) {}
 
 uint64_t CacheFile::advance_sequence() {
-  const uint64_t sequence = ++header_->sequence;
+  header_->advance_sequence();
   medium_->order_stores();
-  return sequence;
+  return get_sequence();
 }
 
 bool CacheFile::may_have_lost_pages() const {
-  return header_->retention_id != 0 && header_->retention_id != medium_->get_retention_id();
+  const uint64_t retention_id = header_->get_retention_id();
+  return retention_id != 0 && !medium_->has_retained_stores(retention_id);
 }
 
 Status CacheFile::mark_unsynced() {
-  const uint64_t retention_id = medium_->get_retention_id();
-  return std::exchange(header_->retention_id, retention_id) == retention_id ? Status()
-                                                                            : medium_->sync();
+  const uint64_t previous_id = header_->get_retention_id();
+  if (previous_id == medium_->get_retention_id()) {
+    return {};
+  }
+  header_->set_retention_id(medium_->get_retention_id());
+  Status status = medium_->sync();
+  if (!status.ok()) {
+    header_->set_retention_id(previous_id);  // The next boot must write the header again.
+  }
+  return status;
 }
 
 Status CacheFile::sync() {
-  if (header_->retention_id == 0) {
+  if (header_->get_retention_id() == 0) {
     return {};
   }
-  RETURN_IF_ERROR(medium_->sync());
-  header_->retention_id = 0;
+  if (Status status = medium_->sync(); !status.ok()) {
+    // Linux has marked the failed pages clean, so a second sync would succeed without them.
+    header_->invalidate(get_message(status));
+    return status;
+  }
+  header_->set_retention_id(0);
   return medium_->sync();
 }
 
 VolumeEntry CacheFile::load_volume_entry(uint32_t volume_index) const {
-  StoredVolumeEntry stored;
-  std::memcpy(&stored, volume_entries_ + volume_index * sizeof(stored), sizeof(stored));
-  return {.volume_id = stored.volume_id_xor_checksum ^ compute_checksum(stored),
-          .complete_lsn = stored.complete_lsn,
-          .record_count = stored.record_count,
-          .is_changing = stored.is_changing != 0,
-          .is_damaged = stored.is_damaged != 0};
+  return decode_entry(volume_entries_ + volume_index * sizeof(StoredVolumeEntry));
 }
 
 void CacheFile::store_volume_entry(uint32_t volume_index, const VolumeEntry& entry) {
   const StoredVolumeEntry stored = encode_entry(entry);
+  std::memcpy(&expected_entries_[volume_index], &stored, sizeof(stored));
   store_atomically(volume_entries_ + volume_index * sizeof(stored), &stored);
+}
+
+void CacheFile::verify_volume_entries() {
+  std::byte* stored = volume_entries_;
+  for (const auto& expected : expected_entries_) {
+    if ((expected[0] | expected[1]) != 0 && std::memcmp(stored, &expected, sizeof(expected)) != 0) {
+      const VolumeId volume_id = decode_entry(&expected).volume_id;
+      if (decode_entry(stored).volume_id == volume_id) {
+        header_->invalidate(fmt::format("it has an old entry for volume {}", volume_id));
+      } else {
+        log_warning("volume {}: repairing its entry in the cache file", volume_id);
+        store_atomically(stored, &expected);
+      }
+    }
+    stored += sizeof(expected);
+  }
+}
+
+void CacheFile::forget_volume_entry(VolumeId volume_id) {
+  for (auto& expected : expected_entries_) {
+    if (decode_entry(&expected).volume_id == volume_id) {
+      expected = {};
+    }
+  }
 }
 
 void CacheFile::store_descriptor(FrameIndex frame, const RecordDescriptor& descriptor) {
@@ -157,7 +170,27 @@ void CacheFile::clear_descriptor(FrameIndex frame) {
   store_atomically(&descriptors_[frame], &cleared);
 }
 
-void CacheFile::store_atomically(void* destination, const void* source) {
+void CacheFile::verify_descriptor(FrameIndex frame, const RecordDescriptor& expected) {
+  const RecordDescriptor stored = descriptors_[frame];
+  if (stored == expected) {
+    return;
+  }
+  if (stored.is_well_formed()) {
+    header_->invalidate(fmt::format("frame {} has lsn={} of volume {}, not lsn={} of volume {}",
+                                    frame, stored.lsn, stored.volume_id, expected.lsn,
+                                    expected.volume_id));
+  } else {
+    log_warning("volume {}: repairing the descriptor of lsn={}", expected.volume_id, expected.lsn);
+    store_descriptor(frame, expected);
+  }
+}
+
+[[gnu::always_inline]] inline void CacheFile::store_atomically(void* destination,
+                                                               const void* source) {
+  // A kill before the next heartbeat must not leave this boot's metadata under another's header.
+  if (!header_->is_valid()) [[unlikely]] {
+    return;
+  }
   AtomicUnit unit;
   std::memcpy(&unit, source, sizeof(unit));
   *static_cast<volatile AtomicUnit*>(destination) = unit;

@@ -6,20 +6,15 @@
 // cleared first, so a kill between any two stores leaves only whole records.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "common/format/record.h"
 #include "common/io/cache_medium.h"
+#include "controller/datapath/cache/cache_header.h"
 
 namespace dyad {
 
 using FrameIndex = uint32_t;
-
-struct CacheIdentity {
-  std::array<uint8_t, 16> array_uuid;
-  CacheId cache_id;
-  uint64_t frame_count;
-};
 
 // What the file says about one volume. It is stored atomically.
 struct VolumeEntry {
@@ -34,7 +29,8 @@ struct VolumeEntry {
   bool is_damaged = false;
 };
 
-// A view of a mapped cache file. Threads may use distinct frames and volume entries concurrently.
+// A view of a mapped cache file. Threads may use distinct frames and volume entries concurrently,
+// each through its own copy of the view. Once the header is invalid, no metadata is stored.
 class CacheFile {
  public:
   static uint64_t get_file_bytes(uint64_t frame_count);
@@ -43,43 +39,53 @@ class CacheFile {
   // Fails with kDataLoss if the file is ours but unusable, and otherwise if its format is unknown.
   static StatusOr<CacheFile> open(CacheMedium& medium, MutableBytes memory);
 
-  const CacheIdentity& get_identity() const;
-
-  // The sequence rises with every heartbeat, so that an old copy of the file is recognized.
-  uint64_t get_sequence() const;
+  CacheHeader& get_header() const { return *header_; }
+  const CacheIdentity& get_identity() const { return header_->get_identity(); }
+  uint64_t get_sequence() const { return header_->get_sequence(); }
+  // Returns the new sequence, which a kill can no longer take back.
   uint64_t advance_sequence();
 
   // Returns whether the machine has rebooted since the last store that was not synced.
   bool may_have_lost_pages() const;
   // Must precede any other store of this process.
   Status mark_unsynced();
-  // Makes the file survive a reboot. No store may follow.
+  // Makes the file survive a reboot, or invalidates it. No store may follow.
   Status sync();
 
   // A corrupt entry yields an arbitrary volume_id.
   VolumeEntry load_volume_entry(uint32_t volume_index) const;
   void store_volume_entry(uint32_t volume_index, const VolumeEntry& entry);
+  // Compares the file with the last entry that this view stored at each index. It repairs a corrupt
+  // entry, and invalidates the header if one is intact but old.
+  void verify_volume_entries();
+  // Ends the verification of a deleted volume's entry, whose index another view may reuse.
+  void forget_volume_entry(VolumeId volume_id);
 
   const RecordDescriptor& get_descriptor(FrameIndex frame) const { return descriptors_[frame]; }
   MutableBytes get_data(FrameIndex frame, const RecordDescriptor& descriptor) const {
     return {pages_ + uint64_t{frame} * page_bytes + descriptor.get_data_offset(),
             descriptor.get_payload_bytes()};
   }
+  MutableBytes get_page(FrameIndex frame) const {
+    return {pages_ + uint64_t{frame} * page_bytes, page_bytes};
+  }
   // The frame's data must already be in place.
   void store_descriptor(FrameIndex frame, const RecordDescriptor& descriptor);
   void clear_descriptor(FrameIndex frame);
+  // As verify_volume_entries, for a frame that holds the record `expected`.
+  void verify_descriptor(FrameIndex frame, const RecordDescriptor& expected);
 
  private:
-  struct Header;
-
-  CacheFile(CacheMedium& medium, std::byte* memory, uint64_t frame_count);
+  CacheFile(CacheMedium& medium, std::shared_ptr<CacheHeader> header, std::byte* memory);
   void store_atomically(void* destination, const void* source);
 
   CacheMedium* medium_;
-  Header* header_;
+  std::shared_ptr<CacheHeader> header_;
   std::byte* volume_entries_;
   RecordDescriptor* descriptors_;
   std::byte* pages_;
+  // The encoded entries that this view has stored, by volume index. The others are zeros.
+  std::vector<std::array<uint64_t, 2>> expected_entries_;
 };
 
 }  // namespace dyad

@@ -1,10 +1,12 @@
 #include "common/io/mapped_cache_medium.h"
 
+#include <fcntl.h>
 #include <glob.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
 #include "common/base/file.h"
+#include "common/base/file_tree.h"
 #include "support/run_until.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
@@ -29,6 +31,14 @@ class MappedCacheMediumTest : public ::testing::Test {
     return *result;
   }
 
+  StatusOr<MutableBytes> use_existing_file() {
+    RETURN_IF_ERROR(medium_->open().status());
+    std::optional<StatusOr<MutableBytes>> result;
+    medium_->start_use([&](const StatusOr<MutableBytes>& bytes) { result = bytes; });
+    RETURN_IF_ERROR(run_until(*loop_, [&] { return result.has_value(); }));
+    return *result;
+  }
+
   std::vector<std::string> find_files(std::string_view pattern) const {
     glob_t matches{};
     ::glob(directory_.get_path(pattern).c_str(), 0, nullptr, &matches);
@@ -46,7 +56,7 @@ class MappedCacheMediumTest : public ::testing::Test {
   TemporaryDirectory directory_;
   std::string path_ = directory_.get_path("cache");
   std::unique_ptr<EventLoop> loop_ = create_event_loop().value();
-  std::unique_ptr<CacheMedium> medium_;
+  std::unique_ptr<MappedCacheMedium> medium_;
 };
 
 TEST_F(MappedCacheMediumTest, ReportsMissingFileAsNotFound) {
@@ -127,6 +137,91 @@ TEST_F(MappedCacheMediumTest, HasStableRetentionIdUnlessBatteryBacked) {
   EXPECT_EQ(medium_->get_retention_id(), retention_id);
   restart_medium(/*is_battery_backed=*/true);
   EXPECT_EQ(medium_->get_retention_id(), 0);
+}
+
+TEST_F(MappedCacheMediumTest, SurvivesTheTruncationOfItsMappedFile) {
+  ASSERT_OK(write_file_atomically(path_, std::string(mib, 'x')));
+  ASSERT_OK_AND_ASSIGN(const MutableBytes bytes, medium_->open());
+  ASSERT_EQ(::truncate(path_.c_str(), 8 * kib), 0);
+  EXPECT_TRUE(view_text(bytes) == std::string(8 * kib, 'x') + std::string(mib - 8 * kib, '\0'));
+}
+
+TEST_F(MappedCacheMediumTest, SavesAFileThatAnotherHasReplaced) {
+  bool is_displaced = false;
+  medium_->on_displaced = [&] { is_displaced = true; };
+  ASSERT_OK(create_file(4, "ours"));
+  ASSERT_OK(write_file_atomically(path_, "other"));
+  ASSERT_OK(run_until(*loop_, [&] { return is_displaced; }));
+
+  ASSERT_OK(medium_->save_cache());
+  EXPECT_EQ(read_file(path_, kib).value(), "ours");
+  EXPECT_EQ(read_file(find_files("cache.quarantined-*").at(0), kib).value(), "other");
+}
+
+class LiveCacheTest : public MappedCacheMediumTest {
+ protected:
+  void SetUp() override {
+    if (is_on_tmpfs(open_file(path_ + ".lock", O_RDONLY).value())) {
+      GTEST_SKIP() << "the temporary directory is not on a disk";
+    }
+    restart_with_live_cache();
+  }
+  void TearDown() override { medium_->get_storage().remove_data_files(); }
+
+  void restart_with_live_cache() {
+    restart_medium(/*is_battery_backed=*/true);
+    medium_->enable_live_cache();
+  }
+
+  void reboot_machine() {
+    restart_with_live_cache();
+    ::unlink(read_symlink(path_).c_str());
+  }
+};
+
+TEST_F(LiveCacheTest, SurvivesAKillButNotARebootDespiteTheBattery) {
+  ASSERT_OK(create_file(4, "live"));
+  EXPECT_TRUE(is_on_tmpfs(open_file(path_, O_RDONLY).value()));
+  restart_with_live_cache();
+  EXPECT_EQ(view_text(use_existing_file().value()), "live");
+  reboot_machine();
+  EXPECT_TRUE(absl::IsNotFound(medium_->open().status()));
+}
+
+TEST_F(LiveCacheTest, SavedCopySurvivesOnlyTheRebootBeforeItsLoad) {
+  ASSERT_OK(create_file(5, "saved"));
+  const std::string live_path = read_symlink(path_);
+  ASSERT_OK(medium_->save_cache());
+  EXPECT_FALSE(path_exists(live_path));
+
+  reboot_machine();
+  EXPECT_EQ(view_text(use_existing_file().value()), "saved");
+  EXPECT_TRUE(medium_->is_live());
+  reboot_machine();
+  EXPECT_TRUE(absl::IsNotFound(medium_->open().status()));
+}
+
+TEST_F(LiveCacheTest, FailedSaveKeepsTheLiveCacheForARetry) {
+  ASSERT_OK(create_file(4, "live"));
+  const std::string reserve_path = path_ + ".reserve";
+  ASSERT_OK(remove_tree(reserve_path));
+  ASSERT_OK(create_directories(reserve_path));
+  EXPECT_FALSE(medium_->save_cache().ok());
+  EXPECT_TRUE(medium_->get_storage().is_live());
+
+  ASSERT_OK(remove_tree(reserve_path));
+  ASSERT_OK(write_file(reserve_path, "an interrupted save"));
+  ASSERT_OK(medium_->save_cache());
+  reboot_machine();
+  EXPECT_EQ(view_text(medium_->open().value()), "live");
+}
+
+TEST_F(LiveCacheTest, ReturnsToItsDirectoryAtALowerFormatLevel) {
+  ASSERT_OK(create_file(4, "live"));
+  restart_medium();
+  EXPECT_EQ(view_text(use_existing_file().value()), "live");
+  EXPECT_EQ(find_files("cache*"), (std::vector{path_, path_ + ".lock"}));
+  EXPECT_EQ(read_symlink(path_), "");
 }
 
 }  // namespace

@@ -1,0 +1,67 @@
+// The files of one controller's cache. docs/io.md lists them.
+//
+// The cache's path names either a regular file, or a symbolic link to a live cache in shared
+// memory, which the kernel never writes back. One rename switches between the two, after the last
+// byte has been copied. So the path always leads to the complete and latest contents or, after a
+// reboot with no save, to nothing.
+#pragma once
+
+#include <vector>
+
+#include "common/io/mapped_file.h"
+
+namespace dyad {
+
+// Removes a file of a cache, and the live cache if it links to one. `path` need not exist.
+void remove_cache_file(const std::string& path);
+
+// Every function blocks. The caller holds the lock of acquire_lock, or knows that nobody does.
+class CacheStorage {
+ public:
+  explicit CacheStorage(std::string path) : path_(std::move(path)) {}
+
+  const std::string& get_path() const { return path_; }
+  bool is_live() const;
+
+  // Fails with kUnavailable if another process keeps the lock for a second.
+  StatusOr<FileDescriptor> acquire_lock() const;
+
+  // Fails with kNotFound if there is no cache.
+  StatusOr<std::unique_ptr<MappedFile>> open_cache() const;
+  // Creates a cache of `size_bytes` that holds `prefix` and then zeros, and quarantines the
+  // existing one. If only that makes room, it deletes that one and other quarantined ones instead.
+  StatusOr<std::unique_ptr<MappedFile>> create_cache(uint64_t size_bytes, Bytes prefix,
+                                                     bool is_live,
+                                                     const std::stop_token& stop_token) const;
+
+  // Replaces the cache by a live one with `contents`. Call prepare_live_cache before it changes.
+  StatusOr<std::unique_ptr<MappedFile>> load_cache(Bytes contents,
+                                                   const std::stop_token& stop_token) const;
+  // Makes the removal of the saved copy durable, and reserves disk space for the next.
+  Status prepare_live_cache(uint64_t size_bytes) const;
+  // Durably replaces the cache by a regular file with `contents`.
+  Status save_cache(Bytes contents) const;
+  // As save_cache, but it quarantines the cache that it replaces.
+  Status restore_cache(Bytes contents) const;
+
+  // Renames the cache, if there is one, so that no boot uses it.
+  Status quarantine_cache() const;
+  std::vector<std::string> list_quarantined_files() const;
+  // Returns the path of every file that can hold host data, in shared memory too.
+  std::vector<std::string> list_data_files() const;
+  void remove_data_files() const;
+
+ private:
+  std::string get_new_path() const { return path_ + ".new"; }
+  std::string get_reserve_path() const { return path_ + ".reserve"; }
+  StatusOr<std::unique_ptr<MappedFile>> build_new_file(uint64_t size_bytes, Bytes prefix,
+                                                       bool is_live,
+                                                       const std::stop_token& stop_token) const;
+  Status publish_new_file() const;
+  void remove_temporary_files() const;
+  void reclaim_space(uint64_t size_bytes, bool is_live) const;
+
+  std::string path_;
+};
+
+}  // namespace dyad
