@@ -1,5 +1,7 @@
 #include "controller/datapath/cache/cache_scan.h"
 
+#include "controller/datapath/cache/frame_eraser.h"
+
 namespace dyad {
 
 CacheScan::CacheScan(const CacheFile& file, FramePool& pool, FrameBudget budget,
@@ -9,7 +11,25 @@ CacheScan::CacheScan(const CacheFile& file, FramePool& pool, FrameBudget budget,
       pool_(pool),
       budget_(budget),
       placements_(std::move(placements)),
-      parts_(shard_count) {}
+      parts_(shard_count) {
+  retire_deleted_volumes();
+  if (file_.get_header().get_erase_request_count() != 0) {
+    request_erasure(file_, pool_);
+  }
+}
+
+// Requests an erasure for each volume that has been deleted since the last boot began. The scan
+// frees its records, so its entry becomes that of a damaged, empty log.
+void CacheScan::retire_deleted_volumes() {
+  for (uint32_t volume_index = 0; volume_index < max_volume_count; ++volume_index) {
+    const VolumeEntry entry = file_.load_volume_entry(volume_index);
+    if (!placements_.contains(entry.volume_id) &&
+        (entry.complete_lsn != 0 || entry.record_count != 0)) {
+      file_.get_header().request_erasure();
+      file_.store_volume_entry(volume_index, {.volume_id = entry.volume_id, .is_damaged = true});
+    }
+  }
+}
 
 void CacheScan::scan_part(uint32_t shard_index) {
   Part& part = parts_[shard_index];

@@ -36,6 +36,7 @@ class CacheScan {
     std::vector<size_t> record_counts_by_shard;
   };
 
+  void retire_deleted_volumes();
   void mark_changing_volumes_damaged();
   size_t count_missing_frames(uint32_t shard_index) const;
 

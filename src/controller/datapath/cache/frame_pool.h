@@ -3,9 +3,11 @@
 #include <atomic>
 #include <vector>
 
+#include "common/base/check.h"
 #include "common/base/large_array.h"
 #include "controller/datapath/cache/cache_file.h"
 #include "controller/datapath/cache/cached_record.h"
+#include "controller/datapath/cache/frame_set.h"
 
 namespace dyad {
 
@@ -27,6 +29,24 @@ class FramePool {
   CachedRecord* pop_batch(size_t frame_count);
   size_t get_free_count() const { return free_count_.load(std::memory_order_relaxed); }
 
+  // Lends one batch to `visit`. Repeated calls reach every batch, and return false between rounds.
+  template <typename Visitor>
+  bool visit_next_batch(Visitor visit) {
+    uint32_t stack_index = push_stack_index_.load();
+    CachedRecord* batch = pop_from_stack(1 - stack_index);
+    if (batch == nullptr) {
+      push_stack_index_.compare_exchange_strong(stack_index, 1 - stack_index);
+      return false;
+    }
+    visit(*batch);
+    push_on_stack(*batch);
+    return true;
+  }
+  // The frames that may hold data of a deleted volume.
+  FrameSet& get_frames_to_erase() { return frames_to_erase_; }
+
+  void check_invariants() const { DCHECK_LE(get_free_count(), get_frame_count()); }
+
  private:
   struct alignas(8) Top {
     FrameIndex frame;
@@ -34,9 +54,15 @@ class FramePool {
   };
   static constexpr FrameIndex no_frame = ~FrameIndex{0};
 
+  void push_on_stack(CachedRecord& first);
+  CachedRecord* pop_from_stack(uint32_t stack_index);
+
   LargeArray<CachedRecord> records_;
   std::vector<std::atomic<FrameIndex>> next_batches_;
-  alignas(64) std::atomic<Top> top_{Top{.frame = no_frame}};
+  FrameSet frames_to_erase_;
+  // Batches are pushed on one stack. The other holds those that a round has not visited yet.
+  alignas(64) std::array<std::atomic<Top>, 2> tops_{Top{.frame = no_frame}, Top{.frame = no_frame}};
+  std::atomic<uint32_t> push_stack_index_ = 0;
   std::atomic<size_t> free_count_ = 0;
 };
 

@@ -40,6 +40,7 @@ void MirrorReceiver::scrub_records(size_t& budget) {
 }
 
 void MirrorReceiver::send_ack() {
+  DEBUG_ONLY(check_invariants());
   if (std::exchange(is_ack_due_, false)) {
     send_lsn(MirrorMessage::record_ack, received_lsn_);
   }
@@ -106,6 +107,12 @@ bool MirrorReceiver::is_position_expected(MirrorMessage type, Lsn commit_lsn) co
 
 void MirrorReceiver::send_lsn(MirrorMessage type, Lsn lsn) {
   link_.send(type, VolumeLsn{.volume_id = log_.get_volume_id(), .epoch = epoch_, .lsn = lsn});
+}
+
+void MirrorReceiver::check_invariants() const {
+  DCHECK_LE(received_lsn_, log_.get_last_lsn());
+  DCHECK(!is_ack_due_ || phase_ == Phase::in_sync);
+  DCHECK(!scrubber_ || phase_ == Phase::attaching);
 }
 
 }  // namespace dyad

@@ -26,6 +26,8 @@ class MirrorReceiver {
   Status receive_record(MirrorMessage type, const RecordDescriptor& descriptor, Bytes data);
   Status receive_position(MirrorMessage type, const LogPosition& position);
 
+  void check_invariants() const;
+
  private:
   enum class Phase : uint8_t { attaching, resyncing, in_sync };
 

@@ -115,7 +115,15 @@ Status MirrorSender::receive_ack(Lsn lsn, bool ends_resync) {
   }
   acknowledged_lsn_ = std::max(acknowledged_lsn_, lsn);
   phase_ = ends_resync ? Phase::in_sync : phase_;
+  DEBUG_ONLY(check_invariants());
   return {};
+}
+
+void MirrorSender::check_invariants() const {
+  DCHECK_LE(attach_lsn_, acknowledged_lsn_);
+  DCHECK_LE(acknowledged_lsn_, sent_lsn_);
+  DCHECK_LE(sent_lsn_, log_.get_last_lsn());
+  DCHECK_LE(sent_position_.commit_lsn, log_.get_commit_lsn());
 }
 
 }  // namespace dyad

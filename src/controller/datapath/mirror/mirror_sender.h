@@ -40,6 +40,8 @@ class MirrorSender {
 
   Status receive_ack(Lsn lsn, bool ends_resync);
 
+  void check_invariants() const;
+
  private:
   enum class Phase : uint8_t { resyncing, awaiting_resync_ack, in_sync };
 

@@ -1,5 +1,6 @@
 #include "controller/datapath/mirror/session_connector.h"
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 
 namespace dyad {
@@ -76,6 +77,7 @@ void SessionConnector::add_channel(SessionId session_id, uint32_t channel_index,
     partial_ = {.peer = peer, .channels = std::vector<DetachedChannel>(channel_count_)};
   }
   partial_.channels[channel_index] = std::move(channel);
+  DEBUG_ONLY(check_invariants());
   if (std::ranges::all_of(partial_.channels,
                           [](const DetachedChannel& added) { return added.socket != nullptr; })) {
     connected_ = std::exchange(partial_, {});
@@ -91,6 +93,11 @@ void SessionConnector::fail_dial(const Status& cause) {
   }
   partial_ = {};
   dials_.clear();
+}
+
+void SessionConnector::check_invariants() const {
+  DCHECK(dials_.empty() || dials_.size() == channel_count_);
+  DCHECK(partial_.channels.empty() || partial_.channels.size() == channel_count_);
 }
 
 }  // namespace dyad

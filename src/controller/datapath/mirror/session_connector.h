@@ -36,6 +36,8 @@ class SessionConnector {
 
   std::optional<SessionChannels> take_channels() { return std::exchange(connected_, std::nullopt); }
 
+  void check_invariants() const;
+
  private:
   class Dial;
 
