@@ -4,6 +4,7 @@
 
 #include "common/base/file_tree.h"
 #include "common/config/profile.h"
+#include "common/io/cache_storage.h"
 #include "lab/link_proxy/proxy_config.h"
 
 namespace dyad::lab {
@@ -43,6 +44,8 @@ std::vector<std::string> ArrayLayout::list_state_paths() const {
                                  link_proxy::get_request_path(get_config_path(Node::proxy))};
   for (const Slot slot : all_slots) {
     paths.push_back(get_path(get_firmware_directory(slot)));
+    std::ranges::copy(CacheStorage(get_path(get_cache_file(slot))).list_data_files(),
+                      std::back_inserter(paths));
   }
   for (const Node node : all_nodes) {
     paths.insert(paths.end(), {get_config_path(node), get_pid_path(node)});
@@ -53,6 +56,10 @@ std::vector<std::string> ArrayLayout::list_state_paths() const {
     paths.push_back(get_path(name));
   }
   return paths;
+}
+
+void ArrayLayout::remove_cache(Slot slot) const {
+  CacheStorage(get_path(get_cache_file(slot))).remove_data_files();
 }
 
 Endpoint ArrayLayout::get_advertised_endpoint(Slot slot, Service service) const {

@@ -13,6 +13,8 @@ enum class Node : uint8_t { a, b, enclosure, proxy };
 constexpr std::array all_nodes{Node::a, Node::b, Node::enclosure, Node::proxy};
 
 constexpr Node to_node(Slot slot) { return slot == Slot::a ? Node::a : Node::b; }
+// `node` is a controller.
+constexpr Slot to_slot(Node node) { return node == Node::a ? Slot::a : Slot::b; }
 constexpr std::string_view to_string(Node node) {
   return std::array{"a", "b", "enclosure", "proxy"}[static_cast<size_t>(node)];
 }
@@ -42,13 +44,16 @@ struct ArrayLayout {
   std::string get_pid_path(Node node) const { return get_node_path(node, ".pid"); }
   std::string get_node_path(Node node, std::string_view suffix) const;
 
-  // These three return arguments for get_path.
+  // These four return arguments for get_path.
   std::string get_cache_directory(Slot slot) const;
+  std::string get_cache_file(Slot slot) const { return get_cache_directory(slot) + "/cache"; }
   static std::string get_firmware_directory(Slot slot);
   std::vector<std::string> list_trusted_key_paths() const;
 
   // Returns all that the array creates except its logs, with lab.toml last.
   std::vector<std::string> list_state_paths() const;
+  // Removes a stopped controller's cache, which may be in shared memory.
+  void remove_cache(Slot slot) const;
 
   // Returns the address that clients use: the proxy's, if the array has link faults.
   Endpoint get_advertised_endpoint(Slot slot, Service service) const;

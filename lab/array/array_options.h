@@ -27,6 +27,7 @@ struct ArrayOptions {
   // The directory of dyad-enclosure and dyad-supervisor. The default is this program's.
   std::string program_directory;
   bool has_link_faults = false;
+  bool lacks_battery = false;
   IoBackend io_backend = IoBackend::automatic;
   // On a machine with enough CPUs, gives each reactor one of its own, on which it polls while it is
   // busy (journal/dedicated-cpus.md).

@@ -1,7 +1,12 @@
 #include "lab/array/fault.h"
 
+#include <fstream>
+
+#include "common/base/file_tree.h"
+#include "common/base/polling.h"
 #include "lab/array/keyword.h"
 #include "lab/array/links.h"
+#include "lab/array/log_reader.h"
 #include "lab/array/provisioning.h"
 
 namespace dyad::lab {
@@ -50,12 +55,58 @@ Status replace_controllers(const LabArray& array, const Fault& fault) {
   RETURN_IF_ERROR(verify_firmware(layout, image_path).status());
   RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
   for (const Node node : fault.nodes) {
-    RETURN_IF_ERROR(reset_controller(layout, node == Node::a ? Slot::a : Slot::b, image_path));
+    layout.remove_cache(to_slot(node));
+    RETURN_IF_ERROR(reset_controller(layout, to_slot(node), image_path));
   }
   return start_nodes(array, fault.nodes);
 }
 
+// Runs the command for which a battery provides the time.
+Status save_cache(const ArrayLayout& layout, Node node) {
+  constexpr Duration timeout = 10min;
+  const ProcessSpec spec{.arguments = {get_program_path("dyad"), "node", "sync-cache", "--config",
+                                       layout.get_config_path(node)},
+                         .working_directory = layout.directory,
+                         .log_path = layout.get_log_path(node)};
+  ASSIGN_OR_RETURN(const ProcessId process, start_process(spec));
+  std::optional<int> exit_code;
+  RETURN_IF_ERROR(wait_until("the cache to be saved", timeout, [&] {
+    exit_code = poll_exit_code(process);
+    return exit_code.has_value();
+  }));
+  return exit_code == 0 ? Status()
+                        : make_error(StatusCode::kInternal, "cannot save the cache; {}",
+                                     describe_log_tail(spec.log_path));
+}
+
+Status cut_power(const LabArray& array, const Fault& fault) {
+  const ArrayLayout& layout = array.get_layout();
+  RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
+  for (const Node node : fault.nodes) {
+    if (get_effective_kind(fault.kind, layout.options) == FaultKind::power_loss) {
+      RETURN_IF_ERROR(save_cache(layout, node));
+    } else {
+      layout.remove_cache(to_slot(node));
+    }
+  }
+  return {};
+}
+
+// Copies the partner's cache over that of `slot` without truncating it, as scp does.
+Status overwrite_cache(const ArrayLayout& layout, Slot slot) {
+  const std::string path = layout.get_path(layout.get_cache_file(slot));
+  const std::ifstream source(layout.get_path(layout.get_cache_file(get_partner(slot))));
+  std::fstream destination(path, std::ios::in | std::ios::out);
+  return destination << source.rdbuf() << std::flush
+             ? Status()
+             : make_errno_error("cannot copy the partner's cache to " + path);
+}
+
 }  // namespace
+
+FaultKind get_effective_kind(FaultKind kind, const ArrayOptions& options) {
+  return kind == FaultKind::power_loss && options.lacks_battery ? FaultKind::battery_failure : kind;
+}
 
 StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,
                             const std::string& firmware_path) {
@@ -68,6 +119,12 @@ StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,
     ASSIGN_OR_RETURN(fault.nodes, parse_nodes(target));
   } else if (!target.empty()) {
     return make_input_error("unexpected target '{}': heal restores all links", target);
+  }
+  if (fault.kind >= FaultKind::power_loss && fault.nodes.front() == Node::enclosure) {
+    return make_input_error("{} applies only to controllers: use 'kill enclosure'", name);
+  }
+  if (fault.kind == FaultKind::overwrite_cache && fault.nodes.size() > 1) {
+    return make_input_error("{} copies the partner's cache, so its target is a or b", name);
   }
   // The drives hold all of an enclosure's state, and they move to its replacement.
   if (fault.kind == FaultKind::replace && fault.nodes.front() == Node::enclosure) {
@@ -95,6 +152,12 @@ Status inject_fault(const LabArray& array, const Fault& fault) {
       return start_nodes(array, fault.nodes);
     case FaultKind::replace:
       return replace_controllers(array, fault);
+    case FaultKind::power_loss:
+    case FaultKind::battery_failure:
+      return cut_power(array, fault);
+    case FaultKind::overwrite_cache:
+      RETURN_IF_ERROR(check_running(array, fault.nodes));
+      return overwrite_cache(array.get_layout(), to_slot(fault.nodes.front()));
     case FaultKind::cut:
       return has_link_faults ? array.send_proxy_request(fault.link_name)
                              : make_error(StatusCode::kFailedPrecondition,

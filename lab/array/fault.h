@@ -5,16 +5,45 @@
 
 namespace dyad::lab {
 
-enum class FaultKind : uint8_t { kill, pause, resume, restart, replace, cut, heal };
-constexpr auto fault_names = std::to_array<std::string_view>(
-    {"kill", "pause", "resume", "restart", "replace", "cut", "heal"});
+enum class FaultKind : uint8_t {
+  kill,
+  pause,
+  resume,
+  restart,
+  replace,
+  cut,
+  heal,
+  power_loss,
+  battery_failure,
+  overwrite_cache,
+};
+constexpr auto fault_names =
+    std::to_array<std::string_view>({"kill", "pause", "resume", "restart", "replace", "cut", "heal",
+                                     "power-loss", "battery-failure", "overwrite-cache"});
 
 struct Fault {
   FaultKind kind = FaultKind::heal;
   std::vector<Node> nodes;    // Empty for cut and heal.
   std::string link_name;      // For cut.
   std::string firmware_path;  // For replace. The default is the array's factory image.
+
+  // Returns whether it ends the processes that run on its nodes.
+  bool ends_boot() const {
+    return !nodes.empty() && kind != FaultKind::pause && kind != FaultKind::resume;
+  }
+  // Returns whether its nodes stay unresponsive until a later fault.
+  bool stops_nodes() const {
+    return kind == FaultKind::kill || kind == FaultKind::pause || kind == FaultKind::power_loss ||
+           kind == FaultKind::battery_failure;
+  }
+  bool destroys_caches() const {
+    return kind == FaultKind::replace || kind == FaultKind::battery_failure ||
+           kind == FaultKind::overwrite_cache;
+  }
 };
+
+// Without a battery, a power loss has the effect of a battery's failure.
+FaultKind get_effective_kind(FaultKind kind, const ArrayOptions& options);
 
 // `target` and `firmware_path` are empty if they are not given.
 StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,

@@ -140,7 +140,9 @@ void add_fault_command(const Command& parent) {
       parent.add_subcommand("fault", "Inject a fault, without waiting for recovery");
   const std::string& directory = command.add_argument("DIR", "The directory of one array");
   const std::string& name =
-      command.add_argument("FAULT", "kill, pause, resume, restart, replace, cut or heal");
+      command.add_argument("FAULT",
+                           "kill, pause, resume, restart, replace, power-loss, battery-failure, "
+                           "overwrite-cache, cut or heal");
   const std::string& target = command.add_option(
       "TARGET", "a, b, both or enclosure; for cut: mirror, enclosure-a|b or hosts-a|b");
   const std::string& firmware =

@@ -18,12 +18,12 @@ bool FaultModel::apply_fault(const lab::Fault& fault) {
   bool is_failure = false;
   for (const lab::Node node : fault.nodes) {
     is_failure |= fault.kind != FaultKind::resume && is_responsive(node);
-    if (fault.kind == FaultKind::kill || fault.kind == FaultKind::pause) {
+    if (fault.stops_nodes()) {
       stopped_nodes_.insert(node);
     } else {
       stopped_nodes_.erase(node);
     }
-    if (fault.kind == FaultKind::replace) {
+    if (fault.destroys_caches()) {
       blank_nodes_.insert(node);
     }
   }

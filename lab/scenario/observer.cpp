@@ -9,7 +9,6 @@ namespace {
 
 using lab::ArrayStatus;
 using lab::ControllerStatus;
-using lab::FaultKind;
 
 bool has_controller_with(const ArrayStatus& status, uint32_t owned_volume_count) {
   return std::ranges::count(status.controllers, owned_volume_count,
@@ -90,10 +89,8 @@ void Observer::record_fault(const lab::Fault& fault) {
   }
   update_outages(event.begin_time);
 
-  const bool is_kill = fault.kind == FaultKind::kill || fault.kind == FaultKind::restart ||
-                       fault.kind == FaultKind::replace;
   for (const Slot slot : all_slots) {
-    if (is_kill && !timeline_.samples.empty() &&
+    if (fault.ends_boot() && !timeline_.samples.empty() &&
         std::ranges::count(fault.nodes, lab::to_node(slot)) > 0) {
       killed_boot_ids_.insert(timeline_.samples.back().status.controllers[to_index(slot)].boot_id);
     }

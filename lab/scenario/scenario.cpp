@@ -128,7 +128,10 @@ Step read_step(const TomlTable& table, const Scenario& scenario) {
   }
 
   const lab::ArrayOptions& array = scenario.array;
-  const auto* fault = std::get_if<lab::Fault>(&step.action);
+  auto* fault = std::get_if<lab::Fault>(&step.action);
+  if (fault != nullptr) {
+    fault->kind = lab::get_effective_kind(fault->kind, array);
+  }
   if (fault != nullptr && fault->kind == lab::FaultKind::cut && !array.has_link_faults) {
     table.reject_value("do", "cut needs link_faults = true in [array]");
   }

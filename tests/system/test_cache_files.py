@@ -1,0 +1,131 @@
+"""Cache files that are swapped, damaged, saved or lost, on real processes."""
+
+import os
+import shutil
+
+import pytest
+
+from lab_harness import BUILD_DIRECTORY, DYAD, run_program
+from upgrade_harness import run_verified_load
+
+LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
+ARRAY_OPTIONS = {"volumes": 1, "volume_size": "4MiB", "cache_size": "16MiB", "block_size": 512}
+
+
+def get_cache_path(lab, slot):
+    return lab.directory / "caches" / slot / "cache"
+
+
+def run_node_command(lab, slot, *arguments, check=True):
+    config_path = lab.directory / f"{slot}.toml"
+    return run_program(DYAD, "node", *arguments, "--config", config_path, check=check)
+
+
+def create_dirty_array(lab, **options):
+    """Returns the history of writes that only the caches hold."""
+    lab.create(**ARRAY_OPTIONS, drive_write_rate="100KB", **options)
+    return lab.run_job("write", "rw=write bs=64k")
+
+
+def verify_data(lab, history):
+    run_program(DYAD, "lab", "drive-rate", lab.directory, "1GB")
+    run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
+
+
+def wait_for_new_boot(lab, old_status):
+    def has_rebooted(status):
+        controller = status["controllers"][0]
+        old_boot_id = old_status["controllers"][0]["boot_id"]
+        return controller.get("serving") and controller["boot_id"] != old_boot_id
+
+    return lab.wait_for_status(has_rebooted, "a new boot of controller a")
+
+
+@pytest.fixture
+def disk_lab(lab, tmp_path):
+    """Returns a lab in which format level 3 has live caches."""
+    if run_program("stat", "--file-system", "--format=%T", tmp_path).stdout == "tmpfs\n":
+        pytest.skip("the temporary directory is not on a disk")
+    return lab
+
+
+def test_controller_rejoins_after_cp_truncates_and_overwrites_its_cache(lab):
+    lab.create(**ARRAY_OPTIONS)
+    old_contents = get_cache_path(lab, "a").read_bytes()
+    with run_verified_load(lab):
+        for contents in (old_contents, b""):
+            status = lab.wait_until_balanced()
+            get_cache_path(lab, "a").write_bytes(contents)
+            wait_for_new_boot(lab, status)
+        lab.wait_until_balanced()
+
+
+def test_only_cache_survives_its_deletion_under_the_controller(lab):
+    history = create_dirty_array(lab)
+    lab.inject_fault("battery-failure", "b")
+    status = lab.wait_for_state("solo")
+    get_cache_path(lab, "a").unlink()
+    wait_for_new_boot(lab, status)
+    verify_data(lab, history)
+
+
+@pytest.mark.parametrize("size_bytes", [0, 10_000])
+def test_controller_rejoins_with_a_truncated_cache(lab, size_bytes):
+    lab.create(**ARRAY_OPTIONS)
+    lab.inject_fault("kill", "a")
+    lab.wait_for_state("solo")
+    os.truncate(get_cache_path(lab, "a"), size_bytes)
+    lab.start()
+
+
+def test_restore_cache_brings_back_the_writes_of_two_lost_controllers(lab, tmp_path):
+    history = create_dirty_array(lab)
+    status = lab.get_status()
+    lab.inject_fault("kill", "both")
+    saved_path = shutil.copy(get_cache_path(lab, "a"), tmp_path)
+    lab.inject_fault("replace", "a")
+    assert wait_for_new_boot(lab, status)["state"] == "offline"
+
+    result = run_node_command(lab, "a", "restore-cache", saved_path, check=False)
+    assert "controller a is running" in result.stderr
+    lab.inject_fault("kill", "a")
+    result = run_node_command(lab, "a", "restore-cache", history, check=False)
+    assert "is not a usable cache file" in result.stderr
+
+    run_node_command(lab, "a", "restore-cache", saved_path)
+    lab.inject_fault("restart", "a")
+    lab.wait_for_state("solo")
+    verify_data(lab, history)
+
+
+def test_battery_saves_the_live_cache_in_a_power_loss(disk_lab):
+    lab = disk_lab
+    history = create_dirty_array(lab, firmware=LEVEL_3_IMAGE)
+    live_paths = [get_cache_path(lab, slot).readlink() for slot in "ab"]
+    lab.inject_fault("battery-failure", "b")
+    lab.inject_fault("power-loss", "a")
+    assert not any(path.exists() for path in live_paths)
+
+    lab.inject_fault("restart", "a")
+    lab.wait_for_state("solo")
+    verify_data(lab, history)
+    live_path = get_cache_path(lab, "a").readlink()
+    lab.stop()
+    assert get_cache_path(lab, "a").is_file() and not live_path.exists()
+
+
+def test_rollback_returns_the_live_caches_to_the_previous_release(disk_lab):
+    lab = disk_lab
+    lab.create(**ARRAY_OPTIONS, firmware="previous")
+    lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
+    lab.run_command("upgrade", "activate")
+    lab.stop()
+    lab.start()
+    assert all(get_cache_path(lab, slot).is_symlink() for slot in "ab")
+
+    history = lab.run_job("write", "rw=write bs=64k")
+    lab.run_command("upgrade", "rollback", "--wait")
+    for slot in "ab":
+        assert not get_cache_path(lab, slot).is_symlink()
+        assert (lab.directory / f"{slot}.log").read_text().count("creating a blank cache") == 1
+    verify_data(lab, history)
