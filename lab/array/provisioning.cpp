@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "admin/install/subprocess.h"
 #include "admin/provision/initialize.h"
 #include "common/base/file_tree.h"
 #include "common/base/polling.h"
@@ -185,6 +186,9 @@ Status provision_array(const LabArray& array) {
   config.set_format_level(std::min<uint32_t>(format_levels.max, firmware.max_format_level()));
   RETURN_IF_ERROR(add_volumes_and_hosts(layout.options, config));
 
+  // This build formats the drives even for the enclosure of release 1.2.0, which lacks the flag.
+  RETURN_IF_ERROR(install::run_program({get_program_path("dyad-enclosure"), "--config",
+                                        layout.get_config_path(Node::enclosure), "--format"}));
   RETURN_IF_ERROR(array.start_node(Node::enclosure));
   const Status status =
       initialize_array(layout.ports.get_enclosure_endpoint(), credentials.secret, config);

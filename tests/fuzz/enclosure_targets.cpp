@@ -50,7 +50,7 @@ std::string generate_drive_command(Input& input) {
   const uint64_t length_bytes = uint64_t{input.take_index(9)} * sector_bytes;
   const CommandHeader command{
       .command_id = input.take_value<uint8_t>(),
-      .opcode = static_cast<Opcode>(input.take_index(7)),
+      .opcode = static_cast<Opcode>(input.take_index(8)),
       .volume_id = input.mutate_number<VolumeId>(1),
       .epoch = input.mutate_number<Epoch>(1),
       .drive_index = input.mutate_number(input.take_index(2)),
@@ -63,7 +63,7 @@ std::string generate_drive_command(Input& input) {
 // Counts the requests that have no result yet.
 struct PendingRequests final : DriveCompletionHandler {
   void on_drive_completion(uint64_t read_bytes, DriveStatus status, Bytes data) override {
-    CHECK(status <= DriveStatus::disconnected);
+    CHECK(status <= DriveStatus::no_space);
     CHECK(data.size() == (status == DriveStatus::ok ? read_bytes : 0));
     record_result(status != DriveStatus::disconnected);
   }

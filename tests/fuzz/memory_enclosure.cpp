@@ -55,29 +55,42 @@ Status MemoryEnclosure::write(const DriveRange& range, Bytes data) {
   return {};
 }
 
-bool MemoryEnclosure::try_read(const DriveRange& range, MutableBytes output) {
+void MemoryEnclosure::read(const DriveRange& range, MutableBytes output) {
   const uint64_t address = get_checked_address(range);
   std::ranges::fill(output, std::byte{0});
   const auto end = sectors_by_address_.lower_bound(address + output.size());
   for (auto sector = sectors_by_address_.lower_bound(address); sector != end; ++sector) {
     std::memcpy(&output[sector->first - address], sector->second.data(), sector_bytes);
   }
-  return range.drive_index % 2 == 0;  // Odd drives exercise the asynchronous path.
 }
 
-void MemoryEnclosure::read(const DriveRange& range, Reactor& reactor,
-                           Callback<void(StatusOr<std::vector<std::byte>>)> on_done) {
-  std::vector<std::byte> data(range.length_bytes);
-  try_read(range, data);
-  reactor.post(std::bind_front(std::move(on_done), std::move(data)));
-}
-
-void MemoryEnclosure::deallocate_prefix(const DriveRange& range, Reactor& reactor,
-                                        Callback<void(StatusOr<uint64_t>)> on_done) {
+void MemoryEnclosure::execute(enclosure::DriveOperation& operation) {
+  const DriveRange& range = operation.range;
   const uint64_t address = get_checked_address(range);
-  sectors_by_address_.erase(sectors_by_address_.lower_bound(address),
-                            sectors_by_address_.lower_bound(address + range.length_bytes));
-  reactor.post(std::bind_front(std::move(on_done), range.length_bytes));
+  operation.status = DriveStatus::ok;
+  operation.zero_bytes = 0;
+  if (operation.opcode == enclosure::Opcode::read) {
+    read(range, operation.output);
+  } else if (operation.opcode == enclosure::Opcode::deallocate) {
+    sectors_by_address_.erase(sectors_by_address_.lower_bound(address),
+                              sectors_by_address_.lower_bound(address + range.length_bytes));
+    operation.zero_bytes = range.length_bytes;
+  } else if (operation.changes_drive()) {
+    CHECK(write(range, operation.input).ok());
+  }
+}
+
+bool MemoryEnclosure::try_execute(enclosure::DriveOperation& operation) {
+  if (operation.range.drive_index % 2 != 0) {
+    return false;  // Odd drives exercise the asynchronous path.
+  }
+  execute(operation);
+  return true;
+}
+
+void MemoryEnclosure::submit(enclosure::DriveOperation& operation) {
+  execute(operation);
+  operation.reactor->post(operation);
 }
 
 void MemoryEnclosure::commit_update(std::shared_ptr<const enclosure::StateUpdate> /*update*/,

@@ -17,14 +17,21 @@ class MemoryEnclosure final : private enclosure::Drives, private enclosure::Rese
   EnclosureAccess get_access(BootId boot_id) const;
   ReservationTable read_table();
   void store_reservation(VolumeId volume_id, const Reservation& reservation);
-  Status write(const DriveRange& range, Bytes data) override;
-  bool try_read(const DriveRange& range, MutableBytes output) override;
+  Status write(const DriveRange& range, Bytes data);
 
  private:
-  void read(const DriveRange& range, Reactor& reactor,
-            Callback<void(StatusOr<std::vector<std::byte>>)> on_done) override;
-  void deallocate_prefix(const DriveRange& range, Reactor& reactor,
-                         Callback<void(StatusOr<uint64_t>)> on_done) override;
+  void read(const DriveRange& range, MutableBytes output);
+  void execute(enclosure::DriveOperation& operation);
+
+  bool try_execute(enclosure::DriveOperation& operation) override;
+  void submit(enclosure::DriveOperation& operation) override;
+  enclosure::LabelCounters get_initial_counters(uint32_t /*drive_index*/) const override {
+    return {};
+  }
+  void write_label(uint32_t /*drive_index*/, const enclosure::LabelCounters& /*counters*/,
+                   Reactor& reactor, Callback<void(Status)> on_done) override {
+    reactor.post(std::bind_front(std::move(on_done), Status()));
+  }
   void sync(uint32_t /*drive_index*/, Reactor& reactor, Callback<void()> on_done) override {
     reactor.post(std::move(on_done));
   }

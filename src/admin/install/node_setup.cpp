@@ -123,6 +123,9 @@ Status install_enclosure(const NodeBundle& bundle) {
   config.secret_file = secret_path;
   config.cores = bundle.core_count;
   RETURN_IF_ERROR(save_enclosure_config(enclosure_config_path, config));
+  RETURN_IF_ERROR(run_program({"setpriv", "--reuid", service_user_name, "--regid",
+                               service_user_name, "--clear-groups", "dyad-enclosure", "--config",
+                               enclosure_config_path, "--format"}));
   RETURN_IF_ERROR(start_service("dyad-enclosure.service", bundle.data_directory));
   const Status status = initialize_array(bundle.enclosure_address, bundle.secret, array_config);
   return status.ok() ? Status()

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include <map>
 #include "common/base/check.h"
 
 namespace dyad {
@@ -10,6 +11,7 @@ namespace dyad {
 struct ArraySecret::State {
   std::mutex mutex;
   std::vector<std::string> values;
+  std::map<std::string, std::shared_ptr<const void>> watch_tokens_by_value;
 };
 
 ArraySecret::ArraySecret(std::string value) : state_(std::make_shared<State>()) {
@@ -28,6 +30,9 @@ bool ArraySecret::replace_values(std::vector<std::string> values) {
     return false;
   }
   state_->values = std::move(values);
+  std::erase_if(state_->watch_tokens_by_value, [&](const auto& entry) {
+    return std::ranges::count(state_->values, entry.first) == 0;
+  });
   return true;
 }
 
@@ -36,6 +41,14 @@ void ArraySecret::demote_value(const std::string& refused_value) {
   if (state_->values.front() == refused_value) {
     std::ranges::rotate(state_->values, state_->values.begin() + 1);
   }
+}
+
+std::weak_ptr<const void> ArraySecret::watch_value(const std::string& value) const {
+  const std::lock_guard lock(state_->mutex);
+  if (std::ranges::count(state_->values, value) == 0) {
+    return {};
+  }
+  return state_->watch_tokens_by_value.try_emplace(value, std::make_shared<char>()).first->second;
 }
 
 }  // namespace dyad

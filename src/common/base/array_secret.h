@@ -22,6 +22,8 @@ class ArraySecret {
   bool replace_values(std::vector<std::string> values);
   // Makes connectors try another value than `refused_value`, if there is one.
   void demote_value(const std::string& refused_value);
+  // The result expires when `value` is no longer one of the values.
+  std::weak_ptr<const void> watch_value(const std::string& value) const;
 
  private:
   struct State;

@@ -119,7 +119,12 @@ StatusOr<EnclosureConfig> load_enclosure_config(const std::string& path) {
       .io_backend = file.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
       .write_audit_file = file.get_path("write_audit_file", ""),
       .poll_duration = get_poll_duration(file),
-      .first_cpu = get_first_cpu(file)};
+      .first_cpu = get_first_cpu(file),
+      .drive_devices = file.get_paths("drive_devices")};
+  if (!config.drive_devices.empty() && file.contains("drive_size")) {
+    file.reject_value("drive_size",
+                      "the size of drive_devices sets it: remove one of the two keys");
+  }
   if (config.drive_size < mib) {
     file.reject_value("drive_size", "expected at least 1MiB");
   }
@@ -128,11 +133,14 @@ StatusOr<EnclosureConfig> load_enclosure_config(const std::string& path) {
 }
 
 Status save_enclosure_config(const std::string& path, const EnclosureConfig& config) {
+  const std::string drives_line =
+      config.drive_devices.empty()
+          ? fmt::format("drive_size = {}\n", config.drive_size)
+          : fmt::format("drive_devices = {}\n", format_toml_strings(config.drive_devices));
   const std::string text = format_string_line("listen", to_string(config.listen)) +
                            format_string_line("secret_file", config.secret_file) +
                            format_string_line("drive_directory", config.drive_directory) +
-                           fmt::format("drive_size = {}\n", config.drive_size) +
-                           fmt::format("write_rate = {}\n", config.write_rate) +
+                           drives_line + fmt::format("write_rate = {}\n", config.write_rate) +
                            fmt::format("cores = {}\n", config.cores) +
                            format_string_line("io_backend", to_string(config.io_backend)) +
                            format_string_line("write_audit_file", config.write_audit_file) +

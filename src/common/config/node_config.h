@@ -53,6 +53,8 @@ struct EnclosureConfig {
   std::string write_audit_file;  // Empty disables the audit.
   Duration poll_duration = 0us;  // These two are as in ControllerConfig.
   std::optional<uint32_t> first_cpu;
+  // Block devices that hold the drives, in place of files of `drive_size` in `drive_directory`.
+  std::vector<std::string> drive_devices;
 
   bool operator==(const EnclosureConfig&) const = default;
 };

@@ -3,18 +3,17 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "common/base/checksum.h"
 #include "common/link/handshake.h"
 
 namespace dyad {
-namespace {
 
-struct FrameHeader {
+// The checksum, if the protocol has one, and then the body follow it.
+struct Channel::FrameHeader {
   uint32_t body_bytes;
   uint16_t type;
-  uint16_t reserved;
+  uint16_t checked_bytes;  // The checksum covers this prefix of the body, or all of it for 0.
 };
-
-}  // namespace
 
 Channel::Channel(ChannelHandler& handler) : handler_(handler) {}
 Channel::~Channel() = default;
@@ -43,28 +42,54 @@ std::unique_ptr<Channel> Channel::adopt(Reactor& reactor, DetachedChannel channe
   adopted->peer_ = channel.peer;
   adopted->version_ = channel.version;
   adopted->max_body_bytes_ = channel.max_body_bytes;
+  adopted->checksum_seed_ = channel.checksum_seed;
+  adopted->watch_secret(reactor, std::move(channel.secret_watch));
   return adopted;
 }
 
 const LinkIdentity& Channel::get_peer() const { return peer_; }
 uint16_t Channel::get_version() const { return version_; }
 
-MutableBytes Channel::append_message(uint16_t type, size_t body_bytes) {
-  CHECK(handshake_ == nullptr && body_bytes <= UINT32_MAX);
-  if (state_ == State::closed) {
-    dropped_body_.resize(body_bytes);
-    return dropped_body_;
-  }
-  const FrameHeader header{.body_bytes = static_cast<uint32_t>(body_bytes), .type = type};
-  const MutableBytes frame = stream_->append_output(sizeof(header) + body_bytes);
-  std::memcpy(frame.data(), &header, sizeof(header));
-  return frame.subspan(sizeof(header));
+void Channel::send_message(uint16_t type, Bytes header, Bytes payload) {
+  CHECK_LE(header.size() + payload.size(), UINT32_MAX);
+  const FrameHeader frame{.body_bytes = static_cast<uint32_t>(header.size() + payload.size()),
+                          .type = type};
+  const MutableBytes output = append_frame(frame, compute_checksum(frame, header, payload), header);
+  std::copy_n(payload.data(), payload.size(), output.data());
 }
 
-void Channel::send_message(uint16_t type, Bytes header, Bytes payload) {
-  const MutableBytes body = append_message(type, header.size() + payload.size());
-  const auto payload_position = std::copy(header.begin(), header.end(), body.begin());
-  std::copy(payload.begin(), payload.end(), payload_position);
+MutableBytes Channel::append_page_message(uint16_t type, Bytes header, size_t payload_bytes) {
+  CHECK(!header.empty() && header.size() <= UINT16_MAX && payload_bytes <= INT32_MAX);
+  const FrameHeader frame{
+      .body_bytes = static_cast<uint32_t>(header.size() + payload_bytes),
+      .type = type,
+      .checked_bytes = static_cast<uint16_t>(checksum_seed_ ? header.size() : 0)};
+  return append_frame(frame, compute_checksum(frame, header), header);
+}
+
+MutableBytes Channel::append_frame(const FrameHeader& frame, uint32_t checksum, Bytes header) {
+  CHECK(handshake_ == nullptr);
+  if (state_ == State::closed) {
+    dropped_body_.resize(frame.body_bytes - header.size());
+    return dropped_body_;
+  }
+  const size_t body_offset = sizeof(frame) + (checksum_seed_ ? sizeof(checksum) : 0);
+  const MutableBytes output = stream_->append_output(body_offset + frame.body_bytes);
+  std::memcpy(output.data(), &frame, sizeof(frame));
+  if (checksum_seed_) {
+    std::memcpy(&output[sizeof(frame)], &checksum, sizeof(checksum));
+  }
+  std::copy_n(header.data(), header.size(), output.data() + body_offset);
+  return output.subspan(body_offset + header.size());
+}
+
+uint32_t Channel::compute_checksum(const FrameHeader& frame, Bytes header, Bytes payload) const {
+  if (!checksum_seed_) {
+    return 0;
+  }
+  const uint32_t checksum =
+      compute_crc32c(header, compute_crc32c(view_struct(frame), *checksum_seed_));
+  return payload.empty() ? checksum : compute_crc32c(payload, checksum);
 }
 
 size_t Channel::get_unsent_bytes() const { return stream_ ? stream_->get_unsent_bytes() : 0; }
@@ -79,10 +104,11 @@ void Channel::set_input_paused(bool paused) {
 void Channel::detach(Callback<void(DetachedChannel)> on_detached) {
   CHECK(state_ == State::open);
   state_ = State::detached;
-  stream_->detach(
-      [this, callback = std::move(on_detached)](std::unique_ptr<Socket> socket) mutable {
-        callback({std::move(socket), peer_, version_, max_body_bytes_});
-      });
+  secret_timer_.reset();
+  stream_->detach([this,
+                   callback = std::move(on_detached)](std::unique_ptr<Socket> socket) mutable {
+    callback({std::move(socket), peer_, version_, max_body_bytes_, checksum_seed_, secret_watch_});
+  });
 }
 
 void Channel::start_handshake(Reactor& reactor, const ChannelOptions& options, bool is_connector) {
@@ -95,7 +121,32 @@ void Channel::start_handshake(Reactor& reactor, const ChannelOptions& options, b
   handshake_timer_->start(options.handshake_timeout);
 }
 
+void Channel::watch_secret(Reactor& reactor,
+                           std::optional<std::weak_ptr<const void>> secret_watch) {
+  static constexpr Duration check_interval = 1s;
+  secret_watch_ = std::move(secret_watch);
+  if (secret_watch_) {
+    secret_timer_ = reactor.create_timer([this] {
+      if (!close_if_secret_expired()) {
+        secret_timer_->start(check_interval);
+      }
+    });
+    secret_timer_->start(check_interval);
+  }
+}
+
+bool Channel::close_if_secret_expired() {
+  const bool has_expired = secret_watch_ && secret_watch_->expired();
+  if (has_expired) {
+    close(make_error(StatusCode::kUnauthenticated, "the peer's array secret has been rotated"));
+  }
+  return has_expired;
+}
+
 size_t Channel::on_receive(Bytes input) {
+  if (close_if_secret_expired()) {
+    return input.size();
+  }
   const size_t offered_bytes = input.size();
   const LifetimeObserver observer(lifetime_);
   if (state_ == State::handshaking) {
@@ -121,6 +172,8 @@ void Channel::receive_handshake(Bytes& input) {
     state_ = State::open;
     peer_ = handshake_->get_peer();
     version_ = handshake_->get_version();
+    secret_watch_ = handshake_->get_secret_watch();
+    checksum_seed_ = handshake_->get_checksum_seed();
     handshake_.reset();
     handshake_timer_.reset();
     handler_.on_open();
@@ -138,12 +191,21 @@ bool Channel::receive_message(Bytes& input) {
                            header->type, header->body_bytes, max_body_bytes_));
     return false;
   }
-  if (remaining.size() < header->body_bytes) {
+  const std::optional<uint32_t> checksum = checksum_seed_ ? take_struct<uint32_t>(remaining) : 0;
+  if (!checksum || remaining.size() < header->body_bytes) {
+    return false;
+  }
+  const Bytes body = remaining.first(header->body_bytes);
+  const size_t checked_bytes = header->checked_bytes != 0 ? header->checked_bytes : body.size();
+  if (*checksum != compute_checksum(*header, body.first(std::min(checked_bytes, body.size())))) {
+    close(make_error(StatusCode::kDataLoss,
+                     "a frame with type={} and body_bytes={} has a wrong checksum", header->type,
+                     header->body_bytes));
     return false;
   }
   input = remaining.subspan(header->body_bytes);
   const LifetimeObserver observer(lifetime_);
-  const Status status = handler_.on_message(header->type, remaining.first(header->body_bytes));
+  const Status status = handler_.on_message(header->type, body);
   if (!status.ok() && observer.is_alive()) {
     close(status);
   }
@@ -163,6 +225,7 @@ void Channel::on_drain() {
 void Channel::close(const Status& cause) {
   const Status first_cause = state_ == State::refusing ? handshake_error_ : cause;
   state_ = State::closed;
+  secret_timer_.reset();
   handshake_.reset();
   handshake_timer_.reset();
   stream_.reset();

@@ -1,5 +1,8 @@
 // An authenticated, version-negotiated connection that carries typed messages. The mirror,
 // enclosure and image links all use it. The handshake's format never changes between versions.
+//
+// From enclosure protocol 2 and mirror protocol 3 on, each frame has a CRC32C. A mismatch closes
+// the channel with kDataLoss, and the frame is not delivered.
 #pragma once
 
 #include <memory>
@@ -33,6 +36,8 @@ struct ChannelOptions {
   LinkIdentity identity;
   uint32_t max_body_bytes = 0;
   Duration handshake_timeout = 1s;
+  // Closes the channel once the value that its peer proved is removed from `secret`.
+  bool closes_after_rotation = false;
 };
 
 // Receives a channel's events from the reactor's loop. Any of them may destroy the channel.
@@ -54,6 +59,8 @@ struct DetachedChannel {
   LinkIdentity peer;
   uint16_t version = 0;
   uint32_t max_body_bytes = 0;
+  std::optional<uint32_t> checksum_seed;
+  std::optional<std::weak_ptr<const void>> secret_watch;  // See ArraySecret::watch_value.
 };
 
 class Handshake;
@@ -73,10 +80,11 @@ class Channel final : private StreamHandler {
   const LinkIdentity& get_peer() const;
   uint16_t get_version() const;
 
-  // Queues a message and returns its body, to be filled before the next call on this channel.
-  MutableBytes append_message(uint16_t type, size_t body_bytes);
   // Queues a message whose body is `header` followed by `payload`.
   void send_message(uint16_t type, Bytes header, Bytes payload = {});
+  // The same for page data, which has a checksum of its own: the frame's covers only `header`.
+  // Returns the payload, to be filled before the next call on this channel.
+  MutableBytes append_page_message(uint16_t type, Bytes header, size_t payload_bytes);
 
   size_t get_unsent_bytes() const;
   void set_input_paused(bool paused);
@@ -87,17 +95,26 @@ class Channel final : private StreamHandler {
   // `refusing`: the handshake has failed, and the output that tells the peer why is still unsent.
   enum class State : uint8_t { handshaking, refusing, open, detached, closed };
 
+  struct FrameHeader;
+
   explicit Channel(ChannelHandler& handler);
 
   size_t on_receive(Bytes input) override;
   void on_close(const Status& cause) override;
   void on_drain() override;
 
+  // Queues `frame`, `checksum` and `header`, and returns the rest of the body.
+  MutableBytes append_frame(const FrameHeader& frame, uint32_t checksum, Bytes header);
+  // Returns 0 if the protocol has no checksums.
+  uint32_t compute_checksum(const FrameHeader& frame, Bytes header, Bytes payload = {}) const;
   void start_handshake(Reactor& reactor, const ChannelOptions& options, bool is_connector);
+  void watch_secret(Reactor& reactor, std::optional<std::weak_ptr<const void>> secret_watch);
   // The remaining functions call the handler, so they may destroy the channel.
   void receive_handshake(Bytes& input);
   // Returns true if it has delivered a message and removed it from `input`.
   bool receive_message(Bytes& input);
+  // Returns true if it has closed the channel.
+  bool close_if_secret_expired();
   void close(const Status& cause);
 
   ChannelHandler& handler_;
@@ -106,8 +123,12 @@ class Channel final : private StreamHandler {
   bool is_paused_ = false;
   uint16_t version_ = 0;
   uint32_t max_body_bytes_ = 0;
+  std::optional<uint32_t> checksum_seed_;  // Empty if the protocol has no checksums.
   Lifetime lifetime_;
   LinkIdentity peer_;
+
+  std::optional<std::weak_ptr<const void>> secret_watch_;
+  std::unique_ptr<Timer> secret_timer_;  // Closes a channel that receives nothing.
 
   std::unique_ptr<Handshake> handshake_;
   std::unique_ptr<Timer> handshake_timer_;

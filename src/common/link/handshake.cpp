@@ -6,11 +6,18 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "common/base/checksum.h"
 
 namespace dyad {
 namespace {
 
 constexpr std::array hello_magic{'D', 'Y', 'A', 'D', 'L', 'I', 'N', 'K'};
+
+// Firmware images are signed, so their link needs no checksums.
+bool has_frame_checksums(LinkService service, uint16_t version) {
+  return (service == LinkService::enclosure && version >= 2) ||
+         (service == LinkService::mirror && version >= 3);
+}
 
 std::string_view get_service_name(LinkService service) {
   switch (service) {
@@ -32,6 +39,7 @@ Handshake::Handshake(Reactor& reactor, Stream& stream, const ChannelOptions& opt
       secret_(options.secret),
       keys_(secret_.get_values()),
       is_connector_(is_connector),
+      watches_secret_(options.closes_after_rotation),
       own_hello_{.magic = hello_magic,
                  .boot_id = options.identity.boot_id,
                  .cache_id = options.identity.cache_id,
@@ -81,12 +89,22 @@ uint16_t Handshake::get_version() const {
   return std::min(own_hello_.versions.max, peer_hello_->versions.max);
 }
 
+std::optional<uint32_t> Handshake::get_checksum_seed() const {
+  if (!has_frame_checksums(own_hello_.service, get_version())) {
+    return std::nullopt;
+  }
+  return compute_crc32c(own_hello_.nonce) ^ compute_crc32c(peer_hello_->nonce);
+}
+
 Status Handshake::verify_proof(const Proof& peer_proof) {
   const auto key = std::ranges::find_if(keys_, [&](const std::string& candidate) {
     const Proof expected_proof = compute_proof(candidate, !is_connector_);
     return CRYPTO_memcmp(peer_proof.data(), expected_proof.data(), sizeof(Proof)) == 0;
   });
   const bool is_authentic = key != keys_.end();
+  if (is_authentic && watches_secret_) {
+    secret_watch_ = secret_.watch_value(*key);
+  }
   if (!is_connector_) {
     stream_.write(view_struct(is_authentic ? compute_proof(*key, is_connector_) : Proof()));
   } else if (!is_authentic) {

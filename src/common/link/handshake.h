@@ -23,6 +23,9 @@ class Handshake {
   // These require a complete handshake.
   LinkIdentity get_peer() const;
   uint16_t get_version() const;
+  const std::optional<std::weak_ptr<const void>>& get_secret_watch() const { return secret_watch_; }
+  // Returns a value that is specific to this connection, or nullopt if frames have no checksum.
+  std::optional<uint32_t> get_checksum_seed() const;
 
  private:
   using Proof = std::array<uint8_t, 32>;
@@ -49,6 +52,8 @@ class Handshake {
   ArraySecret secret_;
   std::vector<std::string> keys_;  // The values of the secret that the peer may prove.
   bool is_connector_;
+  bool watches_secret_;
+  std::optional<std::weak_ptr<const void>> secret_watch_;
   Hello own_hello_;
   std::optional<Hello> peer_hello_;
 };

@@ -9,8 +9,7 @@ namespace dyad {
 
 template <typename Message>
 void send_protobuf(Channel& channel, uint16_t type, const Message& message) {
-  const MutableBytes body = channel.append_message(type, message.ByteSizeLong());
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(body.data()));
+  channel.send_message(type, view_bytes(message.SerializeAsString()));
 }
 
 template <typename Message>

@@ -51,4 +51,18 @@ StatusOr<std::map<VolumeId, Reservation>> decode_reservations(ReservationEntries
   return reservations;
 }
 
+void encode_position(const StorePosition& position, wire::StorePosition& message) {
+  message.set_generation(position.generation);
+  message.set_base_generation(position.base_generation);
+  message.set_commit_count(position.commit_count);
+  message.set_run_id(position.run_id);
+}
+
+StorePosition decode_position(const wire::StorePosition& message) {
+  return {.generation = message.generation(),
+          .base_generation = message.base_generation(),
+          .commit_count = message.commit_count(),
+          .run_id = message.run_id()};
+}
+
 }  // namespace dyad::enclosure

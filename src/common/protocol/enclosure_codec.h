@@ -1,9 +1,10 @@
-// Converts reservations to and from their Protocol Buffers form.
+// Converts reservations and store positions to and from their Protocol Buffers form.
 #pragma once
 
 #include "common/base/status.h"
 #include "common/format/reservation.h"
 #include "common/protocol/enclosure.pb.h"
+#include "common/protocol/store_summary.h"
 
 namespace dyad::enclosure {
 
@@ -17,5 +18,8 @@ void encode_reservations(const std::map<VolumeId, Reservation>& reservations,
 // These move the values out of their argument.
 StatusOr<Reservation> decode_reservation(wire::ReservationEntry& entry);
 StatusOr<std::map<VolumeId, Reservation>> decode_reservations(ReservationEntries& entries);
+
+void encode_position(const StorePosition& position, wire::StorePosition& message);
+StorePosition decode_position(const wire::StorePosition& message);
 
 }  // namespace dyad::enclosure

@@ -12,9 +12,10 @@ namespace dyad {
 enum class DriveStatus : uint8_t {
   ok,
   fenced,        // The volume has no reservation with this epoch and holder.
-  media_error,   // The drive failed the command, or has no space.
+  media_error,   // The drive failed the command.
   out_of_range,  // The range is outside the reservation's extents.
   disconnected,  // The connection ended first, so the outcome is unknown. Never sent.
+  no_space,      // The drive's file system is full. Protocol 1 sends media_error instead.
 };
 
 namespace enclosure {
@@ -22,6 +23,13 @@ namespace enclosure {
 enum class ConnectionKind : uint16_t { reservation, heartbeat, foreground, background };
 
 constexpr uint32_t max_shard_count = 256;
+
+// It adds frame checksums, the store's summary and position, find_data, no_space and free space.
+constexpr uint16_t verified_enclosure_protocol = 2;
+
+// Every controller may read the reservations from this ID on, at any epoch: a replay needs both
+// halves of the journal pool.
+constexpr VolumeId first_shared_read_id = 0xfffffffe;
 
 // LinkIdentity::channel_index holds the kind in its high half and the shard index in its low half.
 constexpr uint32_t make_channel_index(ConnectionKind kind, uint32_t shard_index = 0) {
@@ -39,9 +47,10 @@ enum MessageType : uint16_t {
 
   // From the enclosure.
   control_reply_message = 3,     // wire::EnclosureReply, in request order
-  drive_completion_message = 4,  // CompletionHeader, then a successful read's data
+  drive_completion_message = 4,  // CompletionHeader, then a successful command's result
   // The replaced connection is drained. The client sends nothing earlier, so a connection attempt
-  // that it has abandoned cannot deliver commands after those of a later attempt.
+  // that it has abandoned cannot deliver commands after those of a later attempt. In protocol 2,
+  // the body is a wire::StoreSummary.
   ready_message = 5,
   keep_alive_message = 6,  // Replies are still pending.
   // Unflushed writes of this connection may be lost, so none of its flushes can succeed any more.
@@ -58,6 +67,7 @@ enum class Opcode : uint16_t {
   flush,
   confirm_epoch,
   advance_marker,
+  find_data,  // Its result is the length of the hole at the start of the range, as uint64_t.
 };
 
 struct CommandHeader {
@@ -71,7 +81,7 @@ struct CommandHeader {
   uint64_t marker = 0;
 
   bool is_write() const { return opcode == Opcode::write || opcode == Opcode::write_fua; }
-  bool has_range() const { return opcode <= Opcode::deallocate; }
+  bool has_range() const { return opcode <= Opcode::deallocate || opcode == Opcode::find_data; }
   DriveRange get_range() const { return {drive_index, offset_bytes, length_bytes}; }
 };
 
@@ -91,9 +101,10 @@ constexpr uint32_t max_drive_message_bytes = sizeof(CommandHeader) + stripe_unit
 
 // Returns whether the opcode is known, and the range is aligned and within the transfer limit.
 constexpr bool is_well_formed(const CommandHeader& command) {
-  return command.opcode <= Opcode::advance_marker && command.offset_bytes % sector_bytes == 0 &&
+  return command.opcode <= Opcode::find_data && command.offset_bytes % sector_bytes == 0 &&
          command.length_bytes % sector_bytes == 0 &&
-         (command.opcode == Opcode::deallocate || command.length_bytes <= stripe_unit_bytes);
+         (command.opcode == Opcode::deallocate || command.opcode == Opcode::find_data ||
+          command.length_bytes <= stripe_unit_bytes);
 }
 
 }  // namespace enclosure

@@ -4,6 +4,8 @@
 
 #include "common/base/check.h"
 #include "common/protocol/enclosure_protocol.h"
+#include "enclosure/client/enclosure_witness.h"
+#include "enclosure/client/reservation_client.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -30,6 +32,10 @@ struct ClientConnection::Attempt final : ChannelHandler {
 
   ClientConnection& owner;
   std::unique_ptr<Channel> channel;
+  // What the witness knew before the enclosure could summarize its store for this connection. Other
+  // connections may learn of later commits while the summary is on its way.
+  StoreSummary expected_summary;
+  std::optional<ReservationClient> table_reader;
 };
 
 ClientConnection::ClientConnection(Reactor& reactor, const EnclosureAccess& access,
@@ -47,6 +53,7 @@ ClientConnection::ClientConnection(Reactor& reactor, const EnclosureAccess& acce
                             .session_id = reactor.generate_id()},
                .max_body_bytes = max_body_bytes,
                .handshake_timeout = 500ms},
+      witness_(access.witness),
       reconnect_timer_(reactor.create_timer([this] { connect(); })),
       reply_timer_(reactor.create_timer([this] { check_reply_timeout(); })) {
   connect();
@@ -54,16 +61,30 @@ ClientConnection::ClientConnection(Reactor& reactor, const EnclosureAccess& acce
 
 ClientConnection::~ClientConnection() = default;
 
-MutableBytes ClientConnection::append_request(uint16_t type, size_t body_bytes) {
+uint16_t ClientConnection::get_protocol_version() const { return attempt_->channel->get_version(); }
+
+void ClientConnection::send_control_request(Bytes body) {
+  expect_reply();
+  attempt_->channel->send_message(control_request_message, body);
+}
+
+MutableBytes ClientConnection::append_drive_command(Bytes header, size_t data_bytes) {
+  expect_reply();
+  return attempt_->channel->append_page_message(drive_command_message, header, data_bytes);
+}
+
+void ClientConnection::expect_reply() {
   CHECK(ready_);
   if (!reply_timer_->is_pending()) {
     start_reply_timer();
   }
-  return attempt_->channel->append_message(type, body_bytes);
 }
 
 void ClientConnection::connect() {
   attempt_ = std::make_unique<Attempt>(*this);
+  if (witness_) {
+    attempt_->expected_summary = witness_->get_known_summary();
+  }
   attempt_->channel = Channel::connect(reactor_, endpoint_, options_, *attempt_);
   start_reply_timer();
 }
@@ -79,11 +100,43 @@ Status ClientConnection::handle_message(uint16_t type, Bytes body) {
   if (type != ready_message) {
     return make_input_error("message type={} arrived before the ready message", type);
   }
+  if (!witness_) {
+    mark_ready();
+  } else if (get_protocol_version() < verified_enclosure_protocol) {
+    request_table_summary();
+  } else {
+    return verify_enclosure(decode_store_summary(body));
+  }
+  return {};
+}
+
+// Protocol 1 has no summary, and a drive connection cannot read the table. A second connection
+// reaches the same enclosure process, or a later one, in which case this connection is dead.
+void ClientConnection::request_table_summary() {
+  attempt_->table_reader.emplace(reactor_,
+                                 EnclosureAccess{.endpoint = endpoint_, .secret = options_.secret});
+  attempt_->table_reader->read_table([this](const StatusOr<ReservationTable>& table) {
+    attempt_->table_reader.reset();
+    const Status status = table.ok() ? verify_enclosure(summarize_table(*table)) : table.status();
+    if (!status.ok()) {
+      fail_connection(status);
+    }
+  });
+}
+
+Status ClientConnection::verify_enclosure(StatusOr<StoreSummary> summary) {
+  RETURN_IF_ERROR(summary.status());
+  RETURN_IF_ERROR(witness_->verify_enclosure(std::exchange(attempt_->expected_summary, {}),
+                                             *std::move(summary), get_protocol_version()));
+  mark_ready();
+  return {};
+}
+
+void ClientConnection::mark_ready() {
   ready_ = true;
   reconnect_delay_ = {};
   timed_out_attempt_.reset();
   handler_.on_ready();
-  return {};
 }
 
 void ClientConnection::start_reply_timer() {

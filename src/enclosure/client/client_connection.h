@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/link/channel.h"
+#include "common/protocol/store_summary.h"
 #include "enclosure/client/access.h"
 
 namespace dyad::enclosure {
@@ -29,8 +30,14 @@ class ClientConnection {
   // Abandons the connection for a new one.
   void fail_connection(const Status& cause);
 
-  // Queues a message that expects a reply, and returns its body. Requires is_ready().
-  MutableBytes append_request(uint16_t type, size_t body_bytes);
+  // These three require is_ready().
+  uint16_t get_protocol_version() const;
+  void send_control_request(Bytes body);
+  // Queues a drive command, and returns the buffer for its data.
+  MutableBytes append_drive_command(Bytes header, size_t data_bytes);
+
+  // Returns null if the client has no witness.
+  EnclosureWitness* get_witness() const { return witness_.get(); }
 
   // Returns a pointer that expires with this object, for a loop over callbacks that may destroy it.
   std::weak_ptr<void> watch_lifetime() const { return lifetime_; }
@@ -40,6 +47,10 @@ class ClientConnection {
 
   void connect();
   Status handle_message(uint16_t type, Bytes body);
+  void request_table_summary();
+  Status verify_enclosure(StatusOr<StoreSummary> summary);
+  void mark_ready();
+  void expect_reply();
   void start_reply_timer();
   void check_reply_timeout();
 
@@ -47,6 +58,7 @@ class ClientConnection {
   ClientConnectionHandler& handler_;
   Endpoint endpoint_;
   ChannelOptions options_;
+  std::shared_ptr<EnclosureWitness> witness_;
   std::unique_ptr<Attempt> attempt_;
   // A connection that timed out stays open until it is replaced. Closing it would set
   // Mailbox::disconnected, and a paused enclosure would then cause a takeover when it resumes.

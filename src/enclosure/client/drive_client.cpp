@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "enclosure/client/client_connection.h"
+#include "enclosure/client/enclosure_witness.h"
 
 namespace dyad {
 
@@ -36,20 +37,32 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
     CHECK(is_well_formed(header));
     commands_[header.command_id] = {.handler = command.handler,
                                     .tag = command.tag,
-                                    .read_bytes = opcode == Opcode::read ? range.length_bytes : 0};
-    const size_t data_bytes = header.is_write() ? range.length_bytes : 0;
-    const MutableBytes body =
-        connection_.append_request(enclosure::drive_command_message, sizeof(header) + data_bytes);
-    std::memcpy(body.data(), &header, sizeof(header));
-    return body.subspan(sizeof(header));
+                                    .result_bytes = get_result_bytes(header),
+                                    .volume_id = command.volume_id,
+                                    .marker = marker};
+    return connection_.append_drive_command(view_struct(header),
+                                            header.is_write() ? range.length_bytes : 0);
+  }
+
+  bool supports_find_data() const {
+    return connection_.get_protocol_version() >= enclosure::verified_enclosure_protocol;
   }
 
  private:
   struct PendingCommand {
     DriveCompletionHandler* handler = nullptr;  // Null if the ID is not in use.
     uint64_t tag = 0;
-    uint64_t read_bytes = 0;
+    uint64_t result_bytes = 0;
+    VolumeId volume_id = 0;
+    uint64_t marker = 0;
   };
+
+  static uint64_t get_result_bytes(const enclosure::CommandHeader& header) {
+    if (header.opcode == Opcode::find_data) {
+      return sizeof(uint64_t);
+    }
+    return header.opcode == Opcode::read ? header.length_bytes : 0;
+  }
 
   void on_ready() override {
     connected_ = true;
@@ -101,17 +114,21 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
   }
 
   bool is_expected(const enclosure::CompletionHeader& header, size_t data_bytes) const {
-    if (header.command_id >= commands_.size() || header.status >= DriveStatus::disconnected) {
+    if (header.command_id >= commands_.size() || header.status == DriveStatus::disconnected ||
+        header.status > DriveStatus::no_space) {
       return false;
     }
     const PendingCommand& command = commands_[header.command_id];
     return command.handler != nullptr &&
-           data_bytes == (header.status == DriveStatus::ok ? command.read_bytes : 0);
+           data_bytes == (header.status == DriveStatus::ok ? command.result_bytes : 0);
   }
 
   void complete_command(size_t id, DriveStatus status, Bytes data) {
     const PendingCommand command = std::exchange(commands_[id], {});
     free_ids_.push_back(static_cast<uint16_t>(id));
+    if (command.marker != 0 && status == DriveStatus::ok && connection_.get_witness() != nullptr) {
+      connection_.get_witness()->record_marker(command.volume_id, command.marker);
+    }
     command.handler->on_drive_completion(command.tag, status, data);
   }
 
@@ -153,6 +170,14 @@ void DriveClient::deallocate(const DriveCommand& command, const DriveRange& rang
 
 void DriveClient::flush(const DriveCommand& command) {
   queue_->submit_command(Opcode::flush, command);
+}
+
+void DriveClient::find_data(const DriveCommand& command, const DriveRange& range) {
+  if (queue_->supports_find_data()) {
+    queue_->submit_command(Opcode::find_data, command, range);
+  } else {
+    confirm_epoch(command);
+  }
 }
 
 void DriveClient::confirm_epoch(const DriveCommand& command) {

@@ -24,13 +24,16 @@ struct DriveCommand {
   uint64_t tag = 0;
 };
 
-// Under the write rate cap, foreground writes go first, but cannot starve background writes.
+// Foreground commands pass background ones that they do not overlap, at each drive and under the
+// write rate cap, but cannot starve them.
 enum class DrivePriority : uint8_t { foreground, background };
+// A FUA write makes only its own data durable.
 enum class Durability : uint8_t { volatile_cache, force_unit_access };
 
 // One batched connection for drive commands. It does not allocate per command.
 //
-// Writes and deallocations take effect in the order submitted. Commands complete in any order.
+// Overlapping commands take effect in the order submitted. Others take effect, and all complete, in
+// any order.
 // Offsets and lengths are multiples of sector_bytes. A read or write is at most stripe_unit_bytes.
 class DriveClient {
  public:
@@ -56,6 +59,10 @@ class DriveClient {
   // does not delay it, and concurrent flushes share their syncs. A failed sync also ends the
   // connection, so that no later flush can report the lost writes as durable.
   void flush(const DriveCommand& command);
+  // Its result is a uint64_t: how many bytes at the start of a range of any length are unallocated,
+  // and so read as zeros. It may understate them, and ignores writes that have not completed. With
+  // protocol 1, the result is empty.
+  void find_data(const DriveCommand& command, const DriveRange& range);
   // Succeeds if the epoch is current, without touching a drive.
   void confirm_epoch(const DriveCommand& command);
   // Durably raises the reservation's marker. Concurrent updates share one sync.

@@ -8,12 +8,17 @@ namespace {
 StatusOr<HeartbeatReply> decode_reply(const StatusOr<wire::EnclosureReply>& reply) {
   RETURN_IF_ERROR(reply.status());
   const auto& partner = reply->partner();
+  const uint64_t durable_sequence = reply->durable_cache_sequence();
   return HeartbeatReply{.generation = reply->generation(),
                         .max_cache_sequence = reply->max_cache_sequence(),
                         .partner = {.boot_id = partner.boot_id(),
                                     .heartbeat_count = partner.heartbeat_count(),
                                     .disconnected = partner.disconnected(),
-                                    .payload = partner.payload()}};
+                                    .payload = partner.payload()},
+                        .durable_cache_sequence =
+                            durable_sequence != 0 ? std::optional(durable_sequence) : std::nullopt,
+                        .free_bytes = reply->free_bytes(),
+                        .file_system_bytes = reply->file_system_bytes()};
 }
 
 }  // namespace

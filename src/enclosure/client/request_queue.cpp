@@ -1,4 +1,6 @@
 #include "enclosure/client/request_queue.h"
+#include "common/protocol/enclosure_codec.h"
+#include "enclosure/client/enclosure_witness.h"
 
 namespace dyad::enclosure {
 
@@ -27,8 +29,7 @@ void RequestQueue::send_request(const wire::EnclosureRequest& request, ReplyCall
 
 void RequestQueue::send_queued_requests() {
   for (const std::string& body : unsent_requests_) {
-    const MutableBytes output = connection_.append_request(control_request_message, body.size());
-    std::memcpy(output.data(), body.data(), output.size());
+    connection_.send_control_request(view_bytes(body));
   }
   unsent_requests_.clear();
 }
@@ -40,6 +41,11 @@ Status RequestQueue::on_reply(uint16_t type, Bytes body) {
   if (type != control_reply_message || callbacks_.empty() ||
       !reply.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
     return make_input_error("unexpected or malformed reply with type={}", type);
+  }
+  if (EnclosureWitness* witness = connection_.get_witness()) {
+    witness->record_position(reply.has_position()
+                                 ? decode_position(reply.position())
+                                 : StorePosition{.generation = reply.generation()});
   }
   ReplyCallback callback = std::move(callbacks_.front());
   callbacks_.pop_front();

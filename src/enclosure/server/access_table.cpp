@@ -11,9 +11,12 @@ DriveStatus AccessTable::check_command(const CommandHeader& command,
     return DriveStatus::fenced;
   }
   const Access& access = entry->second.access;
-  if (access.epoch != command.epoch || access.holder_slot != client.slot ||
-      access.holder_boot_id != client.boot_id ||
-      entry->second.epoch_generation > published_generation_.load()) {
+  const bool is_holder = access.epoch == command.epoch && access.holder_slot == client.slot &&
+                         access.holder_boot_id == client.boot_id &&
+                         entry->second.epoch_generation <= published_generation_.load();
+  const bool is_shared_read = command.opcode == Opcode::read &&
+                              command.volume_id >= first_shared_read_id && client.boot_id != 0;
+  if (!is_holder && !is_shared_read) {
     return DriveStatus::fenced;
   }
   if (command.has_range() &&

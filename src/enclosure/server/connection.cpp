@@ -22,10 +22,12 @@ bool is_replacement(const LinkIdentity& earlier, const LinkIdentity& later) {
 
 }  // namespace
 
-Connection::Connection(ConnectionSet& set, DetachedChannel channel)
+Connection::Connection(ConnectionSet& set, AcceptedChannel accepted)
     : set_(set),
-      client_(channel.peer),
-      channel_(Channel::adopt(set.reactor_, std::move(channel), *this)),
+      client_(accepted.channel.peer),
+      protocol_version_(accepted.channel.version),
+      ready_body_(std::move(accepted.ready_body)),
+      channel_(Channel::adopt(set.reactor_, std::move(accepted.channel), *this)),
       keep_alive_timer_(set.reactor_.create_timer([this] { send_keep_alive(); })) {
   keep_alive_timer_->start(keep_alive_interval);
 }
@@ -33,6 +35,13 @@ Connection::Connection(ConnectionSet& set, DetachedChannel channel)
 void Connection::send_message(uint16_t type, Bytes header, Bytes payload) {
   if (is_open()) {
     channel_->send_message(type, header, payload);
+  }
+}
+
+void Connection::send_page_message(uint16_t type, Bytes header, Bytes payload) {
+  if (is_open()) {
+    const MutableBytes output = channel_->append_page_message(type, header, payload.size());
+    std::memcpy(output.data(), payload.data(), payload.size());
   }
 }
 
@@ -124,7 +133,7 @@ void ConnectionSet::update_connections() {
     };
     if (!connection.is_ready_ && std::none_of(connections_.begin(), position, is_replaced)) {
       connection.is_ready_ = true;
-      connection.send_message(ready_message);
+      connection.send_message(ready_message, view_bytes(std::exchange(connection.ready_body_, {})));
     }
   }
 }

@@ -9,12 +9,18 @@ namespace dyad::enclosure {
 
 class ConnectionSet;
 
+struct AcceptedChannel {
+  DetachedChannel channel;
+  std::string ready_body;  // Of the ready message.
+};
+
 // An authenticated connection. The object outlives its channel until its operations have ended.
 class Connection : private ChannelHandler {
  public:
-  Connection(ConnectionSet& set, DetachedChannel channel);
+  Connection(ConnectionSet& set, AcceptedChannel accepted);
 
   const LinkIdentity& get_client() const { return client_; }
+  uint16_t get_protocol_version() const { return protocol_version_; }
   bool is_open() const { return channel_ != nullptr; }
 
   virtual void on_write_rate_change() {}
@@ -27,8 +33,9 @@ class Connection : private ChannelHandler {
   // While it returns true, input is paused. Call update_flow_control when it may have changed.
   virtual bool is_saturated() const = 0;
 
-  // Does nothing if the connection is closed.
+  // These two do nothing if the connection is closed. See Channel for the difference.
   void send_message(uint16_t type, Bytes header = {}, Bytes payload = {});
+  void send_page_message(uint16_t type, Bytes header, Bytes payload);
   void update_flow_control();
 
   // These enclose asynchronous work that refers to this object or can still take effect.
@@ -47,6 +54,8 @@ class Connection : private ChannelHandler {
 
   ConnectionSet& set_;
   LinkIdentity client_;
+  uint16_t protocol_version_;
+  std::string ready_body_;
   std::unique_ptr<Channel> channel_;
   std::unique_ptr<Timer> keep_alive_timer_;
   bool is_ready_ = false;

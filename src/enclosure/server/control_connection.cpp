@@ -59,6 +59,9 @@ void ControlConnection::request_table(std::optional<ReservationTransaction> tran
     const ReservationTable& table = core_.committer.get_durable_state().table;
     wire::EnclosureReply reply;
     reply.set_generation(table.generation);
+    if (get_protocol_version() >= verified_enclosure_protocol) {
+      encode_position(get_position(core_.committer.get_durable_state()), *reply.mutable_position());
+    }
     reply.set_drive_bytes(table.drive_bytes);
     encode_reservations(table.reservations, *reply.mutable_reservations());
     send_reply(reply);
@@ -83,19 +86,43 @@ void ControlConnection::handle_heartbeat(const wire::EnclosureRequest::Heartbeat
   StateCommitter& committer = core_.committer;
   const uint64_t max_sequence = committer.get_cache_registry().record_sequence(
       heartbeat.cache_id(), heartbeat.cache_sequence());
+  // This bounds the age of a copy of the cache that passes after a restart of the enclosure.
+  constexpr uint64_t sequences_per_commit = 40;  // One second of heartbeats.
+  const uint64_t stored_sequence =
+      std::max(get_durable_sequence(heartbeat.cache_id()), requested_sequence_);
+  if (subtract_saturating(heartbeat.cache_sequence(), stored_sequence) >= sequences_per_commit) {
+    requested_sequence_ = heartbeat.cache_sequence();
+    committer.commit_pending_changes();
+  }
   if (heartbeat.cache_sequence() == 0 ||
       committer.get_durable_state().caches.contains(heartbeat.cache_id())) {
-    send_heartbeat_reply(max_sequence);
+    send_heartbeat_reply(heartbeat.cache_id(), max_sequence);
   } else {
-    committer.commit_pending_changes([this, max_sequence] { send_heartbeat_reply(max_sequence); });
+    committer.commit_pending_changes([this, cache_id = heartbeat.cache_id(), max_sequence] {
+      send_heartbeat_reply(cache_id, max_sequence);
+    });
   }
 }
 
-void ControlConnection::send_heartbeat_reply(uint64_t max_cache_sequence) {
+uint64_t ControlConnection::get_durable_sequence(CacheId cache_id) const {
+  const auto& caches = core_.committer.get_durable_state().caches;
+  const auto record = caches.find(cache_id);
+  return record != caches.end() ? record->second.max_sequence : 0;
+}
+
+void ControlConnection::send_heartbeat_reply(CacheId cache_id, uint64_t max_cache_sequence) {
+  const StoredState& state = core_.committer.get_durable_state();
+  const FileSystemSpace space = core_.drives.get_space();
   wire::EnclosureReply reply;
   reply.set_generation(core_.drive_service.get_published_generation());
   reply.set_max_cache_sequence(max_cache_sequence);
   *reply.mutable_partner() = core_.mailboxes[to_index(get_partner(get_client().slot))];
+  if (get_protocol_version() >= verified_enclosure_protocol) {
+    encode_position(get_position(state), *reply.mutable_position());
+    reply.set_durable_cache_sequence(get_durable_sequence(cache_id));
+    reply.set_free_bytes(space.free_bytes);
+    reply.set_file_system_bytes(space.total_bytes);
+  }
   send_reply(reply);
 }
 

@@ -10,6 +10,7 @@ struct ControlCore {
   StateCommitter& committer;
   DriveService& drive_service;
   ReservationService& reservation_service;
+  Drives& drives;
   std::array<wire::EnclosureReply::Mailbox, all_slots.size()> mailboxes;
   ConnectionSet connections;
 };
@@ -17,7 +18,7 @@ struct ControlCore {
 // Serves a reservation or heartbeat connection, one request at a time.
 class ControlConnection final : public Connection {
  public:
-  ControlConnection(ControlCore& core, DetachedChannel channel)
+  ControlConnection(ControlCore& core, AcceptedChannel channel)
       : Connection(core.connections, std::move(channel)), core_(core) {}
 
  private:
@@ -29,13 +30,15 @@ class ControlConnection final : public Connection {
   void handle_transaction(wire::EnclosureRequest::Transaction& message);
   void request_table(std::optional<ReservationTransaction> transaction);
   void handle_heartbeat(const wire::EnclosureRequest::Heartbeat& heartbeat);
-  void send_heartbeat_reply(uint64_t max_cache_sequence);
+  uint64_t get_durable_sequence(CacheId cache_id) const;
+  void send_heartbeat_reply(CacheId cache_id, uint64_t max_cache_sequence);
   void send_error(const Status& error);
   void send_reply(const wire::EnclosureReply& reply);
 
   ControlCore& core_;
   bool has_request_ = false;
   bool has_posted_heartbeat_ = false;
+  uint64_t requested_sequence_ = 0;  // The last cache sequence for which it has requested a commit.
 };
 
 }  // namespace dyad::enclosure

@@ -2,231 +2,288 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
+
 namespace dyad::enclosure {
 namespace {
 
 constexpr uint64_t max_buffered_bytes = 16 * mib;
 
+uint64_t get_transfer_bytes(const CommandHeader& header) {
+  return header.is_write() || header.opcode == Opcode::read ? header.length_bytes : 0;
+}
+
 }  // namespace
 
-DriveConnection::DriveConnection(DriveCore& core, DetachedChannel channel)
+DriveConnection::DriveConnection(DriveCore& core, AcceptedChannel channel)
     : Connection(core.connections, std::move(channel)),
       core_(core),
+      is_background_(get_connection_kind(get_client().channel_index) == ConnectionKind::background),
       marker_call_(core.reactor.create_deferred_call([this] { submit_markers(); })),
       sync_tracker_(
           core.reactor, core.drives,
-          [this](auto waiters, bool has_failed) { finish_sync_round(waiters, has_failed); }),
+          [this](auto flush_ids, bool has_failed) { finish_sync_round(flush_ids, has_failed); }),
       throttle_(core.reactor, core.rate_limiter, get_connection_kind(get_client().channel_index),
-                [this](uint16_t command_id) { complete_command(command_id, DriveStatus::ok); }) {}
+                [this](uint16_t command_id) { send_completion(command_id, DriveStatus::ok); }) {}
 
 Status DriveConnection::handle_message(uint16_t type, Bytes body) {
-  const auto command = take_struct<CommandHeader>(body);
-  if (type != drive_command_message || !command) {
+  const auto header = take_struct<CommandHeader>(body);
+  if (type != drive_command_message || !header) {
     return make_input_error("message type={} is not a complete drive command", type);
   }
-  if (!is_well_formed(*command) ||
-      body.size() != (command->is_write() ? command->length_bytes : 0)) {
+  if (!is_well_formed(*header) || body.size() != (header->is_write() ? header->length_bytes : 0)) {
     return make_input_error(
         "invalid command with opcode={} offset_bytes={} length_bytes={} data_bytes={}",
-        static_cast<int>(command->opcode), command->offset_bytes, command->length_bytes,
-        body.size());
+        static_cast<int>(header->opcode), header->offset_bytes, header->length_bytes, body.size());
   }
   if (++pending_command_count_ > max_pending_command_count) {
     return make_input_error("the client exceeded max_pending_command_count={}",
                             max_pending_command_count);
   }
-  if (const DriveStatus status = check_access(*command); status != DriveStatus::ok) {
-    complete_command(command->command_id, status);
+  const DriveStatus status = check_access(*header);
+  if (status != DriveStatus::ok || (header->has_range() && header->length_bytes == 0)) {
+    const bool has_result = status == DriveStatus::ok && header->opcode == Opcode::find_data;
+    send_completion(header->command_id, status,
+                    has_result ? view_struct(header->length_bytes) : Bytes());
   } else {
-    execute_command(*command, body);
+    execute_command(*header, body);
   }
+  DEBUG_ONLY(check_invariants());
   return {};
 }
 
 bool DriveConnection::is_saturated() const { return buffered_bytes_ > max_buffered_bytes; }
 
-DriveStatus DriveConnection::check_access(const CommandHeader& command) const {
-  return is_open() ? core_.access_table.check_command(command, get_client())
+DriveStatus DriveConnection::check_access(const CommandHeader& header) const {
+  return is_open() ? core_.access_table.check_command(header, get_client())
                    : DriveStatus::disconnected;
 }
 
-void DriveConnection::execute_command(const CommandHeader& command, Bytes data) {
-  switch (command.opcode) {
+void DriveConnection::execute_command(const CommandHeader& header, Bytes data) {
+  switch (header.opcode) {
     case Opcode::read:
-      execute_read(command);
-      break;
     case Opcode::write:
     case Opcode::write_fua:
-      if (overlaps_queued_command(command)) {
-        queue_command(command, data);
-      } else {
-        execute_write(command, data);
-      }
-      break;
     case Opcode::deallocate:
-      queue_command(command, {});
+    case Opcode::find_data:
+      schedule_command(header, data);
       break;
     case Opcode::flush:
-      wait_for_sync({.command = command});
+      begin_operation();
+      sync_tracker_.add_flush(header.command_id);
       break;
     case Opcode::confirm_epoch:
-      complete_command(command.command_id, DriveStatus::ok);
+      send_completion(header.command_id, DriveStatus::ok);
       break;
     case Opcode::advance_marker:
       begin_operation();
-      marker_batch_.push_back({.command = command});
+      marker_batch_.push_back({.command = header});
       marker_call_->schedule();
       break;
   }
 }
 
-void DriveConnection::complete_command(uint16_t command_id, DriveStatus status, Bytes data) {
+void DriveConnection::send_completion(uint16_t command_id, DriveStatus status, Bytes data) {
   --pending_command_count_;
+  if (status == DriveStatus::no_space && get_protocol_version() < verified_enclosure_protocol) {
+    status = DriveStatus::media_error;
+  }
   const CompletionHeader header{.command_id = command_id, .status = status};
-  send_message(drive_completion_message, view_struct(header), data);
-}
-
-void DriveConnection::execute_read(const CommandHeader& command) {
-  if (core_.read_buffer.size() < command.length_bytes) {
-    core_.read_buffer.resize(command.length_bytes);
-  }
-  const MutableBytes buffer(core_.read_buffer.data(), command.length_bytes);
-  if (core_.drives.try_read(command.get_range(), buffer)) {
-    complete_command(command.command_id, DriveStatus::ok, buffer);
-    return;
-  }
-  begin_operation();
-  buffered_bytes_ += command.length_bytes;
-  core_.drives.read(command.get_range(), core_.reactor, [this, command](const auto& data) {
-    // A fence does not wait for a read, so the data may be a later holder's.
-    DriveStatus status = check_access(command);
-    if (status == DriveStatus::ok && !data.ok()) {
-      status = DriveStatus::media_error;
-    }
-    complete_command(command.command_id, status,
-                     status == DriveStatus::ok ? Bytes(*data) : Bytes());
-    buffered_bytes_ -= command.length_bytes;
-    update_flow_control();
-    end_operation();
-  });
-}
-
-void DriveConnection::execute_write(const CommandHeader& command, Bytes data) {
-  const uint64_t failure_count = core_.drives.get_sync_failure_count(command.drive_index);
-  audit_write(command);
-  const bool is_written = core_.drives.write(command.get_range(), data).ok();
-  const DriveStatus status = is_written ? DriveStatus::ok : DriveStatus::media_error;
-  sync_tracker_.mark_dirty(command.drive_index, failure_count);
-  if (command.opcode == Opcode::write) {
-    complete_under_rate_cap(command, status);
-    return;
-  }
-  // The next holder treats the journal records that it can read as durable. So a fence waits for
-  // this sync, even if the write failed after some of its sectors.
-  wait_for_sync({command, status, core_.access_table.pin_volume(command.volume_id)});
-}
-
-void DriveConnection::complete_under_rate_cap(const CommandHeader& command, DriveStatus status) {
-  if (command.is_write() && status == DriveStatus::ok && is_open()) {
-    throttle_.add_write(command.command_id, command.length_bytes);
+  if (data.size() >= sector_bytes) {
+    send_page_message(drive_completion_message, view_struct(header), data);
   } else {
-    complete_command(command.command_id, status);
+    send_message(drive_completion_message, view_struct(header), data);
   }
 }
 
-void DriveConnection::audit_write(const CommandHeader& command) {
+void DriveConnection::schedule_command(const CommandHeader& header, Bytes data) {
+  const uint32_t index = commands_.allocate();
+  Command& command = commands_[index];
+  command.run = resume_command;
+  command.reactor = &core_.reactor;
+  command.opcode = header.opcode;
+  command.is_background = is_background_;
+  command.range = header.get_range();
+  command.input = data;
+  command.output = {};
+  command.connection = this;
+  command.index = index;
+  command.header = header;
+  buffered_bytes_ += get_transfer_bytes(header);
+  begin_operation();
+
+  // find_data is not ordered, because it would delay every write to its large range.
+  if (header.opcode == Opcode::find_data || core_.scheduler.add_operation(command)) {
+    start_step(command);
+  } else if (DriveOperation* earlier = core_.scheduler.try_merge(command, can_merge_writes)) {
+    auto& earlier_command = static_cast<Command&>(*earlier);
+    std::memcpy(earlier_command.buffer.data(), data.data(), data.size());
+    earlier_command.merged_command_ids.push_back(header.command_id);
+    release_command(command);
+  } else {
+    command.is_queued = true;
+    attach_buffer(command);
+  }
+}
+
+// A journal rewrites its last descriptor sector for each record. Merging those writes gives it
+// group commit. `earlier` may be another reactor's, so only its `connection` is read at first.
+bool DriveConnection::can_merge_writes(const DriveOperation& earlier, const DriveOperation& later) {
+  const auto get_key = [](const CommandHeader& header) {
+    return std::tie(header.opcode, header.volume_id, header.epoch, header.offset_bytes,
+                    header.length_bytes);
+  };
+  const auto& first = static_cast<const Command&>(earlier);
+  const auto& second = static_cast<const Command&>(later);
+  return first.connection == second.connection && first.is_queued && first.header.is_write() &&
+         get_key(first.header) == get_key(second.header);
+}
+
+// Both the scheduler and the drives post a command.
+void DriveConnection::resume_command(Job& job) {
+  auto& command = static_cast<Command&>(job);
+  DriveConnection& connection = *command.connection;
+  if (command.is_queued) {
+    command.is_queued = false;
+    command.status = connection.check_access(command.header);
+    if (command.status == DriveStatus::ok) {
+      connection.start_step(command);
+    } else {
+      connection.finish_command(command);
+    }
+  } else if (command.changes_drive()) {
+    connection.audit_write(command.header);
+    connection.finish_step(command);
+  } else {
+    // A fence does not wait for a read, so a later holder may have served newer data meanwhile.
+    if (const DriveStatus status = connection.check_access(command.header);
+        status != DriveStatus::ok) {
+      command.status = status;
+    }
+    connection.finish_command(command);
+  }
+  connection.update_flow_control();
+}
+
+void DriveConnection::attach_buffer(Command& command) {
+  const uint64_t transfer_bytes = get_transfer_bytes(command.header);
+  if (transfer_bytes == 0 || !command.buffer.empty()) {
+    return;
+  }
+  command.buffer = core_.buffers.take_buffer(transfer_bytes);
+  const MutableBytes buffer = view_buffer(command.buffer, transfer_bytes);
+  if (command.opcode == Opcode::read) {
+    command.output = buffer;
+  } else {
+    std::memcpy(buffer.data(), command.input.data(), buffer.size());
+    command.input = buffer;
+  }
+}
+
+void DriveConnection::start_step(Command& command) {
+  if (command.changes_drive()) {
+    command.sync_failure_count = core_.drives.get_sync_failure_count(command.range.drive_index);
+    audit_write(command.header);
+  } else {
+    attach_buffer(command);
+  }
+  if (core_.drives.try_execute(command)) {
+    finish_step(command);
+    return;
+  }
+  if (command.changes_drive()) {
+    attach_buffer(command);
+    command.pin = core_.access_table.pin_volume(command.header.volume_id);
+  }
+  core_.drives.submit(command);
+}
+
+void DriveConnection::finish_step(Command& command) {
+  DriveRange& range = command.range;
+  const bool has_succeeded = command.status == DriveStatus::ok;
+  if (command.opcode == Opcode::write || command.opcode == Opcode::deallocate) {
+    sync_tracker_.mark_dirty(range.drive_index, command.sync_failure_count);
+  }
+  if (command.opcode == Opcode::write_fua && !has_succeeded && core_.drives.is_sync_required()) {
+    // A holder treats the journal records that it can read as durable. So fences and overlapping
+    // reads wait until the sectors that this write did change have been synced.
+    if (!command.pin) {
+      command.pin = core_.access_table.pin_volume(command.header.volume_id);
+    }
+    core_.drives.sync(range.drive_index, core_.reactor, [this, &command] {
+      finish_command(command);
+      update_flow_control();
+    });
+  } else if (command.opcode == Opcode::deallocate && has_succeeded &&
+             command.zero_bytes < range.length_bytes) {
+    range.offset_bytes += command.zero_bytes;
+    range.length_bytes -= command.zero_bytes;
+    unpin_volume(command);
+    command.is_queued = true;
+    core_.scheduler.requeue_deallocation(command);
+  } else {
+    finish_command(command);
+  }
+}
+
+void DriveConnection::unpin_volume(Command& command) {
+  if (command.pin) {
+    core_.access_table.unpin_volume(*command.pin);
+    command.pin.reset();
+  }
+}
+
+void DriveConnection::finish_command(Command& command) {
+  if (command.opcode != Opcode::find_data) {
+    core_.scheduler.remove_operation(command);
+  }
+  send_result(command, command.header.command_id);
+  for (const uint16_t command_id : command.merged_command_ids) {
+    send_result(command, command_id);
+  }
+  unpin_volume(command);
+  release_command(command);
+}
+
+void DriveConnection::send_result(const Command& command, uint16_t command_id) {
+  if (command.status != DriveStatus::ok || !is_open()) {
+    send_completion(command_id, command.status);
+  } else if (command.header.is_write()) {
+    throttle_.add_write(command_id, command.header.length_bytes);
+  } else if (command.opcode == Opcode::find_data) {
+    send_completion(command_id, DriveStatus::ok, view_struct(command.zero_bytes));
+  } else {
+    send_completion(command_id, DriveStatus::ok, command.output);
+  }
+}
+
+void DriveConnection::release_command(Command& command) {
+  if (!command.buffer.empty()) {
+    core_.buffers.return_buffer(std::exchange(command.buffer, {}));
+  }
+  command.merged_command_ids.clear();
+  buffered_bytes_ -= get_transfer_bytes(command.header);
+  commands_.release(command.index);
+  end_operation();
+}
+
+void DriveConnection::audit_write(const CommandHeader& header) {
   if (core_.write_audit != nullptr) {
-    core_.write_audit->record_write({.volume_id = command.volume_id,
-                                     .epoch = command.epoch,
+    core_.write_audit->record_write({.volume_id = header.volume_id,
+                                     .epoch = header.epoch,
                                      .slot = get_client().slot,
                                      .boot_id = get_client().boot_id});
   }
 }
 
-void DriveConnection::wait_for_sync(const SyncTracker::Waiter& waiter) {
-  begin_operation();
-  sync_tracker_.add_waiter(waiter);
-}
-
-void DriveConnection::finish_sync_round(std::span<const SyncTracker::Waiter> waiters,
-                                        bool has_failed) {
-  for (const SyncTracker::Waiter& waiter : waiters) {
-    complete_under_rate_cap(waiter.command, waiter.status);
-    if (waiter.pin) {
-      core_.access_table.unpin_volume(*waiter.pin);
-    }
+void DriveConnection::finish_sync_round(std::span<const uint16_t> flush_ids, bool has_failed) {
+  for (const uint16_t command_id : flush_ids) {
+    send_completion(command_id, has_failed ? DriveStatus::media_error : DriveStatus::ok);
     end_operation();
   }
   if (has_failed) {
     send_message(sync_failure_message);
   }
-}
-
-bool DriveConnection::overlaps_queued_command(const CommandHeader& command) const {
-  const auto overlaps = [&](const QueuedCommand& queued) {
-    const CommandHeader& other = queued.command;
-    return other.drive_index == command.drive_index &&
-           other.offset_bytes < command.offset_bytes + command.length_bytes &&
-           command.offset_bytes < other.offset_bytes + other.length_bytes;
-  };
-  const auto queue = queues_.find(command.volume_id);
-  return queue != queues_.end() && std::ranges::any_of(queue->second, overlaps);
-}
-
-void DriveConnection::queue_command(const CommandHeader& command, Bytes data) {
-  auto& queue = queues_[command.volume_id];
-  queue.push_back({command, {data.begin(), data.end()}});
-  buffered_bytes_ += data.size();
-  if (queue.size() == 1) {
-    run_queue(command.volume_id);
-  }
-}
-
-void DriveConnection::run_queue(VolumeId volume_id) {
-  for (auto& queue = queues_.at(volume_id); !queue.empty(); queue.pop_front()) {
-    const auto& [command, data] = queue.front();
-    const DriveStatus status = check_access(command);
-    if (status != DriveStatus::ok || command.length_bytes == 0) {
-      complete_command(command.command_id, status);
-    } else if (command.is_write()) {
-      execute_write(command, data);
-    } else {
-      start_deallocation_step(command);
-      return;
-    }
-    buffered_bytes_ -= data.size();
-  }
-  queues_.erase(volume_id);
-}
-
-void DriveConnection::start_deallocation_step(const CommandHeader& command) {
-  const uint64_t failure_count = core_.drives.get_sync_failure_count(command.drive_index);
-  const AccessTable::Pin pin = core_.access_table.pin_volume(command.volume_id);
-  begin_operation();
-  audit_write(command);
-  auto on_done = [this, command, failure_count, pin](const StatusOr<uint64_t>& zeroed_bytes) {
-    audit_write(command);
-    sync_tracker_.mark_dirty(command.drive_index, failure_count);
-    finish_deallocation_step(command.volume_id, zeroed_bytes);
-    core_.access_table.unpin_volume(pin);
-    end_operation();
-  };
-  core_.drives.deallocate_prefix(command.get_range(), core_.reactor, on_done);
-}
-
-void DriveConnection::finish_deallocation_step(VolumeId volume_id,
-                                               const StatusOr<uint64_t>& zeroed_bytes) {
-  auto& queue = queues_.at(volume_id);
-  CommandHeader& command = queue.front().command;
-  if (zeroed_bytes.ok()) {
-    command.offset_bytes += *zeroed_bytes;
-    command.length_bytes -= *zeroed_bytes;
-  } else {
-    complete_command(command.command_id, DriveStatus::media_error);
-    queue.pop_front();
-  }
-  run_queue(volume_id);
-  update_flow_control();
 }
 
 void DriveConnection::submit_markers() {
@@ -240,9 +297,14 @@ void DriveConnection::submit_markers() {
 
 void DriveConnection::complete_markers(const MarkerBatch& batch) {
   for (const MarkerUpdate& update : batch) {
-    complete_command(update.command.command_id, update.status);
+    send_completion(update.command.command_id, update.status);
     end_operation();
   }
+}
+
+void DriveConnection::check_invariants() const {
+  DCHECK_LE(commands_.get_used_count() + marker_batch_.size(), pending_command_count_);
+  DCHECK_LE(buffered_bytes_, commands_.get_used_count() * stripe_unit_bytes);
 }
 
 }  // namespace dyad::enclosure

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "common/base/index_table.h"
 #include "enclosure/server/completion_throttle.h"
 #include "enclosure/server/drive_core.h"
 #include "enclosure/server/sync_tracker.h"
@@ -14,15 +13,22 @@ namespace dyad::enclosure {
 // under a pin that a fence waits for. So a queued command is checked again before each step.
 class DriveConnection final : public Connection {
  public:
-  DriveConnection(DriveCore& core, DetachedChannel channel);
+  DriveConnection(DriveCore& core, AcceptedChannel channel);
 
   void on_write_rate_change() override { throttle_.restart_wait(); }
 
  private:
-  // A deallocation, or a write that overlaps an earlier queued command.
-  struct QueuedCommand {
-    CommandHeader command;
-    std::vector<std::byte> data;
+  // A command with a range, from its arrival to its result.
+  struct Command : DriveOperation {
+    DriveConnection* connection = nullptr;
+    uint32_t index = 0;  // In `commands_`.
+    CommandHeader header;
+    bool is_queued = false;  // It waits for the scheduler, not for a drive.
+    AlignedBuffer buffer;    // Empty while the command has not outlived its message.
+    std::optional<AccessTable::Pin> pin;
+    uint64_t sync_failure_count = 0;  // Of its drive, before the change began.
+    // Later writes of the same range, the last of which has replaced this one's data.
+    std::vector<uint16_t> merged_command_ids;
   };
 
   Status handle_message(uint16_t type, Bytes body) override;
@@ -30,32 +36,32 @@ class DriveConnection final : public Connection {
   bool has_pending_replies() const override { return pending_command_count_ > 0; }
   bool is_saturated() const override;
 
-  DriveStatus check_access(const CommandHeader& command) const;
-  void execute_command(const CommandHeader& command, Bytes data);
-  void complete_command(uint16_t command_id, DriveStatus status, Bytes data = {});
+  DriveStatus check_access(const CommandHeader& header) const;
+  void execute_command(const CommandHeader& header, Bytes data);
+  void send_completion(uint16_t command_id, DriveStatus status, Bytes data = {});
 
-  void execute_read(const CommandHeader& command);
-  void execute_write(const CommandHeader& command, Bytes data);
-  void complete_under_rate_cap(const CommandHeader& command, DriveStatus status);
-  void audit_write(const CommandHeader& command);
+  void schedule_command(const CommandHeader& header, Bytes data);
+  static bool can_merge_writes(const DriveOperation& earlier, const DriveOperation& later);
+  static void resume_command(Job& job);
+  void attach_buffer(Command& command);
+  void start_step(Command& command);
+  void finish_step(Command& command);
+  void unpin_volume(Command& command);
+  void finish_command(Command& command);
+  void send_result(const Command& command, uint16_t command_id);
+  void release_command(Command& command);
+  void audit_write(const CommandHeader& header);
 
-  void wait_for_sync(const SyncTracker::Waiter& waiter);
-  void finish_sync_round(std::span<const SyncTracker::Waiter> waiters, bool has_failed);
-
-  bool overlaps_queued_command(const CommandHeader& command) const;
-  void queue_command(const CommandHeader& command, Bytes data);
-  void run_queue(VolumeId volume_id);
-  void start_deallocation_step(const CommandHeader& command);
-  void finish_deallocation_step(VolumeId volume_id, const StatusOr<uint64_t>& zeroed_bytes);
-
+  void finish_sync_round(std::span<const uint16_t> flush_ids, bool has_failed);
   void submit_markers();
   void complete_markers(const MarkerBatch& batch);
+  void check_invariants() const;
 
   DriveCore& core_;
+  const bool is_background_;
   size_t pending_command_count_ = 0;
-  uint64_t buffered_bytes_ = 0;  // In asynchronous reads and queued writes.
-  // Each queue's first command is a deallocation with a step in flight.
-  std::map<VolumeId, std::deque<QueuedCommand>> queues_;
+  uint64_t buffered_bytes_ = 0;  // The length of the reads and writes in `commands_`.
+  IndexTable<Command> commands_;
   MarkerBatch marker_batch_;
   std::unique_ptr<DeferredCall> marker_call_;
   SyncTracker sync_tracker_;

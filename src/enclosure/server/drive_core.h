@@ -4,6 +4,7 @@
 #include "enclosure/server/connection.h"
 #include "enclosure/server/state_committer.h"
 #include "enclosure/server/storage.h"
+#include "enclosure/server/transfer_buffers.h"
 #include "enclosure/server/write_audit.h"
 #include "enclosure/server/write_rate_limiter.h"
 
@@ -13,10 +14,11 @@ namespace dyad::enclosure {
 struct DriveCore {
   Reactor& reactor;
   AccessTable access_table;
-  std::vector<std::byte> read_buffer;
+  TransferBuffers buffers;
 
   // Thread-safe, and shared with the other reactors.
   Drives& drives;
+  DriveScheduler& scheduler;
   WriteRateLimiter& rate_limiter;
   WriteAudit* write_audit;
 

@@ -3,9 +3,10 @@
 #include <sys/random.h>
 #include <unistd.h>
 
-#include <filesystem>
-
-#include "common/base/limits.h"
+#include "common/base/file_tree.h"
+#include "common/base/log.h"
+#include "enclosure/server/block_devices.h"
+#include "enclosure/server/drive_labels.h"
 #include "enclosure/server/file_drives.h"
 #include "enclosure/server/lmdb_store.h"
 
@@ -18,74 +19,156 @@ bool is_missing(const std::string& path) {
   return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
 }
 
-// The identity is stored before any drive file is created. So drive files without it have lost
-// their store, and an empty table would let their extents be granted again.
-StatusOr<MediaIdentity> load_or_create_identity(const std::string& path, LmdbStore& store,
-                                                uint64_t drive_bytes, bool is_unused) {
-  ASSIGN_OR_RETURN(const auto stored_identity, store.load_identity());
-  bool is_blank = is_unused;
+std::string get_store_path(const MediaSpec& spec) { return spec.directory + "/reservations.mdb"; }
+
+// This file holds the enclosure ID from the start of a formatting until its end. It shows that the
+// drives with that ID have never been used, and may be formatted again.
+std::string get_formatting_path(const MediaSpec& spec) { return spec.directory + "/formatting"; }
+
+StatusOr<uint64_t> begin_formatting(const MediaSpec& spec) {
+  uint64_t enclosure_id = 0;
+  if (const auto contents = read_file(get_formatting_path(spec), sizeof(enclosure_id));
+      contents.ok() && contents->size() == sizeof(enclosure_id)) {
+    std::memcpy(&enclosure_id, contents->data(), sizeof(enclosure_id));
+    return enclosure_id;
+  }
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    is_blank = is_blank && is_missing(get_drive_path(path, drive_index));
-  }
-  if (is_blank) {
-    MediaIdentity identity{.drive_bytes = drive_bytes};
-    if (::getentropy(&identity.enclosure_id, sizeof(identity.enclosure_id)) != 0) {
-      return make_errno_error("cannot generate the enclosure ID");
+    if (const std::string path = get_drive_path(spec.directory, drive_index); !is_missing(path)) {
+      return make_error(StatusCode::kAlreadyExists,
+                        "{} holds data, which formatting never overwrites", path);
     }
-    RETURN_IF_ERROR(store.store_identity(identity));
-    return identity;
   }
-  if (!stored_identity) {
-    return make_input_error("{} has drive files, but reservations.mdb is missing or empty", path);
+  if (::getentropy(&enclosure_id, sizeof(enclosure_id)) != 0) {
+    return make_errno_error("cannot generate the enclosure ID");
   }
-  if (stored_identity->drive_bytes != drive_bytes) {
-    return make_input_error("drive_size={} differs from the {} bytes of the drives in {}",
-                            drive_bytes, stored_identity->drive_bytes, path);
-  }
-  return *stored_identity;
+  RETURN_IF_ERROR(
+      write_file_atomically(get_formatting_path(spec), view_text(view_struct(enclosure_id))));
+  return enclosure_id;
 }
 
-StatusOr<std::unique_ptr<Drives>> open_drives(const std::string& path,
-                                              const MediaIdentity& identity, bool may_create) {
-  std::vector<std::unique_ptr<DriveFile>> files;
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    const std::string drive_path = get_drive_path(path, drive_index);
-    if (may_create && is_missing(drive_path)) {
-      RETURN_IF_ERROR(DriveFile::create(drive_path, identity, drive_index));
+Status format_drives(const MediaSpec& spec, MediaIdentity& identity) {
+  if (spec.devices.empty()) {
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      RETURN_IF_ERROR(DriveFile::create(get_drive_path(spec.directory, index), identity, index));
     }
-    ASSIGN_OR_RETURN(files.emplace_back(), DriveFile::open(drive_path, identity, drive_index));
+    return {};
   }
-  RETURN_IF_ERROR(sync_parent_directory(get_drive_path(path, 0)));
-  return make_file_drives(std::move(files));
+  ASSIGN_OR_RETURN(const BlockDevices devices, BlockDevices::open(spec.devices));
+  ASSIGN_OR_RETURN(identity.drive_bytes, devices.compute_drive_bytes());
+  RETURN_IF_ERROR(devices.check_blank(identity.enclosure_id));
+  return devices.format(identity);
+}
+
+// The store appears last and whole, so its presence shows that the formatting is complete.
+Status create_store(const MediaSpec& spec, const MediaIdentity& identity) {
+  const std::string path = get_store_path(spec);
+  const std::string temporary_path = path + ".tmp";
+  RETURN_IF_ERROR(LmdbStore::create(temporary_path, identity));
+  RETURN_IF_ERROR(sync_parent_directory(path));
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_errno_error("cannot create " + path);
+  }
+  return sync_parent_directory(path);
+}
+
+Status end_formatting(const MediaSpec& spec) {
+  const std::string path = get_formatting_path(spec);
+  return ::unlink(path.c_str()) == 0 ? sync_parent_directory(path) : Status();
+}
+
+StatusOr<std::vector<std::unique_ptr<DriveFile>>> open_drives(const MediaSpec& spec,
+                                                              const MediaIdentity& identity) {
+  std::vector<std::unique_ptr<DriveFile>> files(drive_count);
+  if (!spec.devices.empty()) {
+    ASSIGN_OR_RETURN(const BlockDevices devices, BlockDevices::open(spec.devices));
+    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+      ASSIGN_OR_RETURN(files[drive_index], devices.open_drive(identity, drive_index));
+    }
+    return files;
+  }
+  if (identity.drive_bytes != spec.drive_bytes) {
+    return make_input_error("drive_size={} differs from the {} bytes of the drives in {}",
+                            spec.drive_bytes, identity.drive_bytes, spec.directory);
+  }
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    ASSIGN_OR_RETURN(auto medium, Medium::open(get_drive_path(spec.directory, drive_index),
+                                               /*is_device=*/false));
+    ASSIGN_OR_RETURN(files[drive_index],
+                     DriveFile::open(std::move(medium), 0, identity, drive_index));
+  }
+  return files;
 }
 
 }  // namespace
 
-StatusOr<DriveDirectory> open_drive_directory(const std::string& path, uint64_t drive_bytes) {
-  if (drive_bytes == 0 || drive_bytes % sector_bytes != 0 || drive_bytes > max_drive_bytes) {
+Status format_drive_directory(const MediaSpec& spec) {
+  const uint64_t drive_bytes = spec.drive_bytes;
+  if (spec.devices.empty() &&
+      (drive_bytes == 0 || drive_bytes % sector_bytes != 0 || drive_bytes > max_drive_bytes)) {
     return make_input_error("drive_size={} must be a positive multiple of {}, at most {}",
                             drive_bytes, sector_bytes, max_drive_bytes);
   }
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    RETURN_IF_ERROR(sync_parent_directory(path));
-  } else if (error) {
-    return make_input_error("cannot create {}: {}", path, error.message());
+  ASSIGN_OR_RETURN(const std::string directory, create_directories(spec.directory));
+  // A running enclosure holds the lock, and has a store.
+  const StatusOr<FileDescriptor> lock = lock_file(directory + "/lock");
+  if (!is_missing(get_store_path(spec))) {
+    log_info("{} is already formatted", spec.directory);
+    return {};
+  }
+  RETURN_IF_ERROR(lock.status());
+  sync_parent_directory(directory).IgnoreError();  // This user may be unable to read the parent.
+
+  MediaIdentity identity{.drive_bytes = drive_bytes};
+  ASSIGN_OR_RETURN(identity.enclosure_id, begin_formatting(spec));
+  RETURN_IF_ERROR(format_drives(spec, identity));
+  RETURN_IF_ERROR(create_store(spec, identity));
+  return end_formatting(spec);
+}
+
+StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
+                                              std::span<EventLoop* const> ring_loops) {
+  if (is_missing(get_store_path(spec))) {
+    return make_error(StatusCode::kNotFound,
+                      "{} is missing: mount the file system that holds it. Only for a new array, "
+                      "run 'dyad-enclosure --format'",
+                      get_store_path(spec));
   }
   DriveDirectory directory;
-  ASSIGN_OR_RETURN(directory.lock, lock_file(path + "/lock"));
-
-  const std::string store_path = path + "/reservations.mdb";
-  ASSIGN_OR_RETURN(LmdbDatabase database, LmdbDatabase::open(store_path));
-  RETURN_IF_ERROR(sync_parent_directory(store_path));
-  auto store = std::make_unique<LmdbStore>(std::move(database));
-  ASSIGN_OR_RETURN(const StoredState state, store->load_state());
-  const bool is_unused = state.table.generation == 0;
-  ASSIGN_OR_RETURN(const MediaIdentity identity,
-                   load_or_create_identity(path, *store, drive_bytes, is_unused));
-  ASSIGN_OR_RETURN(directory.drives, open_drives(path, identity, is_unused));
+  ASSIGN_OR_RETURN(directory.lock, lock_file(spec.directory + "/lock"));
+  ASSIGN_OR_RETURN(auto store, LmdbStore::open(get_store_path(spec)));
+  ASSIGN_OR_RETURN(auto files, open_drives(spec, store->get_identity()));
+  RETURN_IF_ERROR(end_formatting(spec));
   directory.store = std::move(store);
+  directory.drives = make_file_drives(std::move(files), ring_loops);
   return directory;
+}
+
+Status accept_old_files(const MediaSpec& spec) {
+  ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
+  ASSIGN_OR_RETURN(const DriveDirectory directory, open_drive_directory(spec));
+  ASSIGN_OR_RETURN(const StoredState state, directory.store->load_state());
+  Status status = verify_counters(state, *directory.drives);
+  if (status.ok()) {
+    log_info("no file in {} is an old copy", spec.directory);
+    return {};
+  }
+  StateUpdate update{.history = state.history.value_or(
+                         StoreHistory{.counters = {.base_generation = state.table.generation}})};
+  StoreCounters& counters = update.history->counters;
+  counters.used_bytes = state.table.drive_bytes;
+  // The lost commits get a run of their own, so a controller that has seen them still notices.
+  update.history->runs.push_back({loop->generate_id(), counters.commit_count + 1});
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    const LabelCounters label = directory.drives->get_initial_counters(drive_index);
+    counters.change_counts[drive_index] = label.change_count;
+    counters.commit_count = std::max(counters.commit_count, label.commit_count);
+  }
+  directory.store->commit_update(std::make_shared<StateUpdate>(update), *loop, [&](Status result) {
+    status = std::move(result);
+    loop->stop();
+  });
+  loop->run();
+  return status;
 }
 
 std::string get_drive_path(const std::string& directory_path, uint32_t drive_index) {

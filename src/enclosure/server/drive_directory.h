@@ -1,9 +1,17 @@
 #pragma once
 
 #include "common/base/file.h"
+#include "common/io/event_loop.h"
 #include "enclosure/server/storage.h"
 
 namespace dyad::enclosure {
+
+struct MediaSpec {
+  std::string directory;     // It holds the store, and the drive files.
+  uint64_t drive_bytes = 0;  // Of each drive file.
+  // If there are any, these block devices hold the drives, and their size sets the drives' size.
+  std::vector<std::string> devices;
+};
 
 // The real enclosure's media. Destroy it after the reactors stop, and before they are destroyed.
 struct DriveDirectory {
@@ -12,9 +20,16 @@ struct DriveDirectory {
   std::unique_ptr<Drives> drives;
 };
 
-// Locks the directory at `path` and opens its files, or creates them if it has none. It never
-// replaces a missing file of an enclosure that has been used.
-StatusOr<DriveDirectory> open_drive_directory(const std::string& path, uint64_t drive_bytes);
+// Creates blank drives and an empty store. It does nothing if the directory has a store, refuses
+// drives that hold data, and can be repeated after an interruption.
+Status format_drive_directory(const MediaSpec& spec);
+
+// Locks and opens the media, and never creates any. See make_file_drives for `ring_loops`.
+StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
+                                              std::span<EventLoop* const> ring_loops = {});
+
+// Makes the store agree with the labels, so that a server accepts an old copy of either.
+Status accept_old_files(const MediaSpec& spec);
 
 std::string get_drive_path(const std::string& directory_path, uint32_t drive_index);
 

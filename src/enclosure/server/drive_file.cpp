@@ -1,179 +1,389 @@
 #include "enclosure/server/drive_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
 
-#include "common/base/limits.h"
+#include "common/base/checksum.h"
 #include "common/base/log.h"
+#include "common/base/polling.h"
 #include "common/io/mapped_file.h"
+#include "enclosure/server/transfer_buffers.h"
 
 namespace dyad::enclosure {
 namespace {
 
-struct DriveLabel {
+constexpr Duration medium_lock_timeout = 10s;
+// These bound one step of a deallocation. A device cannot tell which of its blocks are in use, so
+// it takes larger steps.
+constexpr uint64_t file_zeroing_bytes = mib;
+constexpr uint64_t device_zeroing_bytes = 16 * mib;
+
+// It fits one sector, so a power loss cannot tear it.
+struct StoredLabel {
   std::array<char, 8> magic{'D', 'Y', 'A', 'D', 'D', 'R', 'I', 'V'};
   uint32_t version = 1;
   uint32_t drive_index = 0;
   MediaIdentity identity;
+  // The remaining fields are 0 in version 1.
+  LabelCounters counters;
+  uint32_t reserved = 0;
+  uint32_t checksum = 0;
 };
 
-Status check_label(const std::string& path, const FileDescriptor& file,
-                   const DriveLabel& expected) {
-  DriveLabel label;
-  const ssize_t byte_count =
-      ::pread(file.get(), &label, sizeof(label), static_cast<off_t>(expected.identity.drive_bytes));
-  if (byte_count < 0) {
-    return make_errno_error("cannot read the label of " + path);
+StoredLabel make_label(const MediaIdentity& identity, uint32_t drive_index,
+                       const LabelCounters& counters) {
+  StoredLabel label{.drive_index = drive_index, .identity = identity, .counters = counters};
+  if (counters != LabelCounters()) {
+    label.version = 2;
+    label.checksum = compute_crc32c(view_struct(label));
   }
-  if (byte_count != sizeof(label) || label.magic != expected.magic) {
-    return make_input_error("{} has no drive label: it is truncated or not a drive file", path);
-  }
-  if (label.version != expected.version) {
-    return make_input_error("{} has the unsupported format version {}", path, label.version);
-  }
-  if (label.identity.enclosure_id != expected.identity.enclosure_id) {
-    return make_input_error("{} belongs to another enclosure", path);
-  }
-  if (label.drive_index != expected.drive_index) {
-    return make_input_error("{} is labelled drive_index={}, expected {}", path, label.drive_index,
-                            expected.drive_index);
-  }
-  return {};
+  return label;
 }
 
-}  // namespace
-
-DriveFile::DriveFile(std::string path, FileDescriptor file, uint64_t drive_bytes)
-    : path_(std::move(path)),
-      file_(std::move(file)),
-      drive_bytes_(drive_bytes),
-      is_in_memory_(is_on_tmpfs(file_)) {}
-
-Status DriveFile::create(const std::string& path, const MediaIdentity& identity,
-                         uint32_t drive_index) {
-  const std::string temporary_path = path + ".tmp";
-  ASSIGN_OR_RETURN(const FileDescriptor file,
-                   open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
-  const DriveLabel label{.drive_index = drive_index, .identity = identity};
-  const auto label_offset = static_cast<off_t>(identity.drive_bytes);
-  if (::ftruncate(file.get(), label_offset + page_bytes) != 0 ||
-      ::pwrite(file.get(), &label, sizeof(label), label_offset) != sizeof(label) ||
-      ::fsync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_errno_error(
-        fmt::format("cannot create {} with drive_bytes={}", path, identity.drive_bytes));
+// Switches to O_DIRECT, and returns the alignment that it needs. Without support for one of at
+// most page_bytes, the medium stays in the page cache, and has no need of alignment.
+uint32_t enable_direct_io(const FileDescriptor& file) {
+  const int flags = ::fcntl(file.get(), F_GETFL);
+  const auto label_offset =
+      static_cast<off_t>(round_up(::lseek(file.get(), 0, SEEK_END), sector_bytes) - page_bytes);
+  if (::fcntl(file.get(), F_SETFL, flags | O_DIRECT) == 0) {
+    // The probe reads the label, because a read of a hole succeeds with any alignment.
+    AlignedPage page;
+    for (const uint32_t block_bytes : {sector_bytes, page_bytes}) {
+      if (::pread(file.get(), &page, block_bytes, label_offset) > 0) {
+        return block_bytes;
+      }
+    }
+    ::fcntl(file.get(), F_SETFL, flags);
   }
-  return {};
-}
-
-StatusOr<std::unique_ptr<DriveFile>> DriveFile::open(const std::string& path,
-                                                     const MediaIdentity& identity,
-                                                     uint32_t drive_index) {
-  ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDWR));
-  RETURN_IF_ERROR(check_label(path, file, {.drive_index = drive_index, .identity = identity}));
-  // This saves an inode update per read. It fails, harmlessly, unless this user owns the file.
-  ::fcntl(file.get(), F_SETFL, O_NOATIME);
-  std::unique_ptr<DriveFile> drive(new DriveFile(path, std::move(file), identity.drive_bytes));
-  RETURN_IF_ERROR(drive->sync());
-  return drive;
-}
-
-std::mutex& DriveFile::get_range_mutex(uint64_t offset_bytes) {
-  return range_mutexes_[offset_bytes / lock_unit_bytes % range_mutexes_.size()];
+  return sector_bytes;
 }
 
 // Calls transfer(part, offset), which acts like pread or pwrite, until `buffer` is done. Returns
 // false with errno set if it fails.
 template <typename Buffer, typename Transfer>
-bool DriveFile::transfer_under_locks(uint64_t offset_bytes, Buffer buffer,
-                                     const Transfer& transfer) {
+bool transfer_all(uint64_t offset, Buffer buffer, const Transfer& transfer) {
   while (!buffer.empty()) {
-    const size_t part_bytes =
-        std::min(buffer.size(), lock_unit_bytes - offset_bytes % lock_unit_bytes);
-    const std::lock_guard lock(get_range_mutex(offset_bytes));
-    const ssize_t byte_count =
-        TEMP_FAILURE_RETRY(transfer(buffer.first(part_bytes), static_cast<off_t>(offset_bytes)));
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(transfer(buffer, static_cast<off_t>(offset)));
     if (byte_count <= 0) {
       errno = byte_count == 0 ? ENODATA : errno;
       return false;
     }
-    offset_bytes += byte_count;
+    offset += byte_count;
     buffer = buffer.subspan(byte_count);
   }
   return true;
 }
 
-bool DriveFile::try_read(uint64_t offset_bytes, MutableBytes output) {
-  const auto read_cached = [this](MutableBytes part, off_t offset) {
-    const iovec vector{part.data(), part.size()};
-    // tmpfs refuses RWF_NOWAIT.
-    return ::preadv2(file_.get(), &vector, 1, offset, is_in_memory_ ? 0 : RWF_NOWAIT);
+// The whole blocks around a range of sectors.
+struct BlockImage {
+  BlockImage(uint64_t offset, uint64_t length_bytes, uint32_t block_bytes)
+      : start_offset(round_down(offset, block_bytes)),
+        buffer(length_bytes / page_bytes + 2),
+        blocks(view_buffer(buffer, round_up(offset + length_bytes, block_bytes) - start_offset)),
+        sectors(blocks.subspan(offset - start_offset, length_bytes)) {}
+
+  uint64_t start_offset;
+  AlignedBuffer buffer;
+  MutableBytes blocks;
+  MutableBytes sectors;
+};
+
+}  // namespace
+
+StatusOr<std::shared_ptr<Medium>> Medium::open(const std::string& path, bool is_device) {
+  auto medium = std::make_shared<Medium>();
+  medium->path = path;
+  medium->is_device = is_device;
+  const auto try_lock = [&]() -> StatusOr<bool> {
+    // On a block device, O_EXCL excludes mounts and other exclusive users, such as md.
+    medium->file.reset();
+    medium->file.reset(::open(path.c_str(), O_RDWR | O_CLOEXEC | (is_device ? O_EXCL : 0)));
+    if (medium->file.is_open() && ::flock(medium->file.get(), LOCK_EX | LOCK_NB) == 0) {
+      return true;
+    }
+    if (errno == EBUSY || errno == EWOULDBLOCK) {
+      return false;
+    }
+    return make_errno_error("cannot open " + path);
   };
-  return check_size().ok() && transfer_under_locks(offset_bytes, output, read_cached);
+  RETURN_IF_ERROR(wait_until(path + ", which is mounted or in use by another process",
+                             medium_lock_timeout, try_lock));
+  // This saves an inode update per read. It fails, harmlessly, unless this user owns the file.
+  ::fcntl(medium->file.get(), F_SETFL, O_NOATIME);
+  // The nodes of block devices are on a tmpfs.
+  medium->is_in_memory = !is_device && is_on_tmpfs(medium->file);
+  if (!medium->is_in_memory) {
+    medium->block_bytes = enable_direct_io(medium->file);
+  }
+  return medium;
 }
 
-Status DriveFile::read(uint64_t offset_bytes, MutableBytes output) {
-  RETURN_IF_ERROR(check_size());
-  const auto read_part = [this](MutableBytes part, off_t offset) {
-    return ::pread(file_.get(), part.data(), part.size(), offset);
-  };
-  // The first read fills the page cache, so that no range mutex is held while the disk works.
-  if (TEMP_FAILURE_RETRY(read_part(output, static_cast<off_t>(offset_bytes))) < 0 ||
-      !transfer_under_locks(offset_bytes, output, read_part)) {
-    return report_error(make_errno_error("cannot read " + path_));
-  }
-  return {};
-}
-
-Status DriveFile::write(uint64_t offset_bytes, Bytes data) {
-  RETURN_IF_ERROR(check_size());
-  const auto write_part = [this](Bytes part, off_t offset) {
-    return ::pwrite(file_.get(), part.data(), part.size(), offset);
-  };
-  if (!transfer_under_locks(offset_bytes, data, write_part)) {
-    return report_error(make_errno_error("cannot write " + path_));
-  }
-  return {};
-}
-
-StatusOr<uint64_t> DriveFile::deallocate_prefix(uint64_t offset_bytes, uint64_t length_bytes) {
-  RETURN_IF_ERROR(check_size());
-  // The label is data, so this finds an offset.
-  const off_t data_offset = ::lseek(file_.get(), static_cast<off_t>(offset_bytes), SEEK_DATA);
-  if (data_offset < 0) {
-    return report_error(make_errno_error("cannot seek in " + path_));
-  }
-  const auto start = static_cast<uint64_t>(data_offset);
-  const uint64_t end = std::min(offset_bytes + length_bytes, round_up(start + 1, lock_unit_bytes));
-  if (start < end) {
-    const std::lock_guard lock(get_range_mutex(start));
-    if (TEMP_FAILURE_RETRY(::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                                       data_offset, static_cast<off_t>(end - start))) != 0) {
-      return report_error(make_errno_error("cannot punch a hole in " + path_));
+Status zero_blocks(const Medium& medium, uint64_t offset, uint64_t length_bytes) {
+  // A block device refuses the first mode unless it has a command that writes zeros.
+  for (const int mode : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
+    if (TEMP_FAILURE_RETRY(::fallocate(medium.file.get(), mode | FALLOC_FL_KEEP_SIZE,
+                                       static_cast<off_t>(offset),
+                                       static_cast<off_t>(length_bytes))) == 0) {
+      return {};
+    }
+    if (errno != EOPNOTSUPP) {
+      break;
     }
   }
-  return end - offset_bytes;
+  return make_errno_error("cannot punch a hole in " + medium.path);
+}
+
+DriveFile::DriveFile(std::shared_ptr<Medium> medium, uint64_t start_offset,
+                     const MediaIdentity& identity, uint32_t drive_index)
+    : medium_(std::move(medium)),
+      start_offset_(start_offset),
+      identity_(identity),
+      drive_index_(drive_index),
+      name_(medium_->is_device ? fmt::format("drive {} on {}", drive_index, medium_->path)
+                               : medium_->path) {}
+
+Status DriveFile::create(const std::string& path, const MediaIdentity& identity,
+                         uint32_t drive_index) {
+  ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
+  const StoredLabel label = make_label(identity, drive_index, {});
+  const auto label_offset = static_cast<off_t>(identity.drive_bytes);
+  if (::ftruncate(file.get(), label_offset + page_bytes) != 0 ||
+      ::pwrite(file.get(), &label, sizeof(label), label_offset) != sizeof(label) ||
+      ::fsync(file.get()) != 0) {
+    return make_errno_error(
+        fmt::format("cannot create {} with drive_bytes={}", path, identity.drive_bytes));
+  }
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return {};
+}
+
+Status DriveFile::format(std::shared_ptr<Medium> device, uint64_t start_offset,
+                         const MediaIdentity& identity, uint32_t drive_index) {
+  DriveFile drive(std::move(device), start_offset, identity, drive_index);
+  RETURN_IF_ERROR(drive.store_label({}));
+  return drive.sync();
+}
+
+StatusOr<std::unique_ptr<DriveFile>> DriveFile::open(std::shared_ptr<Medium> medium,
+                                                     uint64_t start_offset,
+                                                     const MediaIdentity& identity,
+                                                     uint32_t drive_index) {
+  std::unique_ptr<DriveFile> drive(
+      new DriveFile(std::move(medium), start_offset, identity, drive_index));
+  RETURN_IF_ERROR(drive->sync());
+  ASSIGN_OR_RETURN(drive->initial_counters_, drive->read_label());
+  drive->min_change_count_ = drive->initial_counters_.change_count;
+  return drive;
+}
+
+void DriveFile::execute(DriveOperation& operation) {
+  operation.status = DriveStatus::ok;
+  if (const Status status = run_operation(operation, start_offset_ + operation.range.offset_bytes);
+      !status.ok()) {
+    fail_operation(operation, status);
+  }
+}
+
+std::optional<uint64_t> DriveFile::find_transfer_offset(const DriveOperation& operation) {
+  const uint64_t offset = start_offset_ + operation.range.offset_bytes;
+  return is_aligned(offset, operation.range.length_bytes) && check_usable().ok()
+             ? std::optional(offset)
+             : std::nullopt;
+}
+
+void DriveFile::fail_operation(DriveOperation& operation, const Status& error) {
+  const bool is_full = absl::IsResourceExhausted(report_error(error));
+  operation.status = is_full ? DriveStatus::no_space : DriveStatus::media_error;
+  // A FUA write may include a flush of the device, and then receives the error of that flush.
+  if (operation.opcode == Opcode::write_fua && !is_full && !absl::IsDataLoss(error)) {
+    ++medium_->sync_failure_count;
+  }
+}
+
+Status DriveFile::run_operation(DriveOperation& operation, uint64_t offset) {
+  RETURN_IF_ERROR(check_usable());
+  if (operation.opcode == Opcode::read) {
+    return read_sectors(offset, operation.output);
+  }
+  if (operation.opcode == Opcode::write || operation.opcode == Opcode::write_fua) {
+    return write_sectors(offset, operation.input, operation.opcode == Opcode::write_fua);
+  }
+  const uint64_t length_bytes = operation.range.length_bytes;
+  ASSIGN_OR_RETURN(const uint64_t hole_bytes, count_hole_bytes(offset, length_bytes));
+  operation.zero_bytes = hole_bytes;
+  if (operation.opcode == Opcode::deallocate && hole_bytes < length_bytes) {
+    ASSIGN_OR_RETURN(const uint64_t zeroed_bytes,
+                     zero_prefix(offset + hole_bytes, length_bytes - hole_bytes));
+    operation.zero_bytes += zeroed_bytes;
+  }
+  return {};
+}
+
+bool DriveFile::is_aligned(uint64_t offset, uint64_t length_bytes) const {
+  return ((offset | length_bytes) & (medium_->block_bytes - 1)) == 0;
+}
+
+Status DriveFile::read_sectors(uint64_t offset, MutableBytes output) {
+  if (is_aligned(offset, output.size())) {
+    return read_blocks(offset, output);
+  }
+  const BlockImage image(offset, output.size(), medium_->block_bytes);
+  RETURN_IF_ERROR(read_blocks(image.start_offset, image.blocks));
+  std::memcpy(output.data(), image.sectors.data(), output.size());
+  return {};
+}
+
+Status DriveFile::write_sectors(uint64_t offset, Bytes data, bool is_fua) {
+  if (is_aligned(offset, data.size())) {
+    return write_blocks(offset, data, is_fua);
+  }
+  const BlockImage image(offset, data.size(), medium_->block_bytes);
+  RETURN_IF_ERROR(read_blocks(image.start_offset, image.blocks));
+  std::memcpy(image.sectors.data(), data.data(), data.size());
+  return write_blocks(image.start_offset, image.blocks, is_fua);
+}
+
+Status DriveFile::read_blocks(uint64_t offset, MutableBytes output) {
+  const auto read_part = [this](MutableBytes part, off_t part_offset) {
+    return ::pread(medium_->file.get(), part.data(), part.size(), part_offset);
+  };
+  if (transfer_all(offset, output, read_part)) {
+    return {};
+  }
+  return errno == ENODATA ? make_error(StatusCode::kDataLoss, "{} is truncated", name_)
+                          : make_errno_error("cannot read " + name_);
+}
+
+Status DriveFile::write_blocks(uint64_t offset, Bytes data, bool is_fua) {
+  const auto write_part = [&](Bytes part, off_t part_offset) {
+    if (!is_fua || medium_->is_in_memory) {
+      return ::pwrite(medium_->file.get(), part.data(), part.size(), part_offset);
+    }
+    const iovec vector{const_cast<std::byte*>(part.data()), part.size()};
+    return ::pwritev2(medium_->file.get(), &vector, 1, part_offset, RWF_DSYNC);
+  };
+  return transfer_all(offset, data, write_part) ? Status()
+                                                : make_errno_error("cannot write " + name_);
+}
+
+StatusOr<uint64_t> DriveFile::count_hole_bytes(uint64_t offset, uint64_t length_bytes) {
+  if (medium_->is_device) {
+    return 0;
+  }
+  // The label is data, so this finds an offset.
+  const off_t data_offset = ::lseek(medium_->file.get(), static_cast<off_t>(offset), SEEK_DATA);
+  if (data_offset < 0) {
+    return make_errno_error("cannot seek in " + name_);
+  }
+  return std::min(static_cast<uint64_t>(data_offset) - offset, length_bytes);
+}
+
+StatusOr<uint64_t> DriveFile::zero_prefix(uint64_t offset, uint64_t length_bytes) {
+  const uint64_t block_bytes = medium_->block_bytes;
+  if (offset % block_bytes != 0 || length_bytes < block_bytes) {
+    static constexpr AlignedPage zeros{};
+    const uint64_t partial_bytes = std::min(length_bytes, block_bytes - offset % block_bytes);
+    RETURN_IF_ERROR(
+        write_sectors(offset, Bytes(zeros.bytes).first(partial_bytes), /*is_fua=*/false));
+    return partial_bytes;
+  }
+  const uint64_t step_bytes = medium_->is_device ? device_zeroing_bytes : file_zeroing_bytes;
+  const uint64_t prefix_bytes =
+      std::min(round_down(length_bytes, block_bytes), step_bytes - offset % step_bytes);
+  RETURN_IF_ERROR(zero_blocks(*medium_, offset, prefix_bytes));
+  return prefix_bytes;
 }
 
 Status DriveFile::sync() {
-  if (TEMP_FAILURE_RETRY(::fdatasync(file_.get())) == 0) {
+  if (TEMP_FAILURE_RETRY(::fdatasync(medium_->file.get())) == 0) {
     return {};
   }
-  const Status error = make_errno_error("cannot sync " + path_);
-  // Pages whose writeback failed stay cached and clean. Drop them, so that reads show the disk.
-  ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  const Status error = make_errno_error("cannot sync " + name_);
+  ++medium_->sync_failure_count;
+  // Without O_DIRECT, pages whose writeback failed stay cached and clean. Drop them, so that reads
+  // show the disk.
+  ::posix_fadvise(medium_->file.get(), 0, 0, POSIX_FADV_DONTNEED);
   return report_error(error);
 }
 
-Status DriveFile::check_size() {
-  const off_t file_bytes = ::lseek(file_.get(), 0, SEEK_END);
-  if (file_bytes == static_cast<off_t>(drive_bytes_ + page_bytes)) {
+// It checks the present label first: new counters in an old copy would make that copy pass.
+Status DriveFile::write_label(const LabelCounters& counters) {
+  const StatusOr<LabelCounters> present = read_label();
+  if (present.ok() || absl::IsDataLoss(present.status())) {
+    is_overwritten_ = !present.ok() || present->change_count < min_change_count_;
+  }
+  if (!present.ok() || is_overwritten_) {
+    return report_error(present.ok() ? check_usable() : present.status());
+  }
+  min_change_count_ = std::min(min_change_count_, counters.change_count);
+  if (const Status status = store_label(counters); !status.ok()) {
+    ++medium_->sync_failure_count;
+    return report_error(status);
+  }
+  min_change_count_ = counters.change_count;
+  return {};
+}
+
+StatusOr<LabelCounters> DriveFile::read_label() {
+  AlignedPage page;
+  const MutableBytes block = MutableBytes(page.bytes).first(medium_->block_bytes);
+  const Status status = read_blocks(start_offset_ + identity_.drive_bytes, block);
+  if (!status.ok() && !absl::IsDataLoss(status)) {
+    return status;
+  }
+  Bytes input = status.ok() ? Bytes(block) : Bytes();
+  const std::optional<StoredLabel> label = take_struct<StoredLabel>(input);
+  const auto make_label_error = [this](const std::string& description) {
+    return make_error(StatusCode::kDataLoss, "{} {}", name_, description);
+  };
+  if (!label || label->magic != StoredLabel().magic) {
+    return make_label_error("has no drive label: it is truncated or not a drive");
+  }
+  if (label->version != 1 && label->version != 2) {
+    return make_label_error(fmt::format("has the unsupported format version {}", label->version));
+  }
+  if (label->identity.enclosure_id != identity_.enclosure_id) {
+    return make_label_error("belongs to another enclosure");
+  }
+  if (label->drive_index != drive_index_) {
+    return make_label_error(
+        fmt::format("is labelled drive_index={}, expected {}", label->drive_index, drive_index_));
+  }
+  const StoredLabel expected = make_label(identity_, drive_index_, label->counters);
+  if (view_text(view_struct(*label)) != view_text(view_struct(expected))) {
+    return make_label_error("has a corrupt label");
+  }
+  return label->counters;
+}
+
+Status DriveFile::store_label(const LabelCounters& counters) {
+  const StoredLabel label = make_label(identity_, drive_index_, counters);
+  AlignedPage page{};
+  std::memcpy(page.bytes.data(), &label, sizeof(label));
+  return write_blocks(start_offset_ + identity_.drive_bytes,
+                      Bytes(page.bytes).first(medium_->block_bytes), /*is_fua=*/true);
+}
+
+Status DriveFile::check_usable() const {
+  if (is_overwritten_.load(std::memory_order_relaxed)) {
+    return make_error(StatusCode::kDataLoss,
+                      "{} was overwritten with an old copy or other data while it was in use",
+                      name_);
+  }
+  if (medium_->is_device) {
     return {};
   }
-  return report_error(make_error(StatusCode::kDataLoss, "{} has {} bytes, expected {}", path_,
-                                 file_bytes, drive_bytes_ + page_bytes));
+  const uint64_t expected_bytes = identity_.drive_bytes + page_bytes;
+  const off_t file_bytes = ::lseek(medium_->file.get(), 0, SEEK_END);
+  return file_bytes == static_cast<off_t>(expected_bytes)
+             ? Status()
+             : make_error(StatusCode::kDataLoss, "{} has {} bytes, expected {}", name_, file_bytes,
+                          expected_bytes);
 }
 
 Status DriveFile::report_error(Status error) {

@@ -1,65 +1,102 @@
-// One drive as a sparse file: its sectors at their own offsets, then one page with a label.
+// One drive in a sparse file or on part of a block device: its sectors, then one page with a label.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <memory>
-#include <mutex>
 
-#include "common/base/bytes.h"
 #include "common/base/file.h"
-#include "common/base/time.h"
+#include "enclosure/server/storage.h"
 
 namespace dyad::enclosure {
 
-// Ties the drive files to their reservation store.
+// Ties the drives to their reservation store.
 struct MediaIdentity {
   uint64_t enclosure_id = 0;
   uint64_t drive_bytes = 0;
 };
 
-// Blocking, thread-safe access to a drive file. It logs errors, at most one per second.
+// An open file or block device that holds one or more drives.
+struct Medium {
+  // Opens `path` and locks it through the descriptor that all I/O uses. The kernel keeps such a
+  // lock until a killed process's last asynchronous write has ended, so this waits for those
+  // writes.
+  static StatusOr<std::shared_ptr<Medium>> open(const std::string& path, bool is_device);
+
+  std::string path;
+  FileDescriptor file;
+  bool is_device = false;  // It is one of `drive_devices`, and has a fixed size.
+  bool is_in_memory = false;
+  uint32_t block_bytes = sector_bytes;  // The alignment that O_DIRECT requires.
+  // See Drives::sync. A device's drives share its write cache.
+  std::atomic<uint64_t> sync_failure_count = 0;
+};
+
+// Blocking, thread-safe access to a drive. It logs errors, at most one per second.
 //
-// While the file's size is wrong, all I/O fails. Otherwise a write past the end of a truncated file
-// would extend it, and the lost sectors would read as zeros.
+// While a file's size is wrong, all I/O fails. Otherwise a write past the end of a truncated file
+// would extend it, and the lost sectors would read as zeros. I/O also fails once write_label has
+// found that the drive was overwritten with an old copy or another drive.
 class DriveFile {
  public:
+  // Creates a sparse file with a label.
   static Status create(const std::string& path, const MediaIdentity& identity,
                        uint32_t drive_index);
-  // Checks the label, and syncs what an earlier process left in the page cache.
-  static StatusOr<std::unique_ptr<DriveFile>> open(const std::string& path,
+  // Writes the label of a drive that begins at `start_offset` of a device.
+  static Status format(std::shared_ptr<Medium> device, uint64_t start_offset,
+                       const MediaIdentity& identity, uint32_t drive_index);
+  // Checks the label, and syncs what an earlier process left in a write cache.
+  static StatusOr<std::unique_ptr<DriveFile>> open(std::shared_ptr<Medium> medium,
+                                                   uint64_t start_offset,
                                                    const MediaIdentity& identity,
                                                    uint32_t drive_index);
 
-  bool is_in_memory() const { return is_in_memory_; }
+  const std::string& get_name() const { return name_; }
+  const Medium& get_medium() const { return *medium_; }
+  const LabelCounters& get_initial_counters() const { return initial_counters_; }
 
-  // Returns false after an error, and if it would wait for the disk.
-  bool try_read(uint64_t offset_bytes, MutableBytes output);
-  Status read(uint64_t offset_bytes, MutableBytes output);
-  Status write(uint64_t offset_bytes, Bytes data);
-  // Skips holes, punches at most lock_unit_bytes, and returns the length that now reads as zeros.
-  StatusOr<uint64_t> deallocate_prefix(uint64_t offset_bytes, uint64_t length_bytes);
+  // Sets the result of `operation`. Unless the medium is in memory, its buffer is page-aligned.
+  void execute(DriveOperation& operation);
+  // One thread at a time calls each of these two.
   Status sync();
+  Status write_label(const LabelCounters& counters);
+
+  // Returns the medium's offset for a read or write that needs only one transfer, and that would
+  // pass the checks of execute(). It does not block.
+  std::optional<uint64_t> find_transfer_offset(const DriveOperation& operation);
+  // Sets the result of an operation that has failed with `error`.
+  void fail_operation(DriveOperation& operation, const Status& error);
 
  private:
-  static constexpr uint64_t lock_unit_bytes = mib;
+  DriveFile(std::shared_ptr<Medium> medium, uint64_t start_offset, const MediaIdentity& identity,
+            uint32_t drive_index);
 
-  DriveFile(std::string path, FileDescriptor file, uint64_t drive_bytes);
+  // The offsets of these functions are the medium's.
+  Status run_operation(DriveOperation& operation, uint64_t offset);
+  bool is_aligned(uint64_t offset, uint64_t length_bytes) const;
+  Status read_sectors(uint64_t offset, MutableBytes output);
+  Status write_sectors(uint64_t offset, Bytes data, bool is_fua);
+  Status read_blocks(uint64_t offset, MutableBytes output);
+  Status write_blocks(uint64_t offset, Bytes data, bool is_fua);
+  StatusOr<uint64_t> count_hole_bytes(uint64_t offset, uint64_t length_bytes);
+  StatusOr<uint64_t> zero_prefix(uint64_t offset, uint64_t length_bytes);
 
-  std::mutex& get_range_mutex(uint64_t offset_bytes);
-  template <typename Buffer, typename Transfer>
-  bool transfer_under_locks(uint64_t offset_bytes, Buffer buffer, const Transfer& transfer);
-  Status check_size();
+  StatusOr<LabelCounters> read_label();
+  Status store_label(const LabelCounters& counters);
+  Status check_usable() const;
   Status report_error(Status error);
 
-  const std::string path_;
-  const FileDescriptor file_;
-  const uint64_t drive_bytes_;
-  const bool is_in_memory_;
-  // Linux copies from the page cache without excluding writers, so these make sectors atomic. Each
-  // covers every 128th lock unit, and is held for one system call.
-  std::array<std::mutex, 128> range_mutexes_;
+  const std::shared_ptr<Medium> medium_;
+  const uint64_t start_offset_;
+  const MediaIdentity identity_;
+  const uint32_t drive_index_;
+  const std::string name_;
+  LabelCounters initial_counters_;
+  uint64_t min_change_count_ = 0;  // The label has at least this count, unless it was overwritten.
+  std::atomic<bool> is_overwritten_ = false;
   std::atomic<TimePoint> next_log_time_ = TimePoint::min();
 };
+
+// Makes a range of whole blocks read as zeros, and frees its space if the medium can.
+Status zero_blocks(const Medium& medium, uint64_t offset, uint64_t length_bytes);
 
 }  // namespace dyad::enclosure

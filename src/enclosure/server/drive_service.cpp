@@ -33,7 +33,8 @@ size_t select_core(Slot slot, uint32_t channel_index, size_t core_count) {
 
 }  // namespace
 
-DriveService::DriveService(const ServerOptions& options, StateCommitter& committer)
+DriveService::DriveService(const ServerOptions& options, DriveScheduler& scheduler,
+                           StateCommitter& committer)
     : control_reactor_(*options.control_reactor),
       table_(committer.get_durable_state().table),
       published_generation_(table_.generation) {
@@ -48,6 +49,7 @@ DriveService::DriveService(const ServerOptions& options, StateCommitter& committ
         .reactor = *reactor,
         .access_table = AccessTable(published_generation_),
         .drives = *options.drives,
+        .scheduler = scheduler,
         .rate_limiter = rate_limiter_,
         .write_audit = options.write_audit,
         .control_reactor = control_reactor_,
@@ -77,12 +79,13 @@ void DriveService::run_on_all_cores(const Work& work, Callback<void()> on_done) 
   }
 }
 
-void DriveService::add_connection(DetachedChannel channel) {
+void DriveService::add_connection(AcceptedChannel accepted) {
+  DetachedChannel& channel = accepted.channel;
   DriveCore& core =
       *cores_[select_core(channel.peer.slot, channel.peer.channel_index, cores_.size())];
   channel.max_body_bytes = max_drive_message_bytes;
-  core.reactor.post([&core, channel = std::move(channel)]() mutable {
-    core.connections.add_connection(std::make_unique<DriveConnection>(core, std::move(channel)));
+  core.reactor.post([&core, accepted = std::move(accepted)]() mutable {
+    core.connections.add_connection(std::make_unique<DriveConnection>(core, std::move(accepted)));
   });
 }
 

@@ -8,9 +8,9 @@ namespace dyad::enclosure {
 // The control reactor's interface to the drive reactors. Calls and callbacks are on the former.
 class DriveService {
  public:
-  DriveService(const ServerOptions& options, StateCommitter& committer);
+  DriveService(const ServerOptions& options, DriveScheduler& scheduler, StateCommitter& committer);
 
-  void add_connection(DetachedChannel channel);
+  void add_connection(AcceptedChannel accepted);
 
   // Applies the durable table to drive commands. `on_published` runs, possibly inside this call,
   // when no earlier command of `changed_volumes` can take effect and their new epochs are usable.

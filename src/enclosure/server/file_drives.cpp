@@ -1,55 +1,64 @@
 #include "enclosure/server/file_drives.h"
 
+#include <sys/statvfs.h>
+
 #include <algorithm>
 
 #include "common/base/check.h"
-#include "common/base/limits.h"
+#include "common/base/log.h"
+#include "enclosure/server/transfer_ring.h"
 #include "enclosure/server/worker_pool.h"
 
 namespace dyad::enclosure {
 namespace {
 
-constexpr size_t max_read_thread_count = 32;
-constexpr size_t max_deallocation_thread_count = 4;
 // On tmpfs, a deallocation up to this length runs on the calling reactor. That includes a journal's
 // trims: a worker that is preempted in one holds up the drive's writes and the next fence.
-constexpr uint64_t max_inline_deallocation_bytes = 256 * kib;
+constexpr uint64_t max_inline_bytes = 256 * kib;
+constexpr Duration space_measurement_interval = 20ms;
+
+bool is_transfer(const DriveOperation& operation) {
+  return operation.opcode != Opcode::deallocate && operation.opcode != Opcode::find_data;
+}
 
 class FileDrives final : public Drives {
  public:
-  explicit FileDrives(std::vector<std::unique_ptr<DriveFile>> files)
-      : files_(std::move(files)),
-        is_sync_required_(!std::ranges::all_of(files_, &DriveFile::is_in_memory)) {
-    CHECK(files_.size() == drive_count);
-  }
-
-  bool try_read(const DriveRange& range, MutableBytes output) override {
-    return files_[range.drive_index]->try_read(range.offset_bytes, output);
-  }
-
-  void read(const DriveRange& range, Reactor& reactor,
-            Callback<void(StatusOr<std::vector<std::byte>>)> on_done) override {
-    read_workers_.submit_work([this, range, &reactor, on_done = std::move(on_done)]() mutable {
-      post_result(reactor, std::move(on_done), read_range(range));
-    });
-  }
-
-  Status write(const DriveRange& range, Bytes data) override {
-    return files_[range.drive_index]->write(range.offset_bytes, data);
-  }
-
-  void deallocate_prefix(const DriveRange& range, Reactor& reactor,
-                         Callback<void(StatusOr<uint64_t>)> on_done) override {
-    DriveFile& file = *files_[range.drive_index];
-    auto work = [&file, range, &reactor, on_done = std::move(on_done)]() mutable {
-      post_result(reactor, std::move(on_done),
-                  file.deallocate_prefix(range.offset_bytes, range.length_bytes));
-    };
-    if (file.is_in_memory() && range.length_bytes <= max_inline_deallocation_bytes) {
-      work();
-    } else {
-      deallocation_workers_.submit_work(std::move(work));
+  FileDrives(std::vector<std::unique_ptr<DriveFile>> files,
+             std::span<EventLoop* const> ring_loops) {
+    CHECK_EQ(files.size(), drive_count);
+    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+      Drive& drive = drives_[drive_index];
+      drive.file = std::move(files[drive_index]);
+      const Medium& medium = drive.file->get_medium();
+      is_sync_required_ |= !medium.is_in_memory;
+      block_bytes_ = std::max(block_bytes_, medium.block_bytes);
+      drive.sync_queue = &sync_queues_[&medium];
     }
+    for (EventLoop* loop : is_sync_required_ ? ring_loops : std::span<EventLoop* const>()) {
+      add_ring(*loop);
+    }
+    measure_space();
+  }
+
+  bool try_execute(DriveOperation& operation) override {
+    DriveFile& file = *drives_[operation.range.drive_index].file;
+    if (!file.get_medium().is_in_memory || operation.range.length_bytes > max_inline_bytes) {
+      return false;
+    }
+    file.execute(operation);
+    return true;
+  }
+
+  void submit(DriveOperation& operation) override {
+    if (!is_transfer(operation) || !try_submit_to_ring(operation)) {
+      submit_to_worker(operation);
+    }
+  }
+
+  void stop() override {
+    is_stopping_ = true;
+    rings_.clear();
+    workers_.reset();
   }
 
   void sync(uint32_t drive_index, Reactor& reactor, Callback<void()> on_done) override {
@@ -57,19 +66,52 @@ class FileDrives final : public Drives {
       reactor.post(std::move(on_done));
       return;
     }
-    SyncQueue& queue = sync_queues_[drive_index];
-    const std::lock_guard lock(queue.mutex);
-    queue.requests.push_back({&reactor, std::move(on_done)});
-    if (!std::exchange(queue.has_worker, true)) {
-      sync_workers_.submit_work([this, drive_index] { run_syncs(drive_index); });
+    Drive& drive = drives_[drive_index];
+    const std::lock_guard lock(drive.sync_queue->mutex);
+    drive.sync_queue->requests.push_back({&reactor, std::move(on_done)});
+    if (!std::exchange(drive.sync_queue->has_worker, true)) {
+      workers_->sync.submit_work([&drive] { run_syncs(drive); });
     }
   }
 
   uint64_t get_sync_failure_count(uint32_t drive_index) const override {
-    return sync_failure_counts_[drive_index];
+    return drives_[drive_index].file->get_medium().sync_failure_count;
   }
 
+  LabelCounters get_initial_counters(uint32_t drive_index) const override {
+    return drives_[drive_index].file->get_initial_counters();
+  }
+
+  void write_label(uint32_t drive_index, const LabelCounters& counters, Reactor& reactor,
+                   Callback<void(Status)> on_done) override {
+    auto work = [this, drive_index, counters, &reactor, on_done = std::move(on_done)]() mutable {
+      post_result(reactor, std::move(on_done), update_label(drives_[drive_index], counters));
+    };
+    if (is_sync_required_) {
+      workers_->foreground.submit_work(std::move(work));
+    } else {
+      work();
+    }
+  }
+
+  FileSystemSpace get_space() override {
+    if (std::chrono::steady_clock::now() >= next_measurement_time_.load()) {
+      next_measurement_time_ = TimePoint::max();
+      if (is_sync_required_) {
+        workers_->foreground.submit_work([this] { measure_space(); });
+      } else {
+        measure_space();
+      }
+    }
+    return {.free_bytes = free_bytes_, .total_bytes = total_bytes_};
+  }
+
+  std::string get_name(uint32_t drive_index) const override {
+    return drives_[drive_index].file->get_name();
+  }
   bool is_sync_required() const override { return is_sync_required_; }
+  uint32_t get_block_bytes() const override { return block_bytes_; }
+  bool supports_version_1() const override { return !drives_[0].file->get_medium().is_device; }
 
  private:
   struct SyncRequest {
@@ -78,28 +120,107 @@ class FileDrives final : public Drives {
   };
 
   // Linux reports a writeback error to only one sync of an open file, so one worker at a time syncs
-  // a drive. The requests that arrive meanwhile, from any reactor, share its next sync.
+  // a medium. The requests that arrive meanwhile, from any reactor, share its next sync.
   struct SyncQueue {
     std::mutex mutex;
     std::vector<SyncRequest> requests;
     bool has_worker = false;
   };
 
-  StatusOr<std::vector<std::byte>> read_range(const DriveRange& range) {
-    std::vector<std::byte> data(range.length_bytes);
-    RETURN_IF_ERROR(files_[range.drive_index]->read(range.offset_bytes, data));
-    return data;
+  struct alignas(64) Drive {
+    std::unique_ptr<DriveFile> file;
+    SyncQueue* sync_queue = nullptr;
+    std::atomic<bool> may_use_ring = false;  // Its label durably has version 2.
+    std::atomic<uint32_t> ring_transfer_count = 0;
+  };
+
+  // Separate pools, so that no kind of work waits for a thread behind another.
+  struct Workers {
+    WorkerPool foreground{32};
+    WorkerPool background{12};
+    WorkerPool deallocation{4};
+    WorkerPool sync{12};
+  };
+
+  void add_ring(EventLoop& loop) {
+    auto ring = TransferRing::create(loop, [this](DriveOperation& operation, int result) {
+      finish_ring_transfer(operation, result);
+    });
+    if (ring.ok()) {
+      rings_.push_back(*std::move(ring));
+    } else {
+      log_warning("using worker threads: {}", get_message(ring.status()));
+    }
   }
 
-  void run_syncs(uint32_t drive_index) {
-    SyncQueue& queue = sync_queues_[drive_index];
+  bool try_submit_to_ring(DriveOperation& operation) {
+    Drive& drive = drives_[operation.range.drive_index];
+    const auto ring = std::ranges::find_if(
+        rings_, [&](const auto& other) { return &other->get_reactor() == operation.reactor; });
+    if (ring == rings_.end() || (*ring)->is_full()) {
+      return false;
+    }
+    // The count rises before the flag is read, so update_label sees one or the other.
+    ++drive.ring_transfer_count;
+    const auto offset =
+        drive.may_use_ring ? drive.file->find_transfer_offset(operation) : std::nullopt;
+    if (!offset) {
+      --drive.ring_transfer_count;
+      return false;
+    }
+    (*ring)->submit_transfer(operation, drive.file->get_medium().file.get(), *offset);
+    return true;
+  }
+
+  void finish_ring_transfer(DriveOperation& operation, int result) {
+    Drive& drive = drives_[operation.range.drive_index];
+    --drive.ring_transfer_count;
+    if (std::cmp_equal(result, operation.range.length_bytes)) {
+      operation.status = DriveStatus::ok;
+    } else if (result >= 0 || result == -EAGAIN || result == -EINTR || result == -ECANCELED) {
+      submit_to_worker(operation);  // The transfer was short or interrupted, so it is repeated.
+      return;
+    } else {
+      errno = -result;
+      drive.file->fail_operation(operation,
+                                 make_errno_error("cannot access " + drive.file->get_name()));
+    }
+    operation.reactor->post(operation);
+  }
+
+  void submit_to_worker(DriveOperation& operation) {
+    WorkerPool& transfer_pool =
+        operation.is_background ? workers_->background : workers_->foreground;
+    WorkerPool& pool = is_transfer(operation) ? transfer_pool : workers_->deallocation;
+    pool.submit_work([&file = *drives_[operation.range.drive_index].file, &operation] {
+      file.execute(operation);
+      operation.reactor->post(operation);
+    });
+  }
+
+  Status update_label(Drive& drive, const LabelCounters& counters) {
+    const bool has_version_2 = counters != LabelCounters();
+    if (!has_version_2) {
+      drive.may_use_ring = false;
+      while (drive.ring_transfer_count > 0) {
+        if (is_stopping_) {
+          return absl::CancelledError("the enclosure is stopping");
+        }
+        std::this_thread::sleep_for(1ms);
+      }
+    }
+    RETURN_IF_ERROR(drive.file->write_label(counters));
+    drive.may_use_ring = has_version_2;
+    return {};
+  }
+
+  static void run_syncs(Drive& drive) {
+    SyncQueue& queue = *drive.sync_queue;
     std::unique_lock lock(queue.mutex);
     while (!queue.requests.empty()) {
       std::vector<SyncRequest> requests = std::exchange(queue.requests, {});
       lock.unlock();
-      if (!files_[drive_index]->sync().ok()) {
-        ++sync_failure_counts_[drive_index];
-      }
+      drive.file->sync().IgnoreError();  // The medium counts a failure.
       for (SyncRequest& request : requests) {
         request.reactor->post(std::move(request.on_done));
       }
@@ -108,19 +229,35 @@ class FileDrives final : public Drives {
     queue.has_worker = false;
   }
 
-  const std::vector<std::unique_ptr<DriveFile>> files_;
-  const bool is_sync_required_;
-  std::array<std::atomic<uint64_t>, drive_count> sync_failure_counts_{};
-  std::array<SyncQueue, drive_count> sync_queues_;
-  WorkerPool sync_workers_{drive_count};
-  WorkerPool read_workers_{max_read_thread_count};
-  WorkerPool deallocation_workers_{max_deallocation_thread_count};
+  void measure_space() {
+    const Medium& medium = drives_[0].file->get_medium();
+    if (medium.is_device) {
+      return;
+    }
+    if (struct statvfs space{}; ::fstatvfs(medium.file.get(), &space) == 0) {
+      free_bytes_ = space.f_bavail * space.f_frsize;
+      total_bytes_ = space.f_blocks * space.f_frsize;
+    }
+    next_measurement_time_ = std::chrono::steady_clock::now() + space_measurement_interval;
+  }
+
+  std::array<Drive, drive_count> drives_;
+  std::map<const Medium*, SyncQueue> sync_queues_;
+  bool is_sync_required_ = false;
+  uint32_t block_bytes_ = sector_bytes;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<TimePoint> next_measurement_time_ = TimePoint::max();
+  std::atomic<uint64_t> free_bytes_ = 0;
+  std::atomic<uint64_t> total_bytes_ = 0;
+  std::vector<std::unique_ptr<TransferRing>> rings_;
+  std::unique_ptr<Workers> workers_ = std::make_unique<Workers>();
 };
 
 }  // namespace
 
-std::unique_ptr<Drives> make_file_drives(std::vector<std::unique_ptr<DriveFile>> files) {
-  return std::make_unique<FileDrives>(std::move(files));
+std::unique_ptr<Drives> make_file_drives(std::vector<std::unique_ptr<DriveFile>> files,
+                                         std::span<EventLoop* const> ring_loops) {
+  return std::make_unique<FileDrives>(std::move(files), ring_loops);
 }
 
 }  // namespace dyad::enclosure

@@ -1,11 +1,17 @@
 #pragma once
 
+#include "common/io/event_loop.h"
 #include "enclosure/server/drive_file.h"
-#include "enclosure/server/storage.h"
 
 namespace dyad::enclosure {
 
-// Implements Drives on drive_count files, with worker threads for the calls that may block.
-std::unique_ptr<Drives> make_file_drives(std::vector<std::unique_ptr<DriveFile>> files);
+// Implements Drives on drive_count files. Reads and writes take one of three paths:
+//
+// - On tmpfs, they run on the calling reactor.
+// - With a label of version 2, those of `ring_loops` use io_uring, if the kernel permits it.
+// - Otherwise they are blocking calls on worker threads. These cannot outlive the process, which
+//   release 1.2.0 relies on when it opens drives of version 1 without locking them.
+std::unique_ptr<Drives> make_file_drives(std::vector<std::unique_ptr<DriveFile>> files,
+                                         std::span<EventLoop* const> ring_loops);
 
 }  // namespace dyad::enclosure

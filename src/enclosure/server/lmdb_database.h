@@ -14,6 +14,8 @@
 
 namespace dyad::enclosure {
 
+uint32_t compute_record_checksum(Bytes key, Bytes value);
+
 // One thread at a time uses it, and the caller excludes other processes.
 class LmdbDatabase {
  public:
@@ -22,21 +24,32 @@ class LmdbDatabase {
     std::optional<std::string> value;  // nullopt deletes the key, if it exists.
   };
 
-  // Creates the file if it is missing.
+  // Replaces the file at `path` with an empty database.
+  static StatusOr<LmdbDatabase> create(const std::string& path);
+  // Writes nothing to the file, and fails with kDataLoss if reading it would crash LMDB.
   static StatusOr<LmdbDatabase> open(const std::string& path);
 
   bool is_in_memory() const { return is_in_memory_; }
   const std::string& get_path() const { return path_; }
 
-  // Visits all records in key order.
+  // Visits all records in key order, and fails if any is corrupt or missing.
   Status visit_records(absl::FunctionRef<Status(Bytes key, Bytes value)> visitor) const;
 
-  // Applies `mutations` in order, atomically and durably.
-  Status commit_mutations(const std::vector<Mutation>& mutations);
+  // Applies `mutations` in order, atomically and durably. It fails, and writes nothing, while the
+  // file is not the one that the last commit left. After a failure, it can be called again.
+  // If `expected_record` is set, the file must also have that record.
+  Status commit_mutations(const std::vector<Mutation>& mutations,
+                          const Mutation* expected_record = nullptr);
 
  private:
   using Transaction = std::unique_ptr<MDB_txn, decltype(&mdb_txn_abort)>;
 
+  static StatusOr<LmdbDatabase> open_descriptor(const std::string& path, int flags);
+  Status open_environment();
+  Status probe_in_child_process();
+  Status check_not_overwritten() const;
+  uint64_t read_transaction_id() const;
+  Status run_transaction(const std::vector<Mutation>& mutations, const Mutation* expected_record);
   Status check_result(int result, std::string_view operation) const;
   StatusOr<Transaction> begin_transaction() const;
   Status apply_mutation(MDB_txn* transaction, const Mutation& mutation);
@@ -48,6 +61,9 @@ class LmdbDatabase {
   std::unique_ptr<MDB_env, decltype(&mdb_env_close)> environment_{nullptr, mdb_env_close};
   MDB_dbi table_ = 0;
   uint64_t reserved_bytes_ = 0;
+  // The file's state after the last successful commit.
+  uint64_t transaction_id_ = 0;
+  uint64_t file_bytes_ = 0;
 };
 
 }  // namespace dyad::enclosure

@@ -6,14 +6,33 @@
 namespace dyad::enclosure {
 namespace {
 
-constexpr uint64_t store_version = 1;
+// The first byte of a key, so the version is the first record and the digest the last. Markers are
+// records of their own, adjacent to each other, so that updating all of them rewrites few pages.
+enum class StoreRecordKind : uint8_t {
+  version,
+  identity,
+  generation,
+  cache,
+  marker,
+  reservation,
+  // Version 2 adds the following.
+  counters,
+  runs,
+  digest,
+};
 
-// The first byte of a key, so the version is the first record. Markers are records of their own,
-// adjacent to each other, so that updating all of them rewrites few pages.
-enum class RecordKind : uint8_t { version, identity, generation, cache, marker, reservation };
+// It covers all other records, so a page of an earlier commit cannot pass for a current one.
+struct StoreDigest {
+  uint64_t record_count = 0;
+  uint64_t checksum_sum = 0;
+
+  bool operator==(const StoreDigest&) const = default;
+};
 
 struct StoreContents {
+  uint64_t version = 0;
   std::optional<MediaIdentity> identity;
+  std::optional<StoreDigest> digest;
   StoredState state;
 };
 
@@ -31,43 +50,79 @@ Status decode_struct(Bytes value, T& output) {
   return {};
 }
 
-std::string make_key(RecordKind kind, uint64_t id = 0) {
+std::string make_key(StoreRecordKind kind, uint64_t id = 0) {
   return encode_struct(kind) + encode_struct(id);
 }
 
 std::vector<LmdbDatabase::Mutation> encode_update(const StateUpdate& update) {
   std::vector<LmdbDatabase::Mutation> mutations;
   if (update.generation) {
-    mutations.push_back({make_key(RecordKind::generation), encode_struct(*update.generation)});
+    mutations.push_back({make_key(StoreRecordKind::generation), encode_struct(*update.generation)});
   }
   wire::ReservationEntry entry;
   for (const auto& [volume_id, reservation] : update.reservations) {
     entry.Clear();
     encode_reservation(volume_id, reservation, entry);
     entry.clear_marker();
-    mutations.push_back({make_key(RecordKind::reservation, volume_id), entry.SerializeAsString()});
+    mutations.push_back(
+        {make_key(StoreRecordKind::reservation, volume_id), entry.SerializeAsString()});
   }
   for (const auto& [volume_id, marker] : update.markers) {
-    mutations.push_back({make_key(RecordKind::marker, volume_id), encode_struct(marker)});
+    mutations.push_back({make_key(StoreRecordKind::marker, volume_id), encode_struct(marker)});
   }
   for (const VolumeId volume_id : update.removed_volumes) {
-    mutations.push_back({make_key(RecordKind::reservation, volume_id), std::nullopt});
-    mutations.push_back({make_key(RecordKind::marker, volume_id), std::nullopt});
+    mutations.push_back({make_key(StoreRecordKind::reservation, volume_id), std::nullopt});
+    mutations.push_back({make_key(StoreRecordKind::marker, volume_id), std::nullopt});
   }
   for (const auto& [cache_id, record] : update.caches) {
-    mutations.push_back({make_key(RecordKind::cache, cache_id), encode_struct(record)});
+    mutations.push_back({make_key(StoreRecordKind::cache, cache_id), encode_struct(record)});
   }
   for (const CacheId cache_id : update.removed_caches) {
-    mutations.push_back({make_key(RecordKind::cache, cache_id), std::nullopt});
+    mutations.push_back({make_key(StoreRecordKind::cache, cache_id), std::nullopt});
   }
   return mutations;
 }
 
-Status check_version(Bytes value) {
-  uint64_t version = 0;
+Status decode_version(Bytes value, uint64_t& version) {
   RETURN_IF_ERROR(decode_struct(value, version));
-  return version == store_version ? Status()
-                                  : make_input_error("unsupported format version {}", version);
+  return version == 1 || version == 2 ? Status()
+                                      : make_input_error("unsupported format version {}", version);
+}
+
+Status decode_runs(Bytes value, std::optional<StoreHistory>& history) {
+  if (!history || value.empty() || value.size() % sizeof(StoreRun) != 0) {
+    return make_input_error("the record of runs is malformed, or has no counters");
+  }
+  while (const auto run = take_struct<StoreRun>(value)) {
+    history->runs.push_back(*run);
+  }
+  return {};
+}
+
+uint64_t get_last_run_id(const std::optional<StoreHistory>& history) {
+  return history && !history->runs.empty() ? history->runs.back().id : 0;
+}
+
+// The version and the runs change only together with the last run's ID.
+void encode_history(const std::optional<StoreHistory>& history, uint64_t stored_run_id,
+                    std::vector<LmdbDatabase::Mutation>& mutations) {
+  if (history) {
+    mutations.push_back({make_key(StoreRecordKind::counters), encode_struct(history->counters)});
+  }
+  if (get_last_run_id(history) == stored_run_id) {
+    return;
+  }
+  mutations.push_back(
+      {make_key(StoreRecordKind::version), encode_struct<uint64_t>(history ? 2 : 1)});
+  if (history) {
+    mutations.push_back({make_key(StoreRecordKind::runs),
+                         std::string(view_text(std::as_bytes(std::span(history->runs))))});
+  } else {
+    for (const StoreRecordKind kind :
+         {StoreRecordKind::counters, StoreRecordKind::runs, StoreRecordKind::digest}) {
+      mutations.push_back({make_key(kind), std::nullopt});
+    }
+  }
 }
 
 Status decode_reservation_record(Bytes value, Reservation& output) {
@@ -81,35 +136,33 @@ Status decode_reservation_record(Bytes value, Reservation& output) {
 }
 
 Status decode_record(Bytes key, Bytes value, StoreContents& contents) {
-  const auto kind = take_struct<RecordKind>(key);
+  const auto kind = take_struct<StoreRecordKind>(key);
   uint64_t id = 0;
   RETURN_IF_ERROR(decode_struct(key, id));
   ReservationTable& table = contents.state.table;
   switch (*kind) {
-    case RecordKind::version:
-      return check_version(value);
-    case RecordKind::identity:
+    case StoreRecordKind::version:
+      return decode_version(value, contents.version);
+    case StoreRecordKind::identity:
       return decode_struct(value, contents.identity.emplace());
-    case RecordKind::generation:
+    case StoreRecordKind::generation:
       return decode_struct(value, table.generation);
-    case RecordKind::cache:
+    case StoreRecordKind::cache:
       return decode_struct(value, contents.state.caches[id]);
-    case RecordKind::marker:
+    case StoreRecordKind::marker:
       return decode_struct(value, table.reservations[static_cast<VolumeId>(id)].marker);
-    case RecordKind::reservation:
+    case StoreRecordKind::reservation:
       return decode_reservation_record(value, table.reservations[static_cast<VolumeId>(id)]);
+    case StoreRecordKind::counters:
+      contents.state.history = StoreHistory();
+      return decode_struct(value, contents.state.history->counters);
+    case StoreRecordKind::runs:
+      return decode_runs(value, contents.state.history);
+    case StoreRecordKind::digest:
+      contents.digest = StoreDigest();
+      return decode_struct(value, *contents.digest);
   }
   return make_input_error("unknown record kind {}", static_cast<int>(*kind));
-}
-
-StatusOr<StoreContents> load_contents(const LmdbDatabase& database) {
-  StoreContents contents;
-  RETURN_IF_ERROR(database.visit_records([&](Bytes key, Bytes value) {
-    const Status status = decode_record(key, value, contents);
-    return status.ok() ? status
-                       : make_input_error("{}: {}", database.get_path(), get_message(status));
-  }));
-  return contents;
 }
 
 }  // namespace
@@ -121,26 +174,80 @@ LmdbStore::LmdbStore(LmdbDatabase database) : database_(std::move(database)) {
   }
 }
 
-StatusOr<std::optional<MediaIdentity>> LmdbStore::load_identity() const {
-  ASSIGN_OR_RETURN(const StoreContents contents, load_contents(database_));
-  return contents.identity;
+Status LmdbStore::create(const std::string& path, const MediaIdentity& identity) {
+  ASSIGN_OR_RETURN(LmdbDatabase database, LmdbDatabase::create(path));
+  return database.commit_mutations(
+      {{make_key(StoreRecordKind::version), encode_struct<uint64_t>(1)},
+       {make_key(StoreRecordKind::identity), encode_struct(identity)}});
 }
 
-Status LmdbStore::store_identity(const MediaIdentity& identity) {
-  return database_.commit_mutations({{make_key(RecordKind::version), encode_struct(store_version)},
-                                     {make_key(RecordKind::identity), encode_struct(identity)}});
+StatusOr<std::unique_ptr<LmdbStore>> LmdbStore::open(const std::string& path) {
+  ASSIGN_OR_RETURN(LmdbDatabase database, LmdbDatabase::open(path));
+  std::unique_ptr<LmdbStore> store(new LmdbStore(std::move(database)));
+  RETURN_IF_ERROR(store->load_state().status());
+  return store;
 }
 
 StatusOr<StoredState> LmdbStore::load_state() {
-  ASSIGN_OR_RETURN(StoreContents contents, load_contents(database_));
-  contents.state.table.drive_bytes = contents.identity.value_or(MediaIdentity()).drive_bytes;
+  const std::string& path = database_.get_path();
+  StoreContents contents;
+  record_checksums_.clear();
+  checksum_sum_ = 0;
+  RETURN_IF_ERROR(database_.visit_records([&](Bytes key, Bytes value) {
+    const Status status = decode_record(key, value, contents);
+    if (!contents.digest) {
+      const uint32_t checksum = compute_record_checksum(key, value);
+      record_checksums_.emplace(view_text(key), checksum);
+      checksum_sum_ += checksum;
+    }
+    return status.ok() ? status : make_input_error("{}: {}", path, get_message(status));
+  }));
+  if (contents.version == 0 || !contents.identity) {
+    return make_error(StatusCode::kDataLoss, "{} has no version or no enclosure ID", path);
+  }
+  stored_run_id_ = get_last_run_id(contents.state.history);
+  const StoreDigest digest{record_checksums_.size(), checksum_sum_};
+  if (contents.version == 2 ? contents.digest != digest || stored_run_id_ == 0
+                            : contents.digest || contents.state.history) {
+    return make_error(StatusCode::kDataLoss, "{} is corrupt: its records do not match its digest",
+                      path);
+  }
+  identity_ = *contents.identity;
+  contents.state.enclosure_id = identity_.enclosure_id;
+  contents.state.table.drive_bytes = identity_.drive_bytes;
   return std::move(contents.state);
+}
+
+// A failed update is repeated before any other, so the checksums need not be rolled back.
+Status LmdbStore::store_update(const StateUpdate& update) {
+  std::vector<LmdbDatabase::Mutation> mutations = encode_update(update);
+  encode_history(update.history, stored_run_id_, mutations);
+  for (const auto& [key, value] : mutations) {
+    uint32_t& checksum = record_checksums_[key];
+    checksum_sum_ -= checksum;
+    if (value) {
+      checksum = compute_record_checksum(view_bytes(key), view_bytes(*value));
+      checksum_sum_ += checksum;
+    } else {
+      record_checksums_.erase(key);
+    }
+  }
+  if (update.history) {
+    mutations.push_back({make_key(StoreRecordKind::digest),
+                         encode_struct(StoreDigest{record_checksums_.size(), checksum_sum_})});
+  }
+  // The file may have been overwritten with another enclosure's.
+  const LmdbDatabase::Mutation identity{make_key(StoreRecordKind::identity),
+                                        encode_struct(identity_)};
+  RETURN_IF_ERROR(database_.commit_mutations(mutations, &identity));
+  stored_run_id_ = get_last_run_id(update.history);
+  return {};
 }
 
 void LmdbStore::commit_update(std::shared_ptr<const StateUpdate> update, Reactor& reactor,
                               Callback<void(Status)> on_done) {
   auto work = [this, update = std::move(update), &reactor, on_done = std::move(on_done)]() mutable {
-    post_result(reactor, std::move(on_done), database_.commit_mutations(encode_update(*update)));
+    post_result(reactor, std::move(on_done), store_update(*update));
   };
   if (database_.is_in_memory()) {
     work();

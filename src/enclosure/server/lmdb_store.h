@@ -10,18 +10,27 @@ namespace dyad::enclosure {
 // The ReservationStore of the real enclosure. docs/enclosure.md lists its records.
 class LmdbStore final : public ReservationStore {
  public:
-  explicit LmdbStore(LmdbDatabase database);
+  // Replaces the file at `path` with an empty store of version 1.
+  static Status create(const std::string& path, const MediaIdentity& identity);
+  // Verifies all records, and writes nothing.
+  static StatusOr<std::unique_ptr<LmdbStore>> open(const std::string& path);
 
-  // Returns nullopt if the store is empty.
-  StatusOr<std::optional<MediaIdentity>> load_identity() const;
-  Status store_identity(const MediaIdentity& identity);
+  const MediaIdentity& get_identity() const { return identity_; }
 
   StatusOr<StoredState> load_state() override;
   void commit_update(std::shared_ptr<const StateUpdate> update, Reactor& reactor,
                      Callback<void(Status)> on_done) override;
 
  private:
+  explicit LmdbStore(LmdbDatabase database);
+  Status store_update(const StateUpdate& update);
+
   LmdbDatabase database_;
+  MediaIdentity identity_;
+  // The checksums of all records but the digest, by key, as the latest update leaves them.
+  std::map<std::string, uint32_t> record_checksums_;
+  uint64_t checksum_sum_ = 0;
+  uint64_t stored_run_id_ = 0;  // Of the last run in the file, or 0 at version 1.
   WorkerPool commit_worker_{1};
 };
 

@@ -4,7 +4,9 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "common/base/crash_policy.h"
 #include "common/base/log.h"
+#include "common/base/log_relay.h"
 #include "common/base/process_setup.h"
 #include "common/base/version.h"
 #include "common/config/node_config.h"
@@ -17,7 +19,32 @@
 namespace dyad::enclosure {
 namespace {
 
+MediaSpec get_media_spec(const EnclosureConfig& config) {
+  return {.directory = config.drive_directory,
+          .drive_bytes = config.drive_size,
+          .devices = config.drive_devices};
+}
+
+Status run_media_command(const std::string& config_path, Status (*command)(const MediaSpec&)) {
+  std::signal(SIGXFSZ, SIG_IGN);
+  ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(config_path));
+  return command(get_media_spec(config));
+}
+
+// With the epoll backend, the drives do not use io_uring either.
+std::vector<EventLoop*> list_uring_loops(const EventLoopGroup& group) {
+  std::vector<EventLoop*> loops;
+  for (size_t index = 0; index < group.get_reactors().size(); ++index) {
+    if (group.get_loop(index).get_backend() == IoBackend::io_uring) {
+      loops.push_back(&group.get_loop(index));
+    }
+  }
+  return loops;
+}
+
 Status run_enclosure(const std::string& config_path) {
+  apply_crash_policy();
+  RETURN_IF_ERROR(start_log_relay());
   ASSIGN_OR_RETURN(const FileDescriptor stop_signals, open_signal_descriptor({SIGTERM, SIGINT}));
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -31,7 +58,7 @@ Status run_enclosure(const std::string& config_path) {
       const auto drive_loops,
       EventLoopGroup::create("drive", config.cores, config.io_backend, config.poll_duration));
   ASSIGN_OR_RETURN(const DriveDirectory directory,
-                   open_drive_directory(config.drive_directory, config.drive_size));
+                   open_drive_directory(get_media_spec(config), list_uring_loops(*drive_loops)));
   std::unique_ptr<WriteAudit> write_audit;
   if (!config.write_audit_file.empty()) {
     ASSIGN_OR_RETURN(write_audit, open_write_audit_file(config.write_audit_file));
@@ -70,10 +97,25 @@ int main(int argc, char** argv) {
   app.add_option("--config", config_path, "The enclosure's TOML configuration file")
       ->type_name("FILE")
       ->required();
+  auto* format_flag =
+      app.add_flag("--format")
+          ->description("Create blank drives for a new array, and exit. It never overwrites data");
+  auto* accept_flag =
+      app.add_flag("--accept-data-loss")
+          ->description("Accept an old copy of a drive or of reservations.mdb, and exit")
+          ->excludes(format_flag);
   app.set_version_flag("--version", std::string(dyad::get_firmware_version()));
   CLI11_PARSE(app, argc, argv);
 
-  const dyad::Status status = dyad::enclosure::run_enclosure(config_path);
+  namespace enclosure = dyad::enclosure;
+  dyad::Status status;
+  if (*format_flag) {
+    status = enclosure::run_media_command(config_path, enclosure::format_drive_directory);
+  } else if (*accept_flag) {
+    status = enclosure::run_media_command(config_path, enclosure::accept_old_files);
+  } else {
+    status = enclosure::run_enclosure(config_path);
+  }
   if (!status.ok()) {
     dyad::log_error("{}", dyad::get_message(status));
   }

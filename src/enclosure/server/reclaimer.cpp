@@ -13,7 +13,14 @@ Reclaimer::Reclaimer(Reactor& reactor, Drives& drives, Callback<void()> on_progr
     : reactor_(reactor),
       drives_(drives),
       on_progress_(std::move(on_progress)),
-      start_timer_(reactor.create_timer([this] { start_pass(); })) {}
+      start_timer_(reactor.create_timer([this] { start_pass(); })) {
+  deallocation_.run = [](Job& job) {
+    static_cast<Deallocation&>(job).reclaimer->finish_deallocation();
+  };
+  deallocation_.reactor = &reactor;
+  deallocation_.opcode = Opcode::deallocate;
+  deallocation_.reclaimer = this;
+}
 
 void Reclaimer::add_dirty_extents(const ExtentSet& extents) {
   if (!extents.empty()) {
@@ -23,6 +30,8 @@ void Reclaimer::add_dirty_extents(const ExtentSet& extents) {
 }
 
 bool Reclaimer::request_clean_extents(const ExtentSet& extents) {
+  add_dirty_extents(extents.get_intersection(unverified_extents_));
+  unverified_extents_.remove_all(extents);
   const ExtentSet dirty_part = extents.get_intersection(dirty_extents_);
   urgent_extents_.add_all(dirty_part);
   return dirty_part.empty();
@@ -55,19 +64,20 @@ void Reclaimer::continue_pass() {
     pass_.reset();
     start_pass();
   } else {
-    drives_.deallocate_prefix(pass_->remaining_ranges.back(), reactor_,
-                              [this](const auto& result) { finish_deallocation(result); });
+    deallocation_.range = pass_->remaining_ranges.back();
+    drives_.submit(deallocation_);
   }
 }
 
-void Reclaimer::finish_deallocation(const StatusOr<uint64_t>& zeroed_bytes) {
-  if (!zeroed_bytes.ok()) {
-    finish_pass(zeroed_bytes.status());
+void Reclaimer::finish_deallocation() {
+  if (deallocation_.status != DriveStatus::ok) {
+    finish_pass(make_error(StatusCode::kDataLoss, "{} failed a deallocation",
+                           drives_.get_name(deallocation_.range.drive_index)));
     return;
   }
   DriveRange& range = pass_->remaining_ranges.back();
-  range.offset_bytes += *zeroed_bytes;
-  range.length_bytes -= *zeroed_bytes;
+  range.offset_bytes += deallocation_.zero_bytes;
+  range.length_bytes -= deallocation_.zero_bytes;
   if (range.length_bytes == 0) {
     pass_->remaining_ranges.pop_back();
   }

@@ -16,6 +16,9 @@ class Reclaimer {
 
   // `extents` are unreserved, and no command can write them any more.
   void add_dirty_extents(const ExtentSet& extents);
+  // The same for extents that only an unverified table shows as unreserved. If that table is an old
+  // copy they hold live data, so they are zeroed only when a transaction asks for them.
+  void add_unverified_extents(const ExtentSet& extents) { unverified_extents_.add_all(extents); }
 
   // Returns true if none of `extents` is dirty. Otherwise they are zeroed before all others.
   bool request_clean_extents(const ExtentSet& extents);
@@ -26,7 +29,7 @@ class Reclaimer {
  private:
   void start_pass();
   void continue_pass();
-  void finish_deallocation(const StatusOr<uint64_t>& zeroed_bytes);
+  void finish_deallocation();
   void finish_sync();
   void finish_pass(const Status& status);
   uint64_t count_sync_failures() const;
@@ -40,12 +43,18 @@ class Reclaimer {
     uint32_t pending_sync_count;
   };
 
+  struct Deallocation : DriveOperation {
+    Reclaimer* reclaimer = nullptr;
+  };
+
   Reactor& reactor_;
   Drives& drives_;
   Callback<void()> on_progress_;
+  ExtentSet unverified_extents_;
   ExtentSet dirty_extents_;
   ExtentSet urgent_extents_;  // A subset of dirty_extents_.
   std::optional<Pass> pass_;
+  Deallocation deallocation_;
   Status last_error_;
   std::unique_ptr<Timer> start_timer_;
 };

@@ -12,13 +12,19 @@ ReservationService::ReservationService(Reactor& reactor, Drives& drives, StateCo
       run_call_(reactor.create_deferred_call([this] { run_requests(); })),
       deadline_timer_(reactor.create_timer([this] { run_call_->schedule(); })),
       reclaimer_(reactor, drives, [this] { run_call_->schedule(); }) {
-  // The dirty set is not stored: after a restart, all unreserved space is zeroed again.
-  const ReservationTable& table = committer.get_durable_state().table;
-  if (table.generation > 0) {
-    ExtentSet unreserved_extents;
-    unreserved_extents.add_extent({0, table.drive_bytes});
-    unreserved_extents.remove_all(get_reserved_extents(table));
+  // The dirty set is not stored, so all unreserved space that was ever granted is zeroed again.
+  const StoredState& state = committer.get_durable_state();
+  if (state.table.generation == 0 && !state.history) {
+    return;
+  }
+  ExtentSet unreserved_extents;
+  unreserved_extents.add_extent(
+      {0, state.history ? state.history->counters.used_bytes : state.table.drive_bytes});
+  unreserved_extents.remove_all(get_reserved_extents(state.table));
+  if (state.history) {
     reclaimer_.add_dirty_extents(unreserved_extents);
+  } else {
+    reclaimer_.add_unverified_extents(unreserved_extents);
   }
 }
 
@@ -58,12 +64,19 @@ bool ReservationService::try_request(Request& request) {
     request.on_done(plan.status());
     return true;
   }
-  if (reclaimer_.request_clean_extents(plan->granted_extents)) {
+  const bool are_extents_clean = reclaimer_.request_clean_extents(plan->granted_extents);
+  if (are_extents_clean &&
+      committer_.prepare_transaction(*request.transaction, [this] { run_call_->schedule(); })) {
     execute_transaction(request, *std::move(plan));
     return true;
   }
   if (reactor_.get_time() < request.zeroing_deadline) {
     return false;
+  }
+  if (are_extents_clean) {
+    request.on_done(make_error(StatusCode::kUnavailable,
+                               "the drive labels do not have version 1 yet: retry the request"));
+    return true;
   }
   const Status& error = reclaimer_.get_last_error();
   request.on_done(make_error(StatusCode::kUnavailable,

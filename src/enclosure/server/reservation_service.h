@@ -10,7 +10,8 @@ namespace dyad::enclosure {
 
 // Serializes transactions and table reads on the control reactor. A transaction has four steps:
 //
-//   1. Wait until the extents that it grants are zeroed. Other requests overtake it meanwhile.
+//   1. Wait until the extents that it grants are zeroed, and the labels suit its format level.
+//      Other requests overtake it meanwhile.
 //   2. Commit it to the store.
 //   3. Revoke and drain the old epochs on every drive reactor.
 //   4. Publish the generation, which makes the new epochs usable, and reply.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/array_secret.h"
+#include "common/format/versions.h"
 #include "common/io/reactor.h"
 #include "enclosure/server/storage.h"
 #include "enclosure/server/write_audit.h"
@@ -25,6 +26,8 @@ struct ServerOptions {
   Drives* drives = nullptr;
   ReservationStore* store = nullptr;
   WriteAudit* write_audit = nullptr;  // Optional.
+
+  VersionRange protocol_versions = enclosure_protocol_versions;
 };
 
 // One run of the enclosure. Destroy it only after all its reactors have stopped.
@@ -34,7 +37,7 @@ class Server {
   virtual Endpoint get_endpoint() const = 0;
 };
 
-// Loads the stored state and listens. Call it on the control reactor.
+// Loads and verifies the stored state, and listens. Call it on the control reactor.
 StatusOr<std::unique_ptr<Server>> start_server(const ServerOptions& options);
 
 }  // namespace dyad::enclosure

@@ -7,16 +7,61 @@ namespace dyad::enclosure {
 namespace {
 
 constexpr Duration commit_retry_delay = 100ms;
+// Cleared labels count again if the transaction that needed them has not come within this time.
+constexpr Duration lowering_timeout = 5s;
 
 }  // namespace
 
-StateCommitter::StateCommitter(Reactor& reactor, ReservationStore& store, StoredState state)
+StateCommitter::StateCommitter(Reactor& reactor, ReservationStore& store, Drives& drives,
+                               DriveScheduler& scheduler, StoredState state)
     : reactor_(reactor),
       store_(store),
+      supports_version_1_(drives.supports_version_1()),
+      run_id_(reactor.generate_id()),
       state_(std::move(state)),
       cache_registry_(state_.caches),
+      is_history_required_(state_.history || requires_history(state_.table.reservations)),
+      labels_(reactor, drives, scheduler),
       start_call_(reactor.create_deferred_call([this] { start_commit(); })),
-      retry_timer_(reactor.create_timer([this] { submit_update(); })) {}
+      retry_timer_(reactor.create_timer([this] { submit_update(); })),
+      refresh_timer_(reactor.create_timer([this] { refresh_counters(); })) {}
+
+// A copy of a drive may have a change_count that a power loss took back, and the last commit may
+// not have reached a label. So a run begins by advancing both.
+void StateCommitter::start_run(Callback<void()> on_started) {
+  if (state_.history) {
+    labels_.advance_change_counts([this, on_started = std::move(on_started)]() mutable {
+      commit_pending_changes(std::move(on_started));
+      refresh_timer_->start(refresh_interval);
+    });
+  } else if (is_history_required_) {
+    commit_pending_changes(std::move(on_started));
+  } else {
+    on_started();
+  }
+}
+
+bool StateCommitter::prepare_transaction(const ReservationTransaction& transaction,
+                                         Callback<void()> on_prepared) {
+  if (!state_.history || label_state_ == LabelState::cleared ||
+      requires_history(transaction.updates)) {
+    return true;
+  }
+  if (label_state_ == LabelState::counting) {
+    label_state_ = LabelState::clearing;
+    auto on_cleared = [this, on_prepared = std::move(on_prepared)](const Status& status) mutable {
+      label_state_ = status.ok() ? LabelState::cleared : LabelState::counting;
+      clearing_end_time_ = reactor_.get_time();
+      if (status.ok()) {
+        on_prepared();
+      }
+    };
+    commit_pending_changes([this, on_cleared = std::move(on_cleared)]() mutable {
+      labels_.clear_counters(std::move(on_cleared));
+    });
+  }
+  return false;
+}
 
 void StateCommitter::commit_transaction(ReservationTransaction transaction,
                                         Callback<void()> on_durable) {
@@ -26,19 +71,56 @@ void StateCommitter::commit_transaction(ReservationTransaction transaction,
 }
 
 void StateCommitter::commit_markers(MarkerBatch batch, Callback<void(MarkerBatch)> on_durable) {
-  next_markers_.push_back({std::move(batch), std::move(on_durable)});
-  start_call_->schedule();
+  auto queue_request =
+      [this, request = MarkerRequest{std::move(batch), std::move(on_durable)}]() mutable {
+        next_markers_.push_back(std::move(request));
+        commit_pending_changes();
+      };
+  // The request waits for the labels outside the commit queue, so a slow drive delays no takeover.
+  if (is_counting()) {
+    labels_.advance_change_counts(std::move(queue_request));
+  } else {
+    queue_request();
+  }
 }
 
 void StateCommitter::commit_pending_changes(Callback<void()> on_durable) {
-  next_callbacks_.push_back(std::move(on_durable));
+  if (on_durable) {
+    next_callbacks_.push_back(std::move(on_durable));
+  }
+  is_commit_requested_ = true;
   start_call_->schedule();
 }
 
+bool StateCommitter::requires_history(const std::map<VolumeId, Reservation>& reservations) const {
+  const std::optional<uint32_t> format_level = find_format_level(reservations);
+  return !supports_version_1_ ||
+         (format_level ? *format_level >= counted_store_format_level : state_.history.has_value());
+}
+
+void StateCommitter::refresh_counters() {
+  refresh_timer_->start(refresh_interval);
+  const bool is_lowering = next_transaction_ || (update_ && !update_->history);
+  if (label_state_ == LabelState::cleared && !is_lowering &&
+      reactor_.get_time() - clearing_end_time_ > lowering_timeout) {
+    label_state_ = LabelState::counting;
+  }
+  if (is_counting() && !is_refreshing_) {
+    is_refreshing_ = true;
+    labels_.advance_change_counts([this] {
+      is_refreshing_ = false;
+      if (is_counting() && labels_.get_change_counts() != state_.history->counters.change_counts) {
+        commit_pending_changes();
+      }
+    });
+  }
+}
+
 void StateCommitter::start_commit() {
-  if (update_ || (next_callbacks_.empty() && next_markers_.empty())) {
+  if (update_ || !is_commit_requested_) {
     return;
   }
+  is_commit_requested_ = false;
   update_ = std::make_shared<StateUpdate>();
   callbacks_ = std::exchange(next_callbacks_, {});
   for (MarkerRequest& request : std::exchange(next_markers_, {})) {
@@ -49,9 +131,14 @@ void StateCommitter::start_commit() {
         [request = std::move(request)]() mutable { request.on_durable(std::move(request.batch)); });
   }
   if (next_transaction_) {
+    is_history_required_ = requires_history(next_transaction_->updates);
     add_transaction(*std::exchange(next_transaction_, std::nullopt), *update_);
   }
+  if (is_history_required_) {
+    add_history(*update_);
+  }
   cache_registry_.take_changes(*update_);
+  DEBUG_ONLY(check_invariants());
   submit_update();
 }
 
@@ -78,8 +165,46 @@ void StateCommitter::add_transaction(ReservationTransaction transaction,
   update.removed_volumes = std::move(transaction.removals);
 }
 
+void StateCommitter::add_history(StateUpdate& update) const {
+  const ReservationTable& table = state_.table;
+  // Version 1 does not record which offsets have been granted.
+  const StoreCounters initial_counters{
+      .base_generation = update.generation.value_or(table.generation),
+      .used_bytes = table.generation > 0 ? table.drive_bytes : 0};
+  update.history = state_.history.value_or(StoreHistory{.counters = initial_counters});
+
+  StoreCounters& counters = update.history->counters;
+  ++counters.commit_count;
+  counters.change_counts = {};
+  if (label_state_ == LabelState::counting) {
+    counters.change_counts = labels_.get_change_counts();
+  }
+  for (const auto& [volume_id, reservation] : update.reservations) {
+    for (const Extent& extent : reservation.extents) {
+      counters.used_bytes =
+          std::max(counters.used_bytes, extent.offset_bytes + extent.length_bytes);
+    }
+  }
+
+  std::vector<StoreRun>& runs = update.history->runs;
+  if (runs.empty() || runs.back().id != run_id_) {
+    runs.push_back({.id = run_id_, .first_commit_count = counters.commit_count});
+  }
+  if (runs.size() > StoreHistory::max_run_count) {
+    runs.erase(runs.begin());
+  }
+}
+
 void StateCommitter::submit_update() {
-  store_.commit_update(update_, reactor_, [this](const Status& status) { finish_commit(status); });
+  store_.commit_update(update_, reactor_, [this](const Status& status) {
+    if (status.ok() && update_->history && label_state_ == LabelState::counting) {
+      labels_.record_commit_count(
+          update_->history->counters.commit_count,
+          [this](const Status& label_status) { finish_commit(label_status); });
+    } else {
+      finish_commit(status);
+    }
+  });
 }
 
 void StateCommitter::finish_commit(const Status& status) {
@@ -94,11 +219,25 @@ void StateCommitter::finish_commit(const Status& status) {
   if (was_retrying) {
     log_info("the retried commit of the reservation table succeeded");
   }
+  if (update_->history && !state_.history) {
+    log_info("the enclosure's files now have version 2");
+    refresh_timer_->start(Duration::zero());
+  } else if (!update_->history && state_.history) {
+    log_info("the enclosure's files now have version 1");
+    label_state_ = LabelState::counting;
+    refresh_timer_->cancel();
+  }
   apply_update(*std::exchange(update_, nullptr), state_);
   for (Callback<void()>& callback : std::exchange(callbacks_, {})) {
     callback();
   }
   start_call_->schedule();
+}
+
+void StateCommitter::check_invariants() const {
+  DCHECK(state_.history || label_state_ == LabelState::counting);
+  const bool lowers_version = state_.history && update_ && !update_->history;
+  DCHECK(!lowers_version || label_state_ == LabelState::cleared);
 }
 
 }  // namespace dyad::enclosure

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "common/protocol/enclosure_protocol.h"
 #include "enclosure/server/cache_registry.h"
-#include "enclosure/server/storage.h"
+#include "enclosure/server/drive_labels.h"
 
 namespace dyad::enclosure {
 
@@ -18,18 +17,32 @@ using MarkerBatch = std::vector<MarkerUpdate>;
 //   marker update with an old epoch follows the transaction that raised the epoch.
 // - A failed commit is retried until it succeeds. Its outcome is unknown until then, and a reply
 //   that assumed either outcome could be contradicted after a restart.
+// - At file version 2, a commit takes effect only once a label records its commit_count, and a
+//   marker is stored only with change counts that were advanced after its request.
+// - The file version follows the array's format level. Labels have version 2 only while the store
+//   has, so a crash at any step of a change of version leaves files that verify.
 class StateCommitter {
  public:
-  StateCommitter(Reactor& reactor, ReservationStore& store, StoredState state);
+  // At file version 2, the counts of changed drives are advanced and stored at least this often.
+  static constexpr Duration refresh_interval = 1s;
+
+  StateCommitter(Reactor& reactor, ReservationStore& store, Drives& drives,
+                 DriveScheduler& scheduler, StoredState state);
+
+  // `on_started` runs, possibly inside this call, once the state may be shown to clients.
+  void start_run(Callback<void()> on_started);
 
   const StoredState& get_durable_state() const { return state_; }
   // Every commit includes the registry's changes.
   CacheRegistry& get_cache_registry() { return cache_registry_; }
 
-  // `transaction` is valid for the durable state, and no other transaction is pending.
+  // Returns true if `transaction` can be committed now. One that lowers the file version must wait
+  // for the labels, and `on_prepared` may then tell when to ask again.
+  bool prepare_transaction(const ReservationTransaction& transaction, Callback<void()> on_prepared);
+  // `transaction` is prepared, valid for the durable state, and the only pending one.
   void commit_transaction(ReservationTransaction transaction, Callback<void()> on_durable);
   void commit_markers(MarkerBatch batch, Callback<void(MarkerBatch)> on_durable);
-  void commit_pending_changes(Callback<void()> on_durable);
+  void commit_pending_changes(Callback<void()> on_durable = nullptr);
 
  private:
   struct MarkerRequest {
@@ -37,17 +50,37 @@ class StateCommitter {
     Callback<void(MarkerBatch)> on_durable;
   };
 
+  // What the labels of a store with version 2 hold. In `clearing`, one commit first removes their
+  // counts from the store.
+  enum class LabelState : uint8_t { counting, clearing, cleared };
+
+  bool is_counting() const { return state_.history && label_state_ == LabelState::counting; }
+  // Returns whether the store has version 2 once `reservations` are stored.
+  bool requires_history(const std::map<VolumeId, Reservation>& reservations) const;
+  void refresh_counters();
+
   void start_commit();
   DriveStatus add_marker(const CommandHeader& command, StateUpdate& update) const;
   void add_transaction(ReservationTransaction transaction, StateUpdate& update) const;
+  void add_history(StateUpdate& update) const;
   void submit_update();
   void finish_commit(const Status& status);
+  void check_invariants() const;
 
   Reactor& reactor_;
   ReservationStore& store_;
+  const bool supports_version_1_;
+  const uint64_t run_id_;
   StoredState state_;
   CacheRegistry cache_registry_;
 
+  bool is_history_required_;  // New updates have version 2.
+  DriveLabels labels_;
+  LabelState label_state_ = LabelState::counting;
+  TimePoint clearing_end_time_;
+  bool is_refreshing_ = false;
+
+  bool is_commit_requested_ = false;
   std::optional<ReservationTransaction> next_transaction_;
   std::vector<MarkerRequest> next_markers_;
   std::vector<Callback<void()>> next_callbacks_;
@@ -58,6 +91,7 @@ class StateCommitter {
 
   std::unique_ptr<DeferredCall> start_call_;
   std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> refresh_timer_;
 };
 
 }  // namespace dyad::enclosure

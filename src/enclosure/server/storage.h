@@ -7,31 +7,50 @@
 #include <vector>
 
 #include "common/io/reactor.h"
+#include "common/protocol/enclosure_protocol.h"
 #include "enclosure/server/stored_state.h"
 
 namespace dyad::enclosure {
 
+// One access to a drive. As a Job, it is its own completion.
+struct DriveOperation : Job {
+  Reactor* reactor = nullptr;
+  Opcode opcode = Opcode::read;  // One that has a range.
+  bool is_background = false;
+  DriveRange range;     // It is not empty.
+  Bytes input;          // A write's data.
+  MutableBytes output;  // A read's buffer.
+
+  DriveStatus status = DriveStatus::ok;  // The result: ok, media_error or no_space.
+  // After find_data or deallocate, this prefix of the range reads as zeros. A fence waits for a
+  // deallocation, so it zeroes a bounded prefix, which is a positive multiple of sector_bytes.
+  uint64_t zero_bytes = 0;
+
+  bool changes_drive() const { return opcode != Opcode::read && opcode != Opcode::find_data; }
+};
+
+struct FileSystemSpace {
+  uint64_t free_bytes = 0;
+  uint64_t total_bytes = 0;
+};
+
 // drive_count drives with a volatile write cache. Every reactor calls them, concurrently.
 //
 // - A new drive reads as zeros, and what is readable when the server starts is durable.
-// - Each sector is atomic: between concurrent calls, and in a power loss.
-// - A failed write or deallocation may have changed any of its sectors.
+// - An operation takes effect at any time before its completion, and never after the next server
+//   has started. The caller keeps a change from overlapping another operation, in whole blocks.
+// - A FUA write is durable when it completes, and does not wait for other writes.
+// - Each sector is atomic in a power loss. A failed change may have changed any of its sectors.
 class Drives {
  public:
   virtual ~Drives() = default;
 
-  // Fills `output` and returns true if it can do so at once. Otherwise the caller uses read().
-  virtual bool try_read(const DriveRange& range, MutableBytes output) = 0;
-  virtual void read(const DriveRange& range, Reactor& reactor,
-                    Callback<void(StatusOr<std::vector<std::byte>>)> on_done) = 0;
-
-  // Stores `data` in the write cache.
-  virtual Status write(const DriveRange& range, Bytes data) = 0;
-
-  // Zeroes a non-empty prefix of `range` in the write cache, and reports its length in bytes, a
-  // multiple of sector_bytes. A fence waits for this call, so it does a bounded amount of work.
-  virtual void deallocate_prefix(const DriveRange& range, Reactor& reactor,
-                                 Callback<void(StatusOr<uint64_t>)> on_done) = 0;
+  // Executes `operation` and returns true, if it can do so without waiting for a device.
+  virtual bool try_execute(DriveOperation& operation) = 0;
+  // Posts `operation` to its reactor once it has a result. Its buffer is aligned to page_bytes.
+  virtual void submit(DriveOperation& operation) = 0;
+  // Returns once no submitted operation is accessed any more. The reactors have stopped.
+  virtual void stop() {}
 
   // Makes durable the drive's writes and deallocations that finished before the call. If it fails,
   // any unsynced change of the drive may be lost, and the failure count rises before this or any
@@ -40,8 +59,26 @@ class Drives {
   virtual void sync(uint32_t drive_index, Reactor& reactor, Callback<void()> on_done) = 0;
   virtual uint64_t get_sync_failure_count(uint32_t drive_index) const = 0;
 
-  // Returns false if a sync has no effect, as on tmpfs. The result never changes.
+  // Returns the label's counters as they were when the drive was opened.
+  virtual LabelCounters get_initial_counters(uint32_t drive_index) const = 0;
+  // Durably replaces the label. Counters of 0 restore version 1. One call for each drive is in
+  // flight. After a failure, the label has its old or its new counters.
+  virtual void write_label(uint32_t drive_index, const LabelCounters& counters, Reactor& reactor,
+                           Callback<void(Status)> on_done) = 0;
+
+  // Returns a recent measurement without blocking, or zeros if the drives cannot run out of space.
+  virtual FileSystemSpace get_space() { return {}; }
+
+  // The results of the remaining functions never change.
+  virtual std::string get_name(uint32_t drive_index) const {
+    return fmt::format("drive {}", drive_index);
+  }
+  // Returns false if a sync has no effect, as on tmpfs.
   virtual bool is_sync_required() const { return true; }
+  // A write of part of a block rewrites the whole block.
+  virtual uint32_t get_block_bytes() const { return sector_bytes; }
+  // Returns false for drives that release 1.2.0 cannot open.
+  virtual bool supports_version_1() const { return true; }
 };
 
 // Holds the StoredState. Only the control reactor calls it.
@@ -49,7 +86,7 @@ class ReservationStore {
  public:
   virtual ~ReservationStore() = default;
 
-  // Returns the durable state. In a new store it is empty, except for table.drive_bytes.
+  // Returns the durable state. In a new store, the table has only drive_bytes.
   virtual StatusOr<StoredState> load_state() = 0;
 
   // Does apply_update, atomically and durably. One commit is in flight at a time. After a failure

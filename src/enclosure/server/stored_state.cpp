@@ -23,6 +23,27 @@ void apply_update(const StateUpdate& update, StoredState& state) {
   for (const CacheId cache_id : update.removed_caches) {
     state.caches.erase(cache_id);
   }
+  state.history = update.history;
+}
+
+StorePosition get_position(const StoredState& state) {
+  if (!state.history || state.history->runs.empty()) {
+    return {.generation = state.table.generation};
+  }
+  return {.generation = state.table.generation,
+          .base_generation = state.history->counters.base_generation,
+          .commit_count = state.history->counters.commit_count,
+          .run_id = state.history->runs.back().id};
+}
+
+StoreSummary summarize_state(const StoredState& state) {
+  StoreSummary summary = summarize_table(state.table);
+  summary.enclosure_id = state.enclosure_id;
+  summary.position = get_position(state);
+  if (state.history) {
+    summary.runs = state.history->runs;
+  }
+  return summary;
 }
 
 }  // namespace dyad::enclosure

@@ -1,11 +1,13 @@
 // Everything that the enclosure stores apart from drive contents.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "common/format/reservation.h"
+#include "common/base/limits.h"
+#include "common/protocol/store_summary.h"
 
 namespace dyad::enclosure {
 
@@ -14,9 +16,35 @@ struct CacheRecord {
   uint64_t last_use = 0;  // Higher for a more recently used cache ID.
 };
 
+// What file version 2 adds to a drive's label. A label of version 1 has both counts at 0.
+struct LabelCounters {
+  uint64_t change_count = 0;  // It advances after the drive has changed, and at each start.
+  uint64_t commit_count = 0;  // A count that the store has durably reached.
+
+  bool operator==(const LabelCounters&) const = default;
+};
+
+struct StoreCounters {
+  uint64_t base_generation = 0;  // See StorePosition.
+  uint64_t commit_count = 0;
+  uint64_t used_bytes = 0;  // No drive offset from this one on has ever been granted.
+  // Counts that the labels have durably reached.
+  std::array<uint64_t, drive_count> change_counts{};
+};
+
+// What file version 2 adds to the store.
+struct StoreHistory {
+  static constexpr size_t max_run_count = 1024;
+
+  StoreCounters counters;
+  std::vector<StoreRun> runs;
+};
+
 struct StoredState {
   ReservationTable table;
   std::map<CacheId, CacheRecord> caches;
+  uint64_t enclosure_id = 0;
+  std::optional<StoreHistory> history;  // Empty at file version 1.
 };
 
 // An idempotent change to a StoredState. Its fields apply in order.
@@ -27,8 +55,12 @@ struct StateUpdate {
   std::vector<VolumeId> removed_volumes;
   std::map<CacheId, CacheRecord> caches;
   std::vector<CacheId> removed_caches;
+  std::optional<StoreHistory> history;  // It replaces the state's, also if it is empty.
 };
 
 void apply_update(const StateUpdate& update, StoredState& state);
+
+StorePosition get_position(const StoredState& state);
+StoreSummary summarize_state(const StoredState& state);
 
 }  // namespace dyad::enclosure

@@ -15,13 +15,13 @@ void SyncTracker::mark_dirty(uint32_t drive_index, uint64_t failure_count) {
   }
 }
 
-void SyncTracker::add_waiter(const Waiter& waiter) {
-  next_round_.waiters.push_back(waiter);
+void SyncTracker::add_flush(uint16_t command_id) {
+  next_round_.flush_ids.push_back(command_id);
   start_call_->schedule();
 }
 
 void SyncTracker::start_round() {
-  if (pending_sync_count_ > 0 || next_round_.waiters.empty()) {
+  if (pending_sync_count_ > 0 || next_round_.flush_ids.empty()) {
     return;
   }
   std::swap(current_round_, next_round_);
@@ -49,13 +49,8 @@ void SyncTracker::finish_round() {
       has_failed_ = true;
     }
   }
-  if (has_failed_) {
-    for (Waiter& waiter : current_round_.waiters) {
-      waiter.status = DriveStatus::media_error;
-    }
-  }
-  on_round_(current_round_.waiters, has_failed_);
-  current_round_.waiters.clear();
+  on_round_(current_round_.flush_ids, has_failed_);
+  current_round_.flush_ids.clear();
 }
 
 }  // namespace dyad::enclosure

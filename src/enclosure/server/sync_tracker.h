@@ -2,37 +2,31 @@
 
 #include <array>
 
-#include "enclosure/server/access_table.h"
 #include "enclosure/server/storage.h"
 
 namespace dyad::enclosure {
 
-// Tracks which drives one connection has changed, and syncs them in rounds for its flushes and FUA
-// writes. One round is in flight, and all commands that arrive meanwhile share the next one.
+// Tracks which drives one connection has changed, and syncs them in rounds for its flushes. One
+// round is in flight, and all flushes that arrive meanwhile share the next one.
 //
 // A failure is permanent: every later flush would cover the writes that may be lost.
 class SyncTracker {
  public:
-  struct Waiter {
-    CommandHeader command;
-    DriveStatus status = DriveStatus::ok;  // A failed round changes it to media_error.
-    std::optional<AccessTable::Pin> pin;
-  };
-  using RoundCallback = Callback<void(std::span<const Waiter> waiters, bool has_failed)>;
+  using RoundCallback = Callback<void(std::span<const uint16_t> flush_ids, bool has_failed)>;
 
   SyncTracker(Reactor& reactor, Drives& drives, RoundCallback on_round);
 
   // Call it after a change has finished. `failure_count` is the drive's from before it began.
   void mark_dirty(uint32_t drive_index, uint64_t failure_count);
 
-  // Passes `waiter` to `on_round` once all changes marked so far have been synced.
-  void add_waiter(const Waiter& waiter);
+  // Passes `command_id` to `on_round` once all changes marked so far have been synced.
+  void add_flush(uint16_t command_id);
 
  private:
   struct Round {
     // For each dirty drive, its sync failure count before its oldest unsynced change.
     std::array<std::optional<uint64_t>, drive_count> failure_counts;
-    std::vector<Waiter> waiters;
+    std::vector<uint16_t> flush_ids;
   };
 
   void start_round();

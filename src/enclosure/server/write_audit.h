@@ -23,8 +23,8 @@ std::string format_writer(const VolumeWriter& writer);
 class WriteAudit {
  public:
   virtual ~WriteAudit() = default;
-  // Every drive reactor calls it, concurrently: before each write, and before and after each step
-  // of a deallocation. `writer` comes from the command and its connection, not from the table.
+  // Every drive reactor calls it, concurrently: before each change of a drive, and also after an
+  // asynchronous one. `writer` comes from the command and its connection, not from the table.
   virtual void record_write(const VolumeWriter& writer) = 0;
 };
 

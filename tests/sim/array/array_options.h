@@ -6,6 +6,7 @@
 
 #include "common/base/ids.h"
 #include "common/base/limits.h"
+#include "common/format/versions.h"
 #include "controller/datapath/volume/tuning.h"
 #include "lab/initiator/initiator_options.h"
 #include "sim/runtime/process.h"
@@ -29,9 +30,10 @@ inline std::string get_host_nqn(size_t host_index) {
 
 struct EnclosureOptions {
   ProcessOptions process{.reactor_count = 2};
-  Duration max_storage_delay = 1ms;  // Of a sync, a commit or a read that is not cached.
-  uint32_t cached_read_percent = 50;
+  Duration max_storage_delay = 1ms;   // Of a sync, a commit or a read that is not cached.
+  uint32_t cached_read_percent = 50;  // Of reads, and of writes without FUA, that do not wait.
   uint64_t write_bytes_per_second = 0;
+  uint16_t max_protocol_version = enclosure_protocol_versions.max;
 };
 
 struct ControllerNodeOptions {

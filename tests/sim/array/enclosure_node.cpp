@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/format/recovery_record.h"
+#include "common/protocol/array_config.pb.h"
 #include "enclosure/server/server.h"
 
 namespace dyad::sim {
@@ -10,53 +11,48 @@ namespace dyad::sim {
 class EnclosureNode::Storage final : public enclosure::Drives,
                                      public enclosure::ReservationStore,
                                      public enclosure::WriteAudit {
- public:
-  explicit Storage(EnclosureNode& node) : node_(node), random_(node.simulation_.get_random()) {}
+  using DriveOperation = enclosure::DriveOperation;
+  using Opcode = enclosure::Opcode;
 
-  bool try_read(const DriveRange& range, MutableBytes output) override {
-    if (!random_.draw_percent(node_.options_.cached_read_percent)) {
+ public:
+  explicit Storage(EnclosureNode& node)
+      : node_(node), process_(node.process_.get()), random_(node.simulation_.get_random()) {}
+
+  bool try_execute(DriveOperation& operation) override {
+    const bool may_be_cached =
+        operation.opcode == Opcode::read ||
+        (operation.opcode == Opcode::write && node_.faults_.extra_write_delay == Duration());
+    if (!may_be_cached || !random_.draw_percent(node_.options_.cached_read_percent)) {
       return false;
     }
-    node_.drives_.read_range(range, output);
+    apply_operation(operation);
     return true;
   }
 
-  void read(const DriveRange& range, Reactor& reactor,
-            Callback<void(StatusOr<std::vector<std::byte>>)> on_done) override {
-    run_operation(reactor, draw_delay(), std::move(on_done), [this, range] {
-      std::vector<std::byte> data(range.length_bytes);
-      node_.drives_.read_range(range, data);
-      return data;
+  void submit(DriveOperation& operation) override {
+    run_later(draw_operation_delay(operation.opcode), [this, &operation] {
+      if (operation.opcode == Opcode::write_fua) {
+        start_fua_write(operation);
+      } else {
+        apply_operation(operation);
+        operation.reactor->post(operation);
+      }
     });
   }
 
-  Status write(const DriveRange& range, Bytes data) override {
-    const Extent& failing = node_.faults_.failing_extent;
-    if (range.offset_bytes - failing.offset_bytes < failing.length_bytes &&
-        range.drive_index != node_.faults_.exempt_drive_index) {
-      return absl::DataLossError("the extent has failed");
-    }
-    Status status = draw_status("write");
-    DriveRange written = range;
-    if (!status.ok()) {
-      written.length_bytes = round_down(random_.draw_index(range.length_bytes + 1), sector_bytes);
-    }
-    node_.drives_.write_range(written, data);
-    return status;
+  enclosure::LabelCounters get_initial_counters(uint32_t drive_index) const override {
+    return node_.media_.labels.at(drive_index);
   }
 
-  void deallocate_prefix(const DriveRange& range, Reactor& reactor,
-                         Callback<void(StatusOr<uint64_t>)> on_done) override {
-    DriveRange prefix = range;
-    if (random_.draw_percent(20)) {
-      prefix.length_bytes = round_up(1 + random_.draw_index(range.length_bytes), sector_bytes);
-    }
-    run_operation(reactor, draw_delay() / 8 + node_.faults_.extra_deallocation_delay,
-                  std::move(on_done), [this, prefix]() -> StatusOr<uint64_t> {
-                    RETURN_IF_ERROR(draw_status("deallocation"));
-                    node_.drives_.zero_range(prefix);
-                    return prefix.length_bytes;
-                  });
+  void write_label(uint32_t drive_index, const enclosure::LabelCounters& counters, Reactor& reactor,
+                   Callback<void(Status)> on_done) override {
+    run_operation(reactor, draw_delay() / 4, std::move(on_done), [this, drive_index, counters] {
+      Status status = draw_status("label write");
+      if (status.ok() || random_.draw_percent(50)) {
+        node_.media_.labels.at(drive_index) = counters;
+      }
+      return status;
+    });
   }
 
   void sync(uint32_t drive_index, Reactor& reactor, Callback<void()> on_done) override {
@@ -64,13 +60,13 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     run_operation(
         reactor, draw_delay() + node_.faults_.extra_sync_delay,
         [callback = std::move(on_done)](const Status& /*status*/) mutable { callback(); },
-        [this, drive_index, change_sequence = node_.drives_.get_change_sequence()] {
+        [this, drive_index, change_sequence = node_.media_.drives.get_change_sequence()] {
           Status status = draw_status("sync");
           if (status.ok()) {
-            node_.drives_.sync_drive(drive_index, change_sequence);
+            node_.media_.drives.sync_drive(drive_index, change_sequence);
           } else {
             ++sync_failure_counts_.at(drive_index);
-            node_.drives_.discard_write_cache(drive_index, 50, random_);
+            node_.media_.drives.discard_write_cache(drive_index, 50, random_);
           }
           return status;
         });
@@ -80,7 +76,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     return sync_failure_counts_.at(drive_index);
   }
 
-  StatusOr<enclosure::StoredState> load_state() override { return node_.state_; }
+  StatusOr<enclosure::StoredState> load_state() override { return node_.media_.state; }
 
   void commit_update(std::shared_ptr<const enclosure::StateUpdate> update, Reactor& reactor,
                      Callback<void(Status)> on_done) override {
@@ -113,37 +109,159 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     return {StatusCode::kDataLoss, "injected storage failure"};
   }
 
-  // Runs `operation` after `delay`, as a worker thread would, unless the process has ended.
-  template <typename OnDone, typename Operation>
-  void run_operation(Reactor& reactor, Duration delay, OnDone on_done, Operation operation) {
+  Duration draw_operation_delay(Opcode opcode) {
+    if (opcode == Opcode::deallocate) {
+      return draw_delay() / 8 + node_.faults_.extra_deallocation_delay;
+    }
+    const bool is_write = opcode == Opcode::write || opcode == Opcode::write_fua;
+    return is_write ? draw_delay() / 4 + node_.faults_.extra_write_delay : draw_delay();
+  }
+
+  void apply_operation(DriveOperation& operation) {
+    const DriveRange& range = operation.range;
+    bool has_succeeded = true;
+    if (operation.opcode == Opcode::read) {
+      has_succeeded = is_readable(range);
+      node_.media_.drives.read_range(range, operation.output);
+    } else if (operation.opcode == Opcode::find_data) {
+      operation.zero_bytes = node_.media_.drives.count_hole_bytes(range);
+    } else if (operation.opcode == Opcode::deallocate) {
+      has_succeeded = apply_deallocation(operation);
+    } else {
+      has_succeeded = apply_write(operation, select_write_fault(range));
+    }
+    operation.status = has_succeeded ? DriveStatus::ok : DriveStatus::media_error;
+  }
+
+  bool is_readable(const DriveRange& range) const {
+    const Extent& unreadable = node_.faults_.unreadable_extent;
+    return range.offset_bytes >= unreadable.offset_bytes + unreadable.length_bytes ||
+           unreadable.offset_bytes >= range.offset_bytes + range.length_bytes ||
+           range.drive_index != node_.faults_.unreadable_drive_index.value_or(range.drive_index);
+  }
+
+  bool apply_deallocation(DriveOperation& operation) {
+    DriveRange prefix = operation.range;
+    if (random_.draw_percent(20)) {
+      prefix.length_bytes = round_up(1 + random_.draw_index(prefix.length_bytes), sector_bytes);
+    }
+    if (!draw_status("deallocation").ok()) {
+      return false;
+    }
+    node_.media_.drives.zero_range(prefix);
+    operation.zero_bytes = prefix.length_bytes;
+    return true;
+  }
+
+  WriteFault select_write_fault(const DriveRange& range) {
+    return node_.select_write_fault_ ? node_.select_write_fault_(range) : WriteFault();
+  }
+
+  bool apply_write(const DriveOperation& operation, const WriteFault& fault) {
+    DriveRange range = operation.range;
+    const Extent& failing = node_.faults_.failing_extent;
+    if (range.offset_bytes - failing.offset_bytes < failing.length_bytes &&
+        range.drive_index != node_.faults_.exempt_drive_index) {
+      return false;
+    }
+    if (!draw_status("write").ok()) {
+      range.length_bytes = round_down(random_.draw_index(range.length_bytes + 1), sector_bytes);
+      node_.media_.drives.write_range(range, operation.input);
+      return false;
+    }
+    store_data(operation, fault);
+    return true;
+  }
+
+  // Returns the range that it has changed.
+  DriveRange store_data(const DriveOperation& operation, const WriteFault& fault) {
+    DriveRange range = operation.range;
+    if (fault.kind == WriteFault::lost) {
+      range.length_bytes = 0;
+    } else if (fault.kind == WriteFault::misdirected) {
+      range.offset_bytes = fault.offset_bytes;
+    }
+    node_.media_.drives.write_range(range, operation.input);
+    if (fault.kind == WriteFault::corrupt) {
+      node_.media_.drives.corrupt_range(range, random_);
+    }
+    return range;
+  }
+
+  // The data is visible before it is durable.
+  void start_fua_write(DriveOperation& operation) {
+    const WriteFault fault = select_write_fault(operation.range);
+    if (!apply_write(operation, fault)) {
+      operation.status = DriveStatus::media_error;
+      operation.reactor->post(operation);
+      return;
+    }
+    ++node_.storage_step_count_;
+    run_later(draw_delay() * 3 / 4 + node_.faults_.extra_sync_delay, [this, &operation, fault] {
+      // It stores the data again, because a failed sync may have discarded it meanwhile.
+      node_.media_.drives.sync_range(store_data(operation, fault));
+      operation.status = DriveStatus::ok;
+      operation.reactor->post(operation);
+    });
+  }
+
+  // Runs `work` after `delay`, unless the process has ended. The next process waits for the locks
+  // of the drives, so for it a killed process's write has either landed or never will.
+  void run_later(Duration delay, Callback<void()> work) {
     node_.simulation_.schedule_event(
-        delay, [this, lifetime = std::weak_ptr(lifetime_), &reactor, on_done = std::move(on_done),
-                operation = std::move(operation)]() mutable {
-          if (!lifetime.expired()) {
+        delay, [this, lifetime = std::weak_ptr(lifetime_), work = std::move(work)]() mutable {
+          if (!lifetime.expired() && node_.process_.get() == process_) {
             node_.simulation_.set_actor(node_.machine_.name);
-            reactor.post([on_done = std::move(on_done), result = operation()]() mutable {
-              on_done(std::move(result));
-            });
+            work();
           }
         });
   }
 
+  template <typename OnDone, typename Operation>
+  void run_operation(Reactor& reactor, Duration delay, OnDone on_done, Operation operation) {
+    run_later(delay,
+              [&reactor, on_done = std::move(on_done), operation = std::move(operation)]() mutable {
+                reactor.post([on_done = std::move(on_done), result = operation()]() mutable {
+                  on_done(std::move(result));
+                });
+              });
+  }
+
   EnclosureNode& node_;
+  const Process* process_;
   Random& random_;
   std::array<uint64_t, drive_count> sync_failure_counts_{};
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
+
+EnclosureMedia make_foreign_media(const enclosure::StoredState& state) {
+  constexpr uint64_t counter_lead = 1000;
+  EnclosureMedia media{.state = {.table = state.table, .enclosure_id = state.enclosure_id + 1}};
+  ReservationTable& table = media.state.table;
+  table.generation += counter_lead;
+  for (auto& [volume_id, reservation] : table.reservations) {
+    reservation.marker += counter_lead;
+    ++reservation.holder_boot_id;
+  }
+  std::string& stored_config = table.reservations.at(system_volume_id).value;
+  wire::ArrayConfig config;
+  CHECK(config.ParseFromString(stored_config));
+  config.mutable_uuid()->front() ^= 1;
+  stored_config = config.SerializeAsString();
+  return media;
+}
 
 EnclosureNode::EnclosureNode(Network& network, const EnclosureOptions& options)
     : network_(network),
       simulation_(network.get_simulation()),
       options_(options),
       machine_(network.add_machine("enclosure", 5h)) {
-  state_.table.drive_bytes = simulated_drive_bytes;
+  media_.state.enclosure_id = 1;
 }
 
 void EnclosureNode::format_drives(const ReservationTransaction& transaction, uint64_t generation) {
-  enclosure::apply_update({.generation = generation, .reservations = transaction.updates}, state_);
+  enclosure::apply_update({.generation = generation, .reservations = transaction.updates},
+                          media_.state);
 }
 
 void EnclosureNode::start() {
@@ -153,7 +271,7 @@ void EnclosureNode::start() {
   simulation_.trace_event("start enclosure");
   network_.set_powered(machine_, true);
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    drives_.sync_drive(drive_index, drives_.get_change_sequence());
+    media_.drives.sync_drive(drive_index, media_.drives.get_change_sequence());
   }
   process_ = std::make_unique<Process>(network_, machine_, options_.process);
   process_->get_reactor(0).post([this] {
@@ -167,8 +285,13 @@ void EnclosureNode::start() {
         .drives = &storage,
         .store = &storage,
         .write_audit = &storage,
+        .protocol_versions = {enclosure_protocol_versions.min, options_.max_protocol_version},
     });
-    CHECK(server.ok());
+    if (!server.ok()) {
+      simulation_.trace_event("the enclosure refuses to start: {}", get_message(server.status()));
+      Process::kill(std::move(process_));
+      return;
+    }
     process_->adopt_object(*std::move(server));
   });
 }
@@ -186,7 +309,7 @@ void EnclosureNode::cut_power() {
   const uint32_t survival_percent = random.choose_value({0U, 0U, 50U, 90U});
   size_t lost_sector_count = 0;
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    lost_sector_count += drives_.discard_write_cache(drive_index, survival_percent, random);
+    lost_sector_count += media_.drives.discard_write_cache(drive_index, survival_percent, random);
   }
   if (lost_sector_count > 0) {
     simulation_.trace_event("{} unsynced sectors are lost", lost_sector_count);
@@ -199,7 +322,7 @@ bool EnclosureNode::is_healthy() const {
 
 void EnclosureNode::store_update(const enclosure::StateUpdate& update) {
   ++storage_step_count_;
-  enclosure::apply_update(update, state_);
+  enclosure::apply_update(update, media_.state);
   for (const auto& [volume_id, reservation] : update.reservations) {
     if (volume_id != system_volume_id) {
       trace_reservation(volume_id);
@@ -211,7 +334,7 @@ void EnclosureNode::store_update(const enclosure::StateUpdate& update) {
 }
 
 void EnclosureNode::trace_reservation(VolumeId volume_id) {
-  const Reservation& reservation = state_.table.reservations.at(volume_id);
+  const Reservation& reservation = media_.state.table.reservations.at(volume_id);
   const auto record = decode_recovery_record(reservation.value);
   if (!record.ok()) {
     simulation_.report_violation("volume {}: {}", volume_id, get_message(record.status()));
@@ -220,7 +343,7 @@ void EnclosureNode::trace_reservation(VolumeId volume_id) {
   simulation_.trace_event(
       "generation {} stores volume {}: holder={} epoch={} {} {} checkpoint_lsn={} "
       "journal_start_lsn={} epoch_start_lsn={}",
-      state_.table.generation, volume_id,
+      media_.state.table.generation, volume_id,
       reservation.holder_boot_id != 0 ? to_string(reservation.holder_slot) : "none",
       reservation.epoch, to_string(record->mode),
       record->get_established_epoch() == reservation.epoch       ? "established"

@@ -2,6 +2,7 @@
 // single-writer promise on every accepted write, and traces every change of a reservation.
 #pragma once
 
+#include <functional>
 #include "enclosure/server/stored_state.h"
 #include "enclosure/server/write_audit.h"
 #include "sim/array/array_options.h"
@@ -10,16 +11,36 @@
 namespace dyad::sim {
 
 struct StorageFaults {
-  // The share of writes, deallocations, syncs and table commits that fail. Reads never fail,
-  // because a media error is the correct answer to an unreadable sector.
+  // The share of writes, deallocations, syncs and table commits that fail.
   uint32_t failure_percent = 0;
-  Duration extra_sync_delay{};
+  Duration extra_sync_delay{};   // It also delays a FUA write after its data has become visible.
+  Duration extra_write_delay{};  // Before a write takes effect.
   Duration extra_deallocation_delay{};
-  Extent failing_extent;                       // Every write to it fails,
-  std::optional<uint32_t> exempt_drive_index;  // except on this drive.
+  Extent failing_extent;                           // Every write to it fails,
+  std::optional<uint32_t> exempt_drive_index;      // except on this drive.
+  Extent unreadable_extent;                        // Every read that overlaps it fails,
+  std::optional<uint32_t> unreadable_drive_index;  // on only this drive if it is set.
 
   bool operator==(const StorageFaults&) const = default;
 };
+
+// What a drive does with a write that it reports as successful.
+struct WriteFault {
+  enum Kind : uint8_t { none, lost, corrupt, misdirected };
+
+  Kind kind = none;
+  uint64_t offset_bytes = 0;  // Where on its drive a misdirected write lands.
+};
+
+// The contents of the enclosure's directory.
+struct EnclosureMedia {
+  SimulatedDrives drives;
+  std::array<enclosure::LabelCounters, drive_count> labels;
+  enclosure::StoredState state{.table = {.drive_bytes = simulated_drive_bytes}};
+};
+
+// Returns the media of an array that resembles the one in `state`, but is further along.
+EnclosureMedia make_foreign_media(const enclosure::StoredState& state);
 
 class EnclosureNode {
  public:
@@ -28,12 +49,20 @@ class EnclosureNode {
   // Stores an array's first transaction. The server must not be running.
   void format_drives(const ReservationTransaction& transaction, uint64_t generation);
 
-  // Does nothing if the server is running.
+  // Does nothing if the server is running. A server that refuses its media exits.
   void start();
   // The operating system keeps unsynced writes.
   void kill();
   // Drops or tears unsynced writes, and resets no connection.
   void cut_power();
+
+  // Replace parts of the media only while the server is down. The drives may be damaged at any
+  // time.
+  EnclosureMedia& get_media() { return media_; }
+  // `selector` is asked once for each write, until it is replaced. It may be null.
+  void set_write_fault_selector(std::function<WriteFault(const DriveRange&)> selector) {
+    select_write_fault_ = std::move(selector);
+  }
 
   Machine& get_machine() { return machine_; }
   Endpoint get_endpoint() const { return {machine_.address, enclosure_port}; }
@@ -41,7 +70,7 @@ class EnclosureNode {
   Process* get_process() { return process_.get(); }
   bool is_healthy() const;
   StorageFaults& get_storage_faults() { return faults_; }
-  const enclosure::StoredState& get_stored_state() const { return state_; }
+  const enclosure::StoredState& get_stored_state() const { return media_.state; }
   // Counts started syncs and completed commits: the steps of checkpoints and transactions.
   uint64_t get_storage_step_count() const { return storage_step_count_; }
 
@@ -55,8 +84,8 @@ class EnclosureNode {
   Simulation& simulation_;
   EnclosureOptions options_;
   Machine& machine_;
-  SimulatedDrives drives_;
-  enclosure::StoredState state_;
+  EnclosureMedia media_;
+  std::function<WriteFault(const DriveRange&)> select_write_fault_;
   enclosure::SingleWriterChecker single_writer_checker_;
   StorageFaults faults_;
   uint64_t storage_step_count_ = 0;

@@ -20,8 +20,7 @@ void SimulatedDrives::write_range(const DriveRange& range, Bytes data) {
   for (uint64_t offset = 0; offset < range.length_bytes; offset += sector_bytes) {
     auto sector_data = std::make_shared<SectorData::element_type>();
     std::memcpy(sector_data->data(), &data[offset], sector_bytes);
-    change_sector(drive, drive.sectors_by_offset[range.offset_bytes + offset],
-                  std::move(sector_data));
+    change_sector(drive, range.offset_bytes + offset, std::move(sector_data));
   }
 }
 
@@ -30,38 +29,71 @@ void SimulatedDrives::zero_range(const DriveRange& range) {
   auto& sectors = drive.sectors_by_offset;
   const auto end = sectors.lower_bound(range.offset_bytes + range.length_bytes);
   for (auto entry = sectors.lower_bound(range.offset_bytes); entry != end; ++entry) {
-    change_sector(drive, entry->second, nullptr);
+    change_sector(drive, entry->first, nullptr);
   }
 }
 
+void SimulatedDrives::corrupt_range(const DriveRange& range, Random& random) {
+  const uint64_t offset = range.offset_bytes + random.draw_index(range.length_bytes);
+  const DriveRange sector{range.drive_index, round_down(offset, sector_bytes), sector_bytes};
+  std::array<std::byte, sector_bytes> data{};
+  read_range(sector, data);
+  data[offset % sector_bytes] ^= std::byte{1} << random.draw_index(8);
+  write_range(sector, data);
+  sync_range(sector);
+}
+
+uint64_t SimulatedDrives::count_hole_bytes(const DriveRange& range) const {
+  const auto& sectors = drives_.at(range.drive_index).sectors_by_offset;
+  const auto end = sectors.lower_bound(range.offset_bytes + range.length_bytes);
+  const auto entry =
+      std::find_if(sectors.lower_bound(range.offset_bytes), end,
+                   [](const auto& sector) { return sector.second.current != nullptr; });
+  return entry == end ? range.length_bytes : entry->first - range.offset_bytes;
+}
+
+void SimulatedDrives::sync_range(const DriveRange& range) {
+  Drive& drive = drives_.at(range.drive_index);
+  const auto end = drive.sectors_by_offset.lower_bound(range.offset_bytes + range.length_bytes);
+  for (auto entry = drive.sectors_by_offset.lower_bound(range.offset_bytes); entry != end;
+       ++entry) {
+    entry->second.durable = entry->second.current;
+  }
+  std::erase_if(drive.unsynced_changes, [&](const Change& change) {
+    return change.offset_bytes - range.offset_bytes < range.length_bytes;
+  });
+}
+
 void SimulatedDrives::sync_drive(uint32_t drive_index, uint64_t change_sequence) {
-  std::vector<Change>& changes = drives_.at(drive_index).unsynced_changes;
+  Drive& drive = drives_.at(drive_index);
+  std::vector<Change>& changes = drive.unsynced_changes;
   auto change = changes.begin();
   for (; change != changes.end() && change->sequence <= change_sequence; ++change) {
-    change->sector->durable = std::move(change->data);
+    drive.sectors_by_offset.at(change->offset_bytes).durable = std::move(change->data);
   }
   changes.erase(changes.begin(), change);
 }
 
 size_t SimulatedDrives::discard_write_cache(uint32_t drive_index, uint32_t survival_percent,
                                             Random& random) {
-  const std::vector<Change> changes = std::exchange(drives_.at(drive_index).unsynced_changes, {});
+  Drive& drive = drives_.at(drive_index);
+  const std::vector<Change> changes = std::exchange(drive.unsynced_changes, {});
   for (const Change& change : changes) {
     if (random.draw_percent(survival_percent)) {
-      change.sector->durable = change.data;
+      drive.sectors_by_offset.at(change.offset_bytes).durable = change.data;
     }
   }
   size_t lost_sector_count = 0;
   for (const Change& change : changes) {
-    Sector& sector = *change.sector;
+    Sector& sector = drive.sectors_by_offset.at(change.offset_bytes);
     lost_sector_count += std::exchange(sector.current, sector.durable) != sector.durable ? 1 : 0;
   }
   return lost_sector_count;
 }
 
-void SimulatedDrives::change_sector(Drive& drive, Sector& sector, SectorData data) {
-  sector.current = data;
-  drive.unsynced_changes.push_back({++change_sequence_, &sector, std::move(data)});
+void SimulatedDrives::change_sector(Drive& drive, uint64_t offset_bytes, SectorData data) {
+  drive.sectors_by_offset[offset_bytes].current = data;
+  drive.unsynced_changes.push_back({++change_sequence_, offset_bytes, std::move(data)});
 }
 
 }  // namespace dyad::sim

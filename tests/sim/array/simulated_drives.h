@@ -17,6 +17,12 @@ class SimulatedDrives {
   void read_range(const DriveRange& range, MutableBytes output) const;
   void write_range(const DriveRange& range, Bytes data);
   void zero_range(const DriveRange& range);
+  // Inverts one random bit of the range, durably.
+  void corrupt_range(const DriveRange& range, Random& random);
+  // Returns the length of the range's prefix that has no data.
+  uint64_t count_hole_bytes(const DriveRange& range) const;
+  // Makes the current contents of the range durable.
+  void sync_range(const DriveRange& range);
 
   // Identifies the changes made so far.
   uint64_t get_change_sequence() const { return change_sequence_; }
@@ -36,7 +42,7 @@ class SimulatedDrives {
 
   struct Change {
     uint64_t sequence;
-    Sector* sector;
+    uint64_t offset_bytes;
     SectorData data;
   };
 
@@ -45,7 +51,7 @@ class SimulatedDrives {
     std::vector<Change> unsynced_changes;
   };
 
-  void change_sector(Drive& drive, Sector& sector, SectorData data);
+  void change_sector(Drive& drive, uint64_t offset_bytes, SectorData data);
 
   std::array<Drive, drive_count> drives_;
   uint64_t change_sequence_ = 0;

@@ -1,4 +1,5 @@
 #include "controller/datapath/drive_io/drive_port.h"
+#include "common/base/check.h"
 
 namespace dyad {
 
@@ -43,6 +44,20 @@ uint32_t DrivePort::deallocate(uint64_t address, uint64_t length_bytes, uint64_t
     queue_.client_->deallocate(register_command({.tag = tag}), range);
   }
   return static_cast<uint32_t>(ranges.size());
+}
+
+uint32_t DrivePort::find_data(uint64_t address, uint64_t tag) {
+  DCHECK_EQ(address % stripe_bytes, 0U);
+  DriveRange range = get_layout().map_prefix(address, stripe_unit_bytes);
+  for (const Extent& extent : get_layout().extents) {
+    if (range.offset_bytes - extent.offset_bytes < extent.length_bytes) {
+      range.length_bytes = extent.offset_bytes + extent.length_bytes - range.offset_bytes;
+    }
+  }
+  for (; range.drive_index < drive_count; ++range.drive_index) {
+    queue_.client_->find_data(register_command({.tag = tag}), range);
+  }
+  return drive_count;
 }
 
 void DrivePort::flush(uint64_t tag) {

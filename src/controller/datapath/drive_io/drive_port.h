@@ -56,6 +56,13 @@ class DrivePort {
     return drive_count * get_layout().extents.size();
   }
   uint32_t deallocate(uint64_t address, uint64_t length_bytes, uint64_t tag);
+  // Asks each drive for the hole that begins at `address`, a multiple of stripe_bytes. The minimum
+  // of count_empty_stripes over all results is a number of whole stripes that read as zeros. It
+  // ends at the extent's end.
+  uint32_t find_data(uint64_t address, uint64_t tag);
+  static uint64_t count_empty_stripes(Bytes result) {
+    return take_struct<uint64_t>(result).value_or(0) / stripe_unit_bytes;
+  }
   void flush(uint64_t tag);
   void confirm_epoch(uint64_t tag);
   void persist_checkpoint(Lsn checkpoint_lsn, uint64_t tag);

@@ -52,6 +52,8 @@ void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status,
   commands_.release(static_cast<uint32_t>(command_index));
   in_flight_bytes_ -= command.transfer_bytes;
   on_activity_.schedule();
+  // Ports retry both failures alike. The heartbeats report the lack of space.
+  status = status == DriveStatus::no_space ? DriveStatus::media_error : status;
   if (command.is_flush && status == DriveStatus::media_error) {
     ++write_loss_count_;
   }

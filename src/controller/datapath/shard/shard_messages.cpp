@@ -1,6 +1,7 @@
 // Validates the partner's messages (safety rule 13) and passes each to its volume. A message for a
 // deleted volume or an ended epoch is normal, and is dropped.
 #include "controller/datapath/shard/shard.h"
+#include "enclosure/client/enclosure_witness.h"
 
 namespace dyad {
 namespace {
@@ -74,6 +75,11 @@ Status Shard::receive_position(MirrorMessage type, Bytes body) {
   if (volume == nullptr || volume->get_epoch() != position->epoch ||
       volume->get_receiver() == nullptr) {
     return {};
+  }
+  // This cache is about to release records that only drives with this checkpoint have.
+  const auto& witness = context_.options.access.witness;
+  if (witness && position->checkpoint_lsn > volume->get_log().get_checkpoint_lsn()) {
+    witness->record_marker(position->volume_id, position->checkpoint_lsn);
   }
   return volume->get_receiver()->receive_position(type, *position);
 }

@@ -15,6 +15,9 @@ constexpr const char* secret = "0123456789abcdef";
 class Initialization : public testing::Test {
  protected:
   void SetUp() override {
+    const enclosure::MediaSpec spec{directory_.get_path(), gib};
+    ASSERT_OK(enclosure::format_drive_directory(spec));
+    ASSERT_OK_AND_ASSIGN(media_, enclosure::open_drive_directory(spec));
     ASSERT_OK_AND_ASSIGN(server_, enclosure::start_server({.listen_endpoint = {"127.0.0.1", 0},
                                                            .secret = secret,
                                                            .control_reactor = &loops_->get_loop(0),
@@ -29,8 +32,7 @@ class Initialization : public testing::Test {
   TemporaryDirectory directory_;
   std::unique_ptr<EventLoopGroup> loops_ =
       EventLoopGroup::create("enclosure", 1, IoBackend::epoll).value();
-  enclosure::DriveDirectory media_ =
-      enclosure::open_drive_directory(directory_.get_path(), gib).value();
+  enclosure::DriveDirectory media_;
   std::unique_ptr<enclosure::Server> server_;
 };
 

@@ -118,6 +118,48 @@ TEST_P(ChannelTest, ExchangesIdentitiesAndSelectsHighestCommonVersion) {
             "b 1 2 3 4");
 }
 
+TEST_P(ChannelTest, DeliversNoFrameWithAFlippedBitOutsideItsPageData) {
+  const auto expect_detection = [&](bool has_page_data, size_t flipped_offset) {
+    RawEnd client_side;
+    RawEnd server_side{};
+    server_side.forward_target = &client_side;
+    client_side.forward_target = &server_side;
+    client_.is_open = false;
+    client_.close_cause = server_.close_cause = {};
+    const Endpoint server_endpoint = start_acceptor();
+    ASSERT_OK(connect_client(start_listener([&](std::unique_ptr<Socket> socket) {
+      client_side.stream = loop_->adopt(std::move(socket), client_side);
+      server_side.stream = loop_->connect(server_endpoint, server_side);
+    })));
+    client_side.forward_target = nullptr;
+    client_side.input.clear();
+    if (has_page_data) {
+      std::ranges::fill(client_.channel->append_page_message(7, view_bytes("head"), 4),
+                        std::byte{1});
+    } else {
+      client_.channel->send_message(7, view_bytes("head"), view_bytes("body"));
+    }
+    ASSERT_OK(wait_until([&] { return client_side.input.size() == 20; }));
+    std::string corrupt_frame = client_side.input;
+    corrupt_frame[flipped_offset] ^= 1;
+    server_.messages.clear();
+    server_side.stream->write(view_bytes(client_side.input + corrupt_frame + client_side.input));
+    expect_server_error("wrong checksum");
+    EXPECT_EQ(server_.messages.size(), 1) << "flipped_offset=" << flipped_offset;
+    client_.channel.reset();
+  };
+  for (const auto& [service, version] :
+       {std::pair(LinkService::enclosure, 2), std::pair(LinkService::mirror, 3)}) {
+    client_.options.service = server_.options.service = service;
+    client_.options.versions.max = server_.options.versions.max = version;
+    // The offsets of body_bytes, type, checked_bytes, the checksum and the header.
+    for (const size_t offset : {0, 4, 6, 8, 12}) {
+      expect_detection(/*has_page_data=*/true, offset);
+    }
+    expect_detection(/*has_page_data=*/false, 19);
+  }
+}
+
 TEST_P(ChannelTest, RefusesDifferentSecret) {
   client_.options.secret = "other";
   expect_refusal_at_both_ends("different array secret");
@@ -244,6 +286,28 @@ TEST_P(ChannelTest, AcceptorReplacesOldestPendingHandshakeWhenFull) {
   ASSERT_OK(connect_client(endpoint));
   ASSERT_OK(wait_until([&] { return silent_clients[0].is_closed; }));
   EXPECT_FALSE(silent_clients[1].is_closed);
+}
+
+TEST_P(ChannelTest, RotationClosesActiveAndIdleChannelsThatProvedTheOldSecret) {
+  server_.options.closes_after_rotation = true;
+  const Endpoint endpoint = start_acceptor();
+  for (const bool is_idle : {false, true}) {
+    client_ = {};
+    server_.close_cause = {};
+    server_.messages.clear();
+    server_.options.secret.replace_values({"secret"});
+    ASSERT_OK(connect_client(endpoint));
+    server_.options.secret.replace_values({"secret", "next"});
+    client_.channel->send_message(1, {});
+    ASSERT_OK(wait_until([&] { return !server_.messages.empty(); }));
+
+    server_.options.secret.replace_values({"next"});
+    if (!is_idle) {
+      client_.channel->send_message(2, {});
+    }
+    expect_server_error("has been rotated");
+    EXPECT_EQ(server_.messages.size(), 1);
+  }
 }
 
 TEST_P(ChannelTest, CarriesProtobufMessageAndRefusesTruncatedOne) {

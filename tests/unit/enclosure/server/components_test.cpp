@@ -3,7 +3,6 @@
 
 #include <bitset>
 #include <random>
-#include <thread>
 
 #include "enclosure/server/cache_registry.h"
 #include "enclosure/server/drive_directory.h"
@@ -134,41 +133,12 @@ TEST_P(RateLimiter, GivesTheForegroundWhatTheBackgroundDoesNotUse) {
   EXPECT_NEAR(writers[1].share, 0.05, 0.01);
 }
 
-TEST(DriveFile, KeepsSectorsAtomicBetweenThreads) {
-  const TemporaryDirectory directory;
-  const MediaIdentity identity{.enclosure_id = 1, .drive_bytes = gib};
-  ASSERT_OK(DriveFile::create(directory.get_path("drive"), identity, 0));
-  ASSERT_OK_AND_ASSIGN(const auto file, DriveFile::open(directory.get_path("drive"), identity, 0));
-  constexpr uint64_t offset_bytes = mib - sector_bytes;  // Spans two lock units.
-  const std::array pages{std::string(page_bytes, 'a'), std::string(page_bytes, 'b')};
-  // A change between two reads shows that the threads run concurrently.
-  std::atomic<int> change_count = 0;
-  std::atomic<bool> is_writing = true;
-  const std::jthread writer([&](const std::stop_token& stop_token) {
-    for (size_t round = 0;
-         round < 1'000'000 && change_count < 20'000 && !stop_token.stop_requested(); ++round) {
-      EXPECT_OK(file->write(offset_bytes, view_bytes(pages[round % 2])));
-    }
-    is_writing = false;
-  });
-  std::vector<std::byte> data(page_bytes);
-  while (is_writing) {
-    const std::byte previous_fill = data.back();
-    if (!file->try_read(offset_bytes, data)) {
-      ASSERT_OK(file->read(offset_bytes, data));
-    }
-    change_count += data.back() != previous_fill ? 1 : 0;
-    for (size_t start = 0; start < page_bytes; start += sector_bytes) {
-      ASSERT_EQ(std::memcmp(&data[start], &data[start + 1], sector_bytes - 1), 0);
-    }
-  }
-}
-
 // A directory whose store has committed one reservation.
 class UsedDirectory : public ::testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK_AND_ASSIGN(const auto loop, create_event_loop());
+    ASSERT_OK(format_drive_directory({directory_.get_path(), gib}));
     ASSERT_OK_AND_ASSIGN(const DriveDirectory media, open_directory());
     const StateUpdate update{.generation = 1, .reservations = {{1, {.value = "stored value"}}}};
     bool is_committed = false;
@@ -178,7 +148,7 @@ class UsedDirectory : public ::testing::Test {
   }
 
   StatusOr<DriveDirectory> open_directory(uint64_t drive_bytes = gib) {
-    return open_drive_directory(directory_.get_path(), drive_bytes);
+    return open_drive_directory({directory_.get_path(), drive_bytes});
   }
 
   TemporaryDirectory directory_;

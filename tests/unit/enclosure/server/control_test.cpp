@@ -351,7 +351,8 @@ TEST_F(Connections, StopReadingBeyondTheBufferLimit) {
   client->send_command(Opcode::deallocate, get_page_range(1));
   // Each write is buffered behind the deallocation. Each confirmation completes once it is read.
   for (size_t index = 0; index < write_count; ++index) {
-    client->send_command(Opcode::write, {0, extent_bytes, stripe_unit_bytes}, data);
+    const uint64_t offset_bytes = extent_bytes + index % 2 * sector_bytes;  // Prevents merging.
+    client->send_command(Opcode::write, {0, offset_bytes, stripe_unit_bytes}, data);
     client->send_command(Opcode::confirm_epoch, {});
   }
   wait_until([&] { return client->completion_count >= 16 * mib / stripe_unit_bytes; });

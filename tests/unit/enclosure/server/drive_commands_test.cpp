@@ -84,12 +84,13 @@ TEST_F(DriveCommands, DelayOnlyOverlappingWritesBehindADeallocation) {
   EXPECT_EQ(client.read_data(1, two_pages), make_page('x') + make_page('y'));
 }
 
-TEST_F(DriveCommands, CompleteFlushesAndFuaWritesOnlyAfterASharedSync) {
+TEST_F(DriveCommands, CompleteFlushesAfterASharedSyncAndFuaWritesWhenDurable) {
   auto client = connect_drives(Slot::a, 1);
   client.wait_for_status(client.submit_write(2, get_page_range(2, 0, 5), 'x'));
   drives_.sync_gate.close();
   std::vector<size_t> tags{client.submit_flush(1)};
   wait_for_operation(drives_.sync_gate);
+  client.wait_for_status(client.submit_write(2, get_page_range(2, 0, 5), 'y'));
   for (uint64_t page_index = 0; page_index < 50; ++page_index) {
     tags.push_back(client.submit_flush(1));
     tags.push_back(client.submit_write(1, get_page_range(1, page_index), 'x', fua));
@@ -103,7 +104,7 @@ TEST_F(DriveCommands, CompleteFlushesAndFuaWritesOnlyAfterASharedSync) {
   for (const size_t tag : tags) {
     EXPECT_EQ(client.wait_for_status(tag), ok);
   }
-  EXPECT_EQ(drives_.sync_gate.take_operation_count(), 2);
+  EXPECT_EQ(drives_.sync_gate.take_operation_count(), 2 + 50);
 }
 
 TEST_F(DriveCommands, FailFlushesOfEveryAffectedConnectionAfterASyncFailure) {
@@ -168,6 +169,17 @@ TEST_F(Fencing, RequiresMatchingVolumeEpochAndBoot) {
   expect_all_commands_fenced(other_boot, 1);
 }
 
+TEST_F(Fencing, LetsAnotherControllerOnlyReadASharedReservation) {
+  ASSERT_OK(commit_transaction({{first_shared_read_id, make_reservation(3, 1, Slot::a)}}));
+  auto client = connect_drives(Slot::b, 9);
+  EXPECT_EQ(client.read_data(first_shared_read_id, get_page_range(3)), make_page(0));
+  EXPECT_EQ(client.wait_for_status(client.submit_read(first_shared_read_id, get_page_range(1))),
+            out_of_range);
+  EXPECT_EQ(
+      client.wait_for_status(client.submit_write(first_shared_read_id, get_page_range(3), 'x')),
+      fenced);
+}
+
 TEST_F(Fencing, RefusesTheNewEpochUntilItIsDurable) {
   auto new_holder = connect_drives(Slot::b, 2);
   store_.commit_gate.close();
@@ -225,6 +237,7 @@ TEST_F(Fencing, AbortsADeallocationAndTheWritesQueuedBehindIt) {
   const size_t deallocation = old_holder.submit_deallocation(1, {0, extent_bytes, extent_bytes});
   const size_t write = old_holder.submit_write(1, get_page_range(1, 2000), 'x');
   old_holder.wait_for_status(old_holder.submit_confirmation(1));
+  wait_for_operation(drives_.deallocation_gate);
   const auto takeover = start_takeover();
   old_holder.wait_until_fenced(1);
   cycle_reactors();
@@ -240,13 +253,13 @@ TEST_F(Fencing, AbortsADeallocationAndTheWritesQueuedBehindIt) {
 TEST_F(Fencing, WithholdsTheNewHoldersDataFromASlowRead) {
   auto old_holder = connect_drives(Slot::a, 1);
   auto new_holder = connect_drives(Slot::b, 2);
-  drives_.misses_cache = true;
   drives_.read_gate.close();
   const size_t read = old_holder.submit_read(1, get_page_range(1));
   wait_for_operation(drives_.read_gate);
   ASSERT_OK(wait_for_reply(start_takeover()));
-  new_holder.wait_for_status(new_holder.submit_write(1, get_page_range(1), 'b'));
+  const size_t write = new_holder.submit_write(1, get_page_range(1), 'b');
   drives_.read_gate.open();
+  EXPECT_EQ(new_holder.wait_for_status(write), ok);
   EXPECT_EQ(old_holder.wait_for_status(read), fenced);
   EXPECT_EQ(new_holder.read_data(1, get_page_range(1)), make_page('b'));
 }

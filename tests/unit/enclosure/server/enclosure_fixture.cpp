@@ -1,5 +1,6 @@
 #include "unit/enclosure/server/enclosure_fixture.h"
 
+#include "common/protocol/array_config.pb.h"
 #include "enclosure/server/write_audit_file.h"
 #include "support/run_until.h"
 
@@ -21,6 +22,13 @@ Reservation make_reservation(VolumeId volume_id, Epoch epoch, Slot holder) {
           .holder_slot = holder,
           .holder_boot_id = get_boot_id(holder),
           .extents = {{volume_id * extent_bytes, extent_bytes}}};
+}
+
+Reservation make_system_volume(uint32_t format_level) {
+  wire::ArrayConfig config;
+  config.set_format_level(format_level);
+  config.set_uuid("0123456789abcdef");
+  return {.value = config.SerializeAsString()};
 }
 
 DriveRange get_page_range(VolumeId volume_id, uint64_t page_index, uint32_t drive_index) {
@@ -54,6 +62,13 @@ size_t TestDriveClient::submit_write(VolumeId volume_id, const DriveRange& range
 size_t TestDriveClient::submit_deallocation(VolumeId volume_id, const DriveRange& range) {
   client_.deallocate(make_command(volume_id), range);
   return completions_.size() - 1;
+}
+
+uint64_t TestDriveClient::count_hole_bytes(VolumeId volume_id, const DriveRange& range) {
+  client_.find_data(make_command(volume_id), range);
+  EXPECT_EQ(wait_for_status(completions_.size() - 1), DriveStatus::ok);
+  Bytes result = view_bytes(completions_.back()->data);
+  return take_struct<uint64_t>(result).value();
 }
 
 size_t TestDriveClient::submit_flush(VolumeId volume_id) {
@@ -106,6 +121,7 @@ DriveCommand TestDriveClient::make_command(VolumeId volume_id) {
 
 void EnclosureTest::SetUp() {
   ASSERT_OK_AND_ASSIGN(loop_, create_event_loop());
+  ASSERT_OK(format_drive_directory(media_spec_));
   ASSERT_NO_FATAL_FAILURE(start_enclosure());
   ASSERT_OK(commit_transaction(
       {{1, make_reservation(1, 1, Slot::a)}, {2, make_reservation(2, 1, Slot::a)}}));
@@ -116,10 +132,12 @@ void EnclosureTest::TearDown() {
   EXPECT_OK(check_write_audit_file(directory_.get_path("audit")));
 }
 
-void EnclosureTest::start_enclosure() {
-  ASSERT_OK_AND_ASSIGN(server_loops_, EventLoopGroup::create("server", 3, IoBackend::automatic));
-  ASSERT_OK_AND_ASSIGN(media_, open_drive_directory(directory_.get_path(), test_drive_bytes));
-  ASSERT_OK_AND_ASSIGN(write_audit_, open_write_audit_file(directory_.get_path("audit")));
+Status EnclosureTest::try_start_enclosure() {
+  stop_enclosure();
+  ASSIGN_OR_RETURN(server_loops_, EventLoopGroup::create("server", 3, IoBackend::automatic));
+  const std::array ring_loops{&server_loops_->get_loop(1), &server_loops_->get_loop(2)};
+  ASSIGN_OR_RETURN(media_, open_drive_directory(media_spec_, ring_loops));
+  ASSIGN_OR_RETURN(write_audit_, open_write_audit_file(directory_.get_path("audit")));
   drives_.files = media_->drives.get();
   store_.file = media_->store.get();
   const std::vector<Reactor*> reactors = server_loops_->get_reactors();
@@ -130,10 +148,11 @@ void EnclosureTest::start_enclosure() {
                               .drives = &drives_,
                               .store = &store_,
                               .write_audit = write_audit_.get()};
-  ASSERT_OK_AND_ASSIGN(server_, start_server(options));
+  ASSIGN_OR_RETURN(server_, start_server(options));
   endpoint_ = server_->get_endpoint();
   server_loops_->start();
   tool_ = std::make_unique<ReservationClient>(*loop_, get_tool_access());
+  return {};
 }
 
 void EnclosureTest::stop_enclosure() {
@@ -148,7 +167,6 @@ void EnclosureTest::stop_enclosure() {
 }
 
 void EnclosureTest::restart_enclosure() {
-  stop_enclosure();
   start_enclosure();
   CHECK(server_ != nullptr);
 }
@@ -219,6 +237,10 @@ void EnclosureTest::set_write_rate(uint64_t bytes_per_second) {
   tool_->set_write_rate(bytes_per_second, [&](const Status& status) { result = status; });
   wait_until([&] { return result.has_value(); });
   EXPECT_OK(*result);
+}
+
+Status EnclosureTest::set_format_level(uint32_t format_level) {
+  return commit_transaction({{system_volume_id, make_system_volume(format_level)}}).status();
 }
 
 PendingReply<ReservationTable> EnclosureTest::start_takeover() {

@@ -22,6 +22,7 @@ constexpr BootId get_boot_id(Slot slot) { return 100 + to_index(slot); }
 
 // Volume N has the Nth extent.
 Reservation make_reservation(VolumeId volume_id, Epoch epoch, Slot holder);
+Reservation make_system_volume(uint32_t format_level);
 DriveRange get_page_range(VolumeId volume_id, uint64_t page_index = 0, uint32_t drive_index = 0);
 std::string make_page(char fill);
 
@@ -39,6 +40,7 @@ class TestDriveClient final : private DriveCompletionHandler {
   size_t submit_write(VolumeId volume_id, const DriveRange& range, char fill,
                       Durability durability = Durability::volatile_cache);
   size_t submit_deallocation(VolumeId volume_id, const DriveRange& range);
+  uint64_t count_hole_bytes(VolumeId volume_id, const DriveRange& range);
   size_t submit_flush(VolumeId volume_id);
   size_t submit_confirmation(VolumeId volume_id);
   size_t submit_marker(VolumeId volume_id, uint64_t marker);
@@ -71,7 +73,8 @@ class EnclosureTest : public ::testing::Test {
   void SetUp() override;
   void TearDown() override;
 
-  void start_enclosure();
+  Status try_start_enclosure();
+  void start_enclosure() { ASSERT_OK(try_start_enclosure()); }
   void stop_enclosure();
   void restart_enclosure();
 
@@ -99,6 +102,7 @@ class EnclosureTest : public ::testing::Test {
   StatusOr<ReservationTable> commit_transaction(std::map<VolumeId, Reservation> updates,
                                                 std::vector<VolumeId> removals = {});
   void set_write_rate(uint64_t bytes_per_second);
+  Status set_format_level(uint32_t format_level);
   // Gives volume 1 to slot b with epoch 2.
   PendingReply<ReservationTable> start_takeover();
 
@@ -106,6 +110,7 @@ class EnclosureTest : public ::testing::Test {
                                               const Heartbeat& heartbeat = {});
 
   TemporaryDirectory directory_;
+  MediaSpec media_spec_{directory_.get_path(), test_drive_bytes};
   Endpoint endpoint_{"127.0.0.1", 0};
   FaultyDrives drives_;
   FaultyStore store_;

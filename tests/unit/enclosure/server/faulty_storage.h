@@ -54,33 +54,43 @@ class Gate {
 };
 
 struct FaultyDrives final : Drives {
-  bool try_read(const DriveRange& range, MutableBytes output) override {
-    ++read_count;
-    return !misses_cache && files->try_read(range, output);
-  }
+  bool try_execute(DriveOperation& /*operation*/) override { return false; }
 
-  void read(const DriveRange& range, Reactor& reactor,
-            Callback<void(StatusOr<std::vector<std::byte>>)> on_done) override {
-    read_gate.run_operation([this, range, &reactor, on_done = std::move(on_done)]() mutable {
-      files->read(range, reactor, std::move(on_done));
+  void submit(DriveOperation& operation) override {
+    read_count += operation.opcode == Opcode::read ? 1 : 0;
+    get_gate(operation.opcode).run_operation([this, &operation] {
+      if (operation.opcode == Opcode::write_fua &&
+          inject_sync_failure(operation.range.drive_index)) {
+        operation.status = DriveStatus::media_error;
+        operation.reactor->post(operation);
+      } else {
+        files->submit(operation);
+      }
     });
   }
 
-  Status write(const DriveRange& range, Bytes data) override { return files->write(range, data); }
+  void stop() override { files->stop(); }
 
-  void deallocate_prefix(const DriveRange& range, Reactor& reactor,
-                         Callback<void(StatusOr<uint64_t>)> on_done) override {
-    deallocation_gate.run_operation(
-        [this, range, &reactor, on_done = std::move(on_done)]() mutable {
-          files->deallocate_prefix(range, reactor, std::move(on_done));
+  LabelCounters get_initial_counters(uint32_t drive_index) const override {
+    return files->get_initial_counters(drive_index);
+  }
+
+  void write_label(uint32_t drive_index, const LabelCounters& counters, Reactor& reactor,
+                   Callback<void(Status)> on_done) override {
+    label_gates[drive_index].run_operation(
+        [this, drive_index, counters, &reactor, on_done = std::move(on_done)]() mutable {
+          files->write_label(drive_index, counters, reactor, std::move(on_done));
         });
   }
 
+  FileSystemSpace get_space() override { return files->get_space(); }
+  std::string get_name(uint32_t drive_index) const override { return files->get_name(drive_index); }
+  uint32_t get_block_bytes() const override { return files->get_block_bytes(); }
+  bool supports_version_1() const override { return files->supports_version_1(); }
+
   void sync(uint32_t drive_index, Reactor& reactor, Callback<void()> on_done) override {
     sync_gate.run_operation([this, drive_index, &reactor, on_done = std::move(on_done)]() mutable {
-      if (drive_index == 0 && fails_next_sync.exchange(false)) {
-        ++injected_failure_count;
-      }
+      inject_sync_failure(drive_index);
       files->sync(drive_index, reactor, std::move(on_done));
     });
   }
@@ -89,11 +99,31 @@ struct FaultyDrives final : Drives {
     return drive_index == 0 ? injected_failure_count.load() : 0;
   }
 
+  bool inject_sync_failure(uint32_t drive_index) {
+    const bool has_failed = drive_index == 0 && fails_next_sync.exchange(false);
+    injected_failure_count += has_failed ? 1 : 0;
+    return has_failed;
+  }
+
+  Gate& get_gate(Opcode opcode) {
+    switch (opcode) {
+      case Opcode::write:
+        return write_gate;
+      case Opcode::write_fua:
+        return sync_gate;
+      case Opcode::deallocate:
+        return deallocation_gate;
+      default:
+        return read_gate;
+    }
+  }
+
   Drives* files = nullptr;
   Gate read_gate;
   Gate deallocation_gate;
-  Gate sync_gate;
-  std::atomic<bool> misses_cache = false;
+  Gate write_gate;
+  Gate sync_gate;  // Also for FUA writes.
+  std::array<Gate, drive_count> label_gates;
   std::atomic<bool> fails_next_sync = false;  // Of drive 0.
   std::atomic<uint64_t> injected_failure_count = 0;
   std::atomic<uint64_t> read_count = 0;

@@ -1,0 +1,85 @@
+#include "enclosure/client/enclosure_witness.h"
+
+#include "common/base/check.h"
+#include "common/base/log.h"
+
+namespace dyad {
+
+StoreSummary EnclosureWitness::get_known_summary() const {
+  const std::lock_guard lock(mutex_);
+  return known_;
+}
+
+StorePosition EnclosureWitness::get_known_position() const {
+  const std::lock_guard lock(mutex_);
+  return known_.position;
+}
+
+Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSummary present,
+                                          uint16_t protocol_version) {
+  Status counter_status = check_position_reached(expected.position, present);
+  counter_status.Update(check_markers_reached(expected, present));
+
+  std::unique_lock lock(mutex_);
+  Status status = check_same_store(known_, present);
+  status.Update(counter_status);
+  const bool is_new_verdict = refusal_ != get_message(status);
+  refusal_ = get_message(status);
+  if (status.ok() && !present.array_uuid.empty()) {
+    known_.array_uuid = present.array_uuid;
+    known_.enclosure_id = std::max(known_.enclosure_id, present.enclosure_id);
+    advance_position(present.position);
+    protocol_version_ = protocol_version;
+    std::swap(last_accepted_, present);
+    DEBUG_ONLY(check_invariants());
+  }
+  lock.unlock();
+
+  if (is_new_verdict && !status.ok()) {
+    log_error("refusing the enclosure: {}", get_message(status));
+  }
+  return status;
+}
+
+Status EnclosureWitness::verify_stored_position(const StorePosition& position) const {
+  const std::lock_guard lock(mutex_);
+  return check_position_reached(position, last_accepted_);
+}
+
+void EnclosureWitness::record_position(const StorePosition& position) {
+  const std::lock_guard lock(mutex_);
+  advance_position(position);
+}
+
+void EnclosureWitness::record_marker(VolumeId volume_id, uint64_t marker) {
+  const std::lock_guard lock(mutex_);
+  uint64_t& known_marker = known_.markers[volume_id];
+  known_marker = std::max(known_marker, marker);
+}
+
+std::string EnclosureWitness::get_refusal() const {
+  const std::lock_guard lock(mutex_);
+  return refusal_;
+}
+
+uint16_t EnclosureWitness::get_protocol_version() const {
+  const std::lock_guard lock(mutex_);
+  return protocol_version_;
+}
+
+void EnclosureWitness::advance_position(const StorePosition& position) {
+  if (position.generation > known_.position.generation) {
+    known_.position = position;
+    known_.markers.clear();
+  } else if (position.generation == known_.position.generation &&
+             position.commit_count > known_.position.commit_count) {
+    known_.position = position;
+  }
+}
+
+void EnclosureWitness::check_invariants() const {
+  DCHECK(known_.array_uuid == last_accepted_.array_uuid);
+  DCHECK_GE(known_.position.generation, last_accepted_.position.generation);
+}
+
+}  // namespace dyad

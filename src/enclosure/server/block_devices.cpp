@@ -1,0 +1,126 @@
+#include "enclosure/server/block_devices.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/base/file_tree.h"
+#include "common/base/log.h"
+#include "enclosure/server/transfer_buffers.h"
+
+namespace dyad::enclosure {
+namespace {
+
+// The size of the areas for the signature and for each label.
+constexpr uint64_t device_area_bytes = mib;
+
+struct DeviceSignature {
+  std::array<char, 8> magic{'D', 'Y', 'A', 'D', 'D', 'E', 'V', '1'};
+  uint64_t enclosure_id = 0;
+
+  bool operator==(const DeviceSignature&) const = default;
+};
+
+uint64_t get_device_bytes(const Medium& device) {
+  return round_down(std::max<off_t>(::lseek(device.file.get(), 0, SEEK_END), 0),
+                    device.block_bytes);
+}
+
+// Returns the offset of the drive that `preceding_count` others precede on its device.
+uint64_t get_drive_offset(const MediaIdentity& identity, uint64_t preceding_count) {
+  return device_area_bytes + preceding_count * (identity.drive_bytes + device_area_bytes);
+}
+
+Status check_device_blank(const Medium& device, uint64_t enclosure_id) {
+  AlignedBuffer buffer(device_area_bytes / page_bytes);
+  const MutableBytes area = view_buffer(buffer, device_area_bytes);
+  for (const uint64_t offset : {uint64_t{0}, get_device_bytes(device) - area.size()}) {
+    if (::pread(device.file.get(), area.data(), area.size(), static_cast<off_t>(offset)) !=
+        std::ssize(area)) {
+      return make_errno_error("cannot read " + device.path);
+    }
+    Bytes input = area;
+    const DeviceSignature signature = *take_struct<DeviceSignature>(input);
+    if (offset == 0 && signature == DeviceSignature{.enclosure_id = enclosure_id}) {
+      return {};
+    }
+    if (std::ranges::any_of(area, [](std::byte value) { return value != std::byte{0}; })) {
+      return make_error(StatusCode::kAlreadyExists,
+                        "{0} holds data{1}, which formatting never overwrites; 'blkdiscard "
+                        "--zeroout --force {0}' destroys it",
+                        device.path,
+                        signature.magic == DeviceSignature().magic ? " of a Dyad array" : "");
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+StatusOr<BlockDevices> BlockDevices::open(const std::vector<std::string>& paths) {
+  if (paths.empty() || paths.size() > drive_count) {
+    return make_input_error("drive_devices has {} entries, expected 1 to {}", paths.size(),
+                            drive_count);
+  }
+  BlockDevices result;
+  std::set<std::string> canonical_paths;
+  for (const std::string& path : paths) {
+    ASSIGN_OR_RETURN(const std::string canonical_path, get_canonical_path(path));
+    if (!canonical_paths.insert(canonical_path).second) {
+      return make_input_error("drive_devices lists {} twice", canonical_path);
+    }
+    ASSIGN_OR_RETURN(result.devices_.emplace_back(), Medium::open(path, /*is_device=*/true));
+  }
+  return result;
+}
+
+StatusOr<uint64_t> BlockDevices::compute_drive_bytes() const {
+  const Medium& smallest = **std::ranges::min_element(
+      devices_, {}, [](const auto& device) { return get_device_bytes(*device); });
+  const uint64_t device_bytes = get_device_bytes(smallest);
+  const uint64_t min_bytes = get_drive_offset({.drive_bytes = mib}, get_drives_per_device());
+  if (device_bytes < min_bytes) {
+    return make_input_error("{} has {} bytes, expected at least {}", smallest.path, device_bytes,
+                            min_bytes);
+  }
+  return round_down((device_bytes - device_area_bytes) / get_drives_per_device(), mib) -
+         device_area_bytes;
+}
+
+Status BlockDevices::check_blank(uint64_t enclosure_id) const {
+  for (const auto& device : devices_) {
+    RETURN_IF_ERROR(check_device_blank(*device, enclosure_id));
+  }
+  return {};
+}
+
+Status BlockDevices::format(const MediaIdentity& identity) const {
+  const DeviceSignature signature{.enclosure_id = identity.enclosure_id};
+  AlignedPage page{};
+  std::memcpy(page.bytes.data(), &signature, sizeof(signature));
+  const uint64_t end_offset = get_drive_offset(identity, get_drives_per_device());
+  for (const auto& device : devices_) {
+    if (::pwrite(device->file.get(), &page, sizeof(page), 0) != sizeof(page) ||
+        ::fdatasync(device->file.get()) != 0) {
+      return make_errno_error("cannot write " + device->path);
+    }
+    log_info("zeroing {} bytes of {}", end_offset, device->path);
+    RETURN_IF_ERROR(zero_blocks(*device, device_area_bytes, end_offset - device_area_bytes));
+  }
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    RETURN_IF_ERROR(DriveFile::format(devices_[drive_index % devices_.size()],
+                                      get_drive_offset(identity, drive_index / devices_.size()),
+                                      identity, drive_index));
+  }
+  return {};
+}
+
+StatusOr<std::unique_ptr<DriveFile>> BlockDevices::open_drive(const MediaIdentity& identity,
+                                                              uint32_t drive_index) const {
+  return DriveFile::open(devices_[drive_index % devices_.size()],
+                         get_drive_offset(identity, drive_index / devices_.size()), identity,
+                         drive_index);
+}
+
+}  // namespace dyad::enclosure

@@ -1,0 +1,141 @@
+#include "enclosure/server/drive_labels.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/base/check.h"
+
+namespace dyad::enclosure {
+
+Status verify_counters(const StoredState& state, const Drives& drives) {
+  const StoreCounters recorded = state.history ? state.history->counters : StoreCounters();
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    const LabelCounters label = drives.get_initial_counters(drive_index);
+    if (label.commit_count > recorded.commit_count ||
+        (!state.history && label != LabelCounters())) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "reservations.mdb is an old copy: it has commit_count={}, but {} records "
+                        "{}; restore the current file",
+                        recorded.commit_count, drives.get_name(drive_index), label.commit_count);
+    }
+    if (label.change_count < recorded.change_counts[drive_index]) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "{} is an old copy: it has change_count={}, but reservations.mdb records "
+                        "{}; restore the current file",
+                        drives.get_name(drive_index), label.change_count,
+                        recorded.change_counts[drive_index]);
+    }
+  }
+  return {};
+}
+
+DriveLabels::DriveLabels(Reactor& reactor, Drives& drives, DriveScheduler& scheduler)
+    : reactor_(reactor), drives_(drives), scheduler_(scheduler) {
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    Label& label = labels_[drive_index];
+    label.durable = label.next = drives.get_initial_counters(drive_index);
+    label.max_change_count = label.durable.change_count;
+    commit_count_ = std::max(commit_count_, label.durable.commit_count);
+  }
+}
+
+std::array<uint64_t, drive_count> DriveLabels::get_change_counts() const {
+  std::array<uint64_t, drive_count> counts{};
+  std::ranges::transform(labels_, counts.begin(),
+                         [](const Label& label) { return label.durable.change_count; });
+  return counts;
+}
+
+void DriveLabels::advance_change_counts(Callback<void()> on_done) {
+  const auto waiter = std::make_shared<Waiter>();
+  waiter->on_done = [on_done = std::move(on_done)](const Status& /*status*/) mutable { on_done(); };
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    Label& label = labels_[drive_index];
+    if (scheduler_.take_changed_flag(drive_index) || label.next.change_count == 0) {
+      label.next.change_count = ++label.max_change_count;
+    }
+    if (label.next.change_count > label.durable.change_count) {
+      request_write(drive_index, waiter);
+    }
+  }
+  waiter->finish_write({});
+}
+
+void DriveLabels::record_commit_count(uint64_t commit_count, Callback<void(Status)> on_done) {
+  commit_count_ = commit_count;
+  std::array<uint32_t, drive_count> candidates{};
+  std::iota(candidates.begin(), candidates.end(), 0);
+  round_robin_index_ = (round_robin_index_ + 1) % drive_count;
+  std::ranges::sort(candidates, {}, [this](uint32_t drive_index) {
+    const Label& label = labels_[drive_index];
+    return std::tuple(label.has_failed, !label.current_waiters.empty(),
+                      (drive_index + round_robin_index_) % drive_count);
+  });
+  const auto waiter = std::make_shared<Waiter>(
+      Waiter{.pending_count = 0, .needs_only_one = true, .on_done = std::move(on_done)});
+  request_write(candidates[0], waiter);
+  request_write(candidates[1], waiter);
+}
+
+void DriveLabels::clear_counters(Callback<void(Status)> on_done) {
+  commit_count_ = 0;
+  const auto waiter = std::make_shared<Waiter>(Waiter{.on_done = std::move(on_done)});
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    // Even a write that fails may have cleared the label.
+    labels_[drive_index].durable = labels_[drive_index].next = {};
+    request_write(drive_index, waiter);
+  }
+  waiter->finish_write({});
+}
+
+void DriveLabels::request_write(uint32_t drive_index, const std::shared_ptr<Waiter>& waiter) {
+  ++waiter->pending_count;
+  labels_[drive_index].next.commit_count = commit_count_;
+  labels_[drive_index].next_waiters.push_back(waiter);
+  start_write(drive_index);
+}
+
+void DriveLabels::start_write(uint32_t drive_index) {
+  Label& label = labels_[drive_index];
+  if (label.current_waiters.empty() && !label.next_waiters.empty()) {
+    std::swap(label.current_waiters, label.next_waiters);
+    drives_.write_label(drive_index, label.next, reactor_,
+                        [this, drive_index, counters = label.next](const Status& status) {
+                          finish_write(drive_index, counters, status);
+                        });
+  }
+}
+
+void DriveLabels::finish_write(uint32_t drive_index, const LabelCounters& counters,
+                               const Status& status) {
+  Label& label = labels_[drive_index];
+  label.has_failed = !status.ok();
+  const bool is_being_cleared = counters.change_count > label.next.change_count;
+  if (status.ok() && !is_being_cleared) {
+    label.durable = counters;
+  }
+  const Waiters waiters = std::exchange(label.current_waiters, {});
+  start_write(drive_index);
+  DEBUG_ONLY(check_invariants());
+  for (const auto& waiter : waiters) {
+    waiter->finish_write(status);
+  }
+}
+
+void DriveLabels::Waiter::finish_write(const Status& status) {
+  first_error.Update(status);
+  --pending_count;
+  const bool has_succeeded = needs_only_one && status.ok();
+  if (on_done && (has_succeeded || pending_count == 0)) {
+    std::exchange(on_done, nullptr)(has_succeeded ? status : first_error);
+  }
+}
+
+void DriveLabels::check_invariants() const {
+  for (const Label& label : labels_) {
+    DCHECK_LE(label.durable.change_count, label.next.change_count);
+    DCHECK(label.next_waiters.empty() || !label.current_waiters.empty());
+  }
+}
+
+}  // namespace dyad::enclosure

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "enclosure/server/drive_scheduler.h"
+
+namespace dyad::enclosure {
+
+// Fails with kFailedPrecondition, and names the file, if the store or a drive is an old copy.
+Status verify_counters(const StoredState& state, const Drives& drives);
+
+// Updates the counters in the drives' labels, on the control reactor. The store and the labels
+// record each other's counters, and only durable values, so a counter below its record in the other
+// file proves that its own file is old. Callbacks may run inside the call.
+class DriveLabels {
+ public:
+  DriveLabels(Reactor& reactor, Drives& drives, DriveScheduler& scheduler);
+
+  // Returns the counts that the labels have durably reached.
+  std::array<uint64_t, drive_count> get_change_counts() const;
+
+  // Advances the change_count of each drive that has changed since its last advance, or since the
+  // start. A drive that fails keeps its count until a later call.
+  void advance_change_counts(Callback<void()> on_done);
+  // Succeeds once one label has `commit_count`. It writes two, so that no one drive delays it.
+  void record_commit_count(uint64_t commit_count, Callback<void(Status)> on_done);
+  // Restores version 1 on all drives. The store must not record any change_count.
+  void clear_counters(Callback<void(Status)> on_done);
+
+ private:
+  // A caller that waits for the writes of several labels.
+  struct Waiter {
+    void finish_write(const Status& status);
+
+    uint32_t pending_count = 1;  // The caller holds one count until it has requested all writes.
+    bool needs_only_one = false;
+    Status first_error;
+    Callback<void(Status)> on_done;
+  };
+  using Waiters = std::vector<std::shared_ptr<Waiter>>;
+
+  struct Label {
+    LabelCounters durable;
+    LabelCounters next;             // What the next write stores.
+    uint64_t max_change_count = 0;  // Counting resumes from it after clear_counters.
+    bool has_failed = false;
+    Waiters current_waiters;  // Not empty while a write is in flight.
+    Waiters next_waiters;
+  };
+
+  void request_write(uint32_t drive_index, const std::shared_ptr<Waiter>& waiter);
+  void start_write(uint32_t drive_index);
+  void finish_write(uint32_t drive_index, const LabelCounters& counters, const Status& status);
+  void check_invariants() const;
+
+  Reactor& reactor_;
+  Drives& drives_;
+  DriveScheduler& scheduler_;
+  std::array<Label, drive_count> labels_;
+  uint64_t commit_count_ = 0;
+  uint32_t round_robin_index_ = 0;
+};
+
+}  // namespace dyad::enclosure

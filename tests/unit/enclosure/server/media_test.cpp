@@ -1,0 +1,290 @@
+// Formatting, and files that are damaged, old or replaced.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "common/base/file_tree.h"
+#include "enclosure/server/lmdb_database.h"
+#include "unit/enclosure/server/enclosure_fixture.h"
+
+namespace dyad::enclosure {
+namespace {
+
+// These two keep the file's inode, as a restore under a running process does.
+std::string read_bytes_at(const std::string& path, uint64_t offset, size_t byte_count) {
+  std::string contents(byte_count, 0);
+  contents.resize(::pread(open_file(path, O_RDONLY)->get(), contents.data(), byte_count,
+                          static_cast<off_t>(offset)));
+  return contents;
+}
+
+void write_bytes_at(const std::string& path, uint64_t offset, std::string_view contents) {
+  ASSERT_EQ(::pwrite(open_file(path, O_WRONLY)->get(), contents.data(), contents.size(),
+                     static_cast<off_t>(offset)),
+            contents.size());
+}
+
+TEST(Formatting, IsNeverImplicit) {
+  const TemporaryDirectory parent;
+  for (const std::string& path : {parent.get_path(), parent.get_path("unmounted")}) {
+    EXPECT_ERROR(open_drive_directory({path, gib}).status(), "reservations.mdb is missing");
+  }
+  EXPECT_TRUE(list_directory(parent.get_path()).empty());
+}
+
+TEST(Formatting, ResumesAfterAFailure) {
+  const TemporaryDirectory directory;
+  const MediaSpec spec{directory.get_path(), gib};
+  ASSERT_OK(create_directories(directory.get_path("reservations.mdb.tmp")));
+  EXPECT_ERROR(format_drive_directory(spec), "reservations.mdb.tmp");
+  ASSERT_OK(remove_tree(directory.get_path("reservations.mdb.tmp")));
+  ASSERT_OK(format_drive_directory(spec));
+  EXPECT_OK(open_drive_directory(spec));
+}
+
+class Media : public EnclosureTest {
+ protected:
+  std::string read_store() { return read_file(store_path_, gib).value(); }
+  void replace_store(const std::string& contents) {
+    stop_enclosure();
+    ASSERT_OK(write_file(store_path_, contents));
+  }
+
+  std::string read_label(uint32_t drive_index = 0) {
+    return read_bytes_at(get_drive_path(directory_.get_path(), drive_index), test_drive_bytes,
+                         page_bytes);
+  }
+  void write_label(const std::string& label) {
+    write_bytes_at(get_drive_path(directory_.get_path(), 0), test_drive_bytes, label);
+  }
+  size_t count_labels_with_version(char version) {
+    size_t label_count = 0;
+    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+      label_count += read_label(drive_index).at(8) == version ? 1 : 0;
+    }
+    return label_count;
+  }
+
+  void write_checkpoint(uint64_t marker) {
+    auto client = connect_drives(Slot::a, 1);
+    ASSERT_EQ(client.wait_for_status(client.submit_write(1, get_page_range(1), 'x')),
+              DriveStatus::ok);
+    ASSERT_EQ(client.wait_for_status(client.submit_flush(1)), DriveStatus::ok);
+    ASSERT_EQ(client.wait_for_status(client.submit_marker(1, marker)), DriveStatus::ok);
+  }
+
+  const std::string store_path_ = directory_.get_path("reservations.mdb");
+};
+
+TEST_F(Media, FormattingKeepsDrivesThatHoldData) {
+  write_checkpoint(1);
+  EXPECT_OK(format_drive_directory(media_spec_));
+  stop_enclosure();
+  const std::string store = read_store();
+  ASSERT_OK(remove_tree(store_path_));
+  EXPECT_ERROR(format_drive_directory(media_spec_), "drive-00.img holds data");
+  replace_store(store);
+  start_enclosure();
+  EXPECT_EQ(connect_drives(Slot::a, 1).read_data(1, get_page_range(1)), make_page('x'));
+}
+
+TEST_F(Media, RefuseATruncatedOrZeroedStore) {
+  stop_enclosure();
+  const std::string store = read_store();
+  const size_t meta_bytes = 2 * ::getpagesize();
+  for (const size_t byte_count : {size_t{0}, size_t{100}, meta_bytes}) {
+    replace_store(store.substr(0, byte_count));
+    EXPECT_ERROR(try_start_enclosure(), "reservations.mdb");
+    EXPECT_EQ(read_store().size(), byte_count);
+  }
+  replace_store(store.substr(0, meta_bytes) + std::string(store.size() - meta_bytes, 0));
+  EXPECT_ERROR(try_start_enclosure(), "reservations.mdb");
+}
+
+TEST_F(Media, RefuseAStoreWhosePageHidesARecord) {
+  stop_enclosure();
+  std::string store = read_store();
+  constexpr size_t record_count_offset = 12;  // LMDB's mp_lower, which counts in steps of 2.
+  for (size_t offset = 2 * ::getpagesize(); offset < store.size(); offset += ::getpagesize()) {
+    store[offset + record_count_offset] -= 2;
+  }
+  replace_store(store);
+  EXPECT_ERROR(try_start_enclosure(), "readable records");
+}
+
+TEST_F(Media, RefuseAStoreWithOneOldRecord) {
+  ASSERT_OK(set_format_level(3));
+  stop_enclosure();
+  std::vector<LmdbDatabase::Mutation> old_markers;
+  ASSERT_OK(LmdbDatabase::open(store_path_)->visit_records([&](Bytes key, Bytes value) {
+    if (key[0] == std::byte{4}) {
+      old_markers.push_back({std::string(view_text(key)), std::string(view_text(value))});
+    }
+    return Status();
+  }));
+  start_enclosure();
+  write_checkpoint(1);
+  stop_enclosure();
+  ASSERT_OK(LmdbDatabase::open(store_path_)->commit_mutations(old_markers));
+  EXPECT_ERROR(try_start_enclosure(), "do not match its digest");
+}
+
+TEST_F(Media, ZeroNothingForAnOldStoreOfVersion1) {
+  const std::string old_store = read_store();
+  ASSERT_OK(commit_transaction({{3, make_reservation(3, 1, Slot::a)}}));
+  {
+    auto client = connect_drives(Slot::a, 1);
+    client.wait_for_status(client.submit_write(3, get_page_range(3), 'x'));
+  }
+  const std::string current_store = read_store();
+  replace_store(old_store);
+  start_enclosure();
+  cycle_reactors();
+  EXPECT_EQ(drives_.deallocation_gate.take_operation_count(), 0);
+  replace_store(current_store);
+  start_enclosure();
+  EXPECT_EQ(connect_drives(Slot::a, 1).read_data(3, get_page_range(3)), make_page('x'));
+}
+
+TEST_F(Media, RefuseAStoreThatLacksTheLastTransaction) {
+  for (int transaction_count = 0; transaction_count < 2; ++transaction_count) {
+    stop_enclosure();
+    const std::string old_store = read_store();  // First of version 1, then of version 2.
+    start_enclosure();
+    ASSERT_OK(set_format_level(3));
+    stop_enclosure();
+    const std::string current_store = read_store();
+    const std::string label = read_label();
+    replace_store(old_store);
+    EXPECT_ERROR(try_start_enclosure(), "reservations.mdb is an old copy");
+    EXPECT_TRUE(read_store() == old_store && read_label() == label);
+    replace_store(current_store);
+    EXPECT_OK(try_start_enclosure());
+  }
+}
+
+TEST_F(Media, RefuseADriveThatLacksACheckpointUntilTheLossIsAccepted) {
+  ASSERT_OK(set_format_level(3));
+  write_checkpoint(1);
+  const std::string old_label = read_label();
+  write_checkpoint(2);
+  stop_enclosure();
+  write_label(old_label);
+  EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
+  stop_enclosure();
+  ASSERT_OK(accept_old_files(media_spec_));
+  EXPECT_OK(try_start_enclosure());
+}
+
+TEST_F(Media, RefuseACorruptLabel) {
+  ASSERT_OK(set_format_level(3));
+  write_checkpoint(1);
+  stop_enclosure();
+  std::string label = read_label();
+  label.at(39) ^= 1;  // The high byte of change_count.
+  write_label(label);
+  EXPECT_ERROR(try_start_enclosure(), "drive-00.img has a corrupt label");
+}
+
+TEST_F(Media, FailADriveThatIsOverwrittenWhileInUse) {
+  const std::string old_label = read_label();
+  ASSERT_OK(set_format_level(3));
+  write_checkpoint(1);
+  auto client = connect_drives(Slot::a, 1);
+  drives_.label_gates[0].close();
+  client.wait_for_status(client.submit_write(1, get_page_range(1), 'y'));
+  const size_t checkpoint = client.submit_marker(1, 2);
+  wait_for_operation(drives_.label_gates[0]);
+  write_label(old_label);
+  drives_.label_gates[0].open();
+  client.wait_for_status(checkpoint);
+  EXPECT_EQ(client.wait_for_status(client.submit_read(1, get_page_range(1))),
+            DriveStatus::media_error);
+  EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
+}
+
+TEST_F(Media, CommitNothingToAStoreThatIsOverwrittenWhileInUse) {
+  const std::string old_store = read_store();
+  write_checkpoint(1);
+  const std::string current_store = read_store();
+  write_bytes_at(store_path_, 0, old_store);
+  store_.commit_gate.take_operation_count();
+  const auto takeover = start_takeover();
+  wait_until([&, attempt_count = size_t{0}]() mutable {
+    attempt_count += store_.commit_gate.take_operation_count();
+    return attempt_count >= 2;
+  });
+  store_.commit_gate.close();
+  wait_for_operation(store_.commit_gate);
+  EXPECT_TRUE(read_store().starts_with(old_store));
+  write_bytes_at(store_path_, 0, current_store);
+  store_.commit_gate.open();
+  EXPECT_EQ(wait_for_reply(takeover)->reservations.at(1).marker, 1);
+}
+
+TEST_F(Media, AnswerATransactionOnceOneLabelRecordsIt) {
+  ASSERT_OK(set_format_level(3));
+  write_checkpoint(1);
+  std::ranges::for_each(drives_.label_gates, &Gate::close);
+  const auto takeover = start_transaction(*tool_, {2, {{1, make_reservation(1, 2, Slot::b)}}});
+  Gate* hung_gate = nullptr;
+  wait_until([&] {
+    hung_gate = std::ranges::find_if(drives_.label_gates, &Gate::has_queued_operation);
+    return hung_gate != drives_.label_gates.end();
+  });
+  cycle_reactors();
+  EXPECT_FALSE(takeover->has_value());
+  for (Gate& gate : drives_.label_gates) {
+    if (&gate != hung_gate) {
+      gate.open();
+    }
+  }
+  EXPECT_OK(wait_for_reply(takeover));
+}
+
+TEST_F(Media, ReturnToVersion1WithTheFormatLevelAlsoAfterAnInterruption) {
+  const std::string original_label = read_label();
+  ASSERT_OK(set_format_level(3));
+  write_checkpoint(1);
+  EXPECT_EQ(count_labels_with_version(2), drive_count);
+
+  drives_.label_gates[5].close();
+  const auto lowering = start_transaction(*tool_, {2, {{system_volume_id, make_system_volume(2)}}});
+  wait_until([&] { return count_labels_with_version(1) == drive_count - 1; });
+  EXPECT_EQ(wait_for_reply(lowering).status().code(), StatusCode::kUnavailable);
+  stop_enclosure();
+  drives_.label_gates[5].discard_operations();
+  drives_.label_gates[5].open();
+  start_enclosure();
+
+  ASSERT_OK(set_format_level(2));
+  stop_enclosure();
+  EXPECT_EQ(count_labels_with_version(1), drive_count);
+  EXPECT_TRUE(read_label() == original_label);
+  EXPECT_FALSE(open_drive_directory(media_spec_)->store->load_state()->history.has_value());
+}
+
+TEST_F(Media, WaitForTheLockOfEachDrive) {
+  stop_enclosure();
+  ASSERT_OK_AND_ASSIGN(FileDescriptor drive,
+                       open_file(get_drive_path(directory_.get_path(), 23), O_RDWR));
+  ASSERT_EQ(::flock(drive.get(), LOCK_EX), 0);
+  auto result =
+      std::async(std::launch::async, [&] { return open_drive_directory(media_spec_).status(); });
+  EXPECT_EQ(result.wait_for(100ms), std::future_status::timeout);
+  ASSERT_EQ(::flock(drive.get(), LOCK_UN), 0);
+  EXPECT_OK(result.get());
+}
+
+TEST_F(Media, ReportFreeSpaceAndStoreCacheSequencesWithoutOtherCommits) {
+  HeartbeatClient client_a(*loop_, get_access(Slot::a));
+  ASSERT_OK_AND_ASSIGN(const HeartbeatReply reply, exchange_heartbeat(client_a, {7, 1}));
+  EXPECT_GT(reply.free_bytes, 0);
+  EXPECT_GT(reply.file_system_bytes, reply.free_bytes);
+  wait_until([&] { return exchange_heartbeat(client_a, {7, 41})->durable_cache_sequence == 41; });
+}
+
+}  // namespace
+}  // namespace dyad::enclosure
