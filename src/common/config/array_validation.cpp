@@ -5,7 +5,7 @@
 #include "common/config/array_config.h"
 #include "common/config/names.h"
 #include "common/config/volume_edits.h"
-#include "common/format/volume_layout.h"
+#include "common/format/metadata_layout.h"
 #include "common/reservations/state.h"
 
 namespace dyad {
@@ -75,6 +75,19 @@ Status validate_array_fields(const wire::ArrayConfig& config) {
   return both_drained ? make_input_error("both controllers are drained") : Status();
 }
 
+Status validate_extents(const ExtentConfigs& extents, uint64_t required_bytes,
+                        uint64_t drive_bytes) {
+  RETURN_IF_ERROR(check_range("extent_count", extents.size(), 1, max_volume_extent_count));
+  for (const wire::ExtentConfig& extent : extents) {
+    RETURN_IF_ERROR(check_multiple("offset_bytes", extent.offset_bytes(), stripe_unit_bytes));
+    RETURN_IF_ERROR(check_multiple("length_bytes", extent.length_bytes(), stripe_unit_bytes));
+    RETURN_IF_ERROR(check_range("offset_bytes", extent.offset_bytes(), 0, drive_bytes));
+    RETURN_IF_ERROR(
+        check_range("length_bytes", extent.length_bytes(), 1, drive_bytes - extent.offset_bytes()));
+  }
+  return check_range("extent_bytes", get_extent_bytes(extents), required_bytes, drive_bytes);
+}
+
 Status validate_layout(const wire::VolumeConfig& volume, uint64_t drive_bytes) {
   RETURN_IF_ERROR(validate_volume_size(volume.size_bytes(), volume.block_bytes()));
   RETURN_IF_ERROR(check_multiple("size_bytes", volume.size_bytes(), volume.block_bytes()));
@@ -83,27 +96,19 @@ Status validate_layout(const wire::VolumeConfig& volume, uint64_t drive_bytes) {
                               choose_journal_record_capacity(max_cache_bytes)));
   RETURN_IF_ERROR(
       check_multiple("journal_record_capacity", capacity, journal_capacity_granularity));
-  RETURN_IF_ERROR(check_range("extent_count", volume.extents_size(), 1, max_volume_extent_count));
-  for (const wire::ExtentConfig& extent : volume.extents()) {
-    RETURN_IF_ERROR(check_multiple("offset_bytes", extent.offset_bytes(), stripe_unit_bytes));
-    RETURN_IF_ERROR(check_multiple("length_bytes", extent.length_bytes(), stripe_unit_bytes));
-    RETURN_IF_ERROR(check_range("offset_bytes", extent.offset_bytes(), 0, drive_bytes));
-    RETURN_IF_ERROR(
-        check_range("length_bytes", extent.length_bytes(), 1, drive_bytes - extent.offset_bytes()));
+  if (!volume.metadata_extents().empty()) {
+    RETURN_IF_ERROR(add_context(
+        "metadata_extents",
+        validate_extents(volume.metadata_extents(),
+                         get_required_metadata_bytes(volume.size_bytes()), drive_bytes)));
   }
-  return check_range("extent_bytes", get_extent_bytes(volume),
-                     get_required_extent_bytes(volume.size_bytes(), capacity), drive_bytes);
+  return validate_extents(volume.extents(),
+                          get_required_extent_bytes(volume.size_bytes(), capacity), drive_bytes);
 }
 
 Status check_extents_disjoint(const wire::ArrayConfig& config) {
-  std::multimap<uint64_t, uint64_t> lengths_by_offset;
-  for (const wire::VolumeConfig& volume : config.volumes()) {
-    for (const wire::ExtentConfig& extent : volume.extents()) {
-      lengths_by_offset.emplace(extent.offset_bytes(), extent.length_bytes());
-    }
-  }
   uint64_t previous_end = 0;
-  for (const auto [offset, length] : lengths_by_offset) {
+  for (const auto [offset, length] : list_allocated_extents(config)) {
     if (offset < previous_end) {
       return make_input_error("extents overlap at offset_bytes={}", offset);
     }

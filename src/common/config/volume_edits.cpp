@@ -6,7 +6,8 @@
 
 #include "common/base/units.h"
 #include "common/config/names.h"
-#include "common/format/volume_layout.h"
+#include "common/format/features.h"
+#include "common/format/metadata_layout.h"
 #include "common/reservations/commands.h"
 
 namespace dyad {
@@ -23,16 +24,11 @@ StatusOr<int> find_volume_index(const wire::ArrayConfig& config, std::string_vie
 
 // Returns the unallocated extents in ascending order.
 std::vector<Extent> list_free_extents(const wire::ArrayConfig& config, uint64_t drive_bytes) {
-  std::map<uint64_t, uint64_t> lengths_by_offset{
-      {drive_bytes - drive_bytes % stripe_unit_bytes, 0}};
-  for (const wire::VolumeConfig& volume : config.volumes()) {
-    for (const wire::ExtentConfig& extent : volume.extents()) {
-      lengths_by_offset.emplace(extent.offset_bytes(), extent.length_bytes());
-    }
-  }
+  std::vector<Extent> allocated_extents = list_allocated_extents(config);
+  allocated_extents.push_back({.offset_bytes = round_down(drive_bytes, stripe_unit_bytes)});
   std::vector<Extent> free_extents;
   uint64_t previous_end = 0;
-  for (const auto [offset, length] : lengths_by_offset) {
+  for (const auto [offset, length] : allocated_extents) {
     if (offset > previous_end) {
       free_extents.push_back({.offset_bytes = previous_end, .length_bytes = offset - previous_end});
     }
@@ -41,58 +37,74 @@ std::vector<Extent> list_free_extents(const wire::ArrayConfig& config, uint64_t 
   return free_extents;
 }
 
-bool follows_last_extent(const wire::VolumeConfig& volume, const Extent& extent) {
-  const auto last = volume.extents().rbegin();
-  return !volume.extents().empty() &&
-         last->offset_bytes() + last->length_bytes() == extent.offset_bytes;
+bool follows_last_extent(const ExtentConfigs& extents, const Extent& extent) {
+  const auto last = extents.rbegin();
+  return !extents.empty() && last->offset_bytes() + last->length_bytes() == extent.offset_bytes;
 }
 
-// Moves up to `max_bytes` from the start of `free_extent` to the volume. Returns the length moved.
-uint64_t take_extent(wire::VolumeConfig& volume, Extent& free_extent, uint64_t max_bytes) {
+// Moves up to `max_bytes` from the start of `free_extent` to `extents`. Returns the length moved.
+uint64_t take_extent(ExtentConfigs& extents, Extent& free_extent, uint64_t max_bytes) {
   const uint64_t length_bytes = std::min(free_extent.length_bytes, max_bytes);
   if (length_bytes == 0) {
     return 0;
   }
-  if (!follows_last_extent(volume, free_extent)) {
-    volume.add_extents()->set_offset_bytes(free_extent.offset_bytes);
+  if (!follows_last_extent(extents, free_extent)) {
+    extents.Add()->set_offset_bytes(free_extent.offset_bytes);
   }
-  wire::ExtentConfig& last = *volume.mutable_extents()->rbegin();
+  wire::ExtentConfig& last = *extents.rbegin();
   last.set_length_bytes(last.length_bytes() + length_bytes);
   free_extent.offset_bytes += length_bytes;
   free_extent.length_bytes -= length_bytes;
   return length_bytes;
 }
 
-// Extends the extents of `volume`, which is new or a copy, until they cover its size. It prefers
-// the space after its last extent, then the first free extent that fits, then several.
-Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
-                        wire::VolumeConfig& volume) {
-  const uint64_t required_bytes =
-      get_required_extent_bytes(volume.size_bytes(), volume.journal_record_capacity());
-  const uint64_t growth_bytes = required_bytes - std::min(required_bytes, get_extent_bytes(volume));
+// Extends `extents` to `required_bytes` on each drive. It prefers the space after the last one,
+// then the first free extent that fits, then several. `user` names their user in an error.
+Status grow_extents(ExtentConfigs& extents, uint64_t required_bytes,
+                    std::vector<Extent>& free_extents, std::string_view user) {
+  const uint64_t growth_bytes = subtract_saturating(required_bytes, get_extent_bytes(extents));
   uint64_t missing_bytes = growth_bytes;
-  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
   const auto take_extents_if = [&](absl::FunctionRef<bool(const Extent&)> is_suitable) {
     for (Extent& extent : free_extents) {
-      missing_bytes -= is_suitable(extent) ? take_extent(volume, extent, missing_bytes) : 0;
+      missing_bytes -= is_suitable(extent) ? take_extent(extents, extent, missing_bytes) : 0;
     }
   };
-  take_extents_if([&](const Extent& extent) { return follows_last_extent(volume, extent); });
+  take_extents_if([&](const Extent& extent) { return follows_last_extent(extents, extent); });
   take_extents_if([&](const Extent& extent) { return extent.length_bytes >= missing_bytes; });
   take_extents_if([](const Extent&) { return true; });
 
   if (missing_bytes > 0) {
     return make_error(StatusCode::kResourceExhausted,
-                      "not enough drive space: volume '{}' needs {}, but {} is free", volume.name(),
+                      "not enough drive space: {} needs {}, but {} is free", user,
                       format_size(growth_bytes * drive_count),
                       format_size((growth_bytes - missing_bytes) * drive_count));
   }
-  if (volume.extents_size() > max_volume_extent_count) {
+  if (extents.size() > max_volume_extent_count) {
     return make_error(StatusCode::kResourceExhausted,
-                      "volume '{}' would have {} extents, which exceeds the limit of {}",
-                      volume.name(), volume.extents_size(), max_volume_extent_count);
+                      "{} would have {} extents, which exceeds the limit of {}", user,
+                      extents.size(), max_volume_extent_count);
   }
   return {};
+}
+
+Status grow_metadata_extents(wire::VolumeConfig& volume, std::vector<Extent>& free_extents) {
+  return grow_extents(*volume.mutable_metadata_extents(),
+                      get_required_metadata_bytes(volume.size_bytes()), free_extents,
+                      fmt::format("the metadata of volume '{}'", volume.name()));
+}
+
+// Extends the extents of `volume`, which is new or a copy, until they cover its size.
+Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
+                        wire::VolumeConfig& volume) {
+  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
+  RETURN_IF_ERROR(
+      grow_extents(*volume.mutable_extents(),
+                   get_required_extent_bytes(volume.size_bytes(), volume.journal_record_capacity()),
+                   free_extents, fmt::format("volume '{}'", volume.name())));
+  // Even while a rollback is pending, since it may be withdrawn.
+  return has_feature(config.format_level(), Feature::page_checksums)
+             ? grow_metadata_extents(volume, free_extents)
+             : Status();
 }
 
 // A host that missed a deletion could take a new volume with the same NSID for the old one. So this
@@ -155,12 +167,40 @@ StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
   return &config.volumes(index);
 }
 
-uint64_t get_extent_bytes(const wire::VolumeConfig& volume) {
+std::vector<Extent> list_extents(const ExtentConfigs& extents) {
+  std::vector<Extent> result;
+  for (const wire::ExtentConfig& extent : extents) {
+    result.push_back(
+        {.offset_bytes = extent.offset_bytes(), .length_bytes = extent.length_bytes()});
+  }
+  return result;
+}
+
+std::vector<Extent> list_allocated_extents(const wire::ArrayConfig& config) {
+  std::vector<Extent> extents;
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    std::ranges::copy(list_volume_extents(volume), std::back_inserter(extents));
+  }
+  std::ranges::sort(extents, {}, &Extent::offset_bytes);
+  return extents;
+}
+
+std::vector<Extent> list_volume_extents(const wire::VolumeConfig& volume) {
+  std::vector<Extent> extents = list_extents(volume.extents());
+  std::ranges::copy(list_extents(volume.metadata_extents()), std::back_inserter(extents));
+  return extents;
+}
+
+uint64_t get_extent_bytes(const ExtentConfigs& extents) {
   uint64_t total_bytes = 0;
-  for (const wire::ExtentConfig& extent : volume.extents()) {
+  for (const wire::ExtentConfig& extent : extents) {
     total_bytes += extent.length_bytes();
   }
   return total_bytes;
+}
+
+uint64_t get_extent_bytes(const wire::VolumeConfig& volume) {
+  return get_extent_bytes(volume.extents()) + get_extent_bytes(volume.metadata_extents());
 }
 
 Status validate_volume_size(uint64_t size_bytes, uint64_t block_bytes) {
@@ -209,6 +249,23 @@ Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::strin
   volume.set_size_bytes(size_bytes);
   RETURN_IF_ERROR(allocate_extents(config, drive_bytes, volume));
   *config.mutable_volumes(index) = std::move(volume);
+  return {};
+}
+
+Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
+                                uint32_t format_level) {
+  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
+  auto volumes = config.volumes();
+  for (wire::VolumeConfig& volume : volumes) {
+    if (!has_feature(format_level, Feature::page_checksums)) {
+      volume.clear_metadata_extents();
+      volume.clear_predates_map();
+    } else if (volume.metadata_extents().empty()) {
+      volume.set_predates_map(true);
+      RETURN_IF_ERROR(grow_metadata_extents(volume, free_extents));
+    }
+  }
+  *config.mutable_volumes() = std::move(volumes);
   return {};
 }
 

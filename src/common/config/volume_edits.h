@@ -7,6 +7,9 @@ namespace dyad {
 
 struct HostReservations;
 
+using ExtentConfigs = google::protobuf::RepeatedPtrField<wire::ExtentConfig>;
+
+// It applies separately to the extents for data and those for metadata.
 constexpr int max_volume_extent_count = 64;
 
 // The ranges of a volume's limits. Below them a host's queue would take minutes to complete.
@@ -35,7 +38,13 @@ StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
 
 inline uint32_t get_lun(const wire::VolumeConfig& volume) { return volume.nsid() - 1; }
 
-// Returns the total length of the volume's extents, on each drive.
+std::vector<Extent> list_extents(const ExtentConfigs& extents);
+// Returns the extents of the volume's reservation: those for data, then those for metadata.
+std::vector<Extent> list_volume_extents(const wire::VolumeConfig& volume);
+// Returns every extent that is in use, in ascending order.
+std::vector<Extent> list_allocated_extents(const wire::ArrayConfig& config);
+// These two return a total length on each drive. That of a volume includes its metadata.
+uint64_t get_extent_bytes(const ExtentConfigs& extents);
 uint64_t get_extent_bytes(const wire::VolumeConfig& volume);
 
 // Checks the block size, and that `size_bytes` is from 1 to max_volume_bytes.
@@ -48,6 +57,10 @@ Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const Volu
 // Grows a volume. `size_bytes` is rounded up to a whole block.
 Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::string_view name,
                      uint64_t size_bytes);
+
+// Gives every volume the metadata extents that `format_level` needs, or takes them away.
+Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
+                                uint32_t format_level);
 
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot);
 

@@ -26,6 +26,9 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
   for (const wire::VolumeConfig& config : state.config->volumes()) {
     if (auto reservation = table.reservations.extract(config.id())) {
       ASSIGN_OR_RETURN(RecoveryRecord record, decode_recovery_record(reservation.mapped().value));
+      if (record.has_home_map && config.metadata_extents().empty()) {
+        return make_input_error("volume {} has a home map, but no metadata_extents", config.id());
+      }
       state.holder_change_count += reservation.mapped().epoch - first_epoch;
       state.volumes[config.id()] = {.config = &config,
                                     .reservation = std::move(reservation.mapped()),

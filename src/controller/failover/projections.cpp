@@ -1,5 +1,6 @@
 #include "controller/failover/projections.h"
 
+#include "common/base/checksum.h"
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/data_loss.h"
@@ -32,6 +33,15 @@ VolumePolicy make_policy(const wire::ArrayConfig& config, const wire::VolumeConf
           .resync_window_record_count = resync_windows.at(config.resync_priority()),
           .reservations = get_host_reservations(volume),
           .revocations = revocations};
+}
+
+HomeFormat make_home_format(const wire::ArrayConfig& config, const VolumeState& volume) {
+  return {.metadata_extents = list_extents(volume.config->metadata_extents()),
+          .checksum_seed = compute_crc32c(view_bytes(volume.config->uuid())),
+          .predates_map = volume.config->predates_map(),
+          .has_map = volume.record.has_home_map,
+          .should_have_map = !volume.config->metadata_extents().empty() &&
+                             has_feature(get_usable_format_level(config), Feature::page_checksums)};
 }
 
 Uuid to_uuid(const std::string& bytes) {
@@ -124,7 +134,8 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
                    .epoch = volume.reservation.epoch,
                    .size_bytes = volume.config->size_bytes(),
                    .layout = {.journal_record_capacity = volume.config->journal_record_capacity(),
-                              .extents = volume.reservation.extents}},
+                              .extents = list_extents(volume.config->extents())}},
+        .home_format = make_home_format(*state.config, volume),
         .volume_index = volume.config->nsid() - 1,
         .checkpoint_lsn = volume.get_checkpoint_lsn(),
         .record = volume.record,

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/config/feature_use.h"
+#include "common/config/volume_edits.h"
 #include "controller/failover/data_loss.h"
 
 namespace dyad {
@@ -260,11 +261,7 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
   std::set<VolumeId> configured_ids;
   for (const wire::VolumeConfig& volume_config : config.volumes()) {
     configured_ids.insert(volume_config.id());
-    std::vector<Extent> extents;
-    for (const wire::ExtentConfig& extent : volume_config.extents()) {
-      extents.push_back(
-          {.offset_bytes = extent.offset_bytes(), .length_bytes = extent.length_bytes()});
-    }
+    std::vector<Extent> extents = list_volume_extents(volume_config);
     const auto existing = state.volumes.find(volume_config.id());
     const bool is_new = existing == state.volumes.end();
     if (is_new || existing->second.reservation.extents != extents) {

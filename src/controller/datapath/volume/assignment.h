@@ -7,6 +7,8 @@
 
 #include "common/format/recovery_record.h"
 #include "controller/datapath/drive_io/drive_port.h"
+#include "controller/datapath/home/home_format.h"
+#include "controller/datapath/home/lost_pages.h"
 #include "controller/datapath/volume/volume_policy.h"
 
 namespace dyad {
@@ -19,6 +21,7 @@ enum class VolumeRole : uint8_t {
 
 struct VolumeAssignment {
   DriveTarget target;
+  HomeFormat home_format;
   uint32_t volume_index = 0;
   Lsn checkpoint_lsn = 0;
   RecoveryRecord record;
@@ -73,6 +76,7 @@ struct CacheStatistics {
   uint64_t resync_sent_bytes = 0;
   uint64_t resync_remaining_bytes = 0;
   uint64_t stalled_volume_count = 0;
+  LostBlocks lost_blocks;
 
   CacheStatistics& operator+=(const CacheStatistics& other) {
     dirty_bytes += other.dirty_bytes;
@@ -83,6 +87,7 @@ struct CacheStatistics {
     resync_sent_bytes += other.resync_sent_bytes;
     resync_remaining_bytes += other.resync_remaining_bytes;
     stalled_volume_count += other.stalled_volume_count;
+    lost_blocks += other.lost_blocks;
     return *this;
   }
 };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <algorithm>
+#include "controller/control_plane/lost_blocks.h"
 #include "controller/management/api/health.h"
 
 namespace dyad::api {
@@ -62,6 +63,11 @@ void check_clocks(const ArrayView& view, upgrade::Obstacles& warnings) {
 
 upgrade::Obstacles find_warnings(const ArrayView& view) {
   upgrade::Obstacles warnings;
+  if (const std::string description = describe_lost_blocks(view); !description.empty()) {
+    warnings.push_back(
+        {"blocks_lost", description + ".",
+         "Restore the blocks that the controllers' logs list. A write clears the error."});
+  }
   check_pathless_hosts(view, warnings);
   check_clocks(view, warnings);
   for (const Slot slot : all_slots) {

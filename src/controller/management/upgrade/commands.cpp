@@ -76,7 +76,7 @@ void check_format_level(const ArrayView& view, const FormatConverter* converter,
                          "install the releases in between first"});
   } else if (image.max_format_level() < level && converter != nullptr) {
     wire::ArrayConfig config = *view.config;
-    if (const Status status = converter->convert_config(config, image.max_format_level());
+    if (const Status status = converter->convert_config(view, config, image.max_format_level());
         !status.ok()) {
       obstacles.push_back({"feature_in_use", std::string(get_message(status)),
                            fmt::format("stop using what firmware {} lacks", image.version())});

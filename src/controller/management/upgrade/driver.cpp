@@ -136,7 +136,7 @@ void Driver::prepare_format_level(const ArrayView& view) {
   bool ready = level != 0 && boot_control_.get_stored_format_level() >= level;
   if (ready && options_.format_converter != nullptr) {
     wire::ArrayConfig converted = config;
-    conversion_error_ = options_.format_converter->convert_config(converted, level);
+    conversion_error_ = options_.format_converter->convert_config(view, converted, level);
     ready = conversion_error_.ok() && options_.format_converter->is_ready_for_level(view, level);
   }
   format_ready_attempt_ = ready ? config.upgrade().attempt() : 0;
@@ -161,7 +161,8 @@ Status Driver::apply_transition(const ArrayView& view, wire::ArrayConfig& config
     return make_error(StatusCode::kAlreadyExists, "no upgrade transition is due");
   }
   if (transition->format_level != config.format_level() && options_.format_converter != nullptr) {
-    RETURN_IF_ERROR(options_.format_converter->convert_config(config, transition->format_level));
+    RETURN_IF_ERROR(
+        options_.format_converter->convert_config(view, config, transition->format_level));
   }
   config.set_format_level(transition->format_level);
   *config.mutable_upgrade() = std::move(transition->state);

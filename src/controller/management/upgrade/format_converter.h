@@ -14,8 +14,9 @@ class FormatConverter {
   // level's formats, and hold no others in its cache, journals and recovery records.
   virtual bool is_ready_for_level(const ArrayView& view, uint32_t level) const = 0;
 
-  // Rewrites `config` for `level`, or names the feature in use that `level` lacks.
-  virtual Status convert_config(wire::ArrayConfig& config, uint32_t level) const = 0;
+  // Rewrites `config`, a copy of *view.config, for `level`, or names what prevents that.
+  virtual Status convert_config(const ArrayView& view, wire::ArrayConfig& config,
+                                uint32_t level) const = 0;
 };
 
 // Returns the converter for the levels in common/format/features.h.

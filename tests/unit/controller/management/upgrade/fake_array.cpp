@@ -218,7 +218,8 @@ bool FakeArray::is_ready_for_level(const ArrayView& /*view*/, uint32_t level) co
   return level >= 2 || !faults_.holds_level_2_data;
 }
 
-Status FakeArray::convert_config(wire::ArrayConfig& /*config*/, uint32_t level) const {
+Status FakeArray::convert_config(const ArrayView& /*view*/, wire::ArrayConfig& /*config*/,
+                                 uint32_t level) const {
   return level < 2 && faults_.uses_level_2_feature ? make_input_error("snapshots are in use")
                                                    : Status();
 }

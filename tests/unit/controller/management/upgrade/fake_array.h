@@ -84,7 +84,8 @@ class FakeArray : private FormatConverter {
   };
 
   bool is_ready_for_level(const ArrayView& view, uint32_t level) const override;
-  Status convert_config(wire::ArrayConfig& config, uint32_t level) const override;
+  Status convert_config(const ArrayView& view, wire::ArrayConfig& config,
+                        uint32_t level) const override;
 
   Node& get_node(Slot slot) { return nodes_[to_index(slot)]; }
   const Node& get_node(Slot slot) const { return nodes_[to_index(slot)]; }

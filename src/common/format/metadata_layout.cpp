@@ -1,0 +1,55 @@
+#include "common/format/metadata_layout.h"
+
+namespace dyad {
+namespace {
+
+// One kind of sector. A row is one such sector on each drive.
+struct MetadataArea {
+  uint64_t first_sector_index;  // Within each stripe unit.
+  uint64_t rows_per_stripe;
+
+  uint64_t get_address(uint64_t drive_index, uint64_t row_index) const {
+    return row_index / rows_per_stripe * stripe_bytes + drive_index * stripe_unit_bytes +
+           (first_sector_index + row_index % rows_per_stripe) * sector_bytes;
+  }
+  uint64_t count_stripes(uint64_t sector_count) const {
+    return divide_round_up(sector_count, rows_per_stripe * drive_count);
+  }
+};
+
+constexpr MetadataArea node_area{.first_sector_index = 0, .rows_per_stripe = 64};
+constexpr MetadataArea table_area{.first_sector_index = 64, .rows_per_stripe = 448};
+
+uint64_t get_preorder_index(MapNodeId id) {
+  const uint64_t leaf_index = id.get_pages().first / map_fanout;
+  return leaf_index + leaf_index / map_fanout + leaf_index / map_fanout / map_fanout +
+         map_root.level - id.level;
+}
+
+}  // namespace
+
+uint64_t get_entry_address(const VolumeLayout& layout, uint64_t page_index) {
+  const uint64_t home_address = layout.get_home_address(page_index * page_bytes);
+  const uint64_t unit_index = home_address / stripe_unit_bytes;
+  const uint64_t first_unit_index = layout.get_home_address(0) / stripe_unit_bytes;
+  return table_area.get_address((unit_index + 1) % drive_count,
+                                (unit_index - first_unit_index) / drive_count) +
+         home_address % stripe_unit_bytes / page_bytes * page_entry_bytes;
+}
+
+uint64_t get_node_address(MapNodeId id, uint32_t copy_index) {
+  const uint64_t sector_index = get_preorder_index(id) * map_copy_count + copy_index;
+  return node_area.get_address(sector_index % drive_count, sector_index / drive_count);
+}
+
+uint64_t get_required_metadata_bytes(uint64_t size_bytes) {
+  // The home area need not begin at a stripe unit.
+  const uint64_t unit_count = divide_round_up(size_bytes, stripe_unit_bytes) + 1;
+  const uint64_t node_count =
+      get_preorder_index({.level = 0, .index = size_bytes / page_bytes / map_fanout}) + 1;
+  return std::max(table_area.count_stripes(unit_count),
+                  node_area.count_stripes(node_count * map_copy_count)) *
+         stripe_unit_bytes;
+}
+
+}  // namespace dyad

@@ -1,0 +1,71 @@
+// Support for coroutines that issue drive commands.
+#pragma once
+
+#include "controller/datapath/home/home_context.h"
+
+// Awaits a Task<DriveStatus>, and returns its status from the calling coroutine unless it is `ok`.
+#define AWAIT_OR_RETURN(task)                                                              \
+  do {                                                                                     \
+    if (const DriveStatus task_status = co_await (task); task_status != DriveStatus::ok) { \
+      co_return task_status;                                                               \
+    }                                                                                      \
+  } while (false)
+
+namespace dyad {
+
+// Returns the status of two commands together. An unknown outcome dominates a media error.
+constexpr DriveStatus combine_statuses(DriveStatus first, DriveStatus second) {
+  return second == DriveStatus::ok ||
+                 (second == DriveStatus::media_error && first != DriveStatus::ok)
+             ? first
+             : second;
+}
+
+// Runs one task at a time. Destroying the runner destroys the task.
+class TaskRunner {
+ public:
+  bool is_running() const { return wrapper_.has_value(); }
+  // `on_done` never runs inside this call, and may start the next task.
+  void start_task(HomeContext& context, Task<DriveStatus> task,
+                  Callback<void(DriveStatus)> on_done);
+
+ private:
+  Task<> run_task(HomeContext& context, Task<DriveStatus> task);
+  void finish_task(DriveStatus status);
+
+  Callback<void(DriveStatus)> on_done_;
+  std::optional<Task<>> wrapper_;
+};
+
+// Commands on a volume's home area that a task awaits together. Offsets are the volume's.
+class CommandGroup : private DriveCompletionHandler {
+ public:
+  CommandGroup(HomeContext& context, DriveQueue& queue, const DriveTarget& target)
+      : context_(context), port_(queue, target, *this) {}
+
+  void read(uint64_t offset_bytes, MutableBytes destination);
+  void write(uint64_t offset_bytes, Bytes data, Durability durability);
+  void deallocate(PageRange pages);
+  void confirm_epoch();
+  void persist_checkpoint(Lsn checkpoint_lsn);
+
+  uint32_t get_command_count() const { return command_count_; }
+  uint64_t get_write_loss_count() const { return port_.get_write_loss_count(); }
+  // Waits for every command so far, even after one has failed. The group can then be used again.
+  Task<DriveStatus> wait_for_commands();
+  // Makes the connection's completed writes durable. It fails if they may have been lost, which is
+  // if get_write_loss_count no longer returns `write_loss_count`.
+  Task<DriveStatus> flush(uint64_t write_loss_count);
+
+ private:
+  // Returns false, and fails the group, if the connection cannot take `command_count` commands.
+  bool reserve_commands(size_t command_count);
+  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
+
+  HomeContext& context_;
+  DrivePort port_;
+  uint32_t command_count_ = 0;
+  DriveStatus status_ = DriveStatus::ok;
+};
+
+}  // namespace dyad

@@ -1,0 +1,196 @@
+#include "controller/datapath/home/home_batch.h"
+
+#include "controller/datapath/home/home_maintenance.h"
+
+namespace dyad {
+namespace {
+
+// Larger batches share more table writes, and hold their cache frames for longer.
+constexpr size_t max_batch_page_count = 4096;
+constexpr size_t max_batch_discard_count = 256;
+// A batch may always take the minimum, whatever the shard's other batches hold.
+constexpr size_t min_partial_page_count = 8;
+constexpr size_t max_shard_partial_page_count = 1024;
+
+}  // namespace
+
+HomeBatch::HomeBatch(HomeStore& home)
+    : home_(home),
+      context_(home.get_context()),
+      discard_state_(home.has_metadata() && home.get_format().should_have_map
+                         ? PageState::discarded
+                         : PageState::unverified) {
+  home_.batches_.push_back(this);
+}
+
+HomeBatch::~HomeBatch() {
+  context_.partial_page_count -= partial_pages_.size();
+  std::erase(home_.batches_, this);
+  home_.note_ended_write();
+}
+
+bool HomeBatch::is_full() const {
+  return entries_.size() >= max_batch_page_count || discards_.size() >= max_batch_discard_count ||
+         (partial_pages_.size() >= min_partial_page_count &&
+          context_.partial_page_count >= max_shard_partial_page_count);
+}
+
+bool HomeBatch::overlaps(PageRange pages) const {
+  return partial_pages_.lower_bound(pages.first) != partial_pages_.lower_bound(pages.end) ||
+         std::ranges::any_of(discards_, [&](PageRange other) { return pages.overlaps(other); }) ||
+         std::ranges::any_of(entries_, [&](const EntryUpdate& update) {
+           return pages.contains(update.page_index);
+         });
+}
+
+void HomeBatch::add_whole_page(uint64_t page_index, uint32_t page_crc) {
+  DCHECK(!home_.is_locked({page_index, page_index + 1}));
+  home_.note_change({page_index, page_index + 1});
+  entries_.push_back(
+      {page_index, home_.get_metadata().get_checksums().make_entry(page_index, page_crc)});
+}
+
+PartialPage& HomeBatch::add_partial_page(uint64_t page_index) {
+  DCHECK(!has_partial_page(page_index) && !home_.is_locked({page_index, page_index + 1}));
+  ++context_.partial_page_count;
+  return partial_pages_[page_index];
+}
+
+void HomeBatch::add_discard(PageRange pages) {
+  DCHECK(!home_.is_locked(pages));
+  discards_.push_back(pages);
+}
+
+Task<DriveStatus> HomeBatch::commit(uint64_t write_loss_count, bool replaces_unreadable_sectors) {
+  replaces_unreadable_sectors_ = replaces_unreadable_sectors;
+  if (!discards_.empty()) {
+    AWAIT_OR_RETURN(store_discards());
+  }
+  if (has_partial_pages()) {
+    AWAIT_OR_RETURN(write_partial_pages());
+  }
+  CommandGroup commands(context_, context_.background_drives, home_.get_target());
+  AWAIT_OR_RETURN(commands.flush(write_loss_count));
+  if (!entries_.empty()) {
+    AWAIT_OR_RETURN(store_final_entries());
+  }
+  co_return DriveStatus::ok;
+}
+
+Task<DriveStatus> HomeBatch::store_discards() {
+  std::ranges::sort(discards_, {}, &PageRange::first);
+  std::vector<StateRun> changes;
+  for (const PageRange pages : discards_) {
+    append_run(changes, {pages, discard_state_});
+  }
+  const DriveStatus status = co_await home_.get_metadata().store_states(changes);
+  // After a failure, some of the states may have been stored.
+  for (const StateRun& change : changes) {
+    home_.get_lost_pages().remove_pages(change.pages);
+    if (!needs_deallocation()) {
+      home_.get_maintenance().reclaim_pages(change.pages);
+    }
+  }
+  co_return status;
+}
+
+Task<DriveStatus> HomeBatch::write_partial_pages() {
+  const PageChecksums& checksums = home_.get_metadata().get_checksums();
+  CommandGroup commands(context_, context_.background_drives, home_.get_target());
+  for (auto next = partial_pages_.begin(); next != partial_pages_.end();) {
+    auto slice_end = next;
+    std::vector<uint64_t> incomplete_indices;
+    for (size_t count = 0; count < HomePages::max_page_count && slice_end != partial_pages_.end();
+         ++count, ++slice_end) {
+      if (slice_end->second.covered_sectors != all_sectors) {
+        incomplete_indices.push_back(slice_end->first);
+      }
+    }
+    AWAIT_OR_RETURN(merge_home_sectors(incomplete_indices));
+
+    for (; next != slice_end; ++next) {
+      const uint64_t page_index = next->first;
+      const PartialPage& page = next->second;
+      home_.note_change({page_index, page_index + 1});
+      visit_sector_runs(page.covered_sectors, [&](size_t offset, size_t length_bytes) {
+        commands.write(page_index * page_bytes + offset, {&page.data[offset], length_bytes},
+                       Durability::volatile_cache);
+      });
+      entries_.push_back(
+          {page_index, checksums.make_entry(page_index, page.data, 0, page.lost_sectors)});
+    }
+    AWAIT_OR_RETURN(commands.wait_for_commands());
+  }
+  co_return DriveStatus::ok;
+}
+
+// Completes partial pages from the home area, and stores their intent entries.
+Task<DriveStatus> HomeBatch::merge_home_sectors(std::span<const uint64_t> page_indices) {
+  PageMetadata& metadata = home_.get_metadata();
+  HomePages home_pages(home_, page_indices);
+  AWAIT_OR_RETURN(home_pages.read_pages());
+
+  std::vector<EntryUpdate> intents;
+  for (const HomePages::Page& stored : home_pages.get_pages()) {
+    if ((stored.is_data_unreadable || stored.is_entry_unreadable) &&
+        !replaces_unreadable_sectors_) {
+      co_return DriveStatus::media_error;
+    }
+    PartialPage& page = partial_pages_.at(stored.index);
+    const PageVerdict& verdict = stored.verdict;
+    // Unreadable data is declared lost only by the final entry, once its drive has taken a write.
+    // So a drive that is merely absent loses nothing.
+    if (has_entry(stored.state) && !stored.is_data_unreadable) {
+      const SectorMask unverified_sectors =
+          (verdict.unverified_sectors | page.covered_sectors) & ~verdict.lost_sectors;
+      intents.push_back(
+          {stored.index, metadata.get_checksums().make_entry(
+                             stored.index, stored.data, unverified_sectors, verdict.lost_sectors)});
+    }
+    const SectorMask merged_sectors = all_sectors & ~page.covered_sectors & ~verdict.lost_sectors;
+    visit_sector_runs(merged_sectors, [&](size_t offset, size_t length_bytes) {
+      std::memcpy(&page.data[offset], &stored.data[offset], length_bytes);
+    });
+    page.lost_sectors |= verdict.lost_sectors & ~page.covered_sectors;
+    page.covered_sectors |= merged_sectors;
+  }
+  co_return co_await metadata.store_entries(intents, replaces_unreadable_sectors_);
+}
+
+Task<DriveStatus> HomeBatch::write_through(Bytes data) {
+  const PageRange pages{entries_.front().page_index, entries_.back().page_index + 1};
+  AWAIT_OR_RETURN(store_write_through_intents(pages));
+  CommandGroup commands(context_, context_.foreground_drives, home_.get_target());
+  commands.write(pages.first * page_bytes, data, Durability::force_unit_access);
+  AWAIT_OR_RETURN(commands.wait_for_commands());
+  co_return co_await store_final_entries();
+}
+
+Task<DriveStatus> HomeBatch::store_write_through_intents(PageRange pages) {
+  PageMetadata& metadata = home_.get_metadata();
+  std::vector<EntryUpdate> intents;
+  for (std::vector<StateRun> runs; !pages.empty(); pages.first = runs.back().pages.end) {
+    AWAIT_OR_RETURN(metadata.load_runs(pages, runs));
+    for (const StateRun& run : runs) {
+      // An intent entry would make lost sectors readable, so such a write needs a record.
+      if (run.state == PageState::damaged || home_.get_lost_pages().overlaps(run.pages)) {
+        co_return DriveStatus::media_error;
+      }
+      for (uint64_t index = run.pages.first; has_entry(run.state) && index < run.pages.end;
+           ++index) {
+        intents.push_back({index, metadata.get_checksums().make_entry(index, {}, all_sectors, 0)});
+      }
+    }
+  }
+  co_return co_await metadata.store_entries(intents, /*replaces_unreadable_sectors=*/false);
+}
+
+Task<DriveStatus> HomeBatch::store_final_entries() {
+  AWAIT_OR_RETURN(home_.get_metadata().store_checksums(entries_, replaces_unreadable_sectors_));
+  for (const EntryUpdate& update : entries_) {
+    home_.get_lost_pages().update_page(update.page_index, update.entry.lost_sectors != 0);
+  }
+  co_return DriveStatus::ok;
+}
+
+}  // namespace dyad

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "common/format/extent.h"
+
+namespace dyad {
+
+// The metadata that protects a volume's home extents. Below format level 3 there is none.
+struct HomeFormat {
+  std::vector<Extent> metadata_extents;
+  uint32_t checksum_seed = 0;  // The CRC32C of the volume's UUID.
+  bool predates_map = false;   // The volume may have been written before it had metadata.
+  bool has_map = false;        // The recovery record has enabled the metadata.
+  // The volume has metadata extents, and no rollback below level 3 is pending.
+  bool should_have_map = false;
+};
+
+}  // namespace dyad

@@ -1,0 +1,102 @@
+#include "controller/datapath/home/home_maintenance.h"
+
+#include "common/base/log.h"
+
+namespace dyad {
+namespace {
+
+constexpr Duration maintenance_retry_delay = 100ms;
+
+}  // namespace
+
+HomeMaintenance::HomeMaintenance(HomeStore& home)
+    : home_(home),
+      reclaimer_(home),
+      scrubber_(home, reclaimer_),
+      timer_(home.get_context().reactor.create_timer([this] { start_step(); })) {
+  schedule_step();
+}
+
+void HomeMaintenance::follow_format() {
+  const bool is_rolling_back = !home_.get_format().should_have_map;
+  if (std::exchange(is_rolling_back_, is_rolling_back) != is_rolling_back) {
+    needs_rollback_pass_ = is_rolling_back;
+    schedule_step();
+  }
+}
+
+void HomeMaintenance::reclaim_pages(PageRange pages) {
+  reclaimer_.enqueue_pages(pages);
+  schedule_step();
+}
+
+void HomeMaintenance::report_lost_page(uint64_t page_index) {
+  if (home_.get_lost_pages().add_pages({page_index, page_index + 1}) && !suspect_page_index_) {
+    suspect_page_index_ = page_index;
+    schedule_step();
+  }
+}
+
+void HomeMaintenance::schedule_step() {
+  if (!runner_.is_running()) {
+    timer_->start({});
+  }
+}
+
+void HomeMaintenance::start_step() {
+  if (!home_.has_metadata()) {
+    return;
+  }
+  const Duration scrub_delay =
+      scrubber_.get_next_step_time() - home_.get_context().reactor.get_time();
+  is_reclaimer_turn_ = !is_reclaimer_turn_ && !reclaimer_.is_idle();
+  if (const auto page_index = std::exchange(suspect_page_index_, std::nullopt)) {
+    start_task(scrubber_.update_pages(
+        home_.get_pages().intersect({*page_index, *page_index + HomePages::max_page_count})));
+  } else if (!is_rolling_back_ && !is_reclaimer_turn_ && scrub_delay <= Duration()) {
+    start_task(scrubber_.run_step());
+  } else if (!reclaimer_.is_idle()) {
+    start_task(reclaimer_.run_step());
+  } else if (is_rolling_back_) {
+    start_rollback_step();
+  } else {
+    timer_->start(scrub_delay);
+  }
+}
+
+void HomeMaintenance::start_rollback_step() {
+  if (const auto page_index = home_.get_lost_pages().find_first_page()) {
+    // Format level 2 would serve the lost sectors, so the rollback waits until they are written.
+    needs_rollback_pass_ = true;
+    suspect_page_index_ = page_index;
+    timer_->start(maintenance_retry_delay);
+  } else if (std::exchange(needs_rollback_pass_, false)) {
+    reclaim_pages(home_.get_pages());
+  } else {
+    start_task(home_.run_locked(map_root.get_pages(), retire_map()));
+  }
+}
+
+void HomeMaintenance::start_task(Task<DriveStatus> task) {
+  runner_.start_task(home_.get_context(), std::move(task), [this](DriveStatus status) {
+    timer_->start(status == DriveStatus::ok ? Duration() : maintenance_retry_delay);
+  });
+}
+
+// A map that says `unverified` everywhere stays right under writes without metadata. So any owner
+// may use it again, until the recovery record disables it.
+Task<DriveStatus> HomeMaintenance::retire_map() {
+  if (!is_rolling_back_ || needs_rollback_pass_ || !reclaimer_.is_idle() ||
+      home_.get_lost_pages().get_count() > 0) {
+    co_return DriveStatus::ok;
+  }
+  const std::array changes{StateRun{map_root.get_pages(), PageState::unverified}};
+  AWAIT_OR_RETURN(home_.get_metadata().store_states(changes));
+  co_await home_.get_context().wait_until([&] { return home_.get_metadata().get_io().is_idle(); });
+  home_.retire_map();
+  log_info("volume {}: its home extents are ready for format level 2",
+           home_.get_target().volume_id);
+  co_return DriveStatus::ok;
+}
+
+}  // namespace dyad

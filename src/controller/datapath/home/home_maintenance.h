@@ -1,0 +1,38 @@
+#pragma once
+
+#include "controller/datapath/home/home_scrubber.h"
+
+namespace dyad {
+
+// Runs a volume's background work, one step at a time: the scrub, deallocation, and the retirement
+// of the metadata for a rollback. No checkpoint waits for more than one step.
+class HomeMaintenance {
+ public:
+  explicit HomeMaintenance(HomeStore& home);
+
+  // Starts or ends a rollback, as the store's format says.
+  void follow_format();
+  void reclaim_pages(PageRange pages);
+  // Reports the loss that a read has found, and has it recorded in the map.
+  void report_lost_page(uint64_t page_index);
+
+ private:
+  void schedule_step();
+  void start_step();
+  void start_rollback_step();
+  void start_task(Task<DriveStatus> task);
+  Task<DriveStatus> retire_map();
+
+  HomeStore& home_;
+  HomeReclaimer reclaimer_;
+  HomeScrubber scrubber_;
+  std::optional<uint64_t> suspect_page_index_;
+  bool is_reclaimer_turn_ = false;
+  bool is_rolling_back_ = false;
+  // A rollback needs a pass over the whole map that finds no lost page.
+  bool needs_rollback_pass_ = false;
+  std::unique_ptr<Timer> timer_;
+  TaskRunner runner_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,155 @@
+#include "controller/datapath/home/home_scrubber.h"
+
+#include <numeric>
+
+#include "common/base/log.h"
+
+namespace dyad {
+namespace {
+
+// Unverified pages have no protection yet, so they are scrubbed this many times faster.
+constexpr int checksum_build_speedup = 4;
+// The first step waits for this fraction of scrub_interval, so that a takeover settles first.
+constexpr int scrub_start_divisor = 10;
+constexpr Duration scrub_retry_delay = 100ms;
+
+std::vector<uint64_t> list_page_indices(PageRange pages) {
+  std::vector<uint64_t> indices(pages.size());
+  std::iota(indices.begin(), indices.end(), pages.first);
+  return indices;
+}
+
+bool needs_update(const HomePages::Page& page) {
+  return page.verdict.unverified_sectors != 0 || page.verdict.lost_sectors != 0 ||
+         page.state == PageState::damaged;
+}
+
+}  // namespace
+
+// The first pass begins at a random page, so frequent changes of owner leave no part unscrubbed.
+HomeScrubber::HomeScrubber(HomeStore& home, HomeReclaimer& reclaimer)
+    : home_(home),
+      context_(home.get_context()),
+      reclaimer_(reclaimer),
+      next_page_index_(context_.reactor.generate_id() % home.get_pages().end),
+      next_step_time_(context_.reactor.get_time() +
+                      context_.options.scrub_interval / scrub_start_divisor) {}
+
+Task<DriveStatus> HomeScrubber::run_step() {
+  if (!reserve_bandwidth()) {
+    co_return DriveStatus::ok;
+  }
+  const DriveStatus status = co_await scrub_next_run();
+  has_failed_step_ |= status != DriveStatus::ok;
+  if (next_page_index_ >= home_.get_pages().end) {
+    finish_pass();
+  }
+  co_return status;
+}
+
+void HomeScrubber::finish_pass() {
+  next_page_index_ = 0;
+  if (std::exchange(is_first_pass_, false)) {
+    return;
+  }
+  next_step_time_ = context_.reactor.get_time() + context_.options.scrub_interval;
+  const bool has_failed = std::exchange(has_failed_step_, false);
+  if (std::exchange(has_built_checksums_, false) && !has_failed) {
+    log_info("volume {}: the scrub has built its checksums", home_.get_target().volume_id);
+  }
+}
+
+// The shard's volumes take turns on one virtual clock. Returns whether this one's turn has come.
+bool HomeScrubber::reserve_bandwidth() {
+  const TimePoint now = context_.reactor.get_time();
+  if (context_.is_destage_urgent()) {
+    has_reserved_bandwidth_ = false;
+    next_step_time_ = now + scrub_retry_delay;
+    return false;
+  }
+  if (std::exchange(has_reserved_bandwidth_, false)) {
+    return true;
+  }
+  const uint64_t bytes_per_second = context_.options.scrub_bytes_per_second *
+                                    (is_building_checksums_ ? checksum_build_speedup : 1);
+  next_step_time_ = std::max(now, context_.next_scrub_time);
+  context_.next_scrub_time =
+      next_step_time_ + Duration(Duration(1s).count() * stripe_unit_bytes / bytes_per_second);
+  has_reserved_bandwidth_ = next_step_time_ > now;
+  return !has_reserved_bandwidth_;
+}
+
+// It moves on even after a failure, so that one bad sector does not end the pass.
+Task<DriveStatus> HomeScrubber::scrub_next_run() {
+  const PageRange remaining{next_page_index_, home_.get_pages().end};
+  next_page_index_ = round_down(next_page_index_, map_fanout) + map_fanout;
+  std::vector<StateRun> runs;
+  AWAIT_OR_RETURN(home_.get_metadata().load_runs(remaining, runs, /*max_run_count=*/2));
+  const StateRun run = runs.front().state == PageState::zero ? runs.back() : runs.front();
+  next_page_index_ = run.pages.end;
+  is_building_checksums_ = run.state == PageState::unverified;
+  has_built_checksums_ |= is_building_checksums_;
+  if (run.state == PageState::discarded) {
+    reclaimer_.enqueue_pages(run.pages);
+  } else if (run.state == PageState::unknown) {
+    home_.get_lost_pages().add_pages(run.pages);
+  } else if (run.state != PageState::zero) {
+    const PageRange pages =
+        remaining.intersect({run.pages.first, run.pages.first + HomePages::max_page_count});
+    next_page_index_ = pages.end;
+    AWAIT_OR_RETURN(is_building_checksums_ ? update_pages(pages) : verify_pages(pages));
+  }
+  co_return DriveStatus::ok;
+}
+
+// Takes the lock only if something seems wrong, which a concurrent destage can also cause.
+Task<DriveStatus> HomeScrubber::verify_pages(PageRange pages) {
+  HomePages home_pages(home_, list_page_indices(pages));
+  AWAIT_OR_RETURN(home_pages.read_pages());
+  bool should_update = home_.get_lost_pages().overlaps(pages);
+  bool should_reclaim = false;
+  for (const HomePages::Page& page : home_pages.get_pages()) {
+    should_update |= needs_update(page) && !home_.get_log().may_overlap(page.index);
+    should_reclaim |= page.state == PageState::discarded;
+  }
+  if (should_reclaim) {
+    reclaimer_.enqueue_pages(pages);
+  }
+  if (should_update) {
+    AWAIT_OR_RETURN(update_pages(pages));
+  }
+  co_return DriveStatus::ok;
+}
+
+Task<DriveStatus> HomeScrubber::update_locked_pages(PageRange pages) {
+  PageMetadata& metadata = home_.get_metadata();
+  HomePages home_pages(home_, list_page_indices(pages));
+  AWAIT_OR_RETURN(home_pages.read_pages());
+
+  std::vector<EntryUpdate> entries;
+  std::vector<StateRun> changes;
+  for (const HomePages::Page& page : home_pages.get_pages()) {
+    // The home of a page that has a record may be torn, or not yet flushed.
+    if (home_.get_log().may_overlap(page.index)) {
+      continue;
+    }
+    const PageRange range{page.index, page.index + 1};
+    const SectorMask lost_sectors = page.verdict.lost_sectors;
+    home_.get_lost_pages().update_page(page.index, lost_sectors != 0);
+    if (page.state == PageState::unverified && lost_sectors == 0 && find_pattern(page.data) == 0U) {
+      append_run(changes, {range, PageState::zero});
+      continue;
+    }
+    if (page.verdict.unverified_sectors != 0) {
+      entries.push_back({page.index, metadata.get_checksums().make_entry(page.index, page.data, 0,
+                                                                         lost_sectors)});
+    }
+    if (page.verdict.unverified_sectors != 0 || has_entry(page.state)) {
+      append_run(changes, {range, lost_sectors != 0 ? PageState::damaged : PageState::checksummed});
+    }
+  }
+  AWAIT_OR_RETURN(metadata.store_entries(entries, /*replaces_unreadable_sectors=*/false));
+  co_return co_await metadata.store_states(changes);
+}
+
+}  // namespace dyad

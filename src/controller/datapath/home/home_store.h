@@ -1,0 +1,83 @@
+// One owner's access to a volume's home extents. HomeReader, HomeBatch and HomeWriter do the I/O,
+// and HomeMaintenance the background work. Without metadata they only move data.
+//
+// With metadata (format level 3):
+// - Data, then its entry, then its state become durable. Until then the log covers the whole page,
+//   or an intent entry excludes the changing sectors from the checksum.
+// - A read that overlaps a change of data, entry or state does not take a mismatch for a loss.
+// - Maintenance changes a page only while no batch has it, and no batch takes it meanwhile.
+#pragma once
+
+#include "controller/datapath/cache/volume_log.h"
+#include "controller/datapath/home/home_format.h"
+#include "controller/datapath/home/lost_pages.h"
+#include "controller/datapath/home/page_metadata.h"
+
+namespace dyad {
+
+class HomeBatch;
+class HomeMaintenance;
+class HomeReader;
+
+class HomeStore final : private MetadataObserver {
+ public:
+  HomeStore(HomeContext& context, const VolumeLog& log, const DriveTarget& target,
+            const HomeFormat& format);
+  ~HomeStore() override;
+
+  // Follows a change of the target or the format.
+  void update_format();
+  bool has_metadata() const { return format_.has_map && !is_map_retired_; }
+  // Returns whether the recovery record should enable the metadata.
+  bool needs_map() const { return format_.should_have_map || has_metadata(); }
+  // Stops using the metadata, once the map says `unverified` for every page.
+  void retire_map() { is_map_retired_ = !format_.should_have_map; }
+
+  HomeContext& get_context() const { return context_; }
+  const VolumeLog& get_log() const { return log_; }
+  const DriveTarget& get_target() const { return target_; }
+  const HomeFormat& get_format() const { return format_; }
+  PageRange get_pages() const { return {0, divide_round_up(target_.size_bytes, page_bytes)}; }
+  PageMetadata& get_metadata() { return *metadata_; }
+  HomeMaintenance& get_maintenance() { return *maintenance_; }
+  LostPages& get_lost_pages() { return lost_pages_; }
+  const LostPages& get_lost_pages() const { return lost_pages_; }
+
+  void note_change(PageRange pages) override;
+
+  // No batch may take a locked page.
+  bool is_locked(PageRange pages) const { return locked_pages_.overlaps(pages); }
+  // Locks `pages`, and runs `task` once no write of them is pending. They stay locked until none
+  // of its commands on the background connection can still take effect.
+  Task<DriveStatus> run_locked(PageRange pages, Task<DriveStatus> task);
+
+  void check_invariants() const;
+
+ private:
+  friend class HomeBatch;
+  friend class HomeReader;
+  friend class HomeWriter;
+
+  PageState get_initial_state() const override;
+  void on_sector_loaded() override;
+  bool has_pending_write(PageRange pages) const;
+  void note_ended_write();
+  Task<DriveStatus> wait_for_reply(DriveQueue& queue);
+
+  HomeContext& context_;
+  const VolumeLog& log_;
+  const DriveTarget& target_;
+  const HomeFormat& format_;
+  bool is_map_retired_ = false;
+  LostPages lost_pages_;
+  PageRange locked_pages_;
+  std::vector<HomeReader*> readers_;
+  std::vector<const HomeBatch*> batches_;
+  uint32_t plain_command_count_ = 0;  // Of write-throughs that began without metadata.
+  bool has_write_ended_ = false;      // Since run_locked last looked.
+  // Both exist from the first use of metadata on.
+  std::optional<PageMetadata> metadata_;
+  std::unique_ptr<HomeMaintenance> maintenance_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,278 @@
+#include "controller/datapath/home/metadata_io.h"
+
+#include "common/base/check.h"
+#include "common/base/log.h"
+
+namespace dyad {
+namespace {
+
+constexpr uint32_t all_copies = (1U << map_copy_count) - 1;
+
+uint64_t make_sector_tag(MetadataSector& sector, uint32_t copy_index) {
+  return std::bit_cast<uint64_t>(&sector) + copy_index;
+}
+
+DriveStatus combine_sector_statuses(std::span<const SectorPin> sectors) {
+  DriveStatus status = DriveStatus::ok;
+  for (const SectorPin& sector : sectors) {
+    status = combine_statuses(status, sector->status);
+  }
+  return status;
+}
+
+bool needs_write(const MetadataSector& sector) {
+  return sector.state == SectorState::ready && sector.command_count == 0 &&
+         sector.sent_version < sector.version;
+}
+
+}  // namespace
+
+MetadataIo::MetadataIo(HomeContext& context, const DriveTarget& target, uint32_t checksum_seed,
+                       MetadataObserver& observer)
+    : context_(context),
+      target_(target),
+      port_(context.foreground_drives, target_, *this),
+      checksum_seed_(checksum_seed),
+      observer_(observer),
+      owner_id_(context.cache.allocate_owner_id()) {}
+
+MetadataIo::~MetadataIo() {
+  context_.busy_sector_count -= busy_sectors_.size();
+  while (!busy_sectors_.empty()) {
+    context_.cache.unpin_sector(busy_sectors_.pop_front());
+  }
+  context_.wake_tasks();
+}
+
+SectorPin MetadataIo::load_table_sector(uint64_t entry_address) {
+  return load_sector(round_down(entry_address, sector_bytes), std::nullopt);
+}
+
+SectorPin MetadataIo::load_node(MapNodeId id) { return load_sector(get_node_address(id, 0), id); }
+
+SectorPin MetadataIo::load_sector(uint64_t address, std::optional<MapNodeId> node_id) {
+  if (MetadataSector* cached = context_.cache.find_sector({owner_id_, address})) {
+    return {context_.cache, *cached};
+  }
+  SectorPin sector(context_.cache, context_.cache.insert_sector({owner_id_, address}));
+  sector->node_id = node_id;
+  const uint32_t copy_count = node_id ? map_copy_count : 1;
+  if (begin_commands(*sector, copy_count)) {
+    sector->is_reading = true;
+    for (uint32_t copy_index = 0; copy_index < copy_count; ++copy_index) {
+      port_.read(node_id ? get_node_address(*node_id, copy_index) : address, sector_bytes,
+                 make_sector_tag(*sector, copy_index));
+    }
+  }
+  return sector;
+}
+
+SectorPin MetadataIo::replace_table_sector(uint64_t entry_address) {
+  const uint64_t address = round_down(entry_address, sector_bytes);
+  MetadataSector* cached = context_.cache.find_sector({owner_id_, address});
+  return cached != nullptr ? SectorPin(context_.cache, *cached) : create_sector(address);
+}
+
+SectorPin MetadataIo::create_node(MapNodeId id, PageState state) {
+  const uint64_t address = get_node_address(id, 0);
+  if (MetadataSector* obsolete = context_.cache.find_sector({owner_id_, address})) {
+    context_.cache.drop_sector(*SectorPin(context_.cache, *obsolete));
+  }
+  SectorPin sector = create_sector(address);
+  sector->node_id = id;
+  sector->image.node = {};
+  sector->image.node.reset_states(state);
+  return sector;
+}
+
+SectorPin MetadataIo::create_sector(uint64_t address) {
+  SectorPin sector(context_.cache, context_.cache.insert_sector({owner_id_, address}));
+  sector->state = SectorState::ready;
+  return sector;
+}
+
+Task<DriveStatus> MetadataIo::wait_for_loads(std::span<const SectorPin> sectors) {
+  for (const SectorPin& sector : sectors) {
+    co_await context_.wait_until([&] { return sector->state != SectorState::loading; });
+  }
+  co_return combine_sector_statuses(sectors);
+}
+
+Task<DriveStatus> MetadataIo::store_sectors(std::span<const SectorPin> sectors) {
+  std::vector<uint64_t> versions;
+  for (const SectorPin& sector : sectors) {
+    versions.push_back(++sector->version);
+  }
+  write_sectors(sectors);
+  for (size_t index = 0; index < sectors.size(); ++index) {
+    co_await context_.wait_until([&] {
+      return sectors[index]->state != SectorState::ready ||
+             sectors[index]->stored_version >= versions[index];
+    });
+  }
+  co_return combine_sector_statuses(sectors);
+}
+
+void MetadataIo::check_invariants() const {
+  DCHECK_LE(busy_sectors_.size(), context_.busy_sector_count);
+  DCHECK(busy_sectors_.empty() || busy_sectors_.front()->command_count > 0);
+}
+
+void MetadataIo::write_sectors(std::span<const SectorPin> sectors) {
+  for (size_t count = 0; !sectors.empty(); sectors = sectors.subspan(count)) {
+    count = 1;
+    MetadataSector& first = *sectors.front();
+    if (!needs_write(first)) {
+      continue;
+    }
+    if (first.node_id) {
+      first.image.node.seal(checksum_seed_, *first.node_id,
+                            {target_.epoch, ++context_.map_update_count});
+      first.current_copies = 0;
+      write_node_copies(first);
+      continue;
+    }
+    while (count < sectors.size() && needs_write(*sectors[count]) &&
+           sectors[count]->key.address == first.key.address + count * sector_bytes) {
+      ++count;
+    }
+    write_table_sectors(sectors.first(count));
+  }
+}
+
+void MetadataIo::write_table_sectors(std::span<const SectorPin> sectors) {
+  bool can_submit = true;
+  for (const SectorPin& sector : sectors) {
+    can_submit = begin_commands(*sector, 1);
+  }
+  if (!can_submit) {
+    return;
+  }
+  const MutableBytes output =
+      port_.begin_write(sectors.front()->key.address, sectors.size() * sector_bytes,
+                        Durability::force_unit_access, make_sector_tag(*sectors.front(), 0));
+  for (size_t index = 0; index < sectors.size(); ++index) {
+    std::memcpy(&output[index * sector_bytes], &sectors[index]->image, sector_bytes);
+    sectors[index]->next_in_command = index + 1 < sectors.size() ? &*sectors[index + 1] : nullptr;
+  }
+}
+
+// Writes the copies that are not in current_copies.
+void MetadataIo::write_node_copies(MetadataSector& sector) {
+  if (!begin_commands(sector, map_copy_count - std::popcount(sector.current_copies))) {
+    return;
+  }
+  for (uint32_t copy_index = 0; copy_index < map_copy_count; ++copy_index) {
+    if ((sector.current_copies >> copy_index & 1) == 0) {
+      port_.write(get_node_address(*sector.node_id, copy_index), view_struct(sector.image.node),
+                  Durability::force_unit_access, make_sector_tag(sector, copy_index));
+    }
+  }
+}
+
+bool MetadataIo::begin_commands(MetadataSector& sector, uint32_t command_count) {
+  if (!port_.can_submit(command_count)) {
+    sector.status = DriveStatus::disconnected;
+    fail_sector(sector, SectorState::failed);
+    return false;
+  }
+  context_.cache.pin_sector(sector);
+  busy_sectors_.push_back(sector);
+  ++context_.busy_sector_count;
+  sector.command_count = command_count;
+  sector.sent_version = sector.version;
+  return true;
+}
+
+void MetadataIo::fail_sector(MetadataSector& sector, SectorState state) {
+  sector.state = state;
+  context_.cache.drop_sector(sector);
+}
+
+void MetadataIo::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
+  const uint32_t copy_index = tag % map_copy_count;
+  auto* next = std::bit_cast<MetadataSector*>(tag - copy_index);
+  if (next->is_reading && status == DriveStatus::ok) {
+    receive_copy(*next, copy_index, data);
+  }
+  while (next != nullptr) {
+    MetadataSector& sector = *next;
+    next = std::exchange(sector.next_in_command, nullptr);
+    sector.status = combine_statuses(sector.status, status);
+    if (--sector.command_count == 0) {
+      end_commands(sector);
+    }
+  }
+}
+
+void MetadataIo::receive_copy(MetadataSector& sector, uint32_t copy_index, Bytes data) const {
+  if (!sector.node_id) {
+    sector.image.table = *take_struct<TableSector>(data);
+    return;
+  }
+  sector.has_blank_copy |=
+      std::ranges::all_of(data, [](std::byte value) { return value == std::byte{0}; });
+  const MapNode node = *take_struct<MapNode>(data);
+  if (!node.is_valid(checksum_seed_, *sector.node_id)) {
+    return;
+  }
+  if (sector.current_copies == 0 || node.get_sequence() > sector.image.node.get_sequence()) {
+    sector.image.node = node;
+    sector.current_copies = 1U << copy_index;
+  } else if (node.get_sequence() == sector.image.node.get_sequence()) {
+    sector.current_copies |= 1U << copy_index;
+  }
+}
+
+void MetadataIo::end_commands(MetadataSector& sector) {
+  const SectorPin pin(context_.cache, sector);
+  context_.cache.unpin_sector(busy_sectors_.erase(sector));
+  --context_.busy_sector_count;
+  context_.wake_tasks();
+
+  const bool was_loading = sector.state == SectorState::loading;
+  const bool was_reading = std::exchange(sector.is_reading, false);
+  const bool is_outcome_known =
+      sector.status == DriveStatus::ok || sector.status == DriveStatus::media_error;
+  if (was_reading && sector.node_id && is_outcome_known) {
+    finish_node_read(sector);
+  } else if (sector.status == DriveStatus::ok) {
+    sector.state = SectorState::ready;
+    sector.stored_version = sector.sent_version;
+    write_sectors({&pin, 1});
+  } else {
+    const bool was_repairing = was_loading && !was_reading;
+    fail_sector(sector,
+                was_repairing && is_outcome_known ? SectorState::unrepaired : SectorState::failed);
+  }
+  if (was_loading && sector.state != SectorState::loading) {
+    observer_.on_sector_loaded();
+  }
+}
+
+void MetadataIo::finish_node_read(MetadataSector& sector) {
+  const MapNodeId id = *sector.node_id;
+  if (!sector.is_indexed) {
+    sector.status = DriveStatus::disconnected;  // create_node has replaced it.
+    fail_sector(sector, SectorState::failed);
+  } else if (sector.current_copies == all_copies) {
+    sector.state = SectorState::ready;
+  } else if (sector.current_copies != 0) {
+    sector.status = DriveStatus::ok;
+    write_node_copies(sector);
+  } else if (sector.status != DriveStatus::ok) {
+    fail_sector(sector, SectorState::failed);  // The unreadable copy may still be good.
+  } else {
+    const bool is_unwritten = id.is_root() && sector.has_blank_copy;
+    if (!is_unwritten) {
+      log_error("volume {}: both copies of map node level={} index={} are corrupt",
+                target_.volume_id, id.level, id.index);
+    }
+    sector.image.node = {};
+    sector.image.node.reset_states(is_unwritten ? observer_.get_initial_state()
+                                                : PageState::unknown);
+    sector.state = SectorState::ready;
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "controller/datapath/home/drive_task.h"
+
+namespace dyad {
+
+class MetadataObserver {
+ public:
+  virtual ~MetadataObserver() = default;
+  // Returns the state of every page while the map's root has never been written.
+  virtual PageState get_initial_state() const = 0;
+  // A sector has left the state `loading`.
+  virtual void on_sector_loaded() = 0;
+  // The data, entry or state of `pages` is about to change.
+  virtual void note_change(PageRange pages) = 0;
+};
+
+// Moves one volume's metadata sectors between the drives and the shard's cache.
+//
+// - A sector has one read or one FUA write in flight. A change in the meantime is written next.
+// - A node is `ready` only once both copies on the drives equal its image.
+// - A sector whose command fails is dropped, so that its next user reads the drives again.
+class MetadataIo : private DriveCompletionHandler {
+ public:
+  MetadataIo(HomeContext& context, const DriveTarget& target, uint32_t checksum_seed,
+             MetadataObserver& observer);
+  ~MetadataIo() override;
+
+  void set_extents(const std::vector<Extent>& extents) { target_.layout.extents = extents; }
+  bool is_idle() const { return busy_sectors_.empty(); }
+  void drop_sectors() { owner_id_ = context_.cache.allocate_owner_id(); }
+
+  // These two start a read if the sector is not cached.
+  SectorPin load_table_sector(uint64_t entry_address);
+  SectorPin load_node(MapNodeId id);
+  // As load_table_sector, but a sector that is not cached gets entries that match no page.
+  SectorPin replace_table_sector(uint64_t entry_address);
+  SectorPin create_node(MapNodeId id, PageState state);
+
+  // Both return the combined status of `sectors`.
+  Task<DriveStatus> wait_for_loads(std::span<const SectorPin> sectors);
+  // Makes the present images durable. Adjacent table sectors share one command.
+  Task<DriveStatus> store_sectors(std::span<const SectorPin> sectors);
+
+  void check_invariants() const;
+
+ private:
+  SectorPin load_sector(uint64_t address, std::optional<MapNodeId> node_id);
+  SectorPin create_sector(uint64_t address);
+  void write_sectors(std::span<const SectorPin> sectors);
+  void write_table_sectors(std::span<const SectorPin> sectors);
+  void write_node_copies(MetadataSector& sector);
+  // Returns false, and fails the sector, if the connection cannot take the commands.
+  bool begin_commands(MetadataSector& sector, uint32_t command_count);
+  void fail_sector(MetadataSector& sector, SectorState state);
+
+  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
+  void receive_copy(MetadataSector& sector, uint32_t copy_index, Bytes data) const;
+  void end_commands(MetadataSector& sector);
+  void finish_node_read(MetadataSector& sector);
+
+  HomeContext& context_;
+  DriveTarget target_;  // Its layout has the metadata extents.
+  DrivePort port_;
+  const uint32_t checksum_seed_;
+  MetadataObserver& observer_;
+  uint64_t owner_id_;
+  IntrusiveList<MetadataSector, std::identity> busy_sectors_;  // Each is pinned.
+};
+
+}  // namespace dyad
