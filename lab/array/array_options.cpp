@@ -65,6 +65,7 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .firmware_path = read_firmware_path(table, defaults.firmware_path),
       .program_directory = table.get_path("program_dir", defaults.program_directory),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
+      .lacks_battery = table.get_bool("no_battery", defaults.lacks_battery),
       .io_backend = table.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
       .has_dedicated_cpus = table.get_bool("dedicated_cpus", defaults.has_dedicated_cpus)};
 }
@@ -84,6 +85,7 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           format_path_line("firmware", options.firmware_path),
           format_path_line("program_dir", options.program_directory),
           fmt::format("link_faults = {}", options.has_link_faults),
+          fmt::format("no_battery = {}", options.lacks_battery),
           "io_backend = " + format_toml_string(to_string(options.io_backend)),
           fmt::format("dedicated_cpus = {}", options.has_dedicated_cpus)};
 }

@@ -88,7 +88,7 @@ Status write_node_configs(const ArrayLayout& layout) {
         .enclosure = layout.get_advertised_endpoint(slot, Service::enclosure),
         .secret_file = std::string(secret_file_name),
         .cache_file = layout.get_cache_directory(slot) + "/cache",
-        .cache_battery_backed = true,
+        .cache_battery_backed = !options.lacks_battery,
         .cores = options.core_count,
         .io_backend = options.io_backend,
         .firmware_directory = ArrayLayout::get_firmware_directory(slot),

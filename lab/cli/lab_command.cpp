@@ -62,6 +62,8 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
                &Options::has_dedicated_cpus, false);
   set.add_flag("--link-faults", "Route the links through a proxy, so that they can be cut",
                &Options::has_link_faults, true);
+  set.add_flag("--no-battery", "Do not declare the caches battery-backed", &Options::lacks_battery,
+               true);
   set.add_option("--io-backend", "auto (default), io_uring or epoll", &Options::io_backend,
                  parse_io_backend);
   return set;
