@@ -31,6 +31,9 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
             wake_loop();
           },
           [this](const HeartbeatReply& reply) {
+            if (cache_monitor_) {
+              cache_monitor_->receive_reply(reply);
+            }
             record_round_trip(heartbeat_confirmation_sequence_, reply.generation);
           }),
       tick_timer_(reactor.create_timer([this] { tick(); })) {
@@ -76,7 +79,7 @@ Task<Status> Coordinator::start_serving(CacheFile cache_file, ShardSet& shards,
   // An image may declare fewer protocols than its code has.
   options_.shard_options.mirror_protocols.max = static_cast<uint16_t>(std::min<uint32_t>(
       mirror_protocol_versions.max, options_.get_firmware_report().max_mirror_protocol()));
-  cache_file_ = cache_file;
+  cache_monitor_.emplace(cache_file, options_.on_exit);
   shards_ = &shards;
   partnership_.emplace(
       reactor_, options_.shard_options, cache_file.get_identity().cache_id, shards, [this] {

@@ -7,6 +7,7 @@
 // lost reply or race. Each pass covers all volumes at once.
 #pragma once
 
+#include "controller/failover/cache_monitor.h"
 #include "controller/failover/config_confirmations.h"
 #include "controller/failover/config_updates.h"
 #include "controller/failover/heartbeat_monitor.h"
@@ -104,7 +105,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   NotificationDelay notification_delay_{reactor_, [this] { wake_loop(); }};
 
   // Set by start_serving.
-  std::optional<CacheFile> cache_file_;
+  std::optional<CacheMonitor> cache_monitor_;
   ShardSet* shards_ = nullptr;
   FrontEnd* front_end_ = nullptr;
   std::optional<Partnership> partnership_;

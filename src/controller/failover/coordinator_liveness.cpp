@@ -22,6 +22,9 @@ void Coordinator::tick() {
   const Duration interval = options_.shard_options.failure_timeout / ticks_per_failure_timeout;
   const Duration elapsed = std::min(interval, max_heartbeat_interval);
   tick_timer_->start(elapsed);
+  if (cache_monitor_) {
+    cache_monitor_->tick(elapsed);
+  }
   heartbeats_.tick(elapsed);
   expire_confirmations();
 
@@ -135,7 +138,7 @@ Observations Coordinator::observe() const {
   Observations observations{
       .slot = access.slot,
       .boot_id = access.boot_id,
-      .cache_id = cache_file_ ? cache_file_->get_identity().cache_id : 0,
+      .cache_id = cache_monitor_ ? cache_monitor_->get_cache_id() : 0,
       .is_partner_drained = get_slot_config(*state.config, get_partner(access.slot)).drained()};
   if (const MirrorSession* session = get_session()) {
     observations.session = session->get_peer();
@@ -179,7 +182,7 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_read_count(statistics_.read_count);
   report.set_write_count(statistics_.write_count);
   report.set_resync_sent_bytes(statistics_.resync_sent_bytes);
-  report.set_cache_id(cache_file_ ? cache_file_->get_identity().cache_id : 0);
+  report.set_cache_id(cache_monitor_ ? cache_monitor_->get_cache_id() : 0);
   feed_.add_figures(report);
   return report;
 }
@@ -198,9 +201,8 @@ Heartbeat Coordinator::make_heartbeat() {
   wire::ControllerReport report = make_report();
   report.clear_host_paths();
   Heartbeat heartbeat{.payload = report.SerializeAsString()};
-  if (cache_file_) {
-    heartbeat.cache_id = cache_file_->get_identity().cache_id;
-    heartbeat.cache_sequence = cache_file_->advance_sequence();
+  if (cache_monitor_) {
+    cache_monitor_->fill_heartbeat(heartbeat);
   }
   return heartbeat;
 }

@@ -1,0 +1,39 @@
+// Keeps the enclosure's record of the cache file's sequence current, and ends the boot if the file
+// is no longer the only, latest copy of its cache (safety rule 11).
+#pragma once
+
+#include <functional>
+
+#include "controller/datapath/cache/cache_file.h"
+#include "enclosure/client/heartbeat_client.h"
+
+namespace dyad {
+
+class CacheMonitor {
+ public:
+  // `on_exit` ends the boot.
+  CacheMonitor(CacheFile file, std::function<void(Status)> on_exit)
+      : file_(std::move(file)), on_exit_(std::move(on_exit)) {}
+
+  CacheId get_cache_id() const { return file_.get_identity().cache_id; }
+
+  // Call it once in each `interval`.
+  void tick(Duration interval);
+  // Adds the cache's ID and sequence to a heartbeat. One heartbeat is outstanding at a time.
+  void fill_heartbeat(Heartbeat& heartbeat);
+  void receive_reply(const HeartbeatReply& reply);
+
+  void check_invariants() const;
+
+ private:
+  void update_write_permission();
+  void exit_if_invalid();
+
+  CacheFile file_;
+  std::function<void(Status)> on_exit_;
+  uint64_t sent_sequence_ = 0;  // 0 before the first heartbeat.
+  uint64_t durable_sequence_ = file_.get_sequence();
+  uint64_t max_sequence_lag_ = ~uint64_t{0};
+};
+
+}  // namespace dyad
