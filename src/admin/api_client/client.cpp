@@ -50,13 +50,15 @@ StatusOr<Json> decode_reply(const HttpReply& reply) {
   }
 }
 
-// Returns the first answer, or else an error that names each failure.
+// Returns the first answer that is not 503, or any answer, or else an error that names each
+// failure.
 StatusOr<HttpReply> choose_fallback(const std::vector<StatusOr<HttpReply>>& results) {
   StatusCode code = StatusCode::kUnavailable;
   std::string causes;
   for (const StatusOr<HttpReply>& result : results) {
     if (result.ok()) {
-      return result;
+      const bool is_last_better = result->http_status == 503 && results.back().ok();
+      return is_last_better ? results.back() : result;
     }
     code = is_transient(result.status()) ? code : result.status().code();
     causes += fmt::format("{}{}", causes.empty() ? "" : "; ", get_message(result.status()));

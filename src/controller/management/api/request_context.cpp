@@ -6,6 +6,7 @@
 #include "common/config/array_config.h"
 #include "common/config/credentials.h"
 #include "controller/management/api/access_control.h"
+#include "controller/management/api/health.h"
 
 namespace dyad::api {
 namespace {
@@ -38,6 +39,14 @@ ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> r
   };
 }
 
+// It includes the diagnosis, which is all that a client can learn from an isolated controller.
+Status make_unconfirmed_error(const ArrayView& view) {
+  const auto [cause, remedy] = diagnose_array(view);
+  return make_error(StatusCode::kUnavailable,
+                    "neither the enclosure nor the partner confirms that the token is valid. {} {}",
+                    cause, remedy);
+}
+
 }  // namespace
 
 StatusOr<RequestFields> RequestContext::read_fields(FieldNames known_names) {
@@ -58,6 +67,24 @@ void RequestContext::set_upload_id(std::string upload_id) {
 
 std::string RequestContext::describe_request() const {
   return absl::CHexEscape(fmt::format("{} {}{}", request_.method, request_.path, field_text_));
+}
+
+Status RequestContext::confirm_token() {
+  using Result = StatusOr<std::shared_ptr<const wire::ArrayConfig>>;
+  const Result config = services_.bridge.run_operation<Result>(
+      request_.get_deadline(),
+      [control_plane = services_.control_plane](Callback<void(Result)> on_done) {
+        control_plane->confirm_config(
+            [control_plane, on_done = std::move(on_done)](const Status& status) mutable {
+              const ArrayView view = control_plane->get_view();
+              on_done(status.ok() ? Result(view.config) : make_unconfirmed_error(view));
+            });
+      });
+  // Nothing has been changed yet, so the outcome of a timeout is known too.
+  if (!config.ok()) {
+    return absl::UnavailableError(config.status().message());
+  }
+  return find_token((*config)->access(), token_.sha256()).status();
 }
 
 StatusOr<ArrayView> RequestContext::get_view() {

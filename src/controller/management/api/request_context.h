@@ -42,6 +42,9 @@ class RequestContext {
     return {services_.upload_mutex, std::try_to_lock};
   }
 
+  // Fails unless the token is in a configuration that is confirmed as current during this call.
+  Status confirm_token();
+
   StatusOr<ArrayView> get_view();
   // Returns the generation of the last view, unless that view may be outdated.
   std::optional<uint64_t> get_current_generation() const { return current_generation_; }

@@ -32,6 +32,9 @@ Response build_error_response(const Status& error) {
 StatusOr<Response> dispatch_request(RequestContext& context,
                                     const std::optional<RouteMatch>& match) {
   const Request& request = context.get_request();
+  if (!match || !match->route->is_public) {
+    RETURN_IF_ERROR(context.confirm_token());
+  }
   RETURN_IF_ERROR(authorize_request(request, context.get_token()));
   if (!match) {
     return make_error(StatusCode::kNotFound, "no route for {} {}", request.method, request.path);
