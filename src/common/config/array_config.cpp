@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/config/names.h"
+#include "common/config/secret_sealer.h"
 #include "common/format/versions.h"
 
 namespace dyad {
@@ -73,7 +74,7 @@ StatusOr<wire::ArrayConfig> build_initial_config(const ArraySpec& spec, RandomSo
 
 ReservationTransaction build_initial_transaction(const wire::ArrayConfig& config) {
   return {.expected_generation = 0,
-          .updates = {{system_volume_id, {.epoch = 1, .value = config.SerializeAsString()}}}};
+          .updates = {{system_volume_id, {.epoch = 1, .value = serialize_stored_config(config)}}}};
 }
 
 Status set_iscsi_ports(wire::ArrayConfig& config, Slot slot, const std::vector<PortSpec>& ports) {

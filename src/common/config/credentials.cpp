@@ -82,6 +82,14 @@ StatusOr<Credentials> generate_credentials(const std::vector<Endpoint>& manageme
   return credentials;
 }
 
+std::vector<Endpoint> list_management_addresses(const wire::ArrayConfig& config) {
+  std::vector<Endpoint> addresses;
+  for (const wire::SlotConfig& slot : config.slots()) {
+    addresses.push_back(*parse_endpoint(slot.management_port().advertised_address()));
+  }
+  return addresses;
+}
+
 std::string generate_secret() {
   std::array<std::byte, 32> bytes{};
   fill_secure_random(bytes);

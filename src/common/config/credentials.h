@@ -20,6 +20,9 @@ struct Credentials {
 // The certificate lists the hosts of `management_addresses`, for clients that check its names.
 StatusOr<Credentials> generate_credentials(const std::vector<Endpoint>& management_addresses);
 
+// Returns the advertised management addresses of a valid configuration.
+std::vector<Endpoint> list_management_addresses(const wire::ArrayConfig& config);
+
 // Returns 256 random bits as hexadecimal digits.
 std::string generate_secret();
 

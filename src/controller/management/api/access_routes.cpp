@@ -77,11 +77,8 @@ StatusOr<Json> handle_get_certificate(RequestContext& context, const std::string
 StatusOr<Json> handle_stage_certificate(RequestContext& context, const std::string&) {
   RETURN_IF_ERROR(context.read_fields({}).status());
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
-  std::vector<Endpoint> addresses;
-  for (const wire::SlotConfig& slot : view.config->slots()) {
-    addresses.push_back(*parse_endpoint(slot.management_port().advertised_address()));
-  }
-  ASSIGN_OR_RETURN(const Credentials credentials, generate_credentials(addresses));
+  ASSIGN_OR_RETURN(const Credentials credentials,
+                   generate_credentials(list_management_addresses(*view.config)));
   const auto stage_certificate = [next = credentials.access](wire::AccessConfig& access) {
     // Clients may already trust a certificate that was staged earlier.
     if (access.next_certificate_pem().empty()) {

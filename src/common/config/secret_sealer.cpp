@@ -1,0 +1,167 @@
+#include "common/config/secret_sealer.h"
+
+#include <absl/strings/escaping.h>
+
+#include "common/base/crc32.h"
+#include "common/config/cipher.h"
+#include "common/config/credentials.h"
+#include "common/format/features.h"
+
+namespace dyad {
+namespace {
+
+// In the stored form, it shows that a host has a secret.
+constexpr const char* sealed_marker = "sealed";
+
+std::string derive_wrapping_key(const std::string& secret_value, const wire::ArrayConfig& config) {
+  return derive_cipher_key(secret_value, "dyad sealed secrets " + config.uuid());
+}
+
+// These two functions define the secret fields.
+void copy_secrets(const wire::AccessConfig& source, wire::AccessConfig& destination) {
+  destination.set_certificate_pem(source.certificate_pem());
+  destination.set_private_key_pem(source.private_key_pem());
+  destination.set_next_private_key_pem(source.next_private_key_pem());
+}
+
+template <typename Transform>
+void copy_secrets(const wire::HostConfig& source, wire::HostConfig& destination,
+                  Transform transform) {
+  if (!source.chap().secret().empty()) {
+    destination.mutable_chap()->set_secret(transform(source.chap().secret()));
+  }
+  if (!source.mutual_chap().secret().empty()) {
+    destination.mutable_mutual_chap()->set_secret(transform(source.mutual_chap().secret()));
+  }
+  if (!source.dhchap_host_secret().empty()) {
+    destination.set_dhchap_host_secret(transform(source.dhchap_host_secret()));
+  }
+  if (!source.dhchap_controller_secret().empty()) {
+    destination.set_dhchap_controller_secret(transform(source.dhchap_controller_secret()));
+  }
+}
+
+std::string serialize_secrets(const wire::ArrayConfig& config) {
+  wire::ArrayConfig secrets;
+  copy_secrets(config.access(), *secrets.mutable_access());
+  for (const wire::HostConfig& host : config.hosts()) {
+    wire::HostConfig& host_secrets = *secrets.add_hosts();
+    host_secrets.set_id(host.id());
+    copy_secrets(host, host_secrets, std::identity());
+  }
+  return secrets.SerializeAsString();
+}
+
+// The result is valid for both CHAP and DH-HMAC-CHAP.
+std::string generate_host_secret() {
+  std::string key = hash_token(generate_secret());
+  const uint32_t checksum = compute_crc32(view_bytes(key));
+  key += view_text(view_struct(checksum));
+  return fmt::format("DHHC-1:00:{}:", absl::Base64Escape(key));
+}
+
+}  // namespace
+
+Status SecretSealer::open_secrets(wire::ArrayConfig& config) {
+  if (!config.has_sealed_secrets()) {
+    return {};
+  }
+  RETURN_IF_ERROR(decrypt_secrets(config));
+  wire::ArrayConfig secrets;
+  if (!secrets.ParseFromString(plaintext_) ||
+      !std::ranges::equal(secrets.hosts(), config.hosts(), {}, &wire::HostConfig::id,
+                          &wire::HostConfig::id)) {
+    return make_error(StatusCode::kDataLoss,
+                      "the sealed secrets do not match the configured hosts");
+  }
+  copy_secrets(secrets.access(), *config.mutable_access());
+  for (int index = 0; index < config.hosts_size(); ++index) {
+    copy_secrets(secrets.hosts(index), *config.mutable_hosts(index), std::identity());
+  }
+  return {};
+}
+
+Status SecretSealer::seal_secrets(wire::ArrayConfig& config, RandomSource fill_random) {
+  if (!has_feature(config.format_level(), Feature::encrypted_secrets)) {
+    config.clear_sealed_secrets();
+    return {};
+  }
+  if (!config.has_sealed_secrets()) {
+    return create_data_key(config, fill_random);
+  }
+  RETURN_IF_ERROR(decrypt_secrets(config));
+  if (const std::string plaintext = serialize_secrets(config); plaintext != plaintext_) {
+    config.mutable_sealed_secrets()->set_ciphertext(
+        encrypt_message(data_key_, plaintext, fill_random));
+  }
+  return {};
+}
+
+Status SecretSealer::decrypt_secrets(const wire::ArrayConfig& config) {
+  const wire::SealedSecrets& sealed = config.sealed_secrets();
+  if (!ciphertext_.empty() && sealed.ciphertext() == ciphertext_) {
+    return {};
+  }
+  std::vector<std::string> candidate_keys{data_key_};
+  for (const std::string& secret_value : array_secret_.get_values()) {
+    for (const std::string& wrapped_key : sealed.wrapped_keys()) {
+      candidate_keys.push_back(
+          decrypt_message(derive_wrapping_key(secret_value, config), wrapped_key).value_or(""));
+    }
+  }
+  for (const std::string& key : candidate_keys) {
+    if (std::optional<std::string> plaintext = decrypt_message(key, sealed.ciphertext())) {
+      data_key_ = key;
+      ciphertext_ = sealed.ciphertext();
+      plaintext_ = *std::move(plaintext);
+      return {};
+    }
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the array secret cannot decrypt the TLS key and the hosts' secrets: restore "
+                    "the previous secret on all nodes, or run 'dyad node reset-credentials'");
+}
+
+Status SecretSealer::create_data_key(wire::ArrayConfig& config, RandomSource fill_random) const {
+  wire::SealedSecrets sealed;
+  if (!config.access().private_key_pem().empty()) {
+    ASSIGN_OR_RETURN(const Credentials placeholder, generate_credentials({}));
+    sealed.set_placeholder_certificate_pem(placeholder.access.certificate_pem());
+    sealed.set_placeholder_private_key_pem(placeholder.access.private_key_pem());
+  }
+  std::string data_key(cipher_key_bytes, '\0');
+  fill_random(std::as_writable_bytes(std::span(data_key)));
+  for (const std::string& secret_value : array_secret_.get_values()) {
+    sealed.add_wrapped_keys(
+        encrypt_message(derive_wrapping_key(secret_value, config), data_key, fill_random));
+  }
+  sealed.set_ciphertext(encrypt_message(data_key, serialize_secrets(config), fill_random));
+  *config.mutable_sealed_secrets() = std::move(sealed);
+  return {};
+}
+
+std::string serialize_stored_config(const wire::ArrayConfig& config) {
+  if (!config.has_sealed_secrets()) {
+    return config.SerializeAsString();
+  }
+  wire::ArrayConfig stored = config;
+  wire::AccessConfig placeholder;
+  placeholder.set_certificate_pem(config.sealed_secrets().placeholder_certificate_pem());
+  placeholder.set_private_key_pem(config.sealed_secrets().placeholder_private_key_pem());
+  copy_secrets(placeholder, *stored.mutable_access());
+  for (wire::HostConfig& host : *stored.mutable_hosts()) {
+    copy_secrets(host, host, [](const std::string&) { return sealed_marker; });
+  }
+  return stored.SerializeAsString();
+}
+
+void replace_lost_secrets(wire::ArrayConfig& config, const wire::AccessConfig& access) {
+  config.clear_sealed_secrets();
+  copy_secrets(access, *config.mutable_access());
+  config.mutable_access()->clear_next_certificate_pem();
+  for (wire::HostConfig& host : *config.mutable_hosts()) {
+    copy_secrets(host, host, [](const std::string&) { return generate_host_secret(); });
+  }
+}
+
+}  // namespace dyad
