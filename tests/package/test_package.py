@@ -211,7 +211,8 @@ def test_hosts_run_through_a_package_upgrade_a_secret_rotation_and_a_replacement
         assert array.get_boot_ids() == boot_ids
 
         assert "is online" in get_error(run_program(DYAD, "enroll", array.file, "b", check=False))
-        array.machines["b"].cut_power()
+        retired_machine = array.machines["b"]
+        retired_machine.cut_power()
         array.machines["b"] = create_machine()
         array.write_array_file()
         array.wait_for_status(lambda status: not status["controllers"][1]["online"], "b to fail")
@@ -219,13 +220,63 @@ def test_hosts_run_through_a_package_upgrade_a_secret_rotation_and_a_replacement
         array.wait_for_writes(50)
     array.verify_data(history)
 
+    reset_command = ["dyad", "node", "reset-token", "--output=/srv/token"]
+    error = get_error(retired_machine.run_program(*reset_command, check=False))
+    assert "different array secret" in error
+    secrets.append((array.directory / "secret").read_text())
     for machine in array.machines.values():
-        assert machine.get_path("/etc/dyad/secret").read_text() == secrets[1]
+        assert machine.get_path("/etc/dyad/secret").read_text() == secrets[2]
         assert not machine.run_program(
             "find", "/etc/dyad/secret", "/srv", "-type", "f", "-perm", "/o=rw"
         ).stdout
         for path in machine.get_path("/var/log").glob("dyad-*.log"):
             assert not any(secret in path.read_text() for secret in secrets)
+
+
+def test_machine_of_another_array_receives_no_secret(array):
+    array.initialize()
+    array.machines["b"].get_path("/etc/dyad/secret").write_text("secret-of-another-array")
+    error = get_error(run_program(DYAD, "secret", "rotate", array.file, check=False))
+    assert "node b belongs to another array" in error
+    for machine in array.machines.values():
+        assert not machine.get_path("/etc/dyad/secret.next").exists()
+
+    # Controller b still runs, on connections that proved the old secret.
+    run_program(DYAD, "secret", "rotate", array.file, "--skip=b")
+    status = array.wait_for_status(
+        lambda status: status["state"] == "solo" and not status["controllers"][1]["online"],
+        "b to lose its links",
+    )
+    assert not status["mirror_connected"]
+
+
+def test_erased_controllers_hold_nothing_and_can_be_enrolled_one_at_a_time(array):
+    array.initialize()
+    history = array.run_job("write", "rw=write bs=64k", HOST_FLAG)
+    erase_command = ["dyad", "node", "erase", "--force"]
+    for machine in array.machines.values():
+        assert "is running" in get_error(machine.run_program(*erase_command, check=False))
+    array.run_command("shutdown", "--force")
+    for machine in array.controllers:
+        machine.run_program("systemctl", "stop", CONTROLLER_UNIT)
+        assert "/srv/cache" in get_error(machine.run_program(*erase_command[:-1], check=False))
+        machine.run_program(*erase_command)
+        directories = ["/etc/dyad", "/var/lib/dyad", "/srv"]
+        assert not machine.run_program("find", *directories, "-type", "f").stdout
+        assert not machine.run_program("find", "/run", "-type", "f", "-size", "+4k").stdout
+
+    secret_path = array.directory / "secret"
+    secret = secret_path.read_text()
+    secret_path.write_text("secret-from-an-old-backup")
+    error = get_error(run_program(DYAD, "enroll", array.file, "a", check=False))
+    assert "replace 'secret' beside the array file" in error
+    secret_path.write_text(secret)
+
+    result = run_program(DYAD, "enroll", array.file, "a", "--timeout=60s")
+    assert "is solo" in result.stdout and "still has the array secret" in result.stderr
+    array.verify_data(history)
+    assert "is redundant" in run_program(DYAD, "enroll", array.file, "b", "--timeout=60s").stdout
+    assert secret_path.read_text() != secret
 
 
 def test_caches_survive_reboots_but_not_a_power_loss_of_both_machines(array):

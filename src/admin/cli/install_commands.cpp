@@ -2,6 +2,7 @@
 #include "admin/cli/array_session.h"
 #include "admin/install/array_setup.h"
 #include "admin/install/cache_maintenance.h"
+#include "admin/install/node_erasure.h"
 #include "admin/install/node_maintenance.h"
 #include "admin/install/node_setup.h"
 #include "admin/provision/secret_files.h"
@@ -33,20 +34,36 @@ std::function<StatusOr<ArrayFile>()> add_array_file_argument(const Command& comm
   };
 }
 
-Status wait_until_redundant(ArraySession& session, Duration timeout) {
-  // A drained slot stays out of the mirror until `controller rejoin`.
-  const auto has_joined = [](const Json& status) {
-    const auto count_controllers = [&](const char* key) {
-      const Json& controllers = status.at("controllers");
-      return std::count_if(controllers.begin(), controllers.end(),
-                           [&](const Json& controller) { return controller.at(key) == true; });
-    };
-    return count_controllers("serving") == 2 &&
-           (status.at("state") == "redundant" || count_controllers("drained") > 0);
+bool is_redundant(const Json& status) {
+  const Json& controllers = status.at("controllers");
+  return status.at("state") == "redundant" && controllers.at(0).at("serving") == true &&
+         controllers.at(1).at("serving") == true;
+}
+
+// Whether `slot` has joined as far as it can. The array cannot become redundant while a slot is
+// drained, the partner is offline, or a volume waits for an absent cache.
+bool has_joined(const Json& status, Slot slot) {
+  const Json& controller = status.at("controllers").at(to_index(slot));
+  const Json& partner = status.at("controllers").at(to_index(get_partner(slot)));
+  const bool can_mirror = partner.at("online") == true && partner.at("drained") == false &&
+                          controller.at("drained") == false;
+  const auto is_settled = [&](const Json& volume) {
+    return !volume.at("required_cache_ids").empty() ||
+           (can_mirror ? volume.at("state") == "redundant" : volume.at("served") == true);
   };
-  const StatusOr<Json> status =
-      explain_timeout(session.client.wait_until("/v1/status", has_joined, timeout),
-                      "read 'journalctl -u dyad-controller' on the controllers");
+  const Json& volumes = status.at("volumes");
+  return controller.at("serving") == true && partner.at("serving") == partner.at("online") &&
+         (!can_mirror || status.at("mirror_connected") == true) &&
+         std::all_of(volumes.begin(), volumes.end(), is_settled);
+}
+
+StatusOr<Json> wait_for_controllers(ArraySession& session, Duration timeout,
+                                    absl::FunctionRef<StatusOr<bool>(const Json&)> is_done) {
+  return explain_timeout(session.client.wait_until("/v1/status", is_done, timeout),
+                         "read 'journalctl -u dyad-controller' on the controllers");
+}
+
+Status print_state(ArraySession& session, const StatusOr<Json>& status) {
   return session.print_result(status, [](const Json& document) {
     const std::string remedy = format_member(document, "remedy");
     return fmt::format("Array {} is {}.{}{}\n", format_member(document, "name"),
@@ -65,15 +82,37 @@ void add_init_command(const Command& program) {
     RETURN_IF_ERROR(install::start_initialization(file));
     fmt::print(stderr, "The connection profile is {}\n", file.get_path(profile_file_name));
     return run_array_action({file.directory, options.json}, [&](ArraySession& session) {
-      RETURN_IF_ERROR(wait_until_redundant(session, timeout));
+      RETURN_IF_ERROR(print_state(session, wait_for_controllers(session, timeout, is_redundant)));
       install::finish_initialization(file);
       return Status();
     });
   });
 }
 
-Status enroll_controller(ArraySession& session, const ArrayFile& file, Slot slot,
-                         Duration timeout) {
+// Ends the access of the replaced machine. A rotation would also lock out a partner that is down,
+// whose cache the array may need.
+Status rotate_after_enrollment(const ArrayFile& file, const Json& partner) {
+  const auto lacks_shell = [](const install::NodeSpec& node) { return node.remote_shell.empty(); };
+  const char* remedy = nullptr;
+  if (std::ranges::any_of(file.nodes, lacks_shell)) {
+    remedy = "rotate it as access.md describes";
+  } else if (partner.at("serving") == false) {
+    remedy = "enroll the other controller, or start it and run 'dyad secret rotate'";
+  }
+  if (remedy != nullptr) {
+    fmt::print(stderr, "Warning: the replaced machine still has the array secret: {}.\n", remedy);
+    return {};
+  }
+  const Status status = install::rotate_secret(file, {});
+  return status.ok() ? Status()
+                     : make_error(status.code(),
+                                  "the controller has joined, but the replaced machine keeps its "
+                                  "access until 'dyad secret rotate' succeeds: {}",
+                                  get_message(status));
+}
+
+Status enroll_controller(ArraySession& session, const ArrayFile& file, Slot slot, Duration timeout,
+                         bool keeps_secret) {
   // If neither controller answers, both may be in need of a replacement.
   const StatusOr<Json> controller =
       session.client.get_document(fmt::format("/v1/controllers/{}", to_string(slot)));
@@ -87,23 +126,30 @@ Status enroll_controller(ArraySession& session, const ArrayFile& file, Slot slot
     }
   }
   RETURN_IF_ERROR(install::start_enrollment(file, slot));
-  RETURN_IF_ERROR(wait_until_redundant(session, timeout));
+  const auto is_done = [slot](const Json& status) { return has_joined(status, slot); };
+  ASSIGN_OR_RETURN(const Json status, wait_for_controllers(session, timeout, is_done));
   install::finish_enrollment(file, slot);
-  return {};
+  if (!keeps_secret) {
+    RETURN_IF_ERROR(
+        rotate_after_enrollment(file, status.at("controllers").at(to_index(get_partner(slot)))));
+  }
+  return print_state(session, status);
 }
 
 void add_enroll_command(const Command& program) {
-  const Command command =
-      program.add_subcommand("enroll", "Install a replacement controller, and wait until it joins");
+  const Command command = program.add_subcommand(
+      "enroll", "Install a replacement controller, and rotate the array secret");
   const auto load_file = add_array_file_argument(command);
   const std::string& slot_name = command.add_argument("CONTROLLER", "a or b");
+  const bool& keeps_secret =
+      command.add_flag("--keep-secret", "Do not rotate: the replaced machine keeps its access");
   const std::string& timeout_text = command.add_option("--timeout", "How long to wait", "10m");
   command.set_action([&, load_file](const GlobalOptions& options) -> Status {
     ASSIGN_OR_RETURN(const Slot slot, parse_slot(slot_name));
     ASSIGN_OR_RETURN(const Duration timeout, parse_duration(timeout_text));
     ASSIGN_OR_RETURN(const ArrayFile file, load_file());
     return run_array_action({file.directory, options.json}, [&](ArraySession& session) {
-      return enroll_controller(session, file, slot, timeout);
+      return enroll_controller(session, file, slot, timeout, keeps_secret);
     });
   });
 }
@@ -120,9 +166,7 @@ void add_secret_command(const Command& program) {
       ASSIGN_OR_RETURN(skipped_slots.emplace_back(), parse_slot(skipped_name));
     }
     ASSIGN_OR_RETURN(const ArrayFile file, load_file());
-    RETURN_IF_ERROR(install::rotate_secret(file, skipped_slots));
-    fmt::print(stderr, "The array secret is rotated.\n");
-    return {};
+    return install::rotate_secret(file, skipped_slots);
   });
 }
 
@@ -197,6 +241,19 @@ void add_node_commands(const Command& program) {
   });
 
   add_node_secret_commands(parent);
+
+  const Command erase =
+      parent.add_subcommand("erase", "Destroy a stopped node's cache, secrets and configuration");
+  const bool& force = erase.add_flag("--force", "Without it, only list the files");
+  erase.set_action([&](const GlobalOptions&) { return install::erase_node(force); });
+
+  const Command credentials =
+      parent.add_subcommand("reset-credentials", "Replace what a lost array secret had encrypted");
+  const std::string& certificate_path =
+      credentials.add_argument("--output", "A file for the new certificate");
+  set_node_action(credentials, [&](const LocalNode& node) {
+    return install::reset_credentials(node, certificate_path);
+  });
 
   const Command reset = parent.add_subcommand("reset-token", "Replace a lost 'admin' token");
   const std::string& token_path = reset.add_argument("--output", "A new file for the token");

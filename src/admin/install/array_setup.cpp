@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include <absl/strings/escaping.h>
 #include "admin/install/node_bundle.h"
+#include "admin/install/node_setup.h"
 #include "admin/install/subprocess.h"
 #include "admin/provision/secret_files.h"
 #include "common/base/file.h"
@@ -38,6 +40,36 @@ Status run_node_command(const NodeSpec& node, const std::vector<std::string>& ar
   return run_program(command, file_contents);
 }
 
+// Fails unless the node's machine has this array's current or staged secret, so that a wrong
+// remote_shell receives no secret. It needs no `dyad` command there, whose package may be older.
+Status check_membership(const ArrayFile& file, const NodeSpec& node, bool may_be_blank) {
+  std::vector<std::string> command = node.remote_shell;
+  command.insert(command.end(), {"find", "/etc/dyad/", "-path", installed_secret_path, "-exec",
+                                 "sha256sum", "{}", "+"});
+  ASSIGN_OR_RETURN(const std::string output, read_program_output(command));
+  if (output.find(installed_secret_path) == std::string::npos) {
+    return may_be_blank ? Status()
+                        : make_error(StatusCode::kFailedPrecondition,
+                                     "the remote_shell of node {} leads to a machine without {}",
+                                     node.name, installed_secret_path);
+  }
+  const std::string secret_path = file.get_path(secret_file_name);
+  for (const std::string& path : {secret_path, get_staged_secret_path(secret_path)}) {
+    const StatusOr<std::string> secret = read_secret_file(path);
+    for (const char* line_end : {"", "\n", "\r\n"}) {
+      if (secret.ok() && output.find(absl::BytesToHexString(hash_token(*secret + line_end))) !=
+                             std::string::npos) {
+        return {};
+      }
+    }
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the machine of node {} belongs to another array, or it or {} missed a "
+                    "rotation: correct the remote_shell, copy the current {}, or run 'dyad node "
+                    "erase' on a spare",
+                    node.name, secret_path, installed_secret_path);
+}
+
 Status deliver_bundle(const ArrayFile& file, const NodeSpec& node,
                       const std::string& initial_config) {
   NodeBundle bundle{.node_name = node.name,
@@ -52,6 +84,7 @@ Status deliver_bundle(const ArrayFile& file, const NodeSpec& node,
     ASSIGN_OR_RETURN(bundle.trusted_key_pems.emplace_back(), read_file(path, 4 * kib));
   }
   if (!node.remote_shell.empty()) {
+    RETURN_IF_ERROR(check_membership(file, node, /*may_be_blank=*/true));
     return run_node_command(node, {"install"}, format_node_bundle(bundle));
   }
   const std::string path = get_bundle_path(file, node);
@@ -181,6 +214,7 @@ Status rotate_secret(const ArrayFile& file, const std::vector<Slot>& skipped_slo
       return make_input_error("node {} has no remote_shell: access.md has the manual steps",
                               node.name);
     }
+    RETURN_IF_ERROR(check_membership(file, node, /*may_be_blank=*/false));
   }
   const std::string secret_path = file.get_path(secret_file_name);
   const std::string staged_path = get_staged_secret_path(secret_path);
@@ -191,7 +225,9 @@ Status rotate_secret(const ArrayFile& file, const std::vector<Slot>& skipped_slo
   for (const NodeSpec& node : nodes) {
     RETURN_IF_ERROR(run_node_command(node, build_commit_arguments(node, skipped_slots), secret));
   }
-  return rename_file(staged_path, secret_path);
+  RETURN_IF_ERROR(rename_file(staged_path, secret_path));
+  fmt::print(stderr, "The array secret is rotated. Back up {}.\n", secret_path);
+  return {};
 }
 
 }  // namespace dyad::install

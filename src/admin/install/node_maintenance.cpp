@@ -6,9 +6,11 @@
 #include "admin/install/node_setup.h"
 #include "admin/provision/enclosure_session.h"
 #include "common/base/file.h"
+#include "common/base/polling.h"
 #include "common/config/access_edits.h"
 #include "common/config/credentials.h"
 #include "common/config/node_config.h"
+#include "common/config/secret_sealer.h"
 #include "common/config/secret_watcher.h"
 #include "common/config/toml_table.h"
 #include "controller/management/upgrade/image_protocol.h"
@@ -68,6 +70,60 @@ Status probe_nodes(const LocalNode& node, const std::string& secret,
   return {};
 }
 
+// Changes the stored form of the configuration directly on the drives, unless `edit_config` returns
+// false. `command_name` is for the audit log.
+Status edit_stored_config(const LocalNode& node, const std::string& secret,
+                          const std::string& command_name,
+                          absl::FunctionRef<StatusOr<bool>(wire::ArrayConfig&)> edit_config) {
+  ASSIGN_OR_RETURN(EnclosureSession enclosure,
+                   EnclosureSession::open(node.enclosure_address, secret));
+  wire::AuditEntry entry;
+  entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  entry.set_request("dyad node " + command_name);
+  Status status;
+  do {
+    ASSIGN_OR_RETURN(const ReservationTable table, enclosure.read_table());
+    ASSIGN_OR_RETURN(wire::ArrayConfig config, decode_array_config(table));
+    ASSIGN_OR_RETURN(const bool has_changed, edit_config(config));
+    if (!has_changed) {
+      return {};
+    }
+    append_audit_entry(config, entry);
+    Reservation system_volume = table.reservations.at(system_volume_id);
+    system_volume.value = serialize_stored_config(config);
+    status = enclosure.commit_transaction(
+        {.expected_generation = table.generation, .updates = {{system_volume_id, system_volume}}});
+  } while (absl::IsAborted(status));
+  return status;
+}
+
+// Moves the sealed secrets to a new data key, which only `new_secret` can decrypt.
+Status replace_data_key(const LocalNode& node, const std::string& old_secret,
+                        const std::string& new_secret) {
+  ArraySecret both_secrets;
+  both_secrets.replace_values({old_secret, new_secret});
+  return edit_stored_config(
+      node, new_secret, "commit-secret", [&](wire::ArrayConfig& config) -> StatusOr<bool> {
+        if (!config.has_sealed_secrets()) {
+          return false;
+        }
+        RETURN_IF_ERROR(SecretSealer(both_secrets).open_secrets(config));
+        config.clear_sealed_secrets();
+        RETURN_IF_ERROR(SecretSealer(new_secret).seal_secrets(config, fill_secure_random));
+        return true;
+      });
+}
+
+Status wait_until_refused(const LocalNode& node, const std::string& secret) {
+  const auto is_refused = [&]() -> StatusOr<bool> {
+    ASSIGN_OR_RETURN(EnclosureSession enclosure,
+                     EnclosureSession::open(node.enclosure_address, secret));
+    return absl::IsUnauthenticated(enclosure.read_table().status());
+  };
+  return wait_until("the enclosure to refuse the old secret", staging_timeout, is_refused,
+                    probe_interval);
+}
+
 }  // namespace
 
 StatusOr<LocalNode> load_local_node(const std::string& config_path) {
@@ -78,7 +134,7 @@ StatusOr<LocalNode> load_local_node(const std::string& config_path) {
   ASSIGN_OR_RETURN(const TomlTable file, TomlTable::load(config_path));
   if (file.contains("drive_directory")) {
     ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(config_path));
-    return LocalNode{config.secret_file, config.listen};
+    return LocalNode{config.secret_file, config.listen, /*is_enclosure=*/true};
   }
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
   return LocalNode{config.secret_file, config.enclosure};
@@ -106,34 +162,45 @@ Status commit_secret(const LocalNode& node, const std::string& new_secret,
     }
     std::this_thread::sleep_for(probe_interval);
   }
+  const std::string old_secret = read_secret_file(node.secret_path).value_or(new_secret);
+  RETURN_IF_ERROR(replace_data_key(node, old_secret, new_secret));
   RETURN_IF_ERROR(write_secret(node, node.secret_path, new_secret));
   const std::string staged_path = get_staged_secret_path(node.secret_path);
   if (::unlink(staged_path.c_str()) != 0 && errno != ENOENT) {
     return make_errno_error("cannot remove " + staged_path);
   }
-  return sync_parent_directory(staged_path);
+  RETURN_IF_ERROR(sync_parent_directory(staged_path));
+  return node.is_enclosure && old_secret != new_secret ? wait_until_refused(node, old_secret)
+                                                       : Status();
+}
+
+Status reset_credentials(const LocalNode& node, const std::string& certificate_path) {
+  ASSIGN_OR_RETURN(const std::string secret, read_secret_file(node.secret_path));
+  return edit_stored_config(
+      node, secret, "reset-credentials", [&](wire::ArrayConfig& config) -> StatusOr<bool> {
+        SecretSealer sealer(secret);
+        if (sealer.open_secrets(config).ok()) {
+          return make_error(StatusCode::kFailedPrecondition,
+                            "the array's credentials are readable, so nothing was changed");
+        }
+        ASSIGN_OR_RETURN(const Credentials credentials,
+                         generate_credentials(list_management_addresses(config)));
+        RETURN_IF_ERROR(
+            write_file_atomically(certificate_path, credentials.access.certificate_pem(), 0644));
+        replace_lost_secrets(config, credentials.access);
+        RETURN_IF_ERROR(sealer.seal_secrets(config, fill_secure_random));
+        return true;
+      });
 }
 
 Status reset_admin_token(const LocalNode& node, const std::string& new_token) {
   ASSIGN_OR_RETURN(const std::string secret, read_secret_file(node.secret_path));
-  ASSIGN_OR_RETURN(EnclosureSession enclosure,
-                   EnclosureSession::open(node.enclosure_address, secret));
-  wire::AuditEntry entry;
-  entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
-  entry.set_request("dyad node reset-token");
-  Status status;
-  do {
-    ASSIGN_OR_RETURN(const ReservationTable table, enclosure.read_table());
-    ASSIGN_OR_RETURN(wire::ArrayConfig config, decode_array_config(table));
-    RETURN_IF_ERROR(
-        rotate_token(*config.mutable_access(), admin_token_name, hash_token(new_token)));
-    append_audit_entry(config, entry);
-    Reservation system_volume = table.reservations.at(system_volume_id);
-    system_volume.value = config.SerializeAsString();
-    status = enclosure.commit_transaction(
-        {.expected_generation = table.generation, .updates = {{system_volume_id, system_volume}}});
-  } while (absl::IsAborted(status));
-  return status;
+  return edit_stored_config(
+      node, secret, "reset-token", [&](wire::ArrayConfig& config) -> StatusOr<bool> {
+        RETURN_IF_ERROR(
+            rotate_token(*config.mutable_access(), admin_token_name, hash_token(new_token)));
+        return true;
+      });
 }
 
 }  // namespace dyad::install

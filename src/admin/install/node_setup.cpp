@@ -9,10 +9,12 @@
 
 #include "admin/install/array_file.h"
 #include "admin/install/subprocess.h"
+#include "admin/provision/enclosure_session.h"
 #include "admin/provision/initialize.h"
 #include "common/boot/firmware_directory.h"
 #include "common/config/node_config.h"
 #include "common/image/image.h"
+#include "common/io/tcp_socket.h"
 
 namespace dyad::install {
 namespace {
@@ -20,9 +22,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* service_user_name = "dyad";
-constexpr const char* firmware_directory = "/var/lib/dyad/firmware";
-// The package makes /etc/dyad set-group-ID, so the service user can read this file.
-constexpr const char* secret_path = "/etc/dyad/secret";
 constexpr mode_t secret_file_mode = 0640;
 // An installed node has its machine to itself, so its reactors may poll under load.
 constexpr Duration poll_duration = 300us;
@@ -44,11 +43,12 @@ bool has_files(const std::string& directory) {
 }
 
 Status check_same_array(const NodeBundle& bundle) {
-  const StatusOr<std::string> secret = read_secret_file(secret_path);
+  const StatusOr<std::string> secret = read_secret_file(installed_secret_path);
   if (secret.ok() && *secret != bundle.secret) {
     return make_error(StatusCode::kAlreadyExists,
-                      "this machine belongs to another array, or missed a rotation: {} differs",
-                      secret_path);
+                      "{} differs: this machine belongs to another array, or missed a rotation. "
+                      "Copy the current secret there, or run 'dyad node erase'",
+                      installed_secret_path);
   }
   return absl::IsNotFound(secret.status()) ? Status() : secret.status();
 }
@@ -113,14 +113,14 @@ Status install_enclosure(const NodeBundle& bundle) {
                       bundle.data_directory);
   }
   RETURN_IF_ERROR(claim_directory(bundle.data_directory));
-  RETURN_IF_ERROR(write_file_atomically(secret_path, bundle.secret, secret_file_mode));
+  RETURN_IF_ERROR(write_file_atomically(installed_secret_path, bundle.secret, secret_file_mode));
   // A repeated installation keeps the settings that the bundle does not have.
   EnclosureConfig config =
       existing.value_or(EnclosureConfig{.drive_directory = bundle.data_directory,
                                         .drive_size = bundle.drive_bytes,
                                         .poll_duration = poll_duration});
   config.listen = bundle.enclosure_address;
-  config.secret_file = secret_path;
+  config.secret_file = installed_secret_path;
   config.cores = bundle.core_count;
   RETURN_IF_ERROR(save_enclosure_config(enclosure_config_path, config));
   RETURN_IF_ERROR(run_program({"setpriv", "--reuid", service_user_name, "--regid",
@@ -165,8 +165,8 @@ Status check_initial_firmware(const NodeBundle& bundle, const std::string& image
 
 // The supervisor runs as the service user, so that the user owns the files.
 Status install_firmware(const std::string& factory_image_path) {
-  RETURN_IF_ERROR(claim_directory(firmware_directory));
-  if (supervisor::FirmwareDirectory(firmware_directory, {}).load_state().ok()) {
+  RETURN_IF_ERROR(claim_directory(installed_firmware_directory));
+  if (supervisor::FirmwareDirectory(installed_firmware_directory, {}).load_state().ok()) {
     return {};
   }
   return run_program({"setpriv", "--reuid", service_user_name, "--regid", service_user_name,
@@ -174,12 +174,40 @@ Status install_firmware(const std::string& factory_image_path) {
                       "--install", factory_image_path});
 }
 
+// Finds the causes for which a replacement would fail at every boot. It checks nothing while the
+// enclosure is down.
+Status check_replacement(const NodeBundle& bundle, Slot slot) {
+  ASSIGN_OR_RETURN(EnclosureSession enclosure,
+                   EnclosureSession::open(bundle.enclosure_address, bundle.secret));
+  const StatusOr<ReservationTable> table = enclosure.read_table();
+  if (absl::IsUnauthenticated(table.status())) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{}: replace 'secret' beside the array file with the enclosure's {}",
+                      get_message(table.status()), installed_secret_path);
+  }
+  if (!table.ok()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const wire::ArrayConfig config, decode_array_config(*table));
+  const std::string& address = get_slot_config(config, slot).management_port().listen_address();
+  if (!check_bindable({.host = parse_endpoint(address)->host}).ok()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "this machine lacks controller {}'s management address {}: give it the "
+                      "addresses of the machine that it replaces",
+                      to_string(slot), address);
+  }
+  return {};
+}
+
 Status install_controller(const NodeBundle& bundle, const std::string& factory_image_path) {
   RETURN_IF_ERROR(check_initial_firmware(bundle, factory_image_path));
   ControllerConfig config{.cache_file = fs::path(bundle.data_directory) / "cache",
-                          .firmware_directory = firmware_directory,
+                          .firmware_directory = installed_firmware_directory,
                           .poll_duration = poll_duration};
   ASSIGN_OR_RETURN(config.slot, parse_slot(bundle.node_name));
+  if (bundle.initial_config.empty()) {
+    RETURN_IF_ERROR(check_replacement(bundle, config.slot));
+  }
   const StatusOr<ControllerConfig> existing = load_controller_config(controller_config_path);
   if (!absl::IsNotFound(existing.status())) {
     RETURN_IF_ERROR(existing.status());
@@ -191,11 +219,11 @@ Status install_controller(const NodeBundle& bundle, const std::string& factory_i
     config = *existing;
   }
   config.enclosure = bundle.enclosure_address;
-  config.secret_file = secret_path;
+  config.secret_file = installed_secret_path;
   config.cache_battery_backed = bundle.cache_battery_backed;
   config.cores = bundle.core_count;
   RETURN_IF_ERROR(claim_directory(bundle.data_directory));
-  RETURN_IF_ERROR(write_file_atomically(secret_path, bundle.secret, secret_file_mode));
+  RETURN_IF_ERROR(write_file_atomically(installed_secret_path, bundle.secret, secret_file_mode));
   ASSIGN_OR_RETURN(config.trusted_key_files, write_trusted_keys(bundle));
   RETURN_IF_ERROR(save_controller_config(controller_config_path, config));
   RETURN_IF_ERROR(install_firmware(factory_image_path));

@@ -7,6 +7,9 @@ namespace dyad::install {
 // The paths that the package's systemd units use.
 constexpr const char* controller_config_path = "/etc/dyad/controller.toml";
 constexpr const char* enclosure_config_path = "/etc/dyad/enclosure.toml";
+// The package makes /etc/dyad set-group-ID, so the service user can read this file.
+constexpr const char* installed_secret_path = "/etc/dyad/secret";
+constexpr const char* installed_firmware_directory = "/var/lib/dyad/firmware";
 
 // Configures this machine as the bundle's node, and enables and starts its service. The enclosure's
 // bundle also stores the array on the drives. It needs root, and may be repeated. It refuses a

@@ -8,6 +8,8 @@
 
 #include <array>
 
+#include <sys/mman.h>
+#include "common/base/bytes.h"
 #include "common/base/file.h"
 #include "common/base/pointer_array.h"
 
@@ -28,14 +30,13 @@ StatusOr<FileDescriptor> create_input_pipe(std::string_view input) {
   return read_end;
 }
 
-}  // namespace
-
-Status run_program(const std::vector<std::string>& arguments, std::string_view input) {
+Status spawn_and_wait(const std::vector<std::string>& arguments, std::string_view input,
+                      int output_descriptor) {
   ASSIGN_OR_RETURN(const FileDescriptor input_pipe, create_input_pipe(input));
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, input_pipe.get(), STDIN_FILENO);
-  ::posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  ::posix_spawn_file_actions_adddup2(&actions, output_descriptor, STDOUT_FILENO);
   pid_t process_id = 0;
   const int error_number = ::posix_spawnp(&process_id, arguments.front().c_str(), &actions, nullptr,
                                           make_pointer_array(arguments).data(), environ);
@@ -48,6 +49,21 @@ Status run_program(const std::vector<std::string>& arguments, std::string_view i
     return make_error(StatusCode::kAborted, "'{}' failed", absl::StrJoin(arguments, " "));
   }
   return {};
+}
+
+}  // namespace
+
+Status run_program(const std::vector<std::string>& arguments, std::string_view input) {
+  return spawn_and_wait(arguments, input, STDERR_FILENO);
+}
+
+StatusOr<std::string> read_program_output(const std::vector<std::string>& arguments) {
+  const FileDescriptor output(::memfd_create("output", MFD_CLOEXEC));
+  if (!output.is_open()) {
+    return make_errno_error("cannot create a memory file");
+  }
+  RETURN_IF_ERROR(spawn_and_wait(arguments, /*input=*/{}, output.get()));
+  return read_file(fmt::format("/proc/self/fd/{}", output.get()), 64 * kib);
 }
 
 }  // namespace dyad::install

@@ -10,5 +10,7 @@ namespace dyad::install {
 // Runs a program from PATH with `input` as its standard input, and fails unless it exits with 0.
 // All its output goes to standard error.
 Status run_program(const std::vector<std::string>& arguments, std::string_view input = {});
+// The same with no input. It returns the program's standard output, of at most 64 KiB.
+StatusOr<std::string> read_program_output(const std::vector<std::string>& arguments);
 
 }  // namespace dyad::install
