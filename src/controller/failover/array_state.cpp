@@ -1,9 +1,10 @@
 #include "controller/failover/array_state.h"
+#include "common/config/secret_sealer.h"
 
 namespace dyad {
 
 StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange readable_levels,
-                                        const ArrayState& previous) {
+                                        const ArrayState& previous, SecretSealer& sealer) {
   auto system_volume = table.reservations.extract(system_volume_id);
   if (!system_volume) {
     return make_error(StatusCode::kFailedPrecondition, "the drives hold no array");
@@ -18,6 +19,7 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
       return make_input_error("the system volume is corrupt");
     }
     RETURN_IF_ERROR(validate_array_config(*config, table.drive_bytes));
+    RETURN_IF_ERROR(sealer.open_secrets(*config));
     state.config = std::move(config);
   }
   if (!readable_levels.contains(state.config->format_level())) {

@@ -10,6 +10,8 @@
 
 namespace dyad {
 
+class SecretSealer;
+
 struct VolumeState {
   const wire::VolumeConfig* config = nullptr;
   Reservation reservation;  // Its value is decoded into `record`.
@@ -37,7 +39,7 @@ struct ArrayState {
 
 // Shares the configuration of `previous` if it has not changed.
 StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange readable_levels,
-                                        const ArrayState& previous);
+                                        const ArrayState& previous, SecretSealer& sealer);
 
 // Returns the controller that should own the volume while both are in sync.
 Slot get_target_slot(const wire::ArrayConfig& config, const wire::VolumeConfig& volume);

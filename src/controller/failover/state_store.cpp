@@ -6,10 +6,16 @@ namespace dyad {
 
 StateStore::StateStore(Reactor& reactor, const EnclosureAccess& access,
                        VersionRange readable_levels, Callback<void(Status)> on_fatal_error)
-    : client_(reactor, access),
+    : reactor_(reactor),
+      sealer_(access.secret),
+      client_(reactor, access),
       boot_id_(access.boot_id),
       readable_levels_(readable_levels),
       on_fatal_error_(std::move(on_fatal_error)) {}
+
+Status StateStore::seal_secrets(wire::ArrayConfig& config) {
+  return sealer_.seal_secrets(config, [&](MutableBytes output) { reactor_.fill_random(output); });
+}
 
 Task<Status> StateStore::refresh_state() {
   announced_generation_ = 0;
@@ -43,7 +49,7 @@ Task<Status> StateStore::receive_table(StatusOr<ReservationTable> table) {
 
 Status StateStore::adopt_table(ReservationTable table) {
   ASSIGN_OR_RETURN(ArrayState state,
-                   decode_array_state(std::move(table), readable_levels_, state_));
+                   decode_array_state(std::move(table), readable_levels_, state_, sealer_));
   for (const auto& [volume_id, volume] : state.volumes) {
     const auto previous = state_.volumes.find(volume_id);
     if (previous != state_.volumes.end() && previous->second.is_held_by(boot_id_) &&

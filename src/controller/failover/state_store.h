@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/config/secret_sealer.h"
 #include "common/io/task.h"
 #include "controller/failover/array_state.h"
 #include "enclosure/client/reservation_client.h"
@@ -30,6 +31,9 @@ class StateStore {
   // The state is then stale until a refresh that starts later has succeeded.
   void mark_stale() { note_generation(UINT64_MAX); }
 
+  // An edited configuration needs this before it is stored.
+  Status seal_secrets(wire::ArrayConfig& config);
+
   Task<Status> refresh_state();
   // Fails as ReservationClient::compare_and_swap does, and the state is then stale.
   Task<Status> commit_transaction(const ReservationTransaction& transaction);
@@ -42,6 +46,8 @@ class StateStore {
   Task<Status> receive_table(StatusOr<ReservationTable> table);
   Status adopt_table(ReservationTable table);
 
+  Reactor& reactor_;
+  SecretSealer sealer_;
   ReservationClient client_;
   const BootId boot_id_;
   const VersionRange readable_levels_;

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/config/feature_use.h"
+#include "common/config/secret_sealer.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/data_loss.h"
 
@@ -15,7 +16,7 @@ void add_update(Transition& transition, VolumeId volume_id, VolumeState volume) 
 
 void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config) {
   Reservation& reservation = transition.transaction.updates[system_volume_id] = state.system_volume;
-  reservation.value = config.SerializeAsString();
+  reservation.value = serialize_stored_config(config);
 }
 
 void change_holder(VolumeState& volume, Slot slot, BootId boot_id) {
