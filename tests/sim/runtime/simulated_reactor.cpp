@@ -1,11 +1,15 @@
 #include "sim/runtime/simulated_reactor.h"
 
 #include "common/base/check.h"
+#include "common/base/work_meter.h"
 #include "sim/runtime/process.h"
 #include "sim/runtime/simulated_stream.h"
 
 namespace dyad::sim {
 namespace {
+
+// A round of requests may end with one of max_transfer_bytes, which takes about half of this.
+constexpr Duration max_callback_work = 1ms;
 
 // The simulator's equivalent of the current thread. Null outside an iteration.
 const SimulatedReactor* running_reactor = nullptr;
@@ -155,7 +159,7 @@ void SimulatedReactor::schedule_iteration(Duration delay) {
     return;
   }
   wakeup_time_ = now + delay;
-  iteration_time_ = wakeup_time_ + process_.draw_scheduling_delay();
+  iteration_time_ = std::max(wakeup_time_, work_end_time_) + process_.draw_scheduling_delay();
   simulation_.schedule_event(iteration_time_ - now, [task = iteration_task_] {
     if (!task->cancelled) {
       task->callback();
@@ -173,6 +177,7 @@ void SimulatedReactor::run_iteration() {
   wakeup_time_ = iteration_time_ = Duration::max();
   simulation_.set_actor(name_);
   running_reactor = this;
+  work_end_time_ = simulation_.get_time();
   const uint64_t end_timer_sequence = next_timer_sequence_;
   if (simulation_.get_random().draw_percent(50)) {
     run_posted_work();
@@ -194,6 +199,16 @@ void SimulatedReactor::run_iteration() {
   }
 }
 
+void SimulatedReactor::run_callback(Callback<void()>& callback) {
+  metered_work = {};
+  callback();
+  work_end_time_ += metered_work;
+  if (metered_work > max_callback_work) {
+    simulation_.report_violation("a callback worked for {} us, more than max_callback_work={} us",
+                                 metered_work / 1us, max_callback_work / 1us);
+  }
+}
+
 void SimulatedReactor::run_tasks(Phase phase) {
   TaskQueue& queue = get_queue(phase);
   if (phase != Phase::deferred) {
@@ -204,7 +219,7 @@ void SimulatedReactor::run_tasks(Phase phase) {
     queue.pop_front();
     task->queued = false;
     if (!task->cancelled) {
-      task->callback();
+      run_callback(task->callback);
     }
   }
 }
@@ -221,7 +236,7 @@ void SimulatedReactor::run_posted_work() {
       Callback<void()> callback = std::move(callbacks.front());
       callbacks.pop_front();
       --posted_count_;
-      callback();
+      run_callback(callback);
     }
   }
 }
@@ -232,7 +247,7 @@ void SimulatedReactor::run_timers(uint64_t end_sequence) {
     const std::shared_ptr<Task> task = std::move(timers_.begin()->second);
     timers_.erase(timers_.begin());
     task->queued = false;
-    task->callback();
+    run_callback(task->callback);
   }
 }
 

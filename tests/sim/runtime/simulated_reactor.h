@@ -1,6 +1,7 @@
 // One iteration of a reactor is one event of the simulation. It polls sockets and posted work in a
 // random order, fires timers, runs deferred calls and then sends output. Iterations of different
-// reactors interleave through random scheduling delays.
+// reactors interleave through random scheduling delays. The metered work of an iteration delays the
+// next one, and a callback with too much of it fails the run.
 #pragma once
 
 #include <deque>
@@ -70,6 +71,7 @@ class SimulatedReactor final : public Reactor {
   void schedule_iteration(Duration delay);
   void schedule_next_timer();
   void run_iteration();
+  void run_callback(Callback<void()>& callback);
   void run_tasks(Phase phase);
   void run_posted_work();
   void run_timers(uint64_t end_sequence);
@@ -81,6 +83,7 @@ class SimulatedReactor final : public Reactor {
   // The time at which the reactor becomes ready, and the later time at which it runs.
   Duration wakeup_time_ = Duration::max();
   Duration iteration_time_ = Duration::max();
+  Duration work_end_time_{};  // Of the last iteration.
   std::shared_ptr<Task> iteration_task_;
   std::array<TaskQueue, 3> task_queues_;
   std::vector<std::unique_ptr<PostQueue>> post_queues_;

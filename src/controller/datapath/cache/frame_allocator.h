@@ -37,6 +37,8 @@ class FrameAllocator {
 
   // Returns whether `frame_count` frames outside the mirror reserve can be allocated now.
   bool ensure_available(size_t frame_count);
+  // Returns how many of them the shard holds without the pool.
+  size_t get_available_count() const { return free_count_ - mirror_reserve_; }
   CachedRecord& allocate();
   void release(CachedRecord& record);
   // Returns the free list. Releases leave its first two frames in place, so they can be prefetched.
@@ -56,7 +58,6 @@ class FrameAllocator {
   void set_exhausted(bool is_exhausted);
 
  private:
-  size_t get_available_count() const { return free_count_ - mirror_reserve_; }
   void push_frame(CachedRecord& record);
   CachedRecord& pop_frame(CachedRecord*& link);
   CachedRecord*& skip_prefetched_frames();

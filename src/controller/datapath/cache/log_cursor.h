@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/base/work_meter.h"
 #include "controller/datapath/cache/volume_log.h"
 
 namespace dyad {
@@ -7,8 +8,8 @@ namespace dyad {
 // A position between two records of a log. It stays valid while records are appended and freed.
 class LogCursor {
  public:
-  // Starts after the records up to `lsn`. Unless that is before the first record, it takes time
-  // linear in the number of later records.
+  // Starts after the records up to `lsn`. Above the checkpoint and the first record, that takes
+  // time linear in the number of later records.
   LogCursor(VolumeLog& log, Lsn lsn) : log_(log) {
     log_.cursors_.push_back(this);
     seek(lsn);
@@ -33,8 +34,12 @@ class LogCursor {
   }
 
   void seek(Lsn lsn) {
-    if (log_.records_.empty() || log_.records_.front()->descriptor.lsn > lsn) {
+    if (log_.records_.empty() || log_.records_.front()->descriptor.lsn > lsn ||
+        lsn <= log_.get_checkpoint_lsn()) {
       move_to(nullptr, 0);
+      while (get_next() != nullptr && get_next()->descriptor.lsn <= lsn) {
+        advance();
+      }
       return;
     }
     move_to(log_.records_.back(), log_.records_.size());
@@ -47,6 +52,7 @@ class LogCursor {
   friend class VolumeLog;
 
   void move_to(CachedRecord* previous, size_t preceding_count) {
+    charge_work(record_visit_cost);
     previous_ = previous;
     previous_lsn_ = previous != nullptr ? previous->descriptor.lsn : 0;
     preceding_count_ = preceding_count;

@@ -1,6 +1,7 @@
 #include "controller/datapath/cache/volume_log.h"
 
 #include "common/base/log.h"
+#include "common/base/work_meter.h"
 #include "common/format/lsn_limit.h"
 #include "controller/datapath/cache/log_cursor.h"
 
@@ -119,6 +120,9 @@ void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descr
   if (descriptor.lsn <= commit_lsn_) {
     last_committed_ = last_committed_ == position ? &record : last_committed_;
     free_superseded_records(descriptor);
+    if (!descriptor.has_sectors()) {
+      free_obsolete_records();
+    }
   }
 }
 
@@ -137,6 +141,7 @@ void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
 void VolumeLog::restore_data(CachedRecord& record, Bytes data) {
   const FrameIndex frame = cache_.pool.get_frame(record);
   std::copy_n(data.data(), data.size(), cache_.file.get_data(frame, record.descriptor).data());
+  charge_work(page_copy_cost);
   corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
   record.data_state = DataState::present;
   if (!std::exchange(record.is_stored, true)) {
@@ -148,6 +153,7 @@ void VolumeLog::restore_data(CachedRecord& record, Bytes data) {
 }
 
 void VolumeLog::free_record(CachedRecord& record) {
+  charge_work(record_visit_cost);
   if (record.is_stored) {
     corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
     store_record_count(entry_.record_count - 1, true);
@@ -184,6 +190,7 @@ void VolumeLog::commit_through(Lsn lsn) {
     if (descriptor.lsn > lsn) {
       break;
     }
+    charge_work(record_visit_cost);
     last_committed_ = record;
     commit_lsn_ = descriptor.lsn;
     if (const CachedRecord* next = record->next) {
@@ -203,23 +210,9 @@ void VolumeLog::commit_through(Lsn lsn) {
   }
   commit_lsn_ = lsn;
   store_complete_lsn(lsn);  // The last journal-only record may just have been freed.
-}
-
-void VolumeLog::release_through(Lsn lsn) {
-  if (lsn <= checkpoint_lsn_) {
-    return;
+  if (cleanup_.has_discards()) {
+    free_obsolete_records();
   }
-  while (!records_.empty() && records_.front()->descriptor.lsn <= lsn) {
-    if (const CachedRecord* next = records_.front()->next) {
-      prefetch_line(next->next);
-      cache_.index.prefetch(get_volume_id(), next->descriptor.page_index);
-    }
-    free_record(*records_.front());
-  }
-  checkpoint_lsn_ = lsn;
-  commit_lsn_ = std::max(commit_lsn_, lsn);
-  entry_.complete_lsn = std::max(entry_.complete_lsn, lsn);
-  store_complete_lsn(commit_lsn_);
 }
 
 void VolumeLog::discard_above(Lsn lsn) {
@@ -249,22 +242,10 @@ void VolumeLog::discard_uncommitted(const std::function<bool(const RecordDescrip
 }
 
 void VolumeLog::free_superseded_records(const RecordDescriptor& successor) {
-  const uint64_t end_page_index = successor.get_end_page_index();
-  if (successor.kind == RecordKind::zero_range) {
-    zero_ranges_.add(successor);
-  }
-  if (successor.get_page_count() <= records_.size()) {
-    for (uint64_t page_index = successor.page_index; page_index < end_page_index; ++page_index) {
-      free_superseded_records(page_index);
-    }
-    return;
-  }
-  for (CachedRecord* next = records_.front(); next->descriptor.lsn < successor.lsn;) {
-    CachedRecord& record = *std::exchange(next, next->next);
-    if (record.descriptor.has_sectors() && record.descriptor.page_index >= successor.page_index &&
-        record.descriptor.page_index < end_page_index) {
-      free_record(record);
-    }
+  if (successor.has_sectors()) {
+    free_superseded_records(successor.page_index);
+  } else {
+    add_discard(successor);
   }
 }
 
@@ -280,6 +261,7 @@ void VolumeLog::free_superseded_records(uint64_t page_index) {
 
 std::array<CachedRecord*, sectors_per_page> VolumeLog::find_latest_records(uint64_t page_index,
                                                                            Lsn zero_lsn) const {
+  charge_work(record_visit_cost);
   std::array<CachedRecord*, sectors_per_page> latest_records{};
   cache_.index.visit_records(get_volume_id(), page_index, [&](CachedRecord& record) {
     const RecordDescriptor& descriptor = record.descriptor;
@@ -341,6 +323,7 @@ CachedRecord* VolumeLog::find_record(const RecordDescriptor& descriptor) const {
 }
 
 bool VolumeLog::verify_data(CachedRecord& record) {
+  charge_work(page_copy_cost);
   if (record.data_state == DataState::present) {
     if (record.descriptor.matches_data(get_data(record))) {
       return true;
@@ -357,7 +340,7 @@ bool VolumeLog::verify_data(CachedRecord& record) {
 }
 
 void VolumeLog::store_complete_lsn(Lsn lsn) {
-  if (is_complete() && (lsn > entry_.complete_lsn || entry_.is_damaged)) {
+  if (is_complete() && !is_deleted_ && (lsn > entry_.complete_lsn || entry_.is_damaged)) {
     entry_.complete_lsn = lsn;
     entry_.is_damaged = false;
     cache_.file.store_volume_entry(volume_index_, entry_);
@@ -367,7 +350,9 @@ void VolumeLog::store_complete_lsn(Lsn lsn) {
 void VolumeLog::store_record_count(uint32_t record_count, bool is_changing) {
   entry_.record_count = record_count;
   entry_.is_changing = is_changing;
-  cache_.file.store_volume_entry(volume_index_, entry_);
+  if (!is_deleted_) {
+    cache_.file.store_volume_entry(volume_index_, entry_);
+  }
 }
 
 }  // namespace dyad

@@ -6,6 +6,8 @@
 // - Only committed records are readable.
 // - A record above the checkpoint is freed only once committed successors cover all its sectors
 //   (safety rule 2). So there are LSN gaps below commit_lsn, but none above it in a complete log.
+// - Records that a checkpoint or a discard has made obsolete are freed in slices. One below the
+//   checkpoint may be older than its home extent, so no role begins while is_releasing().
 #pragma once
 
 #include <functional>
@@ -33,6 +35,7 @@ class VolumeLog {
       : cache_(cache), volume_index_(volume_index), entry_{.volume_id = volume_id} {}
   VolumeLog(const VolumeLog&) = delete;
   VolumeLog& operator=(const VolumeLog&) = delete;
+  ~VolumeLog();
 
   // At boot, takes the volume's records that were found in the cache file, in LSN order.
   void adopt_stored_records(std::span<CachedRecord* const> stored_records);
@@ -69,7 +72,17 @@ class VolumeLog {
   void commit_through(Lsn lsn);
   // `lsn` must be a persisted checkpoint_lsn (safety rule 3).
   void release_through(Lsn lsn);
-  // Frees committed records too, so the volume must be deleted or its journal must hold them.
+  // Releases every record, and leaves the volume's entry in the cache file to its next user.
+  void release_deleted_volume();
+  // Returns whether records up to the checkpoint have yet to be freed.
+  bool is_releasing() const {
+    return !records_.empty() && records_.front()->descriptor.lsn <= checkpoint_lsn_;
+  }
+  // Returns whether a later slice of the CleanupQueue may free records.
+  bool has_obsolete_records() const { return cleanup_.has_discards() || is_releasing(); }
+  // Frees obsolete records while the CleanupQueue has steps left, and then joins that queue.
+  void free_obsolete_records();
+  // Frees committed records too, so the volume's journal must hold them.
   void discard_above(Lsn lsn);
   // Frees the uncommitted records for which `is_void` returns true.
   void discard_uncommitted(const std::function<bool(const RecordDescriptor&)>& is_void);
@@ -84,6 +97,10 @@ class VolumeLog {
 
   // Copies the latest committed contents of consecutive sectors of one page to `output`.
   PageLookup read_sectors(uint64_t offset_bytes, MutableBytes output);
+  // Returns the latest committed record for each sector of the page that no discard has followed.
+  std::array<CachedRecord*, sectors_per_page> find_latest_records(uint64_t page_index) const {
+    return find_latest_records(page_index, zero_ranges_.find_lsn(page_index));
+  }
   // Returns whether any record, committed or not, may overlap the page.
   bool may_overlap(uint64_t page_index) const;
   CachedRecord* find_record(const RecordDescriptor& descriptor) const;
@@ -111,7 +128,23 @@ class VolumeLog {
   void mark_scrubbed() { last_suspect_lsn_ = has_corrupt_records() ? last_suspect_lsn_ : 0; }
 
  private:
+  friend class CleanupQueue;
   friend class LogCursor;
+
+  // The committed discards whose records have yet to be freed. They are found by page or, if the
+  // log has fewer records than that, by one sweep of the log for all discards.
+  struct Cleanup {
+    std::vector<std::pair<uint64_t, uint64_t>> page_ranges;  // The next and the end page_index.
+    uint64_t page_count = 0;                                 // Of page_ranges.
+    CachedRecord* next_swept_record = nullptr;               // Null between sweeps.
+    Lsn sweep_end_lsn = 0;
+    bool needs_sweep = false;
+    bool is_queued = false;
+
+    bool has_discards() const {
+      return page_count > 0 || needs_sweep || next_swept_record != nullptr;
+    }
+  };
 
   // Returns the last record at or below `lsn`, or null.
   CachedRecord* find_position(Lsn lsn);
@@ -121,6 +154,10 @@ class VolumeLog {
   void free_record(CachedRecord& record);
   void free_superseded_records(const RecordDescriptor& successor);
   void free_superseded_records(uint64_t page_index);
+  void add_discard(const RecordDescriptor& descriptor);
+  void release_first_record();
+  void free_next_discarded_page();
+  void sweep_next_record();
   // Returns the latest committed record for each sector, ignoring those up to `zero_lsn`.
   std::array<CachedRecord*, sectors_per_page> find_latest_records(uint64_t page_index,
                                                                   Lsn zero_lsn) const;
@@ -131,7 +168,7 @@ class VolumeLog {
   const uint32_t volume_index_;
   VolumeEntry entry_;
   IntrusiveList<CachedRecord, std::identity> records_;
-  ZeroRangeMap zero_ranges_;  // Committed ones only.
+  Cleanup cleanup_;
   std::vector<LogCursor*> cursors_;
   CachedRecord* last_committed_ = nullptr;
   CachedRecord* last_inserted_ = nullptr;
@@ -142,6 +179,8 @@ class VolumeLog {
   Lsn last_suspect_lsn_ = 0;
   uint32_t corrupt_record_count_ = 0;
   bool is_backfilling_ = false;
+  bool is_deleted_ = false;
+  ZeroRangeMap zero_ranges_;  // Committed ones only.
 };
 
 }  // namespace dyad

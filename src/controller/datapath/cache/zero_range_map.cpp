@@ -1,34 +1,54 @@
 #include "controller/datapath/cache/zero_range_map.h"
 
+#include <bit>
+
 namespace dyad {
+namespace {
 
-template <typename Update>
-void ZeroRangeMap::update_range(const RecordDescriptor& descriptor, Update update) {
-  const uint64_t first_page = descriptor.page_index;
-  const uint64_t end_page = descriptor.get_end_page_index();
-  boundaries_.emplace(end_page, find_lsn(end_page));
-  auto boundary = boundaries_.emplace(first_page, find_lsn(first_page)).first;
-
-  Lsn previous_lsn = boundary == boundaries_.begin() ? 0 : std::prev(boundary)->second;
-  while (boundary != boundaries_.end() && boundary->first <= end_page) {
-    const Lsn lsn = boundary->first < end_page ? update(boundary->second) : boundary->second;
-    boundary->second = lsn;
-    boundary = lsn == previous_lsn ? boundaries_.erase(boundary) : std::next(boundary);
-    previous_lsn = lsn;
+// Calls visit(level, block_index) for the fewest aligned blocks that make up the record's range.
+template <typename Visitor>
+void visit_blocks(const RecordDescriptor& descriptor, Visitor visit) {
+  const uint64_t end_page_index = descriptor.get_end_page_index();
+  for (uint64_t page_index = descriptor.page_index; page_index < end_page_index;) {
+    const int level = std::countr_zero(page_index | std::bit_floor(end_page_index - page_index));
+    visit(level, page_index >> level);
+    page_index += uint64_t{1} << level;
   }
 }
 
+}  // namespace
+
 void ZeroRangeMap::add(const RecordDescriptor& descriptor) {
-  update_range(descriptor, [&](Lsn lsn) { return std::max(lsn, descriptor.lsn); });
+  visit_blocks(descriptor, [&](int level, uint64_t block_index) {
+    Lsn& lsn = levels_[level][block_index];
+    lsn = std::max(lsn, descriptor.lsn);
+    used_level_mask_ |= 1U << level;
+  });
 }
 
 void ZeroRangeMap::remove(const RecordDescriptor& descriptor) {
-  update_range(descriptor, [&](Lsn lsn) { return lsn == descriptor.lsn ? 0 : lsn; });
+  visit_blocks(descriptor, [&](int level, uint64_t block_index) {
+    auto& blocks = levels_[level];
+    if (const auto block = blocks.find(block_index);
+        block != blocks.end() && block->second == descriptor.lsn) {
+      blocks.erase(block);
+    }
+    if (blocks.empty()) {
+      used_level_mask_ &= ~(1U << level);
+    }
+  });
 }
 
 Lsn ZeroRangeMap::find_lsn(uint64_t page_index) const {
-  const auto boundary = boundaries_.upper_bound(page_index);
-  return boundary == boundaries_.begin() ? 0 : std::prev(boundary)->second;
+  Lsn lsn = 0;
+  for (uint32_t mask = used_level_mask_; mask != 0; mask &= mask - 1) {
+    const int level = std::countr_zero(mask);
+    const auto& blocks = levels_[level];
+    if (const auto block = blocks.find(page_index >> level); block != blocks.end()) {
+      lsn = std::max(lsn, block->second);
+    }
+  }
+  return lsn;
 }
 
 }  // namespace dyad

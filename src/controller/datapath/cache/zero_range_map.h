@@ -1,12 +1,17 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
+#include <array>
 
 #include "common/format/record.h"
 
 namespace dyad {
 
 // For each page of a volume, the highest LSN of a zero_range record that covers it.
+//
+// A range is stored as at most 2 * level_count aligned blocks of 2^level pages. So the cost of an
+// operation does not depend on how many other ranges it overlaps.
 class ZeroRangeMap {
  public:
   // Records may be added in any order.
@@ -17,13 +22,11 @@ class ZeroRangeMap {
   Lsn find_lsn(uint64_t page_index) const;
 
  private:
-  // Each entry gives the LSN from its page up to the next entry's page.
-  using Boundaries = std::map<uint64_t, Lsn>;
+  static constexpr size_t level_count = 32;  // A record covers less than 2^32 pages.
 
-  template <typename Update>
-  void update_range(const RecordDescriptor& descriptor, Update update);
-
-  Boundaries boundaries_;
+  uint32_t used_level_mask_ = 0;
+  // For each level, the LSNs by block index.
+  std::array<absl::btree_map<uint64_t, Lsn>, level_count> levels_;
 };
 
 }  // namespace dyad

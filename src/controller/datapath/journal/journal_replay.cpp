@@ -6,9 +6,9 @@
 namespace dyad {
 namespace {
 
-// A step costs 1. A zero range costs more, because its commit searches for superseded records.
+// A step costs 1. A zero range costs more, because it can consist of 64 blocks.
 constexpr uint32_t max_slice_cost = 512;
-constexpr uint32_t zero_range_cost = 128;
+constexpr uint32_t zero_range_cost = 16;
 constexpr uint32_t load_cost = 8;
 constexpr size_t max_load_count = 32;
 
@@ -53,7 +53,12 @@ bool JournalReplay::take_step() {
   if (!is_committed && !is_end_found_) {
     return find_next_record();
   }
-  if (is_committed && damage_policy_ == DamagePolicy::fail) {
+  const bool needs_data = !is_committed || damage_policy_ == DamagePolicy::skip;
+  if (log_.has_obsolete_records() && (needs_data || !make_frame_available_())) {
+    slice_cost_ = max_slice_cost;  // The record may need a frame that a discard is about to free.
+    return false;
+  }
+  if (!needs_data) {
     commit_record(descriptor);
   } else if (loading_lsns_.size() < max_load_count) {
     load_record(descriptor);

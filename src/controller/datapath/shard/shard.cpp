@@ -27,6 +27,7 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
       })),
       tick_timer_(reactor.create_timer([this] { tick(); })),
       scrub_timer_(reactor.create_timer([this] { scrub_records(); })),
+      resume_timer_(reactor.create_timer([this] { poll_call_->schedule(); })),
       context_{.reactor = reactor,
                .options = options,
                .scrub_timer = *scrub_timer_,
@@ -36,6 +37,7 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                .background_drives{reactor, options.access, shard_index, DrivePriority::background,
                                   *poll_call_},
                .destage = DestageScheduler(urgent_shard_count)} {
+  start_cleanup_slice();
   context_.store_reservations = std::move(events_.store_reservations);
   context_.foreground_drives.set_request_byte_limit(uint64_t{2} * options.transfer_limit_bytes);
 }
@@ -51,15 +53,14 @@ void Shard::adopt_cache(CacheScan& scan, uint32_t shard_index,
 }
 
 void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
-  std::erase_if(volumes_, [&](const std::unique_ptr<Volume>& volume) {
-    const bool is_deleted = !std::ranges::binary_search(
-        assignments, volume->get_log().get_volume_id(), {},
-        [](const VolumeAssignment& assignment) { return assignment.target.volume_id; });
-    if (is_deleted) {
-      remove_volume(*volume);
+  for (std::unique_ptr<Volume>& volume : volumes_) {
+    if (!std::ranges::binary_search(
+            assignments, volume->get_log().get_volume_id(), {},
+            [](const VolumeAssignment& assignment) { return assignment.target.volume_id; })) {
+      remove_volume(std::move(volume));
     }
-    return is_deleted;
-  });
+  }
+  std::erase(volumes_, nullptr);
   for (VolumeAssignment& assignment : assignments) {
     Volume* volume = find_volume(assignment.target.volume_id);
     volume = volume != nullptr ? volume : &add_volume(assignment);
@@ -79,11 +80,12 @@ Volume& Shard::add_volume(const VolumeAssignment& assignment) {
   return volume;
 }
 
-void Shard::remove_volume(Volume& volume) {
-  volume.abandon_requests(IoStatus::no_such_volume);
-  volume.get_log().discard_above(0);
-  volumes_by_id_.erase(volume.get_log().get_volume_id());
-  std::erase(active_volumes_, &volume);
+void Shard::remove_volume(std::unique_ptr<Volume> volume) {
+  volume->begin_deletion();
+  volumes_by_id_.erase(volume->get_log().get_volume_id());
+  std::erase(active_volumes_, volume.get());
+  deleted_volumes_.push_back(std::move(volume));
+  poll_call_->schedule();
 }
 
 Volume* Shard::find_volume(VolumeId volume_id) const {
@@ -175,6 +177,7 @@ void Shard::activate_volume(Volume& volume) {
 }
 
 void Shard::poll() {
+  start_cleanup_slice();
   polled_volumes_.swap(active_volumes_);
   prefetch_reads();
   poll_active_volumes();
@@ -189,6 +192,15 @@ void Shard::poll() {
     }
     link->send_progress();
   }
+  if (!context_.cache.cleanup.is_empty()) {
+    resume_timer_->start({});
+  }
+}
+
+void Shard::start_cleanup_slice() {
+  context_.cache.cleanup.start_slice(context_.options.tuning.cleanup_step_count);
+  std::erase_if(deleted_volumes_,
+                [](const auto& volume) { return volume->get_log().get_record_count() == 0; });
 }
 
 void Shard::prefetch_reads() {

@@ -39,12 +39,13 @@ class Shard : private MirrorLinkHandler {
 
  private:
   Volume& add_volume(const VolumeAssignment& assignment);
-  void remove_volume(Volume& volume);
+  void remove_volume(std::unique_ptr<Volume> volume);
   Volume* find_volume(VolumeId volume_id) const;
   void activate_volume(Volume& volume);
   void route_request(IoRequest& request);
 
   void poll();
+  void start_cleanup_slice();
   void prefetch_reads();
   void poll_active_volumes();
   void tick();
@@ -66,12 +67,14 @@ class Shard : private MirrorLinkHandler {
   std::unique_ptr<DeferredCall> poll_call_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> scrub_timer_;
+  std::unique_ptr<Timer> resume_timer_;  // It continues sliced work.
   ShardContext context_;
   Forwarder forwarder_{context_};
   ForwardServer forward_server_{context_};
   WriteAdmission admission_;
   std::vector<std::unique_ptr<Volume>> volumes_;
   absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;
+  std::vector<std::unique_ptr<Volume>> deleted_volumes_;  // Their logs still have records.
   std::vector<Volume*> active_volumes_;
   std::vector<Volume*> polled_volumes_;
   // For volumes that the partner has learned of first.

@@ -13,6 +13,8 @@ struct Tuning {
   bool resync_newest_first = true;
   // The cache usage above which busy volumes destage.
   uint32_t destage_threshold_percent = 50;
+  // The size of a slice of the CleanupQueue: about 100 us.
+  uint32_t cleanup_step_count = 1024;
 };
 
 }  // namespace dyad

@@ -22,12 +22,7 @@ void Volume::apply_assignment(VolumeAssignment assignment) {
   const bool is_new_epoch = assignment.target.epoch != get_epoch();
   const bool is_new_history = assignment.record.epoch_starts != assignment_.record.epoch_starts;
   if (is_new_epoch) {
-    if (owner_ != nullptr) {
-      owner_->abandon_requests();
-    }
-    owner_.reset();
-    takeover_.reset();
-    receiver_.reset();
+    end_role();
   }
   assignment_ = std::move(assignment);
 
@@ -42,7 +37,26 @@ void Volume::apply_assignment(VolumeAssignment assignment) {
   request_poll_(*this);
 }
 
+void Volume::end_role() {
+  if (owner_ != nullptr) {
+    owner_->abandon_requests();
+  }
+  owner_.reset();
+  takeover_.reset();
+  receiver_.reset();
+}
+
+void Volume::begin_deletion() {
+  abandon_requests(IoStatus::no_such_volume);
+  end_role();
+  log_.release_deleted_volume();
+}
+
 void Volume::assume_role() {
+  is_role_pending_ = owner_ == nullptr && takeover_ == nullptr && !receiver_ && log_.is_releasing();
+  if (is_role_pending_) {
+    return;
+  }
   const auto on_progress = [this] { request_poll_(*this); };
   if (owner_ != nullptr) {
     owner_->update_mode();
@@ -137,6 +151,9 @@ void Volume::list_reads(Prefetcher& prefetcher) const {
 }
 
 Status Volume::route_requests(Forwarder& forwarder) {
+  if (is_role_pending_) {
+    assume_role();
+  }
   if (owner_ != nullptr) {
     RETURN_IF_ERROR(accept_attach());
     owner_->commit_writes();
@@ -144,7 +161,7 @@ Status Volume::route_requests(Forwarder& forwarder) {
     while (!queued_reads_.empty() && owner_->is_accepting_requests()) {
       owner_->start_read(queued_reads_.pop_front());
     }
-  } else if (takeover_ == nullptr && (!attach_ || attach_->epoch <= get_epoch())) {
+  } else if (assignment_.role != VolumeRole::owner && (!attach_ || attach_->epoch <= get_epoch())) {
     route_to_partner(queued_reservation_commands_, forwarder);
     route_to_partner(queued_reads_, forwarder);
     route_to_partner(queued_writes_, forwarder);
@@ -207,7 +224,7 @@ bool Volume::poll() {
   }
   has_work |= takeover_ != nullptr && takeover_->poll();
   has_work |= owner_ != nullptr && owner_->poll();
-  return has_work;
+  return has_work || is_role_pending_;
 }
 
 Milestone Volume::get_milestone() const {

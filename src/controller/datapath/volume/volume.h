@@ -26,6 +26,8 @@ class Volume {
   void receive_attach(const VolumeLsn& attach) { attach_ = attach; }
   void detach_link();
   void abandon_requests(IoStatus status);
+  // Ends the role of a deleted volume. The object must live until its log has no records.
+  void begin_deletion();
 
   void enqueue_request(IoRequest& request);
   // Lists the reads that route_requests will start.
@@ -49,6 +51,7 @@ class Volume {
   Milestone announced_milestone = Milestone::none;
 
  private:
+  void end_role();
   void assume_role();
   void apply_policy();
   void add_to_queue(IoRequest& request);
@@ -64,6 +67,7 @@ class Volume {
   RequestList queued_writes_;
   RequestList queued_reservation_commands_;
   TimePoint next_expiry_scan_time_ = TimePoint::min();
+  bool is_role_pending_ = false;  // The next role waits for the log to end a release.
   std::optional<VolumeLsn> attach_;
   std::unique_ptr<VolumeTakeover> takeover_;
   std::unique_ptr<VolumeOwner> owner_;

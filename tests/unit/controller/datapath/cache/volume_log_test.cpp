@@ -149,6 +149,88 @@ TEST(VolumeLog, ReadsExactlyTheCommittedRecordsAboveTheCheckpoint) {
   }
 }
 
+TEST(VolumeLog, ReadsAndRecoversTheSameContentsAtEveryStepOfACleanup) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    const auto descriptors = generate_log(random, 80);
+    BootedCache booted;
+    for (const RecordDescriptor& descriptor : descriptors) {
+      booted.cache->cleanup.start_slice(random() % 2);
+      booted.insert_record(descriptor);
+      booted.log->commit_through(descriptor.lsn);
+      const Contents expected = replay_log(std::span(descriptors).first(descriptor.lsn));
+      ASSERT_EQ(booted.read_contents(), expected) << "seed " << seed;
+      ASSERT_EQ(BootedCache(booted.medium.memory).read_contents(), expected) << "seed " << seed;
+    }
+  }
+}
+
+class SlicedCleanup : public testing::Test, protected BootedCache {
+ protected:
+  static constexpr Lsn write_count = 40;
+  static constexpr size_t slice_step_count = 4;
+
+  SlicedCleanup() {
+    cache->cleanup.start_slice(0);
+    for (Lsn lsn = 1; lsn <= write_count; ++lsn) {
+      insert_record(make_write(lsn, lsn));
+    }
+    log->commit_through(write_count);
+  }
+
+  void discard_pages(uint64_t page_index, uint32_t count) {
+    RecordDescriptor descriptor = make_write(log->get_last_lsn() + 1, page_index, 0, 0);
+    descriptor.kind = RecordKind::zero_range;
+    descriptor.argument = count;
+    descriptor.update_checksum();
+    insert_record(descriptor);
+    log->commit_through(descriptor.lsn);
+  }
+
+  // Returns the number of slices.
+  size_t finish_cleanup() {
+    size_t slice_count = 0;
+    for (; !cache->cleanup.is_empty(); ++slice_count) {
+      const size_t record_count = log->get_record_count();
+      cache->cleanup.start_slice(slice_step_count);
+      EXPECT_LE(record_count - log->get_record_count(), slice_step_count);
+    }
+    return slice_count;
+  }
+};
+
+TEST_F(SlicedCleanup, ManyLargeDiscardsShareOneSweep) {
+  for (int index = 0; index < 30; ++index) {
+    discard_pages(11, UINT32_MAX);
+  }
+  EXPECT_LE(finish_cleanup(), (write_count + 30) / slice_step_count + 1);
+  EXPECT_EQ(log->get_record_count(), 10 + 30);
+}
+
+TEST_F(SlicedCleanup, SmallDiscardVisitsOnlyItsPages) {
+  discard_pages(11, 8);
+  EXPECT_EQ(finish_cleanup(), 8 / slice_step_count);
+  EXPECT_EQ(log->get_record_count(), write_count - 8 + 1);
+}
+
+TEST_F(SlicedCleanup, CursorAtTheCheckpointSkipsRecordsThatAwaitRelease) {
+  log->release_through(30);
+  ASSERT_TRUE(log->is_releasing());
+  const LogCursor cursor(*log, log->get_checkpoint_lsn());
+  EXPECT_EQ(cursor.get_next()->descriptor.lsn, 31);
+  finish_cleanup();
+  EXPECT_EQ(log->get_record_count(), write_count - 30);
+  EXPECT_EQ(cursor.get_preceding_count(), 0);
+}
+
+TEST_F(SlicedCleanup, DeletedVolumeLeavesItsEntryToTheNextVolume) {
+  log->release_deleted_volume();
+  cache->file.store_volume_entry(0, {.volume_id = 3, .complete_lsn = 7});
+  finish_cleanup();
+  EXPECT_EQ(log->get_record_count(), 0);
+  EXPECT_EQ(cache->file.load_volume_entry(0).complete_lsn, 7);
+}
+
 TEST(VolumeLog, HigherLsnWinsInAnyArrivalOrder) {
   for (uint32_t seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);
