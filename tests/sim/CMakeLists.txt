@@ -19,6 +19,7 @@ add_dependencies(unit_tests dyad-sim)
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
 dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_array)
 
+add_test(NAME sim_mixed_seeds COMMAND dyad-sim --mixed-traffic --seeds 1..60 --jobs 2)
 if(DYAD_SANITIZERS)
   add_test(NAME sim_seeds COMMAND dyad-sim --seeds 1..300 --jobs 2)
 else()

@@ -41,6 +41,8 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_flag("--require-coverage", options.requires_coverage,
                "List the rare states, and fail if no seed reaches one of them");
+  app.add_flag("--mixed-traffic", options.has_mixed_traffic,
+               "Add large requests and floods, with larger caches and volumes");
   CLI11_PARSE(app, argc, argv);
   if (!parse_seed_range(seeds, options)) {
     return app.exit(CLI::ValidationError("--seeds", "expected N or FIRST..LAST, got " + seeds));

@@ -59,7 +59,7 @@ void run_worker(const CampaignOptions& options, Progress& progress, size_t worke
     const itimerval cpu_limit{.it_value = {.tv_sec = seed_cpu_limit_seconds}};
     ::setitimer(ITIMER_VIRTUAL, &cpu_limit, nullptr);
 
-    const SeedResult result = run_seed(seed, options.trace_level);
+    const SeedResult result = run_seed(seed, options.has_mixed_traffic, options.trace_level);
     progress.fault_count += result.fault_count;
     progress.simulated_milliseconds += result.simulated_time / 1ms;
     for (size_t index = 0; index < rare_states.size(); ++index) {
@@ -71,7 +71,8 @@ void run_worker(const CampaignOptions& options, Progress& progress, size_t worke
     if (!result.verdict.ok()) {
       report_failure(progress, seed, get_message(result.verdict));
     } else if (options.determinism_interval != 0 && seed % options.determinism_interval == 0 &&
-               run_seed(seed, TraceLevel::none).digest != result.digest) {
+               run_seed(seed, options.has_mixed_traffic, TraceLevel::none).digest !=
+                   result.digest) {
       report_failure(progress, seed, "a second run gave another digest");
     }
   }

@@ -84,6 +84,27 @@ WorkloadOptions draw_workload_options(Random& random) {
           .max_think_time = random.draw_duration(20us, 5ms)};
 }
 
+void enlarge_for_mixed_traffic(Random& random, ArrayOptions& options) {
+  options.network.window_bytes = 256 * kib;
+  options.enclosure.write_bytes_per_second = random.choose_value<uint64_t>({0, 32 * mib, 64 * mib});
+  options.cache_bytes = random.choose_value({2 * mib, 5 * mib});
+  options.transfer_limit_bytes = random.choose_value<uint32_t>({128 * kib, 256 * kib});
+  options.journal_record_capacity = 2048;
+  options.volumes.front().size_bytes = 8 * mib;
+  for (host::InitiatorOptions& host : options.hosts) {
+    host.queue_depth = 64;
+  }
+}
+
+WorkloadOptions draw_mixed_workload_options(Random& random) {
+  WorkloadOptions options = draw_workload_options(random);
+  options.read_percent = random.choose_value({5U, 30U});
+  options.hot_percent = 10;
+  options.max_length_bytes = random.choose_value<uint32_t>({60 * kib, 256 * kib, 256 * kib});
+  options.burst_depth = random.draw_between(8, 48);
+  return options;
+}
+
 void trace_options(SimulatedArray& array) {
   const ArrayOptions& options = array.get_options();
   array.get_simulation().trace_detail(
@@ -97,10 +118,11 @@ void trace_options(SimulatedArray& array) {
 
 class SeedRun {
  public:
-  explicit SeedRun(SimulatedArray& array)
+  SeedRun(SimulatedArray& array, bool has_mixed_traffic)
       : array_(array),
         random_(array.get_simulation().get_random()),
-        workload_(array, draw_workload_options(random_)),
+        workload_(array, has_mixed_traffic ? draw_mixed_workload_options(random_)
+                                           : draw_workload_options(random_)),
         injector_(array, workload_) {
     if (array.get_options().cluster_host_count > 0) {
       cluster_.emplace(array, 200ms);
@@ -191,9 +213,17 @@ class SeedRun {
 
 }  // namespace
 
-SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
+SeedResult run_seed(uint64_t seed, bool has_mixed_traffic, TraceLevel trace_level) {
   Random option_random(~seed);
   ArrayOptions options = draw_array_options(option_random);
+  if (has_mixed_traffic) {
+    enlarge_for_mixed_traffic(option_random, options);
+  }
+  if (option_random.draw_percent(30)) {  // A default slice would free a whole simulated cache.
+    for (ControllerNodeOptions& controller : options.controllers) {
+      controller.tuning.cleanup_step_count = has_mixed_traffic ? 32 : 4;
+    }
+  }
   options.seed = seed;
   options.allows_overload = true;
   options.trace_level = trace_level;
@@ -201,7 +231,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   const Simulation& simulation = array.get_simulation();
   trace_options(array);
 
-  SeedResult result{.verdict = SeedRun(array).run_episodes(),
+  SeedResult result{.verdict = SeedRun(array, has_mixed_traffic).run_episodes(),
                     .digest = simulation.get_digest(),
                     .simulated_time = simulation.get_time(),
                     .max_queueing_excess = array.get_max_queueing_excess(),

@@ -18,6 +18,8 @@ struct SeedResult {
 
 // Runs a random array under a random workload through several episodes. An episode injects a chain
 // of faults, reads everything if the array must still serve, heals, and waits until it has settled.
-SeedResult run_seed(uint64_t seed, TraceLevel trace_level);
+// With `has_mixed_traffic`, large requests and floods fill a cache that is large enough to be
+// paced.
+SeedResult run_seed(uint64_t seed, bool has_mixed_traffic, TraceLevel trace_level);
 
 }  // namespace dyad::sim

@@ -1,7 +1,7 @@
 // The features of format level 2: reservations, compare-and-write, limits and pattern records.
 #include "common/config/volume_edits.h"
 #include "sim/array/cluster_workload.h"
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/request_loop.h"
 
 namespace dyad::sim {
 namespace {
@@ -23,58 +23,6 @@ Status run_operation(Scenario& scenario, const CommandResult& command) {
   RETURN_IF_ERROR(scenario.administrator.wait_for_result(command));
   return scenario.array.wait_until_settled();
 }
-
-ArrayView get_view(ControllerNode& controller) {
-  return controller.get_control_plane()->get_view();
-}
-
-uint64_t get_dirty_bytes(ControllerNode& controller) {
-  const ArrayView view = get_view(controller);
-  return view.controllers[to_index(view.local_slot)].report.dirty_bytes();
-}
-
-// A closed loop over the pages of one volume. It must stay alive while the simulation runs.
-class RequestLoop {
- public:
-  RequestLoop(SimulatedArray& array, size_t host_index, const HostIo& io, size_t depth,
-              Duration think_time = {})
-      : array_(array), host_(array.get_hosts()[host_index]), io_(io), think_time_(think_time) {
-    for (size_t index = 0; index < depth; ++index) {
-      submit_request();
-    }
-  }
-
-  void stop() { is_stopped_ = true; }
-
-  // Returns the waits of the requests that complete in the next `duration`, in ascending order.
-  std::vector<Duration> measure_waits(Duration duration) {
-    waits_.clear();
-    EXPECT_OK(array_.run_for(duration));
-    std::ranges::sort(waits_);
-    return waits_;
-  }
-
- private:
-  void submit_request() {
-    if (is_stopped_) {
-      return;
-    }
-    Simulation& simulation = array_.get_simulation();
-    io_.offset_bytes += io_.length_bytes;
-    io_.offset_bytes %= array_.get_options().volumes[io_.volume_id - 1].size_bytes;
-    host_.submit_io(io_, [this, &simulation, start_time = simulation.get_time()](history::WriteId) {
-      waits_.push_back(simulation.get_time() - start_time);
-      simulation.schedule_event(think_time_, [this] { submit_request(); });
-    });
-  }
-
-  SimulatedArray& array_;
-  HostNode& host_;
-  HostIo io_;
-  Duration think_time_;
-  std::vector<Duration> waits_;
-  bool is_stopped_ = false;
-};
 
 Duration get_percentile(const std::vector<Duration>& waits, size_t percent) {
   return waits.at((waits.size() - 1) * percent / 100);

@@ -9,17 +9,13 @@ constexpr Duration exhausted_tick_interval = 2ms;
 // Heartbeats find a dead partner. A shard's answers also queue behind data, and behind other
 // threads on an overloaded machine, so it gets longer.
 constexpr int slow_shard_timeout_factor = 6;
-constexpr uint32_t nearly_full_percent = 97;
-// The rest of the cache is the reserve for quiet volumes.
-constexpr uint32_t reserve_entry_percent = 99;
-constexpr uint32_t reserve_exit_percent = 98;
 constexpr size_t scrub_slice_record_count = 128;
 
 }  // namespace
 
 Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
              const CacheFile& file, FramePool& pool, std::atomic<int>& urgent_shard_count,
-             ShardEvents events)
+             AdmissionTotals& admission_totals, ShardEvents events)
     : events_(std::move(events)),
       poll_call_(reactor.create_deferred_call([this] {
         poll();
@@ -36,7 +32,8 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                                   *poll_call_},
                .background_drives{reactor, options.access, shard_index, DrivePriority::background,
                                   *poll_call_},
-               .destage = DestageScheduler(urgent_shard_count)} {
+               .destage = DestageScheduler(urgent_shard_count),
+               .admission_totals = admission_totals} {
   start_cleanup_slice();
   context_.store_reservations = std::move(events_.store_reservations);
   context_.foreground_drives.set_request_byte_limit(uint64_t{2} * options.transfer_limit_bytes);
@@ -153,7 +150,8 @@ void Shard::submit_request(IoRequest& request, bool is_from_partner) {
   // A forwarded request expires at its deadline, which accounts for its wait at the partner.
   const TimePoint arrival_time =
       is_from_partner ? request.deadline->load(std::memory_order_relaxed) - max_hold_duration
-                      : context_.reactor.get_time();
+                      : context_.reactor.get_time() -
+                            std::min(request.transfer_wait, max_hold_duration - min_hold_duration);
   request.progress = {.arrival_time = arrival_time, .is_from_partner = is_from_partner};
   (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
       is_from_partner ? 0 : 1;
@@ -223,7 +221,11 @@ void Shard::poll_active_volumes() {
 
   FrameAllocator& frames = context_.cache.frames;
   frames.replenish_mirror_reserve();
-  frames.set_exhausted(admission_.admit_writes(polled_volumes_, context_.link.get()));
+  const RequestScheduler::Outcome outcome = scheduler_.run_round(polled_volumes_);
+  frames.set_exhausted(outcome.needs_cache_space);
+  if (outcome.retry_delay) {
+    resume_timer_->start(*outcome.retry_delay);
+  }
 
   bool has_new_milestone = false;
   for (Volume* volume : polled_volumes_) {
@@ -248,17 +250,37 @@ void Shard::tick() {
       is_trimming |= owner->tick(!is_trimming);
     }
   }
-  context_.is_cache_nearly_full =
-      context_.cache.get_usage_percent() >=
-      (context_.is_cache_nearly_full ? reserve_exit_percent : reserve_entry_percent);
+  const bool has_demand = tick_admission(now);
   const bool is_dirty = context_.destage.tick(now, get_cache_pressure());
   const bool is_watching =
       watch_link(std::min(now - std::exchange(last_tick_time_, now), tick_interval));
   poll();
-  if (is_trimming || is_dirty || is_watching || !active_volumes_.empty() ||
+  if (is_trimming || is_dirty || has_demand || is_watching || !active_volumes_.empty() ||
       !context_.cache.frames.is_mirror_reserve_full()) {
     start_tick_timer();
   }
+}
+
+bool Shard::tick_admission(TimePoint now) {
+  AdmissionSample sample{.written_record_count = context_.cache.released_record_count,
+                         .released_record_count = context_.cache.released_record_count};
+  for (const auto& volume : volumes_) {
+    const VolumeOwner* owner = volume->get_owner();
+    if (owner == nullptr) {
+      continue;
+    }
+    // A volume that waits for its own limit or failure would not use its share.
+    const CacheStatistics statistics = owner->get_statistics();
+    const bool is_stalled = statistics.stalled_volume_count > 0;
+    if (!is_stalled && volume->get_limiter() == nullptr) {
+      const RequestQueue& queue = volume->get_queue();
+      sample.queued_small_write_bytes += queue.count_bytes(write_classes & ~bulk_classes);
+      sample.queued_bulk_write_bytes += queue.count_bytes(write_classes & bulk_classes);
+    }
+    sample.is_journaling |= owner->is_journaling();
+    sample.has_single_copy_data |= !is_stalled && statistics.single_copy_bytes > 0;
+  }
+  return context_.admission.tick(sample, now);
 }
 
 bool Shard::watch_link(Duration elapsed) {
@@ -277,21 +299,23 @@ bool Shard::watch_link(Duration elapsed) {
 CachePressure Shard::get_cache_pressure() const {
   const FrameAllocator& frames = context_.cache.frames;
   const uint32_t usage_percent = context_.cache.get_usage_percent();
+  const size_t free_frame_count = context_.cache.pool.get_free_count();
   const bool does_partner_need_space =
       context_.link != nullptr && context_.link->does_partner_need_space();
-  if (frames.is_exhausted() || does_partner_need_space || usage_percent >= nearly_full_percent) {
+  if (frames.is_exhausted() || does_partner_need_space ||
+      context_.admission.is_nearly_full(free_frame_count)) {
     return CachePressure::nearly_full;
   }
-  return usage_percent >= context_.options.tuning.destage_threshold_percent
+  return usage_percent >= context_.options.tuning.destage_threshold_percent ||
+                 context_.admission.is_pacing_writes(free_frame_count)
              ? CachePressure::above_threshold
              : CachePressure::low;
 }
 
 void Shard::start_tick_timer() {
   if (!tick_timer_->is_pending()) {
-    const bool needs_space = context_.cache.frames.is_exhausted() ||
-                             (context_.is_cache_nearly_full && !active_volumes_.empty());
-    tick_timer_->start(needs_space ? exhausted_tick_interval : tick_interval);
+    tick_timer_->start(context_.cache.frames.is_exhausted() ? exhausted_tick_interval
+                                                            : tick_interval);
   }
 }
 

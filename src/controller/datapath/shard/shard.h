@@ -5,8 +5,8 @@
 #pragma once
 
 #include "controller/datapath/cache/cache_scan.h"
+#include "controller/datapath/shard/request_scheduler.h"
 #include "controller/datapath/volume/forward_server.h"
-#include "controller/datapath/volume/write_admission.h"
 
 namespace dyad {
 
@@ -20,7 +20,8 @@ struct ShardEvents {
 class Shard : private MirrorLinkHandler {
  public:
   Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index, const CacheFile& file,
-        FramePool& pool, std::atomic<int>& urgent_shard_count, ShardEvents events);
+        FramePool& pool, std::atomic<int>& urgent_shard_count, AdmissionTotals& admission_totals,
+        ShardEvents events);
 
   // Takes the shard's frames and its volumes' records from the scan, before any assignment.
   void adopt_cache(CacheScan& scan, uint32_t shard_index,
@@ -49,6 +50,7 @@ class Shard : private MirrorLinkHandler {
   void prefetch_reads();
   void poll_active_volumes();
   void tick();
+  bool tick_admission(TimePoint now);
   bool watch_link(Duration elapsed);
   CachePressure get_cache_pressure() const;
   void start_tick_timer();
@@ -67,11 +69,11 @@ class Shard : private MirrorLinkHandler {
   std::unique_ptr<DeferredCall> poll_call_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> scrub_timer_;
-  std::unique_ptr<Timer> resume_timer_;  // It continues sliced work.
+  std::unique_ptr<Timer> resume_timer_;  // It continues sliced work and paced requests.
   ShardContext context_;
   Forwarder forwarder_{context_};
   ForwardServer forward_server_{context_};
-  WriteAdmission admission_;
+  RequestScheduler scheduler_{context_, forwarder_};
   std::vector<std::unique_ptr<Volume>> volumes_;
   absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;
   std::vector<std::unique_ptr<Volume>> deleted_volumes_;  // Their logs still have records.

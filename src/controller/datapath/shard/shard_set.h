@@ -2,6 +2,7 @@
 
 #include "common/io/task.h"
 #include "common/link/channel.h"
+#include "controller/datapath/admission/admission_totals.h"
 #include "controller/datapath/cache/frame_pool.h"
 #include "controller/datapath/volume/assignment.h"
 #include "controller/datapath/volume/shard_options.h"
@@ -59,6 +60,7 @@ class ShardSet : public VolumeService {
   ShardSetEvents events_;
   FramePool pool_;
   std::atomic<int> urgent_shard_count_ = 0;
+  AdmissionTotals admission_totals_;
   alignas(64) std::vector<std::unique_ptr<Shard>> shards_;
 };
 

@@ -4,9 +4,10 @@
 
 namespace dyad {
 
-// What became of the first write of a volume's queue.
+// What became of a write that was offered to its volume's owner.
 enum class Admission : uint8_t {
-  dequeued,           // The write has started, or has been answered.
+  started,
+  dequeued,           // It has been answered without a change of the volume.
   blocked,            // It waits for something of its own volume.
   needs_cache_space,  // It waits for frames or credits, which the shard's volumes share.
 };

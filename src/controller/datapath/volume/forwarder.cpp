@@ -7,10 +7,13 @@ TimePoint get_hold_deadline(const IoRequest& request, TimePoint now) {
   return std::max(request.progress.arrival_time + max_hold_duration, now + min_hold_duration);
 }
 
-bool is_retried_write(const IoRequest& request, IoStatus status) {
-  return get_output_bytes(request.operation, request.length_bytes) == 0 &&
-         (status == IoStatus::busy || status == IoStatus::aborted ||
-          status == IoStatus::proof_required);
+bool is_retried(IoStatus status) {
+  return status == IoStatus::busy || status == IoStatus::aborted ||
+         status == IoStatus::proof_required;
+}
+
+uint64_t get_bulk_bytes(const IoRequest& request) {
+  return contains_class(bulk_classes, get_class(request)) ? get_cost_bytes(request) : 0;
 }
 
 }  // namespace
@@ -19,6 +22,15 @@ bool Forwarder::can_forward(const IoRequest& request) const {
   return shard_.link != nullptr &&
          fits_forwarding_window(shard_, request.operation, requests_.get_used_count() + 1,
                                 outstanding_bytes_ + get_transfer_bytes(request));
+}
+
+bool Forwarder::exceeds_bulk_window(const IoRequest& request) const {
+  const uint64_t window_bytes = get_max_forwarded_bytes(shard_.options);
+  const uint64_t reserve_bytes = round_down(window_bytes / 4, bulk_threshold_bytes);
+  const uint64_t bulk_bytes = get_bulk_bytes(request);
+  return bulk_bytes > 0 && reserve_bytes > 0 &&
+         (outstanding_bulk_bytes_ + bulk_bytes > window_bytes - reserve_bytes ||
+          requests_.get_used_count() >= max_forwarded_request_count * 3 / 4);
 }
 
 void Forwarder::forward_request(IoRequest& request) {
@@ -36,6 +48,7 @@ void Forwarder::forward_request(IoRequest& request) {
   const uint32_t request_index = requests_.allocate();
   requests_[request_index] = &request;
   outstanding_bytes_ += get_transfer_bytes(request);
+  outstanding_bulk_bytes_ += get_bulk_bytes(request);
 
   const ClockStamp& proof = request.proof[to_index(get_partner(shard_.options.access.slot))];
   const ForwardRequest message{
@@ -90,9 +103,12 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
   request.challenge = {.slot = get_partner(shard_.options.access.slot),
                        .stamp = {.boot_id = reply->challenge.boot_id,
                                  .time = TimePoint(Duration(reply->challenge.time_ns))}};
-  if (is_retried_write(request, status)) {
+  if (is_retried(status)) {
     // The retry also has to pass this controller's queue.
-    shard_.seniority.remember_write(request, status);
+    shard_.seniority.remember_request(request, status);
+  }
+  if (status == IoStatus::aborted && try_extend_hold(request, shard_.reactor.get_time())) {
+    return &request;
   }
   complete_request(request, status);
   return nullptr;
@@ -110,6 +126,7 @@ IoRequest& Forwarder::remove_request(uint32_t request_index) {
   IoRequest& request = *std::exchange(requests_[request_index], nullptr);
   requests_.release(request_index);
   outstanding_bytes_ -= get_transfer_bytes(request);
+  outstanding_bulk_bytes_ -= get_bulk_bytes(request);
   return request;
 }
 

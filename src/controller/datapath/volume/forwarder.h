@@ -11,11 +11,6 @@ constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
   return uint64_t{2} * options.transfer_limit_bytes;
 }
 
-inline uint64_t get_transfer_bytes(const IoRequest& request) {
-  return get_input_bytes(request.operation, request.length_bytes) +
-         get_output_bytes(request.operation, request.length_bytes);
-}
-
 // Returns whether the forwarding window can have `request_count` requests of `byte_count` bytes,
 // the last of which is an `operation`. Reservation commands have room beyond that of the writes
 // which they may have to stop.
@@ -34,10 +29,12 @@ class Forwarder {
   explicit Forwarder(ShardContext& shard) : shard_(shard) {}
 
   bool can_forward(const IoRequest& request) const;
+  // Returns whether a bulk request would take the part of the window that is kept for small ones.
+  bool exceeds_bulk_window(const IoRequest& request) const;
   void forward_request(IoRequest& request);
 
-  // Completes the request. If the partner did not execute it because it no longer owns the volume,
-  // this returns the request instead, to be routed again.
+  // Completes the request. If the partner did not execute it because it no longer owns the volume
+  // or because it throttles it, this may return the request instead, to be routed again.
   StatusOr<IoRequest*> receive_reply(Bytes body);
 
   // Answers the outstanding requests with `busy`. Repeating a write here could make it take effect
@@ -50,6 +47,7 @@ class Forwarder {
   ShardContext& shard_;
   IndexTable<IoRequest*> requests_;
   uint64_t outstanding_bytes_ = 0;
+  uint64_t outstanding_bulk_bytes_ = 0;
 };
 
 }  // namespace dyad

@@ -1,6 +1,11 @@
 #pragma once
 
+#include <utility>
+
 #include "common/base/intrusive_list.h"
+#include "common/base/limits.h"
+#include "controller/datapath/admission/bulk_window.h"
+#include "controller/datapath/admission/request_class.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {
@@ -8,14 +13,47 @@ namespace dyad {
 // A request that has not started after this long is answered `busy`, before a host with a 250 ms
 // I/O timeout would reset its connection.
 constexpr Duration max_hold_duration = 150ms;
+// The same for a throttled request with IoRequest::allows_long_hold. Linux times out after 30 s.
+constexpr Duration max_throttled_hold_duration = 5s;
 
 struct GetRequestLinks {
   IoRequest::Progress& operator()(IoRequest& request) const { return request.progress; }
 };
 using RequestList = IntrusiveList<IoRequest, GetRequestLinks>;
 
+inline RequestClass get_class(const IoRequest& request) {
+  return static_cast<RequestClass>(request.progress.class_index);
+}
+
+inline uint64_t get_transfer_bytes(const IoRequest& request) {
+  return get_input_bytes(request.operation, request.length_bytes) +
+         get_output_bytes(request.operation, request.length_bytes);
+}
+
+// A request of one sector costs as much as one of a page.
+inline uint64_t get_cost_bytes(const IoRequest& request) {
+  return std::max<uint64_t>(get_transfer_bytes(request), page_bytes);
+}
+
+inline void enter_window(IoRequest& request, BulkWindow& window, TimePoint now) {
+  request.progress.window = &window;
+  request.progress.admission_time = now;
+  window.begin_request(request.length_bytes);
+}
+
+inline void leave_window(IoRequest& request, bool has_succeeded) {
+  if (BulkWindow* window = std::exchange(request.progress.window, nullptr)) {
+    window->end_request(request.length_bytes);
+    if (has_succeeded) {
+      window->record_latency(request.length_bytes,
+                             request.origin->get_time() - request.progress.admission_time);
+    }
+  }
+}
+
 // Returns a request, which is in no list, to its origin.
 inline void complete_request(IoRequest& request, IoStatus status) {
+  leave_window(request, status == IoStatus::ok);
   request.status = status;
   request.run = [](Job& job) {
     auto& completed = static_cast<IoRequest&>(job);
@@ -32,6 +70,16 @@ inline void complete_requests(RequestList& requests, IoStatus status) {
 
 inline bool has_expired(const IoRequest& request, TimePoint now) {
   return now - request.progress.arrival_time >= max_hold_duration;
+}
+
+// Gives an expired, throttled request another max_hold_duration, if its host still waits for it.
+inline bool try_extend_hold(IoRequest& request, TimePoint now) {
+  if (!request.allows_long_hold || now - request.start_time >= max_throttled_hold_duration ||
+      now >= request.deadline->load(std::memory_order_acquire)) {
+    return false;
+  }
+  request.progress.arrival_time = now;
+  return true;
 }
 
 inline bool overlaps_any(const RequestList& requests, const IoRequest& request) {

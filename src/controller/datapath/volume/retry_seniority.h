@@ -19,9 +19,9 @@ constexpr Duration min_hold_duration = 25ms;
 // every retry would start at the end of the queue, and could be sent back without limit.
 class RetrySeniority {
  public:
-  void remember_write(const IoRequest& request, IoStatus status = IoStatus::busy) {
+  void remember_request(const IoRequest& request, IoStatus status = IoStatus::busy) {
     entries_.resize(entry_count);
-    const uint64_t hash = hash_write(request);
+    const uint64_t hash = hash_request(request);
     Entry& entry = select_entry(hash);
     entry = {hash, request.progress.first_arrival_time, request.progress.arrival_time + retention,
              status == IoStatus::proof_required};
@@ -29,7 +29,7 @@ class RetrySeniority {
   }
 
   // Queues a new write last, and a retry behind the writes that first arrived before it.
-  void enqueue_write(RequestList& writes, IoRequest& request) {
+  void enqueue_request(RequestList& writes, IoRequest& request) {
     TimePoint& arrival_time = request.progress.arrival_time;
     const std::optional<Entry> entry = take_entry(request);
     const TimePoint first_time = request.progress.first_arrival_time =
@@ -65,7 +65,7 @@ class RetrySeniority {
     bool is_same_command = false;  // The front end submits it again, not the host.
   };
 
-  static uint64_t hash_write(const IoRequest& request) {
+  static uint64_t hash_request(const IoRequest& request) {
     // The data tells concurrent writes of one block apart.
     const Bytes data(request.data, request.operation == IoOperation::write ? sector_bytes : 0);
     return compute_crc32c(data) +
@@ -87,7 +87,7 @@ class RetrySeniority {
     if (now >= expiry_time_) {
       return std::nullopt;
     }
-    const uint64_t hash = hash_write(request);
+    const uint64_t hash = hash_request(request);
     Entry& entry = select_entry(hash);
     return entry.hash == hash && now < entry.expiry_time ? std::optional(std::exchange(entry, {}))
                                                          : std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/datapath/admission/admission_policy.h"
 #include "controller/datapath/cache/shard_cache.h"
 #include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/datapath/drive_io/drive_queue.h"
@@ -21,6 +22,10 @@ struct ShardContext {
   DriveQueue foreground_drives;  // Reads, the journal and write-through.
   DriveQueue background_drives;  // Destage and checkpoints.
   DestageScheduler destage;
+  AdmissionTotals& admission_totals;
+  AdmissionPolicy admission{admission_totals,
+                            cache.shared_frame_count + cache.write_floor_frame_count,
+                            cache.write_floor_frame_count};
   GhostWriteGuard ghost_write_guard;
   RetrySeniority seniority;
   ConditionLog conditions;
@@ -28,7 +33,6 @@ struct ShardContext {
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;
   Callback<void(ReservationChange)> store_reservations;
-  bool is_cache_nearly_full = false;  // As of the last tick.
 };
 
 }  // namespace dyad

@@ -1,16 +1,6 @@
 #include "controller/datapath/volume/volume.h"
 
 namespace dyad {
-namespace {
-
-// A request waits in at most one queue, since a retry keeps its turn only in the one that sent it
-// back. So the partner forwards at once, and the many ranges of a deallocate are exempt.
-bool is_limited(const IoRequest& request, VolumeRole role) {
-  return role == VolumeRole::owner && request.operation != IoOperation::zero &&
-         !is_reservation_operation(request.operation);
-}
-
-}  // namespace
 
 Volume::Volume(ShardContext& shard, const VolumeAssignment& assignment,
                Callback<void(Volume&)> request_poll)
@@ -65,7 +55,7 @@ void Volume::assume_role() {
                        ? takeover_->finish()
                        : std::make_unique<VolumeJournal>(shard_, log_, assignment_, on_progress);
     takeover_.reset();
-    owner_ = std::make_unique<VolumeOwner>(shard_, log_, assignment_, queued_writes_,
+    owner_ = std::make_unique<VolumeOwner>(shard_, log_, assignment_, offered_writes_,
                                            std::move(journal), on_progress);
   } else if (assignment_.role == VolumeRole::owner && takeover_ == nullptr) {
     takeover_ = std::make_unique<VolumeTakeover>(shard_, log_, assignment_, on_progress);
@@ -79,16 +69,12 @@ void Volume::apply_policy() {
   if (shard_.link != nullptr) {
     shard_.link->set_backlog_window(assignment_.policy.resync_window_record_count);
   }
-  const bool has_limits = assignment_.policy.limits != RateLimits();
-  if (has_limits && limiter_ == nullptr) {
-    limiter_ = std::make_unique<RateLimiter>(shard_.reactor,
-                                             [this](IoRequest& request) { add_to_queue(request); });
+  if (std::exchange(limits_, assignment_.policy.limits) == assignment_.policy.limits) {
+    return;
   }
-  if (limiter_ != nullptr) {
-    limiter_->set_limits(assignment_.policy.limits);
-  }
-  if (!has_limits) {
-    limiter_.reset();
+  limiter_.reset();
+  if (limits_ != RateLimits()) {
+    limiter_.emplace(limits_.operations_per_second, limits_.bytes_per_second);
   }
 }
 
@@ -102,11 +88,8 @@ void Volume::detach_link() {
 }
 
 void Volume::abandon_requests(IoStatus status) {
-  if (limiter_ != nullptr) {
-    limiter_->abandon_requests(status);
-  }
-  complete_requests(queued_reads_, status);
-  complete_requests(queued_writes_, status);
+  queue_.abandon_requests(status);
+  complete_requests(offered_writes_, status);
   complete_requests(queued_reservation_commands_, status);
   if (owner_ != nullptr) {
     owner_->abandon_requests();
@@ -122,28 +105,24 @@ void Volume::enqueue_request(IoRequest& request) {
     complete_request(request, IoStatus::out_of_range);
   } else if (owner_ != nullptr && assignment_.policy.revocations.is_revoked(request)) {
     complete_request(request, IoStatus::revoked);
-  } else if (limiter_ != nullptr && is_limited(request, assignment_.role)) {
-    limiter_->submit_request(request);
-  } else {
-    add_to_queue(request);
-  }
-}
-
-void Volume::add_to_queue(IoRequest& request) {
-  shard_.cache.index.prefetch(request.volume_id, request.offset_bytes / page_bytes);
-  if (request.operation == IoOperation::read ||
-      request.operation == IoOperation::report_reservations) {
-    queued_reads_.push_back(request);
   } else if (request.operation == IoOperation::change_reservations) {
     queued_reservation_commands_.push_back(request);
+    request_poll_(*this);
   } else {
-    shard_.seniority.enqueue_write(queued_writes_, request);
+    shard_.cache.index.prefetch(request.volume_id, request.offset_bytes / page_bytes);
+    if (!contains_class(bulk_classes, queue_.add_request(request)) &&
+        !queue_.is_host_flooding(request)) {
+      shard_.admission.record_small_request(request.progress.arrival_time);
+    }
+    request_poll_(*this);
   }
-  request_poll_(*this);
 }
 
 void Volume::list_reads(Prefetcher& prefetcher) const {
-  const IoRequest* read = owner_ != nullptr ? queued_reads_.front() : nullptr;
+  const RequestList& small_reads = queue_.get_requests(RequestClass::small_read);
+  const RequestList& reads =
+      small_reads.empty() ? queue_.get_requests(RequestClass::large_read) : small_reads;
+  const IoRequest* read = owner_ != nullptr && !limiter_ ? reads.front() : nullptr;
   while (read != nullptr &&
          prefetcher.add_read(read->volume_id, read->offset_bytes, read->length_bytes)) {
     read = read->progress.next;
@@ -154,17 +133,13 @@ Status Volume::route_requests(Forwarder& forwarder) {
   if (is_role_pending_) {
     assume_role();
   }
+  requeue_offered_writes();
   if (owner_ != nullptr) {
     RETURN_IF_ERROR(accept_attach());
     owner_->commit_writes();
     owner_->resume_queued_reads();
-    while (!queued_reads_.empty() && owner_->is_accepting_requests()) {
-      owner_->start_read(queued_reads_.pop_front());
-    }
-  } else if (assignment_.role != VolumeRole::owner && (!attach_ || attach_->epoch <= get_epoch())) {
+  } else if (is_forwarding()) {
     route_to_partner(queued_reservation_commands_, forwarder);
-    route_to_partner(queued_reads_, forwarder);
-    route_to_partner(queued_writes_, forwarder);
   }
   return {};
 }
@@ -179,7 +154,7 @@ Status Volume::accept_attach() {
 
 void Volume::route_to_partner(RequestList& requests, Forwarder& forwarder) {
   while (!requests.empty()) {
-    if (assignment_.role == VolumeRole::none || requests.front()->progress.is_from_partner) {
+    if (!may_forward(*requests.front())) {
       complete_request(requests.pop_front(), IoStatus::path_unavailable);
     } else if (forwarder.can_forward(*requests.front())) {
       forwarder.forward_request(requests.pop_front());
@@ -189,36 +164,47 @@ void Volume::route_to_partner(RequestList& requests, Forwarder& forwarder) {
   }
 }
 
-const IoRequest* Volume::get_admissible_write() const {
-  return owner_ != nullptr && owner_->is_accepting_requests() ? queued_writes_.front() : nullptr;
+// Requests wait if an attach has announced that this controller is the next owner.
+bool Volume::is_forwarding() const {
+  return assignment_.role != VolumeRole::owner && (!attach_ || attach_->epoch <= get_epoch());
+}
+
+RequestClassMask Volume::get_startable_classes() const {
+  const RequestClassMask classes = queue_.get_waiting_classes();
+  return classes != 0 && (owner_ != nullptr ? owner_->is_accepting_requests() : is_forwarding())
+             ? classes
+             : 0;
+}
+
+Admission Volume::offer_write(IoRequest& request, bool may_use_cache) {
+  offered_writes_.insert_after(nullptr, request);
+  const Admission admission = owner_->admit_write(may_use_cache);
+  requeue_offered_writes();
+  return admission;
+}
+
+void Volume::requeue_offered_writes() {
+  while (!offered_writes_.empty()) {
+    IoRequest& request = offered_writes_.pop_front();
+    leave_window(request, false);
+    queue_.restore_first(request);
+  }
 }
 
 void Volume::expire_requests(TimePoint now) {
-  for (RequestList* requests : {&queued_reads_, &queued_reservation_commands_}) {
-    while (!requests->empty() && has_expired(*requests->front(), now)) {
-      complete_request(requests->pop_front(), IoStatus::busy);
-    }
+  RequestList& commands = queued_reservation_commands_;
+  while (!commands.empty() && has_expired(*commands.front(), now)) {
+    complete_request(commands.pop_front(), IoStatus::busy);
   }
-  // Retries leave the writes unordered. Scanning a long queue in every tick would slow its drain.
-  if (now < next_expiry_scan_time_) {
-    return;
-  }
-  next_expiry_scan_time_ = now + std::min<Duration>(queued_writes_.size() * 10us, 40ms);
-  for (IoRequest* next = queued_writes_.front(); next != nullptr;) {
-    IoRequest& request = *std::exchange(next, next->progress.next);
-    if (has_expired(request, now)) {
-      shard_.seniority.remember_write(request);
-      complete_request(queued_writes_.erase(request), IoStatus::busy);
-    }
-  }
+  queue_.expire_requests(now);
+  DEBUG_ONLY(queue_.check_invariants());
 }
 
 bool Volume::poll() {
   if (owner_ != nullptr) {
     owner_->execute_reservation_commands(queued_reservation_commands_);
   }
-  bool has_work =
-      !queued_reads_.empty() || !queued_writes_.empty() || !queued_reservation_commands_.empty();
+  bool has_work = queue_.get_waiting_classes() != 0 || !queued_reservation_commands_.empty();
   if (receiver_) {
     receiver_->send_ack();
   }

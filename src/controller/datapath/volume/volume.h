@@ -2,7 +2,7 @@
 
 #include "controller/datapath/mirror/mirror_receiver.h"
 #include "controller/datapath/volume/forwarder.h"
-#include "controller/datapath/volume/rate_limiter.h"
+#include "controller/datapath/volume/request_queue.h"
 #include "controller/datapath/volume/volume_owner.h"
 #include "controller/datapath/volume/volume_takeover.h"
 
@@ -19,6 +19,9 @@ class Volume {
   VolumeLog& get_log() { return log_; }
   VolumeOwner* get_owner() { return owner_.get(); }
   MirrorReceiver* get_receiver() { return receiver_ ? &*receiver_ : nullptr; }
+  RequestQueue& get_queue() { return queue_; }
+  // Only the owner applies limits, so that a request waits for them in one queue.
+  VolumeLimiter* get_limiter() { return limiter_ && owner_ != nullptr ? &*limiter_ : nullptr; }
   Epoch get_epoch() const { return assignment_.target.epoch; }
 
   void apply_assignment(VolumeAssignment assignment);
@@ -30,16 +33,22 @@ class Volume {
   void begin_deletion();
 
   void enqueue_request(IoRequest& request);
-  // Lists the reads that route_requests will start.
+  // Lists the reads that the RequestScheduler will start first.
   void list_reads(Prefetcher& prefetcher) const;
-  // Commits, and starts, forwards or refuses the queued requests, except for an owner's writes.
+  // Commits, resumes reads and forwards reservation commands. It precedes the RequestScheduler.
   Status route_requests(Forwarder& forwarder);
-  // Returns the next write to admit, or null.
-  const IoRequest* get_admissible_write() const;
-  // Sends what the last two steps produced. Returns whether work is left.
+  // Returns the classes whose first request the owner could start, or the partner could get.
+  RequestClassMask get_startable_classes() const;
+  // Returns false if this controller, which is not the owner, must refuse the request.
+  bool may_forward(const IoRequest& request) const {
+    return assignment_.role != VolumeRole::none && !request.progress.is_from_partner;
+  }
+  // Passes a write that has left the queue to the owner. If it must wait, it returns to the queue.
+  Admission offer_write(IoRequest& request, bool may_use_cache);
+  // Sends what those steps produced. Returns whether work is left.
   bool poll();
 
-  // Answers the requests that have been queued for max_hold_duration with `busy`.
+  // Returns the requests that have waited too long to their hosts, for a retry.
   void expire_requests(TimePoint now);
 
   Milestone get_milestone() const;
@@ -54,7 +63,8 @@ class Volume {
   void end_role();
   void assume_role();
   void apply_policy();
-  void add_to_queue(IoRequest& request);
+  bool is_forwarding() const;
+  void requeue_offered_writes();
   Status accept_attach();
   void route_to_partner(RequestList& requests, Forwarder& forwarder);
 
@@ -62,16 +72,17 @@ class Volume {
   Callback<void(Volume&)> request_poll_;
   VolumeAssignment assignment_;
   VolumeLog log_;
-  std::unique_ptr<RateLimiter> limiter_;  // Null without limits.
-  RequestList queued_reads_;
-  RequestList queued_writes_;
+  RateLimits limits_;
+  std::optional<VolumeLimiter> limiter_;  // Empty without limits.
+  // The write that the owner is deciding on, and write-throughs that a drive has failed.
+  RequestList offered_writes_;
   RequestList queued_reservation_commands_;
-  TimePoint next_expiry_scan_time_ = TimePoint::min();
   bool is_role_pending_ = false;  // The next role waits for the log to end a release.
   std::optional<VolumeLsn> attach_;
   std::unique_ptr<VolumeTakeover> takeover_;
   std::unique_ptr<VolumeOwner> owner_;
   std::optional<MirrorReceiver> receiver_;
+  RequestQueue queue_{shard_.seniority};
 };
 
 }  // namespace dyad

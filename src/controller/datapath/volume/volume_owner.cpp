@@ -6,13 +6,6 @@ namespace dyad {
 namespace {
 
 constexpr Duration max_reserved_turn_duration = 20ms;
-// A volume that cannot destage leaves the rest of the cache to the others.
-constexpr uint32_t stalled_volume_usage_percent = 75;
-// A checkpoint frees hundreds of frames at once. A volume refills them through this window, so that
-// other volumes do not wait behind the whole burst on the core and on the mirror link. If the
-// window admits less than destage frees, the cache stops being nearly full, so it costs no
-// throughput.
-constexpr Lsn full_cache_window_record_count = 16;
 
 }  // namespace
 
@@ -106,7 +99,7 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
     if (status == IoStatus::proof_required) {
       reserve_turn(request, now);
     }
-    shard_.seniority.remember_write(request, status);
+    shard_.seniority.remember_request(request, status);
     complete_request(queued_writes_.pop_front(), status);
     return Admission::dequeued;
   }
@@ -124,7 +117,7 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
     write_through_.start_write(queued_writes_.pop_front());
   } else {
     const size_t record_count = count_records(request);
-    if (!has_log_space(request, record_count) || !is_within_cache_share(now)) {
+    if (!has_log_space(request, record_count)) {
       return Admission::blocked;
     }
     if (!may_use_cache || !reserve_cache_space(record_count)) {
@@ -143,7 +136,7 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
     shared_access_->note_started_write();
   }
   shard_.ghost_write_guard.record_write(request, now);
-  return Admission::dequeued;
+  return Admission::started;
 }
 
 void VolumeOwner::execute_reservation_commands(RequestList& commands) {
@@ -236,25 +229,22 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
                                        shard_.reactor.get_time());
     return false;
   }
-  if (!destager_.is_stalled() || shard_.cache.get_usage_percent() < stalled_volume_usage_percent) {
-    return true;
+  return true;
+}
+
+bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
+  // A corrupt record counts as unreadable only after seconds, in which a flood would fill the
+  // cache.
+  const bool may_stall =
+      log_.has_corrupt_records() && contains_class(bulk_classes, get_class(request));
+  if (!destager_.is_stalled() && !may_stall) {
+    return false;
   }
   // Overwriting an unreadable record is what lets the checkpoint pass it.
   const CachedRecord* unreadable = destager_.find_unreadable_record();
-  return unreadable != nullptr &&
-         request.offset_bytes / page_bytes <= unreadable->descriptor.page_index &&
-         unreadable->descriptor.get_volume_offset() < request.offset_bytes + request.length_bytes;
-}
-
-// In solo, urgent records take all of destage, so a volume might never replace its own.
-bool VolumeOwner::is_within_cache_share(TimePoint now) {
-  if (shard_.is_cache_nearly_full && get_mode() != VolumeMode::solo) {
-    const bool is_reserve_low = shard_.cache.get_usage_percent() == 100;
-    return log_.get_last_lsn() - log_.get_commit_lsn() < full_cache_window_record_count &&
-           cache_share_.allows_write(log_.get_record_count(), is_reserve_low, now);
-  }
-  cache_share_.reset();
-  return true;
+  return unreadable == nullptr ||
+         request.offset_bytes / page_bytes > unreadable->descriptor.page_index ||
+         unreadable->descriptor.get_volume_offset() >= request.offset_bytes + request.length_bytes;
 }
 
 bool VolumeOwner::reserve_cache_space(size_t record_count) {

@@ -8,7 +8,6 @@
 
 #include "controller/datapath/destage/volume_destager.h"
 #include "controller/datapath/mirror/mirror_sender.h"
-#include "controller/datapath/volume/cache_share.h"
 #include "controller/datapath/volume/read_path.h"
 #include "controller/datapath/volume/record_loader.h"
 #include "controller/datapath/volume/shared_access.h"
@@ -31,6 +30,9 @@ class VolumeOwner {
   RecordLoader& get_loader() { return loader_; }
 
   bool is_accepting_requests() const;
+  bool is_journaling() const { return journal_->is_active(); }
+  // Returns whether the volume cannot destage, and `request` would not change that.
+  bool is_stalled_for(const IoRequest& request) const;
   void start_read(IoRequest& request) {
     if (assignment_.policy.revocations.is_revoked(request)) {
       complete_request(request, IoStatus::revoked);
@@ -70,7 +72,6 @@ class VolumeOwner {
   bool is_behind_reserved_turn(const IoRequest& request, TimePoint now);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;
-  bool is_within_cache_share(TimePoint now);
   bool reserve_cache_space(size_t record_count);
 
   ShardContext& shard_;
@@ -91,7 +92,6 @@ class VolumeOwner {
   // nobody can observe a revoked host's write take effect.
   Lsn barrier_lsn_ = 0;
   uint64_t barrier_generation_ = 0;
-  CacheShare cache_share_;
   const std::unique_ptr<VolumeJournal> journal_;
   std::optional<MirrorSender> sender_;
   WriteThrough write_through_;

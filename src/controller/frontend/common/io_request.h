@@ -9,6 +9,8 @@
 
 namespace dyad {
 
+class BulkWindow;
+
 // There is no flush: a write is durable when it completes. `zero` serves both deallocate and write
 // zeroes, and covers at most 2^32 - 1 pages.
 enum class IoOperation : uint8_t {
@@ -99,6 +101,10 @@ struct IoRequest : Job {
 
   // When the command and all its data had arrived. If it is not set, latency counts from submit.
   TimePoint start_time;
+  // How long the command had waited for memory and data by then. It shortens the hold.
+  Duration transfer_wait{};
+  // The host's I/O timeout is long, and it may not retry without limit.
+  bool allows_long_hold = false;
 
   IoStatus status = IoStatus::ok;
   uint32_t miscompare_offset = 0;  // With `miscompare`: the index of the first byte that differs.
@@ -121,8 +127,11 @@ struct IoRequest : Job {
     TimePoint arrival_time;
     TimePoint first_arrival_time;   // Of the attempt that this write repeats.
     uint64_t awaited_sequence = 0;  // A write's last LSN, or the probe that confirms a read.
+    BulkWindow* window = nullptr;   // The one that it occupies since admission_time.
+    TimePoint admission_time;
     uint32_t issued_bytes = 0;
     uint32_t drive_command_count = 0;
+    uint8_t class_index = 0;  // A RequestClass.
     bool is_from_partner = false;
     bool has_drive_command = false;
     bool requires_record = false;

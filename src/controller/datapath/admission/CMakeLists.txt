@@ -1,0 +1,1 @@
+dyad_add_module(admission DEPENDS dyad_base)

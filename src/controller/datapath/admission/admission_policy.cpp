@@ -1,0 +1,239 @@
+#include "controller/datapath/admission/admission_policy.h"
+
+#include <utility>
+
+#include "common/base/check.h"
+#include "common/base/limits.h"
+
+namespace dyad {
+namespace {
+
+// The bands of free space end at these fractions of the cache.
+constexpr uint64_t small_band_end_permille = 15;
+constexpr uint64_t bulk_band_end_permille = 55;
+// A volume that cannot destage leaves this much of the cache to the others.
+constexpr uint64_t stalled_volume_free_permille = 250;
+
+// Small writes that take all of destage still leave bulk writes one byte for this many of theirs.
+constexpr uint64_t small_bytes_per_guaranteed_byte = 8;
+// While data has a single copy, bulk writes get one byte for this many that are written home.
+constexpr double destaged_bytes_per_bulk_byte = 2;
+// The destage budget yields to a request of this priority. Otherwise the queue of an open-loop load
+// that the drives can carry would grow for as long as data has a single copy.
+constexpr Duration overdue_priority = 100ms;
+
+constexpr Duration link_target_latency = 500us;
+constexpr Duration drive_target_latency = 2ms;
+// The time constant of the rates of destage. It spans several batches.
+constexpr Duration rate_time_constant = 200ms;
+// Rates and free space change without an event on this shard.
+constexpr Duration max_retry_delay = 2ms;
+
+constexpr uint64_t bulk_threshold_frame_count = bulk_threshold_bytes / page_bytes;
+
+// The result is 0 for a cache that is too small to pace.
+uint64_t compute_band_limit(uint64_t frame_count, uint64_t permille) {
+  return round_down(frame_count * permille / 1000, bulk_threshold_frame_count);
+}
+
+uint64_t count_frames(const AdmissionRequest& request) {
+  return std::max<uint64_t>(divide_round_up(request.byte_count, page_bytes), 1);
+}
+
+AdmissionDecision check_bucket(const TokenBucket& bucket, DelayCause cause) {
+  const Duration delay = bucket.get_delay(max_retry_delay);
+  return {delay > Duration() ? cause : DelayCause::none, delay};
+}
+
+}  // namespace
+
+uint64_t AdmissionPolicy::Contribution::publish(uint64_t new_value, std::atomic<uint64_t>& sum) {
+  const uint64_t change = new_value - std::exchange(value, new_value);  // Modulo 2^64.
+  return sum.fetch_add(change, std::memory_order_relaxed) + change;
+}
+
+void AdmissionPolicy::RateEstimate::update(uint64_t count, std::atomic<uint64_t>& sum,
+                                           Duration elapsed) {
+  const uint64_t previous_count = std::exchange(total_count, contribution.publish(count, sum));
+  const auto new_bytes = static_cast<double>((total_count - previous_count) * page_bytes);
+  bytes_per_second = (bytes_per_second * Seconds(rate_time_constant).count() + new_bytes) /
+                     Seconds(rate_time_constant + elapsed).count();
+}
+
+void AdmissionPolicy::WriteBudget::update_share(uint64_t queued_bytes, std::atomic<uint64_t>& sum) {
+  const uint64_t total_bytes = demand.publish(queued_bytes + std::exchange(started_bytes, 0), sum);
+  // A shard without demand may get some before the next tick.
+  share = static_cast<double>(demand.value + bulk_threshold_bytes) /
+          static_cast<double>(total_bytes + bulk_threshold_bytes);
+}
+
+AdmissionPolicy::AdmissionPolicy(AdmissionTotals& totals, uint64_t frame_count,
+                                 uint64_t floor_frame_count)
+    : totals_(totals),
+      frame_count_(frame_count),
+      floor_frame_count_(std::min(floor_frame_count, frame_count / 4)),
+      small_{.band{0, compute_band_limit(frame_count, small_band_end_permille)}},
+      bulk_{.band{small_.band.end_frame_count,
+                  compute_band_limit(frame_count, bulk_band_end_permille)}},
+      read_window_(link_target_latency),
+      mirror_window_(link_target_latency),
+      drive_window_(drive_target_latency) {}
+
+bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
+  const Duration elapsed = now - std::exchange(tick_time_, now);
+  written_.update(sample.written_record_count, totals_.written_record_count, elapsed);
+  released_.update(sample.released_record_count, totals_.released_record_count, elapsed);
+  small_.update_share(sample.queued_small_write_bytes, totals_.small_demand_bytes);
+  bulk_.update_share(sample.queued_bulk_write_bytes, totals_.bulk_demand_bytes);
+  has_single_copy_data_ = single_copy_.publish(sample.has_single_copy_data ? 1 : 0,
+                                               totals_.single_copy_shard_count) > 0;
+  if (!sample.is_journaling) {
+    drive_window_.restart();  // The next takeover starts with a low rate.
+  }
+  check_invariants();
+  return small_.demand.value + bulk_.demand.value + single_copy_.value > 0;
+}
+
+void AdmissionPolicy::begin_round(uint64_t free_frame_count, TimePoint now) {
+  free_frame_count_ = free_frame_count;
+  now_ = now;
+}
+
+AdmissionDecision AdmissionPolicy::check_request(const AdmissionRequest& request) {
+  if (request.limiter != nullptr && contains_class(limited_classes, request.request_class)) {
+    const Duration delay = request.limiter->get_delay(request.byte_count, now_, max_retry_delay);
+    if (delay > Duration()) {
+      return {DelayCause::volume_limit, delay};
+    }
+  }
+  if (contains_class(write_classes, request.request_class)) {
+    if (const AdmissionDecision decision = check_cache(request);
+        decision.cause != DelayCause::none) {
+      return decision;
+    }
+  }
+  const BulkWindow* window = find_window(request);
+  if (window == &drive_window_) {
+    return check_drives(request);
+  }
+  if (window != nullptr && window->get_in_flight_bytes() >= window->get_size_bytes()) {
+    return {DelayCause::window, max_retry_delay};
+  }
+  return {};
+}
+
+AdmissionDecision AdmissionPolicy::check_cache(const AdmissionRequest& request) {
+  if (request.is_volume_stalled) {
+    // A discard can remove the cause of the stall.
+    const uint64_t min_free_count = request.request_class == RequestClass::zero
+                                        ? small_.band.end_frame_count / 2
+                                        : frame_count_ * stalled_volume_free_permille / 1000;
+    if (free_frame_count_ < min_free_count + count_frames(request)) {
+      return {DelayCause::stalled_volume, max_retry_delay};
+    }
+  }
+  // A volume that has almost no records waits for no other volume's destage.
+  if (request.volume_record_count <= std::max(frame_count_ / 8192, bulk_threshold_frame_count)) {
+    return {};
+  }
+  // If this volume stalls later, the others can still start a write of any size.
+  if (request.request_class == RequestClass::large_write &&
+      free_frame_count_ < floor_frame_count_ + count_frames(request)) {
+    return {DelayCause::cache_full, max_retry_delay};
+  }
+  WriteBudget& budget = get_budget(request);
+  if (free_frame_count_ >= budget.band.end_frame_count) {
+    budget.bucket.cancel_debt();
+    return {};
+  }
+  budget.bucket.refill(budget.share * compute_cache_rate(budget.band), now_);
+  if (&budget == &bulk_ && guaranteed_bulk_bytes_ > 0) {
+    return {};
+  }
+  if (free_frame_count_ <= budget.band.start_frame_count) {
+    return {DelayCause::cache_full, max_retry_delay};
+  }
+  return check_bucket(budget.bucket, DelayCause::cache_budget);
+}
+
+// Frames return in large steps, so the rate follows the records written home. The releases add the
+// partner's destage, and one band per second lets the rate rise from 0.
+double AdmissionPolicy::compute_cache_rate(const Band& band) const {
+  const uint64_t band_bytes = (band.end_frame_count - band.start_frame_count) * page_bytes;
+  const double middle_rate = std::max(written_.bytes_per_second, released_.bytes_per_second) +
+                             static_cast<double>(band_bytes);
+  return middle_rate *
+         static_cast<double>(subtract_saturating(free_frame_count_, band.start_frame_count)) /
+         static_cast<double>(band.end_frame_count - free_frame_count_);
+}
+
+AdmissionDecision AdmissionPolicy::check_drives(const AdmissionRequest& request) {
+  const auto window_bytes =
+      static_cast<uint64_t>(bulk_.share * static_cast<double>(drive_window_.get_size_bytes()));
+  if (drive_window_.get_in_flight_bytes() >= std::max(window_bytes, bulk_threshold_bytes)) {
+    return {DelayCause::window, max_retry_delay};
+  }
+  // One write can exceed this shard's part of the window. The shard then leaves a gap after it.
+  drive_bucket_.refill(bulk_.share * drive_window_.get_bytes_per_second(), now_);
+  if (const AdmissionDecision decision = check_bucket(drive_bucket_, DelayCause::window);
+      decision.cause != DelayCause::none) {
+    return decision;
+  }
+  if (!has_single_copy_data_ || request.priority >= overdue_priority) {
+    destage_bucket_.cancel_debt();
+  }
+  destage_bucket_.refill(bulk_.share * written_.bytes_per_second / destaged_bytes_per_bulk_byte,
+                         now_);
+  return check_bucket(destage_bucket_, DelayCause::destage_budget);
+}
+
+void AdmissionPolicy::charge_request(const AdmissionRequest& request) {
+  if (request.limiter != nullptr && contains_class(limited_classes, request.request_class)) {
+    request.limiter->charge_request(request.byte_count);
+  }
+  if (!contains_class(write_classes, request.request_class)) {
+    return;
+  }
+  const uint64_t frame_bytes = count_frames(request) * page_bytes;
+  WriteBudget& budget = get_budget(request);
+  budget.started_bytes += frame_bytes;
+  if (!budget.bucket.has_debt()) {  // Otherwise the write was exempt from the budget.
+    budget.bucket.charge(frame_bytes);
+  }
+  free_frame_count_ = subtract_saturating(free_frame_count_, count_frames(request));
+  if (&budget == &small_) {
+    guaranteed_bulk_bytes_ =
+        std::min<int64_t>(guaranteed_bulk_bytes_ +
+                              static_cast<int64_t>(frame_bytes / small_bytes_per_guaranteed_byte),
+                          page_bytes);
+    return;
+  }
+  guaranteed_bulk_bytes_ =
+      std::max<int64_t>(guaranteed_bulk_bytes_, 0) - static_cast<int64_t>(frame_bytes);
+  if (request.is_volume_journaling) {
+    drive_bucket_.charge(std::min(request.byte_count, drive_window_.get_size_bytes()));
+    destage_bucket_.charge(frame_bytes);
+  }
+}
+
+BulkWindow* AdmissionPolicy::find_window(const AdmissionRequest& request) {
+  if (!contains_class(bulk_classes, request.request_class)) {
+    return nullptr;
+  }
+  const bool is_read = request.request_class == RequestClass::large_read;
+  if (!is_read && request.is_volume_journaling) {
+    return &drive_window_;
+  }
+  if (now_ >= protection_end_time_) {
+    return nullptr;
+  }
+  return is_read ? &read_window_ : &mirror_window_;
+}
+
+void AdmissionPolicy::check_invariants() const {
+  DCHECK_LE(small_.share, 1.0);
+  DCHECK_LE(bulk_.share, 1.0);
+  DCHECK_LE(guaranteed_bulk_bytes_, int64_t{page_bytes});
+}
+
+}  // namespace dyad

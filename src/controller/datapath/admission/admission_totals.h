@@ -1,0 +1,17 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace dyad {
+
+// Sums over the shards of one controller. Each AdmissionPolicy updates its terms at its ticks.
+struct AdmissionTotals {
+  std::atomic<uint64_t> written_record_count = 0;
+  std::atomic<uint64_t> released_record_count = 0;
+  std::atomic<uint64_t> small_demand_bytes = 0;
+  std::atomic<uint64_t> bulk_demand_bytes = 0;
+  std::atomic<uint64_t> single_copy_shard_count = 0;
+};
+
+}  // namespace dyad

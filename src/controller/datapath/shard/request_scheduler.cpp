@@ -1,0 +1,147 @@
+#include "controller/datapath/shard/request_scheduler.h"
+
+namespace dyad {
+
+RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> volumes) {
+  if (std::ranges::none_of(volumes, &Volume::get_startable_classes)) {
+    return {};
+  }
+  round_ = {.time = shard_.reactor.get_time()};
+  for (Volume* volume : volumes) {
+    start_small_reads(*volume);
+    push_candidate({.volume = volume});
+  }
+  if (!heap_.empty()) {
+    shard_.admission.begin_round(shard_.cache.estimate_free_frame_count(), round_.time);
+  }
+  while (!heap_.empty() && round_.started_bytes < round_bytes) {
+    std::pop_heap(heap_.begin(), heap_.end());
+    Candidate candidate = heap_.back();
+    heap_.pop_back();
+    Volume& volume = *candidate.volume;
+    candidate.unblocked_classes &=
+        volume.get_owner() != nullptr ? ~admit_request(volume, candidate.selection)
+                                      : ~forward_request(volume, candidate.selection.request_class);
+    push_candidate(candidate);
+  }
+  if (!heap_.empty()) {
+    heap_.clear();
+    round_.outcome.retry_delay = Duration();
+  }
+  return round_.outcome;
+}
+
+// Without volume limits a small read needs no budget. These reads run in the order of the prefetch.
+void RequestScheduler::start_small_reads(Volume& volume) {
+  while (volume.get_limiter() == nullptr && round_.started_bytes < round_bytes / 2 &&
+         contains_class(volume.get_startable_classes(), RequestClass::small_read)) {
+    if (VolumeOwner* owner = volume.get_owner()) {
+      IoRequest& request = volume.get_queue().take_first(RequestClass::small_read);
+      round_.started_bytes += get_cost_bytes(request);
+      owner->start_read(request);
+    } else if (forward_request(volume, RequestClass::small_read) != 0) {
+      return;
+    }
+  }
+}
+
+void RequestScheduler::push_candidate(Candidate candidate) {
+  if (const RequestClassMask classes =
+          candidate.unblocked_classes & candidate.volume->get_startable_classes()) {
+    candidate.selection = candidate.volume->get_queue().select_class(classes, round_.time);
+    heap_.push_back(candidate);
+    std::push_heap(heap_.begin(), heap_.end());
+  }
+}
+
+RequestClassMask RequestScheduler::forward_request(Volume& volume, RequestClass request_class) {
+  RequestQueue& queue = volume.get_queue();
+  const IoRequest& request = *queue.get_requests(request_class).front();
+  if (!volume.may_forward(request)) {
+    complete_request(queue.take_first(request_class), IoStatus::path_unavailable);
+    return 0;
+  }
+  const bool is_write = contains_class(write_classes, request_class);
+  if (forwarder_.exceeds_bulk_window(request)) {
+    queue.mark_throttled(request_class, round_.time);
+    return make_class_mask(request_class);
+  }
+  if ((is_write && !round_.has_forwarding_space) || !forwarder_.can_forward(request)) {
+    round_.has_forwarding_space &= !is_write;
+    return make_class_mask(request_class);
+  }
+  round_.started_bytes += get_cost_bytes(request);
+  forwarder_.forward_request(queue.take_first(request_class));
+  return 0;
+}
+
+RequestClassMask RequestScheduler::admit_request(Volume& volume,
+                                                 const RequestQueue::Selection& selection) {
+  const IoRequest& request = *volume.get_queue().get_requests(selection.request_class).front();
+  const VolumeOwner& owner = *volume.get_owner();
+  const AdmissionRequest admission{.request_class = selection.request_class,
+                                   .byte_count = get_transfer_bytes(request),
+                                   .priority = selection.priority,
+                                   .volume_record_count = volume.get_log().get_record_count(),
+                                   .is_volume_journaling = owner.is_journaling(),
+                                   .is_volume_stalled = owner.is_stalled_for(request),
+                                   .limiter = volume.get_limiter()};
+  const AdmissionDecision decision = shard_.admission.check_request(admission);
+  if (decision.cause != DelayCause::none) {
+    record_delay(volume, selection.request_class, decision);
+    return make_class_mask(selection.request_class);
+  }
+  return start_request(volume, admission);
+}
+
+RequestClassMask RequestScheduler::start_request(Volume& volume,
+                                                 const AdmissionRequest& admission) {
+  const bool is_write = contains_class(write_classes, admission.request_class);
+  if (is_write && shard_.link != nullptr && shard_.link->is_window_full()) {
+    return write_classes;
+  }
+  IoRequest& request = volume.get_queue().take_first(admission.request_class);
+  const uint64_t cost_bytes = get_cost_bytes(request);
+  if (BulkWindow* window = shard_.admission.find_window(admission)) {
+    enter_window(request, *window, round_.time);
+  }
+  Admission result = Admission::started;
+  if (is_write) {
+    result = volume.offer_write(request, round_.has_cache_space);
+  } else {
+    volume.get_owner()->start_read(request);
+  }
+  switch (result) {
+    case Admission::started:
+      shard_.admission.charge_request(admission);
+      round_.started_bytes += cost_bytes;
+      return 0;
+    case Admission::dequeued:
+      return 0;
+    case Admission::needs_cache_space:
+      round_.has_cache_space = false;
+      round_.outcome.needs_cache_space = true;
+      break;
+    case Admission::blocked:
+      break;
+  }
+  return write_classes;
+}
+
+void RequestScheduler::record_delay(Volume& volume, RequestClass request_class,
+                                    const AdmissionDecision& decision) {
+  if (decision.cause == DelayCause::stalled_volume) {
+    return;  // It is a failure, which can last for hours. The next tick checks it again.
+  }
+  volume.get_queue().mark_throttled(request_class, round_.time);
+  Outcome& outcome = round_.outcome;
+  outcome.retry_delay =
+      std::min(outcome.retry_delay.value_or(Duration::max()), decision.retry_delay);
+  if (decision.cause == DelayCause::cache_full) {
+    outcome.needs_cache_space = true;
+    shard_.conditions.report_condition(ConditionLog::cache_full, volume.get_log().get_volume_id(),
+                                       round_.time);
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "controller/datapath/volume/volume.h"
+
+namespace dyad {
+
+// Starts or forwards the waiting requests of a shard's volumes, in the order of their priority, as
+// far as the AdmissionPolicy, the cache and the sinks allow.
+class RequestScheduler {
+ public:
+  struct Outcome {
+    bool needs_cache_space = false;
+    // If it is set, another round must follow after this long, even without an event.
+    std::optional<Duration> retry_delay;
+  };
+
+  RequestScheduler(ShardContext& shard, Forwarder& forwarder)
+      : shard_(shard), forwarder_(forwarder) {}
+
+  // Starts requests of at most round_bytes, plus one request.
+  Outcome run_round(std::span<Volume* const> volumes);
+
+ private:
+  static constexpr uint64_t round_bytes = mib;
+
+  struct Candidate {
+    Volume* volume = nullptr;
+    RequestClassMask unblocked_classes = all_classes;
+    RequestQueue::Selection selection;
+
+    bool operator<(const Candidate& other) const {
+      return selection.priority < other.selection.priority;
+    }
+  };
+
+  struct Round {
+    TimePoint time;
+    uint64_t started_bytes = 0;
+    // Once a write waits for one of these, later ones must not take what is being saved up for it.
+    bool has_cache_space = true;
+    bool has_forwarding_space = true;
+    Outcome outcome;
+  };
+
+  void start_small_reads(Volume& volume);
+  void push_candidate(Candidate candidate);
+  // These three return the volume's classes that must wait for the next round.
+  RequestClassMask forward_request(Volume& volume, RequestClass request_class);
+  RequestClassMask admit_request(Volume& volume, const RequestQueue::Selection& selection);
+  RequestClassMask start_request(Volume& volume, const AdmissionRequest& admission);
+  void record_delay(Volume& volume, RequestClass request_class, const AdmissionDecision& decision);
+
+  ShardContext& shard_;
+  Forwarder& forwarder_;
+  std::vector<Candidate> heap_;
+  Round round_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,135 @@
+#include "controller/datapath/volume/request_queue.h"
+
+#include "common/base/check.h"
+
+namespace dyad {
+namespace {
+
+// A flood's queue empties now and then, without the flood having ended.
+constexpr Duration flood_retention = 10ms;
+
+constexpr RequestClassMask small_write_classes =
+    make_class_mask(RequestClass::small_write, RequestClass::flood_write);
+
+}  // namespace
+
+uint64_t RequestQueue::count_bytes(RequestClassMask classes) const {
+  uint64_t byte_count = 0;
+  for (classes &= waiting_classes_; classes != 0; classes &= classes - 1) {
+    byte_count += lanes_[std::countr_zero(classes)].byte_count;
+  }
+  return byte_count;
+}
+
+RequestQueue::Selection RequestQueue::select_class(RequestClassMask classes, TimePoint now) const {
+  Selection best;
+  for (; classes != 0; classes &= classes - 1) {
+    const IoRequest& request = *lanes_[std::countr_zero(classes)].requests.front();
+    const Duration priority =
+        compute_priority(get_class(request), now - request.progress.first_arrival_time);
+    if (priority > best.priority) {
+      best = {get_class(request), priority};
+    }
+  }
+  return best;
+}
+
+RequestClass RequestQueue::add_request(IoRequest& request) {
+  request.progress.class_index = static_cast<uint8_t>(classify_request(request));
+  seniority_.enqueue_request(get_lane(request).requests, request);
+  count_request(request);
+  return get_class(request);
+}
+
+RequestClass RequestQueue::classify_request(const IoRequest& request) {
+  const bool is_large = request.length_bytes >= bulk_threshold_bytes;
+  switch (request.operation) {
+    case IoOperation::read:
+      return is_large ? RequestClass::large_read : RequestClass::small_read;
+    case IoOperation::write:
+      break;
+    case IoOperation::zero:
+      return RequestClass::zero;
+    case IoOperation::compare_and_write:
+      return RequestClass::compare_and_write;
+    default:
+      return RequestClass::reservation_report;
+  }
+  if (is_large) {
+    return RequestClass::large_write;
+  }
+  if (HostState& host = get_host(request); host.small_write_bytes >= bulk_threshold_bytes) {
+    host.flood_end_time = request.progress.arrival_time + flood_retention;
+  }
+  return is_host_flooding(request) ? RequestClass::flood_write : RequestClass::small_write;
+}
+
+IoRequest& RequestQueue::take_first(RequestClass request_class) {
+  return remove_request(*get_requests(request_class).front());
+}
+
+void RequestQueue::restore_first(IoRequest& request) {
+  get_lane(request).requests.insert_after(nullptr, request);
+  count_request(request);
+}
+
+void RequestQueue::count_request(const IoRequest& request) {
+  waiting_classes_ |= make_class_mask(get_class(request));
+  get_lane(request).byte_count += get_cost_bytes(request);
+  if (contains_class(small_write_classes, get_class(request))) {
+    get_host(request).small_write_bytes += get_cost_bytes(request);
+  }
+}
+
+IoRequest& RequestQueue::remove_request(IoRequest& request) {
+  Lane& lane = get_lane(request);
+  lane.requests.erase(request);
+  lane.byte_count -= get_cost_bytes(request);
+  if (lane.requests.empty()) {
+    waiting_classes_ &= ~make_class_mask(get_class(request));
+  }
+  if (contains_class(small_write_classes, get_class(request))) {
+    get_host(request).small_write_bytes -= get_cost_bytes(request);
+  }
+  return request;
+}
+
+void RequestQueue::expire_requests(TimePoint now) {
+  if (waiting_classes_ == 0 || now < next_expiry_scan_time_) {
+    return;
+  }
+  int64_t request_count = 0;
+  for (const Lane& lane : lanes_) {
+    for (IoRequest* next = lane.requests.front(); next != nullptr; ++request_count) {
+      IoRequest& request = *std::exchange(next, next->progress.next);
+      const bool is_throttled = now < lane.throttle_end_time;
+      if (!has_expired(request, now) || (is_throttled && try_extend_hold(request, now))) {
+        continue;
+      }
+      seniority_.remember_request(request);
+      // Unlike `busy`, `aborted` tells the partner that it may forward the request again.
+      const bool is_repeatable = is_throttled && request.progress.is_from_partner;
+      complete_request(remove_request(request), is_repeatable ? IoStatus::aborted : IoStatus::busy);
+    }
+  }
+  // Retries leave a class unordered by expiry. Scanning a long queue in every tick would slow its
+  // drain.
+  next_expiry_scan_time_ = now + std::min<Duration>(request_count * 10us, 40ms);
+}
+
+void RequestQueue::abandon_requests(IoStatus status) {
+  for (const Lane& lane : lanes_) {
+    while (!lane.requests.empty()) {
+      complete_request(remove_request(*lane.requests.front()), status);
+    }
+  }
+}
+
+void RequestQueue::check_invariants() const {
+  for (size_t index = 0; index < lanes_.size(); ++index) {
+    DCHECK_EQ(lanes_[index].requests.empty(), (waiting_classes_ >> index & 1) == 0);
+    DCHECK_EQ(lanes_[index].requests.empty(), lanes_[index].byte_count == 0);
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+
+#include "controller/datapath/volume/retry_seniority.h"
+
+namespace dyad {
+
+// One volume's requests that have not started. Each class is in the order in which hosts first sent
+// its requests.
+class RequestQueue {
+ public:
+  struct Selection {
+    RequestClass request_class = RequestClass::small_read;
+    Duration priority = Duration::min();
+  };
+
+  explicit RequestQueue(RetrySeniority& seniority) : seniority_(seniority) {}
+
+  RequestClassMask get_waiting_classes() const { return waiting_classes_; }
+  const RequestList& get_requests(RequestClass request_class) const {
+    return lanes_[static_cast<size_t>(request_class)].requests;
+  }
+  uint64_t count_bytes(RequestClassMask classes) const;
+  // Returns which of `classes` has the request with the highest priority. Each must have a request.
+  Selection select_class(RequestClassMask classes, TimePoint now) const;
+  bool is_host_flooding(const IoRequest& request) const {
+    return request.progress.arrival_time < hosts_[request.host_id % hosts_.size()].flood_end_time;
+  }
+
+  // Returns the class that the request has joined.
+  RequestClass add_request(IoRequest& request);
+  IoRequest& take_first(RequestClass request_class);
+  // Reverses take_first.
+  void restore_first(IoRequest& request);
+
+  // Notes that the AdmissionPolicy delays the class, and that no failure does.
+  void mark_throttled(RequestClass request_class, TimePoint now) {
+    lanes_[static_cast<size_t>(request_class)].throttle_end_time = now + max_hold_duration;
+  }
+  // Returns the requests that have waited for max_hold_duration to their hosts for a retry. A
+  // throttled request stays if its host allows that.
+  void expire_requests(TimePoint now);
+  void abandon_requests(IoStatus status);
+
+  void check_invariants() const;
+
+ private:
+  struct Lane {
+    RequestList requests;
+    uint64_t byte_count = 0;
+    TimePoint throttle_end_time = TimePoint::min();
+  };
+  // Hosts whose IDs are congruent share an entry.
+  struct HostState {
+    uint64_t small_write_bytes = 0;  // Of its waiting requests.
+    TimePoint flood_end_time = TimePoint::min();
+  };
+
+  Lane& get_lane(const IoRequest& request) { return lanes_[request.progress.class_index]; }
+  HostState& get_host(const IoRequest& request) { return hosts_[request.host_id % hosts_.size()]; }
+  RequestClass classify_request(const IoRequest& request);
+  void count_request(const IoRequest& request);
+  IoRequest& remove_request(IoRequest& request);
+
+  RetrySeniority& seniority_;
+  RequestClassMask waiting_classes_ = 0;
+  TimePoint next_expiry_scan_time_ = TimePoint::min();
+  std::array<Lane, request_class_count> lanes_;
+  std::array<HostState, 64> hosts_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,104 @@
+// Small requests beside restores, floods, discards and throttled or stalled volumes.
+#include <gmock/gmock.h>
+
+#include "common/base/work_meter.h"
+#include "common/config/volume_edits.h"
+#include "sim/scenarios/request_loop.h"
+
+namespace dyad::sim {
+namespace {
+
+constexpr Duration max_small_request_wait = 50ms;
+constexpr uint64_t mixed_drive_bytes_per_second = 40 * mib;
+
+ArrayOptions make_mixed_options() {
+  return {.enclosure = {.write_bytes_per_second = mixed_drive_bytes_per_second},
+          .volumes = {{.size_bytes = 64 * mib}, {}, {.size_bytes = 8 * mib}},
+          .cache_bytes = 16 * mib,
+          .shard_count = 1,
+          .transfer_limit_bytes = mib,
+          .journal_record_capacity = 65536};
+}
+
+HostIo make_write_io(VolumeId volume_id, uint32_t length_bytes) {
+  return {.type = OperationType::write, .volume_id = volume_id, .length_bytes = length_bytes};
+}
+
+// The parameter is the size of the bulk writes. They total 2 MiB, or 50 ms of the drives' rate.
+class MixedTraffic : public testing::TestWithParam<uint32_t>, protected Scenario {
+ protected:
+  MixedTraffic() : Scenario(make_mixed_options()) { workload.stop(); }
+
+  RequestLoop bulk_{array, 1, make_write_io(1, GetParam()), 2 * mib / GetParam()};
+  RequestLoop small_{array, 0, make_write_io(1, page_bytes), 2, 1ms};
+};
+
+TEST_P(MixedTraffic, SmallWritesOfTheSameVolumePassBulkWritesThroughACrashAndASwap) {
+  ASSERT_OK(array.poll_until([&] { return get_dirty_bytes(a) > 14 * mib; }, 5s));
+  EXPECT_GT(bulk_.measure_waits(250ms).size() * GetParam(),
+            mixed_drive_bytes_per_second / 4 * 8 / 10);
+  EXPECT_LT(small_.measure_waits(100ms).back(), 5ms);
+  a.kill();
+  EXPECT_LT(small_.measure_waits(300ms).back(), max_small_request_wait);
+  a.replace_with_spare(make_image(factory_version));
+  a.start();
+  EXPECT_LT(small_.measure_waits(500ms).back(), max_small_request_wait);
+  bulk_.stop();
+  small_.stop();
+  EXPECT_OK(workload.stop_and_verify());
+}
+
+INSTANTIATE_TEST_SUITE_P(FloodAndRestore, MixedTraffic, testing::Values(32 * kib, 256 * kib));
+
+// The cache holds so many records of volume 1 that one pass over them exceeds a callback's limit.
+class BoundedWork : public testing::Test {
+ protected:
+  static constexpr uint64_t written_bytes = 96 * mib;
+  static constexpr ControllerNodeOptions controller_options{
+      .tuning = {.destage_threshold_percent = 100}};
+
+  void SetUp() override {
+    for (HostIo io = make_write_io(1, mib); io.offset_bytes < written_bytes;
+         io.offset_bytes += mib) {
+      ASSERT_OK(array_.run_io(io));
+    }
+  }
+
+  Status wait_for_clean_cache(Slot slot) {
+    RETURN_IF_ERROR(array_.run_for(200ms));
+    return array_.poll_until([&] { return get_dirty_bytes(array_.get_controller(slot)) == 0; },
+                             10s);
+  }
+
+  SimulatedArray array_{{.controllers = {controller_options, controller_options},
+                         .volumes = {{.size_bytes = gib}, {}},
+                         .cache_bytes = 104 * mib,
+                         .shard_count = 1,
+                         .transfer_limit_bytes = mib,
+                         .journal_record_capacity = 65536}};
+};
+
+TEST_F(BoundedWork, DiscardsAndATakeoverRunInSlices) {
+  HostNode& host = array_.get_hosts().front();
+  HostIo discard{
+      .type = OperationType::deallocate, .offset_bytes = 512 * mib, .length_bytes = 64 * mib};
+  for (int index = 0; index < 64; ++index) {
+    host.submit_io(discard, [](history::WriteId) {});
+  }
+  ASSERT_OK(array_.run_io({.type = OperationType::deallocate, .length_bytes = written_bytes}));
+  array_.get_controller(Slot::a).kill();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents,
+                       array_.read_block({.block_index = written_bytes / page_bytes - 1}));
+  EXPECT_EQ(contents, history::zero_contents);
+  EXPECT_OK(wait_for_clean_cache(Slot::b));
+}
+
+TEST(BoundedWorkCheck, FailsAtALongCallback) {
+  SimulatedArray array({});
+  array.get_controller(Slot::a).get_process()->get_reactor(1).post([] { charge_work(2ms); });
+  EXPECT_THAT(get_message(array.run_for(10ms)),
+              testing::StartsWith("a callback worked for 2000 us"));
+}
+
+}  // namespace
+}  // namespace dyad::sim
