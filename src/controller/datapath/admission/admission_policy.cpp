@@ -40,6 +40,10 @@ uint64_t count_frames(const AdmissionRequest& request) {
   return std::max<uint64_t>(divide_round_up(request.byte_count, page_bytes), 1);
 }
 
+bool is_limited(const AdmissionRequest& request) {
+  return request.limiter != nullptr && contains_class(limited_classes, request.request_class);
+}
+
 AdmissionDecision check_bucket(const TokenBucket& bucket, DelayCause cause) {
   const Duration delay = bucket.get_delay(max_retry_delay);
   return {delay > Duration() ? cause : DelayCause::none, delay};
@@ -100,7 +104,7 @@ void AdmissionPolicy::begin_round(uint64_t free_frame_count, TimePoint now) {
 }
 
 AdmissionDecision AdmissionPolicy::check_request(const AdmissionRequest& request) {
-  if (request.limiter != nullptr && contains_class(limited_classes, request.request_class)) {
+  if (is_limited(request)) {
     const Duration delay = request.limiter->get_delay(request.byte_count, now_, max_retry_delay);
     if (delay > Duration()) {
       return {DelayCause::volume_limit, delay};
@@ -188,7 +192,7 @@ AdmissionDecision AdmissionPolicy::check_drives(const AdmissionRequest& request)
 }
 
 void AdmissionPolicy::charge_request(const AdmissionRequest& request) {
-  if (request.limiter != nullptr && contains_class(limited_classes, request.request_class)) {
+  if (is_limited(request)) {
     request.limiter->charge_request(request.byte_count);
   }
   if (!contains_class(write_classes, request.request_class)) {
@@ -213,6 +217,12 @@ void AdmissionPolicy::charge_request(const AdmissionRequest& request) {
   if (request.is_volume_journaling) {
     drive_bucket_.charge(std::min(request.byte_count, drive_window_.get_size_bytes()));
     destage_bucket_.charge(frame_bytes);
+  }
+}
+
+void AdmissionPolicy::charge_refusal(const AdmissionRequest& request) {
+  if (is_limited(request)) {
+    request.limiter->charge_request(0);
   }
 }
 

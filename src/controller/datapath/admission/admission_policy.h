@@ -76,6 +76,8 @@ class AdmissionPolicy {
   AdmissionDecision check_request(const AdmissionRequest& request);
   // Charges the budgets for a request that has started.
   void charge_request(const AdmissionRequest& request);
+  // A request that was answered without starting counts only as an operation of its volume.
+  static void charge_refusal(const AdmissionRequest& request);
   // Returns the window that the request occupies while it is in flight, or null.
   BulkWindow* find_window(const AdmissionRequest& request);
 

@@ -117,6 +117,7 @@ RequestClassMask RequestScheduler::start_request(Volume& volume,
       round_.started_bytes += cost_bytes;
       return 0;
     case Admission::dequeued:
+      AdmissionPolicy::charge_refusal(admission);
       return 0;
     case Admission::needs_cache_space:
       round_.has_cache_space = false;

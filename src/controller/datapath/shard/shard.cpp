@@ -121,6 +121,7 @@ void Shard::close_link() {
   totals_.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
   context_.link.reset();
   early_attaches_.clear();
+  repair_requests_.clear();
   forwarder_.abandon_requests();
   forward_server_.abort_requests();
   while (!context_.unconfirmed_reads.empty()) {
@@ -189,8 +190,9 @@ void Shard::poll() {
       complete_request(request, request.status);
     }
     link->send_progress();
+    answer_repair_requests();
   }
-  if (!context_.cache.cleanup.is_empty()) {
+  if (!context_.cache.cleanup.is_empty() || !repair_requests_.empty()) {
     resume_timer_->start({});
   }
 }

@@ -62,6 +62,7 @@ class Shard : private MirrorLinkHandler {
   Status receive_position(MirrorMessage type, Bytes body);
   Status receive_lsn(MirrorMessage type, Bytes body);
   Status receive_repair_request(Bytes body);
+  void answer_repair_requests();
   Status receive_forwarded(MirrorMessage type, Bytes body);
   void on_link_failure(const Status& cause) override;
 
@@ -81,6 +82,7 @@ class Shard : private MirrorLinkHandler {
   std::vector<Volume*> polled_volumes_;
   // For volumes that the partner has learned of first.
   std::map<VolumeId, VolumeLsn> early_attaches_;
+  std::deque<RecordDescriptor> repair_requests_;
   CacheStatistics totals_;
   TimePoint last_tick_time_;
   bool is_isolated_ = false;

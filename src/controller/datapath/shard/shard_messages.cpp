@@ -6,6 +6,9 @@
 namespace dyad {
 namespace {
 
+constexpr size_t max_repair_request_count = 16384;
+constexpr size_t repair_slice_record_count = 128;
+
 Status make_malformed_error(MirrorMessage type) {
   return make_input_error("mirror message of type {} is truncated or fails its checksum",
                           static_cast<int>(type));
@@ -117,13 +120,26 @@ Status Shard::receive_repair_request(Bytes body) {
   if (!descriptor) {
     return make_malformed_error(MirrorMessage::repair_request);
   }
-  Volume* volume = find_volume(descriptor->volume_id);
-  CachedRecord* record = volume != nullptr ? volume->get_log().find_record(*descriptor) : nullptr;
-  if (record != nullptr && volume->get_log().verify_data(*record)) {
-    context_.link->send(MirrorMessage::repair_reply, *descriptor,
-                        volume->get_log().get_data(*record));
+  if (repair_requests_.size() == max_repair_request_count) {
+    return make_input_error("the partner exceeded max_repair_request_count={}",
+                            max_repair_request_count);
   }
+  repair_requests_.push_back(*descriptor);
   return {};
+}
+
+void Shard::answer_repair_requests() {
+  for (size_t count = std::min(repair_requests_.size(), repair_slice_record_count); count > 0;
+       --count) {
+    const RecordDescriptor& descriptor = repair_requests_.front();
+    Volume* volume = find_volume(descriptor.volume_id);
+    CachedRecord* record = volume != nullptr ? volume->get_log().find_record(descriptor) : nullptr;
+    if (record != nullptr && volume->get_log().verify_data(*record)) {
+      context_.link->send(MirrorMessage::repair_reply, descriptor,
+                          volume->get_log().get_data(*record));
+    }
+    repair_requests_.pop_front();
+  }
 }
 
 Status Shard::receive_forwarded(MirrorMessage type, Bytes body) {

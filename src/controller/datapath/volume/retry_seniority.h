@@ -20,6 +20,9 @@ constexpr Duration min_hold_duration = 25ms;
 class RetrySeniority {
  public:
   void remember_request(const IoRequest& request, IoStatus status = IoStatus::busy) {
+    if (status == IoStatus::revoked) {
+      return;  // A host that regains access sends a new command, which has no claim to this turn.
+    }
     entries_.resize(entry_count);
     const uint64_t hash = hash_request(request);
     Entry& entry = select_entry(hash);

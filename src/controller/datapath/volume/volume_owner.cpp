@@ -6,6 +6,9 @@ namespace dyad {
 namespace {
 
 constexpr Duration max_reserved_turn_duration = 20ms;
+// A discard can end a stall without its cause having ended. So the volume counts as stalled for
+// this much longer, and destages new records at once.
+constexpr Duration stall_check_duration = 500ms;
 
 }  // namespace
 
@@ -281,6 +284,12 @@ bool VolumeOwner::tick(bool may_trim) {
   if (!assignment_.policy.allows_pattern_records()) {
     urgent_lsn = std::max(urgent_lsn, log_.get_last_pattern_lsn());  // A rollback waits for them.
   }
+  const TimePoint now = shard_.reactor.get_time();
+  if (destager_.is_stalled()) {
+    stall_check_end_time_ = now + stall_check_duration;
+  } else if (now < stall_check_end_time_) {
+    urgent_lsn = log_.get_last_lsn();
+  }
   destager_.set_urgent_lsn(urgent_lsn);
   return journal_->tick(may_trim);
 }
@@ -317,11 +326,13 @@ CacheStatistics VolumeOwner::get_statistics() const {
       is_partner_attached() ? sender_->count_unsent_records(unjournaled_count) : unjournaled_count;
   const size_t unsent_count =
       is_partner_attached() ? sender_->count_unsent_records(log_.get_record_count()) : 0;
-  return {.dirty_bytes = log_.get_record_count() * page_bytes,
-          .single_copy_bytes = single_copy_count * page_bytes,
-          .unjournaled_bytes = unjournaled_count * page_bytes,
-          .resync_remaining_bytes = unsent_count * page_bytes,
-          .stalled_volume_count = destager_.is_stalled() ? 1U : 0U};
+  return {
+      .dirty_bytes = log_.get_record_count() * page_bytes,
+      .single_copy_bytes = single_copy_count * page_bytes,
+      .unjournaled_bytes = unjournaled_count * page_bytes,
+      .resync_remaining_bytes = unsent_count * page_bytes,
+      .stalled_volume_count =
+          destager_.is_stalled() || shard_.reactor.get_time() < stall_check_end_time_ ? 1U : 0U};
 }
 
 }  // namespace dyad

@@ -87,6 +87,7 @@ class VolumeOwner {
     TimePoint first_arrival_time;
     TimePoint expiry_time = TimePoint::min();
   } reserved_turn_;
+  TimePoint stall_check_end_time_ = TimePoint::min();
   RequestList uncommitted_writes_;
   // The end of the log at the last revocation. No request starts until it is committed, so that
   // nobody can observe a revoked host's write take effect.
