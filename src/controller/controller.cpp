@@ -79,7 +79,8 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
                                     .control_reactor = &reactor,
                                     .io_reactors = options_.io_reactors,
                                     .volumes = options_.wrap_volumes(shards_.get()),
-                                    .catalog_source = coordinator_.get()});
+                                    .catalog_source = coordinator_.get(),
+                                    .can_accept_connection = options_.can_accept_connection});
   Status status = co_await coordinator_->start_serving(*file, *shards_, *front_end_);
   std::vector<Endpoint> portals;
   for (const wire::PortConfig& port : get_slot_config(config, options_.slot).nvme_ports()) {

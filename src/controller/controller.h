@@ -45,6 +45,7 @@ struct ControllerOptions {
   Callback<VolumeService*(VolumeService*)> wrap_volumes = std::identity();
 
   // These run on the control reactor.
+  bool (*can_accept_connection)() = [] { return true; };  // See FrontEndOptions.
   Callback<wire::FirmwareReport()> get_firmware_report;
   // The configuration is loaded. If the firmware report excludes its format level, the controller
   // goes no further: it only keeps the view current, and refuses changes.

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <future>
 
+#include "common/base/descriptor_limit.h"
 #include "common/base/log.h"
 #include "common/base/process_setup.h"
 #include "common/base/version.h"
@@ -166,6 +167,7 @@ Status run_controller(const std::string& config_path) {
   options.has_battery = config.cache_battery_backed;
   options.failover_observer = monitor.get();
   options.wrap_volumes = [&](VolumeService* volumes) { return monitor->wrap_volumes(volumes); };
+  options.can_accept_connection = has_spare_descriptors;
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };
   options.on_configured = [&](ControlPlane& control_plane) {
     attached_control_plane = &control_plane;

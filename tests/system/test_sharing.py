@@ -4,6 +4,7 @@ import asyncio
 import struct
 import time
 from contextlib import asynccontextmanager
+from unittest import mock
 
 from conformance.audit.association import CONTROLLER_CNS, DO_NOT_RETRY, NAMESPACE_CNS, SET_FEATURES
 from conformance.audit.multipath import STOCK_TIMEOUTS
@@ -94,9 +95,9 @@ async def wait_for(predicate):
 
 
 @asynccontextmanager
-async def connect_nodes(lab, node_count):
+async def connect_nodes(lab, node_count, **lab_options):
     names = [f"node{index}" for index in range(node_count)]
-    lab.create(volumes=2, host_nqn=[format_host_nqn(name) for name in names])
+    lab.create(volumes=2, host_nqn=[format_host_nqn(name) for name in names], **lab_options)
     status = lab.get_status()
     async with asyncio.timeout(180), asyncio.TaskGroup() as group:
         nodes = [
@@ -111,12 +112,12 @@ async def connect_nodes(lab, node_count):
             await node.disconnect_paths()
 
 
-def run_with_nodes(node_count):
+def run_with_nodes(node_count, **lab_options):
     """Turns `async def test(lab, *nodes)` into a test."""
 
     def decorate(function):
         async def run_test(lab):
-            async with connect_nodes(lab, node_count) as nodes:
+            async with connect_nodes(lab, node_count, **lab_options) as nodes:
                 await function(lab, *nodes)
 
         return lambda lab: asyncio.run(run_test(lab))
@@ -136,6 +137,44 @@ async def inject_fault(lab, *steps):
 
 
 FAULTS = [("kill a", "restart a"), ("kill a", "replace a"), ("kill both", "restart both")]
+
+
+async def hold_write(association, value):
+    """Sends a write's header. Returns a function that sends its data and returns its status."""
+    queue, r2t = association.io_queue, asyncio.Future()
+    queue.in_capsule_bytes = 0
+    with mock.patch.object(queue, "send_write_data", lambda *fields: r2t.set_result(fields)):
+        entry = build_entry(WRITE, NSID)
+        write = asyncio.create_task(association.execute_io(entry, encode_block(value), 0))
+        await r2t
+
+    async def finish_write():
+        queue.send_write_data(*r2t.result())
+        return (await write).status
+
+    return finish_write
+
+
+@run_with_nodes(2, link_faults=True)
+async def test_changes_reach_held_writes_and_sizes_on_both_sides_of_a_cut(lab, victim, other):
+    name = (await run_json(lab, "status"))["hosts"][0]["name"]
+    for size_mib, is_cut in [(32, False), (48, True)]:
+        if is_cut:
+            await asyncio.to_thread(lab.inject_fault, "cut", "mirror")
+            await wait_for(lambda: victim.login_counts.total() > 2)  # The fenced one reboots.
+            await wait_for(lambda: all(path.is_live for path in victim.sessions.values()))
+        held_writes = [await hold_write(path, 1) for path in victim.sessions.values()]
+        await run_json(lab, "host", "unmap", name, "vol1", "--force")
+        await run_json(lab, "host", "map", name, "vol1")
+        assert await other.write_block(size_mib) == 0
+        for finish_write in held_writes:
+            assert is_path_error(await finish_write())
+        assert (await other.read_block()).data == encode_block(size_mib)
+
+        await run_json(lab, "volume", "resize", "vol1", f"--size={size_mib}MiB")
+        for path in victim.sessions.values():
+            identity = await path.read_identity(NAMESPACE_CNS, NSID)
+            assert struct.unpack_from("<Q", identity)[0] * BLOCK_BYTES == size_mib << 20
 
 
 @run_with_nodes(3)

@@ -73,6 +73,7 @@ class ScriptedIscsiHost final : public ScriptedHost {
   const Exchange& preempt_key(Slot slot, uint64_t key, uint64_t victim_key);
   const Exchange& send_management_function(Slot slot, uint8_t function);
   void close_session(Slot slot);
+  Process& get_process() { return process_; }
 
  private:
   const Exchange& change_reservation(Slot slot, uint8_t action, uint64_t key,

@@ -1,6 +1,8 @@
 """Exceeds the iSCSI target's limits on a controller whose memory is capped."""
 
+import resource
 import struct
+from pathlib import Path
 
 import pytest
 
@@ -88,6 +90,30 @@ def test_session_count_is_limited_for_each_host_and_in_total(start_capped_lab, s
 
 def test_oldest_connections_in_login_are_closed(start_capped_lab, sockets):
     expect_silent_connection_limit(get_portal(start_capped_lab("a", 32 * MIB), "a"), 1024)
+
+
+def test_silent_hosts_lose_the_buffers_that_another_host_needs(start_capped_lab, sockets):
+    status = start_capped_lab("a", 384 * MIB, host_iqn=HOST_IQNS, block_size=512)
+    for isid, host_iqn in enumerate(HOST_IQNS[:5] * 2):
+        session, _ = open_session(sockets, status, host_iqn, isid)
+        session.take_attentions(0)
+        for _ in range(32):
+            session.send_command(0, make_block_cdb(WRITE, 0, MIB // 512), bytes(MIB))
+
+    other_session, _ = open_session(sockets, status, HOST_IQNS[8])
+    other_session.socket.settimeout(4)  # The first NOP-In would arrive after 5 s.
+    assert other_session.read_blocks(0, 0, MIB // 512) == bytes(MIB)
+
+
+def test_connections_leave_descriptors_for_the_enclosure(lab, start_capped_lab, sockets):
+    status = start_capped_lab("a", 32 * MIB, host_iqn=HOST_IQNS)
+    (pid,) = (entry.pid for entry in lab.list_processes("a") if entry.pid != entry.group_id)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (256, 256))
+    for _ in range(256):
+        last_socket = sockets.enter_context(Session(get_portal(status, "a")).socket)
+    last_socket.settimeout(10)  # The login timeout would close it after 15 s.
+    wait_for_close(last_socket)
+    assert len(list(Path(f"/proc/{pid}/fd").iterdir())) < 240
 
 
 @pytest.mark.parametrize("opcode", [READ, WRITE], ids=["read", "write"])

@@ -34,6 +34,16 @@ void BufferPool::release(MutableBytes bytes) {
   free_lists_[get_class_index(capacity_bytes)].push_back(bytes.data());
   retained_bytes_ += capacity_bytes;
   shrink_to(max_retained_bytes_);
+  DEBUG_ONLY(check_invariants());
+}
+
+void BufferPool::check_invariants() const {
+  DCHECK_LE(retained_bytes_, max_retained_bytes_);
+  size_t listed_bytes = 0;
+  for (size_t index = 0; index < class_count; ++index) {
+    listed_bytes += free_lists_[index].size() * (size_t{sector_bytes} << index);
+  }
+  DCHECK_EQ(listed_bytes, retained_bytes_);
 }
 
 // Evicts from the classes in rotation, so that a class that is no longer used empties.

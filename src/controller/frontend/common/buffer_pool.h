@@ -64,6 +64,7 @@ class BufferPool {
 
   void release(MutableBytes bytes);
   void shrink_to(size_t byte_count);
+  void check_invariants() const;
 
   size_t max_retained_bytes_;
   size_t retained_bytes_ = 0;

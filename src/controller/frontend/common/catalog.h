@@ -66,6 +66,8 @@ struct Catalog {
   std::vector<CatalogHost> hosts;
   // This controller is drained, or about to restart with every host connected to its partner.
   bool is_restart_pending = false;
+  // This controller is isolated, and its partner was down before that, so no better path is known.
+  bool is_last_controller = false;
   uint32_t format_level = format_levels.max;
   // These three are empty if the format level lacks iSCSI.
   std::string iqn;

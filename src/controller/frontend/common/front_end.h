@@ -20,6 +20,8 @@ struct FrontEndOptions {
   std::vector<Reactor*> io_reactors;
   VolumeService* volumes = nullptr;
   CatalogSource* catalog_source = nullptr;
+  // While it returns false, new connections are closed at once.
+  bool (*can_accept_connection)() = [] { return true; };
 };
 
 // An association through which its host can issue I/O now.

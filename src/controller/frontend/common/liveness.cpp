@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -122,6 +124,12 @@ void ProofTracker::release_writes(TimePoint now) {
   } else {
     expiry_timer_->start(next_expiry_time_ - now);
   }
+  DEBUG_ONLY(check_invariants());
+}
+
+void ProofTracker::check_invariants() const {
+  DCHECK_EQ(held_writes_.empty(), !expiry_timer_->is_pending());
+  DCHECK(!has_challenge(unanswered_) || send_time_.has_value());
 }
 
 void ProofTracker::expire_writes() {

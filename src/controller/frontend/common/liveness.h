@@ -74,6 +74,7 @@ class ProofTracker {
   // Rejects the writes that expire by `now`, and resubmits the others that the proof answers.
   void release_writes(TimePoint now);
   void expire_writes();
+  void check_invariants() const;
 
   Reactor& reactor_;
   Handler& handler_;

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/check.h"
+#include "common/base/limits.h"
+
 namespace dyad {
 
 MemoryLimits divide_budget(size_t budget_bytes, size_t reactor_count, size_t guaranteed_bytes) {
@@ -11,7 +14,8 @@ MemoryLimits divide_budget(size_t budget_bytes, size_t reactor_count, size_t gua
   return {.connection_bytes = total_bytes / 8,
           .host_bytes = total_bytes / 4,
           .total_bytes = total_bytes,
-          .guaranteed_bytes = guaranteed_bytes};
+          .guaranteed_bytes = guaranteed_bytes,
+          .host_reserve_bytes = total_bytes / max_host_count};
 }
 
 MemoryAccount::MemoryAccount(MemoryBudget& budget, HostId host_id, DeferredCall& on_granted)
@@ -57,6 +61,13 @@ void MemoryAccount::release(size_t byte_count) {
   if (is_waiting() && find_exhausted_level(pending_bytes_) == nullptr) {
     retry_charge();
   }
+  DEBUG_ONLY(check_invariants());
+}
+
+void MemoryAccount::check_invariants() const {
+  DCHECK_LE(connection_.used_bytes, levels_[1]->used_bytes);
+  DCHECK_LE(levels_[1]->used_bytes, budget_.total_.used_bytes);
+  DCHECK(!is_waiting() || *wait_position_ == this);
 }
 
 void MemoryAccount::cancel_wait() {
@@ -69,7 +80,10 @@ void MemoryAccount::cancel_wait() {
 }
 
 MemoryBudget::Level* MemoryAccount::find_exhausted_level(size_t byte_count) const {
-  if (connection_.used_bytes == 0 && byte_count <= budget_.limits_.guaranteed_bytes) {
+  const MemoryLimits& limits = budget_.limits_;
+  const Level& host = *levels_[1];
+  if ((connection_.used_bytes == 0 && byte_count <= limits.guaranteed_bytes) ||
+      host.used_bytes + byte_count <= limits.host_reserve_bytes) {
     return nullptr;
   }
   for (Level* level : levels_) {

@@ -20,6 +20,8 @@ struct MemoryLimits {
   size_t total_bytes = 0;
   // A connection that holds nothing may always make one charge of up to this size.
   size_t guaranteed_bytes = 0;
+  // A host may always hold this much, whatever other hosts hold.
+  size_t host_reserve_bytes = 0;
 };
 
 // Returns one reactor's share of a controller's budget. With more than 8 reactors, a share stays
@@ -68,6 +70,8 @@ class MemoryAccount {
   void release(size_t byte_count);
 
   bool is_waiting() const { return awaited_level_ != nullptr; }
+  // Returns whether any connection waits because the whole budget is used up.
+  bool is_budget_contended() const { return !budget_.total_.waiters.empty(); }
   // Withdraws the charge that try_charge last refused, whether or not it has been granted since.
   void cancel_wait();
 
@@ -78,6 +82,7 @@ class MemoryAccount {
   bool charge_or_wait(size_t byte_count);
   void stop_waiting();
   void retry_charge();
+  void check_invariants() const;
 
   MemoryBudget& budget_;
   HostId host_id_;

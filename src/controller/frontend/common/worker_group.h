@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "controller/frontend/common/front_end.h"
+#include "controller/frontend/common/host_error_log.h"
 #include "controller/frontend/common/host_view.h"
 #include "controller/frontend/common/stall_gate.h"
 
@@ -55,6 +56,11 @@ class WorkerGroup {
                                                      uint32_t port_index) {
     return options_.control_reactor->listen(
         endpoint, [this, port_index](std::unique_ptr<Socket> socket) {
+          if (!options_.can_accept_connection()) {
+            error_log_.log_error(fmt::format("port {}", port_index),
+                                 "closing a new connection: too few file descriptors are free");
+            return;
+          }
           stall_gate_.run_when_open([this, port_index, accepted = std::move(socket)]() mutable {
             assign_connection(std::move(accepted), port_index);
           });
@@ -77,6 +83,7 @@ class WorkerGroup {
   const FrontEndOptions& options_;
   std::vector<std::unique_ptr<Worker>> workers_;
   StallGate stall_gate_;
+  HostErrorLog error_log_{*options_.control_reactor, "hosts"};
   size_t accept_count_ = 0;
 };
 

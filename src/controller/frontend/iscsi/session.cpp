@@ -1,5 +1,7 @@
 #include "controller/frontend/iscsi/session.h"
 
+#include "common/base/check.h"
+
 namespace dyad::iscsi {
 namespace {
 
@@ -50,7 +52,8 @@ Session::Session(WorkerContext& context, SessionRequest& request,
       command_account_(context.command_budget, request.login.host_id, *on_memory_granted_),
       transfer_account_(context.transfer_budget, request.login.host_id, *on_memory_granted_),
       prover_(state_->initial_proof),
-      liveness_timer_(context.reactor.create_timer([this] { check_liveness(); })) {
+      liveness_timer_(context.reactor.create_timer([this] { check_liveness(); })),
+      stall_timer_(context.reactor.create_timer([this] { check_stall(); })) {
   write_pdu(*stream_, {}, view_struct(request.response.header), view_bytes(request.response.text));
   liveness_timer_->start(ping_interval);
 }
@@ -65,6 +68,7 @@ void Session::update_catalog() {
 
 size_t Session::on_receive(Bytes input) {
   receive_time_ = context_.reactor.get_time();
+  stalled_check_count_ = 0;
   const size_t consumed_bytes = Connection::on_receive(input);
   if (is_open()) {
     release_sent_output();
@@ -72,7 +76,19 @@ size_t Session::on_receive(Bytes input) {
       fail(fmt::format("unread responses exceed {} bytes", max_uncharged_output_bytes));
     }
   }
+  DEBUG_ONLY(check_invariants());
   return consumed_bytes;
+}
+
+void Session::check_invariants() const {
+  size_t listed_count = 0;
+  for (const TaskList& tasks : tasks_) {
+    listed_count += tasks.size();
+  }
+  DCHECK_EQ(listed_count, task_count_);
+  DCHECK_LE(aborted_task_count_, task_count_);
+  DCHECK_LE(max_cmd_sn_ + 1 - exp_cmd_sn_, max_queue_depth);
+  nexus_.check_invariants();
 }
 
 void Session::on_drain() {
@@ -118,6 +134,7 @@ void Session::on_stop() {
     context_.router.destroy_session(*state_);
   }
   liveness_timer_->cancel();
+  stall_timer_->cancel();
   nexus_.stop();
   abort_tasks([](const Task&) { return true; });
   transfer_account_.cancel_wait();
@@ -225,6 +242,24 @@ void Session::check_liveness() {
   liveness_timer_->start(ping_interval);
 }
 
+void Session::start_stall_timer() {
+  if (!stall_timer_->is_pending()) {
+    stall_timer_->start(stall_check_interval);
+  }
+}
+
+void Session::check_stall() {
+  release_sent_output();
+  const bool is_data_due = output_charge_bytes_ > 0 || !get_tasks(Phase::awaiting_data).empty();
+  stalled_check_count_ = is_data_due ? stalled_check_count_ + 1 : 0;
+  if (stalled_check_count_ >= max_stalled_check_count && transfer_account_.is_budget_contended()) {
+    fail(fmt::format("other commands wait for buffers, and the host has moved no data for {} ms",
+                     to_milliseconds(stalled_check_count_ * stall_check_interval)));
+  } else if (is_data_due || task_count_ > 0) {
+    start_stall_timer();
+  }
+}
+
 void Session::handle_text_request(const Pdu& pdu) {
   if (pdu.header.argument == reserved_tag) {
     const StatusOr<TextKeys> keys = parse_text(view_text(pdu.data));
@@ -248,6 +283,7 @@ void Session::release_sent_output() {
   if (const size_t sent_bytes =
           subtract_saturating(output_charge_bytes_, stream_->get_unsent_bytes())) {
     output_charge_bytes_ -= sent_bytes;
+    stalled_check_count_ = 0;
     transfer_account_.release(sent_bytes);
   }
 }

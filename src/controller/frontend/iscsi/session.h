@@ -60,8 +60,11 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void handle_nop_out(const Pdu& pdu);
   void send_ping();
   void check_liveness();
+  void start_stall_timer();
+  void check_stall();
   void handle_text_request(const Pdu& pdu);
   void release_sent_output();
+  void check_invariants() const;
 
   TaskList& get_tasks(Phase phase) { return tasks_[static_cast<size_t>(phase)]; }
   Task& create_task(const RequestHeader& header);
@@ -109,6 +112,8 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   LivenessProver prover_;
   std::optional<Ping> ping_;
   std::unique_ptr<Timer> liveness_timer_;
+  std::unique_ptr<Timer> stall_timer_;
+  uint32_t stalled_check_count_ = 0;
 };
 
 }  // namespace dyad::iscsi

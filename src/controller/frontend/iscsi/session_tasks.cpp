@@ -95,6 +95,7 @@ void Session::start_waiting_tasks() {
     }
     task->transfer.transfer_charge_bytes = charge_bytes;
     acquire_buffers(*task);
+    start_stall_timer();
     request_data_or_execute(*task);
   }
   transfer_account_.cancel_wait();  // An aborted task may have left its charge pending.

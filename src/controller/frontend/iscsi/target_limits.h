@@ -25,6 +25,10 @@ constexpr Duration login_confirmation_timeout = 1s;
 constexpr Duration ping_interval = 5s;
 // A session is closed if it leaves a NOP-In or an R2T unanswered for this long.
 constexpr Duration response_timeout = 30s;
+// While commands wait for the controller's buffers, a session that holds some is closed once it has
+// moved no data in this many checks. Counting checks excludes the controller's own stalls.
+constexpr Duration stall_check_interval = 250ms;
+constexpr uint32_t max_stalled_check_count = 5;
 // How long a connection stays open to deliver its last PDU.
 constexpr Duration linger_timeout = 1s;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "controller/frontend/nvme/target_limits.h"
 
 namespace dyad::nvme {
@@ -85,6 +86,13 @@ void AssociationRegistry::remove_queue(uint16_t cntlid, uint16_t qid, size_t wor
   if (--entry.queue_count == 0) {
     entries_.erase(cntlid);
   }
+  DEBUG_ONLY(check_invariants());
+}
+
+void AssociationRegistry::check_invariants() const {
+  DCHECK_LE(std::ssize(entries_), queue_count_);
+  DCHECK_LE(queue_count_, max_queue_count);
+  DCHECK_EQ(entries_.empty(), (queue_count_ == 0));
 }
 
 std::vector<HostPath> AssociationRegistry::list_host_paths() const {

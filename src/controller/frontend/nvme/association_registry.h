@@ -46,6 +46,7 @@ class AssociationRegistry {
   void count_queue(const Association& association, uint16_t qid, size_t worker_index, int delta);
   size_t select_worker(uint16_t qid, uint32_t port_index);
   uint16_t allocate_cntlid();
+  void check_invariants() const;
 
   const FrontEndOptions& options_;
   std::map<uint16_t, Entry> entries_;  // By CNTLID.

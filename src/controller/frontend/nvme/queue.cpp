@@ -1,5 +1,7 @@
 #include "controller/frontend/nvme/queue.h"
 
+#include "common/base/check.h"
+
 namespace dyad::nvme {
 namespace {
 
@@ -401,6 +403,14 @@ void Queue::update_backpressure() {
     backlog_account_.release(std::exchange(backlog_charge_bytes_, 0));
     stream_->set_input_paused(false);
   }
+  DEBUG_ONLY(check_invariants());
+}
+
+void Queue::check_invariants() const {
+  DCHECK_LE(request_count_ + waiting_commands_.size() + get_rejected_command_count(),
+            max_queue_depth);
+  DCHECK_LE(sqhd_, last_sqhd_);
+  DCHECK(!receiver_.is_inside_pdu() || request_count_ > 0);
 }
 
 void Queue::check_transfer_progress() {

@@ -88,6 +88,7 @@ class Queue : public Connection {
   void update_backpressure();
   void check_transfer_progress();
   void destroy_if_finished();
+  void check_invariants() const;
 
   const uint16_t qid_;
   const uint16_t last_sqhd_;

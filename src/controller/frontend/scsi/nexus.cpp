@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/check.h"
 #include "controller/frontend/scsi/block_commands.h"
 #include "controller/frontend/scsi/reports.h"
 #include "controller/frontend/scsi/reservations.h"
@@ -10,7 +11,8 @@
 namespace dyad::scsi {
 namespace {
 
-constexpr Duration resubmit_delay = 2ms;
+constexpr Duration min_resubmit_delay = 2ms;
+constexpr Duration max_resubmit_delay = 20ms;
 // Holds the longest parameter data: READ FULL STATUS with max_registration_count long names.
 constexpr uint32_t max_parameter_data_bytes = 64 * kib;
 
@@ -206,7 +208,8 @@ Outcome Nexus::check_path(const Task& task, const CatalogVolume& volume) {
     state_.last_io_time.store(task.start_time, std::memory_order_relaxed);
   }
   const Outcome attention = units_.take_attention(task.lun);
-  if (!attention.is_good() || !needs_active_path(task.command.type)) {
+  if (!attention.is_good() || !needs_active_path(task.command.type) ||
+      should_hold_while_inaccessible()) {
     return attention;
   }
   const Outcome outcome =
@@ -300,6 +303,7 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
     case CommandType::read_capacity:
       return report_capacity(context, data);
     case CommandType::report_port_groups:
+      uses_alua_ = true;
       return execute_report_port_groups(context, data);
     case CommandType::report_opcodes:
       return execute_report_opcodes(context, data);
@@ -372,7 +376,8 @@ void Nexus::handle_transient_failure(Task& task) {
   const CatalogVolume* volume = find_task_volume(task);
   if (!is_idempotent(task.command.type)) {
     transport_.complete_task(task, aborted_command);  // It may have taken effect.
-  } else if (volume != nullptr && volume->path_state == PathState::inaccessible) {
+  } else if (volume != nullptr && volume->path_state == PathState::inaccessible &&
+             !should_hold_while_inaccessible()) {
     transport_.complete_task(task, outcomes::port_unavailable);
   } else {
     task.plan.is_resubmitted = true;
@@ -380,21 +385,47 @@ void Nexus::handle_transient_failure(Task& task) {
   }
 }
 
+// NOT READY is an I/O error on a host without a multipath layer. A host that has one needs it, in
+// case the partner has returned.
+bool Nexus::should_hold_while_inaccessible() const {
+  return !uses_alua_ && units_.get_view().get_catalog().is_last_controller;
+}
+
 void Nexus::delay_task(Task& task) {
-  if (reactor_.get_time() - task.start_time >= max_task_hold_duration) {
-    transport_.complete_task(task, outcomes::busy);
-  } else {
+  const TimePoint now = reactor_.get_time();
+  if (const Duration age = now - task.start_time; age < max_task_hold_duration) {
     delayed_tasks_.push_back(&task);
     if (!resubmit_timer_->is_pending()) {
-      resubmit_timer_->start(resubmit_delay);
+      resubmit_timer_->start(age < 1s ? min_resubmit_delay : max_resubmit_delay);
     }
+  } else if (addresses_blocks(task.command.type) && is_idempotent(task.command.type)) {
+    extend_hold(task, now);
+  } else {
+    transport_.complete_task(task, outcomes::busy);
   }
+}
+
+// A write continues only after a new liveness proof, so that it cannot land long after its host
+// has died.
+void Nexus::extend_hold(Task& task, TimePoint now) {
+  task.start_time = now;
+  if (task.operation == IoOperation::read) {
+    submit_task(task);
+    return;
+  }
+  task.challenge = {.slot = options_.slot, .stamp = {.boot_id = options_.boot_id, .time = now}};
+  proof_tracker_.hold_write(task, now + max_task_hold_duration);
 }
 
 void Nexus::resubmit_delayed_tasks() {
   for (Task* task : std::exchange(delayed_tasks_, {})) {
     submit_task(*task);
   }
+}
+
+void Nexus::check_invariants() const {
+  DCHECK_LE(non_idempotent_request_count_, max_non_idempotent_request_count);
+  DCHECK(delayed_tasks_.empty() || resubmit_timer_->is_pending());
 }
 
 }  // namespace dyad::scsi

@@ -15,7 +15,8 @@
 
 namespace dyad::scsi {
 
-// A command that cannot start is held for this long, and then gets BUSY. Hosts time out after 30 s.
+// A read or a write that cannot start is held until its host aborts it, since some hosts retry BUSY
+// only a few times. Any other command gets BUSY after this long.
 constexpr Duration max_task_hold_duration = 5s;
 
 // What the control reactor may use of a nexus.
@@ -59,6 +60,8 @@ class Nexus final : private ProofTracker::Handler {
   void prepare_reset(Task& task, bool is_target_reset);
   void execute_task(Task& task);
 
+  void check_invariants() const;
+
  private:
   void send_challenges(const ChallengeSet& challenges) override {
     transport_.send_challenges(challenges);
@@ -90,7 +93,9 @@ class Nexus final : private ProofTracker::Handler {
   void submit_task(Task& task);
   void handle_volume_completion(Task& task);
   void handle_transient_failure(Task& task);
+  bool should_hold_while_inaccessible() const;
   void delay_task(Task& task);
+  void extend_hold(Task& task, TimePoint now);
   void resubmit_delayed_tasks();
 
   Reactor& reactor_;
@@ -101,6 +106,7 @@ class Nexus final : private ProofTracker::Handler {
   ProofTracker proof_tracker_;
   CatalogConfirmer confirmer_;
   uint32_t non_idempotent_request_count_ = 0;  // In the volume layer.
+  bool uses_alua_ = false;
   std::vector<Task*> delayed_tasks_;
   std::unique_ptr<Timer> resubmit_timer_;
 };

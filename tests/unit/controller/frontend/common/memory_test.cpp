@@ -49,6 +49,19 @@ TEST(MemoryBudget, HostAtItsLimitBlocksOnlyItsOwnLargeCharges) {
   EXPECT_TRUE(other_host.account.try_charge(100));
 }
 
+TEST(MemoryBudget, HostKeepsItsReserveWhenOthersExhaustTheBudget) {
+  MemoryLimits reserving_limits = limits;
+  reserving_limits.host_reserve_bytes = 50;
+  MemoryBudget budget(reserving_limits);
+  TestConnection holder(budget, 1);
+  TestConnection other_host(budget, 2);
+  ASSERT_TRUE(holder.account.try_charge(400));
+
+  EXPECT_TRUE(other_host.account.try_charge(30));
+  EXPECT_TRUE(other_host.account.try_charge(20));
+  EXPECT_FALSE(other_host.account.try_charge(1));
+}
+
 TEST(MemoryBudget, GrantsInArrivalOrderWhateverTheSize) {
   MemoryBudget budget(limits);
   TestConnection holder(budget, 1);
