@@ -2,6 +2,8 @@
 
 #include "admin/provision/enclosure_session.h"
 #include "common/config/array_config.h"
+#include "common/config/credentials.h"
+#include "common/config/secret_sealer.h"
 
 namespace dyad {
 namespace {
@@ -11,7 +13,8 @@ bool is_permanent_error(const Status& status) {
          absl::IsUnauthenticated(status);
 }
 
-Status attempt_initialization(EnclosureSession& session, const wire::ArrayConfig& config) {
+Status attempt_initialization(EnclosureSession& session, const std::string& secret,
+                              const wire::ArrayConfig& config) {
   ASSIGN_OR_RETURN(const ReservationTable table, session.read_table());
   if (table.generation != 0) {
     // The array's random UUID identifies the caller's own transaction, whose reply was lost.
@@ -21,7 +24,9 @@ Status attempt_initialization(EnclosureSession& session, const wire::ArrayConfig
                : make_error(StatusCode::kAlreadyExists, "the enclosure already holds an array");
   }
   RETURN_IF_ERROR(validate_array_config(config, table.drive_bytes));
-  return session.commit_transaction(build_initial_transaction(config));
+  wire::ArrayConfig sealed_config = config;
+  RETURN_IF_ERROR(SecretSealer(secret).seal_secrets(sealed_config, fill_secure_random));
+  return session.commit_transaction(build_initial_transaction(sealed_config));
 }
 
 }  // namespace
@@ -33,7 +38,7 @@ Status initialize_array(const Endpoint& enclosure, const std::string& secret,
   // The client's reconnect delay paces the attempts, and its reply timeout ends each one.
   Status status;
   do {
-    status = attempt_initialization(session, config);
+    status = attempt_initialization(session, secret, config);
   } while (!status.ok() && !is_permanent_error(status) &&
            std::chrono::steady_clock::now() < deadline);
   return status;

@@ -191,6 +191,7 @@ Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
   Status status = update.mutation(get_view(), config);
   status = status.ok() ? validate_array_config(config, store_.get_state().drive_bytes) : status;
   status = status.ok() ? check_new_feature_use(*store_.get_state().config, config) : status;
+  status = status.ok() ? store_.seal_secrets(config) : status;
   if (!status.ok()) {
     update.on_done(status);
     co_return;

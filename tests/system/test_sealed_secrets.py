@@ -1,0 +1,93 @@
+"""At format level 3, the drives hold the TLS key and the hosts' secrets only encrypted."""
+
+import os
+import secrets
+
+from conformance.iscsi.client import HOST_IQN, get_url
+from lab_harness import BUILD_DIRECTORY, DYAD, PREVIOUS_IMAGE, run_program, wait_until
+from upgrade_harness import ARRAY_OPTIONS, get_versions, wait_for_versions
+
+LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
+
+
+def write_secret(path):
+    path.touch(0o600)
+    path.write_text(secrets.token_hex(16))
+    return path
+
+
+def set_chap_secret(lab):
+    path = write_secret(lab.directory.with_name("chap-secret"))
+    lab.run_command("host", "set-chap", "host1", "--user=db", "--secret-file", path)
+    return path.read_text()
+
+
+def list_accepting_slots(lab, chap_secret):
+    environment = os.environ | {
+        "LIBISCSI_CHAP_USERNAME": "db",
+        "LIBISCSI_CHAP_PASSWORD": chap_secret,
+    }
+    status = lab.wait_until_balanced()
+    commands = {slot: ["iscsi-inq", "-i", HOST_IQN, get_url(status, slot)] for slot in "ab"}
+    return [
+        slot
+        for slot, command in commands.items()
+        if run_program(*command, env=environment, check=False).returncode == 0
+    ]
+
+
+def is_in_store(lab, text):
+    (store_path,) = lab.directory.rglob("reservations.mdb")
+    return text.encode() in store_path.read_bytes()
+
+
+def run_node_command(lab, *arguments, check=True):
+    return run_program(
+        DYAD, "node", *arguments, f"--config={lab.directory}/enclosure.toml", check=check
+    )
+
+
+def test_secrets_survive_activation_a_rotation_an_old_spare_and_a_rollback(lab, tmp_path):
+    lab.create(firmware=PREVIOUS_IMAGE, host_iqn=HOST_IQN, **ARRAY_OPTIONS)
+    first_secret = set_chap_secret(lab)
+    assert is_in_store(lab, first_secret)
+    lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
+    lab.run_command("upgrade", "activate")
+    assert list_accepting_slots(lab, first_secret) == ["a", "b"]
+
+    second_secret = set_chap_secret(lab)
+    array_secret_path = write_secret(tmp_path / "array-secret")
+    for step in ("stage-secret", "commit-secret"):
+        run_node_command(lab, step, array_secret_path)
+    versions = get_versions(lab.wait_until_balanced())
+    lab.inject_fault("kill", "both")
+    lab.inject_fault("restart", "a")
+    lab.inject_fault("replace", "b", "--firmware", PREVIOUS_IMAGE)
+    wait_for_versions(lab, versions)
+    assert list_accepting_slots(lab, second_secret) == ["a", "b"]
+    assert list_accepting_slots(lab, first_secret) == []
+    assert not is_in_store(lab, second_secret)
+
+    lab.run_command("upgrade", "rollback", "--wait")
+    assert list_accepting_slots(lab, second_secret) == ["a", "b"]
+
+
+def test_array_whose_secret_was_lost_serves_after_a_reset_and_locks_out_chap_hosts(lab):
+    lab.create(firmware=LEVEL_3_IMAGE, host_iqn=HOST_IQN, **ARRAY_OPTIONS)
+    certificate_path = lab.directory / "certificate.pem"
+    assert not is_in_store(lab, certificate_path.read_text())
+    chap_secret = set_chap_secret(lab)
+    history = lab.run_job("write", "rw=write bs=64k")
+    reset_arguments = ["reset-credentials", "--output", certificate_path]
+    assert "are readable" in run_node_command(lab, *reset_arguments, check=False).stderr
+
+    lab.inject_fault("kill", "both")
+    write_secret(lab.directory / "secret")
+    lab.inject_fault("restart", "enclosure")
+    lab.inject_fault("restart", "both")
+    log_path = lab.directory / "a.log"
+    wait_until(lambda: "dyad node reset-credentials" in log_path.read_text(), "the remedy")
+    run_node_command(lab, *reset_arguments)
+    assert list_accepting_slots(lab, chap_secret) == list_accepting_slots(lab, "sealed") == []
+    assert list_accepting_slots(lab, set_chap_secret(lab)) == ["a", "b"]
+    run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=64k"))
