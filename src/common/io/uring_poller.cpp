@@ -7,8 +7,6 @@
 // - A registration has at most one request of each Operation in the kernel.
 #include <liburing.h>
 #include <poll.h>
-#include <sys/epoll.h>
-#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -99,57 +97,6 @@ class ReceiveBuffers {
       std::make_unique_for_overwrite<std::byte[]>(receive_buffer_count * receive_buffer_bytes);
 };
 
-// Lets an idle loop sleep outside its ring. Linux accounts a sleep in io_uring_enter as iowait and
-// I/O pressure whenever a request is pending, even a poll, and only 6.15 has a flag against that.
-class IdleWaiter {
- public:
-  // A loop is busy from this many sleeps in one period until the period ends.
-  static constexpr uint32_t max_idle_sleep_count = 8;
-  static constexpr Duration period = 10ms;
-
-  Status register_with(io_uring& ring) {
-    epoll_.reset(::epoll_create1(EPOLL_CLOEXEC));
-    ring_event_.reset(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
-    if (!epoll_.is_open() || !ring_event_.is_open()) {
-      return make_errno_error("cannot create the descriptors for idle waits");
-    }
-    add_wakeup_event(ring_event_.get());
-    RETURN_IF_ERROR(check_result(io_uring_register_eventfd(&ring, ring_event_.get()),
-                                 "cannot register an eventfd with io_uring"));
-    io_uring_cq_eventfd_toggle(&ring, false);
-    return {};
-  }
-
-  // If one eventfd wakes the ring, the kernel signals the ring's eventfd only after an RCU grace
-  // period. So the wait also watches such descriptors directly, until they are closed.
-  void add_wakeup_event(int descriptor) {
-    epoll_event event{.events = EPOLLIN | EPOLLET};
-    CHECK(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
-  }
-
-  // Counts one sleep. A busy loop sleeps in its ring, which saves two system calls.
-  bool is_next_sleep_idle() {
-    if (const TimePoint now = std::chrono::steady_clock::now(); now >= period_end_time_) {
-      period_end_time_ = now + period;
-      sleep_count_ = 0;
-    }
-    return ++sleep_count_ <= max_idle_sleep_count;
-  }
-
-  void wait_for_event(Duration timeout) {
-    const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-    std::array<epoll_event, 2> events{};
-    ::epoll_pwait2(epoll_.get(), events.data(), events.size(),
-                   timeout == Duration::max() ? nullptr : &limit, nullptr);
-  }
-
- private:
-  FileDescriptor epoll_;
-  FileDescriptor ring_event_;  // Edge-triggered, so its counter never needs to be read.
-  TimePoint period_end_time_;
-  uint32_t sleep_count_ = 0;
-};
-
 class UringPoller final : public Poller {
  public:
   ~UringPoller() override {
@@ -163,12 +110,11 @@ class UringPoller final : public Poller {
     io_uring_params parameters{.cq_entries = completion_queue_size,
                                .flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL |
                                         IORING_SETUP_R_DISABLED | IORING_SETUP_SINGLE_ISSUER |
-                                        IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG};
+                                        IORING_SETUP_DEFER_TASKRUN};
     RETURN_IF_ERROR(
         check_result(io_uring_queue_init_params(submission_queue_size, &ring_, &parameters),
                      "cannot set up io_uring, which needs Linux 6.1"));
     is_created_ = true;
-    RETURN_IF_ERROR(idle_waiter_.register_with(ring_));
     return buffers_.register_with(ring_);
   }
 
@@ -176,9 +122,6 @@ class UringPoller final : public Poller {
 
   void add(int descriptor, InputMode mode, PollHandler& handler) override {
     table_.add(descriptor, mode, handler);
-    if (mode == InputMode::edge_triggered) {
-      idle_waiter_.add_wakeup_event(descriptor);
-    }
   }
 
   void remove(int descriptor) override {
@@ -217,12 +160,11 @@ class UringPoller final : public Poller {
     prepare_changes();
     if (timeout == 0ns) {
       check_enter_result(io_uring_submit_and_get_events(&ring_));
-    } else if (idle_waiter_.is_next_sleep_idle()) {
-      sleep_outside_ring(timeout);
     } else {
-      __kernel_timespec limit{.tv_nsec = std::min(timeout, IdleWaiter::period).count()};
+      __kernel_timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
       io_uring_cqe* completion = nullptr;
-      check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &completion, 1, &limit, nullptr));
+      check_enter_result(io_uring_submit_and_wait_timeout(
+          &ring_, &completion, 1, timeout == Duration::max() ? nullptr : &limit, nullptr));
     }
     submit_remaining_requests();
   }
@@ -274,18 +216,6 @@ class UringPoller final : public Poller {
       default:
         return entry.interest.error;
     }
-  }
-
-  void sleep_outside_ring(Duration timeout) {
-    // The kernel signals the eventfd only for the first deferred work, so none may be left.
-    io_uring_cq_eventfd_toggle(&ring_, true);
-    check_enter_result(io_uring_submit_and_get_events(&ring_));
-    const bool has_deferred_work = (IO_URING_READ_ONCE(*ring_.sq.kflags) & IORING_SQ_TASKRUN) != 0;
-    if (!has_deferred_work && io_uring_cq_ready(&ring_) == 0 && io_uring_sq_ready(&ring_) == 0) {
-      idle_waiter_.wait_for_event(timeout);
-    }
-    io_uring_cq_eventfd_toggle(&ring_, false);
-    check_enter_result(io_uring_get_events(&ring_));
   }
 
   void mark_changed(Entry& entry) {
@@ -453,7 +383,6 @@ class UringPoller final : public Poller {
   bool is_enabled_ = false;
   uint64_t iteration_ = 0;
   ReceiveBuffers buffers_;
-  IdleWaiter idle_waiter_;
   PollTable<UringState> table_;
   std::vector<PollToken> changed_entries_;
   std::vector<PollToken> orphaned_requests_;  // Of removed registrations, not yet cancelled.
