@@ -104,8 +104,22 @@ Status close_cache_with_progress(CacheFile& cache_file, MappedCacheMedium& mediu
   return result.get();
 }
 
+// A lower level applies from its announcement, because older firmware may boot right after it.
 bool uses_live_cache(const ControlPlane& control_plane) {
-  return has_feature(control_plane.get_view().config->format_level(), Feature::saved_cache);
+  const auto config = control_plane.get_view().config;
+  const uint32_t pending_level = config->upgrade().pending_format_level();
+  return has_feature(config->format_level(), Feature::saved_cache) &&
+         (pending_level == 0 || has_feature(pending_level, Feature::saved_cache));
+}
+
+// The cache moves only at a boot. But whether a reboot is trusted to keep it changes at once.
+void apply_format_level(const ControlPlane& control_plane, const Controller& controller,
+                        MappedCacheMedium& medium) {
+  if (medium.set_live_cache_enabled(uses_live_cache(control_plane))) {
+    if (const std::optional<CacheFile> file = controller.get_cache_file()) {
+      file->get_header().set_retention_id(medium.get_retention_id());
+    }
+  }
 }
 
 // Returns only if the controller cannot start.
@@ -169,11 +183,11 @@ Status run_controller(const std::string& config_path) {
   options.wrap_volumes = [&](VolumeService* volumes) { return monitor->wrap_volumes(volumes); };
   options.can_accept_connection = has_spare_descriptors;
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };
+  options.on_progress = [&] { platform->report_progress(controller->is_serving()); };
   options.on_configured = [&](ControlPlane& control_plane) {
     attached_control_plane = &control_plane;
-    if (uses_live_cache(control_plane)) {
-      medium->enable_live_cache();
-    }
+    apply_format_level(control_plane, *controller, *medium);
+    control_plane.add_observer([&] { apply_format_level(control_plane, *controller, *medium); });
     prefault_loops(*io_loops, config.cores, control_plane.get_view().config->cache_bytes());
     set_urgent_ports(list_link_ports(config, *control_plane.get_view().config));
     agent.attach_control_plane(control_plane);
@@ -186,7 +200,7 @@ Status run_controller(const std::string& config_path) {
     shutdown_sequencer.emplace(*control_loop, control_plane,
                                [&] { stop_orderly("a shutdown command", shutdown_exit_code); });
   };
-  const auto end_boot = [&](const Status& cause) {
+  options.on_exit = [&](const Status& cause) {
     // If a hung core is why this controller was fenced, this blocks until the watchdog kills the
     // process, which counts against the image.
     io_loops->stop();
@@ -195,13 +209,6 @@ Status run_controller(const std::string& config_path) {
       medium->get_storage().quarantine_cache().IgnoreError();
     }
     exit_process(cause);
-  };
-  options.on_exit = end_boot;
-  options.on_progress = [&] {
-    platform->report_progress(controller->is_serving());
-    if (const auto file = controller->get_cache_file(); file && !file->get_header().is_valid()) {
-      end_boot(absl::AbortedError("the cache file must be replaced"));
-    }
   };
 
   controller = std::make_unique<Controller>(std::move(options));

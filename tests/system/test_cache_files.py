@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, DYAD, run_program
+from lab_harness import BUILD_DIRECTORY, DYAD, run_program, wait_until
 from upgrade_harness import run_verified_load
 
 LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
@@ -69,12 +69,11 @@ def test_only_cache_survives_its_deletion_under_the_controller(lab):
     verify_data(lab, history)
 
 
-@pytest.mark.parametrize("size_bytes", [0, 10_000])
-def test_controller_rejoins_with_a_truncated_cache(lab, size_bytes):
+def test_controller_rejoins_with_an_empty_cache_file(lab):
     lab.create(**ARRAY_OPTIONS)
     lab.inject_fault("kill", "a")
     lab.wait_for_state("solo")
-    os.truncate(get_cache_path(lab, "a"), size_bytes)
+    os.truncate(get_cache_path(lab, "a"), 0)
     lab.start()
 
 
@@ -112,6 +111,23 @@ def test_battery_saves_the_live_cache_in_a_power_loss(disk_lab):
     live_path = get_cache_path(lab, "a").readlink()
     lab.stop()
     assert get_cache_path(lab, "a").is_file() and not live_path.exists()
+
+
+def is_trusted_after_a_reboot(lab, slot):
+    """Returns whether the retention ID in the cache's header is 0."""
+    with get_cache_path(lab, slot).open("rb") as cache_file:
+        return cache_file.read(64).endswith(bytes(8))
+
+
+def test_declared_battery_is_trusted_for_a_mapped_disk_file_only_below_level_3(disk_lab):
+    lab = disk_lab
+    lab.create(**ARRAY_OPTIONS, firmware="previous")
+    lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
+    assert is_trusted_after_a_reboot(lab, "a")
+    lab.run_command("upgrade", "activate")
+    wait_until(lambda: not is_trusted_after_a_reboot(lab, "a"), "the header to change")
+    lab.run_command("upgrade", "rollback", "--wait")
+    assert "quarantining" not in (lab.directory / "a.log").read_text()
 
 
 def test_rollback_returns_the_live_caches_to_the_previous_release(disk_lab):

@@ -24,7 +24,7 @@ class CacheMedium {
 
   // Prepares the opened file for stores, once it is verified. The medium may move it, so the result
   // replaces that of open().
-  virtual void start_use(MappingCallback on_mapped) { on_mapped(open()); }
+  virtual void start_use(MappingCallback on_mapped) = 0;
 
   // Deletes the files that create() quarantined, without blocking.
   virtual void remove_quarantined_files() = 0;

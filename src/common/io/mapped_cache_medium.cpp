@@ -45,8 +45,11 @@ class Medium final : public MappedCacheMedium {
                                 (is_battery_backed && is_on_persistent_memory(lock_))) {}
 
   const CacheStorage& get_storage() const override { return storage_; }
-  void enable_live_cache() override { prefers_live_cache_ = !is_directory_in_memory_; }
-  bool is_live() const override { return prefers_live_cache_ && file_ && file_->is_in_memory(); }
+  bool set_live_cache_enabled(bool is_enabled) override {
+    const bool prefers_live_cache = is_enabled && !is_directory_in_memory_;
+    return prefers_live_cache_.exchange(prefers_live_cache) != prefers_live_cache;
+  }
+  bool is_live() const override { return !is_directory_in_memory_ && file_ && file_->is_in_memory(); }
 
   StatusOr<MutableBytes> open() override {
     CHECK(on_mapped_ == nullptr);
@@ -196,7 +199,7 @@ class Medium final : public MappedCacheMedium {
   const uint64_t boot_hash_;
   const bool is_battery_backed_;
   const bool is_directory_in_memory_;
-  bool prefers_live_cache_ = false;
+  std::atomic<bool> prefers_live_cache_ = false;
   const std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
   std::unique_ptr<MappedFile> file_;
   MappingCallback on_mapped_;

@@ -16,7 +16,8 @@ class MappedCacheMedium : public CacheMedium {
 
   // Makes create and start_use keep the cache in shared memory, unless its directory is in memory
   // already. If there is no room, they map the file on the disk, and trust no battery for it.
-  virtual void enable_live_cache() = 0;
+  // Returns whether the setting has changed.
+  virtual bool set_live_cache_enabled(bool is_enabled) = 0;
   // Returns whether the cache in use is a live one.
   virtual bool is_live() const = 0;
 

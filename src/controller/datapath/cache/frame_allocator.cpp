@@ -48,6 +48,13 @@ void FrameAllocator::replenish_mirror_reserve() {
 void FrameAllocator::set_exhausted(bool is_exhausted) {
   is_exhausted_ = is_exhausted;
   local_share_ = is_exhausted ? std::min(get_available_count(), budget_.write_frame_count) : 0;
+  DEBUG_ONLY(check_invariants());
+}
+
+void FrameAllocator::check_invariants() const {
+  DCHECK_EQ(free_frames_ == nullptr, free_count_ == 0);
+  DCHECK_LE(mirror_reserve_, free_count_);
+  DCHECK_LE(mirror_reserve_, budget_.mirror_window_frame_count);
 }
 
 void FrameAllocator::push_frame(CachedRecord& record) {

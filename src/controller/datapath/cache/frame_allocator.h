@@ -57,6 +57,8 @@ class FrameAllocator {
   // Records whether local writes are left waiting for space.
   void set_exhausted(bool is_exhausted);
 
+  void check_invariants() const;
+
  private:
   void push_frame(CachedRecord& record);
   CachedRecord& pop_frame(CachedRecord*& link);

@@ -45,6 +45,14 @@ void MirrorLink::send_progress() {
                            view_struct(local_));
     sent_ = local_;
   }
+  DEBUG_ONLY(check_invariants());
+}
+
+void MirrorLink::check_invariants() const {
+  DCHECK_LE(remote_.received_record_count, sent_record_count_);
+  DCHECK_LE(sent_record_count_, remote_.granted_record_count);
+  DCHECK_LE(local_.received_record_count, sent_.granted_record_count);
+  DCHECK_LE(remote_.answered_probe_sequence, sent_.probe_sequence);
 }
 
 bool MirrorLink::watch_partner(Duration elapsed) {

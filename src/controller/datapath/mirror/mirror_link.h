@@ -68,6 +68,8 @@ class MirrorLink : private ChannelHandler {
   bool watch_partner(Duration elapsed);
   Duration get_answer_delay() const { return answer_delay_; }
 
+  void check_invariants() const;
+
  private:
   static constexpr size_t live_window_size = 384;
 

@@ -170,7 +170,7 @@ class LiveCacheTest : public MappedCacheMediumTest {
 
   void restart_with_live_cache() {
     restart_medium(/*is_battery_backed=*/true);
-    medium_->enable_live_cache();
+    medium_->set_live_cache_enabled(true);
   }
 
   void reboot_machine() {

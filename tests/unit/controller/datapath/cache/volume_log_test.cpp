@@ -29,13 +29,15 @@ class MemoryMedium : public CacheMedium {
     memory.resize(size_bytes);
     on_created(open());
   }
+  void start_use(MappingCallback on_mapped) override { on_mapped(open()); }
   void remove_quarantined_files() override {}
   void order_stores() override { on_store(); }
   uint64_t get_retention_id() const override { return retention_id; }
-  Status sync() override { return {}; }
+  Status sync() override { return std::exchange(sync_error, {}); }
 
   std::string memory;
   uint64_t retention_id = 0;
+  Status sync_error;  // As on Linux, it is reported once.
   std::function<void()> on_store = [] {};
 };
 
@@ -357,6 +359,24 @@ TEST(VolumeLog, CorruptRecordStaysSuspectUntilItIsRestoredOrSuperseded) {
     booted.log->mark_scrubbed();
     EXPECT_EQ(booted.log->get_last_suspect_lsn(), 0);
   }
+}
+
+TEST(CacheFile, CannotBeSyncedAgainAfterAFailedSync) {
+  BootedCache booted;
+  booted.medium.retention_id = 1;
+  ASSERT_TRUE(booted.cache->file.mark_unsynced().ok());
+  booted.medium.sync_error = absl::InternalError("write-back failed");
+  EXPECT_FALSE(booted.cache->file.sync().ok());
+  EXPECT_TRUE(absl::IsDataLoss(CacheFile::open(booted.medium, *booted.medium.open()).status()));
+}
+
+TEST(CacheFile, StoresNoMetadataUnderAnotherCachesHeader) {
+  BootedCache booted;
+  const std::string prefix = CacheFile::make_prefix({.cache_id = ~1ULL, .frame_count = frame_count});
+  std::ranges::copy(prefix, booted.medium.memory.begin());
+  booted.insert_record(make_write(1, 0));
+  EXPECT_EQ(booted.cache->file.load_volume_entry(0).record_count, 0);
+  EXPECT_TRUE(absl::IsDataLoss(CacheFile::open(booted.medium, *booted.medium.open()).status()));
 }
 
 TEST(CacheFile, SurvivesARebootOnlyIfSynced) {
