@@ -49,7 +49,9 @@ class Medium final : public MappedCacheMedium {
     const bool prefers_live_cache = is_enabled && !is_directory_in_memory_;
     return prefers_live_cache_.exchange(prefers_live_cache) != prefers_live_cache;
   }
-  bool is_live() const override { return !is_directory_in_memory_ && file_ && file_->is_in_memory(); }
+  bool is_live() const override {
+    return !is_directory_in_memory_ && file_ && file_->is_in_memory();
+  }
 
   StatusOr<MutableBytes> open() override {
     CHECK(on_mapped_ == nullptr);

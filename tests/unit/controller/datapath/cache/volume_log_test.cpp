@@ -372,7 +372,8 @@ TEST(CacheFile, CannotBeSyncedAgainAfterAFailedSync) {
 
 TEST(CacheFile, StoresNoMetadataUnderAnotherCachesHeader) {
   BootedCache booted;
-  const std::string prefix = CacheFile::make_prefix({.cache_id = ~1ULL, .frame_count = frame_count});
+  const std::string prefix =
+      CacheFile::make_prefix({.cache_id = ~1ULL, .frame_count = frame_count});
   std::ranges::copy(prefix, booted.medium.memory.begin());
   booted.insert_record(make_write(1, 0));
   EXPECT_EQ(booted.cache->file.load_volume_entry(0).record_count, 0);
