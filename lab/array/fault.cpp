@@ -8,6 +8,7 @@
 #include "lab/array/links.h"
 #include "lab/array/log_reader.h"
 #include "lab/array/provisioning.h"
+#include "lab/array/spare_drives.h"
 
 namespace dyad::lab {
 namespace {
@@ -120,7 +121,11 @@ StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,
   } else if (!target.empty()) {
     return make_input_error("unexpected target '{}': heal restores all links", target);
   }
-  if (fault.kind >= FaultKind::power_loss && fault.nodes.front() == Node::enclosure) {
+  if (fault.kind == FaultKind::copy_drives || fault.kind == FaultKind::swap_drives) {
+    if (fault.nodes.front() != Node::enclosure) {
+      return make_input_error("{} applies only to the enclosure", name);
+    }
+  } else if (fault.kind >= FaultKind::power_loss && fault.nodes.front() == Node::enclosure) {
     return make_input_error("{} applies only to controllers: use 'kill enclosure'", name);
   }
   if (fault.kind == FaultKind::overwrite_cache && fault.nodes.size() > 1) {
@@ -158,6 +163,13 @@ Status inject_fault(const LabArray& array, const Fault& fault) {
     case FaultKind::overwrite_cache:
       RETURN_IF_ERROR(check_running(array, fault.nodes));
       return overwrite_cache(array.get_layout(), to_slot(fault.nodes.front()));
+    case FaultKind::copy_drives:
+      RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
+      RETURN_IF_ERROR(copy_drives_to_spare(array.get_layout()));
+      return start_nodes(array, fault.nodes);
+    case FaultKind::swap_drives:
+      RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
+      return start_enclosure_on_spare(array);
     case FaultKind::cut:
       return has_link_faults ? array.send_proxy_request(fault.link_name)
                              : make_error(StatusCode::kFailedPrecondition,

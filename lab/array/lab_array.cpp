@@ -10,8 +10,7 @@ namespace {
 
 constexpr Duration signal_timeout = 60s;
 
-std::vector<std::string> build_arguments(const ArrayLayout& layout, Node node) {
-  const std::string config_path = layout.get_config_path(node);
+std::vector<std::string> build_arguments(const ArrayLayout& layout, Node node, const std::string& config_path) {
   if (node == Node::proxy) {
     return {get_program_path("dyad-link-proxy"), config_path};
   }
@@ -46,7 +45,7 @@ Status LabArray::check_running(Node node) const {
                     describe_log_tail(layout_.get_log_path(node)));
 }
 
-Status LabArray::start_node(Node node) const {
+Status LabArray::start_node(Node node, const std::string& config_path) const {
   if (is_running(node)) {
     return {};
   }
@@ -58,7 +57,8 @@ Status LabArray::start_node(Node node) const {
   } else if (node == Node::proxy) {
     RETURN_IF_ERROR(write_file(get_request_path(layout_), link_proxy::heal_request));
   }
-  const ProcessSpec spec{.arguments = build_arguments(layout_, node),
+  LogReader log(layout_.get_log_path(node));
+ const ProcessSpec spec{.arguments = build_arguments(layout_, node, config_path),
                          .working_directory = layout_.directory,
                          .log_path = layout_.get_log_path(node),
                          .dies_with_parent = lifetime_ == ProcessLifetime::tied_to_caller};
@@ -66,6 +66,12 @@ Status LabArray::start_node(Node node) const {
   if (Status status = save_process_id(layout_.get_pid_path(node), id); !status.ok()) {
     signal_group(id, SIGKILL);
     return status;
+  }
+  if (node == Node::enclosure) {
+    return wait_until("the enclosure to listen", signal_timeout, [&]() -> StatusOr<bool> {
+      RETURN_IF_ERROR(check_running(node));
+      return std::ranges::any_of(log.read_new_lines(), [](const std::string& line) { return line.find(" info serving ") != std::string::npos; });
+    });
   }
   return node == Node::proxy ? wait_for_proxy() : Status();
 }

@@ -24,8 +24,9 @@ class LabArray {
   // The error quotes the end of the node's log.
   Status check_running(Node node) const;
 
-  // Does nothing if the node runs. Of all nodes, it waits only for the proxy to be ready.
-  Status start_node(Node node) const;
+  // Does nothing if the node runs. It waits for the proxy and the enclosure to be ready.
+  Status start_node(Node node) const { return start_node(node, layout_.get_config_path(node)); }
+  Status start_node(Node node, const std::string& config_path) const;
   // Returns the leaders of the groups that it signalled.
   std::vector<ProcessId> signal_nodes(std::span<const Node> nodes, int signal_number) const;
   // Returns once every process of the nodes is stopped by SIGSTOP.

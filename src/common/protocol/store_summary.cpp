@@ -46,6 +46,14 @@ std::optional<uint32_t> find_format_level(const std::map<VolumeId, Reservation>&
   return identity ? std::optional(identity->format_level()) : std::nullopt;
 }
 
+std::optional<uint64_t> find_reserve_bytes(const std::map<VolumeId, Reservation>& reservations) {
+  const auto identity = find_array_identity(reservations);
+  if (!identity) {
+    return std::nullopt;
+  }
+  return identity->format_level() >= counted_store_format_level ? identity->cache_bytes() : 0;
+}
+
 Status check_same_store(const StoreSummary& known, const StoreSummary& present) {
   if (known.array_uuid.empty()) {
     return {};

@@ -44,6 +44,9 @@ StoreSummary summarize_table(const ReservationTable& table);
 // Returns the format level in the system volume, or nullopt if `reservations` does not include it.
 std::optional<uint32_t> find_format_level(const std::map<VolumeId, Reservation>& reservations);
 
+// The same for the space that the enclosure reserves for dirty data: the cache's size at level 3.
+std::optional<uint64_t> find_reserve_bytes(const std::map<VolumeId, Reservation>& reservations);
+
 // These fail with kFailedPrecondition unless the store of `present` is that of `known`, and has
 // passed through the state that `known` describes. `known` must have been learned earlier.
 Status check_same_store(const StoreSummary& known, const StoreSummary& present);

@@ -12,6 +12,7 @@
 #include "common/base/status.h"
 #include "common/protocol/array_config.pb.h"
 #include "common/protocol/controller_report.pb.h"
+#include "common/protocol/enclosure_status.h"
 
 namespace dyad {
 
@@ -48,6 +49,7 @@ struct ArrayView {
   // Every volume is on the controller that the configuration asks for, and both controllers know.
   bool balanced = false;
   bool enclosure_reachable = false;
+  EnclosureStatus enclosure;
   bool mirror_connected = false;
   uint16_t mirror_protocol = 0;
   std::array<ControllerView, 2> controllers;

@@ -23,14 +23,14 @@ Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSum
   std::unique_lock lock(mutex_);
   Status status = check_same_store(known_, present);
   status.Update(counter_status);
-  const bool is_new_verdict = refusal_ != get_message(status);
-  refusal_ = get_message(status);
+  const bool is_new_verdict = status_.refusal != get_message(status);
+ status_.refusal = get_message(status);
   if (status.ok() && !present.array_uuid.empty()) {
     known_.array_uuid = present.array_uuid;
     known_.enclosure_id = std::max(known_.enclosure_id, present.enclosure_id);
     advance_position(present.position);
-    protocol_version_ = protocol_version;
-    std::swap(last_accepted_, present);
+    status_.protocol_version = protocol_version;
+    std::swap(runs_, present.runs);
     DEBUG_ONLY(check_invariants());
   }
   lock.unlock();
@@ -43,7 +43,7 @@ Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSum
 
 Status EnclosureWitness::verify_stored_position(const StorePosition& position) const {
   const std::lock_guard lock(mutex_);
-  return check_position_reached(position, last_accepted_);
+  return check_position_reached(position, {.position = known_.position, .runs = runs_});
 }
 
 void EnclosureWitness::record_position(const StorePosition& position) {
@@ -57,14 +57,17 @@ void EnclosureWitness::record_marker(VolumeId volume_id, uint64_t marker) {
   known_marker = std::max(known_marker, marker);
 }
 
-std::string EnclosureWitness::get_refusal() const {
+void EnclosureWitness::record_space(const FileSystemSpace& space) {
   const std::lock_guard lock(mutex_);
-  return refusal_;
+  if (space.is_exhausted != status_.space.is_exhausted) {
+    is_space_exhausted_ = space.is_exhausted;
+  }
+  status_.space = space;
 }
 
-uint16_t EnclosureWitness::get_protocol_version() const {
+EnclosureStatus EnclosureWitness::get_status() const {
   const std::lock_guard lock(mutex_);
-  return protocol_version_;
+  return status_;
 }
 
 void EnclosureWitness::advance_position(const StorePosition& position) {
@@ -78,8 +81,8 @@ void EnclosureWitness::advance_position(const StorePosition& position) {
 }
 
 void EnclosureWitness::check_invariants() const {
-  DCHECK(known_.array_uuid == last_accepted_.array_uuid);
-  DCHECK_GE(known_.position.generation, last_accepted_.position.generation);
+  DCHECK(!known_.array_uuid.empty() && known_.runs.empty());
+ DCHECK(status_.space.is_exhausted == is_space_exhausted_);
 }
 
 }  // namespace dyad

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "common/protocol/store_summary.h"
+#include "common/protocol/enclosure_status.h"
 
 namespace dyad {
 
@@ -10,7 +12,7 @@ namespace dyad {
 // enclosure that contradicts it: one with another array's drives, blank drives or an old copy. To
 // the clients, a refused enclosure is unreachable, so no record is released on its word.
 //
-// All of a controller's connections share it. It is thread-safe, and no read or write calls it.
+// All of a controller's connections share it. It is thread-safe, and no read or write takes its lock.
 class EnclosureWitness {
  public:
   StoreSummary get_known_summary() const;
@@ -26,11 +28,11 @@ class EnclosureWitness {
   // These take durable values of an accepted enclosure, in any order.
   void record_position(const StorePosition& position);
   void record_marker(VolumeId volume_id, uint64_t marker);
+  void record_space(const FileSystemSpace& space);
 
-  // Returns why the last enclosure was refused, or an empty string if it was accepted.
-  std::string get_refusal() const;
-  // Returns the version of the last accepted connection, or 0.
-  uint16_t get_protocol_version() const;
+  EnclosureStatus get_status() const;
+  // It takes no lock.
+  bool is_space_exhausted() const { return is_space_exhausted_.load(std::memory_order_relaxed); }
 
  private:
   // These two require `mutex_`.
@@ -39,9 +41,9 @@ class EnclosureWitness {
 
   mutable std::mutex mutex_;
   StoreSummary known_;  // Its markers are those learned during its generation. It has no runs.
-  StoreSummary last_accepted_;
-  std::string refusal_;
-  uint16_t protocol_version_ = 0;
+  std::vector<StoreRun> runs_;  // Of the last accepted enclosure.
+  EnclosureStatus status_;
+  alignas(64) std::atomic<bool> is_space_exhausted_ = false;
 };
 
 }  // namespace dyad

@@ -16,9 +16,7 @@ StatusOr<HeartbeatReply> decode_reply(const StatusOr<wire::EnclosureReply>& repl
                                     .disconnected = partner.disconnected(),
                                     .payload = partner.payload()},
                         .durable_cache_sequence =
-                            durable_sequence != 0 ? std::optional(durable_sequence) : std::nullopt,
-                        .free_bytes = reply->free_bytes(),
-                        .file_system_bytes = reply->file_system_bytes()};
+                            durable_sequence != 0 ? std::optional(durable_sequence) : std::nullopt};
 }
 
 }  // namespace

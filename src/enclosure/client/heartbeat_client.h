@@ -38,9 +38,6 @@ struct HeartbeatReply {
   // The highest cache_sequence that the store durably has for cache_id, which it renews every 40
   // sequences. Protocol 1 omits it.
   std::optional<uint64_t> durable_cache_sequence;
-  // Of the file system under sparse drive files. Both are 0 for block devices, and in protocol 1.
-  uint64_t free_bytes = 0;
-  uint64_t file_system_bytes = 0;
 };
 
 // Posts to the controller's own mailbox and reads its partner's, on a connection that never waits

@@ -1,5 +1,6 @@
 #include "enclosure/server/drive_directory.h"
 
+#include <fcntl.h>
 #include <sys/random.h>
 #include <unistd.h>
 
@@ -139,7 +140,8 @@ StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
   ASSIGN_OR_RETURN(auto files, open_drives(spec, store->get_identity()));
   RETURN_IF_ERROR(end_formatting(spec));
   directory.store = std::move(store);
-  directory.drives = make_file_drives(std::move(files), ring_loops);
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(spec.directory, O_RDONLY | O_DIRECTORY));
+ directory.drives = make_file_drives(std::move(descriptor),std::move(files), ring_loops);
   return directory;
 }
 

@@ -1,13 +1,12 @@
 #include "enclosure/server/file_drives.h"
 
-#include <sys/statvfs.h>
-
 #include <algorithm>
 
 #include "common/base/check.h"
 #include "common/base/log.h"
 #include "enclosure/server/transfer_ring.h"
 #include "enclosure/server/worker_pool.h"
+#include "enclosure/server/space_reserve.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -23,8 +22,7 @@ bool is_transfer(const DriveOperation& operation) {
 
 class FileDrives final : public Drives {
  public:
-  FileDrives(std::vector<std::unique_ptr<DriveFile>> files,
-             std::span<EventLoop* const> ring_loops) {
+ FileDrives(FileDescriptor directory, std::vector<std::unique_ptr<DriveFile>> files, std::span<EventLoop* const> ring_loops) : reserve_(std::move(directory)) {
     CHECK_EQ(files.size(), drive_count);
     for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
       Drive& drive = drives_[drive_index];
@@ -36,8 +34,7 @@ class FileDrives final : public Drives {
     }
     for (EventLoop* loop : is_sync_required_ ? ring_loops : std::span<EventLoop* const>()) {
       add_ring(*loop);
-    }
-    measure_space();
+ }
   }
 
   bool try_execute(DriveOperation& operation) override {
@@ -95,7 +92,7 @@ class FileDrives final : public Drives {
   }
 
   FileSystemSpace get_space() override {
-    if (std::chrono::steady_clock::now() >= next_measurement_time_.load()) {
+    if (!are_on_devices() && std::chrono::steady_clock::now() >= next_measurement_time_.load()) {
       next_measurement_time_ = TimePoint::max();
       if (is_sync_required_) {
         workers_->foreground.submit_work([this] { measure_space(); });
@@ -103,15 +100,19 @@ class FileDrives final : public Drives {
         measure_space();
       }
     }
-    return {.free_bytes = free_bytes_, .total_bytes = total_bytes_};
+    const std::lock_guard lock(space_mutex_);
+    return space_;
   }
+
+  // On tmpfs, a reserve would take as much memory as a third cache.
+  void set_reserve_bytes(uint64_t reserve_bytes) override { reserve_bytes_ = is_sync_required_ ? reserve_bytes : 0; }
 
   std::string get_name(uint32_t drive_index) const override {
     return drives_[drive_index].file->get_name();
   }
   bool is_sync_required() const override { return is_sync_required_; }
   uint32_t get_block_bytes() const override { return block_bytes_; }
-  bool supports_version_1() const override { return !drives_[0].file->get_medium().is_device; }
+  bool supports_version_1() const override { return !are_on_devices(); }
 
  private:
   struct SyncRequest {
@@ -229,16 +230,14 @@ class FileDrives final : public Drives {
     queue.has_worker = false;
   }
 
+  bool are_on_devices() const { return drives_[0].file->get_medium().is_device; }
+
   void measure_space() {
-    const Medium& medium = drives_[0].file->get_medium();
-    if (medium.is_device) {
-      return;
-    }
-    if (struct statvfs space{}; ::fstatvfs(medium.file.get(), &space) == 0) {
-      free_bytes_ = space.f_bavail * space.f_frsize;
-      total_bytes_ = space.f_blocks * space.f_frsize;
-    }
-    next_measurement_time_ = std::chrono::steady_clock::now() + space_measurement_interval;
+    const TimePoint now = std::chrono::steady_clock::now();
+    const FileSystemSpace space = reserve_.update_reserve(reserve_bytes_, now);
+    const std::lock_guard lock(space_mutex_);
+    space_ = space;
+    next_measurement_time_ = now + space_measurement_interval;
   }
 
   std::array<Drive, drive_count> drives_;
@@ -246,18 +245,22 @@ class FileDrives final : public Drives {
   bool is_sync_required_ = false;
   uint32_t block_bytes_ = sector_bytes;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<TimePoint> next_measurement_time_ = TimePoint::max();
-  std::atomic<uint64_t> free_bytes_ = 0;
-  std::atomic<uint64_t> total_bytes_ = 0;
+
+  SpaceReserve reserve_;
+  std::atomic<uint64_t> reserve_bytes_ = 0;
+  std::atomic<TimePoint> next_measurement_time_ = TimePoint::min();  // The maximum during one.
+  std::mutex space_mutex_;
+  FileSystemSpace space_;
+
   std::vector<std::unique_ptr<TransferRing>> rings_;
   std::unique_ptr<Workers> workers_ = std::make_unique<Workers>();
 };
 
 }  // namespace
 
-std::unique_ptr<Drives> make_file_drives(std::vector<std::unique_ptr<DriveFile>> files,
+std::unique_ptr<Drives> make_file_drives(FileDescriptor directory, std::vector<std::unique_ptr<DriveFile>> files,
                                          std::span<EventLoop* const> ring_loops) {
-  return std::make_unique<FileDrives>(std::move(files), ring_loops);
+  return std::make_unique<FileDrives>(std::move(directory), std::move(files), ring_loops);
 }
 
 }  // namespace dyad::enclosure

@@ -6,14 +6,16 @@ namespace dyad::enclosure {
 
 ReservationService::ReservationService(Reactor& reactor, Drives& drives, StateCommitter& committer,
                                        DriveService& drive_service)
-    : reactor_(reactor),
+    : reactor_(reactor), drives_(drives),
       committer_(committer),
       drive_service_(drive_service),
       run_call_(reactor.create_deferred_call([this] { run_requests(); })),
       deadline_timer_(reactor.create_timer([this] { run_call_->schedule(); })),
       reclaimer_(reactor, drives, [this] { run_call_->schedule(); }) {
-  // The dirty set is not stored, so all unreserved space that was ever granted is zeroed again.
   const StoredState& state = committer.get_durable_state();
+  drives_.set_reserve_bytes(find_reserve_bytes(state.table.reservations).value_or(0));
+
+  // The dirty set is not stored, so all unreserved space that was ever granted is zeroed again.
   if (state.table.generation == 0 && !state.history) {
     return;
   }
@@ -87,7 +89,8 @@ bool ReservationService::try_request(Request& request) {
 
 void ReservationService::execute_transaction(Request& request, TransactionPlan plan) {
   active_ = ActiveTransaction{std::move(plan), std::move(request.on_done)};
-  committer_.commit_transaction(*std::move(request.transaction), [this] {
+  if (const auto reserve_bytes = find_reserve_bytes(request.transaction->updates)) { drives_.set_reserve_bytes(*reserve_bytes); }
+ committer_.commit_transaction(*std::move(request.transaction), [this] {
     drive_service_.publish_table(active_->plan.access_changes, [this] { finish_transaction(); });
   });
 }

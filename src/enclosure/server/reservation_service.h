@@ -54,6 +54,7 @@ class ReservationService {
   };
 
   Reactor& reactor_;
+  Drives& drives_;
   StateCommitter& committer_;
   DriveService& drive_service_;
   std::list<Request> requests_;  // At most one for each connection.

@@ -9,6 +9,7 @@
 #include "common/io/reactor.h"
 #include "common/protocol/enclosure_protocol.h"
 #include "enclosure/server/stored_state.h"
+#include "common/protocol/enclosure_status.h"
 
 namespace dyad::enclosure {
 
@@ -27,11 +28,6 @@ struct DriveOperation : Job {
   uint64_t zero_bytes = 0;
 
   bool changes_drive() const { return opcode != Opcode::read && opcode != Opcode::find_data; }
-};
-
-struct FileSystemSpace {
-  uint64_t free_bytes = 0;
-  uint64_t total_bytes = 0;
 };
 
 // drive_count drives with a volatile write cache. Every reactor calls them, concurrently.
@@ -68,6 +64,9 @@ class Drives {
 
   // Returns a recent measurement without blocking, or zeros if the drives cannot run out of space.
   virtual FileSystemSpace get_space() { return {}; }
+  // Sets how much space is left when get_space reports exhaustion. Only the control reactor calls
+  // these two.
+  virtual void set_reserve_bytes(uint64_t /*reserve_bytes*/) {}
 
   // The results of the remaining functions never change.
   virtual std::string get_name(uint32_t drive_index) const {

@@ -316,8 +316,23 @@ void EnclosureNode::cut_power() {
   }
 }
 
+void EnclosureNode::start_on_wrong_media(EnclosureMedia media) {
+  CHECK(process_ == nullptr && !own_media_);
+  wrong_reservations_ = media.state.table.reservations;
+  own_media_ = std::exchange(media_, std::move(media));
+  start();
+}
+
+void EnclosureNode::restore_own_media() {
+  kill();
+  if (media_.state.table.reservations != wrong_reservations_) {
+    simulation_.report_violation("a controller has used the enclosure's wrong files");
+  }
+  media_ = *std::exchange(own_media_, std::nullopt);
+}
+
 bool EnclosureNode::is_healthy() const {
-  return process_ != nullptr && process_->is_healthy() && faults_ == StorageFaults();
+  return !own_media_ && process_ != nullptr && process_->is_healthy() && faults_ == StorageFaults();
 }
 
 void EnclosureNode::store_update(const enclosure::StateUpdate& update) {

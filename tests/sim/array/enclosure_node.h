@@ -55,6 +55,10 @@ class EnclosureNode {
   void kill();
   // Drops or tears unsynced writes, and resets no connection.
   void cut_power();
+  // Starts the stopped server on `media`. The enclosure is not healthy until restore_own_media, which
+  // kills the server, and reports a violation if a controller has changed the table of `media`.
+  void start_on_wrong_media(EnclosureMedia media);
+  void restore_own_media();
 
   // Replace parts of the media only while the server is down. The drives may be damaged at any
   // time.
@@ -85,6 +89,8 @@ class EnclosureNode {
   EnclosureOptions options_;
   Machine& machine_;
   EnclosureMedia media_;
+  std::optional<EnclosureMedia> own_media_;  // While `media_` is wrong.
+  std::map<VolumeId, Reservation> wrong_reservations_;
   std::function<WriteFault(const DriveRange&)> select_write_fault_;
   enclosure::SingleWriterChecker single_writer_checker_;
   StorageFaults faults_;

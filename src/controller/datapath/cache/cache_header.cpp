@@ -120,6 +120,24 @@ void CacheHeader::finish_erasure(uint64_t request_count) {
   std::atomic_ref(stored_->erase_request_count).compare_exchange_strong(request_count, 0);
 }
 
+StorePosition CacheHeader::load_store_position() const {
+  for (const auto& [position, checksum] : stored_->store_positions) {
+    if (checksum == compute_crc32c(view_struct(position))) {
+      return position;
+    }
+  }
+  return {};
+}
+
+void CacheHeader::save_store_position(const StorePosition& position) {
+  for (CheckedPosition& stored : stored_->store_positions) {
+    if (stored.position != position && is_valid()) {
+      stored = {position, compute_crc32c(view_struct(position))};
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+    }
+  }
+}
+
 void CacheHeader::check_invariants() const {
   DCHECK_EQ(get_sequence(), expected_.sequence);
   DCHECK(sequence_mismatch_count_ <= 1 || is_invalidated_);

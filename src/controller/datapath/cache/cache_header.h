@@ -13,6 +13,7 @@
 #include "common/base/bytes.h"
 #include "common/base/ids.h"
 #include "common/base/status.h"
+#include "common/protocol/store_summary.h"
 
 namespace dyad {
 
@@ -68,10 +69,20 @@ class alignas(64) CacheHeader {
   // Does nothing if a request has arrived since `request_count` was read.
   void finish_erasure(uint64_t request_count);
 
+  // On the control reactor. The latest position of the enclosure's store that the cache's
+  // controller has seen. It is all zeros if none is intact.
+  StorePosition load_store_position() const;
+  void save_store_position(const StorePosition& position);
+
   // On the control reactor.
   void check_invariants() const;
 
  private:
+  struct CheckedPosition {
+ StorePosition position;
+ uint64_t checksum;
+ };
+
   struct Fields {
     std::array<char, 8> magic;
     uint32_t version;
@@ -82,7 +93,8 @@ class alignas(64) CacheHeader {
     // Releases up to 1.2.0 neither read nor update the remaining fields.
     uint64_t sequence_xor_cache_id;
     uint64_t erase_request_count;
-  };
+ std::array<CheckedPosition, 2> store_positions;  // A kill can tear only one.
+ };
 
   // How far the control reactor may advance the sequence between two loads of another thread.
   static constexpr uint64_t max_concurrent_advance_count = 1 << 20;

@@ -278,12 +278,10 @@ TEST_F(Media, WaitForTheLockOfEachDrive) {
   EXPECT_OK(result.get());
 }
 
-TEST_F(Media, ReportFreeSpaceAndStoreCacheSequencesWithoutOtherCommits) {
-  HeartbeatClient client_a(*loop_, get_access(Slot::a));
-  ASSERT_OK_AND_ASSIGN(const HeartbeatReply reply, exchange_heartbeat(client_a, {7, 1}));
-  EXPECT_GT(reply.free_bytes, 0);
-  EXPECT_GT(reply.file_system_bytes, reply.free_bytes);
-  wait_until([&] { return exchange_heartbeat(client_a, {7, 41})->durable_cache_sequence == 41; });
+TEST_F(Media, StoreCacheSequencesWithoutOtherCommits) {
+  HeartbeatClient client(*loop_, get_access(Slot::a));
+  EXPECT_EQ(exchange_heartbeat(client, {7, 1})->durable_cache_sequence, 1);
+  wait_until([&] { return exchange_heartbeat(client, {7, 41})->durable_cache_sequence == 41; });
 }
 
 }  // namespace

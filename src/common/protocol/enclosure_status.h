@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace dyad {
+
+// The file system under sparse drive files. Block devices and protocol 1 leave all fields 0.
+struct FileSystemSpace {
+  uint64_t free_bytes = 0;
+  uint64_t total_bytes = 0;
+  // Only the space for the caches' dirty data is left, so new writes must wait.
+  bool is_exhausted = false;
+};
+
+// What a controller has last learned about its enclosure.
+struct EnclosureStatus {
+  std::string refusal;  // Why the controller refuses it. Empty if it was accepted.
+  uint16_t protocol_version = 0;
+  FileSystemSpace space;
+};
+
+}  // namespace dyad

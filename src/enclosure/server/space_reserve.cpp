@@ -1,0 +1,79 @@
+#include "enclosure/server/space_reserve.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/base/bytes.h"
+#include "common/base/log.h"
+
+namespace dyad::enclosure {
+namespace {
+
+constexpr const char* reserve_file_name = "reserve";
+
+}  // namespace
+
+SpaceReserve::SpaceReserve(FileDescriptor directory)
+    : directory_(std::move(directory)),
+      file_(::openat(directory_.get(), reserve_file_name, O_RDWR | O_CLOEXEC)),
+      allocated_bytes_(std::max<off_t>(::lseek(file_.get(), 0, SEEK_END), 0)),
+      is_exhausted_(file_.is_open() && allocated_bytes_ == 0) {}
+
+FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint now) {
+  struct statvfs statistics{};
+  if (::fstatvfs(directory_.get(), &statistics) != 0) {
+    return {.is_exhausted = is_exhausted_};
+  }
+  const uint64_t free_bytes = statistics.f_bavail * statistics.f_frsize;
+  const uint64_t min_free_bytes = std::clamp(reserve_bytes / 16, mib, 64 * mib);
+  if (reserve_bytes == 0) {
+    if (file_.is_open()) {
+      ::unlinkat(directory_.get(), reserve_file_name, 0);
+    }
+    file_.reset();
+    allocated_bytes_ = 0;
+    is_exhausted_ = false;
+  } else if (allocated_bytes_ == 0) {
+    if (free_bytes >= reserve_bytes + 2 * min_free_bytes) {
+      allocate_file(reserve_bytes);
+    }
+  } else if (is_exhausted_) {
+    if (now >= release_time_) {
+      free_file();
+    }
+  } else if (free_bytes < min_free_bytes) {
+    log_error("the drives' file system is full: new writes wait until {} bytes are free",
+              reserve_bytes + 2 * min_free_bytes);
+    is_exhausted_ = true;
+    release_time_ = now + release_delay;
+  }
+  return {.free_bytes = free_bytes,
+          .total_bytes = statistics.f_blocks * statistics.f_frsize,
+          .is_exhausted = is_exhausted_};
+}
+
+void SpaceReserve::allocate_file(uint64_t reserve_bytes) {
+  file_.reset(::openat(directory_.get(), reserve_file_name, O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (::fallocate(file_.get(), 0, 0, static_cast<off_t>(reserve_bytes)) == 0) {
+    allocated_bytes_ = reserve_bytes;
+  } else {
+    // With enough free space, the file system or a quota does not allow a reserve.
+    file_.reset();
+    ::unlinkat(directory_.get(), reserve_file_name, 0);
+  }
+  if (is_exhausted_) {
+    log_info("the drives' file system has space again");
+    is_exhausted_ = false;
+  }
+}
+
+void SpaceReserve::free_file() {
+  if (::ftruncate(file_.get(), 0) == 0) {
+    allocated_bytes_ = 0;
+  }
+}
+
+}  // namespace dyad::enclosure

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "common/base/file.h"
+#include "common/base/time.h"
+#include "common/protocol/enclosure_status.h"
+
+namespace dyad::enclosure {
+
+// Keeps space for the caches' dirty data in a file beside sparse drives. When the file system is
+// nearly full, it reports exhaustion, so that controllers hold new writes, and then frees that
+// space. So destage can finish, and reach the discards that end the shortage.
+//
+// An empty file records the exhaustion. A reserve that never fitted holds no write.
+// One thread at a time uses it, and its calls block.
+class SpaceReserve {
+ public:
+  // Controllers learn of the exhaustion within this time, so no new write can use up the reserve.
+  static constexpr Duration release_delay = 200ms;
+
+  explicit SpaceReserve(FileDescriptor directory);
+
+  // Measures the free space, and allocates, frees or removes the reserve as that requires.
+  FileSystemSpace update_reserve(uint64_t reserve_bytes, TimePoint now);
+
+ private:
+  void allocate_file(uint64_t reserve_bytes);
+  void free_file();
+
+  const FileDescriptor directory_;
+  FileDescriptor file_;
+  uint64_t allocated_bytes_ = 0;
+  bool is_exhausted_ = false;
+  TimePoint release_time_;
+};
+
+}  // namespace dyad::enclosure

@@ -1,0 +1,71 @@
+#include "sim/campaign/media_swap.h"
+
+namespace dyad::sim {
+namespace {
+
+// Returns a copy of the media that lacks a checkpoint which both controllers have seen, or blank
+// media if no volume has data to destage.
+StatusOr<EnclosureMedia> take_old_copy(SimulatedArray& array, Workload& workload) {
+  const EnclosureMedia& current = array.get_enclosure().get_media();
+  EnclosureMedia copy = current;
+  workload.start_burst(60);
+  RETURN_IF_ERROR(array.run_for(50ms));
+  workload.stop();  // Idle volumes destage.
+  const auto is_outdated = [&] {
+    return copy.state.table.reservations != current.state.table.reservations;
+  };
+  const bool has_checkpoint = array.poll_until(is_outdated, 3s).ok();
+  RETURN_IF_ERROR(array.run_for(200ms));
+  workload.start();
+  return has_checkpoint ? std::move(copy) : EnclosureMedia();
+}
+
+// Keeps only the store or one changed drive of `copy`, or all of it.
+EnclosureMedia mix_media(EnclosureMedia current, EnclosureMedia copy, Random& random) {
+  if (random.draw_percent(30)) {
+    current.state = std::move(copy.state);
+    return current;
+  }
+  if (current.state.history && random.draw_percent(50)) {
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      if (copy.labels[index].change_count < current.state.history->counters.change_counts[index]) {
+        current.labels[index] = copy.labels[index];
+        current.drives.copy_drive(index, copy.drives);
+        return current;
+      }
+    }
+  }
+  return copy;
+}
+
+}  // namespace
+
+Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload) {
+  Simulation& simulation = array.get_simulation();
+  Random& random = simulation.get_random();
+  EnclosureNode& node = array.get_enclosure();
+  workload.start();
+
+  EnclosureMedia media;
+  const bool is_old_copy = random.draw_percent(60);
+  if (is_old_copy) {
+    ASSIGN_OR_RETURN(media, take_old_copy(array, workload));
+  } else if (random.draw_percent(60)) {
+    media = make_foreign_media(node.get_stored_state());
+  }
+  workload.start_burst(60);
+  RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 50ms)));
+
+  node.kill();
+  if (is_old_copy) {
+    media = mix_media(node.get_media(), std::move(media), random);
+  }
+  simulation.record_fault("swap the enclosure's files");
+  node.start_on_wrong_media(std::move(media));
+  workload.start_burst(40);
+  const Status status = array.run_for(random.draw_duration(100ms, 1500ms));
+  node.restore_own_media();
+  return status;
+}
+
+}  // namespace dyad::sim

@@ -1,0 +1,118 @@
+"""The enclosure on blank or old files, and on a file system that fills up."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from lab_harness import DYAD, PREVIOUS_PROGRAM_DIRECTORY, run_program, wait_until
+
+MIB = 1 << 20
+HOST_NQN = "nqn.2025-01.example.dyad:enclosure-files"
+HOST_FLAG = f"--host-nqn={HOST_NQN}"
+ARRAY_OPTIONS = {"volumes": 1, "volume_size": "2MiB", "host_nqn": HOST_NQN}
+
+
+def verify_data(lab, *histories):
+    lab.wait_until_balanced()
+    run_program(DYAD, "check", *histories, lab.run_job("verify", "rw=read bs=128k", HOST_FLAG))
+
+
+def wait_for_refusal(lab, cause):
+    status = lab.wait_for_status(lambda status: cause in (status["cause"] or ""), cause)
+    assert status["state"] == "offline"
+
+
+def has_warning(status, code):
+    return any(warning["code"] == code for warning in status["warnings"])
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"program_dir": PREVIOUS_PROGRAM_DIRECTORY}], ids=["current", "previous"]
+)
+def test_running_controllers_refuse_blank_and_old_drives(lab, options):
+    lab.create(**ARRAY_OPTIONS, **options)
+    with lab.run_load("load", "rw=randwrite bs=4k rate_iops=200", HOST_FLAG) as history:
+        lab.inject_fault("swap-drives", "enclosure")
+        wait_for_refusal(lab, "its drives hold no array")
+        lab.inject_fault("copy-drives", "enclosure")
+        lab.wait_until_balanced()
+        lab.run_command("volume", "move", "vol1", "b")
+        lab.wait_until_balanced()
+        lab.inject_fault("swap-drives", "enclosure")
+        wait_for_refusal(lab, "reservations.mdb is an old copy")
+        lab.inject_fault("restart", "enclosure")
+    verify_data(lab, history)
+
+
+def test_booting_controllers_refuse_an_old_directory(lab):
+    lab.create(**ARRAY_OPTIONS, firmware="level-3")
+    lab.inject_fault("copy-drives", "enclosure")
+    history = lab.run_job("write", "rw=write bs=128k", HOST_FLAG)
+    lab.run_command("volume", "move", "vol1", "b")
+    lab.stop()
+    drives = lab.directory / "drives"
+    current_drives = drives.rename(lab.directory / "current-drives")
+    (current_drives / "spare").rename(drives)
+
+    assert lab.start(check=False).returncode != 0
+    wait_until(
+        lambda: any("is an old copy" in log.read_text() for log in lab.directory.glob("[ab].log")),
+        "a controller to name the cause",
+    )
+
+    drives.rename(current_drives / "spare")
+    current_drives.rename(drives)
+    lab.start()
+    verify_data(lab, history)
+
+
+def test_level_3_needs_the_current_enclosure(lab):
+    lab.create(**ARRAY_OPTIONS, program_dir=PREVIOUS_PROGRAM_DIRECTORY)
+    lab.run_command("upgrade", "start", DYAD.parent.parent / "firmware/level-3.img", "--wait")
+    lab.expect_failure("the enclosure", "upgrade", "activate")
+
+
+def count_free_bytes(directory):
+    return shutil.disk_usage(directory).free
+
+
+@pytest.fixture
+def small_disk(lab, tmp_path):
+    """Returns the mount point of a new ext4 file system."""
+    directory = tmp_path / "ext4"
+    directory.mkdir()
+    image_path = tmp_path / "ext4.img"
+    run_program("/sbin/mkfs.ext4", "-q", "-b", "4096", "-m", "0", image_path, "128M")
+    result = run_program("mount", "-o", "loop", image_path, directory, check=False)
+    if result.returncode != 0:
+        pytest.skip(f"cannot mount a loop device: {result.stderr}")
+    yield directory
+    lab.stop(check=False)
+    run_program("umount", "--lazy", directory)
+
+
+def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
+    sizes = {"volumes": 2, "volume_size": "128MiB", "cache_size": "16MiB"}
+    lab.create(**ARRAY_OPTIONS | sizes, firmware="level-3", drive_dir=small_disk)
+    wait_until(lambda: any(small_disk.glob("*/reserve")), "the reserve")
+    initial_free_bytes = count_free_bytes(small_disk)
+    lab.run_job("prefill", "filename=vol2 rw=write bs=128k size=28m", HOST_FLAG)
+    wait_until(lambda: count_free_bytes(small_disk) <= initial_free_bytes - 28 * MIB, "destage")
+
+    # The cache takes what no longer fits, and destages it into the reserve.
+    fill_bytes = (count_free_bytes(small_disk) // MIB + 2) * MIB
+    command, history = lab.write_job("fill", f"filename=vol1 rw=write bs=128k size={fill_bytes}")
+    with subprocess.Popen([*command, HOST_FLAG]) as process:
+        try:
+            lab.wait_for_status(
+                lambda status: has_warning(status, "drive_space_exhausted") and status["dirty_bytes"] == 0,
+                "all admitted writes to be destaged",
+            )
+            lab.run_job("discard", "filename=vol2 rw=trim bs=128m", HOST_FLAG)
+            assert process.wait(timeout=60) == 0
+        finally:
+            process.kill()
+    lab.wait_for_status(lambda status: not has_warning(status, "drive_space_exhausted"), "space")
+    read_history = lab.run_job("read", f"filename=vol1 rw=read bs=128k size={fill_bytes}", HOST_FLAG)
+    run_program(DYAD, "check", history, read_history)
