@@ -304,3 +304,37 @@ def test_caches_survive_reboots_but_not_a_power_loss_of_both_machines(array):
     assert array.get_status()["state"] == "offline"
     array.run_command("volume", "recover", "ledger", "--accept-data-loss")
     array.wait_until_balanced()
+
+
+def test_initialization_uses_only_blank_block_devices(array, tmp_path, request):
+    def attach_device(name, sector_bytes, contents=b""):
+        with (tmp_path / name).open("wb") as file:
+            file.write(contents)
+            file.truncate(256 << 20)
+        flags = ["--find", "--show", f"--sector-size={sector_bytes}"]
+        device = run_program("/sbin/losetup", *flags, tmp_path / name).stdout.strip()
+        request.addfinalizer(lambda: run_program("/sbin/losetup", "--detach", device))
+        # A private node gets the permissions that udev would set.
+        script = f"cp -a {device} /srv/{name}; chgrp disk /srv/{name}; chmod 660 /srv/{name}"
+        array.machines["enclosure"].run_program("sh", "-ec", script)
+
+    attach_device("small-sectors", 512)
+    attach_device("large-sectors", 4096)
+    attach_device("used", 512, b"ledger")
+    devices = 'drive_devices = ["/srv/small-sectors", "/srv/used"]'
+    array.file.write_text(array.file.read_text().replace('drive_size = "1GiB"', devices))
+    assert "/srv/used holds data" in get_error(run_program(DYAD, "init", array.file, check=False))
+    with (tmp_path / "used").open("rb") as file:
+        assert file.read(8) == b"ledger\0\0"
+
+    array.file.write_text(array.file.read_text().replace("/srv/used", "/srv/large-sectors"))
+    array.initialize()
+    history = array.run_job("write", "rw=write bs=128k", HOST_FLAG)
+    array.run_command("shutdown")
+    for machine in array.controllers:
+        machine.run_program("systemctl", "stop", CONTROLLER_UNIT)
+    array.machines["enclosure"].cut_power()
+    array.machines["enclosure"].run_program("systemctl", "start", ENCLOSURE_UNIT)
+    array.boot_controllers()
+    array.wait_until_balanced()
+    array.verify_data(history)

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/base/limits.h"
 #include "common/config/names.h"
 #include "common/config/toml_table.h"
 
@@ -51,6 +52,20 @@ NodeSpec read_node(const TomlTable& table, std::string_view name, std::string_vi
   return node;
 }
 
+std::vector<std::string> read_devices(const TomlTable& table) {
+  constexpr std::string_view key = "drive_devices";
+  std::vector<std::string> paths = table.get_strings(key);
+  const auto is_absolute = [](const std::string& path) { return path.starts_with('/'); };
+  if (table.contains(key) && table.contains("drive_size")) {
+    table.reject_value("drive_size",
+                       "the size of drive_devices sets it: remove one of the two keys");
+  } else if (table.contains(key) && (paths.empty() || paths.size() > drive_count ||
+                                     !std::ranges::all_of(paths, is_absolute))) {
+    table.reject_value(key, fmt::format("expected 1 to {} absolute paths", drive_count));
+  }
+  return paths;
+}
+
 SlotSpec read_slot(const TomlTable& table, AddressReader& addresses) {
   return {.nvme_ports = addresses.read_ports(table, "nvme_portals"),
           .mirror_port = addresses.read_port(table, "mirror_address"),
@@ -65,6 +80,7 @@ StatusOr<ArrayFile> load_array_file(const std::string& path, const std::string& 
   ASSIGN_OR_RETURN(const TomlTable root, TomlTable::load(path));
   const TomlTable enclosure = root.get_table(enclosure_node_name);
   const size_t separator_index = path.rfind('/');
+  const bool has_devices = enclosure.contains("drive_devices");
   AddressReader addresses;
   ArrayFile file{
       .directory = separator_index == std::string::npos ? "." : path.substr(0, separator_index),
@@ -73,7 +89,10 @@ StatusOr<ArrayFile> load_array_file(const std::string& path, const std::string& 
                .shard_count = static_cast<uint32_t>(
                    root.get_integer("cores", 1, max_shard_count, default_core_count))},
       .enclosure_address = addresses.read_port(enclosure, "address").listen,
-      .drive_bytes = round_down(enclosure.get_size("drive_size"), mib),
+      .drive_bytes = round_down(
+          has_devices ? enclosure.get_size("drive_size", 0) : enclosure.get_size("drive_size"),
+          mib),
+      .drive_devices = read_devices(enclosure),
       .trusted_key_files = root.get_paths("trusted_key_files"),
       .nodes = {read_node(enclosure, enclosure_node_name, "drive_directory")}};
   if (const Status status = validate_name("array", file.spec.name);

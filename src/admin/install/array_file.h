@@ -19,7 +19,8 @@ struct ArrayFile {
   std::string directory;  // The file's own directory, which also holds the array's credentials.
   ArraySpec spec;
   Endpoint enclosure_address;
-  uint64_t drive_bytes = 0;
+  uint64_t drive_bytes = 0;  // 0 if there are devices.
+  std::vector<std::string> drive_devices;
   std::vector<std::string> trusted_key_files;
   std::vector<NodeSpec> nodes;  // The enclosure, a and b.
 

@@ -78,6 +78,8 @@ Status deliver_bundle(const ArrayFile& file, const NodeSpec& node,
                     .core_count = file.spec.shard_count,
                     .initial_config = initial_config,
                     .drive_bytes = file.drive_bytes,
+                    .drive_devices = node.name == enclosure_node_name ? file.drive_devices
+                                                                      : std::vector<std::string>(),
                     .cache_battery_backed = node.cache_battery_backed};
   ASSIGN_OR_RETURN(bundle.secret, read_secret_file(file.get_path(secret_file_name)));
   for (const std::string& path : file.trusted_key_files) {

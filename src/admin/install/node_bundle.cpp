@@ -32,6 +32,9 @@ std::string format_node_bundle(const NodeBundle& bundle) {
   add_line("data_directory", format_toml_string(bundle.data_directory));
   add_line("cores", bundle.core_count);
   add_line("drive_size", bundle.drive_bytes);
+  if (!bundle.drive_devices.empty()) {  // Release 1.2.0 refuses the key.
+    add_line("drive_devices", format_toml_strings(bundle.drive_devices));
+  }
   add_line("initial_config", format_toml_string(absl::Base64Escape(bundle.initial_config)));
   add_line("trusted_keys", format_toml_strings(bundle.trusted_key_pems));
   // A required key comes last, so that a truncated file is refused.
@@ -50,6 +53,7 @@ StatusOr<NodeBundle> load_node_bundle(const std::string& path) {
       .core_count = static_cast<uint32_t>(file.get_integer("cores", 1, max_core_count)),
       .initial_config = file.get_parsed("initial_config", decode_base64),
       .drive_bytes = file.get_size("drive_size"),
+      .drive_devices = file.get_strings("drive_devices"),
       .cache_battery_backed = file.get_bool("cache_battery_backed"),
       .trusted_key_pems = file.get_strings("trusted_keys")};
   RETURN_IF_ERROR(file.validate());

@@ -18,6 +18,7 @@ struct NodeBundle {
 
   // For the enclosure.
   uint64_t drive_bytes = 0;
+  std::vector<std::string> drive_devices;
 
   // For a controller.
   bool cache_battery_backed = false;

@@ -76,16 +76,24 @@ Status claim_directory(const std::string& path) {
   return {};
 }
 
+std::string quote_unit_value(const std::string& value) {
+  return fmt::format("\"{}\"",
+                     absl::StrReplaceAll(value, {{"%", "%%"}, {"\\", "\\\\"}, {"\"", "\\\""}}));
+}
+
+Status write_drop_in(const std::string& unit_name, std::string_view file_name,
+                     std::string_view text) {
+  const std::string directory = fmt::format("/etc/systemd/system/{}.d", unit_name);
+  RETURN_IF_ERROR(create_directories(directory));
+  return write_file_atomically(fmt::format("{}/{}", directory, file_name), text, 0644);
+}
+
 // The drop-in file makes systemd mount `data_directory` before the start, and unmount it only after
 // the stop.
 Status start_service(const std::string& unit_name, const std::string& data_directory) {
-  const std::string drop_in_directory = fmt::format("/etc/systemd/system/{}.d", unit_name);
-  const std::string escaped_path =
-      absl::StrReplaceAll(data_directory, {{"%", "%%"}, {"\\", "\\\\"}, {"\"", "\\\""}});
-  RETURN_IF_ERROR(create_directories(drop_in_directory));
-  RETURN_IF_ERROR(
-      write_file_atomically(drop_in_directory + "/mounts.conf",
-                            fmt::format("[Unit]\nRequiresMountsFor=\"{}\"\n", escaped_path), 0644));
+  RETURN_IF_ERROR(write_drop_in(
+      unit_name, "mounts.conf",
+      fmt::format("[Unit]\nRequiresMountsFor={}\n", quote_unit_value(data_directory))));
   return run_program({"systemctl", "enable", "--now", unit_name});
 }
 
@@ -97,13 +105,31 @@ StatusOr<wire::ArrayConfig> parse_initial_config(const NodeBundle& bundle) {
   return array_config;
 }
 
+// The group gives the service access to block devices, and systemd limits that to `devices`.
+Status grant_devices(const std::vector<std::string>& devices) {
+  if (devices.empty()) {
+    return {};
+  }
+  std::string text = "[Service]\nSupplementaryGroups=disk\nDevicePolicy=closed\n";
+  for (const std::string& path : devices) {
+    text += fmt::format("DeviceAllow={} rw\n", quote_unit_value(path));
+  }
+  return write_drop_in("dyad-enclosure.service", "devices.conf", text);
+}
+
+Status format_drives(const NodeBundle& bundle) {
+  return run_program({"setpriv", "--reuid", service_user_name, "--regid", service_user_name,
+                      bundle.drive_devices.empty() ? "--clear-groups" : "--groups=disk",
+                      "dyad-enclosure", "--config", enclosure_config_path, "--format"});
+}
+
 Status install_enclosure(const NodeBundle& bundle) {
   ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
   const StatusOr<EnclosureConfig> existing = load_enclosure_config(enclosure_config_path);
   if (!absl::IsNotFound(existing.status())) {
     RETURN_IF_ERROR(existing.status());
     if (existing->drive_directory != bundle.data_directory ||
-        existing->drive_size != bundle.drive_bytes) {
+        (existing->drive_devices.empty() ? existing->drive_size : 0) != bundle.drive_bytes) {
       return make_error(StatusCode::kAlreadyExists, "{} has drive_directory={} and drive_size={}",
                         enclosure_config_path, existing->drive_directory, existing->drive_size);
     }
@@ -119,13 +145,19 @@ Status install_enclosure(const NodeBundle& bundle) {
       existing.value_or(EnclosureConfig{.drive_directory = bundle.data_directory,
                                         .drive_size = bundle.drive_bytes,
                                         .poll_duration = poll_duration});
+  // The list can be corrected until the formatting has succeeded.
+  if (config.drive_devices != bundle.drive_devices &&
+      fs::exists(fs::path(config.drive_directory) / "reservations.mdb")) {
+    return make_error(StatusCode::kAlreadyExists, "{} has other drive_devices",
+                      enclosure_config_path);
+  }
+  config.drive_devices = bundle.drive_devices;
   config.listen = bundle.enclosure_address;
   config.secret_file = installed_secret_path;
   config.cores = bundle.core_count;
   RETURN_IF_ERROR(save_enclosure_config(enclosure_config_path, config));
-  RETURN_IF_ERROR(run_program({"setpriv", "--reuid", service_user_name, "--regid",
-                               service_user_name, "--clear-groups", "dyad-enclosure", "--config",
-                               enclosure_config_path, "--format"}));
+  RETURN_IF_ERROR(grant_devices(bundle.drive_devices));
+  RETURN_IF_ERROR(format_drives(bundle));
   RETURN_IF_ERROR(start_service("dyad-enclosure.service", bundle.data_directory));
   const Status status = initialize_array(bundle.enclosure_address, bundle.secret, array_config);
   return status.ok() ? Status()
