@@ -16,12 +16,12 @@ enum class FaultKind : uint8_t {
   power_loss,
   battery_failure,
   overwrite_cache,
- copy_drives,
- swap_drives,
+  copy_drives,
+  swap_drives,
 };
-constexpr auto fault_names =
-    std::to_array<std::string_view>({"kill", "pause", "resume", "restart", "replace", "cut", "heal",
-                                     "power-loss", "battery-failure", "overwrite-cache", "copy-drives", "swap-drives"});
+constexpr auto fault_names = std::to_array<std::string_view>(
+    {"kill", "pause", "resume", "restart", "replace", "cut", "heal", "power-loss",
+     "battery-failure", "overwrite-cache", "copy-drives", "swap-drives"});
 
 struct Fault {
   FaultKind kind = FaultKind::heal;
@@ -36,7 +36,8 @@ struct Fault {
   // Returns whether its nodes stay unresponsive until a later fault.
   bool stops_nodes() const {
     return kind == FaultKind::kill || kind == FaultKind::pause || kind == FaultKind::power_loss ||
-           kind == FaultKind::battery_failure || kind == FaultKind::swap_drives; }
+           kind == FaultKind::battery_failure || kind == FaultKind::swap_drives;
+  }
   bool destroys_caches() const {
     return kind == FaultKind::replace || kind == FaultKind::battery_failure ||
            kind == FaultKind::overwrite_cache;

@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration signal_timeout = 60s;
 
-std::vector<std::string> build_arguments(const ArrayLayout& layout, Node node, const std::string& config_path) {
+std::vector<std::string> build_arguments(const ArrayLayout& layout, Node node,
+                                         const std::string& config_path) {
   if (node == Node::proxy) {
     return {get_program_path("dyad-link-proxy"), config_path};
   }
@@ -58,7 +59,7 @@ Status LabArray::start_node(Node node, const std::string& config_path) const {
     RETURN_IF_ERROR(write_file(get_request_path(layout_), link_proxy::heal_request));
   }
   LogReader log(layout_.get_log_path(node));
- const ProcessSpec spec{.arguments = build_arguments(layout_, node, config_path),
+  const ProcessSpec spec{.arguments = build_arguments(layout_, node, config_path),
                          .working_directory = layout_.directory,
                          .log_path = layout_.get_log_path(node),
                          .dies_with_parent = lifetime_ == ProcessLifetime::tied_to_caller};
@@ -70,7 +71,9 @@ Status LabArray::start_node(Node node, const std::string& config_path) const {
   if (node == Node::enclosure) {
     return wait_until("the enclosure to listen", signal_timeout, [&]() -> StatusOr<bool> {
       RETURN_IF_ERROR(check_running(node));
-      return std::ranges::any_of(log.read_new_lines(), [](const std::string& line) { return line.find(" info serving ") != std::string::npos; });
+      return std::ranges::any_of(log.read_new_lines(), [](const std::string& line) {
+        return line.find(" info serving ") != std::string::npos;
+      });
     });
   }
   return node == Node::proxy ? wait_for_proxy() : Status();

@@ -28,12 +28,14 @@ Status copy_drives_to_spare(const ArrayLayout& layout) {
 
 Status start_enclosure_on_spare(const LabArray& array) {
   const ArrayLayout& layout = array.get_layout();
-  ASSIGN_OR_RETURN(EnclosureConfig config, load_enclosure_config(layout.get_config_path(Node::enclosure)));
+  ASSIGN_OR_RETURN(EnclosureConfig config,
+                   load_enclosure_config(layout.get_config_path(Node::enclosure)));
   ASSIGN_OR_RETURN(config.drive_directory, create_directories(get_spare_directory(layout)));
   const std::string config_path = config.drive_directory + "/enclosure.toml";
   RETURN_IF_ERROR(save_enclosure_config(config_path, config));
   if (!path_exists(config.drive_directory + "/reservations.mdb")) {
-    RETURN_IF_ERROR(install::run_program({get_program_path("dyad-enclosure"), "--config", config_path, "--format"}));
+    RETURN_IF_ERROR(install::run_program(
+        {get_program_path("dyad-enclosure"), "--config", config_path, "--format"}));
   }
   return array.start_node(Node::enclosure, config_path);
 }

@@ -144,7 +144,7 @@ void add_fault_command(const Command& parent) {
   const std::string& name =
       command.add_argument("FAULT",
                            "kill, pause, resume, restart, replace, power-loss, battery-failure, "
-                           "overwrite-cache, cut or heal");
+                           "overwrite-cache, copy-drives, swap-drives, cut or heal");
   const std::string& target = command.add_option(
       "TARGET", "a, b, both or enclosure; for cut: mirror, enclosure-a|b or hosts-a|b");
   const std::string& firmware =

@@ -130,6 +130,22 @@ class CycleWriter {
     add_detection_delay();
   }
 
+  // The enclosure runs on blank drives, or on a copy from before a takeover.
+  void add_drive_swap() {
+    if (draw_one_in(2)) {
+      add_fault("copy-drives enclosure");
+      add_step("wait serving");
+      add_detection_delay();
+      add_crash();
+    }
+    add_step("wait balanced");
+    add_fault("swap-drives enclosure");
+    add_run(300, 900);
+    add_step("restart enclosure");
+    add_step("wait serving");
+    add_detection_delay();
+  }
+
   // This order leaves the current firmware running in all other cycles.
   void add_upgrade() {
     add_step("wait balanced");
@@ -236,6 +252,7 @@ constexpr auto cycle_kinds = std::to_array<CycleWriter::Kind>({
     {"cut-enclosure", &CycleWriter::add_enclosure_cut},
     {"cut-hosts", &CycleWriter::add_host_cut},
     {"restart-enclosure", &CycleWriter::add_enclosure_restart},
+    {"swap-drives", &CycleWriter::add_drive_swap},
     {"slow-controller", &CycleWriter::add_slow_controller},
     {"flapping-link", &CycleWriter::add_flapping_link},
     {"crash-loop", &CycleWriter::add_crash_loop},

@@ -55,6 +55,11 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   if (!file.ok()) {
     co_return file.status();
   }
+  if (const Status status =
+          witness_->verify_stored_position(file->get_header().load_store_position());
+      !status.ok()) {
+    co_return make_error(status.code(), "refusing the enclosure: {}", get_message(status));
+  }
   const uint64_t min_frame_count =
       FrameBudget(options_.transfer_limit_bytes).get_floor() * config.shard_count();
   if (file->get_identity().frame_count < min_frame_count) {
@@ -95,7 +100,8 @@ ShardOptions Controller::get_shard_options() const {
   return {.access = {.endpoint = options_.enclosure_endpoint,
                      .secret = options_.secret,
                      .slot = options_.slot,
-                     .boot_id = boot_id_},
+                     .boot_id = boot_id_,
+                     .witness = witness_},
           .transfer_limit_bytes = options_.transfer_limit_bytes,
           .failure_timeout = options_.failure_timeout,
           .tuning = options_.tuning};

@@ -12,6 +12,7 @@
 #include "controller/control_plane/control_plane.h"
 #include "controller/datapath/cache/cache_file.h"
 #include "controller/datapath/volume/tuning.h"
+#include "enclosure/client/enclosure_witness.h"
 
 namespace dyad {
 
@@ -76,6 +77,7 @@ class Controller {
 
   ControllerOptions options_;
   const BootId boot_id_;
+  const std::shared_ptr<EnclosureWitness> witness_ = std::make_shared<EnclosureWitness>();
   std::optional<CacheFile> cache_file_;
   std::unique_ptr<ShardSet> shards_;
   std::unique_ptr<FrontEnd> front_end_;

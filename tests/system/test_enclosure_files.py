@@ -106,7 +106,9 @@ def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
     with subprocess.Popen([*command, HOST_FLAG]) as process:
         try:
             lab.wait_for_status(
-                lambda status: has_warning(status, "drive_space_exhausted") and status["dirty_bytes"] == 0,
+                lambda status: (
+                    has_warning(status, "drive_space_exhausted") and status["dirty_bytes"] == 0
+                ),
                 "all admitted writes to be destaged",
             )
             lab.run_job("discard", "filename=vol2 rw=trim bs=128m", HOST_FLAG)
@@ -114,5 +116,7 @@ def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
         finally:
             process.kill()
     lab.wait_for_status(lambda status: not has_warning(status, "drive_space_exhausted"), "space")
-    read_history = lab.run_job("read", f"filename=vol1 rw=read bs=128k size={fill_bytes}", HOST_FLAG)
+    read_history = lab.run_job(
+        "read", f"filename=vol1 rw=read bs=128k size={fill_bytes}", HOST_FLAG
+    )
     run_program(DYAD, "check", history, read_history)

@@ -22,6 +22,10 @@ class CacheMonitor {
   // Adds the cache's ID and sequence to a heartbeat. One heartbeat is outstanding at a time.
   void fill_heartbeat(Heartbeat& heartbeat);
   void receive_reply(const HeartbeatReply& reply);
+  // Lets the next boot refuse an enclosure whose store has not reached `position`.
+  void save_store_position(const StorePosition& position) {
+    file_.get_header().save_store_position(position);
+  }
 
   void check_invariants() const;
 

@@ -6,6 +6,7 @@
 #include "controller/control_plane/shutdown.h"
 #include "controller/failover/coordinator.h"
 #include "controller/failover/projections.h"
+#include "enclosure/client/enclosure_witness.h"
 
 namespace dyad {
 namespace {
@@ -202,6 +203,8 @@ Heartbeat Coordinator::make_heartbeat() {
   report.clear_host_paths();
   Heartbeat heartbeat{.payload = report.SerializeAsString()};
   if (cache_monitor_) {
+    cache_monitor_->save_store_position(
+        options_.shard_options.access.witness->get_known_position());
     cache_monitor_->fill_heartbeat(heartbeat);
   }
   return heartbeat;
@@ -231,6 +234,7 @@ ArrayView Coordinator::get_view() const {
       .generation = state.generation,
       .drive_bytes = state.drive_bytes,
       .enclosure_reachable = heartbeats_.is_enclosure_reachable(),
+      .enclosure = options_.shard_options.access.witness->get_status(),
       .mirror_connected = session != nullptr,
       .mirror_protocol = session != nullptr ? session->get_peer().protocol_version : uint16_t{0}};
   view.controllers[to_index(view.local_slot)] = {.online = true, .report = make_report()};

@@ -24,7 +24,7 @@ Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSum
   Status status = check_same_store(known_, present);
   status.Update(counter_status);
   const bool is_new_verdict = status_.refusal != get_message(status);
- status_.refusal = get_message(status);
+  status_.refusal = get_message(status);
   if (status.ok() && !present.array_uuid.empty()) {
     known_.array_uuid = present.array_uuid;
     known_.enclosure_id = std::max(known_.enclosure_id, present.enclosure_id);
@@ -82,7 +82,7 @@ void EnclosureWitness::advance_position(const StorePosition& position) {
 
 void EnclosureWitness::check_invariants() const {
   DCHECK(!known_.array_uuid.empty() && known_.runs.empty());
- DCHECK(status_.space.is_exhausted == is_space_exhausted_);
+  DCHECK(status_.space.is_exhausted == is_space_exhausted_);
 }
 
 }  // namespace dyad

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <mutex>
 
-#include "common/protocol/store_summary.h"
 #include "common/protocol/enclosure_status.h"
+#include "common/protocol/store_summary.h"
 
 namespace dyad {
 
@@ -12,7 +12,8 @@ namespace dyad {
 // enclosure that contradicts it: one with another array's drives, blank drives or an old copy. To
 // the clients, a refused enclosure is unreachable, so no record is released on its word.
 //
-// All of a controller's connections share it. It is thread-safe, and no read or write takes its lock.
+// All of a controller's connections share it. It is thread-safe, and no read or write takes its
+// lock.
 class EnclosureWitness {
  public:
   StoreSummary get_known_summary() const;

@@ -46,9 +46,11 @@ Status RequestQueue::on_reply(uint16_t type, Bytes body) {
     witness->record_position(reply.has_position()
                                  ? decode_position(reply.position())
                                  : StorePosition{.generation = reply.generation()});
- if (reply.has_partner()) {  // It answers a heartbeat.
-   witness->record_space({.free_bytes = reply.free_bytes(), .total_bytes = reply.file_system_bytes(), .is_exhausted = reply.is_space_exhausted()});
- }
+    if (reply.has_partner()) {  // It answers a heartbeat.
+      witness->record_space({.free_bytes = reply.free_bytes(),
+                             .total_bytes = reply.file_system_bytes(),
+                             .is_exhausted = reply.is_space_exhausted()});
+    }
   }
   ReplyCallback callback = std::move(callbacks_.front());
   callbacks_.pop_front();

@@ -122,7 +122,7 @@ void ControlConnection::send_heartbeat_reply(CacheId cache_id, uint64_t max_cach
     reply.set_durable_cache_sequence(get_durable_sequence(cache_id));
     reply.set_free_bytes(space.free_bytes);
     reply.set_file_system_bytes(space.total_bytes);
-reply.set_is_space_exhausted(space.is_exhausted);
+    reply.set_is_space_exhausted(space.is_exhausted);
   }
   send_reply(reply);
 }

@@ -141,7 +141,7 @@ StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
   RETURN_IF_ERROR(end_formatting(spec));
   directory.store = std::move(store);
   ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(spec.directory, O_RDONLY | O_DIRECTORY));
- directory.drives = make_file_drives(std::move(descriptor),std::move(files), ring_loops);
+  directory.drives = make_file_drives(std::move(descriptor), std::move(files), ring_loops);
   return directory;
 }
 

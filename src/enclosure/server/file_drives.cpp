@@ -4,9 +4,9 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "enclosure/server/space_reserve.h"
 #include "enclosure/server/transfer_ring.h"
 #include "enclosure/server/worker_pool.h"
-#include "enclosure/server/space_reserve.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -22,7 +22,9 @@ bool is_transfer(const DriveOperation& operation) {
 
 class FileDrives final : public Drives {
  public:
- FileDrives(FileDescriptor directory, std::vector<std::unique_ptr<DriveFile>> files, std::span<EventLoop* const> ring_loops) : reserve_(std::move(directory)) {
+  FileDrives(FileDescriptor directory, std::vector<std::unique_ptr<DriveFile>> files,
+             std::span<EventLoop* const> ring_loops)
+      : reserve_(std::move(directory)) {
     CHECK_EQ(files.size(), drive_count);
     for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
       Drive& drive = drives_[drive_index];
@@ -34,7 +36,7 @@ class FileDrives final : public Drives {
     }
     for (EventLoop* loop : is_sync_required_ ? ring_loops : std::span<EventLoop* const>()) {
       add_ring(*loop);
- }
+    }
   }
 
   bool try_execute(DriveOperation& operation) override {
@@ -105,7 +107,9 @@ class FileDrives final : public Drives {
   }
 
   // On tmpfs, a reserve would take as much memory as a third cache.
-  void set_reserve_bytes(uint64_t reserve_bytes) override { reserve_bytes_ = is_sync_required_ ? reserve_bytes : 0; }
+  void set_reserve_bytes(uint64_t reserve_bytes) override {
+    reserve_bytes_ = is_sync_required_ ? reserve_bytes : 0;
+  }
 
   std::string get_name(uint32_t drive_index) const override {
     return drives_[drive_index].file->get_name();
@@ -258,7 +262,8 @@ class FileDrives final : public Drives {
 
 }  // namespace
 
-std::unique_ptr<Drives> make_file_drives(FileDescriptor directory, std::vector<std::unique_ptr<DriveFile>> files,
+std::unique_ptr<Drives> make_file_drives(FileDescriptor directory,
+                                         std::vector<std::unique_ptr<DriveFile>> files,
                                          std::span<EventLoop* const> ring_loops) {
   return std::make_unique<FileDrives>(std::move(directory), std::move(files), ring_loops);
 }

@@ -6,7 +6,8 @@ namespace dyad::enclosure {
 
 ReservationService::ReservationService(Reactor& reactor, Drives& drives, StateCommitter& committer,
                                        DriveService& drive_service)
-    : reactor_(reactor), drives_(drives),
+    : reactor_(reactor),
+      drives_(drives),
       committer_(committer),
       drive_service_(drive_service),
       run_call_(reactor.create_deferred_call([this] { run_requests(); })),
@@ -89,8 +90,10 @@ bool ReservationService::try_request(Request& request) {
 
 void ReservationService::execute_transaction(Request& request, TransactionPlan plan) {
   active_ = ActiveTransaction{std::move(plan), std::move(request.on_done)};
-  if (const auto reserve_bytes = find_reserve_bytes(request.transaction->updates)) { drives_.set_reserve_bytes(*reserve_bytes); }
- committer_.commit_transaction(*std::move(request.transaction), [this] {
+  if (const auto reserve_bytes = find_reserve_bytes(request.transaction->updates)) {
+    drives_.set_reserve_bytes(*reserve_bytes);
+  }
+  committer_.commit_transaction(*std::move(request.transaction), [this] {
     drive_service_.publish_table(active_->plan.access_changes, [this] { finish_transaction(); });
   });
 }

@@ -8,8 +8,8 @@
 
 #include "common/io/reactor.h"
 #include "common/protocol/enclosure_protocol.h"
-#include "enclosure/server/stored_state.h"
 #include "common/protocol/enclosure_status.h"
+#include "enclosure/server/stored_state.h"
 
 namespace dyad::enclosure {
 

@@ -55,8 +55,9 @@ class EnclosureNode {
   void kill();
   // Drops or tears unsynced writes, and resets no connection.
   void cut_power();
-  // Starts the stopped server on `media`. The enclosure is not healthy until restore_own_media, which
-  // kills the server, and reports a violation if a controller has changed the table of `media`.
+  // Starts the stopped server on `media`. The enclosure is not healthy until restore_own_media,
+  // which kills the server, and reports a violation if a controller has changed the table of
+  // `media`.
   void start_on_wrong_media(EnclosureMedia media);
   void restore_own_media();
 

@@ -25,7 +25,9 @@ class SimulatedDrives {
   void sync_range(const DriveRange& range);
 
   // `source` is an earlier copy of this object.
-  void copy_drive(uint32_t drive_index, const SimulatedDrives& source) { drives_.at(drive_index) = source.drives_.at(drive_index); }
+  void copy_drive(uint32_t drive_index, const SimulatedDrives& source) {
+    drives_.at(drive_index) = source.drives_.at(drive_index);
+  }
 
   // Identifies the changes made so far.
   uint64_t get_change_sequence() const { return change_sequence_; }

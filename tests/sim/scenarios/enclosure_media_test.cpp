@@ -16,7 +16,8 @@ class SwappedMedia : public testing::TestWithParam<uint16_t> {
       ASSERT_NE(controller->get_control_plane(), nullptr);
       const ArrayView view = controller->get_control_plane()->get_view();
       EXPECT_FALSE(view.enclosure_reachable);
-      EXPECT_NE(view.enclosure.refusal.find(expected_cause), std::string::npos) << view.enclosure.refusal;
+      EXPECT_NE(view.enclosure.refusal.find(expected_cause), std::string::npos)
+          << view.enclosure.refusal;
     }
     enclosure_.restore_own_media();
     enclosure_.start();

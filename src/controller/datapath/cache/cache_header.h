@@ -79,9 +79,9 @@ class alignas(64) CacheHeader {
 
  private:
   struct CheckedPosition {
- StorePosition position;
- uint64_t checksum;
- };
+    StorePosition position;
+    uint64_t checksum;
+  };
 
   struct Fields {
     std::array<char, 8> magic;
@@ -93,8 +93,8 @@ class alignas(64) CacheHeader {
     // Releases up to 1.2.0 neither read nor update the remaining fields.
     uint64_t sequence_xor_cache_id;
     uint64_t erase_request_count;
- std::array<CheckedPosition, 2> store_positions;  // A kill can tear only one.
- };
+    std::array<CheckedPosition, 2> store_positions;  // A kill can tear only one.
+  };
 
   // How far the control reactor may advance the sequence between two loads of another thread.
   static constexpr uint64_t max_concurrent_advance_count = 1 << 20;

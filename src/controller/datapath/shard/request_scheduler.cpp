@@ -1,4 +1,5 @@
 #include "controller/datapath/shard/request_scheduler.h"
+#include "enclosure/client/enclosure_witness.h"
 
 namespace dyad {
 
@@ -77,6 +78,14 @@ RequestClassMask RequestScheduler::forward_request(Volume& volume, RequestClass 
 
 RequestClassMask RequestScheduler::admit_request(Volume& volume,
                                                  const RequestQueue::Selection& selection) {
+  // A discard can end the shortage of drive space. The next tick checks the others again.
+  constexpr RequestClassMask data_write_classes =
+      write_classes & ~make_class_mask(RequestClass::zero);
+  const auto& witness = shard_.options.access.witness;
+  if (witness && witness->is_space_exhausted() &&
+      contains_class(data_write_classes, selection.request_class)) {
+    return data_write_classes;
+  }
   const IoRequest& request = *volume.get_queue().get_requests(selection.request_class).front();
   const VolumeOwner& owner = *volume.get_owner();
   const AdmissionRequest admission{.request_class = selection.request_class,

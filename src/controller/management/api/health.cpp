@@ -94,8 +94,10 @@ RedundancyState get_array_state(const ArrayView& view) {
 
 Diagnosis diagnose_array(const ArrayView& view) {
   if (!view.enclosure_reachable && !view.enclosure.refusal.empty()) {
-    return {fmt::format("Controller {} refuses the enclosure: {}.", to_string(view.local_slot), view.enclosure.refusal),
-            "Restart the enclosure on this array's current drives. Keep the controllers running: I/O resumes by itself."};
+    return {fmt::format("Controller {} refuses the enclosure: {}.", to_string(view.local_slot),
+                        view.enclosure.refusal),
+            "Restart the enclosure on this array's current drives. Keep the controllers running: "
+            "I/O resumes by itself."};
   }
   if (!view.enclosure_reachable) {
     return {fmt::format("Controller {} cannot reach the enclosure, so this report may be outdated.",

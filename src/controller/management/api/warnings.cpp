@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <algorithm>
+#include "common/base/units.h"
 #include "controller/control_plane/lost_blocks.h"
 #include "controller/management/api/health.h"
 
@@ -45,6 +46,25 @@ void check_pathless_hosts(const ArrayView& view, upgrade::Obstacles& warnings) {
   }
 }
 
+void check_drive_space(const ArrayView& view, upgrade::Obstacles& warnings) {
+  const FileSystemSpace& space = view.enclosure.space;
+  constexpr const char* remedy =
+      "Enlarge it, delete a volume, or discard unused blocks, for example with fstrim.";
+  if (space.is_exhausted) {
+    warnings.push_back({"drive_space_exhausted",
+                        fmt::format("The drives' file system is full. Writes wait until it has "
+                                    "more than {} of free space.",
+                                    format_size(view.config->cache_bytes())),
+                        remedy});
+  } else if (space.free_bytes <
+             std::min(space.total_bytes / 10, get_allocated_bytes(*view.config))) {
+    warnings.push_back({"drive_space_low",
+                        fmt::format("The drives' file system has only {} of free space.",
+                                    format_size(space.free_bytes)),
+                        remedy});
+  }
+}
+
 void check_clocks(const ArrayView& view, upgrade::Obstacles& warnings) {
   const auto [earlier_us, later_us] = std::minmax({get_live_report(view, Slot::a).unix_time_us(),
                                                    get_live_report(view, Slot::b).unix_time_us()});
@@ -69,6 +89,7 @@ upgrade::Obstacles find_warnings(const ArrayView& view) {
          "Restore the blocks that the controllers' logs list. A write clears the error."});
   }
   check_pathless_hosts(view, warnings);
+  check_drive_space(view, warnings);
   check_clocks(view, warnings);
   for (const Slot slot : all_slots) {
     check_controller(view, slot, warnings);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/base/checksum.h"
+#include "common/protocol/store_summary.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/gates.h"
 #include "controller/management/upgrade/load_check.h"
@@ -206,6 +207,14 @@ Status start_activation(const ArrayView& view, State& state) {
     return make_error(StatusCode::kFailedPrecondition,
                       "activation needs both controllers on the same firmware, with no upgrade or "
                       "rollback in progress");
+  }
+  if (image.max_format_level() >= counted_store_format_level &&
+      view.enclosure.protocol_version == 1) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the enclosure runs release 1.2.0 or older, which cannot protect format level {}: install "
+        "the new package on its machine, and restart dyad-enclosure",
+        image.max_format_level());
   }
   state.clear_failure();
   state.set_on_trial(false);
