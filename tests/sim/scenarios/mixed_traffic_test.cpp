@@ -50,6 +50,51 @@ TEST_P(MixedTraffic, SmallWritesOfTheSameVolumePassBulkWritesThroughACrashAndASw
 
 INSTANTIATE_TEST_SUITE_P(FloodAndRestore, MixedTraffic, testing::Values(32 * kib, 256 * kib));
 
+// Returns how many commands a host needs for 32 writes, which its volume's limit holds for 0.8 s.
+uint64_t count_commands_under_limit(const host::InitiatorOptions& host_options, size_t path_index) {
+  ArrayOptions options = make_mixed_options();
+  options.hosts = {host_options};
+  Scenario scenario(options);
+  scenario.workload.stop();
+  Administrator& administrator = scenario.administrator;
+  EXPECT_OK(administrator.wait_for_result(administrator.submit_edit("limit", [](auto& config) {
+    return set_volume_limits(config, get_volume_name(1), {.bytes_per_second = 10 * mib});
+  })));
+  HostNode& host = scenario.array.get_hosts().front();
+  const auto count_commands = [&] {
+    uint64_t command_count = 0;
+    for (const host::PathStatus& path : host.get_initiator().list_paths()) {
+      EXPECT_EQ(path.reset_count, 0);
+      command_count += path.command_count;
+    }
+    return command_count;
+  };
+  EXPECT_OK(scenario.array.wait_until([&] { return host.is_idle(); }));
+  const uint64_t initial_count = count_commands();
+  HostIo write = make_write_io(1, 256 * kib);
+  write.path_index = path_index;
+  for (; write.offset_bytes < 8 * mib; write.offset_bytes += write.length_bytes) {
+    host.submit_io(write, [](history::WriteId) {});
+  }
+  EXPECT_OK(scenario.array.run_for(200ms));
+  const Duration start_time = scenario.array.get_simulation().get_time();
+  EXPECT_OK(scenario.array.run_io({.volume_id = 3, .path_index = path_index}));
+  EXPECT_LT(scenario.array.get_simulation().get_time() - start_time, 10ms);
+  EXPECT_OK(scenario.array.wait_until([&] { return host.is_idle(); }));
+  return count_commands() - initial_count - 1;
+}
+
+TEST(ThrottledVolume, ReturnsCommandsToATunedHostBeforeItsTimeout) {
+  EXPECT_GT(count_commands_under_limit({}, 0), 32);
+}
+
+TEST(ThrottledVolume, HoldsTheCommandsOfAStockHostOnBothControllers) {
+  for (const size_t path_index : {size_t{0}, nvme_ports.size()}) {
+    EXPECT_EQ(count_commands_under_limit({.io_timeout = 30s, .keep_alive_timeout = 5s}, path_index),
+              32);
+  }
+}
+
 // The cache holds so many records of volume 1 that one pass over them exceeds a callback's limit.
 class BoundedWork : public testing::Test {
  protected:

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/limits.h"
+
 #include "common/base/check.h"
 #include "common/base/limits.h"
 
@@ -45,6 +47,21 @@ bool MemoryAccount::try_charge(size_t byte_count) {
     return false;
   }
   pending_bytes_ = 0;
+  return true;
+}
+
+bool MemoryAccount::try_charge_reserve(size_t byte_count, bool may_exceed_total) {
+  // An ordinary charge can leave a level max_transfer_bytes above its limit.
+  const bool has_reserve = std::ranges::all_of(levels_, [](const Level* level) {
+    return level->used_bytes < level->limit_bytes + max_transfer_bytes + level->limit_bytes / 4;
+  });
+  if (!has_reserve ||
+      (!may_exceed_total && budget_.total_.used_bytes >= budget_.total_.limit_bytes)) {
+    return false;
+  }
+  for (Level* level : levels_) {
+    level->used_bytes += byte_count;
+  }
   return true;
 }
 

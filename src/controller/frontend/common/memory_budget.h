@@ -67,6 +67,9 @@ class MemoryAccount {
   // Returns false if the charge must wait. `on_granted` is then scheduled once the memory is
   // reserved, and the next call succeeds if its `byte_count` is the same.
   [[nodiscard]] bool try_charge(size_t byte_count);
+  // Charges at once or not at all, ahead of the charges that wait. Each level has a reserve beyond
+  // its limit for this, but the total's needs `may_exceed_total`.
+  [[nodiscard]] bool try_charge_reserve(size_t byte_count, bool may_exceed_total);
   void release(size_t byte_count);
 
   bool is_waiting() const { return awaited_level_ != nullptr; }

@@ -9,6 +9,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "controller/frontend/common/transfer_shares.h"
 #include "controller/frontend/iscsi/connection.h"
 
 namespace dyad::iscsi {
@@ -72,6 +73,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void handle_command(const Pdu& pdu);
   void start_task(Task& task, Bytes immediate_data);
   void start_waiting_tasks();
+  void start_transfer(Task& task);
   void acquire_buffers(Task& task);
   void request_data_or_execute(Task& task);
   void handle_data_out(const Pdu& pdu);
@@ -107,6 +109,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   std::unique_ptr<DeferredCall> on_memory_granted_;
   MemoryAccount command_account_;
   MemoryAccount transfer_account_;
+  TransferShares transfer_shares_;
   size_t output_charge_bytes_ = 0;  // The part of transfer_account_ that covers unsent data.
 
   LivenessProver prover_;

@@ -78,25 +78,32 @@ void Session::start_task(Task& task, Bytes immediate_data) {
     task.buffer = context_.buffers.acquire(immediate_bytes);
     std::memcpy(task.buffer.data(), immediate_data.data(), immediate_bytes);
   }
-  if (is_fencing || compute_transfer_charge(task) == 0) {
+  const uint32_t share_bytes = is_fencing ? 0 : compute_transfer_charge(task);
+  task.transfer.share_bytes = share_bytes;
+  if (share_bytes == 0) {
     acquire_buffers(task);
     request_data_or_execute(task);
+  } else if (transfer_shares_.add_command(transfer_account_, task.lun, share_bytes)) {
+    start_transfer(task);
   } else {
     set_phase(task, Phase::awaiting_memory);
     start_waiting_tasks();
   }
 }
 
+void Session::start_transfer(Task& task) {
+  task.transfer.transfer_charge_bytes = task.transfer.share_bytes;
+  acquire_buffers(task);
+  start_stall_timer();
+  request_data_or_execute(task);
+}
+
 void Session::start_waiting_tasks() {
   while (Task* task = get_tasks(Phase::awaiting_memory).front()) {
-    const uint32_t charge_bytes = compute_transfer_charge(*task);
-    if (!transfer_account_.try_charge(charge_bytes)) {
+    if (!transfer_account_.try_charge(task->transfer.share_bytes)) {
       return;
     }
-    task->transfer.transfer_charge_bytes = charge_bytes;
-    acquire_buffers(*task);
-    start_stall_timer();
-    request_data_or_execute(*task);
+    start_transfer(*task);
   }
   transfer_account_.cancel_wait();  // An aborted task may have left its charge pending.
 }
@@ -240,6 +247,7 @@ void Session::destroy_task(Task& task) {
   if (task.transfer.transfer_charge_bytes > 0) {
     transfer_account_.release(task.transfer.transfer_charge_bytes);
   }
+  transfer_shares_.remove_command(task.lun, task.transfer.share_bytes);
   task.scratch.reset();
   context_.tasks.release(task);
   --task_count_;

@@ -33,6 +33,6 @@ constexpr uint32_t max_stalled_check_count = 5;
 constexpr Duration linger_timeout = 1s;
 
 // What a task is charged beyond its buffers.
-constexpr uint32_t task_overhead_bytes = 576;
+constexpr uint32_t task_overhead_bytes = 640;
 
 }  // namespace dyad::iscsi

@@ -44,6 +44,7 @@ struct Task : scsi::Task {
     uint32_t next_data_sn = 0;
     uint32_t command_charge_bytes = 0;
     uint32_t transfer_charge_bytes = 0;
+    uint32_t share_bytes = 0;  // What the task counts in the session's TransferShares.
     Task* previous = nullptr;
     Task* next = nullptr;
   } transfer;

@@ -55,6 +55,10 @@ struct Association {
     return true;
   }
 
+  bool allows_long_hold() const {
+    return keep_alive_timeout.load(std::memory_order_relaxed) > tuned_keep_alive_timeout;
+  }
+
   // Restarts the keep-alive timer, or returns false if it has expired.
   bool renew_deadline(TimePoint now) { return deadline.renew(now, keep_alive_timeout); }
 

@@ -49,6 +49,14 @@ CommandStatus check_command(const Command& command, const Catalog& catalog,
   return check_block_range(*volume, command.get_first_block(), block_count);
 }
 
+// A write that the volume layer has held beyond command_wait_timeout gets that long again.
+TimePoint compute_proof_expiry_time(const Request& request, TimePoint now) {
+  const Duration age = now - request.start_time;
+  const bool is_held =
+      request.allows_long_hold && age >= command_wait_timeout && age < long_command_wait_timeout;
+  return (is_held ? now : request.start_time) + command_wait_timeout;
+}
+
 }  // namespace
 
 IoQueue::IoQueue(WorkerContext& context, ConnectRequest& request,
@@ -204,7 +212,8 @@ void IoQueue::handle_volume_completion(Request& request) {
     return;
   }
   if (request.status == IoStatus::proof_required) {
-    proof_tracker_.hold_write(request, request.start_time + command_wait_timeout);
+    proof_tracker_.hold_write(request,
+                              compute_proof_expiry_time(request, context_.reactor.get_time()));
     return;
   }
   if (request.status != IoStatus::ok) {

@@ -74,7 +74,7 @@ Queue::Queue(WorkerContext& context, ConnectRequest& request,
       transfer_account_(qid_ == 0 ? context.admin_transfer_budget : context.io_transfer_budget,
                         association_->host_id, *on_memory_granted_),
       backlog_account_(context.backlog_budget, association_->host_id, *on_memory_granted_),
-      wait_timer_(context.reactor.create_timer([this] { start_waiting_transfers(); })),
+      wait_timer_(context.reactor.create_timer([this] { expire_waiting_commands(); })),
       progress_timer_(context.reactor.create_timer([this] { check_transfer_progress(); })) {}
 
 void Queue::answer_connect(const ConnectCommand& command) {
@@ -121,14 +121,21 @@ void Queue::complete_request(Request& request, const Reply& reply) {
   }
   // The request's charge now covers the copy in the output.
   output_charge_bytes_ += compute_charge_bytes(request.buffer.size());
+  destroy_request(request);
+}
+
+void Queue::destroy_request(Request& request) {
+  if (request.account == &transfer_account_ && !is_admin_queue()) {
+    transfer_shares_.remove_command(request.command.nsid,
+                                    compute_charge_bytes(request.command.sgl.length));
+  }
   context_.release_request(request);
   --request_count_;
 }
 
 void Queue::release_request(Request& request) {
   request.account->release(compute_charge_bytes(request.buffer.size()));
-  context_.release_request(request);
-  --request_count_;
+  destroy_request(request);
   destroy_if_finished();
 }
 
@@ -299,6 +306,7 @@ size_t Queue::receive_host_data(Bytes input) {
   if (request != nullptr && request->has_digest_error) {
     complete_request(*request, {.status = report_digest_error(request->command)});
   } else if (request != nullptr) {
+    request->transfer_wait += receive_time_ - request->start_time;
     request->start_time = receive_time_;
     dispatch_request(*request);
   }
@@ -319,6 +327,8 @@ Request& Queue::create_request(const Command& command, uint64_t access_generatio
   request.access_generation = access_generation;
   request.account = &account;
   request.start_time = receive_time_;
+  request.transfer_wait = {};
+  request.allows_long_hold = association_->allows_long_hold();
   if (data_bytes > 0) {
     request.buffer = context_.buffers.acquire(data_bytes);
   }
@@ -332,53 +342,66 @@ void Queue::enqueue_transfer(const Command& command) {
           is_authentication_command(command) ? CommandStatus::success : check_transfer(command);
       status != CommandStatus::success) {
     reject_command(command, status);
-  } else if (!waiting_commands_.empty() || !try_start_transfer(command, access_generation)) {
-    waiting_commands_.push_back({.command = command,
-                                 .arrival_time = receive_time_,
-                                 .access_generation = access_generation});
-    if (!wait_timer_->is_pending()) {
-      wait_timer_->start(command_wait_timeout);
-    }
+    return;
+  }
+  const WaitingCommand waiting{command, receive_time_, access_generation};
+  const size_t charge_bytes = compute_charge_bytes(command.sgl.length);
+  if ((!is_admin_queue() &&
+       transfer_shares_.add_command(transfer_account_, command.nsid, charge_bytes)) ||
+      (waiting_commands_.empty() && transfer_account_.try_charge(charge_bytes))) {
+    start_transfer(waiting, receive_time_);
+    return;
+  }
+  waiting_commands_.add_command(waiting);
+  // Admin commands wait without a timeout: Linux does not repeat a failed read of the ANA log.
+  if (!wait_timer_->is_pending() && !is_admin_queue()) {
+    wait_timer_->start(get_memory_wait_timeout());
   }
 }
 
-bool Queue::try_start_transfer(const Command& command, uint64_t access_generation) {
-  if (!transfer_account_.try_charge(compute_charge_bytes(command.sgl.length))) {
-    return false;
-  }
+void Queue::start_transfer(const WaitingCommand& waiting, TimePoint now) {
+  const Command& command = waiting.command;
   if (!progress_timer_->is_pending()) {
     progress_timer_->start(transfer_timeout);
   }
   Request& request =
-      create_request(command, access_generation, command.sgl.length, transfer_account_);
+      create_request(command, waiting.access_generation, command.sgl.length, transfer_account_);
+  request.start_time = now;
+  request.transfer_wait = now - waiting.arrival_time;
   if (get_direction(command) == Direction::to_controller) {
     send_pdu(receiver_.start_transfer(request));
   } else {
     dispatch_request(request);
   }
-  return true;
 }
 
-// Admin commands wait without a timeout: Linux does not repeat a failed read of the ANA log.
 void Queue::start_waiting_transfers() {
   while (!waiting_commands_.empty()) {
-    const WaitingCommand waiting = waiting_commands_.front();
-    waiting_commands_.pop_front();
-    if (try_start_transfer(waiting.command, waiting.access_generation)) {
-      continue;
-    }
-    const Duration remaining_time =
-        waiting.arrival_time + command_wait_timeout - context_.reactor.get_time();
-    if (remaining_time > Duration::zero()) {
-      wait_timer_->start(remaining_time);
-    }
-    if (remaining_time > Duration::zero() || is_admin_queue()) {
-      waiting_commands_.push_front(waiting);
+    if (!transfer_account_.try_charge(
+            compute_charge_bytes(waiting_commands_.get_first().command.sgl.length))) {
       return;
     }
-    send_completion(waiting.command.cid, {.status = CommandStatus::internal_path_error});
+    start_transfer(waiting_commands_.take_first(), context_.reactor.get_time());
   }
   transfer_account_.cancel_wait();
+}
+
+Duration Queue::get_memory_wait_timeout() const {
+  return association_->allows_long_hold() ? long_command_wait_timeout : command_wait_timeout;
+}
+
+void Queue::expire_waiting_commands() {
+  const TimePoint expired_arrival_time = context_.reactor.get_time() - get_memory_wait_timeout();
+  for (const WaitingCommand& expired :
+       waiting_commands_.take_expired_commands(expired_arrival_time)) {
+    const Command& command = expired.command;
+    transfer_shares_.remove_command(command.nsid, compute_charge_bytes(command.sgl.length));
+    send_completion(command.cid, {.status = CommandStatus::internal_path_error});
+  }
+  start_waiting_transfers();
+  if (!waiting_commands_.empty()) {
+    wait_timer_->start(waiting_commands_.find_earliest_arrival_time() - expired_arrival_time);
+  }
 }
 
 void Queue::release_sent_output() {

@@ -8,13 +8,13 @@
 // - The queue is destroyed only after every request that it passed to execute_request is complete.
 #pragma once
 
-#include <deque>
-
+#include "controller/frontend/common/transfer_shares.h"
 #include "controller/frontend/nvme/authenticator.h"
 #include "controller/frontend/nvme/connection.h"
 #include "controller/frontend/nvme/data_receiver.h"
 #include "controller/frontend/nvme/fused_commands.h"
 #include "controller/frontend/nvme/reply.h"
+#include "controller/frontend/nvme/waiting_commands.h"
 
 namespace dyad::nvme {
 
@@ -50,12 +50,6 @@ class Queue : public Connection {
   std::unique_ptr<FusedCommands> fused_commands_;  // Null until the first fused command.
 
  private:
-  struct WaitingCommand {
-    Command command;
-    TimePoint arrival_time;
-    uint64_t access_generation = 0;
-  };
-
   size_t on_receive(Bytes input) override;
   void on_close(const Status& cause) override;
   void on_drain() override;
@@ -81,8 +75,11 @@ class Queue : public Connection {
                           MemoryAccount& account);
 
   void enqueue_transfer(const Command& command);
-  bool try_start_transfer(const Command& command, uint64_t access_generation);
+  void start_transfer(const WaitingCommand& waiting, TimePoint now);
   void start_waiting_transfers();
+  Duration get_memory_wait_timeout() const;
+  void expire_waiting_commands();
+  void destroy_request(Request& request);
 
   void release_sent_output();
   void update_backpressure();
@@ -107,7 +104,8 @@ class Queue : public Connection {
   MemoryAccount backlog_account_;
   size_t backlog_charge_bytes_ = 0;  // Positive exactly while input is paused.
   size_t output_charge_bytes_ = 0;   // The part of transfer_account_ that covers unsent data.
-  std::deque<WaitingCommand> waiting_commands_;
+  WaitingCommands waiting_commands_;
+  TransferShares transfer_shares_;
   std::unique_ptr<Timer> wait_timer_;
 
   DataReceiver receiver_;

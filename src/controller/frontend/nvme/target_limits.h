@@ -23,6 +23,10 @@ constexpr Duration discovery_timeout = 120s;
 // An I/O command that waits this long for memory or for a liveness proof is returned to the host
 // for a retry, before the 250 ms I/O timeout of the host settings resets the association.
 constexpr Duration command_wait_timeout = 150ms;
+// The keep-alive timeout of the host settings. A host with a longer one is taken to have Linux's
+// I/O timeout of 30 s, and may not retry without limit. Its commands wait longer.
+constexpr Duration tuned_keep_alive_timeout = 1s;
+constexpr Duration long_command_wait_timeout = 5s;
 // An association ends if an admin command waits this long for the confirmation of the catalog.
 constexpr Duration admin_confirmation_timeout = 5s;
 // A connection is closed if it owes data or has unread output, and moves none for this long.

@@ -159,6 +159,13 @@ TEST_F(NvmeIo, HostThatNeverReadsHoldsOnlyItsOwnBudget) {
   EXPECT_LT(target_.volumes.get_submit_count(), 3 * queues.size());
 }
 
+TEST_F(NvmeIo, SmallReadsAndOtherVolumesPassWritesThatWaitForMemory) {
+  send_repeatedly(host_.io, make_io_command(IoOpcode::write, 1, 0, max_transfer_bytes), 10);
+  host_.io.receive_r2t();
+  EXPECT_EQ(host_.read_data(1, 0, page_bytes).size(), page_bytes);
+  EXPECT_EQ(host_.read_data(2, 0, mib).size(), mib);
+}
+
 TEST_F(NvmeIo, HostThatWithholdsR2tDataGetsRetriesAndIsThenDisconnected) {
   send_repeatedly(host_.io, make_io_command(IoOpcode::write, 1, 0, max_transfer_bytes), 100);
   host_.io.receive_r2t();
