@@ -170,6 +170,9 @@ void VolumeLog::free_record(CachedRecord& record) {
   }
   last_committed_ = last_committed_ == &record ? record.previous : last_committed_;
   last_inserted_ = last_inserted_ == &record ? record.next : last_inserted_;
+  if (cleanup_.next_swept_record == &record) {
+    cleanup_.next_swept_record = record.next;
+  }
   cache_.frames.release(records_.erase(record));
 }
 
