@@ -199,6 +199,7 @@ VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeCon
                           const Observations& self, VolumeMode paired_mode, Lsn initial_lsn) {
   VolumeState volume{.reservation = {.marker = initial_lsn},
                      .record = {.journal_start_lsn = initial_lsn + 1}};
+  volume.record.has_home_map = !volume_config.metadata_extents().empty();
   // Two empty logs are in sync, so the volume can start where it belongs.
   const bool is_mirrored =
       self.session && std::ranges::none_of(config.slots(), &wire::SlotConfig::drained);

@@ -50,7 +50,8 @@ CommandResult Administrator::resize_volume(VolumeId volume_id, uint64_t size_byt
       [this, volume_id, size_bytes] {
         const auto volume = workload_.get_volumes().find(volume_id);
         if (volume != workload_.get_volumes().end()) {
-          workload_.set_volume(volume_id, {size_bytes, volume->second.block_bytes});
+          workload_.set_volume(
+              volume_id, {size_bytes, volume->second.block_bytes, volume->second.unused_bytes});
         }
       });
 }

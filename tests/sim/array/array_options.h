@@ -15,7 +15,7 @@ namespace dyad::sim {
 
 constexpr const char* array_secret = "the secret of a simulated array.";
 constexpr const char* factory_version = "1.0.0";
-constexpr uint64_t simulated_drive_bytes = gib;
+constexpr uint64_t simulated_drive_bytes = 16 * tib;
 constexpr uint16_t enclosure_port = 7000;
 constexpr uint16_t mirror_port = 7001;
 constexpr uint16_t image_port = 7002;
@@ -46,6 +46,7 @@ struct ControllerNodeOptions {
 struct VolumeOptions {
   uint64_t size_bytes = 128 * kib;
   uint32_t block_bytes = sector_bytes;
+  uint64_t unused_bytes = 0;  // A Workload uses only the rest, so a large volume stays sparse.
 };
 
 struct ArrayOptions {
@@ -67,6 +68,8 @@ struct ArrayOptions {
   // The array starts on firmware that has only format level 1 and mirror protocol 1.
   bool starts_on_previous_release = false;
   std::string initial_version = factory_version;  // Otherwise. See make_image.
+  // The array starts at the highest level that its firmware offers, up to this one.
+  uint32_t max_initial_format_level = UINT32_MAX;
   // Further hosts, for a ClusterWorkload. If there are any, the last volume is theirs.
   uint32_t cluster_host_count = 0;
   // A command may exceed its pause limit by the allowance of WriteBacklog.

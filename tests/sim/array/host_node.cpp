@@ -92,6 +92,11 @@ void HostNode::record_progress(OutstandingRequest& request) {
 
 void HostNode::complete_request(OutstandingRequest& request) {
   const HostIo& io = request.io;
+  if (request.status == nvme::CommandStatus::unrecovered_read_error &&
+      io.type == OperationType::read && may_fail_read && may_fail_read(io)) {
+    finish_request(request, lost_contents);
+    return;
+  }
   if (request.status != nvme::CommandStatus::success) {
     simulation_.report_violation("host error: {} failed with status {:#x}", describe_io(io),
                                  static_cast<uint16_t>(request.status));
@@ -117,6 +122,10 @@ void HostNode::complete_request(OutstandingRequest& request) {
   const history::WriteId result = contents.empty() ? request.write_id : contents.front().write_id;
   simulation_.trace_detail("complete {} id={:x} attempt_count={}", describe_io(io), result,
                            request.attempt_count);
+  finish_request(request, result);
+}
+
+void HostNode::finish_request(OutstandingRequest& request, history::WriteId result) {
   OnComplete callback = std::move(request.callback);
   requests_.remove_if([&request](const OutstandingRequest& other) { return &other == &request; });
   callback(result);

@@ -9,6 +9,9 @@
 
 namespace dyad::sim {
 
+// The result of a read that failed as HostNode::may_fail_read allows.
+constexpr history::WriteId lost_contents = history::min_write_id - 1;
+
 class HostNode {
  public:
   // The argument is the ID of a write, or the contents of a read's first sector.
@@ -31,6 +34,9 @@ class HostNode {
   const host::Initiator& get_initiator() const { return initiator_; }
   const history::MemoryHistory& get_history() const { return history_; }
 
+  // If set, returns whether a read may fail with a media error.
+  Callback<bool(const HostIo&)> may_fail_read;
+
  private:
   struct OutstandingRequest : host::Request {
     HostNode* node = nullptr;
@@ -45,6 +51,7 @@ class HostNode {
 
   void record_progress(OutstandingRequest& request);
   void complete_request(OutstandingRequest& request);
+  void finish_request(OutstandingRequest& request, history::WriteId result);
 
   Simulation& simulation_;
   WriteBacklog& backlog_;

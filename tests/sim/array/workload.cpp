@@ -51,11 +51,11 @@ void Workload::stop() {
   remaining_burst_count_ = 0;
 }
 
-Status Workload::read_all_volumes() {
+Status Workload::access_all_volumes(OperationType type) {
   HostNode& host = random_.choose_element(array_.get_hosts());
   for (const auto& [volume_id, volume] : volumes_) {
     if (const uint64_t size_bytes = get_usable_bytes(host, volume_id); size_bytes > 0) {
-      host.submit_io({OperationType::read, volume_id, 0, static_cast<uint32_t>(size_bytes)},
+      host.submit_io({type, volume_id, volume.unused_bytes, static_cast<uint32_t>(size_bytes)},
                      [](history::WriteId) {});
     }
   }
@@ -84,8 +84,10 @@ bool Workload::remove_volume(VolumeId volume_id) {
 
 uint64_t Workload::get_usable_bytes(const HostNode& host, VolumeId volume_id) const {
   const host::Namespace* discovered = host.get_initiator().find_namespace(volume_id);
-  return discovered != nullptr ? std::min(discovered->size_bytes, volumes_.at(volume_id).size_bytes)
-                               : 0;
+  const VolumeOptions& volume = volumes_.at(volume_id);
+  return discovered != nullptr
+             ? std::min(discovered->size_bytes, volume.size_bytes) - volume.unused_bytes
+             : 0;
 }
 
 OperationType Workload::draw_operation_type() {
@@ -119,6 +121,7 @@ HostIo Workload::draw_io(VolumeId volume_id, uint64_t size_bytes) {
   }
   io.length_bytes = static_cast<uint32_t>(std::min(
       size_bytes - io.offset_bytes, round_up(1 + random_.draw_index(max_bytes), alignment_bytes)));
+  io.offset_bytes += volumes_.at(volume_id).unused_bytes;
   return io;
 }
 

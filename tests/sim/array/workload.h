@@ -27,8 +27,9 @@ class Workload {
   // Issues the next `request_count` requests in a closed loop.
   void start_burst(uint32_t request_count);
   void stop();
-  // Reads every sector, and waits until no request is outstanding.
-  Status read_all_volumes();
+  // These two access every sector, and wait until no request is outstanding.
+  Status read_all_volumes() { return access_all_volumes(OperationType::read); }
+  Status write_all_volumes() { return access_all_volumes(OperationType::write); }
   // Stops, reads every sector and checks the history.
   Status stop_and_verify();
 
@@ -39,6 +40,7 @@ class Workload {
   const std::map<VolumeId, VolumeOptions>& get_volumes() const { return volumes_; }
 
  private:
+  Status access_all_volumes(OperationType type);
   uint64_t get_usable_bytes(const HostNode& host, VolumeId volume_id) const;
   OperationType draw_operation_type();
   HostIo draw_io(VolumeId volume_id, uint64_t size_bytes);

@@ -328,7 +328,11 @@ void FaultInjector::change_firmware() {
         random_.draw_percent(25)
             ? random_.choose_value({unbootable_suffix, hanging_suffix, crashing_suffix})
             : "";
-    administrator_.start_upgrade(fmt::format("1.{}.0{}", ++upgrade_count_, suffix));
+    // An array at level 3 lowers its level for an image with the major version 1.
+    const bool offers_level_3 =
+        array_.get_options().initial_version == level_3_version && random_.draw_percent(50);
+    administrator_.start_upgrade(
+        fmt::format("{}.{}.0{}", offers_level_3 ? 30 : 1, ++upgrade_count_, suffix));
   } else if (random_.draw_percent(50)) {
     administrator_.start_rollback();
   } else if (random_.draw_percent(50)) {

@@ -1,6 +1,7 @@
 #include "sim/campaign/seed_run.h"
 
 #include "sim/array/cluster_workload.h"
+#include "sim/array/home_faults.h"
 #include "sim/campaign/fault_injector.h"
 
 namespace dyad::sim {
@@ -40,6 +41,24 @@ host::InitiatorOptions draw_host_options(Random& random) {
           .keep_alive_timeout = random.choose_value({1s, 5s})};
 }
 
+// Half of the volumes are sparse, and used only around a boundary between nodes of their map.
+void draw_home_options(Random& random, ArrayOptions& options) {
+  options.max_initial_format_level = random.draw_percent(30) ? 2 : 3;
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.metadata_cache_bytes = random.choose_value({uint64_t{0}, 8 * kib, mib});
+    controller.tuning.drive_scrub_interval = random.draw_duration(50ms, 5s);
+  }
+  const size_t volume_count = options.volumes.size() - (options.cluster_host_count > 0 ? 1 : 0);
+  for (VolumeOptions& volume : std::span(options.volumes).first(volume_count)) {
+    if (random.draw_percent(50)) {
+      const uint64_t boundary =
+          random.choose_value({4 * mib, 4 * gib, 4 * tib, 64 * tib - 4 * mib});
+      volume.unused_bytes = boundary - random.draw_between(1, 6) * page_bytes;
+      volume.size_bytes += volume.unused_bytes;
+    }
+  }
+}
+
 ArrayOptions draw_array_options(Random& random) {
   ArrayOptions options{
       .network = {.max_delay = random.draw_duration(16us, 1ms),
@@ -69,6 +88,10 @@ ArrayOptions draw_array_options(Random& random) {
   if (random.draw_percent(10)) {
     options.cluster_host_count = random.draw_between(3, 5);
     options.volumes.emplace_back();
+  }
+  if (random.draw_percent(35)) {
+    options.initial_version = level_3_version;
+    draw_home_options(random, options);
   }
   return options;
 }
@@ -134,6 +157,9 @@ class SeedRun {
     for (uint32_t count = random_.draw_between(2, 4); count > 0; --count) {
       RETURN_IF_ERROR(run_episode());
     }
+    if (array_.get_stored_config().format_level() >= 3 && random_.draw_percent(40)) {
+      RETURN_IF_ERROR(run_home_fault_episode());
+    }
     if (random_.draw_percent(20)) {
       RETURN_IF_ERROR(run_corruption_episode());
     }
@@ -146,6 +172,9 @@ class SeedRun {
     workload_.start();
     workload_.start_burst(random_.choose_value({20U, 60U, 60U, 300U}));
     RETURN_IF_ERROR(array_.run_for(random_.draw_duration(500us, 100ms)));
+    if (std::exchange(needs_activation_, false)) {
+      administrator_.start_activation();
+    }
     for (uint32_t count = random_.draw_between(1, 6); count > 0; --count) {
       injector_.inject_fault();
       RETURN_IF_ERROR(wait_for_next_fault());
@@ -187,6 +216,30 @@ class SeedRun {
     return array_.run_for(random_.draw_duration(4us, 8ms));
   }
 
+  Status run_home_fault_episode() {
+    using enum HomeFaults::Target;
+    constexpr Duration destage_time = 1500ms;
+    // Damage to unverified sectors is not detected, so all get checksums first.
+    RETURN_IF_ERROR(workload_.write_all_volumes());
+    HomeFaults faults(array_);
+    faults.start_write_faults(workload_, random_.choose_value({data, data, table, map}));
+    workload_.start();
+    workload_.start_burst(100);
+    RETURN_IF_ERROR(array_.run_for(200ms));
+    workload_.stop();
+    RETURN_IF_ERROR(array_.run_for(destage_time));
+    faults.stop_write_faults();
+    RETURN_IF_ERROR(workload_.read_all_volumes());
+    // The next owner has no metadata in its memory.
+    array_.get_controller(random_.choose_element(all_slots)).crash();
+    workload_.start();
+    workload_.start_burst(100);
+    RETURN_IF_ERROR(injector_.heal());
+    workload_.stop();
+    RETURN_IF_ERROR(workload_.read_all_volumes());
+    return workload_.write_all_volumes();
+  }
+
   // A corrupt record has one good copy until it is repaired, which nothing outside the controller
   // can observe. So no other fault follows.
   Status run_corruption_episode() {
@@ -208,6 +261,8 @@ class SeedRun {
   Random& random_;
   Workload workload_;
   FaultInjector injector_;
+  Administrator administrator_{array_, workload_};
+  bool needs_activation_ = array_.get_options().max_initial_format_level == 2;
   std::optional<ClusterWorkload> cluster_;
 };
 

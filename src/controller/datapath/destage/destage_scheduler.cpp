@@ -5,35 +5,36 @@
 namespace dyad {
 namespace {
 
-constexpr uint32_t window_record_count =
-    VolumeDestager::max_batch_count * VolumeDestager::max_batch_record_count;
+constexpr uint32_t window_record_count = 128;
 constexpr Duration idle_delay = 1s;
+// A batch frees no frame until it is committed, so batches are short while writers need frames.
+constexpr Duration max_batch_age = 100ms;
+constexpr Duration nearly_full_max_batch_age = 20ms;
 
 }  // namespace
 
 bool DestageScheduler::tick(TimePoint now, CachePressure pressure) {
-  const bool is_urgent = std::ranges::any_of(volumes_, [](const VolumeDestager* volume) {
-    return volume->is_urgent() && !volume->is_stalled();
-  });
+  bool is_urgent = false;
+  for (VolumeDestager* volume : volumes_) {
+    DEBUG_ONLY(volume->check_invariants());
+    volume->track_time(now);
+    is_urgent |= volume->is_urgent() && !volume->is_stalled() && !volume->is_delayed();
+  }
   if (std::exchange(is_urgent_, is_urgent) != is_urgent) {
     urgent_shard_count_ += is_urgent ? 1 : -1;
   }
-  const bool has_spare_bandwidth =
-      urgent_shard_count_ == 0 || (!is_urgent && pressure == CachePressure::nearly_full);
+  const bool is_nearly_full = pressure == CachePressure::nearly_full;
+  const bool has_spare_bandwidth = urgent_shard_count_ == 0 || (!is_urgent && is_nearly_full);
 
   bool is_dirty = false;
   selected_.clear();
   for (VolumeDestager* volume : volumes_) {
-    const Lsn last_lsn = volume->log_.get_last_lsn();
-    if (std::exchange(volume->observed_lsn_, last_lsn) != last_lsn) {
-      volume->last_write_time_ = now;
-    }
     is_dirty |= !volume->is_clean();
     if (volume->is_clean() || now < volume->retry_time_) {
       continue;
     }
-    volume->advance_checkpoint();
-    const bool is_due = pressure != CachePressure::low || volume->has_drive_error_ ||
+    volume->start_checkpoint(now, is_nearly_full ? nearly_full_max_batch_age : max_batch_age);
+    const bool is_due = pressure != CachePressure::low || volume->drive_error_count_ > 0 ||
                         now - volume->last_write_time_ >= idle_delay;
     if (volume->is_urgent() || (is_due && has_spare_bandwidth)) {
       selected_.push_back(volume);
@@ -47,16 +48,18 @@ void DestageScheduler::poll() {
   if (!std::exchange(may_submit_, false)) {
     return;
   }
-  for (size_t count = 0; count < selected_.size() && in_flight_record_count_ < window_record_count;
+  for (size_t count = 0; count < selected_.size() && window_.record_count < window_record_count;
        ++count) {
-    const uint32_t previous_count = in_flight_record_count_;
-    turn_ = (turn_ + 1) % selected_.size();
-    selected_[turn_]->submit_batch();
-    const bool is_batch_full =
-        in_flight_record_count_ >= previous_count + VolumeDestager::max_batch_record_count;
-    may_submit_ = is_batch_full;
-    if (is_batch_full) {
-      return;  // The next poll continues, so that host requests are served in between.
+    turn_ = (turn_ + (is_turn_over_ ? 1 : 0)) % selected_.size();
+    VolumeDestager& volume = *selected_[turn_];
+    may_submit_ = volume.submit_records();
+    is_turn_over_ = !may_submit_ || volume.open_batch_ == nullptr;
+    if (may_submit_) {
+      // A later poll continues, so that host requests are served in between.
+      if (window_.record_count == 0) {
+        continue_timer_->start({});  // The step has no write whose completion would cause one.
+      }
+      return;
     }
   }
 }
@@ -64,11 +67,12 @@ void DestageScheduler::poll() {
 void DestageScheduler::remove_volume(VolumeDestager& volume) {
   deselect_volume(volume);
   std::erase(volumes_, &volume);
+  may_submit_ = true;
 }
 
-void DestageScheduler::end_batch(uint32_t record_count) {
-  in_flight_record_count_ -= record_count;
+void DestageScheduler::note_progress() {
   may_submit_ = true;
+  poll_call_.schedule();
 }
 
 }  // namespace dyad

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <vector>
 
-#include "common/base/time.h"
+#include "common/io/reactor.h"
 
 namespace dyad {
 
@@ -11,20 +11,33 @@ class VolumeDestager;
 
 enum class CachePressure : uint8_t { low, above_threshold, nearly_full };
 
-// Decides which of a shard's volumes destage, and shares the drives among them in turn.
+// The home writes of all of a shard's volumes.
+struct DestageWindow {
+  uint64_t record_count = 0;  // In flight.
+  uint64_t written_record_count = 0;
+};
+
+// Decides which of a shard's volumes destage, and shares the drives among them in turn. A turn is
+// one step without metadata. With metadata it is a whole batch, whose pages share table writes.
 //
-// Urgent records go first, on all shards. Other records wait, so that overwrites are absorbed,
-// until the cache passes its threshold or their volume is idle.
+// Urgent records go first, on all shards, unless their volume cannot use the drives now. Other
+// records wait, so that overwrites are absorbed, until the cache passes its threshold or their
+// volume is idle.
 class DestageScheduler {
  public:
-  // All shards of a controller share `urgent_shard_count`.
-  explicit DestageScheduler(std::atomic<int>& urgent_shard_count)
-      : urgent_shard_count_(urgent_shard_count) {}
+  // All shards of a controller share `urgent_shard_count`. `poll_call` leads to a call of poll.
+  DestageScheduler(Reactor& reactor, std::atomic<int>& urgent_shard_count, DeferredCall& poll_call)
+      : urgent_shard_count_(urgent_shard_count),
+        poll_call_(poll_call),
+        continue_timer_(reactor.create_timer([&poll_call] { poll_call.schedule(); })) {}
 
   // Selects the volumes to destage and starts their checkpoints. Returns whether any is dirty.
   bool tick(TimePoint now, CachePressure pressure);
-  // Submits batches while the window has room.
+  // Submits records while the window has room.
   void poll();
+
+  // Returns how many records the shard has written home. A later checkpoint frees their frames.
+  uint64_t get_written_record_count() const { return window_.written_record_count; }
 
  private:
   friend class VolumeDestager;
@@ -32,14 +45,16 @@ class DestageScheduler {
   void add_volume(VolumeDestager& volume) { volumes_.push_back(&volume); }
   void remove_volume(VolumeDestager& volume);
   void deselect_volume(VolumeDestager& volume) { std::erase(selected_, &volume); }
-  void begin_batch(uint32_t record_count) { in_flight_record_count_ += record_count; }
-  void end_batch(uint32_t record_count);
+  void note_progress();
 
   std::atomic<int>& urgent_shard_count_;
+  DeferredCall& poll_call_;
+  std::unique_ptr<Timer> continue_timer_;
   std::vector<VolumeDestager*> volumes_;
   std::vector<VolumeDestager*> selected_;
   size_t turn_ = 0;
-  uint32_t in_flight_record_count_ = 0;
+  bool is_turn_over_ = true;
+  DestageWindow window_;
   bool is_urgent_ = false;
   bool may_submit_ = false;
 };

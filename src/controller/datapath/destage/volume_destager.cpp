@@ -1,187 +1,175 @@
 #include "controller/datapath/destage/volume_destager.h"
 
 #include "common/base/log.h"
-#include "controller/datapath/destage/destage_scheduler.h"
 
 namespace dyad {
 namespace {
 
-bool is_outside_volume(const RecordDescriptor& descriptor, const DriveTarget& target) {
-  return descriptor.get_end_page_index() > divide_round_up(target.size_bytes, page_bytes);
+constexpr Duration max_deallocation_delay = 20ms;
+constexpr Duration partner_repair_timeout = 2s;
+// A sector that a drive fails to read for this long is lost, so that the checkpoint can pass it.
+constexpr uint32_t max_read_attempt_count = 2s / drive_retry_delay;
+
+// Returns whether `condition` has held for `duration`. `start_time` keeps the state between calls.
+bool has_held_for(bool condition, Duration duration, TimePoint now,
+                  std::optional<TimePoint>& start_time) {
+  start_time = condition ? std::optional(start_time.value_or(now)) : std::nullopt;
+  return condition && now - *start_time >= duration;
 }
 
 }  // namespace
 
-VolumeDestager::VolumeDestager(DestageScheduler& scheduler, VolumeLog& log, DriveQueue& queue,
-                               const DriveTarget& target, Callback<void()> on_checkpoint)
+VolumeDestager::VolumeDestager(DestageScheduler& scheduler, HomeStore& home, VolumeLog& log,
+                               Callback<void()> on_checkpoint)
     : scheduler_(scheduler),
+      home_(home),
       log_(log),
-      port_(queue, target, *this),
       on_checkpoint_(std::move(on_checkpoint)),
-      submitted_(log, log.get_checkpoint_lsn()),
-      written_lsn_(log.get_checkpoint_lsn()),
-      flushed_lsn_(written_lsn_),
-      write_loss_count_(port_.get_write_loss_count()) {
+      writer_(home, log, scheduler.window_,
+              [this](DriveStatus status) { handle_progress(status); }),
+      checkpoint_commands_(home.get_context(), home.get_context().background_drives,
+                           home.get_target()),
+      durable_lsn_(log.get_checkpoint_lsn()),
+      write_loss_count_(checkpoint_commands_.get_write_loss_count()),
+      has_metadata_(home.has_metadata()) {
   scheduler_.add_volume(*this);
 }
 
-VolumeDestager::~VolumeDestager() {
-  abandon_batches();
-  scheduler_.remove_volume(*this);
+VolumeDestager::~VolumeDestager() { scheduler_.remove_volume(*this); }
+
+void VolumeDestager::check_invariants() const {
+  DCHECK_LE(log_.get_checkpoint_lsn(), durable_lsn_);
+  DCHECK_LE(durable_lsn_, writer_.get_completed_lsn());
+  DCHECK_LE(writer_.get_completed_lsn(), writer_.get_submitted_lsn());
+  DCHECK_LE(writer_.get_submitted_lsn(), log_.get_commit_lsn());
+  DCHECK(!commit_runner_.is_running() || closed_batch_ != nullptr);
+  home_.check_invariants();
 }
 
-const CachedRecord* VolumeDestager::find_unreadable_record() const {
-  const CachedRecord* record = submitted_.get_next();
-  return record != nullptr && record->data_state == DataState::unreadable ? record : nullptr;
+void VolumeDestager::track_time(TimePoint now) {
+  if (const Lsn lsn = log_.get_last_lsn(); std::exchange(observed_last_lsn_, lsn) != lsn) {
+    last_write_time_ = now;
+  }
+  const Lsn completed_lsn = writer_.get_completed_lsn();
+  const bool is_waiting = std::exchange(observed_completed_lsn_, completed_lsn) == completed_lsn &&
+                          writer_.awaits_deallocation();
+  is_delayed_ = has_held_for(is_waiting, max_deallocation_delay, now, delay_start_time_);
+  writer_.set_abandons_corrupt_records(
+      has_held_for(is_partner_attached_, partner_repair_timeout, now, attach_time_));
 }
 
-void VolumeDestager::submit_batch() {
-  restart_if_writes_lost();
-  if (begun_batch_count_ - ended_batch_count_ == batches_.size()) {
+void VolumeDestager::start_checkpoint(TimePoint now, Duration max_batch_age) {
+  if (!restart_if_needed()) {
     return;
   }
-  while (port_.can_submit(port_.get_max_deallocate_command_count()) &&
-         can_destage(submitted_.get_next())) {
-    const RecordDescriptor& descriptor = submitted_.get_next()->descriptor;
-    if (is_outside_volume(descriptor, port_.get_target())) {
-      log_error("volume {}: record lsn={} lies outside the volume", descriptor.volume_id,
-                descriptor.lsn);
-      submitted_.advance();
-    } else if (descriptor.has_sectors()) {
-      submit_adjacent_records();
-    } else {
-      submit_zero_range();
+  if (open_batch_ != nullptr) {
+    should_close_batch_ |= now - open_batch_time_ >= max_batch_age;
+  } else if (!has_metadata_ && closed_batch_ == nullptr && !checkpoint_runner_.is_running() &&
+             writer_.get_completed_lsn() > durable_lsn_) {
+    closed_batch_ = std::make_unique<HomeBatch>(home_);
+    closed_batch_lsn_ = writer_.get_completed_lsn();
+  }
+  continue_checkpoint();
+}
+
+bool VolumeDestager::submit_records() {
+  // A commit reads and writes its partial pages, so no later write of them may be under way.
+  if (!restart_if_needed() || !writer_.can_start_step() ||
+      (closed_batch_ != nullptr && closed_batch_->has_partial_pages())) {
+    return false;
+  }
+  if (!has_metadata_) {
+    return writer_.start_step(log_.get_commit_lsn());
+  }
+  if (open_batch_ == nullptr) {
+    if (writer_.get_submitted_lsn() == log_.get_commit_lsn()) {
+      return false;
     }
+    open_batch_ = std::make_unique<HomeBatch>(home_);
+    open_batch_limit_lsn_ = log_.get_commit_lsn();
+    open_batch_time_ = home_.get_context().reactor.get_time();
+    writer_.set_batch(open_batch_.get());
   }
-  const CachedRecord* next = submitted_.get_next();
-  get_new_batch().last_lsn =
-      std::min(log_.get_commit_lsn(), next != nullptr ? next->descriptor.lsn - 1 : ~Lsn{0});
-  scheduler_.begin_batch(get_new_batch().record_count);
-  if (get_new_batch().command_count > 0) {
-    ++begun_batch_count_;
-  } else if (begun_batch_count_ == ended_batch_count_) {
-    written_lsn_ = get_new_batch().last_lsn;
-  }
+  const bool is_step_full = !open_batch_->is_full() && writer_.start_step(open_batch_limit_lsn_);
+  should_close_batch_ |= !is_step_full;
+  continue_checkpoint();
+  return is_step_full;
 }
 
-bool VolumeDestager::can_destage(CachedRecord* record) {
-  return get_new_batch().record_count < max_batch_record_count && record != nullptr &&
-         record->descriptor.lsn <= log_.get_commit_lsn() &&
-         (is_outside_volume(record->descriptor, port_.get_target()) || log_.verify_data(*record));
-}
-
-// Writes the next record together with those that continue it within its stripe unit.
-void VolumeDestager::submit_adjacent_records() {
-  CachedRecord* first = submitted_.get_next();
-  const uint64_t start_offset = first->descriptor.get_volume_offset();
-  const uint64_t address = port_.get_layout().get_home_address(start_offset);
-  uint64_t length_bytes = 0;
-  CachedRecord* next = first;
-  do {
-    length_bytes += next->descriptor.get_data_bytes();
-    ++get_new_batch().record_count;
-    submitted_.advance();
-    submitted_.prefetch_next();
-    next = next->next;
-  } while (next != nullptr && next->descriptor.has_sectors() &&
-           next->descriptor.get_volume_offset() == start_offset + length_bytes &&
-           (address + length_bytes) % stripe_unit_bytes != 0 &&
-           !is_outside_volume(next->descriptor, port_.get_target()) && can_destage(next));
-
-  std::byte* output =
-      port_.begin_write(address, length_bytes, Durability::volatile_cache, get_new_batch_tag())
-          .data();
-  for (const CachedRecord* record = first; record != next; record = record->next) {
-    log_.copy_sectors(*record, 0, {output, record->descriptor.get_data_bytes()});
-    output += record->descriptor.get_data_bytes();
-  }
-  ++get_new_batch().command_count;
-}
-
-void VolumeDestager::submit_zero_range() {
-  const RecordDescriptor& descriptor = submitted_.get_next()->descriptor;
-  get_new_batch().command_count +=
-      port_.deallocate(port_.get_layout().get_home_address(descriptor.get_volume_offset()),
-                       descriptor.get_page_count() * page_bytes, get_new_batch_tag());
-  ++get_new_batch().record_count;
-  submitted_.advance();
-}
-
-void VolumeDestager::advance_checkpoint() {
-  restart_if_writes_lost();
-  if (is_checkpointing_ || !port_.can_submit(1)) {
-    return;
-  }
-  if (flushed_lsn_ > log_.get_checkpoint_lsn()) {
-    is_checkpointing_ = true;
-    port_.persist_checkpoint(flushed_lsn_, checkpoint);
-  } else if (written_lsn_ > flushed_lsn_) {
-    is_checkpointing_ = true;
-    flushing_lsn_ = written_lsn_;
-    port_.flush(flush);
+void VolumeDestager::close_batch() {
+  should_close_batch_ = false;
+  closed_batch_lsn_ = writer_.get_submitted_lsn();
+  closed_batch_ = std::move(open_batch_);
+  if (closed_batch_lsn_ == durable_lsn_) {
+    closed_batch_.reset();
   }
 }
 
-void VolumeDestager::restart_if_writes_lost() {
-  if (write_loss_count_ != port_.get_write_loss_count()) {
-    restart();
+void VolumeDestager::continue_checkpoint() {
+  if (should_close_batch_ && closed_batch_ == nullptr) {
+    close_batch();
+  }
+  if (closed_batch_ != nullptr && !commit_runner_.is_running() &&
+      writer_.get_completed_lsn() >= closed_batch_lsn_) {
+    commit_runner_.start_task(
+        home_.get_context(),
+        closed_batch_->commit(write_loss_count_, drive_error_count_ >= max_read_attempt_count),
+        [this](DriveStatus status) {
+          durable_lsn_ = status == DriveStatus::ok ? closed_batch_lsn_ : durable_lsn_;
+          closed_batch_.reset();
+          handle_progress(status);
+        });
+  }
+  if (durable_lsn_ > log_.get_checkpoint_lsn() && !checkpoint_runner_.is_running()) {
+    checkpoint_runner_.start_task(home_.get_context(), persist_checkpoint(durable_lsn_),
+                                  [this](DriveStatus status) { handle_progress(status); });
   }
 }
 
-// Writes everything above flushed_lsn again. It must not go back further: an unanswered checkpoint
-// may have been persisted, and then nothing would repair a block that an older record overwrote.
-void VolumeDestager::restart() {
-  port_.cancel_completions();
-  abandon_batches();
-  is_checkpointing_ = false;
-  write_loss_count_ = port_.get_write_loss_count();
-  written_lsn_ = flushed_lsn_;
-  while (submitted_.get_previous() != nullptr &&
-         submitted_.get_previous()->descriptor.lsn > flushed_lsn_) {
-    submitted_.retreat();
-  }
+Task<DriveStatus> VolumeDestager::persist_checkpoint(Lsn lsn) {
+  checkpoint_commands_.persist_checkpoint(lsn);
+  AWAIT_OR_RETURN(checkpoint_commands_.wait_for_commands());
+  drive_error_count_ = 0;
+  log_.release_through(lsn);
+  on_checkpoint_();
+  co_return DriveStatus::ok;
 }
 
-// A deallocation can complete after a later batch.
-void VolumeDestager::end_written_batches() {
-  while (ended_batch_count_ < begun_batch_count_ &&
-         get_batch(ended_batch_count_).command_count == 0) {
-    written_lsn_ = get_batch(ended_batch_count_).last_lsn;
-    end_oldest_batch();
-  }
-}
-
-void VolumeDestager::end_oldest_batch() {
-  scheduler_.end_batch(std::exchange(get_batch(ended_batch_count_++), {}).record_count);
-}
-
-void VolumeDestager::abandon_batches() {
-  while (ended_batch_count_ < begun_batch_count_) {
-    end_oldest_batch();
-  }
-}
-
-void VolumeDestager::on_drive_completion(uint64_t command, DriveStatus status, Bytes /*data*/) {
-  if (status != DriveStatus::ok || write_loss_count_ != port_.get_write_loss_count()) {
-    if (status == DriveStatus::media_error && !std::exchange(has_drive_error_, true)) {
+void VolumeDestager::handle_progress(DriveStatus status) {
+  if (status != DriveStatus::ok) {
+    if (status == DriveStatus::media_error && !needs_restart_ && drive_error_count_++ == 0) {
       log_error("volume {}: a drive failed its destage, which will be retried",
                 log_.get_volume_id());
     }
-    restart();
-    retry_time_ = port_.get_time() + drive_retry_delay;
+    needs_restart_ = true;
+    retry_time_ = home_.get_context().reactor.get_time() + drive_retry_delay;
     scheduler_.deselect_volume(*this);
-  } else if (command == flush) {
-    flushed_lsn_ = flushing_lsn_;
-    is_checkpointing_ = false;
-    advance_checkpoint();
-  } else if (command == checkpoint) {
-    is_checkpointing_ = false;
-    has_drive_error_ = false;
-    log_.release_through(flushed_lsn_);
-    on_checkpoint_();
-  } else if (--get_batch(command - home_write).command_count == 0) {
-    end_written_batches();
   }
+  if (restart_if_needed() && status == DriveStatus::ok) {
+    continue_checkpoint();
+  }
+  scheduler_.note_progress();
+}
+
+// Writes everything above durable_lsn again. It must not go back further: an unanswered checkpoint
+// may have been persisted, and then nothing would repair a block that an older record overwrote.
+bool VolumeDestager::restart_if_needed() {
+  needs_restart_ |= write_loss_count_ != checkpoint_commands_.get_write_loss_count() ||
+                    has_metadata_ != home_.has_metadata();
+  if (!needs_restart_ || !writer_.is_idle() || commit_runner_.is_running()) {
+    return !needs_restart_;
+  }
+  needs_restart_ = should_close_batch_ = false;
+  write_loss_count_ = checkpoint_commands_.get_write_loss_count();
+  has_metadata_ = home_.has_metadata();
+  open_batch_.reset();
+  closed_batch_.reset();
+  writer_.rewind_to(durable_lsn_);
+  writer_.set_batch(nullptr);
+  if (drive_error_count_ > 0) {
+    writer_.deallocate_later_discards();
+  }
+  return true;
 }
 
 }  // namespace dyad

@@ -1,82 +1,89 @@
 // Moves one volume's committed records to their home extents (safety rule 3).
 //
-//   checkpoint_lsn <= flushed_lsn <= written_lsn <= commit_lsn
+//   checkpoint_lsn <= durable_lsn <= completed_lsn <= submitted_lsn <= commit_lsn
 //
-// Records go out in LSN order on a connection that applies writes in order, so a block's latest
-// record always lands last.
+// A RecordWriter submits records to the open batch. The batch is closed and, once its commands have
+// completed, committed, while the next one fills. Then its last LSN is persisted as the checkpoint.
+// Without metadata no batch is open, and each tick closes an empty one at completed_lsn.
 #pragma once
 
-#include "controller/datapath/cache/log_cursor.h"
-#include "controller/datapath/drive_io/drive_port.h"
+#include "controller/datapath/destage/record_writer.h"
 
 namespace dyad {
 
-class DestageScheduler;
-
-class VolumeDestager : private DriveCompletionHandler {
+class VolumeDestager {
  public:
-  // Host requests wait while the reactor copies and sends a batch (journal/longest-wait.md).
-  static constexpr uint32_t max_batch_record_count = 16;
-  static constexpr uint32_t max_batch_count = 8;  // In flight.
-
-  VolumeDestager(DestageScheduler& scheduler, VolumeLog& log, DriveQueue& queue,
-                 const DriveTarget& target, Callback<void()> on_checkpoint);
-  ~VolumeDestager() override;
+  VolumeDestager(DestageScheduler& scheduler, HomeStore& home, VolumeLog& log,
+                 Callback<void()> on_checkpoint);
+  VolumeDestager(const VolumeDestager&) = delete;
+  VolumeDestager& operator=(const VolumeDestager&) = delete;
+  ~VolumeDestager();
 
   // The records up to `lsn` go before those of other volumes, however empty the cache is.
   void set_urgent_lsn(Lsn lsn) { urgent_lsn_ = lsn; }
+  // A corrupt record counts as lost only once an attached partner has had time to repair it.
+  void set_partner_attached(bool is_attached) { is_partner_attached_ = is_attached; }
   // Returns whether a drive error or an unreadable record keeps the checkpoint from advancing.
-  bool is_stalled() const { return has_drive_error_ || find_unreadable_record() != nullptr; }
-  const CachedRecord* find_unreadable_record() const;
+  bool is_stalled() const { return drive_error_count_ > 0 || find_unreadable_record() != nullptr; }
+  // Returns whether the checkpoint waits for a slow deallocation.
+  bool is_delayed() const { return is_delayed_; }
+  const CachedRecord* find_unreadable_record() const { return writer_.find_unreadable_record(); }
+
+  void check_invariants() const;
 
  private:
   friend class DestageScheduler;
 
-  // A batch's commands have the tag home_write plus its sequence number.
-  enum Command : uint8_t { flush, checkpoint, home_write };
-
-  struct Batch {
-    Lsn last_lsn = 0;
-    uint32_t record_count = 0;
-    uint32_t command_count = 0;  // In flight.
-  };
-
-  bool is_urgent() const { return written_lsn_ < std::min(urgent_lsn_, log_.get_commit_lsn()); }
+  bool is_urgent() const {
+    return writer_.get_completed_lsn() < std::min(urgent_lsn_, log_.get_commit_lsn());
+  }
   bool is_clean() const { return log_.get_checkpoint_lsn() == log_.get_last_lsn(); }
-  void submit_batch();
-  bool can_destage(CachedRecord* record);
-  void submit_adjacent_records();
-  void submit_zero_range();
-  void advance_checkpoint();
-  void restart_if_writes_lost();
-  void restart();
-  Batch& get_batch(uint64_t sequence) { return batches_[sequence % batches_.size()]; }
-  Batch& get_new_batch() { return get_batch(begun_batch_count_); }
-  uint64_t get_new_batch_tag() const { return home_write + begun_batch_count_; }
-  void end_written_batches();
-  void end_oldest_batch();
-  void abandon_batches();
-  void on_drive_completion(uint64_t command, DriveStatus status, Bytes data) override;
+  void track_time(TimePoint now);
+  // Closes the open batch if it is older than `max_batch_age`, and continues the checkpoint.
+  void start_checkpoint(TimePoint now, Duration max_batch_age);
+  // Returns whether it submitted a full step of records.
+  bool submit_records();
+
+  void close_batch();
+  void continue_checkpoint();
+  Task<DriveStatus> persist_checkpoint(Lsn lsn);
+  void handle_progress(DriveStatus status);
+  // Returns false while a restart waits for commands to complete.
+  bool restart_if_needed();
 
   DestageScheduler& scheduler_;
+  HomeStore& home_;
   VolumeLog& log_;
-  DrivePort port_;
   Callback<void()> on_checkpoint_;
-  LogCursor submitted_;
+  RecordWriter writer_;
+  CommandGroup checkpoint_commands_;
+
+  std::unique_ptr<HomeBatch> open_batch_;
+  Lsn open_batch_limit_lsn_ = 0;  // commit_lsn when it was opened.
+  TimePoint open_batch_time_;
+  bool should_close_batch_ = false;
+  std::unique_ptr<HomeBatch> closed_batch_;
+  Lsn closed_batch_lsn_ = 0;
+  TaskRunner commit_runner_;
+  TaskRunner checkpoint_runner_;
+  Lsn durable_lsn_;
   Lsn urgent_lsn_ = 0;
-  Lsn written_lsn_;
-  Lsn flushing_lsn_ = 0;
-  Lsn flushed_lsn_;
+
+  // The conditions under which the records above durable_lsn were submitted.
   uint64_t write_loss_count_;
-  std::array<Batch, max_batch_count> batches_;
-  uint64_t begun_batch_count_ = 0;
-  uint64_t ended_batch_count_ = 0;
-  bool is_checkpointing_ = false;
-  bool has_drive_error_ = false;
+  bool has_metadata_;
+  bool needs_restart_ = false;
+  uint32_t drive_error_count_ = 0;  // Failed attempts since the last checkpoint.
   TimePoint retry_time_ = TimePoint::min();
-  // The scheduler's last sight of the log's end, and when it moved there.
-  Lsn observed_lsn_ = 0;
+
+  // As of the last tick.
+  Lsn observed_last_lsn_ = 0;
+  Lsn observed_completed_lsn_ = 0;
   TimePoint last_write_time_;
+  std::optional<TimePoint> delay_start_time_;
+  std::optional<TimePoint> attach_time_;
+  bool is_delayed_ = false;
+  bool is_partner_attached_ = false;
 };
 
 }  // namespace dyad

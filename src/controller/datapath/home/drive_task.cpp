@@ -5,6 +5,8 @@
 namespace dyad {
 namespace {
 
+constexpr uint64_t find_data_tag = 1;  // Other commands have the tag 0.
+
 size_t get_max_command_count(size_t length_bytes) { return length_bytes / stripe_unit_bytes + 2; }
 
 }  // namespace
@@ -62,6 +64,17 @@ Task<DriveStatus> CommandGroup::flush(uint64_t write_loss_count) {
                                                        : DriveStatus::disconnected;
 }
 
+Task<DriveStatus> CommandGroup::find_hole(PageRange& pages) {
+  empty_stripe_count_ = divide_round_up(pages.size() * page_bytes, stripe_bytes);
+  if (reserve_commands(drive_count)) {
+    command_count_ += port_.find_data(port_.get_layout().get_home_address(pages.first * page_bytes),
+                                      find_data_tag);
+  }
+  AWAIT_OR_RETURN(wait_for_commands());
+  pages.end = std::min(pages.end, pages.first + empty_stripe_count_ * stripe_bytes / page_bytes);
+  co_return DriveStatus::ok;
+}
+
 void CommandGroup::confirm_epoch() {
   if (reserve_commands(1)) {
     ++command_count_;
@@ -87,7 +100,10 @@ bool CommandGroup::reserve_commands(size_t command_count) {
   return can_submit;
 }
 
-void CommandGroup::on_drive_completion(uint64_t /*tag*/, DriveStatus status, Bytes /*data*/) {
+void CommandGroup::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
+  if (tag == find_data_tag) {
+    empty_stripe_count_ = std::min(empty_stripe_count_, DrivePort::count_empty_stripes(data));
+  }
   status_ = combine_statuses(status_, status);
   if (--command_count_ == 0) {
     context_.wake_tasks();

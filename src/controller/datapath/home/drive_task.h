@@ -56,6 +56,9 @@ class CommandGroup : private DriveCompletionHandler {
   // Makes the connection's completed writes durable. It fails if they may have been lost, which is
   // if get_write_loss_count no longer returns `write_loss_count`.
   Task<DriveStatus> flush(uint64_t write_loss_count);
+  // Lowers pages.end to the end of the hole in the drives that begins at pages.first, which is the
+  // first page of a stripe. Only whole stripes count.
+  Task<DriveStatus> find_hole(PageRange& pages);
 
  private:
   // Returns false, and fails the group, if the connection cannot take `command_count` commands.
@@ -66,6 +69,7 @@ class CommandGroup : private DriveCompletionHandler {
   DrivePort port_;
   uint32_t command_count_ = 0;
   DriveStatus status_ = DriveStatus::ok;
+  uint64_t empty_stripe_count_ = 0;
 };
 
 }  // namespace dyad

@@ -84,8 +84,8 @@ Task<DriveStatus> HomeScrubber::scrub_next_run() {
   const PageRange remaining{next_page_index_, home_.get_pages().end};
   next_page_index_ = round_down(next_page_index_, map_fanout) + map_fanout;
   std::vector<StateRun> runs;
-  AWAIT_OR_RETURN(home_.get_metadata().load_runs(remaining, runs, /*max_run_count=*/2));
-  const StateRun run = runs.front().state == PageState::zero ? runs.back() : runs.front();
+  AWAIT_OR_RETURN(home_.get_metadata().load_runs(remaining, runs, /*max_run_count=*/2 * map_level_count));
+  const StateRun run = runs[runs.size() > 1 && runs[0].state == PageState::zero ? 1 : 0];
   next_page_index_ = run.pages.end;
   is_building_checksums_ = run.state == PageState::unverified;
   has_built_checksums_ |= is_building_checksums_;
@@ -93,13 +93,49 @@ Task<DriveStatus> HomeScrubber::scrub_next_run() {
     reclaimer_.enqueue_pages(run.pages);
   } else if (run.state == PageState::unknown) {
     home_.get_lost_pages().add_pages(run.pages);
-  } else if (run.state != PageState::zero) {
+  } else if (run.state == PageState::unverified) {
+    AWAIT_OR_RETURN(build_checksums(run.pages));
+  } else if (has_entry(run.state)) {
     const PageRange pages =
         remaining.intersect({run.pages.first, run.pages.first + HomePages::max_page_count});
     next_page_index_ = pages.end;
-    AWAIT_OR_RETURN(is_building_checksums_ ? update_pages(pages) : verify_pages(pages));
+    AWAIT_OR_RETURN(verify_pages(pages));
   }
   co_return DriveStatus::ok;
+}
+
+// Handles a prefix of `run`, whose pages are unverified. It does not read holes in the drives.
+Task<DriveStatus> HomeScrubber::build_checksums(PageRange run) {
+  const uint64_t offset_in_stripe =
+      home_.get_target().layout.get_home_address(run.first * page_bytes) % stripe_bytes;
+  const uint64_t page_count =
+      (stripe_unit_bytes - offset_in_stripe % stripe_unit_bytes) / page_bytes;
+  next_page_index_ = std::min(run.first + page_count, home_.get_pages().end);
+  if (offset_in_stripe == 0 && run.size() > page_count) {
+    CommandGroup commands(context_, context_.background_drives, home_.get_target());
+    if (PageRange hole = run;
+        co_await commands.find_hole(hole) == DriveStatus::ok && !hole.empty()) {
+      AWAIT_OR_RETURN(home_.run_locked(hole, mark_hole_as_zero(hole)));
+      next_page_index_ = hole.end;
+      co_return DriveStatus::ok;
+    }
+  }
+  co_return co_await update_pages({run.first, next_page_index_});
+}
+
+// Lowers pages.end if a write has shortened the hole or changed a state.
+Task<DriveStatus> HomeScrubber::mark_hole_as_zero(PageRange& pages) {
+  CommandGroup commands(context_, context_.background_drives, home_.get_target());
+  AWAIT_OR_RETURN(commands.find_hole(pages));
+  std::vector<StateRun> runs;
+  AWAIT_OR_RETURN(home_.get_metadata().load_runs(pages, runs));
+  if (runs.empty() || runs.front().state != PageState::unverified) {
+    pages.end = pages.first;
+    co_return DriveStatus::ok;
+  }
+  pages = runs.front().pages;
+  const std::array changes{StateRun{pages, PageState::zero}};
+  co_return co_await home_.get_metadata().store_states(changes);
 }
 
 // Takes the lock only if something seems wrong, which a concurrent destage can also cause.

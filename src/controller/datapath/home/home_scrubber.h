@@ -23,6 +23,8 @@ class HomeScrubber {
   void finish_pass();
   Task<DriveStatus> scrub_next_run();
   Task<DriveStatus> verify_pages(PageRange pages);
+  Task<DriveStatus> build_checksums(PageRange run);
+  Task<DriveStatus> mark_hole_as_zero(PageRange& pages);
   Task<DriveStatus> update_locked_pages(PageRange pages);
 
   HomeStore& home_;

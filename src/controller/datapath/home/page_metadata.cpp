@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/base/work_meter.h"
+
 namespace dyad {
 namespace {
 
@@ -59,6 +61,7 @@ PageMetadata::PageMetadata(HomeContext& context, const DriveTarget& target, uint
 
 PageVerdict PageMetadata::verify_page(uint64_t page_index, PageState state, const SectorPin& table,
                                       MutableBytes page) const {
+  charge_work(page_copy_cost);
   if (reads_as_zeros(state)) {
     std::memset(page.data(), 0, page.size());
     return {};
@@ -118,6 +121,7 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
     context_.wake_tasks();
   };
 
+  charge_work(record_visit_cost * std::ssize(changes));
   MapUpdate update(changes);
   std::array<std::vector<SectorPin>, map_level_count> nodes;
   for (uint32_t level = map_level_count; level-- > 0;) {
@@ -184,6 +188,7 @@ Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& update
   }
   AWAIT_OR_RETURN(io_.wait_for_loads(sectors));
 
+  charge_work(record_visit_cost * static_cast<int64_t>(count));
   auto sector = sectors.begin();
   for (const EntryUpdate& update : updates.first(count)) {
     sector += is_in_sector(update, *sector) ? 0 : 1;

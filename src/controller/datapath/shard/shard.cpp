@@ -11,6 +11,13 @@ constexpr Duration exhausted_tick_interval = 2ms;
 constexpr int slow_shard_timeout_factor = 6;
 constexpr size_t scrub_slice_record_count = 128;
 
+HomeOptions make_home_options(const ShardOptions& options) {
+  const Tuning& tuning = options.tuning;
+  return {.metadata_cache_bytes = tuning.metadata_cache_bytes / options.shard_count,
+          .scrub_bytes_per_second = tuning.drive_scrub_bytes_per_second / options.shard_count,
+          .scrub_interval = tuning.drive_scrub_interval};
+}
+
 }  // namespace
 
 Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
@@ -32,7 +39,9 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                                   *poll_call_},
                .background_drives{reactor, options.access, shard_index, DrivePriority::background,
                                   *poll_call_},
-               .destage = DestageScheduler(urgent_shard_count),
+               .home{reactor, context_.foreground_drives, context_.background_drives,
+                     urgent_shard_count, make_home_options(options)},
+               .destage{reactor, urgent_shard_count, *poll_call_},
                .admission_totals = admission_totals} {
   start_cleanup_slice();
   context_.store_reservations = std::move(events_.store_reservations);
@@ -71,6 +80,7 @@ Volume& Shard::add_volume(const VolumeAssignment& assignment) {
   Volume& volume = *volumes_.emplace_back(std::make_unique<Volume>(
       context_, assignment, [this](Volume& active) { activate_volume(active); }));
   volumes_by_id_[assignment.target.volume_id] = &volume;
+  cache_scrubber_.add_log(volume.get_log());
   if (const auto attach = early_attaches_.extract(assignment.target.volume_id)) {
     volume.receive_attach(attach.mapped());
   }
@@ -79,6 +89,7 @@ Volume& Shard::add_volume(const VolumeAssignment& assignment) {
 
 void Shard::remove_volume(std::unique_ptr<Volume> volume) {
   volume->begin_deletion();
+  context_.cache.file.forget_volume_entry(volume->get_log().get_volume_id());
   volumes_by_id_.erase(volume->get_log().get_volume_id());
   std::erase(active_volumes_, volume.get());
   deleted_volumes_.push_back(std::move(volume));
@@ -176,6 +187,10 @@ void Shard::activate_volume(Volume& volume) {
 }
 
 void Shard::poll() {
+  // The records of an overwritten file must be neither acknowledged nor sent. The boot ends soon.
+  if (!context_.cache.file.get_header().is_valid()) {
+    return;
+  }
   start_cleanup_slice();
   polled_volumes_.swap(active_volumes_);
   prefetch_reads();
@@ -199,8 +214,13 @@ void Shard::poll() {
 
 void Shard::start_cleanup_slice() {
   context_.cache.cleanup.start_slice(context_.options.tuning.cleanup_step_count);
-  std::erase_if(deleted_volumes_,
-                [](const auto& volume) { return volume->get_log().get_record_count() == 0; });
+  std::erase_if(deleted_volumes_, [this](const auto& volume) {
+    const bool is_empty = volume->get_log().get_record_count() == 0;
+    if (is_empty) {
+      cache_scrubber_.remove_deleted_log(volume->get_log());
+    }
+    return is_empty;
+  });
 }
 
 void Shard::prefetch_reads() {
@@ -264,7 +284,7 @@ void Shard::tick() {
 }
 
 bool Shard::tick_admission(TimePoint now) {
-  AdmissionSample sample{.written_record_count = context_.cache.released_record_count,
+  AdmissionSample sample{.written_record_count = context_.destage.get_written_record_count(),
                          .released_record_count = context_.cache.released_record_count};
   for (const auto& volume : volumes_) {
     const VolumeOwner* owner = volume->get_owner();

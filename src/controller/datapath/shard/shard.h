@@ -5,6 +5,7 @@
 #pragma once
 
 #include "controller/datapath/cache/cache_scan.h"
+#include "controller/datapath/mirror/cache_scrubber.h"
 #include "controller/datapath/shard/request_scheduler.h"
 #include "controller/datapath/volume/forward_server.h"
 
@@ -78,6 +79,7 @@ class Shard : private MirrorLinkHandler {
   std::vector<std::unique_ptr<Volume>> volumes_;
   absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;
   std::vector<std::unique_ptr<Volume>> deleted_volumes_;  // Their logs still have records.
+  CacheScrubber cache_scrubber_{context_.reactor, context_.cache, context_.link};
   std::vector<Volume*> active_volumes_;
   std::vector<Volume*> polled_volumes_;
   // For volumes that the partner has learned of first.

@@ -4,8 +4,8 @@ namespace dyad {
 
 std::optional<IoStatus> Comparator::compare_sectors(IoRequest& request) {
   const bool has_snapshot = snapshot_.offset_bytes == request.offset_bytes &&
-                            snapshot_.length_bytes == request.length_bytes;
-  if ((!has_snapshot && !take_snapshot(request)) || snapshot_.unread_sectors != 0) {
+                            snapshot_.length_bytes == request.length_bytes && !snapshot_.is_raced;
+  if ((!has_snapshot && !take_snapshot(request)) || snapshot_.pending_read_count > 0) {
     return std::nullopt;
   }
   if (snapshot_.status != IoStatus::ok) {
@@ -18,8 +18,8 @@ std::optional<IoStatus> Comparator::compare_sectors(IoRequest& request) {
 }
 
 void Comparator::discard_snapshot() {
-  if (std::exchange(snapshot_, {}).unread_sectors != 0) {
-    port_.cancel_completions();
+  if (std::exchange(snapshot_, {}).pending_read_count > 0) {
+    reader_.cancel_reads();
   }
 }
 
@@ -28,7 +28,7 @@ bool Comparator::take_snapshot(const IoRequest& request) {
   // Only committed records are readable.
   const bool may_have_uncommitted_record = log_.get_commit_lsn() < log_.get_last_lsn() &&
                                            log_.may_overlap(request.offset_bytes / page_bytes);
-  if (may_have_uncommitted_record || !port_.can_start_request()) {
+  if (may_have_uncommitted_record || !reader_.can_start_request()) {
     return false;
   }
   const PageLookup lookup =
@@ -39,24 +39,22 @@ bool Comparator::take_snapshot(const IoRequest& request) {
   snapshot_ = {
       .offset_bytes = request.offset_bytes,
       .length_bytes = request.length_bytes,
-      .unread_sectors = lookup.uncached_sectors,
       .status = lookup.data_state == DataState::present ? IoStatus::ok : IoStatus::media_error};
-  if (snapshot_.unread_sectors != 0) {
-    port_.read(port_.get_layout().get_home_address(request.offset_bytes), request.length_bytes, 0);
-  }
+  const uint64_t page_offset_bytes = round_down(request.offset_bytes, page_bytes);
+  visit_sector_runs(lookup.uncached_sectors, [&](size_t offset_in_page, size_t length_bytes) {
+    const uint64_t offset_bytes = page_offset_bytes + offset_in_page;
+    snapshot_.pending_read_count += reader_.read(
+        offset_bytes, {&contents_[offset_bytes - request.offset_bytes], length_bytes}, 0);
+  });
   return true;
 }
 
-void Comparator::on_drive_completion(uint64_t /*tag*/, DriveStatus status, Bytes data) {
-  const SectorMask unread_sectors = std::exchange(snapshot_.unread_sectors, 0);
-  if (status != DriveStatus::ok) {
-    snapshot_.status = status == DriveStatus::media_error ? IoStatus::media_error : IoStatus::busy;
-    return;
-  }
-  for (SectorMask sectors = unread_sectors; sectors != 0; sectors &= sectors - 1) {
-    const size_t offset = static_cast<size_t>(std::countr_zero(sectors)) * sector_bytes -
-                          snapshot_.offset_bytes % page_bytes;
-    std::memcpy(&contents_[offset], &data[offset], sector_bytes);
+void Comparator::on_home_read(uint64_t /*tag*/, ReadOutcome outcome) {
+  --snapshot_.pending_read_count;
+  if (outcome == ReadOutcome::raced) {
+    snapshot_.is_raced = true;
+  } else if (outcome != ReadOutcome::ok) {
+    snapshot_.status = outcome == ReadOutcome::lost ? IoStatus::media_error : IoStatus::busy;
   }
 }
 

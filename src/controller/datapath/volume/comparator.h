@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/datapath/cache/volume_log.h"
-#include "controller/datapath/drive_io/drive_port.h"
+#include "controller/datapath/home/home_reader.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {
@@ -11,10 +11,9 @@ namespace dyad {
 //
 // Invariant: the snapshot is complete or being read, and no write has started since it was taken.
 // It refers to no request, so the request may leave the queue at any time.
-class Comparator : private DriveCompletionHandler {
+class Comparator : private HomeReadHandler {
  public:
-  Comparator(VolumeLog& log, DriveQueue& queue, const DriveTarget& target)
-      : log_(log), port_(queue, target, *this) {}
+  Comparator(VolumeLog& log, HomeStore& home) : log_(log), reader_(home, *this) {}
 
   // Returns nullopt until the result is known. No write-through may overlap the request.
   std::optional<IoStatus> compare_sectors(IoRequest& request);
@@ -25,15 +24,16 @@ class Comparator : private DriveCompletionHandler {
   struct Snapshot {
     uint64_t offset_bytes = 0;
     uint64_t length_bytes = 0;  // 0: there is none.
-    SectorMask unread_sectors = 0;
+    uint32_t pending_read_count = 0;
+    bool is_raced = false;
     IoStatus status = IoStatus::ok;
   };
 
   bool take_snapshot(const IoRequest& request);
-  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
+  void on_home_read(uint64_t tag, ReadOutcome outcome) override;
 
   VolumeLog& log_;
-  DrivePort port_;
+  HomeReader reader_;
   Snapshot snapshot_;
   std::array<std::byte, page_bytes> contents_{};
 };

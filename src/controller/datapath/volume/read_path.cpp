@@ -7,14 +7,16 @@ constexpr size_t max_overlap_check_count = 64;
 
 }  // namespace
 
-ReadPath::ReadPath(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-                   const RequestList& blocking_writes, Callback<void()> on_progress)
+ReadPath::ReadPath(ShardContext& shard, VolumeLog& log, HomeStore& home,
+                   const VolumeAssignment& assignment, const RequestList& blocking_writes,
+                   Callback<void()> on_progress)
     : shard_(shard),
       log_(log),
       assignment_(assignment),
       blocking_writes_(blocking_writes),
       on_progress_(std::move(on_progress)),
-      port_(shard.foreground_drives, assignment.target, *this) {}
+      port_(shard.foreground_drives, assignment.target, *this),
+      reader_(home, *this) {}
 
 void ReadPath::start_read(IoRequest& request) {
   request.progress.issued_bytes = 0;
@@ -34,6 +36,7 @@ bool ReadPath::poll() {
   for (size_t count = stalled_.size(); count > 0; --count) {
     IoRequest& request = stalled_.pop_front();
     if (request.progress.drive_command_count == 0 && has_expired(request, port_.get_time())) {
+      std::erase(raced_, &request);
       complete_request(request, IoStatus::busy);
     } else {
       continue_read(request);
@@ -44,14 +47,15 @@ bool ReadPath::poll() {
     if (!port_.can_submit(1)) {
       return true;
     }
-    port_.confirm_epoch(next_confirmation_tag_);
-    next_confirmation_tag_ += 2;
+    port_.confirm_epoch(next_confirmation_tag_++);
   }
   return !stalled_.empty() || !queued_.empty();
 }
 
 void ReadPath::abandon_requests() {
   port_.cancel_completions();
+  reader_.cancel_reads();
+  raced_.clear();
   for (RequestList* requests : {&queued_, &stalled_, &in_flight_, &unconfirmed_}) {
     complete_requests(*requests, IoStatus::busy);
   }
@@ -109,10 +113,11 @@ bool ReadPath::gather_page(IoRequest& request, Run& run) {
 
 void ReadPath::read_from_drives(IoRequest& request, const Run& run) {
   if (run.length_bytes > 0) {
-    request.progress.has_drive_command = true;
-    request.progress.drive_command_count +=
-        port_.read_into(port_.get_layout().get_home_address(request.offset_bytes + run.start_bytes),
-                        {request.data + run.start_bytes, run.length_bytes}, to_drive_tag(request));
+    const uint32_t command_count =
+        reader_.read(request.offset_bytes + run.start_bytes,
+                     {request.data + run.start_bytes, run.length_bytes}, to_drive_tag(request));
+    request.progress.drive_command_count += command_count;
+    request.progress.has_drive_command |= command_count > 0;
   }
 }
 
@@ -136,9 +141,20 @@ bool ReadPath::confirm_epoch(IoRequest& request) {
   if (request.progress.drive_command_count > 0) {
     in_flight_.push_back(request);
   } else {
-    complete_request(request, request.status);
+    finish_read(request);
   }
   return true;
+}
+
+void ReadPath::finish_read(IoRequest& request) {
+  if (std::erase(raced_, &request) > 0 && request.status == IoStatus::ok) {
+    request.progress.issued_bytes = 0;
+    request.progress.has_drive_command = false;
+    stalled_.push_back(request);
+  } else {
+    complete_request(request, request.status);
+  }
+  on_progress_();
 }
 
 // A confirmation covers every read that was gathered before it was sent.
@@ -151,18 +167,19 @@ void ReadPath::complete_confirmed_reads(uint64_t tag, IoStatus status) {
 }
 
 void ReadPath::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
-  if (tag % 2 == 1) {
-    complete_confirmed_reads(tag, status == DriveStatus::ok ? IoStatus::ok : IoStatus::busy);
-    return;
-  }
+  complete_confirmed_reads(tag, status == DriveStatus::ok ? IoStatus::ok : IoStatus::busy);
+}
+
+void ReadPath::on_home_read(uint64_t tag, ReadOutcome outcome) {
   IoRequest& request = from_drive_tag(tag);
-  if (status != DriveStatus::ok) {
-    request.status = status == DriveStatus::media_error ? IoStatus::media_error : IoStatus::busy;
+  if (outcome == ReadOutcome::raced) {
+    raced_.push_back(&request);
+  } else if (outcome != ReadOutcome::ok) {
+    request.status = outcome == ReadOutcome::lost ? IoStatus::media_error : IoStatus::busy;
   }
   if (--request.progress.drive_command_count == 0 &&
       request.progress.issued_bytes == request.length_bytes) {
-    complete_request(in_flight_.erase(request), request.status);
-    on_progress_();
+    finish_read(in_flight_.erase(request));
   }
 }
 

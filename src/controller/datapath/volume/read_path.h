@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/datapath/cache/volume_log.h"
+#include "controller/datapath/home/home_reader.h"
 #include "controller/datapath/volume/assignment.h"
 #include "controller/datapath/volume/shard_context.h"
 
@@ -11,10 +12,10 @@ namespace dyad {
 // A page's cached sectors are copied before the rest is read from the drives, so a concurrent
 // checkpoint cannot take them away. No read completes without a round trip, begun after it arrived,
 // that confirms the epoch: its own drive command, or else a probe of the second sink.
-class ReadPath : private DriveCompletionHandler {
+class ReadPath : private DriveCompletionHandler, private HomeReadHandler {
  public:
   // A read waits while it overlaps one of `blocking_writes`.
-  ReadPath(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+  ReadPath(ShardContext& shard, VolumeLog& log, HomeStore& home, const VolumeAssignment& assignment,
            const RequestList& blocking_writes, Callback<void()> on_progress);
 
   void start_read(IoRequest& request);
@@ -42,7 +43,9 @@ class ReadPath : private DriveCompletionHandler {
   bool gather_page(IoRequest& request, Run& run);
   void read_from_drives(IoRequest& request, const Run& run);
   bool confirm_epoch(IoRequest& request);
+  void finish_read(IoRequest& request);
   void complete_confirmed_reads(uint64_t tag, IoStatus status);
+  void on_home_read(uint64_t tag, ReadOutcome outcome) override;
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
 
   ShardContext& shard_;
@@ -50,13 +53,16 @@ class ReadPath : private DriveCompletionHandler {
   const VolumeAssignment& assignment_;
   const RequestList& blocking_writes_;
   Callback<void()> on_progress_;
-  DrivePort port_;
+  DrivePort port_;  // For confirmations.
+  HomeReader reader_;
   // These two are not fully issued, and may have drive commands in flight.
   RequestList queued_;       // They wait for room in the drive queue.
   RequestList stalled_;      // They wait for a record's data or for a blocking write.
   RequestList in_flight_;    // Fully issued.
   RequestList unconfirmed_;  // Cache hits, which share one confirm_epoch command per poll.
-  uint64_t next_confirmation_tag_ = 1;  // It is odd, unlike a request's tag.
+  uint64_t next_confirmation_tag_ = 1;
+  // A home write overlapped these, so they begin again once their commands have completed.
+  std::vector<const IoRequest*> raced_;
 };
 
 }  // namespace dyad

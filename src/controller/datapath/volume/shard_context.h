@@ -4,6 +4,7 @@
 #include "controller/datapath/cache/shard_cache.h"
 #include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/datapath/drive_io/drive_queue.h"
+#include "controller/datapath/home/home_context.h"
 #include "controller/datapath/mirror/mirror_link.h"
 #include "controller/datapath/volume/condition_log.h"
 #include "controller/datapath/volume/ghost_write_guard.h"
@@ -21,6 +22,7 @@ struct ShardContext {
   ShardCache cache;
   DriveQueue foreground_drives;  // Reads, the journal and write-through.
   DriveQueue background_drives;  // Destage and checkpoints.
+  HomeContext home;
   DestageScheduler destage;
   AdmissionTotals& admission_totals;
   AdmissionPolicy admission{admission_totals,

@@ -30,7 +30,8 @@ IoStatus to_io_status(ReservationOutcome outcome) {
 
 }  // namespace
 
-SharedAccess::SharedAccess(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
+SharedAccess::SharedAccess(ShardContext& shard, VolumeLog& log, HomeStore& home,
+                           const VolumeAssignment& assignment,
                            const RequestList& write_through_requests, Callback<void()> on_progress)
     : shard_(shard),
       log_(log),
@@ -38,7 +39,7 @@ SharedAccess::SharedAccess(ShardContext& shard, VolumeLog& log, const VolumeAssi
       write_through_requests_(write_through_requests),
       on_progress_(std::move(on_progress)),
       port_(shard.foreground_drives, assignment.target, *this),
-      comparator_(log, shard.foreground_drives, assignment.target) {}
+      comparator_(log, home) {}
 
 bool SharedAccess::check_read(IoRequest& request) {
   if (request.operation == IoOperation::report_reservations) {

@@ -17,8 +17,9 @@ namespace dyad {
 
 class SharedAccess : private DriveCompletionHandler {
  public:
-  SharedAccess(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-               const RequestList& write_through_requests, Callback<void()> on_progress);
+  SharedAccess(ShardContext& shard, VolumeLog& log, HomeStore& home,
+               const VolumeAssignment& assignment, const RequestList& write_through_requests,
+               Callback<void()> on_progress);
 
   // Returns true for a read that may start, and answers any other request itself.
   bool check_read(IoRequest& request);

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "common/base/time.h"
+
 namespace dyad {
 
 // Choices that affect speed only. The two controllers need not agree on them.
@@ -13,6 +15,11 @@ struct Tuning {
   bool resync_newest_first = true;
   // The cache usage above which busy volumes destage.
   uint32_t destage_threshold_percent = 50;
+  // These three apply at format level 3. The shards share the first two equally.
+  uint64_t metadata_cache_bytes = uint64_t{64} << 20;
+  uint64_t drive_scrub_bytes_per_second = 32'000'000;
+  // From the end of a pass over a volume to the start of the next.
+  Duration drive_scrub_interval = 30s;
   // The size of a slice of the CleanupQueue: about 100 us.
   uint32_t cleanup_step_count = 1024;
 };

@@ -170,7 +170,10 @@ bool Volume::is_forwarding() const {
 }
 
 RequestClassMask Volume::get_startable_classes() const {
-  const RequestClassMask classes = queue_.get_waiting_classes();
+  RequestClassMask classes = queue_.get_waiting_classes();
+  if (owner_ != nullptr && !shard_.cache.file.get_header().accepts_writes()) {
+    classes &= read_classes;  // Safety rule 11.
+  }
   return classes != 0 && (owner_ != nullptr ? owner_->is_accepting_requests() : is_forwarding())
              ? classes
              : 0;
@@ -230,7 +233,9 @@ VolumeProgress Volume::get_progress() const {
           .damaged_journal_lsn = takeover_ != nullptr ? takeover_->get_damaged_lsn() : 0,
           .record_format_level =
               std::max({assignment_.policy.format_level, assignment_.record.get_format_level(),
-                        has_patterns ? get_feature_level(Feature::pattern_records) : 0})};
+                        has_patterns ? get_feature_level(Feature::pattern_records) : 0}),
+          .requested_home_map =
+              owner_ != nullptr ? std::optional(owner_->needs_home_map()) : std::nullopt};
 }
 
 }  // namespace dyad

@@ -23,11 +23,11 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
       ownership_time_(assignment.target.epoch == first_epoch ? GhostWriteGuard::never
                                                              : shard.reactor.get_time()),
       journal_(std::move(journal)),
-      write_through_(shard.foreground_drives, assignment.target, assignment.policy.revocations,
-                     queued_writes, on_progress),
-      reads_(shard, log, assignment, write_through_.get_requests(), on_progress),
+      home_(shard.home, log, assignment.target, assignment.home_format),
+      write_through_(home_, assignment.policy.revocations, queued_writes, on_progress),
+      reads_(shard, log, home_, assignment, write_through_.get_requests(), on_progress),
       loader_(shard, log, *journal_, on_progress),
-      destager_(shard.destage, log, shard.background_drives, assignment.target, [this] {
+      destager_(shard.destage, home_, log, [this] {
         if (sender_) {
           sender_->send_position();
         }
@@ -40,13 +40,14 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
 
 SharedAccess& VolumeOwner::get_shared_access() {
   if (shared_access_ == nullptr) {
-    shared_access_ = std::make_unique<SharedAccess>(shard_, log_, assignment_,
+    shared_access_ = std::make_unique<SharedAccess>(shard_, log_, home_, assignment_,
                                                     write_through_.get_requests(), on_progress_);
   }
   return *shared_access_;
 }
 
 void VolumeOwner::update_mode() {
+  home_.update_format();
   if (const uint64_t generation = assignment_.policy.revocations.get_last_generation();
       std::exchange(barrier_generation_, generation) != generation) {
     barrier_lsn_ = log_.get_last_lsn();
@@ -208,6 +209,11 @@ bool VolumeOwner::can_write_through(const IoRequest& request) const {
       !write_through_.can_start(request) || reads_.conflicts_with(request)) {
     return false;
   }
+  if (!write_through_.is_preferred(request) && !shard_.cache.frames.is_exhausted() &&
+      !shard_.admission.is_nearly_full(shard_.cache.pool.get_free_count()) &&
+      has_log_space(request, count_records(request))) {
+    return false;
+  }
   const uint64_t end_page_index =
       divide_round_up(request.offset_bytes + request.length_bytes, page_bytes);
   for (uint64_t page_index = request.offset_bytes / page_bytes; page_index < end_page_index;
@@ -240,7 +246,7 @@ bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
   // cache.
   const bool may_stall =
       log_.has_corrupt_records() && contains_class(bulk_classes, get_class(request));
-  if (!destager_.is_stalled() && !may_stall) {
+  if (!destager_.is_stalled() && !destager_.is_delayed() && !may_stall) {
     return false;
   }
   // Overwriting an unreadable record is what lets the checkpoint pass it.
@@ -291,6 +297,7 @@ bool VolumeOwner::tick(bool may_trim) {
     urgent_lsn = log_.get_last_lsn();
   }
   destager_.set_urgent_lsn(urgent_lsn);
+  destager_.set_partner_attached(is_partner_attached());
   return journal_->tick(may_trim);
 }
 
@@ -326,13 +333,13 @@ CacheStatistics VolumeOwner::get_statistics() const {
       is_partner_attached() ? sender_->count_unsent_records(unjournaled_count) : unjournaled_count;
   const size_t unsent_count =
       is_partner_attached() ? sender_->count_unsent_records(log_.get_record_count()) : 0;
-  return {
-      .dirty_bytes = log_.get_record_count() * page_bytes,
-      .single_copy_bytes = single_copy_count * page_bytes,
-      .unjournaled_bytes = unjournaled_count * page_bytes,
-      .resync_remaining_bytes = unsent_count * page_bytes,
-      .stalled_volume_count =
-          destager_.is_stalled() || shard_.reactor.get_time() < stall_check_end_time_ ? 1U : 0U};
+  return {.dirty_bytes = log_.get_record_count() * page_bytes,
+          .single_copy_bytes = single_copy_count * page_bytes,
+          .unjournaled_bytes = unjournaled_count * page_bytes,
+          .resync_remaining_bytes = unsent_count * page_bytes,
+          .stalled_volume_count =
+              destager_.is_stalled() || shard_.reactor.get_time() < stall_check_end_time_ ? 1U : 0U,
+          .lost_blocks = home_.get_lost_pages().summarize_pages()};
 }
 
 }  // namespace dyad

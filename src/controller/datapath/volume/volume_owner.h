@@ -55,6 +55,7 @@ class VolumeOwner {
   void abandon_requests();
 
   Milestone get_milestone() const;
+  bool needs_home_map() const { return home_.needs_map(); }
   CacheStatistics get_statistics() const;
 
  private:
@@ -95,6 +96,7 @@ class VolumeOwner {
   uint64_t barrier_generation_ = 0;
   const std::unique_ptr<VolumeJournal> journal_;
   std::optional<MirrorSender> sender_;
+  HomeStore home_;
   WriteThrough write_through_;
   ReadPath reads_;
   RecordLoader loader_;

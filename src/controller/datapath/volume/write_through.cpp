@@ -5,23 +5,29 @@ namespace {
 
 // Bounds the cost of the overlap checks.
 constexpr size_t max_request_count = 64;
+// With metadata a write-through takes three FUA writes in series, and a record takes one.
+constexpr uint64_t min_preferred_write_bytes = 64 * kib;
 
 }  // namespace
 
 bool WriteThrough::can_start(const IoRequest& request) const {
   return request.operation == IoOperation::write && !request.progress.requires_record &&
-         requests_.size() < max_request_count && port_.can_start_request();
+         requests_.size() < max_request_count &&
+         writer_.can_write(request.offset_bytes, request.length_bytes);
+}
+
+bool WriteThrough::is_preferred(const IoRequest& request) const {
+  return !home_.has_metadata() || request.length_bytes >= min_preferred_write_bytes;
 }
 
 void WriteThrough::start_write(IoRequest& request) {
   requests_.push_back(request);
-  request.progress.drive_command_count = port_.write(
-      port_.get_layout().get_home_address(request.offset_bytes),
-      {request.data, request.length_bytes}, Durability::force_unit_access, to_drive_tag(request));
+  request.progress.drive_command_count = writer_.write(
+      request.offset_bytes, {request.data, request.length_bytes}, to_drive_tag(request));
 }
 
 void WriteThrough::abandon_requests() {
-  port_.cancel_completions();
+  writer_.cancel_writes();
   complete_requests(requests_, IoStatus::busy);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/datapath/drive_io/drive_port.h"
+#include "controller/datapath/home/home_writer.h"
 #include "controller/datapath/volume/request_list.h"
 #include "controller/datapath/volume/revocations.h"
 
@@ -11,22 +11,26 @@ namespace dyad {
 class WriteThrough : private DriveCompletionHandler {
  public:
   // A write that a drive fails goes back to the front of `queued_writes`, to become a record.
-  WriteThrough(DriveQueue& queue, const DriveTarget& target, const Revocations& revocations,
-               RequestList& queued_writes, Callback<void()> on_progress)
-      : port_(queue, target, *this),
+  WriteThrough(HomeStore& home, const Revocations& revocations, RequestList& queued_writes,
+               Callback<void()> on_progress)
+      : home_(home),
+        writer_(home, *this),
         revocations_(revocations),
         queued_writes_(queued_writes),
         on_progress_(std::move(on_progress)) {}
 
   const RequestList& get_requests() const { return requests_; }
   bool can_start(const IoRequest& request) const;
+  // Returns whether the write is cheaper this way even if the log has room for it.
+  bool is_preferred(const IoRequest& request) const;
   void start_write(IoRequest& request);
   void abandon_requests();
 
  private:
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
 
-  DrivePort port_;
+  const HomeStore& home_;
+  HomeWriter writer_;
   const Revocations& revocations_;
   RequestList& queued_writes_;
   Callback<void()> on_progress_;

@@ -1,0 +1,297 @@
+// Destage beside slow discards, and the checksums and allocation map of format level 3.
+#include "controller/control_plane/lost_blocks.h"
+#include "sim/array/home_faults.h"
+#include "sim/scenarios/scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+constexpr Duration test_scrub_interval = 5s;
+constexpr BlockAddress tested_block{.volume_id = 1, .block_index = 5};
+constexpr BlockAddress neighbor_block{.volume_id = 1, .block_index = 6};
+
+ArrayOptions make_home_options(uint32_t format_level, VolumeOptions first_volume = {}) {
+  ArrayOptions options{.volumes = {first_volume, {}, {}}, .cache_bytes = 4 * mib, .shard_count = 1};
+  options.initial_version = format_level == 3 ? level_3_version : factory_version;
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.drive_scrub_interval = test_scrub_interval;
+  }
+  return options;
+}
+
+// A scenario whose workload has stopped.
+struct HomeScenario : Scenario {
+  explicit HomeScenario(ArrayOptions options = make_home_options(3))
+      : Scenario(std::move(options)) {
+    EXPECT_OK(workload.stop_and_verify());
+  }
+
+  ArrayView get_owner_view() {
+    return array.get_controller(array.get_owner(1)).get_control_plane()->get_view();
+  }
+
+  Status wait_until_destaged() {
+    RETURN_IF_ERROR(array.run_for(200ms));  // The reports lag.
+    return array.poll_until(
+        [&] {
+          return std::ranges::all_of(get_owner_view().controllers, [](const ControllerView& view) {
+            return view.report.dirty_bytes() == 0;
+          });
+        },
+        10s);
+  }
+
+  Status write_home(BlockAddress block) {
+    RETURN_IF_ERROR(array.write_block(block).status());
+    return wait_until_destaged();
+  }
+
+  StatusOr<history::WriteId> run_sector_io(OperationType type, uint32_t sector) {
+    return array.run_io({type, tested_block.volume_id,
+                         tested_block.block_index * page_bytes + sector * sector_bytes,
+                         sector_bytes});
+  }
+
+  // A new epoch reads all metadata from the drives.
+  Status change_owner() {
+    return run_command(administrator.move_volume(1, get_partner(array.get_owner(1))));
+  }
+
+  Status run_command(const CommandResult& command) {
+    RETURN_IF_ERROR(administrator.wait_for_result(command));
+    return array.wait_until_settled();
+  }
+
+  Status activate_level_3() {
+    RETURN_IF_ERROR(run_command(administrator.start_upgrade(level_3_version)));
+    return run_command(administrator.start_activation());
+  }
+
+  Status wait_for_loss_report(const std::string& expected_text) {
+    return array.poll_until([&] { return describe_lost_blocks(get_owner_view()) == expected_text; },
+                            3 * test_scrub_interval);
+  }
+
+  void corrupt_block(BlockAddress block) {
+    faults.corrupt_range(faults.locate_page(block));
+    faults.allow_loss(block);
+  }
+
+  bool is_deallocated(BlockAddress block) const {
+    return faults.read_range(faults.locate_page(block)) == std::vector<std::byte>(page_bytes);
+  }
+
+  HomeFaults faults{array};
+};
+
+std::string describe_loss(BlockAddress block) {
+  return fmt::format("1 block(s) of 4 KiB are lost, such as the one at offset {} of volume 'vol1'",
+                     block.block_index * page_bytes);
+}
+
+TEST(Destage, SlowDiscardAtLevel2DoesNotDelayAnotherVolumesCheckpoint) {
+  HomeScenario scenario(make_home_options(2, {.size_bytes = mib}));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.wait_until_destaged());
+  const Lsn discarded_volume_lsn = array.get_reservation(1).marker;
+  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 8s;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, 0, mib}));
+  ASSERT_OK(array.run_io({OperationType::write, 1, 0, 768 * kib}));
+  ASSERT_OK(array.run_for(1500ms));
+
+  const Lsn other_volume_lsn = array.get_reservation(3).marker;
+  ASSERT_OK(array.write_block({.volume_id = 3}));
+  EXPECT_OK(array.wait_until([&] { return array.get_reservation(3).marker > other_volume_lsn; }));
+  EXPECT_EQ(array.get_reservation(1).marker, discarded_volume_lsn);
+}
+
+class HomeStoreTest : public testing::Test, protected HomeScenario {};
+
+TEST_F(HomeStoreTest, CheckpointOfADiscardDoesNotWaitForItsDeallocation) {
+  ASSERT_OK(write_home(tested_block));
+  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 3s;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, 0, 64 * kib}));
+
+  ASSERT_OK(wait_until_destaged());
+  EXPECT_FALSE(is_deallocated(tested_block));
+  EXPECT_EQ(array.read_block(tested_block).value(), history::zero_contents);
+  array.heal();
+  EXPECT_OK(array.poll_until([&] { return is_deallocated(tested_block); }, 10s));
+}
+
+TEST_F(HomeStoreTest, NextOwnerDeallocatesAnInterruptedDiscard) {
+  ASSERT_OK(write_home(tested_block));
+  // The reclaimer's first step stalls, so that the second discard stays in its queue.
+  ASSERT_OK(array.write_block({}));
+  ASSERT_OK(wait_until_destaged());
+  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 1s;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, 0}));
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
+  ASSERT_OK(wait_until_destaged());
+  a.kill();
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_FALSE(is_deallocated(tested_block));
+
+  array.heal();
+  EXPECT_OK(array.poll_until([&] { return is_deallocated(tested_block); }, 10s));
+}
+
+TEST_F(HomeStoreTest, CorruptBlockFailsOnlyItsOwnReadsUntilItIsWritten) {
+  ASSERT_OK(write_home(tested_block));
+  corrupt_block(tested_block);
+
+  EXPECT_EQ(array.read_block(tested_block).value(), lost_contents);
+  EXPECT_OK(array.read_block(neighbor_block));
+  EXPECT_OK(wait_for_loss_report(describe_loss(tested_block)));
+
+  faults.forbid_losses();
+  ASSERT_OK(write_home(tested_block));
+  EXPECT_OK(wait_for_loss_report(""));
+  EXPECT_OK(workload.stop_and_verify());
+}
+
+TEST_F(HomeStoreTest, ScrubReportsACorruptBlockThatNoHostReads) {
+  ASSERT_OK(write_home(tested_block));
+  corrupt_block(tested_block);
+  EXPECT_OK(wait_for_loss_report(describe_loss(tested_block)));
+}
+
+TEST_F(HomeStoreTest, SectorWriteRestoresOnlyItsOwnSectorOfACorruptBlock) {
+  ASSERT_OK(write_home(tested_block));
+  corrupt_block(tested_block);
+  const history::WriteId write_id = run_sector_io(OperationType::write, 3).value();
+  ASSERT_OK(wait_until_destaged());
+  ASSERT_OK(change_owner());
+
+  for (uint32_t sector = 0; sector < page_bytes / sector_bytes; ++sector) {
+    EXPECT_EQ(run_sector_io(OperationType::read, sector).value(),
+              sector == 3 ? write_id : lost_contents);
+  }
+}
+
+TEST_F(HomeStoreTest, SectorWriteLosesAnUnreadableBlockOnlyIfTheErrorLasts) {
+  for (const Duration fault_duration : {2s, 6s}) {
+    ASSERT_OK(write_home(tested_block));
+    const history::WriteId old_id = array.read_block(tested_block).value();
+    const DriveRange range = faults.locate_page(tested_block);
+    StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
+    storage_faults.unreadable_extent = {range.offset_bytes, range.length_bytes};
+    storage_faults.unreadable_drive_index = range.drive_index;
+    faults.allow_loss(tested_block);
+    const history::WriteId new_id = run_sector_io(OperationType::write, 3).value();
+    ASSERT_OK(array.run_for(fault_duration));
+    array.heal();
+    ASSERT_OK(wait_until_destaged());
+
+    EXPECT_EQ(run_sector_io(OperationType::read, 3).value(), new_id);
+    EXPECT_EQ(run_sector_io(OperationType::read, 4).value(),
+              fault_duration == 2s ? old_id : lost_contents);
+  }
+}
+
+TEST_F(HomeStoreTest, EitherCopyOfAMapNodeIsRepairedFromTheOther) {
+  ASSERT_OK(write_home(tested_block));
+  for (const uint32_t copy_index : {0, 1}) {
+    for (uint32_t level = 0; level < map_level_count; ++level) {
+      faults.corrupt_range(faults.locate_node(tested_block, level, copy_index));
+    }
+    ASSERT_OK(change_owner());
+    ASSERT_OK(workload.stop_and_verify());
+  }
+}
+
+TEST_F(HomeStoreTest, BlocksOfADestroyedMapNodeAreLostUntilTheyAreWritten) {
+  ASSERT_OK(write_home(tested_block));
+  for (const uint32_t copy_index : {0, 1}) {
+    faults.corrupt_range(faults.locate_node(tested_block, 1, copy_index));
+  }
+  faults.allow_loss(tested_block);
+  faults.allow_loss(neighbor_block);
+  ASSERT_OK(change_owner());
+  EXPECT_EQ(array.read_block(tested_block).value(), lost_contents);
+
+  const history::WriteId write_id = array.write_block(tested_block).value();
+  ASSERT_OK(wait_until_destaged());
+  ASSERT_OK(change_owner());
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+  EXPECT_EQ(array.read_block(neighbor_block).value(), lost_contents);
+}
+
+TEST(HomeMigration, ActivationBuildsTheChecksumsOfASparseVolume) {
+  HomeScenario scenario(make_home_options(
+      2, {.size_bytes = max_volume_bytes, .unused_bytes = max_volume_bytes - 128 * kib}));
+  const BlockAddress block{.volume_id = 1, .block_index = 33 * tib / page_bytes};
+  ASSERT_OK(scenario.write_home(block));
+  ASSERT_OK(scenario.activate_level_3());
+  ASSERT_OK(scenario.array.wait_for_message("volume 1: the scrub has built its checksums"));
+
+  scenario.corrupt_block(block);
+  EXPECT_EQ(scenario.array.read_block(block).value(), lost_contents);
+  EXPECT_OK(scenario.workload.stop_and_verify());
+}
+
+TEST(HomeMigration, RollbackIsRefusedUntilALostBlockIsWritten) {
+  HomeScenario scenario(make_home_options(2));
+  ASSERT_OK(scenario.activate_level_3());
+  ASSERT_OK(scenario.write_home(tested_block));
+  scenario.corrupt_block(tested_block);
+  ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
+
+  const Status status = scenario.run_command(scenario.administrator.start_rollback());
+  EXPECT_NE(status.ToString().find(describe_loss(tested_block)), std::string::npos) << status;
+
+  ASSERT_OK(scenario.write_home(tested_block));
+  ASSERT_OK(scenario.run_command(scenario.administrator.start_rollback()));
+  EXPECT_EQ(scenario.array.get_stored_config().format_level(), 2);
+  EXPECT_OK(scenario.workload.stop_and_verify());
+}
+
+TEST(HomeMigration, RollbackWaitsForALostBlockThatOnlyAnEarlierOwnerFound) {
+  HomeScenario scenario(make_home_options(2));
+  ASSERT_OK(scenario.activate_level_3());
+  ASSERT_OK(scenario.write_home(tested_block));
+  scenario.corrupt_block(tested_block);
+  ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
+  ASSERT_OK(scenario.change_owner());
+  ASSERT_OK(scenario.wait_for_loss_report(""));
+
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+  ASSERT_OK(scenario.array.run_for(3s));
+  EXPECT_EQ(scenario.array.read_block(tested_block).value(), lost_contents);
+
+  ASSERT_OK(scenario.array.write_block(tested_block));
+  ASSERT_OK(scenario.array.wait_until_settled());
+  EXPECT_EQ(scenario.array.get_stored_config().format_level(), 2);
+}
+
+TEST(HomeMigration, RollbackUnderLoadResumesAfterAFaultAndCanBeFollowedByAnActivation) {
+  for (uint64_t seed = 0; seed < 24 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ArrayOptions options = make_home_options(
+        2, {.size_bytes = 4 * gib + 64 * kib, .unused_bytes = 4 * gib - 64 * kib});
+    options.seed = seed;
+    options.cache_bytes = 128 * kib;
+    HomeScenario scenario(options);
+    ASSERT_OK(scenario.activate_level_3());
+    scenario.workload.start();
+    ASSERT_OK(scenario.run_under_load(200ms));
+    ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+    ASSERT_OK(scenario.run_under_load(seed * 2ms));
+    if (seed % 3 == 2) {
+      scenario.array.get_enclosure().cut_power();
+    } else {
+      scenario.array.get_controller(to_slot(seed % 3)).kill();
+    }
+    ASSERT_OK(scenario.run_under_load(100ms));
+    scenario.array.heal();
+    ASSERT_OK(scenario.array.wait_until_settled());
+    EXPECT_EQ(scenario.array.get_stored_config().format_level(), 2);
+    ASSERT_OK(scenario.verify_and_heal());
+
+    ASSERT_OK(scenario.activate_level_3());
+    EXPECT_OK(scenario.verify_and_heal());
+  }
+}
+
+}  // namespace
+}  // namespace dyad::sim

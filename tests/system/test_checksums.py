@@ -1,0 +1,101 @@
+"""The checksums and allocation map of format level 3, on real drive files."""
+
+import json
+import os
+
+from lab_harness import BUILD_DIRECTORY, DYAD, run_program, wait_until
+from upgrade_harness import ARRAY_OPTIONS, run_verified_load
+
+LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
+BLOCK_BYTES = 4096
+
+
+def list_drive_files(lab):
+    return sorted(lab.directory.glob("drives/drive-*.img"))
+
+
+def get_allocated_bytes(lab):
+    return sum(path.stat().st_blocks * 512 for path in list_drive_files(lab))
+
+
+def list_allocated_offsets(path):
+    offsets = set()
+    with path.open("rb", buffering=0) as file:
+        end = 0
+        while True:
+            try:
+                start = file.seek(end, os.SEEK_DATA)
+            except OSError:
+                return offsets
+            end = file.seek(start, os.SEEK_HOLE)
+            offsets.update(range(start, end, BLOCK_BYTES))
+
+
+def wait_until_destaged(lab):
+    lab.wait_for_status(lambda status: status["dirty_bytes"] > 0, "a report of the writes")
+    lab.wait_for_status(lambda status: status["dirty_bytes"] == 0, "a clean cache")
+
+
+def activate_level_3(lab):
+    lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
+    lab.run_command("upgrade", "activate")
+
+
+def list_loss_warnings(status):
+    return [entry["cause"] for entry in status["warnings"] if entry["code"] == "blocks_lost"]
+
+
+def test_corruption_of_migrated_data_is_a_media_error_until_the_block_is_written(lab):
+    lab.create(volumes=1, volume_size="1TiB")
+    drive_path = list_drive_files(lab)[5]
+    old_offsets = list_allocated_offsets(drive_path)
+    histories = [lab.run_job("prefill", "rw=write bs=128k size=6m")]
+    wait_until_destaged(lab)
+    data_offset = max(list_allocated_offsets(drive_path) - old_offsets)
+    activate_level_3(lab)
+    wait_until(
+        lambda: "has built its checksums" in (lab.directory / "a.log").read_text(), "the scrub"
+    )
+
+    with drive_path.open("r+b", buffering=0) as file:
+        old_byte = os.pread(file.fileno(), 1, data_offset + 77)[0]
+        os.pwrite(file.fileno(), bytes([old_byte ^ 1]), data_offset + 77)
+    command, history = lab.write_job(
+        "read", "rw=read bs=4k size=6m iodepth=8 continue_on_error=all"
+    )
+    run_program(*command, check=False)
+
+    report = json.loads(
+        run_program(DYAD, "check", "--json", *histories, history, check=False).stdout
+    )
+    counts = {kind: count for kind, count in report["violation_counts"].items() if count > 0}
+    assert counts == {"host_error": 1}
+    (cause,) = list_loss_warnings(lab.wait_for_status(list_loss_warnings, "a warning"))
+    lab.expect_failure(cause.rstrip("."), "upgrade", "rollback")
+
+    offset = int(cause.partition("offset ")[2].split()[0])
+    histories.append(lab.run_job("repair", f"rw=write bs=4k size=4k offset={offset}"))
+    lab.wait_for_status(lambda status: not list_loss_warnings(status), "the warning to clear")
+    run_program(DYAD, "check", *histories, lab.run_job("verify", "rw=read bs=128k size=6m"))
+
+
+def test_discard_returns_its_drive_space(lab):
+    lab.create(firmware="level-3", volumes=1, volume_size="32MiB")
+    histories = [lab.run_job("prefill", "rw=write bs=128k")]
+    wait_until_destaged(lab)
+    allocated_bytes = get_allocated_bytes(lab)
+
+    histories.append(lab.run_job("discard", "rw=trim bs=32m"))
+
+    wait_until(lambda: get_allocated_bytes(lab) < allocated_bytes - (31 << 20), "deallocation")
+    run_program(DYAD, "check", *histories, lab.run_job("verify", "rw=read bs=128k"))
+
+
+def test_previous_release_reads_everything_after_activation_and_rollback_under_load(lab):
+    lab.create(**ARRAY_OPTIONS, firmware="previous", setting="destage_threshold_percent=1")
+    with run_verified_load(lab):
+        activate_level_3(lab)
+        assert lab.get_status()["format_level"] == 3
+        lab.wait_for_writes(1000)
+        lab.run_command("upgrade", "rollback", "--wait")
+    assert lab.get_status()["format_level"] == 2
