@@ -141,9 +141,11 @@ AdmissionDecision AdmissionPolicy::check_cache(const AdmissionRequest& request) 
     return {};
   }
   // If this volume stalls later, the others can still start a write of any size.
-  if (request.request_class == RequestClass::large_write &&
-      free_frame_count_ < floor_frame_count_ + count_frames(request)) {
-    return {DelayCause::cache_full, max_retry_delay};
+  if (request.request_class == RequestClass::large_write) {
+    large_write_frame_count_ = floor_frame_count_ + count_frames(request);
+    if (free_frame_count_ < large_write_frame_count_) {
+      return {DelayCause::cache_full, max_retry_delay};
+    }
   }
   WriteBudget& budget = get_budget(request);
   if (free_frame_count_ >= budget.band.end_frame_count) {

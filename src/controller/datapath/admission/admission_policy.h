@@ -86,7 +86,7 @@ class AdmissionPolicy {
   void record_small_request(TimePoint now) { protection_end_time_ = now + 1s; }
   // Returns whether writes are paced, so that destage must run whatever its threshold is.
   bool is_pacing_writes(uint64_t free_frame_count) const {
-    return free_frame_count < bulk_.band.end_frame_count;
+    return free_frame_count < std::max(bulk_.band.end_frame_count, large_write_frame_count_);
   }
   // Returns whether only the space of small writes is left.
   bool is_nearly_full(uint64_t free_frame_count) const {
@@ -145,6 +145,7 @@ class AdmissionPolicy {
   const uint64_t floor_frame_count_;
   TimePoint now_;
   uint64_t free_frame_count_ = 0;
+  uint64_t large_write_frame_count_ = 0;  // The free frames that the latest large write needed.
 
   WriteBudget small_;
   WriteBudget bulk_;

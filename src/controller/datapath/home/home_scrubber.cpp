@@ -84,7 +84,8 @@ Task<DriveStatus> HomeScrubber::scrub_next_run() {
   const PageRange remaining{next_page_index_, home_.get_pages().end};
   next_page_index_ = round_down(next_page_index_, map_fanout) + map_fanout;
   std::vector<StateRun> runs;
-  AWAIT_OR_RETURN(home_.get_metadata().load_runs(remaining, runs, /*max_run_count=*/2 * map_level_count));
+  AWAIT_OR_RETURN(
+      home_.get_metadata().load_runs(remaining, runs, /*max_run_count=*/2 * map_level_count));
   const StateRun run = runs[runs.size() > 1 && runs[0].state == PageState::zero ? 1 : 0];
   next_page_index_ = run.pages.end;
   is_building_checksums_ = run.state == PageState::unverified;
