@@ -6,8 +6,10 @@
 #include <csignal>
 #include <future>
 
+#include "common/base/crash_policy.h"
 #include "common/base/descriptor_limit.h"
 #include "common/base/log.h"
+#include "common/base/log_relay.h"
 #include "common/base/process_setup.h"
 #include "common/base/version.h"
 #include "common/boot/exit_codes.h"
@@ -20,6 +22,7 @@
 #include "common/io/mapped_cache_medium.h"
 #include "controller/control_plane/shutdown.h"
 #include "controller/controller.h"
+#include "controller/listen_retrier.h"
 #include "controller/management/api/server.h"
 #include "controller/management/telemetry/monitor.h"
 #include "controller/management/upgrade/agent.h"
@@ -124,6 +127,8 @@ void apply_format_level(const ControlPlane& control_plane, const Controller& con
 
 // Returns only if the controller cannot start.
 Status run_controller(const std::string& config_path) {
+  apply_crash_policy();
+  RETURN_IF_ERROR(start_log_relay());
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
   ControllerOptions options = make_options(config);
   ASSIGN_OR_RETURN(options.secret, load_array_secret(config.secret_file));
@@ -162,20 +167,23 @@ Status run_controller(const std::string& config_path) {
       upgrade::LocalPlatform::open(*control_loop, {.firmware_directory = config.firmware_directory,
                                                    .trusted_key_paths = config.trusted_key_files,
                                                    .on_restart = restart_controller}));
-  upgrade::Agent agent(*control_loop, *platform, {.secret = options.secret, .get_busy_time = [&] {
-                                                    return io_loops->get_busy_time();
-                                                  }});
-  const auto monitor =
-      telemetry::Monitor::create({.slot = config.slot,
-                                  .firmware_version = agent.get_firmware_report().version(),
-                                  .event_file_path = config.cache_file + ".events",
-                                  .control_reactor = control_loop.get(),
-                                  .io_reactors = io_loops->get_reactors()});
+  ListenRetrier listen_retrier(*control_loop);
+  upgrade::Agent agent(listen_retrier, *platform, {.secret = options.secret, .get_busy_time = [&] {
+                                                     return io_loops->get_busy_time();
+                                                   }});
+  const auto monitor = telemetry::Monitor::create(
+      {.slot = config.slot,
+       .firmware_version = agent.get_firmware_report().version(),
+       .event_file_path = config.cache_file + ".events",
+       .control_reactor = control_loop.get(),
+       .io_reactors = io_loops->get_reactors(),
+       .list_listen_errors = [&] { return listen_retrier.list_errors(); }});
   std::unique_ptr<api::Server> api_server;
+  std::optional<ListenRetrier::Retry> api_server_start;
   std::unique_ptr<Controller> controller;
   std::optional<ShutdownSequencer> shutdown_sequencer;
 
-  options.control_reactor = control_loop.get();
+  options.control_reactor = &listen_retrier;
   options.io_reactors = io_loops->get_reactors();
   options.cache_medium = medium.get();
   options.has_battery = config.cache_battery_backed;
@@ -185,6 +193,10 @@ Status run_controller(const std::string& config_path) {
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };
   options.on_progress = [&] { platform->report_progress(controller->is_serving()); };
   options.on_configured = [&](ControlPlane& control_plane) {
+    if (const Status status = check_slot_addresses(*control_plane.get_view().config, config.slot);
+        !status.ok()) {
+      exit_process(status);
+    }
     attached_control_plane = &control_plane;
     apply_format_level(control_plane, *controller, *medium);
     control_plane.add_observer([&] { apply_format_level(control_plane, *controller, *medium); });
@@ -192,11 +204,11 @@ Status run_controller(const std::string& config_path) {
     set_urgent_ports(list_link_ports(config, *control_plane.get_view().config));
     agent.attach_control_plane(control_plane);
     monitor->attach_control_plane(control_plane);
-    auto started = api::Server::start(*control_loop, control_plane, &agent, monitor.get());
-    if (!started.ok()) {
-      exit_process(started.status());
-    }
-    api_server = *std::move(started);
+    api_server_start.emplace(listen_retrier, [&]() -> Status {
+      ASSIGN_OR_RETURN(api_server,
+                       api::Server::start(*control_loop, control_plane, &agent, monitor.get()));
+      return {};
+    });
     shutdown_sequencer.emplace(*control_loop, control_plane,
                                [&] { stop_orderly("a shutdown command", shutdown_exit_code); });
   };

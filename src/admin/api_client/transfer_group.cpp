@@ -99,7 +99,9 @@ class TransferGroup::Transfer {
 
   Status describe_error(CURLcode code) const {
     if (code == CURLE_PEER_FAILED_VERIFICATION) {
-      return absl::UnauthenticatedError("its certificate is not the profile's certificate_file");
+      return absl::UnauthenticatedError(
+          "its certificate is not the profile's certificate_file, or its firmware is too old to "
+          "decrypt it");
     }
     if (code == CURLE_SSL_CACERT_BADFILE) {
       return absl::UnauthenticatedError("the profile's certificate_file is not a PEM certificate");

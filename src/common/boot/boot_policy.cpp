@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "common/image/image.h"
 
 namespace dyad::supervisor {
@@ -45,6 +46,7 @@ void BootPolicy::set_directive(const wire::BootDirective& directive) {
 }
 
 Duration BootPolicy::record_exit(const ControllerExit& exit) {
+  DEBUG_ONLY(check_invariants());
   const wire::BootDirective directive = state_.directive();
   clear_next_image();
   if (exit.kind != ExitKind::restart) {
@@ -60,6 +62,11 @@ Duration BootPolicy::record_exit(const ControllerExit& exit) {
     return record_failure({ExitKind::failure, "restarted in a loop", exit.uptime});
   }
   return {};
+}
+
+void BootPolicy::check_invariants() const {
+  DCHECK(!state_.on_trial() || state_.has_fallback());
+  DCHECK_LE(counts_.consecutive_crashes, counts_.consecutive_failures);
 }
 
 Duration BootPolicy::record_failure(const ControllerExit& exit) {

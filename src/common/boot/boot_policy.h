@@ -49,6 +49,8 @@ class BootPolicy {
   // Returns the delay before the next boot.
   Duration record_exit(const ControllerExit& exit);
 
+  void check_invariants() const;
+
  private:
   // Since the primary last changed.
   struct ExitCounts {

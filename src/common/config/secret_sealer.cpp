@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "common/base/check.h"
 #include "common/base/crc32.h"
 #include "common/config/cipher.h"
 #include "common/config/credentials.h"
@@ -97,7 +98,13 @@ Status SecretSealer::seal_secrets(wire::ArrayConfig& config, RandomSource fill_r
   return {};
 }
 
+void SecretSealer::check_invariants() const {
+  DCHECK_EQ(data_key_.size(), ciphertext_.empty() ? 0 : cipher_key_bytes);
+  DCHECK_LE(plaintext_.size(), ciphertext_.size());
+}
+
 Status SecretSealer::decrypt_secrets(const wire::ArrayConfig& config) {
+  DEBUG_ONLY(check_invariants());
   const wire::SealedSecrets& sealed = config.sealed_secrets();
   if (!ciphertext_.empty() && sealed.ciphertext() == ciphertext_) {
     return {};

@@ -23,6 +23,8 @@ class SecretSealer {
   // Without sealed_secrets, it generates a data key.
   Status seal_secrets(wire::ArrayConfig& config, RandomSource fill_random);
 
+  void check_invariants() const;
+
  private:
   // Sets the members below from config.sealed_secrets().
   Status decrypt_secrets(const wire::ArrayConfig& config);

@@ -12,7 +12,6 @@
 namespace dyad::iscsi {
 namespace {
 
-constexpr Duration listen_retry_delay = 1s;
 constexpr Duration recent_io_duration = 500ms;
 
 bool reaches_no_volume(const Catalog& catalog) {
@@ -36,14 +35,14 @@ class Target final : public FrontEnd, private Router {
     }
     workers_.distribute_catalog(std::make_shared<const CatalogIndex>(catalog_),
                                 std::move(on_applied));
-    if (listen_timer_) {
+    if (is_listening_) {
       update_listeners();
     }
   }
 
   Status listen(const std::vector<Endpoint>& endpoints) override {
     CHECK(catalog_ != nullptr && endpoints.empty());
-    listen_timer_ = options_.control_reactor->create_timer([this] { update_listeners(); });
+    is_listening_ = true;
     update_listeners();
     return {};
   }
@@ -68,7 +67,6 @@ class Target final : public FrontEnd, private Router {
   struct Port {
     Endpoint endpoint;
     std::unique_ptr<Listener> listener;
-    Status error;
   };
 
   // A port opens only once the controller reaches a volume. Until then, a host with a single path
@@ -87,12 +85,9 @@ class Target final : public FrontEnd, private Router {
       auto listener = workers_.listen_on_port(port.endpoint, index);
       if (listener.ok()) {
         port.listener = *std::move(listener);
-        continue;
+      } else {
+        log_error("iscsi: {}", get_message(listener.status()));
       }
-      if (std::exchange(port.error, listener.status()) != listener.status()) {
-        log_error("iscsi: {}", get_message(port.error));
-      }
-      listen_timer_->start(listen_retry_delay);
     }
   }
 
@@ -229,7 +224,7 @@ class Target final : public FrontEnd, private Router {
   std::map<AssociationId, std::shared_ptr<SessionState>> sessions_;
   uint64_t login_count_ = 0;
   std::vector<Port> ports_;
-  std::unique_ptr<Timer> listen_timer_;  // Null before listen().
+  bool is_listening_ = false;
 };
 
 }  // namespace
