@@ -50,6 +50,19 @@ TEST_P(MixedTraffic, SmallWritesOfTheSameVolumePassBulkWritesThroughACrashAndASw
 
 INSTANTIATE_TEST_SUITE_P(FloodAndRestore, MixedTraffic, testing::Values(32 * kib, 256 * kib));
 
+TEST(LargeRead, StartsAgainWhenItsConfirmationIsLostWithThePartner) {
+  SimulatedArray array(make_mixed_options());
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected, array.run_io(make_write_io(1, mib)));
+  ASSERT_OK(array.read_block({}));  // The window of large reads applies from here on.
+  array.pause_controller(Slot::b);
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.run_io({.length_bytes = mib}));
+  EXPECT_EQ(contents, expected);
+  const Duration start_time = array.get_simulation().get_time();
+  ASSERT_OK(array.read_block({}));
+  ASSERT_OK(array.run_io({.length_bytes = mib}));
+  EXPECT_LT(array.get_simulation().get_time() - start_time, max_small_request_wait);
+}
+
 // Returns how many commands a host needs for 32 writes, which its volume's limit holds for 0.8 s.
 uint64_t count_commands_under_limit(const host::InitiatorOptions& host_options, size_t path_index) {
   ArrayOptions options = make_mixed_options();

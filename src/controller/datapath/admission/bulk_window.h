@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/base/bytes.h"
+#include "common/base/check.h"
 #include "controller/datapath/admission/token_bucket.h"
 
 namespace dyad {
@@ -23,7 +24,10 @@ class BulkWindow {
   }
 
   void begin_request(uint64_t byte_count) { in_flight_bytes_ += byte_count; }
-  void end_request(uint64_t byte_count) { in_flight_bytes_ -= byte_count; }
+  void end_request(uint64_t byte_count) {
+    DCHECK_LE(byte_count, in_flight_bytes_);
+    in_flight_bytes_ -= byte_count;
+  }
   // Adapts the window to the time that a request of `byte_count` was in flight.
   void record_latency(uint64_t byte_count, Duration latency);
   // Returns to the smallest window, and forgets all latencies.

@@ -5,6 +5,8 @@
 #include "common/format/lsn_limit.h"
 #include "controller/datapath/cache/log_cursor.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -355,6 +357,22 @@ void VolumeLog::store_record_count(uint32_t record_count, bool is_changing) {
   entry_.is_changing = is_changing;
   if (!is_deleted_) {
     cache_.file.store_volume_entry(volume_index_, entry_);
+  }
+}
+
+void VolumeLog::check_invariants() const {
+  DCHECK_LE(checkpoint_lsn_, entry_.complete_lsn);
+  DCHECK_LE(entry_.complete_lsn, commit_lsn_);
+  DCHECK_LE(entry_.record_count, records_.size());
+  DCHECK_LE(corrupt_record_count_, entry_.record_count);
+  DCHECK(last_committed_ == nullptr || last_committed_->descriptor.lsn <= commit_lsn_);
+  const CachedRecord* first_uncommitted = records_.get_successor(last_committed_);
+  DCHECK(first_uncommitted == nullptr || first_uncommitted->descriptor.lsn > commit_lsn_);
+  DCHECK_EQ(cleanup_.page_ranges.empty(), cleanup_.page_count == 0);
+  DCHECK(!has_obsolete_records() || cleanup_.is_queued);
+  DCHECK(!records_.empty() || (zero_ranges_.is_empty() && cleanup_.next_swept_record == nullptr));
+  for (const LogCursor* cursor : cursors_) {
+    DCHECK_LE(cursor->get_preceding_count(), records_.size());
   }
 }
 

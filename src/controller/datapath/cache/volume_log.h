@@ -127,6 +127,8 @@ class VolumeLog {
   // Every record has been verified since the boot. Corrupt ones stay suspect.
   void mark_scrubbed() { last_suspect_lsn_ = has_corrupt_records() ? last_suspect_lsn_ : 0; }
 
+  void check_invariants() const;
+
  private:
   friend class CleanupQueue;
   friend class LogCursor;

@@ -24,6 +24,7 @@ void VolumeLog::release_through(Lsn lsn) {
   checkpoint_lsn_ = lsn;
   entry_.complete_lsn = std::max(entry_.complete_lsn, lsn);
   free_obsolete_records();
+  DEBUG_ONLY(check_invariants());
 }
 
 void VolumeLog::release_deleted_volume() {

@@ -20,6 +20,7 @@ class ZeroRangeMap {
   void remove(const RecordDescriptor& descriptor);
   // Returns 0 if no record covers the page.
   Lsn find_lsn(uint64_t page_index) const;
+  bool is_empty() const { return used_level_mask_ == 0; }
 
  private:
   static constexpr size_t level_count = 32;  // A record covers less than 2^32 pages.

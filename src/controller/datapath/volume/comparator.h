@@ -1,13 +1,14 @@
 #pragma once
 
+#include "common/base/check.h"
 #include "controller/datapath/cache/volume_log.h"
 #include "controller/datapath/home/home_reader.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {
 
-// Performs the comparison of the compare-and-write at the front of a volume's write queue. No write
-// starts while it waits there, which makes the pair atomic.
+// Performs the comparison of a compare-and-write. A write that passes it discards the snapshot, and
+// its own write starts in the callback that compares, which makes the pair atomic.
 //
 // Invariant: the snapshot is complete or being read, and no write has started since it was taken.
 // It refers to no request, so the request may leave the queue at any time.
@@ -19,6 +20,11 @@ class Comparator : private HomeReadHandler {
   std::optional<IoStatus> compare_sectors(IoRequest& request);
   // Call it whenever a write starts.
   void discard_snapshot();
+
+  void check_invariants() const {
+    DCHECK_LE(snapshot_.length_bytes, page_bytes);
+    DCHECK(snapshot_.length_bytes > 0 || snapshot_.pending_read_count == 0);
+  }
 
  private:
   struct Snapshot {

@@ -2,6 +2,8 @@
 
 #include "common/reservations/commands.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -106,6 +108,7 @@ void ForwardServer::send_reply(ForwardedRequest& request) {
   }
   request.buffer.reset();
   requests_.release(request.local_index);
+  DEBUG_ONLY(check_invariants());
 }
 
 void ForwardServer::abort_requests() {
@@ -115,6 +118,11 @@ void ForwardServer::abort_requests() {
   }
   outstanding_count_ = 0;
   outstanding_bytes_ = 0;
+}
+
+void ForwardServer::check_invariants() const {
+  DCHECK_LE(outstanding_count_, requests_.get_used_count());
+  DCHECK(outstanding_count_ > 0 || outstanding_bytes_ == 0);
 }
 
 }  // namespace dyad

@@ -16,6 +16,8 @@ class ForwardServer {
   // Ends the forwarding session: its writes that have no LSN yet never get one (safety rule 12).
   void abort_requests();
 
+  void check_invariants() const;
+
  private:
   struct ForwardedRequest : IoRequest {
     ForwardServer* server = nullptr;

@@ -1,5 +1,7 @@
 #include "controller/datapath/volume/forwarder.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -127,7 +129,12 @@ IoRequest& Forwarder::remove_request(uint32_t request_index) {
   requests_.release(request_index);
   outstanding_bytes_ -= get_transfer_bytes(request);
   outstanding_bulk_bytes_ -= get_bulk_bytes(request);
+  DEBUG_ONLY(check_invariants());
   return request;
+}
+
+void Forwarder::check_invariants() const {
+  DCHECK(requests_.get_used_count() > 0 || outstanding_bytes_ + outstanding_bulk_bytes_ == 0);
 }
 
 }  // namespace dyad

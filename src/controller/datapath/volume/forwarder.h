@@ -41,6 +41,8 @@ class Forwarder {
   // twice without its host's knowledge.
   void abandon_requests();
 
+  void check_invariants() const;
+
  private:
   IoRequest& remove_request(uint32_t request_index);
 

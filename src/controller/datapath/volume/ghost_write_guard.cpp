@@ -2,6 +2,8 @@
 
 #include "common/base/limits.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -59,6 +61,7 @@ void GhostWriteGuard::record_write(const IoRequest& request, TimePoint now) {
     reset_time_ = now;
   }
   HostWrites& host = hosts_[request.host_id];
+  DEBUG_ONLY(check_invariants());
   if (std::exchange(host.last_association_id, request.association_id) != request.association_id) {
     host.last_other_write_time = host.last_write_time;
   }
@@ -77,6 +80,10 @@ void GhostWriteGuard::record_write(const IoRequest& request, TimePoint now) {
            .volume_id = request.volume_id,
            .start_offset = request.offset_bytes,
            .end_offset = request.offset_bytes + request.length_bytes};
+}
+
+void GhostWriteGuard::check_invariants() const {
+  DCHECK_LE(hosts_.size(), size_t{2} * max_host_count + 1);
 }
 
 }  // namespace dyad

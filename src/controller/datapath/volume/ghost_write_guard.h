@@ -31,6 +31,8 @@ class GhostWriteGuard {
   // The proof_time of an association that has no proof.
   static constexpr TimePoint no_proof = never + Duration(1);
 
+  void check_invariants() const;
+
  private:
   static constexpr size_t history_capacity = 256;
 

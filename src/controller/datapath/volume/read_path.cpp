@@ -1,5 +1,7 @@
 #include "controller/datapath/volume/read_path.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -30,6 +32,7 @@ void ReadPath::resume_queued_reads() {
 }
 
 bool ReadPath::poll() {
+  DEBUG_ONLY(check_invariants());
   while (!queued_.empty() && has_expired(*queued_.front(), port_.get_time())) {
     stalled_.push_back(queued_.pop_front());
   }
@@ -181,6 +184,12 @@ void ReadPath::on_home_read(uint64_t tag, ReadOutcome outcome) {
       request.progress.issued_bytes == request.length_bytes) {
     finish_read(in_flight_.erase(request));
   }
+}
+
+void ReadPath::check_invariants() const {
+  DCHECK(in_flight_.empty() || in_flight_.front()->progress.drive_command_count > 0);
+  DCHECK(unconfirmed_.empty() ||
+         unconfirmed_.back()->progress.awaited_sequence <= next_confirmation_tag_);
 }
 
 }  // namespace dyad

@@ -31,6 +31,8 @@ class ReadPath : private DriveCompletionHandler, private HomeReadHandler {
   // Returns whether a write that bypasses the log could disturb or starve a read.
   bool conflicts_with(const IoRequest& write) const;
 
+  void check_invariants() const;
+
  private:
   // Consecutive uncached bytes of a request.
   struct Run {

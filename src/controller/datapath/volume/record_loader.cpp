@@ -2,6 +2,8 @@
 
 #include "common/base/log.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -56,6 +58,7 @@ bool RecordLoader::poll() {
     }
     ++entry;
   }
+  DEBUG_ONLY(check_invariants());
   return background_ || !loads_.empty();
 }
 
@@ -109,6 +112,11 @@ void RecordLoader::receive_journal_data(const RecordDescriptor& descriptor, Find
   } else {
     ask_partner(entry->second);
   }
+}
+
+void RecordLoader::check_invariants() const {
+  DCHECK(log_.on_data_missing != nullptr);
+  DCHECK(loads_.empty() || loads_.begin()->first == loads_.begin()->second.descriptor.lsn);
 }
 
 }  // namespace dyad

@@ -20,6 +20,8 @@ class RecordLoader {
   // Stores `data` if the log has this record without its data.
   void restore_record(const RecordDescriptor& descriptor, Bytes data);
 
+  void check_invariants() const;
+
  private:
   struct Load {
     RecordDescriptor descriptor;

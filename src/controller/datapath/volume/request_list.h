@@ -36,6 +36,7 @@ inline uint64_t get_cost_bytes(const IoRequest& request) {
 }
 
 inline void enter_window(IoRequest& request, BulkWindow& window, TimePoint now) {
+  DCHECK(request.progress.window == nullptr);
   request.progress.window = &window;
   request.progress.admission_time = now;
   window.begin_request(request.length_bytes);

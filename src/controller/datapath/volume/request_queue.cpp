@@ -35,6 +35,7 @@ RequestQueue::Selection RequestQueue::select_class(RequestClassMask classes, Tim
 }
 
 RequestClass RequestQueue::add_request(IoRequest& request) {
+  leave_window(request, false);  // A read whose confirmation was lost starts again.
   request.progress.class_index = static_cast<uint8_t>(classify_request(request));
   seniority_.enqueue_request(get_lane(request).requests, request);
   count_request(request);

@@ -2,6 +2,8 @@
 
 #include "common/reservations/commands.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -57,6 +59,7 @@ bool SharedAccess::check_read(IoRequest& request) {
 }
 
 std::optional<Admission> SharedAccess::check_write(RequestList& queued_writes) {
+  DEBUG_ONLY(check_invariants());
   IoRequest& request = *queued_writes.front();
   if (change_ || is_draining_) {
     return Admission::blocked;
@@ -161,6 +164,13 @@ void SharedAccess::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /
   } else {
     finish_change(IoStatus::busy);
   }
+}
+
+void SharedAccess::check_invariants() const {
+  DCHECK(!change_ || change_->request != nullptr || change_->is_being_stored);
+  DCHECK(!change_ ||
+         (write_through_requests_.empty() && log_.get_commit_lsn() == log_.get_last_lsn()));
+  comparator_.check_invariants();
 }
 
 }  // namespace dyad

@@ -35,6 +35,8 @@ class SharedAccess : private DriveCompletionHandler {
   bool is_idle() const { return !change_ && unconfirmed_.empty(); }
   void abandon_requests();
 
+  void check_invariants() const;
+
  private:
   struct Change {
     IoRequest* request = nullptr;  // Null once it has been abandoned.

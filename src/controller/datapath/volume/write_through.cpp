@@ -1,5 +1,7 @@
 #include "controller/datapath/volume/write_through.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 namespace {
 
@@ -49,7 +51,13 @@ void WriteThrough::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /
   } else {
     complete_request(request, revocations_.get_write_status(request));
   }
+  DEBUG_ONLY(check_invariants());
   on_progress_();
+}
+
+void WriteThrough::check_invariants() const {
+  DCHECK_LE(requests_.size(), max_request_count);
+  DCHECK(requests_.empty() || requests_.front()->progress.drive_command_count > 0);
 }
 
 }  // namespace dyad

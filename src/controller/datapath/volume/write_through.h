@@ -26,6 +26,8 @@ class WriteThrough : private DriveCompletionHandler {
   void start_write(IoRequest& request);
   void abandon_requests();
 
+  void check_invariants() const;
+
  private:
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
 

@@ -209,6 +209,14 @@ TEST_F(SlicedCleanup, ManyLargeDiscardsShareOneSweep) {
   EXPECT_EQ(log->get_record_count(), 10 + 30);
 }
 
+TEST_F(SlicedCleanup, SweepContinuesAfterItsNextRecordIsReleased) {
+  discard_pages(21, UINT32_MAX);
+  cache->cleanup.start_slice(slice_step_count);
+  log->release_through(10);
+  finish_cleanup();
+  EXPECT_EQ(log->get_record_count(), 10 + 1);
+}
+
 TEST_F(SlicedCleanup, SmallDiscardVisitsOnlyItsPages) {
   discard_pages(11, 8);
   EXPECT_EQ(finish_cleanup(), 8 / slice_step_count);
