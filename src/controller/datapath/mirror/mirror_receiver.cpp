@@ -19,6 +19,7 @@ MirrorReceiver::MirrorReceiver(MirrorLink& link, VolumeLog& log, Timer& scrub_ti
       intact_lsn_(log.get_complete_lsn()) {
   if (mode == VolumeMode::solo) {
     scrubber_.emplace(log, scrub_timer);
+    scrub_timer.start({});
   } else {
     send_lsn(MirrorMessage::attach, intact_lsn_);
   }
