@@ -96,8 +96,14 @@ void reset_assignment(State& state, const wire::FirmwareImage& image) {
 
 const wire::FirmwareImage& get_required_image(const ArrayView& view, const State& state,
                                               Slot slot) {
+  const uint32_t level = view.config->format_level();
+  const wire::FirmwareImage running = get_running_image(view, slot);
+  if (state.on_trial() && !running.id().empty() && !image::can_read_level(running, level) &&
+      image::can_read_level(state.source(), level) && !is_image_lost(view, state.source())) {
+    return state.source();
+  }
   const wire::FirmwareImage& assigned = get_assigned_image(state, slot);
-  if (image::can_read_level(assigned, view.config->format_level()) || !state.has_source()) {
+  if (image::can_read_level(assigned, level) || !state.has_source()) {
     return assigned;
   }
   return is_assigned(state, slot, state.source()) ? state.target() : state.source();

@@ -38,6 +38,8 @@ void assign_image(State& state, Slot slot, const wire::FirmwareImage& image);
 void reset_assignment(State& state, const wire::FirmwareImage& image);
 
 // Returns the assigned image, or, until the format level has been lowered for it, the other one.
+// A spare that cannot read the format level boots the source before an image that is on trial, so
+// that it has an image to fall back to.
 const wire::FirmwareImage& get_required_image(const ArrayView& view, const State& state, Slot slot);
 uint32_t get_required_format_level(const ArrayView& view, const State& state);
 
