@@ -36,6 +36,13 @@ groups:
           summary: Cached writes on {{ $labels.array }} cannot reach the drives.
           remedy: &check_drives Read the logs of the enclosure and the controllers.
 
+      - alert: DyadBlocksLost
+        expr: sum by (array) (dyad_lost_blocks) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Blocks on {{ $labels.array }} are corrupt or unreadable.
+          remedy: Restore the blocks that the controllers' logs list.
+
       - alert: DyadMediaErrors
         expr: sum by (array, volume) (increase(dyad_volume_media_errors_total[10m])) > 0
         labels: {severity: critical}

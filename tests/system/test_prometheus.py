@@ -28,6 +28,7 @@ ALERT_CASES = {
     },
     "DyadSingleCopyData": {"dyad_single_copy_bytes{}": ("4096", "0")},
     "DyadDestageStalled": {"dyad_destage_stalled_volumes{}": ("1", "0")},
+    "DyadBlocksLost": {"dyad_lost_blocks{}": ("1", "0")},
     "DyadMediaErrors": {'dyad_volume_media_errors_total{volume="v"}': ("0+1", "5")},
     "DyadNotRedundant": {'dyad_array_state{state="redundant"}': ("0", "1")},
     "DyadTakeover": {"dyad_array_takeovers_total{}": ("3+1", "3")},

@@ -1,5 +1,6 @@
 // Destage beside slow discards, and the checksums and allocation map of format level 3.
 #include "controller/control_plane/lost_blocks.h"
+#include "lab/history/sector_data.h"
 #include "sim/array/home_faults.h"
 #include "sim/scenarios/scenario.h"
 
@@ -156,6 +157,24 @@ TEST_F(HomeStoreTest, ScrubReportsACorruptBlockThatNoHostReads) {
   EXPECT_OK(wait_for_loss_report(describe_loss(tested_block)));
 }
 
+TEST_F(HomeStoreTest, RecordWithNoGoodCopyStopsNeitherDestageNorResync) {
+  std::array<std::byte, sector_bytes> first_sector{};
+  history::generate_sectors(
+      {.volume_key = 1, .sector_index = tested_block.block_index * page_bytes / sector_bytes},
+      array.write_block(tested_block).value(), first_sector);
+  b.replace_with_spare(make_image(level_3_version));
+  CachePage* page = a.get_cache().find_page(first_sector);
+  ASSERT_NE(page, nullptr);
+  std::memset(page, 0, sector_bytes);
+  faults.allow_loss(tested_block);
+
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  ASSERT_OK(wait_until_destaged());
+  EXPECT_OK(wait_for_loss_report(describe_loss(tested_block)));
+  EXPECT_EQ(array.read_block(tested_block).value(), lost_contents);
+}
+
 TEST_F(HomeStoreTest, SectorWriteRestoresOnlyItsOwnSectorOfACorruptBlock) {
   ASSERT_OK(write_home(tested_block));
   corrupt_block(tested_block);
@@ -215,6 +234,16 @@ TEST_F(HomeStoreTest, BlocksOfADestroyedMapNodeAreLostUntilTheyAreWritten) {
   ASSERT_OK(change_owner());
   EXPECT_EQ(array.read_block(tested_block).value(), write_id);
   EXPECT_EQ(array.read_block(neighbor_block).value(), lost_contents);
+}
+
+TEST_F(HomeStoreTest, SpareWithLevel2FirmwareSurvivesTheTrialOfADefectiveImage) {
+  const std::string version = fmt::format("30.1.0{}", unbootable_suffix);
+  ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(version)));
+  ASSERT_OK(array.wait_for_message("step=evacuate"));
+  a.replace_with_spare(make_image(factory_version));
+
+  EXPECT_OK(verify_and_heal());
+  EXPECT_TRUE(do_both_run(level_3_version));
 }
 
 TEST(HomeMigration, ActivationBuildsTheChecksumsOfASparseVolume) {

@@ -1,5 +1,6 @@
 #include "controller/datapath/destage/record_writer.h"
 
+#include "common/base/check.h"
 #include "common/base/checksum.h"
 #include "common/base/log.h"
 #include "common/base/work_meter.h"
@@ -284,6 +285,13 @@ void RecordWriter::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /
     end_completed_steps();
     on_progress_(status);
   }
+}
+
+void RecordWriter::check_invariants() const {
+  DCHECK_LE(completed_lsn_, submitted_lsn_);
+  DCHECK_LE(submitted_lsn_, log_.get_commit_lsn());
+  DCHECK_LE(begun_step_count_ - ended_step_count_, steps_.size());
+  DCHECK(deallocating_.empty() == (deallocation_count_ == 0));
 }
 
 }  // namespace dyad

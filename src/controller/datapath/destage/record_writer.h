@@ -39,6 +39,8 @@ class RecordWriter : private DriveCompletionHandler {
   // The writer must be idle.
   void deallocate_later_discards();
 
+  void check_invariants() const;
+
  private:
   struct Step {
     Lsn last_lsn = 0;

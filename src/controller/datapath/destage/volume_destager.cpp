@@ -40,9 +40,8 @@ VolumeDestager::~VolumeDestager() { scheduler_.remove_volume(*this); }
 void VolumeDestager::check_invariants() const {
   DCHECK_LE(log_.get_checkpoint_lsn(), durable_lsn_);
   DCHECK_LE(durable_lsn_, writer_.get_completed_lsn());
-  DCHECK_LE(writer_.get_completed_lsn(), writer_.get_submitted_lsn());
-  DCHECK_LE(writer_.get_submitted_lsn(), log_.get_commit_lsn());
   DCHECK(!commit_runner_.is_running() || closed_batch_ != nullptr);
+  writer_.check_invariants();
   home_.check_invariants();
 }
 

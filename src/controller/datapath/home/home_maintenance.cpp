@@ -1,5 +1,6 @@
 #include "controller/datapath/home/home_maintenance.h"
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 
 namespace dyad {
@@ -97,6 +98,11 @@ Task<DriveStatus> HomeMaintenance::retire_map() {
   log_info("volume {}: its home extents are ready for format level 2",
            home_.get_target().volume_id);
   co_return DriveStatus::ok;
+}
+
+void HomeMaintenance::check_invariants() const {
+  DCHECK(is_rolling_back_ || !needs_rollback_pass_);
+  DCHECK(runner_.is_running() || !home_.is_locked(map_root.get_pages()));
 }
 
 }  // namespace dyad

@@ -16,6 +16,8 @@ class HomeMaintenance {
   // Reports the loss that a read has found, and has it recorded in the map.
   void report_lost_page(uint64_t page_index);
 
+  void check_invariants() const;
+
  private:
   void schedule_step();
   void start_step();

@@ -1,5 +1,7 @@
 #include "controller/datapath/home/home_reader.h"
 
+#include "common/base/check.h"
+
 #include "controller/datapath/home/home_maintenance.h"
 
 namespace dyad {
@@ -193,6 +195,10 @@ void HomeReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*d
     release_chunk(chunk);
     handler_.on_home_read(chunk.tag, to_read_outcome(status));
   }
+}
+
+void HomeReader::check_invariants() const {
+  DCHECK_EQ(chunks_.get_used_count(), awaiting_data_.size() + awaiting_metadata_.size());
 }
 
 }  // namespace dyad

@@ -32,6 +32,8 @@ class HomeReader : private DriveCompletionHandler {
   // No destination is written, and no handler called, for the reads in flight.
   void cancel_reads();
 
+  void check_invariants() const;
+
  private:
   friend class HomeStore;
 

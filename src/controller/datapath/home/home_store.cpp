@@ -97,7 +97,12 @@ void HomeStore::check_invariants() const {
   DCHECK_LE(lost_pages_.get_count(), LostPages::max_page_count);
   if (metadata_) {
     metadata_->check_invariants();
+    maintenance_->check_invariants();
   }
+  for (const HomeReader* reader : readers_) {
+    reader->check_invariants();
+  }
+  context_.cache.check_invariants();
 }
 
 }  // namespace dyad

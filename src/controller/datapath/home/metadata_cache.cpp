@@ -57,4 +57,9 @@ MetadataSector*& MetadataCache::get_bucket(SectorKey key) {
   return buckets_[(hash >> 32) * buckets_.size() >> 32];
 }
 
+void MetadataCache::check_invariants() const {
+  DCHECK_LE(unpinned_.size(), sectors_.size());
+  DCHECK(unpinned_.empty() || unpinned_.front()->pin_count == 0);
+}
+
 }  // namespace dyad

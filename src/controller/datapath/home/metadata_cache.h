@@ -80,6 +80,8 @@ class MetadataCache {
 
   size_t get_sector_count() const { return sectors_.size(); }
 
+  void check_invariants() const;
+
  private:
   MetadataSector*& get_bucket(SectorKey key);
 

@@ -139,9 +139,7 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
       if (const MapUpdate::Visit& visit = update.get_visits(level)[index];
           update.apply_visit(visit)) {
         changed_nodes.emplace_back(context_.cache, *nodes[level][index]);
-        for (const StateRun& change : visit.changes) {
-          observer_.note_change(change.pages);
-        }
+        observer_.note_change({visit.changes.front().pages.first, visit.changes.back().pages.end});
       }
     }
     AWAIT_OR_RETURN(io_.store_sectors(changed_nodes));
@@ -189,13 +187,15 @@ Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& update
   AWAIT_OR_RETURN(io_.wait_for_loads(sectors));
 
   charge_work(record_visit_cost * static_cast<int64_t>(count));
-  auto sector = sectors.begin();
-  for (const EntryUpdate& update : updates.first(count)) {
-    sector += is_in_sector(update, *sector) ? 0 : 1;
-    observer_.note_change({update.page_index, update.page_index + 1});
-    (*sector)->image.table.get_entry(update.entry_address) = update.entry;
+  for (const SectorPin& sector : sectors) {
+    PageRange pages{.first = updates.front().page_index};
+    for (; !updates.empty() && is_in_sector(updates.front(), sector);
+         updates = updates.subspan(1)) {
+      sector->image.table.get_entry(updates.front().entry_address) = updates.front().entry;
+      pages.end = updates.front().page_index + 1;
+    }
+    observer_.note_change(pages);
   }
-  updates = updates.subspan(count);
   co_return co_await io_.store_sectors(sectors);
 }
 
