@@ -99,6 +99,18 @@ class CycleWriter {
   void add_hang() { add_absence("pause " + target_, "resume " + target_); }
   void add_enclosure_cut() { add_absence("cut enclosure-" + target_, "heal"); }
 
+  // Only the partner's battery works.
+  void add_power_loss() {
+    add_fault("battery-failure " + target_);
+    add_fault("power-loss " + partner_);
+    add_absence("restart " + partner_, "restart " + target_);
+  }
+
+  void add_cache_overwrite() {
+    add_fault("overwrite-cache " + target_);
+    add_detection_delay();
+  }
+
   void add_drain() {
     add_step("wait balanced");  // A drain is refused while a host lacks a path to the partner.
     add_absence("drain " + target_, "rejoin " + target_);
@@ -256,6 +268,8 @@ constexpr auto cycle_kinds = std::to_array<CycleWriter::Kind>({
     {"slow-controller", &CycleWriter::add_slow_controller},
     {"flapping-link", &CycleWriter::add_flapping_link},
     {"crash-loop", &CycleWriter::add_crash_loop},
+    {"power-loss", &CycleWriter::add_power_loss},
+    {"overwrite-cache", &CycleWriter::add_cache_overwrite},
 });
 
 StatusOr<std::vector<CycleWriter::Kind>> parse_kinds(const std::vector<std::string>& words) {

@@ -65,6 +65,27 @@ TEST_P(SwappedCache, OldCopyIsRefusedAfterAnEnclosureRestartWithNoCheckpoint) {
   EXPECT_OK(boot_a_first_and_verify());
 }
 
+TEST_P(SwappedCache, WritesWaitUntilTheEnclosureStoresTheSequence) {
+  array_.get_enclosure().kill();
+  ASSERT_OK(array_.run_for(1s));
+  ASSERT_OK(scenario_.write_marker());
+  ASSERT_OK(array_.run_for(1600ms));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(scenario_.write_marker().status()));
+
+  array_.get_enclosure().start();
+  ASSERT_OK(array_.wait_until([&] { return array_.get_hosts().front().is_idle(); }, 500ms));
+  EXPECT_OK(scenario_.verify_and_heal());
+}
+
+TEST_P(SwappedCache, OverwrittenPartnerAcknowledgesNoWrite) {
+  array_.get_simulation().record_fault("hang reactor 0 of b");  // No heartbeat checks the header.
+  b_.get_process()->get_reactor(0).set_hung(true);
+  b_.overwrite_cache(CacheImage(b_.get_cache().copy_file().size()));
+  ASSERT_OK(scenario_.write_marker());
+  EXPECT_FALSE(a_.get_control_plane()->get_view().mirror_connected);
+  EXPECT_OK(scenario_.verify_and_heal());
+}
+
 TEST_P(SwappedCache, FlippedHeaderBitDoesNotCostTheOnlyCache) {
   ASSERT_OK(scenario_.write_marker());
   scenario_.prevent_destage();

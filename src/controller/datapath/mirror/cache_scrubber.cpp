@@ -33,7 +33,6 @@ void CacheScrubber::remove_deleted_log(VolumeLog& log) {
   }
   log_index_ -= index < log_index_ ? 1 : 0;
   logs_.erase(position);
-  cache_.file.forget_volume_entry(log.get_volume_id());
   request_erasure(cache_.file, cache_.pool);
 }
 

@@ -49,7 +49,8 @@ Diagnosis diagnose_offline_volumes(const ArrayView& view) {
                         "controller {} does not have.",
                         blocked_count, to_string(view.local_slot)),
             fmt::format("Start controller {}, or a controller that was removed, with its original "
-                        "cache file. Do not delete that file.",
+                        "cache file. Do not delete that file: 'dyad node restore-cache' installs "
+                        "it on a replacement.",
                         partner)};
   }
   return {fmt::format("{} volume(s) have no owner.", count_volumes(view, is_offline)),
