@@ -1,5 +1,11 @@
 """The independent audit. Importing it registers every scenario."""
 
-from . import negative_controls, scenarios, upgrade_scenarios
+from . import access_scenarios, media_scenarios, negative_controls, scenarios, upgrade_scenarios
 
-__all__ = ["negative_controls", "scenarios", "upgrade_scenarios"]
+__all__ = [
+    "access_scenarios",
+    "media_scenarios",
+    "negative_controls",
+    "scenarios",
+    "upgrade_scenarios",
+]

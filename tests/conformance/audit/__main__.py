@@ -11,6 +11,7 @@ from pathlib import Path
 
 from lab_harness import CURRENT_IMAGE, DYAD_IMAGE, LEVEL_1_IMAGE, PREVIOUS_IMAGE, run_program
 
+from .audited_array import LEVEL_3_IMAGE, PROFILES
 from .catalog import SCENARIOS
 from .runner import Case, run_logged_case
 
@@ -21,9 +22,10 @@ def parse_arguments():
     job_count = max(1, len(os.sched_getaffinity(0)) // 3)
     parser.add_argument("--jobs", type=int, default=job_count, help="default: a third of the CPUs")
     parser.add_argument("--seeds", nargs="+", default=["1"], help="run each case with each seed")
+    parser.add_argument("--profiles", nargs="+", choices=PROFILES, default=list(PROFILES))
     parser.add_argument("--seconds", type=float, default=0, help="repeat each scenario this long")
     parser.add_argument(
-        "--filter", type=re.compile, default="", help="regex for MODE-SCENARIO-SEED"
+        "--filter", type=re.compile, default="", help="regex for PROFILE-MODE-SCENARIO-SEED"
     )
     parser.add_argument("--no-pause-limits", action="store_true", help="check only data and errors")
     return parser.parse_args()
@@ -31,16 +33,18 @@ def parse_arguments():
 
 def list_cases(arguments):
     cases = (
-        Case(name, mode, seed, arguments.seconds, not arguments.no_pause_limits)
+        Case(name, mode, seed, arguments.seconds, not arguments.no_pause_limits, profile)
         for seed in dict.fromkeys(arguments.seeds)
         for name, scenario in reversed(SCENARIOS.items())  # The upgrades take longest.
         for mode in scenario.modes
+        for profile in scenario.profiles
+        if profile in arguments.profiles
     )
     return [case for case in cases if arguments.filter.search(str(case))]
 
 
 def check_images():
-    for image in (LEVEL_1_IMAGE, PREVIOUS_IMAGE, CURRENT_IMAGE):
+    for image in (LEVEL_1_IMAGE, PREVIOUS_IMAGE, CURRENT_IMAGE, LEVEL_3_IMAGE):
         if not image.exists():
             sys.exit(f"error: {image} does not exist; run `make test-firmware`")
         manifest = json.loads(run_program(DYAD_IMAGE, "inspect", image).stdout)

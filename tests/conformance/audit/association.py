@@ -91,6 +91,13 @@ class Association(Session):
     async def read_identity(self, cns, nsid=0):
         return (await self.execute_admin(IDENTIFY, nsid, [cns], 4096)).data
 
+    async def query_block_count(self, nsid):
+        """Returns None if the query fails."""
+        try:
+            return int.from_bytes((await self.read_identity(NAMESPACE_CNS, nsid))[:8], "little")
+        except ConnectionError:
+            return None
+
     async def read_log(self, log_id, size_bytes):
         last_dword = size_bytes // 4 - 1
         dwords = [log_id | (last_dword & 0xFFFF) << 16, last_dword >> 16]

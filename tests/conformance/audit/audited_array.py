@@ -1,10 +1,12 @@
 """A lab array under recorded load, driven through the command line."""
 
+import contextlib
 import math
 import random
+import re
 import time
 
-from lab_harness import DYAD, LEVEL_1_IMAGE, run_program, wait_until
+from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, run_program, wait_until
 
 from .checker import check_record, list_waits
 from .cluster import MEMBER_COUNT, Cluster, get_member_settings
@@ -16,12 +18,21 @@ from .workload import ISCSI_HOSTS, NVME_HOSTS, Volume, Workload
 
 # The host types of each mode. A scenario's extra hosts have the last one.
 MODES = {"nvme": [NvmeHost], "iscsi": [IscsiHost], "mixed": [NvmeHost, IscsiHost]}
+LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
+# The flags of `dyad lab up` for each profile. An upgrade scenario upgrades to its firmware.
+PROFILES = {
+    "level2": {"firmware": CURRENT_IMAGE},
+    "level3": {"firmware": LEVEL_3_IMAGE},
+    "nobattery": {"firmware": LEVEL_3_IMAGE, "no_battery": True},
+}
 PLANNED_LIMIT, FAILURE_LIMIT, NO_LIMIT = 1.0, 2.0, math.inf
 
 
 class AuditedArray:
-    def __init__(self, lab, seed, mode):
+    def __init__(self, lab, seed, mode, profile):
         self.lab = lab
+        self.image = PROFILES[profile]["firmware"]
+        self.format_level = 3 if self.image == LEVEL_3_IMAGE else 2
         self.host_types = MODES[mode]
         self.seed = seed
         self.random = random.Random(seed)
@@ -29,6 +40,7 @@ class AuditedArray:
         self.volumes = []
         self.clusters = []
         self.workload = None
+        self.connection_profile = lab.directory
 
     def start(self, **options):
         """Starts the array, and all the load that its format level allows.
@@ -139,7 +151,18 @@ class AuditedArray:
 
     def run_command(self, *arguments):
         self.log_event("command", *arguments)
-        return self.lab.run_command(*arguments)
+        return run_program(DYAD, "--array", self.connection_profile, *arguments)
+
+    @contextlib.contextmanager
+    def manage_through(self, slot):
+        """Makes run_command try slot's management address first."""
+        text = (self.lab.directory / "profile.toml").read_text()
+        pattern = re.compile("management_address.*")
+        lines = iter(pattern.findall(text)[:: 1 if slot == "a" else -1])
+        self.connection_profile = self.lab.directory / f"profile-{slot}.toml"
+        self.connection_profile.write_text(pattern.sub(lambda _: next(lines), text))
+        yield
+        self.connection_profile = self.lab.directory
 
     def set_pause_limit(self, limit):
         self.record.pause_limits.append((time.monotonic(), limit))

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from .audited_array import MODES
+from .audited_array import MODES, PROFILES
 
 SCENARIOS = {}
 
@@ -13,21 +13,25 @@ SCENARIOS = {}
 class Scenario:
     function: Callable
     modes: tuple[str, ...]
+    profiles: tuple[str, ...]
     # It starts on level-1.img, or on previous.img if it has iSCSI hosts, which need format level 2.
     needs_older_firmware: bool
     expected_violation: str | None
+    is_repeatable: bool
     lab_options: dict
 
 
 def register_scenario(
     *variants,
     modes=tuple(MODES),
+    profiles=tuple(PROFILES),
     needs_older_firmware=False,
     expected_violation=None,
+    is_repeatable=True,
     **lab_options,
 ):
     """Registers function(array), or function(array, variant) for each variant."""
-    settings = modes, needs_older_firmware, expected_violation, lab_options
+    settings = modes, profiles, needs_older_firmware, expected_violation, is_repeatable, lab_options
 
     def add_function(function):
         for variant in variants:

@@ -67,6 +67,21 @@ def check_refusals(record):
     for request in record.requests:
         if request.is_unmapped and request.status == 0:
             yield "mapping", f"{request} succeeded"
+        if request.is_revoked and request.status == 0:
+            yield "revocation", f"{request} succeeded"
+
+
+def check_resizes(record):
+    """After a resize, no path reports the old size or returns a final error for the volume."""
+    for resize in record.resizes:
+        for size in record.reported_sizes:
+            is_later = size.nsid == resize.nsid and size.time > resize.time
+            if is_later and size.sector_count < resize.sector_count:
+                yield "old-configuration", f"{size} was reported after {resize}"
+        for command in record.commands:
+            is_later = command.request.nsid == resize.nsid and command.start > resize.time
+            if is_later and command.is_final_error:
+                yield "old-configuration", f"{command} got a final error after {resize}"
 
 
 def list_optimized_intervals(record):
@@ -108,6 +123,7 @@ CHECKS = (
     check_host_errors,
     check_pauses,
     check_refusals,
+    check_resizes,
     check_optimized_owners,
     check_drive_writers,
 )

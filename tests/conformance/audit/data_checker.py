@@ -107,7 +107,7 @@ def check_data(record):
     accesses = defaultdict(list)
     for command in record.commands:
         request = command.request
-        if request.is_unmapped or command.is_refused:
+        if request.is_unmapped or request.is_revoked or command.is_refused:
             continue  # Any effect then appears as a value without a source.
         values = command.values if request.kind == "read" else itertools.repeat(None)
         for sector, value in zip(request.sectors, values, strict=False):

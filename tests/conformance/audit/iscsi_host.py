@@ -38,7 +38,7 @@ TYPE_CODES = {WRITE_EXCLUSIVE: 5, EXCLUSIVE_ACCESS: 8}
 TYPE_NAMES = {code: name for name, code in TYPE_CODES.items()}
 
 # Results of get_condition.
-NOT_READY, UNIT_ATTENTION, ABORTED_COMMAND = 0x0202, 0x0206, 0x020B
+NOT_READY, ILLEGAL_REQUEST, UNIT_ATTENTION, ABORTED_COMMAND = 0x0202, 0x0205, 0x0206, 0x020B
 BUSY, TASK_SET_FULL, DISCONNECTED = 0x0800, 0x2800, CONNECTION_LOST >> 16
 COMMON_STATUSES = {0x18000000: CONFLICT, 0x020E1D00: MISCOMPARE}
 
@@ -119,6 +119,13 @@ class IscsiSession(Session):
                 return data
             if get_condition(status) != UNIT_ATTENTION:
                 raise PathCheckError(f"lun={lun} opcode={cdb[0]:#x} status={status:#x}")
+
+    async def query_block_count(self, nsid):
+        """Returns None if the query fails."""
+        try:
+            return int.from_bytes((await self.execute_query(nsid - 1, READ_CAPACITY_CDB))[:8]) + 1
+        except PathCheckError:
+            return None
 
     async def scan_luns(self):
         try:
@@ -205,6 +212,7 @@ class IscsiHost(Host):
         if request.kind in ("compare-and-write", *SERVICE_ACTIONS):
             refusals += [BUSY, NOT_READY]
         command.is_refused = get_condition(status) in refusals
+        command.is_final_error = get_condition(status) == ILLEGAL_REQUEST
         return COMMON_STATUSES.get(status, status), data
 
     def encode_command(self, command):

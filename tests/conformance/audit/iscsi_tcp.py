@@ -11,6 +11,7 @@ from .session import ProtocolError
 NOP_OUT, SCSI_COMMAND, LOGIN_REQUEST, DATA_OUT, IMMEDIATE = 0x00, 0x01, 0x03, 0x05, 0x40
 NOP_IN, SCSI_RESPONSE, LOGIN_RESPONSE, DATA_IN, READY_TO_TRANSFER = 0x20, 0x21, 0x23, 0x25, 0x31
 ASYNC_MESSAGE, SCSI_EVENT = 0x32, 0
+MANAGEMENT_REQUEST, MANAGEMENT_RESPONSE, LOGICAL_UNIT_RESET = 0x02, 0x22, 5
 FINAL_FLAG, READ_FLAG, WRITE_FLAG, SIMPLE_TASK = 0x80, 0x40, 0x20, 0x01
 UNDERFLOW_FLAG, STATUS_FLAG = 0x02, 0x01
 SECURITY_TO_OPERATIONAL, OPERATIONAL_TO_FULL_FEATURE = 0x81, 0x87
@@ -130,6 +131,14 @@ class Connection:
         self.send_write_data(task_tag, NO_TAG, immediate_bytes, unsolicited_bytes)
         return await future
 
+    async def reset_logical_unit(self, lun):
+        """Returns the task management response code, or CONNECTION_LOST."""
+        task_tag, future = next(self.task_tags), asyncio.get_running_loop().create_future()
+        task = self.tasks[task_tag] = Task(future, bytes([0, lun]), b"", 0)
+        flags, words = FINAL_FLAG | LOGICAL_UNIT_RESET, (task_tag, NO_TAG, self.cmd_sn)
+        self.send_pdu(MANAGEMENT_REQUEST | IMMEDIATE, flags, task.lun, words)
+        return (await future)[0]
+
     def split_first_burst(self, write_bytes):
         """Returns the byte counts of the immediate data and of the unsolicited Data-Out PDUs."""
         keys = self.target_keys
@@ -176,6 +185,7 @@ class Connection:
         handlers = {
             NOP_IN: self.handle_nop_in,
             SCSI_RESPONSE: self.handle_status,
+            MANAGEMENT_RESPONSE: self.handle_management_response,
             DATA_IN: self.handle_data_in,
             READY_TO_TRANSFER: self.handle_r2t,
             ASYNC_MESSAGE: self.handle_async_message,
@@ -196,6 +206,10 @@ class Connection:
         if pdu.header[36] != SCSI_EVENT:
             raise ConnectionError(f"the target sent AsyncEvent={pdu.header[36]}")
         self.on_scsi_event()
+
+    def handle_management_response(self, pdu):
+        self.advance_stat_sn(pdu)
+        self.complete_task(pdu.task_tag, pdu.response)
 
     def handle_data_in(self, pdu):
         task = self.get_task(pdu.task_tag)

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+from .access_scenarios import disconnect_hosts, hold_writes
 from .catalog import register_scenario
 from .iscsi_host import IscsiHost
 from .record import Command, Request
@@ -48,6 +49,16 @@ def write_without_comparing(array):
         if array.workload.run_coroutine(host.submit_request(request)).status == 0:
             break
         array.wait_for_clusters()
+
+
+@register_scenario(modes=("iscsi", "mixed"), expected_violation="revocation")
+def hold_writes_without_revoking(array):
+    """Shows that the delay alone does not stop the writes of revoke_held_writes."""
+    hosts, held_writes = hold_writes(array, [array.create_extra_volume()])
+    array.wait_for_io()
+    held_writes.send_data()
+    assert all(request.status == 0 for request in held_writes.requests)
+    disconnect_hosts(array, hosts)
 
 
 def send_unrecorded_command(array, host, request):

@@ -67,6 +67,7 @@ class NvmeHost(Host):
         else:
             completion = await association.execute_io(*self.encode_command(command))
         code = completion.status & STATUS_MASK
+        command.is_final_error = bool(completion.status & DO_NOT_RETRY)
         if code in ANA_STATUSES and not request.is_passthrough:
             association.access_states.pop(request.nsid, None)
             association.ana_log_outdated.set()

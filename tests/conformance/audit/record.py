@@ -74,6 +74,7 @@ class Request:
     host: str = ""
     is_passthrough: bool = False
     is_unmapped: bool = False  # The host has no mapping, so it must fail without any effect.
+    is_revoked: bool = False  # Its data follows a revocation, so it must fail likewise.
     has_pause_limit: bool = False
     start: float = 0.0
     end: float = math.inf
@@ -113,6 +114,7 @@ class Command:
     report: Report | None = None
     registrant: str = ""  # An NVMe host, or a SCSI I_T nexus.
     is_refused: bool = False  # Its status guarantees that it had no effect.
+    is_final_error: bool = False  # A host would not retry its status on any path.
 
     @property
     def slot(self):
@@ -139,11 +141,23 @@ class Isolation:
 
 
 @dataclass
+class VolumeSize:
+    """A resize that completed at time, or the answer to a query that was sent on path at time."""
+
+    nsid: int
+    sector_count: int
+    time: float
+    path: str = ""
+
+
+@dataclass
 class Record:
     requests: list[Request] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     ana_logs: list[AnaLog] = field(default_factory=list)
     isolations: list[Isolation] = field(default_factory=list)
+    resizes: list[VolumeSize] = field(default_factory=list)
+    reported_sizes: list[VolumeSize] = field(default_factory=list)
     # Each limit applies from its time to the next entry. math.inf marks an excused outage.
     pause_limits: list[tuple[float, float]] = field(default_factory=lambda: [(0.0, 1.0)])
     protocol_errors: list[str] = field(default_factory=list)

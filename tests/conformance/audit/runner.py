@@ -11,7 +11,7 @@ from pathlib import Path
 
 from lab_harness import LEVEL_1_IMAGE, PREVIOUS_IMAGE, Lab
 
-from .audited_array import AuditedArray
+from .audited_array import PROFILES, AuditedArray
 from .catalog import SCENARIOS
 from .checker import list_waits
 from .record import CONFLICT, MISCOMPARE
@@ -26,15 +26,16 @@ class Case:
     seed: str  # Selects the workload, the slots and the random faults. Timing is not repeatable.
     min_duration: float = 0  # The scenario repeats on its array for at least this long.
     has_pause_limits: bool = True
+    profile: str = "level2"
 
     def __str__(self):
-        return f"{self.mode}-{self.scenario_name}-{self.seed}"
+        return f"{self.profile}-{self.mode}-{self.scenario_name}-{self.seed}"
 
 
 @contextlib.contextmanager
-def open_array(lab, seed, mode, output_directory):
+def open_array(lab, case, output_directory):
     """Yields an AuditedArray, and saves its evidence if the block raises an exception."""
-    array = AuditedArray(lab, seed, mode)
+    array = AuditedArray(lab, f"{case.seed} {case.scenario_name}", case.mode, case.profile)
     gc.disable()  # A full collection traverses the whole record, and would stall every host.
     try:
         with contextlib.ExitStack() as stack:
@@ -50,15 +51,16 @@ def open_array(lab, seed, mode, output_directory):
 def run_case(case, lab, output_directory, **lab_options):
     """Returns the record, or raises AssertionError on an unexpected verdict of the checker."""
     scenario = SCENARIOS[case.scenario_name]
+    lab_options |= PROFILES[case.profile]
     if scenario.needs_older_firmware:
         lab_options["firmware"] = LEVEL_1_IMAGE if case.mode == "nvme" else PREVIOUS_IMAGE
-    with open_array(lab, f"{case.seed} {case.scenario_name}", case.mode, output_directory) as array:
+    with open_array(lab, case, output_directory) as array:
         array.start(**lab_options | scenario.lab_options)
         deadline = time.monotonic() + case.min_duration
         while True:
             scenario.function(array)
             array.wait_for_recovery()
-            if time.monotonic() >= deadline:
+            if time.monotonic() >= deadline or not scenario.is_repeatable:
                 break
         array.complete_record()
         violations = array.report_violations()

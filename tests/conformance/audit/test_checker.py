@@ -7,7 +7,16 @@ import random
 import pytest
 
 from .checker import check_record
-from .record import CORRUPT_VALUE, AnaLog, Isolation, Record, Request, decode_sector, encode_sector
+from .record import (
+    CORRUPT_VALUE,
+    AnaLog,
+    Isolation,
+    Record,
+    Request,
+    VolumeSize,
+    decode_sector,
+    encode_sector,
+)
 
 
 def add_command(record, kind, start, end, value=None, status=0, path="a0", **fields):
@@ -120,6 +129,27 @@ def test_unmapped_write_must_fail_without_effect(status, value, expected):
     record = Record()
     add_command(record, "write", 1, 2, status=status, is_passthrough=True, is_unmapped=True)
     add_command(record, "read", 3, 4, value)
+    assert set(check_record(record)) == expected
+
+
+@pytest.mark.parametrize(
+    ("status", "value", "expected"),
+    [(0x300, 0, set()), (0, 0, {"revocation"}), (0x300, 1, {"data"})],
+)
+def test_revoked_write_must_fail_without_effect(status, value, expected):
+    record = Record()
+    add_command(record, "write", 1, 2, status=status, is_passthrough=True, is_revoked=True)
+    add_command(record, "read", 3, 4, value)
+    assert set(check_record(record)) == expected
+
+
+@pytest.mark.parametrize(("start", "expected"), [(1, set()), (3, {"old-configuration"})])
+def test_old_size_and_final_error_are_allowed_only_before_a_resize(start, expected):
+    resizes = [VolumeSize(nsid=1, sector_count=16, time=2)]
+    record = Record(resizes=resizes, reported_sizes=[VolumeSize(1, 8, start), VolumeSize(1, 16, 4)])
+    assert set(check_record(record)) == expected
+    record = Record(resizes=resizes)
+    add_command(record, "write", start, 4, status=0x4080, is_passthrough=True).is_final_error = True
     assert set(check_record(record)) == expected
 
 

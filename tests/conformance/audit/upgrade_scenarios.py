@@ -2,7 +2,7 @@
 
 import json
 
-from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE, wait_until
+from lab_harness import LEVEL_1_IMAGE, wait_until
 
 from .catalog import register_scenario
 from .workload import NVME_HOSTS
@@ -15,7 +15,7 @@ def get_image_ids(array):
 @register_scenario(needs_older_firmware=True)
 def upgrade_activate_and_roll_back(array):
     original_ids = get_image_ids(array)
-    array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    array.run_command("upgrade", "start", array.image, "--wait")
     assert set(get_image_ids(array)).isdisjoint(original_ids)
     array.run_command("upgrade", "activate")
     array.wait_for_io()
@@ -27,9 +27,10 @@ def upgrade_activate_and_roll_back(array):
 def use_iscsi_between_upgrade_and_rollback(array):
     """The level 1 release must return what iSCSI hosts wrote, although it has no iSCSI."""
     original_ids = get_image_ids(array)
-    array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    array.run_command("upgrade", "start", array.image, "--wait")
     array.run_command("upgrade", "activate")
-    array.lab.wait_for_status(lambda status: status["format_level"] == 2, "format_level=2")
+    level = array.format_level
+    array.lab.wait_for_status(lambda status: status["format_level"] == level, f"format {level=}")
     for host_definition in array.list_level_2_hosts():
         array.add_host(*host_definition)
     array.start_level_2_load()
@@ -53,7 +54,7 @@ def pause_upgrade(array, step):
         upgrade = json.loads(array.lab.run_command("upgrade", "status", "--json").stdout)
         return upgrade["paused"] and upgrade["step"] == step
 
-    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--pause-at={step}")
+    array.run_command("upgrade", "start", array.image, f"--pause-at={step}")
     wait_until(is_paused, f"an upgrade paused at step={step}")
 
 
@@ -89,7 +90,7 @@ def move_volumes_with_mixed_versions(array):
     """The releases differ in when they tell hosts about a handover."""
     original_ids = get_image_ids(array)
     slots = array.choose_slots()
-    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--controller={slots[0]}", "--wait")
+    array.run_command("upgrade", "start", array.image, f"--controller={slots[0]}", "--wait")
     array.wait_for_recovery()
     for slot in slots * 25:
         for volume in array.volumes:
