@@ -24,6 +24,9 @@ constexpr Duration overdue_priority = 100ms;
 
 constexpr Duration link_target_latency = 500us;
 constexpr Duration drive_target_latency = 2ms;
+// The backlog of an open-loop host after a takeover looks like a flood. It must drain faster than
+// the host writes, also while the drives are slow.
+constexpr uint64_t min_drive_flood_window_bytes = mib;
 // The time constant of the rates of destage. It spans several batches.
 constexpr Duration rate_time_constant = 200ms;
 // Rates and free space change without an event on this shard.
@@ -81,7 +84,8 @@ AdmissionPolicy::AdmissionPolicy(AdmissionTotals& totals, uint64_t frame_count,
                   compute_band_limit(frame_count, bulk_band_end_permille)}},
       read_window_(link_target_latency),
       mirror_window_(link_target_latency),
-      drive_window_(drive_target_latency) {}
+      drive_window_(drive_target_latency),
+      drive_flood_window_(drive_target_latency) {}
 
 bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
   const Duration elapsed = now - std::exchange(tick_time_, now);
@@ -93,6 +97,7 @@ bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
                                                totals_.single_copy_shard_count) > 0;
   if (!sample.is_journaling) {
     drive_window_.restart();  // The next takeover starts with a low rate.
+    drive_flood_window_.restart();
   }
   check_invariants();
   return small_.demand.value + bulk_.demand.value + single_copy_.value > 0;
@@ -119,6 +124,12 @@ AdmissionDecision AdmissionPolicy::check_request(const AdmissionRequest& request
   const BulkWindow* window = find_window(request);
   if (window == &drive_window_) {
     return check_drives(request);
+  }
+  if (window == &drive_flood_window_) {
+    return window->get_in_flight_bytes() >=
+                   std::max(window->get_size_bytes(), min_drive_flood_window_bytes)
+               ? AdmissionDecision{DelayCause::window, max_retry_delay}
+               : check_destage(request);
   }
   if (window != nullptr && window->get_in_flight_bytes() >= window->get_size_bytes()) {
     return {DelayCause::window, max_retry_delay};
@@ -185,6 +196,10 @@ AdmissionDecision AdmissionPolicy::check_drives(const AdmissionRequest& request)
       decision.cause != DelayCause::none) {
     return decision;
   }
+  return check_destage(request);
+}
+
+AdmissionDecision AdmissionPolicy::check_destage(const AdmissionRequest& request) {
   if (!has_single_copy_data_ || request.priority >= overdue_priority) {
     destage_bucket_.cancel_debt();
   }
@@ -217,8 +232,10 @@ void AdmissionPolicy::charge_request(const AdmissionRequest& request) {
   guaranteed_bulk_bytes_ =
       std::max<int64_t>(guaranteed_bulk_bytes_, 0) - static_cast<int64_t>(frame_bytes);
   if (request.is_volume_journaling) {
-    drive_bucket_.charge(std::min(request.byte_count, drive_window_.get_size_bytes()));
     destage_bucket_.charge(frame_bytes);
+  }
+  if (find_window(request) == &drive_window_) {
+    drive_bucket_.charge(std::min(request.byte_count, drive_window_.get_size_bytes()));
   }
 }
 
@@ -234,7 +251,8 @@ BulkWindow* AdmissionPolicy::find_window(const AdmissionRequest& request) {
   }
   const bool is_read = request.request_class == RequestClass::large_read;
   if (!is_read && request.is_volume_journaling) {
-    return &drive_window_;
+    return request.request_class == RequestClass::flood_write ? &drive_flood_window_
+                                                              : &drive_window_;
   }
   if (now_ >= protection_end_time_) {
     return nullptr;

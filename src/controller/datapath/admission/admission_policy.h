@@ -138,6 +138,7 @@ class AdmissionPolicy {
   }
   AdmissionDecision check_cache(const AdmissionRequest& request);
   AdmissionDecision check_drives(const AdmissionRequest& request);
+  AdmissionDecision check_destage(const AdmissionRequest& request);
   double compute_cache_rate(const Band& band) const;
 
   AdmissionTotals& totals_;
@@ -152,7 +153,8 @@ class AdmissionPolicy {
   int64_t guaranteed_bulk_bytes_ = 0;  // While it is positive, bulk writes need no cache budget.
   BulkWindow read_window_;
   BulkWindow mirror_window_;
-  BulkWindow drive_window_;  // Its size is for the whole controller.
+  BulkWindow drive_window_;  // Of large writes. Its size is for the whole controller.
+  BulkWindow drive_flood_window_;
   TokenBucket drive_bucket_{pacing_burst_duration};
   TokenBucket destage_bucket_{pacing_burst_duration};
   TimePoint protection_end_time_ = TimePoint::min();

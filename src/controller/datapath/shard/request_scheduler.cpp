@@ -88,6 +88,10 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
   }
   const IoRequest& request = *volume.get_queue().get_requests(selection.request_class).front();
   const VolumeOwner& owner = *volume.get_owner();
+  if (round_.is_flood_window_full && selection.request_class == RequestClass::large_write) {
+    volume.get_queue().mark_throttled(selection.request_class, round_.time);
+    return make_class_mask(selection.request_class);
+  }
   const AdmissionRequest admission{.request_class = selection.request_class,
                                    .byte_count = get_transfer_bytes(request),
                                    .priority = selection.priority,
@@ -144,6 +148,8 @@ void RequestScheduler::record_delay(Volume& volume, RequestClass request_class,
     return;  // It is a failure, which can last for hours. The next tick checks it again.
   }
   volume.get_queue().mark_throttled(request_class, round_.time);
+  round_.is_flood_window_full |=
+      request_class == RequestClass::flood_write && decision.cause == DelayCause::window;
   Outcome& outcome = round_.outcome;
   outcome.retry_delay =
       std::min(outcome.retry_delay.value_or(Duration::max()), decision.retry_delay);

@@ -39,6 +39,7 @@ class RequestScheduler {
     // Once a write waits for one of these, later ones must not take what is being saved up for it.
     bool has_cache_space = true;
     bool has_forwarding_space = true;
+    bool is_flood_window_full = false;  // Large writes of lower priority then wait too.
     Outcome outcome;
   };
 

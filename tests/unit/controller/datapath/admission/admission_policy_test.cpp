@@ -140,6 +140,20 @@ TEST_F(AdmissionPolicyTest, TakeoverStartsWithTheSmallestDriveWindow) {
   EXPECT_EQ(get_cause(make_journaled(small_write)), DelayCause::none);
 }
 
+TEST_F(AdmissionPolicyTest, BacklogOfSmallWritesDoesNotWaitForALargeWriteOnSlowDrives) {
+  const AdmissionRequest large = make_journaled(large_write);
+  policy_.find_window(large)->begin_request(large.byte_count);
+  policy_.charge_request(large);
+  AdmissionRequest backlog = make_journaled(small_write);
+  backlog.request_class = RequestClass::flood_write;
+  for (int index = 0; index < 256; ++index) {
+    ASSERT_EQ(get_cause(backlog), DelayCause::none);
+    policy_.find_window(backlog)->begin_request(page_bytes);
+    policy_.charge_request(backlog);
+  }
+  EXPECT_EQ(get_cause(backlog), DelayCause::window);
+}
+
 TEST_F(AdmissionPolicyTest, MirrorWindowAppliesOnlyBesideSmallRequests) {
   policy_.record_small_request(now_);
   ASSERT_EQ(get_cause(large_write), DelayCause::none);
