@@ -21,6 +21,9 @@ are such spares, `dyad status` reports a wrong certificate instead of the format
 Losing the array secret used to cost nothing, since a new one could be written. `dyad node reset-credentials` keeps that
 true for the volumes' data. The stored form marks which hosts had a secret, so that they end up locked out, not open.
 
+Encryption alone left 7 clear-text copies of a CHAP secret in LMDB's free pages after activation, and 3 after ten more
+seconds of load. So the enclosure zeroes the free pages in the commit that raises the level.
+
 ## When to rotate
 
 `dyad enroll` rotates after the replacement has joined. Rotating first would make the solo survivor reconnect to the drives

@@ -53,6 +53,7 @@ def test_secrets_survive_activation_a_rotation_an_old_spare_and_a_rollback(lab, 
     assert is_in_store(lab, first_secret)
     lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
     lab.run_command("upgrade", "activate")
+    assert not is_in_store(lab, first_secret)
     assert list_accepting_slots(lab, first_secret) == ["a", "b"]
 
     second_secret = set_chap_secret(lab)

@@ -145,6 +145,44 @@ Status LmdbDatabase::commit_mutations(const std::vector<Mutation>& mutations,
   return {};
 }
 
+Status LmdbDatabase::erase_old_values(const std::vector<Mutation>& last_mutations) {
+  environment_.reset();  // LMDB reuses its page buffers without clearing them.
+  RETURN_IF_ERROR(commit_mutations(last_mutations));
+  ASSIGN_OR_RETURN(const std::vector<size_t> page_numbers, list_free_pages());
+  MDB_stat statistics{};
+  mdb_env_stat(environment_.get(), &statistics);
+  const std::string zeros(statistics.ms_psize, '\0');
+  for (const size_t page_number : page_numbers) {
+    const uint64_t offset = page_number * zeros.size();
+    if (offset < file_bytes_ && ::pwrite(file_.get(), zeros.data(), zeros.size(),
+                                         static_cast<off_t>(offset)) != std::ssize(zeros)) {
+      return make_errno_error("cannot erase a free page of " + path_);
+    }
+  }
+  return check_result(mdb_env_sync(environment_.get(), /*force=*/1), "sync");
+}
+
+// Table 0 is the free list, which only a read-only transaction may open. Each of its values is a
+// count followed by that many page numbers.
+StatusOr<std::vector<size_t>> LmdbDatabase::list_free_pages() const {
+  MDB_txn* reader = nullptr;
+  RETURN_IF_ERROR(
+      check_result(mdb_txn_begin(environment_.get(), nullptr, MDB_RDONLY, &reader), "read"));
+  const Transaction transaction(reader, mdb_txn_abort);
+  MDB_cursor* cursor = nullptr;
+  RETURN_IF_ERROR(check_result(mdb_cursor_open(reader, 0, &cursor), "read the free list of"));
+  std::vector<size_t> page_numbers;
+  for (MDB_val key{}, record{}; mdb_cursor_get(cursor, &key, &record, MDB_NEXT) == 0;) {
+    Bytes value = view_value(record);
+    for (size_t count = take_struct<size_t>(value).value_or(0);
+         count > 0 && value.size() >= sizeof(size_t); --count) {
+      page_numbers.push_back(*take_struct<size_t>(value));
+    }
+  }
+  mdb_cursor_close(cursor);
+  return page_numbers;
+}
+
 Status LmdbDatabase::run_transaction(const std::vector<Mutation>& mutations,
                                      const Mutation* expected_record) {
   RETURN_IF_ERROR(check_not_overwritten());

@@ -41,6 +41,10 @@ class LmdbDatabase {
   Status commit_mutations(const std::vector<Mutation>& mutations,
                           const Mutation* expected_record = nullptr);
 
+  // Overwrites the old values that remain in free pages. `last_mutations` are those of the last
+  // commit. They are applied again, because a changed page keeps old bytes in its unused space.
+  Status erase_old_values(const std::vector<Mutation>& last_mutations);
+
  private:
   using Transaction = std::unique_ptr<MDB_txn, decltype(&mdb_txn_abort)>;
 
@@ -53,6 +57,7 @@ class LmdbDatabase {
   Status check_result(int result, std::string_view operation) const;
   StatusOr<Transaction> begin_transaction() const;
   Status apply_mutation(MDB_txn* transaction, const Mutation& mutation);
+  StatusOr<std::vector<size_t>> list_free_pages() const;
   void reserve_space();
 
   std::string path_;

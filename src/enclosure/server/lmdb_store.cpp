@@ -1,6 +1,7 @@
 #include "enclosure/server/lmdb_store.h"
 #include "common/base/process_setup.h"
 
+#include "common/base/log.h"
 #include "common/protocol/enclosure_codec.h"
 
 namespace dyad::enclosure {
@@ -240,6 +241,12 @@ Status LmdbStore::store_update(const StateUpdate& update) {
   const LmdbDatabase::Mutation identity{make_key(StoreRecordKind::identity),
                                         encode_struct(identity_)};
   RETURN_IF_ERROR(database_.commit_mutations(mutations, &identity));
+  // Version 2 begins with format level 3, below which the configuration has unencrypted secrets.
+  if (update.history && stored_run_id_ == 0) {
+    if (const Status status = database_.erase_old_values(mutations); !status.ok()) {
+      log_warning("old values may remain in the store: {}", get_message(status));
+    }
+  }
   stored_run_id_ = get_last_run_id(update.history);
   return {};
 }
