@@ -35,7 +35,7 @@ Status remove_orphaned_hosts(api::Client& client, const std::string& prefix) {
     if (name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &process_id) &&
         (process_id == ::getpid() || (::kill(process_id, 0) != 0 && errno == ESRCH))) {
       // Another process may remove it first.
-      client.send_change("DELETE", "/v1/hosts/" + name).IgnoreError();
+      client.send_forced_change("DELETE", "/v1/hosts/" + name).IgnoreError();
     }
   }
   return {};
@@ -47,7 +47,8 @@ ArrayAttachment::~ArrayAttachment() {
   if (host_name_.empty()) {
     return;
   }
-  if (const auto reply = client_->send_change("DELETE", "/v1/hosts/" + host_name_); !reply.ok()) {
+  if (const auto reply = client_->send_forced_change("DELETE", "/v1/hosts/" + host_name_);
+      !reply.ok()) {
     log_warning("cannot remove temporary host {}: {}", host_name_, get_message(reply.status()));
   }
 }

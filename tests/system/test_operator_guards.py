@@ -9,7 +9,7 @@ import pytest
 from api_harness import open_connection, send_request
 from conformance.iscsi.client import HOST_IQN, log_in
 from firmware_images import pack_image
-from lab_harness import DYAD, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, wait_until
 
 
 def connect_host(lab, slot):
@@ -38,6 +38,14 @@ def test_connected_host_loses_a_volume_only_with_force(lab):
     body = {"all_volumes": True, "force": True}
     assert send_request(lab, "b", "POST", "/v1/hosts/host1/unmap", body)[0] == 200
     lab.run_command("host", "remove", "host1")
+
+
+@pytest.mark.parametrize("image", [CURRENT_IMAGE, PREVIOUS_IMAGE], ids=lambda image: image.stem)
+def test_load_generator_removes_its_temporary_host(lab, image):
+    lab.create(firmware=image)
+    with lab.run_load("load", "rw=randwrite rate_iops=200"):
+        lab.wait_for_writes(20)
+    assert lab.get_status()["hosts"] == []
 
 
 def test_drain_takes_the_last_path_of_a_host_only_with_force(lab):

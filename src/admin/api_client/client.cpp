@@ -226,4 +226,14 @@ StatusOr<Json> Client::send_change(const std::string& method, const std::string&
   }
 }
 
+// Firmware that refuses the field does not make the check that it overrides.
+StatusOr<Json> Client::send_forced_change(const std::string& method, const std::string& path,
+                                          std::string_view body) {
+  StatusOr<Json> reply = send_change(method, path + "?force=true", body);
+  if (get_message(reply.status()) == "unknown field 'force'") {
+    return send_change(method, path, body);
+  }
+  return reply;
+}
+
 }  // namespace dyad::api

@@ -44,6 +44,9 @@ class Client {
   // at most once. Fails with kUnknown if it may have been applied.
   StatusOr<Json> send_change(const std::string& method, const std::string& path,
                              std::string_view body = {});
+  // Sends a change with the field "force". `path` has no query.
+  StatusOr<Json> send_forced_change(const std::string& method, const std::string& path,
+                                    std::string_view body = {});
 
  private:
   Client() = default;

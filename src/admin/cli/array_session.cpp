@@ -42,17 +42,11 @@ StatusOr<Json> ArraySession::post_change(const std::string& path, const Json& bo
   return client.send_change("POST", path, format_body(body));
 }
 
-// Earlier firmware refuses the field, and does not make the check that it overrides.
 StatusOr<Json> ArraySession::send_forcible_change(const std::string& method,
                                                   const std::string& path, bool force,
                                                   const Json& body) {
-  if (force) {
-    StatusOr<Json> reply = client.send_change(method, path + "?force=true", format_body(body));
-    if (get_message(reply.status()) != "unknown field 'force'") {
-      return reply;
-    }
-  }
-  return client.send_change(method, path, format_body(body));
+  return force ? client.send_forced_change(method, path, format_body(body))
+               : client.send_change(method, path, format_body(body));
 }
 
 Status ArraySession::print_result(const StatusOr<Json>& document,
