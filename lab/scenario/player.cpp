@@ -5,6 +5,7 @@
 
 #include "common/base/file_tree.h"
 #include "common/base/polling.h"
+#include "common/format/journal_pool_layout.h"
 #include "common/format/recovery_record.h"
 #include "lab/array/enclosure_admin.h"
 #include "lab/scenario/cpu_pressure.h"
@@ -31,7 +32,9 @@ Duration get_pass_timeout(const Scenario& scenario) {
 
 StatusOr<uint32_t> count_solo_volumes(const lab::LabArray& array) {
   ASSIGN_OR_RETURN(ReservationTable table, lab::read_reservation_table(array));
-  table.reservations.erase(system_volume_id);
+  std::erase_if(table.reservations, [](const auto& entry) {
+    return entry.first == system_volume_id || is_pool_half(entry.first);
+  });
   uint32_t solo_count = 0;
   for (const auto& [volume_id, reservation] : table.reservations) {
     ASSIGN_OR_RETURN(const RecoveryRecord record, decode_recovery_record(reservation.value));

@@ -1,3 +1,4 @@
+#include "fuzz/pool_image.h"
 #include "fuzz/shard_fixture.h"
 #include "fuzz/targets.h"
 
@@ -56,6 +57,10 @@ std::vector<MutableBytes> write_cache_file(Input& input, CacheMedium& medium,
 }
 
 void write_journal(Input& input, ShardFixture& fixture, const std::vector<Record>& records) {
+  if (fixture.assignment.record.uses_journal_pool) {
+    write_journal_pool(input, fixture, records);
+    return;
+  }
   const VolumeLayout& layout = fixture.assignment.target.layout;
   const auto write_mutated = [&](uint64_t address, std::string data) {
     input.mutate_bytes(std::as_writable_bytes(std::span(data)));
@@ -68,6 +73,30 @@ void write_journal(Input& input, ShardFixture& fixture, const std::vector<Record
     write_mutated(layout.get_journal_page_address(lsn++), data);
   }
   write_mutated(0, std::move(descriptors));
+}
+
+bool replay_journal(Input& input, bool uses_journal_pool) {
+  ShardFixture fixture(VolumeMode::solo);
+  fixture.assignment.record.uses_journal_pool = uses_journal_pool;
+  const Lsn checkpoint_lsn = input.choose_value<Lsn>({0, 15, 500, UINT32_MAX - 3});
+  fixture.assignment.checkpoint_lsn = checkpoint_lsn;
+  const std::vector<Record> records =
+      generate_log(input, checkpoint_lsn, input.choose_value({24, 24, 24, 160}));
+  const bool has_defined_contents = input.get_mutation_count() == 0;
+  write_journal(input, fixture, records);
+
+  CHECK(fixture.boot_shard());
+  if (!fixture.take_over_volume()) {
+    CHECK(input.get_mutation_count() > 0 || records.size() > cache_frame_count);
+    return false;
+  }
+  const Lsn last_lsn = fixture.get_progress().last_lsn;
+  CHECK(input.get_mutation_count() > 0 || last_lsn == checkpoint_lsn + records.size());
+  if (const auto contents = fixture.read_volume(); contents && has_defined_contents) {
+    CHECK(contents == compute_contents(records, last_lsn));
+  }
+  fixture.check_volume_is_usable();
+  return true;
 }
 
 }  // namespace
@@ -98,28 +127,9 @@ bool fuzz_cache_file(Input& input) {
   return true;
 }
 
-bool fuzz_journal(Input& input) {
-  ShardFixture fixture(VolumeMode::solo);
-  const Lsn checkpoint_lsn = input.choose_value<Lsn>({0, 15, 500, UINT32_MAX - 3});
-  fixture.assignment.checkpoint_lsn = checkpoint_lsn;
-  const std::vector<Record> records =
-      generate_log(input, checkpoint_lsn, input.choose_value({24, 24, 24, 160}));
-  const bool has_defined_contents = input.get_mutation_count() == 0;
-  write_journal(input, fixture, records);
+bool fuzz_journal(Input& input) { return replay_journal(input, /*uses_journal_pool=*/false); }
 
-  CHECK(fixture.boot_shard());
-  if (!fixture.take_over_volume()) {
-    CHECK(input.get_mutation_count() > 0 || records.size() > cache_frame_count);
-    return false;
-  }
-  const Lsn last_lsn = fixture.get_progress().last_lsn;
-  CHECK(input.get_mutation_count() > 0 || last_lsn == checkpoint_lsn + records.size());
-  if (const auto contents = fixture.read_volume(); contents && has_defined_contents) {
-    CHECK(contents == compute_contents(records, last_lsn));
-  }
-  fixture.check_volume_is_usable();
-  return true;
-}
+bool fuzz_journal_pool(Input& input) { return replay_journal(input, /*uses_journal_pool=*/true); }
 
 bool fuzz_recovery_record(Input& input) {
   RecoveryRecord record{

@@ -5,6 +5,7 @@
 #include "common/config/array_config.h"
 #include "common/config/names.h"
 #include "common/config/volume_edits.h"
+#include "common/format/journal_pool_layout.h"
 #include "common/format/metadata_layout.h"
 #include "common/reservations/state.h"
 
@@ -106,6 +107,28 @@ Status validate_layout(const wire::VolumeConfig& volume, uint64_t drive_bytes) {
                           get_required_extent_bytes(volume.size_bytes(), capacity), drive_bytes);
 }
 
+Status validate_journal_pool(const wire::ArrayConfig& config, uint64_t drive_bytes) {
+  if (!config.has_journal_pool()) {
+    return {};
+  }
+  const JournalPoolLayout layout = get_journal_pool_layout(config);
+  RETURN_IF_ERROR(check_range("segment_bytes", layout.segment_bytes,
+                              JournalPoolLayout::min_segment_bytes,
+                              JournalPoolLayout::max_segment_bytes));
+  RETURN_IF_ERROR(
+      check_multiple("segment_bytes", layout.segment_bytes, std::bit_floor(layout.segment_bytes)));
+  RETURN_IF_ERROR(check_range("segments_per_shard", layout.segments_per_shard,
+                              JournalPoolLayout::min_segments_per_shard,
+                              max_cache_bytes / JournalPoolLayout::max_segment_bytes));
+  const ExtentConfigs& halves = config.journal_pool().extents();
+  RETURN_IF_ERROR(check_range("extent_count", halves.size(), all_slots.size(), all_slots.size()));
+  for (const wire::ExtentConfig& half : halves) {
+    RETURN_IF_ERROR(
+        check_range("length_bytes", half.length_bytes(), layout.get_extent_bytes(), drive_bytes));
+  }
+  return validate_extents(halves, 0, drive_bytes);
+}
+
 Status check_extents_disjoint(const wire::ArrayConfig& config) {
   uint64_t previous_end = 0;
   for (const auto [offset, length] : list_allocated_extents(config)) {
@@ -134,6 +157,7 @@ class ConfigValidator {
     for (const wire::HostConfig& host : config_.hosts()) {
       RETURN_IF_ERROR(add_context("host " + host.name(), add_host(host)));
     }
+    RETURN_IF_ERROR(add_context("journal_pool", validate_journal_pool(config_, drive_bytes_)));
     return check_extents_disjoint(config_);
   }
 

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <bitset>
-#include <limits>
 
 #include "common/base/units.h"
 #include "common/config/names.h"
 #include "common/format/features.h"
+#include "common/format/journal_pool_layout.h"
 #include "common/format/metadata_layout.h"
 #include "common/reservations/commands.h"
 
@@ -145,7 +145,7 @@ Status check_new_volume(const wire::ArrayConfig& config, const VolumeSpec& spec)
     return make_error(StatusCode::kResourceExhausted, "the array is at its limit of {} volumes",
                       max_volume_count);
   }
-  if (config.last_volume_id() == std::numeric_limits<VolumeId>::max()) {
+  if (config.last_volume_id() >= max_volume_id) {
     return make_error(StatusCode::kResourceExhausted, "the array has used every volume ID");
   }
   return {};
@@ -177,7 +177,7 @@ std::vector<Extent> list_extents(const ExtentConfigs& extents) {
 }
 
 std::vector<Extent> list_allocated_extents(const wire::ArrayConfig& config) {
-  std::vector<Extent> extents;
+  std::vector<Extent> extents = list_extents(config.journal_pool().extents());
   for (const wire::VolumeConfig& volume : config.volumes()) {
     std::ranges::copy(list_volume_extents(volume), std::back_inserter(extents));
   }
@@ -267,6 +267,31 @@ Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
   }
   *config.mutable_volumes() = std::move(volumes);
   return {};
+}
+
+std::optional<wire::JournalPoolConfig> allocate_journal_pool(const wire::ArrayConfig& config,
+                                                             uint64_t drive_bytes) {
+  const auto layout = JournalPoolLayout::choose(config.cache_bytes(), config.shard_count());
+  wire::JournalPoolConfig pool;
+  pool.set_segment_bytes(layout.segment_bytes);
+  pool.set_segments_per_shard(layout.segments_per_shard);
+  for (Extent free_extent : list_free_extents(config, drive_bytes)) {
+    while (free_extent.length_bytes >= layout.get_extent_bytes()) {
+      ExtentConfigs half;
+      take_extent(half, free_extent, layout.get_extent_bytes());
+      pool.mutable_extents()->MergeFrom(half);
+      if (pool.extents_size() == std::ssize(all_slots)) {
+        return pool;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+JournalPoolLayout get_journal_pool_layout(const wire::ArrayConfig& config) {
+  return {.segment_bytes = config.journal_pool().segment_bytes(),
+          .segments_per_shard = config.journal_pool().segments_per_shard(),
+          .shard_count = config.shard_count()};
 }
 
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot) {

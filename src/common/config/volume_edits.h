@@ -6,6 +6,7 @@
 namespace dyad {
 
 struct HostReservations;
+struct JournalPoolLayout;
 
 using ExtentConfigs = google::protobuf::RepeatedPtrField<wire::ExtentConfig>;
 
@@ -61,6 +62,12 @@ Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::strin
 // Gives every volume the metadata extents that `format_level` needs, or takes them away.
 Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
                                 uint32_t format_level);
+
+// Returns a journal pool in free space, or nullopt if there is not enough.
+std::optional<wire::JournalPoolConfig> allocate_journal_pool(const wire::ArrayConfig& config,
+                                                             uint64_t drive_bytes);
+// `config` must have a journal pool.
+JournalPoolLayout get_journal_pool_layout(const wire::ArrayConfig& config);
 
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot);
 

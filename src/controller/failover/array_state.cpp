@@ -1,7 +1,32 @@
 #include "controller/failover/array_state.h"
+
 #include "common/config/secret_sealer.h"
+#include "common/config/volume_edits.h"
+#include "common/format/journal_pool_layout.h"
 
 namespace dyad {
+namespace {
+
+Status decode_pool_halves(ReservationTable& table, ArrayState& state) {
+  const std::vector<Extent> extents = list_extents(state.config->journal_pool().extents());
+  for (const Slot slot : all_slots) {
+    const Reservation& half = state.pool_halves[to_index(slot)] =
+        std::move(table.reservations[get_pool_half_id(slot)]);
+    if (!extents.empty() && half.extents != std::vector{extents[to_index(slot)]}) {
+      return make_input_error(
+          "the reservation of the journal pool's half {} differs from the configuration",
+          to_string(slot));
+    }
+  }
+  for (const auto& [volume_id, volume] : state.volumes) {
+    if (volume.record.uses_journal_pool && extents.empty()) {
+      return make_input_error("volume {} uses a journal pool, but the array has none", volume_id);
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange readable_levels,
                                         const ArrayState& previous, SecretSealer& sealer) {
@@ -37,6 +62,7 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
                                     .record = std::move(record)};
     }
   }
+  RETURN_IF_ERROR(decode_pool_halves(table, state));
   return state;
 }
 

@@ -34,7 +34,13 @@ struct ArrayState {
   std::shared_ptr<const wire::ArrayConfig> config;
   // Empty if this firmware cannot read the format level.
   std::map<VolumeId, VolumeState> volumes;
-  uint64_t holder_change_count = 0;  // Of `volumes`, since each was created.
+  uint64_t holder_change_count = 0;        // Of `volumes`, since each was created.
+  std::array<Reservation, 2> pool_halves;  // Of the journal pool, by slot. Without one, unheld.
+
+  bool holds_pool_half(BootId boot_id) const {
+    return config->has_journal_pool() &&
+           (pool_halves[0].holder_boot_id == boot_id || pool_halves[1].holder_boot_id == boot_id);
+  }
 };
 
 // Shares the configuration of `previous` if it has not changed.

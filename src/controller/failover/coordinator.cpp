@@ -2,6 +2,7 @@
 
 #include "common/base/log.h"
 #include "common/config/feature_use.h"
+#include "controller/failover/pool_transition.h"
 #include "controller/failover/projections.h"
 
 namespace dyad {
@@ -155,13 +156,17 @@ Task<Transition> Coordinator::plan_next_transition() {
   feed_.note_statistics(statistics_);
   Observations observations = observe();
   observations.volume_ids_to_fence = list_volumes_to_fence();
-  record_format_level_ = 0;
+  record_format_level_ =
+      store_.get_state().config->has_journal_pool() ? get_feature_level(Feature::journal_pool) : 0;
   for (const VolumeProgress& progress : report.volumes) {
     record_format_level_ = std::max(record_format_level_, progress.record_format_level);
     observations.progress[progress.volume_id] = progress;
   }
   const ArrayState& state = store_.get_state();
   recovery_failures_.update(state, report, reactor_.get_time());
+  if (Transition transition = plan_pool_change(state, observations); !transition.is_empty()) {
+    co_return transition;
+  }
   // The volumes of a newly initialized array have no reservations yet.
   if (std::ssize(state.volumes) < state.config->volumes_size()) {
     co_return plan_config_change(state, observations, *state.config, options_.initial_lsn);

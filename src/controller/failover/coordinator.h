@@ -81,6 +81,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void check_partner(Duration elapsed);
   void check_isolation();
   void check_shards();
+  void refresh_checkpoints_if_awaited();
   bool do_both_have_batteries() const;
   Observations observe() const;
   wire::ControllerReport make_report() const;
@@ -124,6 +125,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   RecoveryFailures recovery_failures_;
   Duration partner_deficit_duration_{};
   TimePoint next_report_time_ = TimePoint::min();
+  TimePoint next_checkpoint_refresh_time_ = TimePoint::min();
   bool is_checking_shards_ = false;
   bool is_isolated_ = false;
   bool is_restart_pending_ = false;

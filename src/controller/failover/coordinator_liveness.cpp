@@ -13,6 +13,7 @@ namespace {
 
 constexpr int ticks_per_failure_timeout = 5;
 constexpr Duration report_interval = 90ms;
+constexpr Duration checkpoint_refresh_interval = 400ms;
 // Without a mirror session, an owner that has had fewer host paths than its partner for this long
 // yields to it.
 constexpr Duration yield_delay = 300ms;
@@ -116,9 +117,28 @@ void Coordinator::check_shards() {
   shards_->collect_report([this](const ShardReport& report) {
     is_checking_shards_ = false;
     statistics_ = report.statistics;
+    refresh_checkpoints_if_awaited();
     options_.on_progress();
     exchange_reports();
   });
+}
+
+// Checkpoints advance without a new generation, so whatever waits for one must read the table
+// again: a full journal pool whose records the partner destages, and the report of power loss
+// protection.
+void Coordinator::refresh_checkpoints_if_awaited() {
+  const auto is_unprotected = [](const auto& entry) {
+    const VolumeState& volume = entry.second;
+    return volume.record.mode == VolumeMode::journaled &&
+           !volume.record.is_complete_on_drives(volume.get_checkpoint_lsn());
+  };
+  const TimePoint now = reactor_.get_time();
+  if (now >= next_checkpoint_refresh_time_ && heartbeats_.is_enclosure_reachable() &&
+      (statistics_.full_journal_pool_count > 0 ||
+       std::ranges::any_of(store_.get_state().volumes, is_unprotected))) {
+    next_checkpoint_refresh_time_ = now + checkpoint_refresh_interval;
+    store_.mark_stale();
+  }
 }
 
 // A partner whose report has not arrived counts as having no battery.

@@ -4,6 +4,7 @@
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/data_loss.h"
+#include "controller/failover/pool_transition.h"
 
 namespace dyad {
 namespace {
@@ -123,8 +124,13 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
            !entry.second.is_mirrored_in(session_id);
   });
 
-  const bool should_journal =
-      observations.session && choose_paired_mode(state, observations) == VolumeMode::journaled;
+  // A journal never moves from a ring to the pool, so it starts only once the pool is set up.
+  const bool should_journal = observations.session &&
+                              choose_paired_mode(state, observations) == VolumeMode::journaled &&
+                              plan_pool_change(state, observations).is_empty();
+  const auto journal_pool = make_pool_assignment(state, observations);
+  may_hand_over &= !state.config->has_journal_pool() ||
+                   (observations.session && state.holds_pool_half(observations.session->boot_id));
 
   std::vector<VolumeAssignment> assignments;
   assignments.reserve(state.volumes.size());
@@ -145,6 +151,8 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
                             get_target_slot(*state.config, *volume.config) != observations.slot,
         .should_journal = should_journal,
         .may_skip_damaged_records = has_journal_loss_consent(volume, observations.cache_id),
+        .journal_pool = journal_pool,
+        .should_use_pool = should_use_pool(state, observations.boot_id),
         .policy =
             make_policy(*state.config, *volume.config, revocations.get_revocations(volume_id)),
     });

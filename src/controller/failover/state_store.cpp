@@ -59,6 +59,10 @@ Status StateStore::adopt_table(ReservationTable table) {
                         volume_id, volume.reservation.epoch);
     }
   }
+  if (state_.config != nullptr && state_.holds_pool_half(boot_id_) &&
+      state.config->has_journal_pool() && !state.holds_pool_half(boot_id_)) {
+    return make_error(StatusCode::kAborted, "fenced: this boot lost its half of the journal pool");
+  }
   if (state_.config != nullptr &&
       is_format_readable() != readable_levels_.contains(state.config->format_level())) {
     return make_error(StatusCode::kAborted, "the format level changed to {}",

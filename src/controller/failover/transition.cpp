@@ -5,6 +5,7 @@
 #include "common/config/secret_sealer.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/data_loss.h"
+#include "controller/failover/pool_transition.h"
 
 namespace dyad {
 namespace {
@@ -12,11 +13,6 @@ namespace {
 void add_update(Transition& transition, VolumeId volume_id, VolumeState volume) {
   volume.reservation.value = encode_recovery_record(volume.record);
   transition.transaction.updates[volume_id] = std::move(volume.reservation);
-}
-
-void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config) {
-  Reservation& reservation = transition.transaction.updates[system_volume_id] = state.system_volume;
-  reservation.value = serialize_stored_config(config);
 }
 
 void change_holder(VolumeState& volume, Slot slot, BootId boot_id) {
@@ -27,15 +23,6 @@ void change_holder(VolumeState& volume, Slot slot, BootId boot_id) {
 
 void begin_epoch(VolumeState& volume, Lsn last_lsn) {
   volume.record.begin_epoch(volume.reservation.epoch, last_lsn + 1, volume.get_checkpoint_lsn());
-}
-
-// Only leaving `mirrored` sets journal_start_lsn. In any other change the journal continues, so a
-// volume that is complete on the drives stays so (safety rules 6 and 8).
-void change_mode(VolumeState& volume, VolumeMode mode, Lsn commit_lsn) {
-  if (volume.record.mode == VolumeMode::mirrored) {
-    volume.record.journal_start_lsn = commit_lsn + 1;
-  }
-  volume.record.mode = mode;
 }
 
 // The caches stay listed in `solo`, so that a dead partner remains eligible (safety rule 6).
@@ -60,7 +47,9 @@ void require_replay(VolumeState& volume) {
 class FailoverPlanner {
  public:
   FailoverPlanner(const ArrayState& state, const Observations& observations)
-      : self_(observations), paired_mode_(choose_paired_mode(state, observations)) {
+      : self_(observations),
+        paired_mode_(choose_paired_mode(state, observations)),
+        should_use_pool_(should_use_pool(state, observations.boot_id)) {
     for (const auto& [volume_id, volume] : state.volumes) {
       if (volume.is_held_by(self_.boot_id) && has_lost_partner(volume)) {
         lost_session_id_ = volume.record.session_id;
@@ -124,7 +113,7 @@ class FailoverPlanner {
         change_holder(volume, self_.slot, self_.boot_id);
         break;
       case Transition::recovered:
-        change_mode(volume, VolumeMode::solo, progress.commit_lsn);
+        change_mode(volume, VolumeMode::solo, progress);
         begin_epoch(volume, progress.last_lsn);
         break;
       case Transition::salvaged:
@@ -136,17 +125,17 @@ class FailoverPlanner {
         change_holder(volume, self_.slot, 0);
         break;
       case Transition::evicted:
-        change_mode(volume, VolumeMode::solo, progress.commit_lsn);
+        change_mode(volume, VolumeMode::solo, progress);
         break;
       case Transition::cut_over:
         list_session_caches(volume, self_);
-        change_mode(volume, paired_mode_, progress.commit_lsn);
+        change_mode(volume, paired_mode_, progress);
         break;
       case Transition::journaling_began:
-        change_mode(volume, VolumeMode::journaled, progress.commit_lsn);
+        change_mode(volume, VolumeMode::journaled, progress);
         break;
       case Transition::journaling_ended:
-        change_mode(volume, VolumeMode::mirrored, progress.commit_lsn);
+        change_mode(volume, VolumeMode::mirrored, progress);
         break;
       case Transition::home_map_changed:
         volume.record.has_home_map = !volume.record.has_home_map;
@@ -162,6 +151,18 @@ class FailoverPlanner {
   }
 
  private:
+  // Only leaving `mirrored` starts a journal. In any other change the journal continues, so a
+  // volume that is complete on the drives stays so (safety rules 6 and 8).
+  void change_mode(VolumeState& volume, VolumeMode mode, const VolumeProgress& progress) const {
+    RecoveryRecord& record = volume.record;
+    if (!record.has_journal()) {
+      record.journal_start_lsn = progress.commit_lsn + 1;
+      record.uses_journal_pool = progress.is_journaling_to_pool.value_or(should_use_pool_);
+    }
+    record.mode = mode;
+    record.uses_journal_pool &= record.has_journal();
+  }
+
   bool has_lost_partner(const VolumeState& volume) const {
     return volume.is_mirrored_in(volume.record.session_id) &&
            volume.record.session_id != self_.get_session_id();
@@ -192,11 +193,13 @@ class FailoverPlanner {
 
   const Observations& self_;
   const VolumeMode paired_mode_;
+  const bool should_use_pool_;
   SessionId lost_session_id_ = 0;
 };
 
-VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeConfig& volume_config,
-                          const Observations& self, VolumeMode paired_mode, Lsn initial_lsn) {
+VolumeState create_volume(const ArrayState& state, const wire::ArrayConfig& config,
+                          const wire::VolumeConfig& volume_config, const Observations& self,
+                          Lsn initial_lsn) {
   VolumeState volume{.reservation = {.marker = initial_lsn},
                      .record = {.journal_start_lsn = initial_lsn + 1}};
   volume.record.has_home_map = !volume_config.metadata_extents().empty();
@@ -206,20 +209,28 @@ VolumeState create_volume(const wire::ArrayConfig& config, const wire::VolumeCon
   const Slot slot = is_mirrored ? get_target_slot(config, volume_config) : self.slot;
   if (is_mirrored) {
     list_session_caches(volume, self);
-    volume.record.mode = paired_mode;
+    volume.record.mode = choose_paired_mode(state, self);
   }
   slot == self.slot ? change_holder(volume, slot, self.boot_id) : assign_to_partner(volume, self);
+  volume.record.uses_journal_pool =
+      volume.record.has_journal() && should_use_pool(state, volume.reservation.holder_boot_id);
   begin_epoch(volume, initial_lsn);
   return volume;
 }
 
 }  // namespace
 
+void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config) {
+  Reservation& reservation = transition.transaction.updates[system_volume_id] = state.system_volume;
+  reservation.value = serialize_stored_config(config);
+}
+
 std::string describe_transition(const Transition& transition) {
   constexpr std::array<const char*, Transition::step_count> names{
-      "created",     "deleted",          "fenced",           "recovered",
-      "salvaged",    "released",         "evicted",          "cut_over",
-      "handed_over", "journaling_began", "journaling_ended", "home_map_changed"};
+      "created",      "deleted",           "fenced",           "recovered",
+      "salvaged",     "released",          "evicted",          "cut_over",
+      "handed_over",  "journaling_began",  "journaling_ended", "home_map_changed",
+      "pool_created", "pool_half_claimed", "pool_removed"};
   std::string text;
   for (size_t step = 0; step < names.size(); ++step) {
     if (transition.volume_counts[step] > 0) {
@@ -245,6 +256,9 @@ Transition plan_failover(const ArrayState& state, const Observations& observatio
     if (const auto step = planner.choose_step(volume, progress)) {
       add_update(transition, volume_id, planner.apply_step(*step, volume, progress));
       ++transition.volume_counts[*step];
+      if (!volume.is_held_by(observations.boot_id)) {
+        revoke_pool_half(state, volume.reservation.holder_boot_id, transition);
+      }
     }
   }
   if (transition.volume_counts[Transition::fenced] > 0) {
@@ -267,10 +281,9 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
     const auto existing = state.volumes.find(volume_config.id());
     const bool is_new = existing == state.volumes.end();
     if (is_new || existing->second.reservation.extents != extents) {
-      VolumeState volume = is_new
-                               ? create_volume(config, volume_config, observations,
-                                               choose_paired_mode(state, observations), initial_lsn)
-                               : existing->second;
+      VolumeState volume =
+          is_new ? create_volume(state, config, volume_config, observations, initial_lsn)
+                 : existing->second;
       volume.reservation.extents = std::move(extents);
       add_update(transition, volume_config.id(), std::move(volume));
       transition.volume_counts[Transition::created] += is_new ? 1 : 0;

@@ -51,6 +51,9 @@ struct Transition {
     journaling_began,
     journaling_ended,
     home_map_changed,
+    pool_created,
+    pool_half_claimed,
+    pool_removed,
     step_count
   };
 
@@ -59,6 +62,9 @@ struct Transition {
 
   bool is_empty() const { return transaction.updates.empty() && transaction.removals.empty(); }
 };
+
+// Makes `transition` store `config`.
+void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config);
 
 // Returns text such as "fenced=48 evicted=48".
 std::string describe_transition(const Transition& transition);

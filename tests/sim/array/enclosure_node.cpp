@@ -1,6 +1,7 @@
 #include "sim/array/enclosure_node.h"
 
 #include "common/base/check.h"
+#include "common/format/journal_pool_layout.h"
 #include "common/format/recovery_record.h"
 #include "common/protocol/array_config.pb.h"
 #include "enclosure/server/server.h"
@@ -339,7 +340,7 @@ void EnclosureNode::store_update(const enclosure::StateUpdate& update) {
   ++storage_step_count_;
   enclosure::apply_update(update, media_.state);
   for (const auto& [volume_id, reservation] : update.reservations) {
-    if (volume_id != system_volume_id) {
+    if (volume_id != system_volume_id && !is_pool_half(volume_id)) {
       trace_reservation(volume_id);
     }
   }

@@ -43,6 +43,13 @@ FaultInjector::FaultInjector(SimulatedArray& array, Workload& workload)
 
 void FaultInjector::inject_fault() { (this->*random_.choose_element(enabled_actions_))(); }
 
+void FaultInjector::keep_firmware() {
+  for (const Action action :
+       {&FaultInjector::change_firmware, &FaultInjector::replace_controller}) {
+    std::ranges::replace(enabled_actions_, action, &FaultInjector::cut_controller_power);
+  }
+}
+
 void FaultInjector::leave_one_survivor() {
   cancel_repairs();
   const std::optional<Slot> lost_slot = draw_slot_with_expendable_cache();

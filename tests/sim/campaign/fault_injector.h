@@ -12,6 +12,8 @@ class FaultInjector {
 
   // Starts one fault or command. A fault ends by itself after a random time.
   void inject_fault();
+  // Replaces upgrades, rollbacks and spares by power losses, so that the format level stays.
+  void keep_firmware();
   // Kills both controllers, perhaps the enclosure too, and starts one that has kept its cache.
   void leave_one_survivor();
   // Makes the faults in effect last until heal(), and disarms those that have not begun.

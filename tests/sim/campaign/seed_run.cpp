@@ -3,6 +3,7 @@
 #include "sim/array/cluster_workload.h"
 #include "sim/array/home_faults.h"
 #include "sim/campaign/fault_injector.h"
+#include "sim/campaign/journal_episodes.h"
 
 namespace dyad::sim {
 namespace {
@@ -93,6 +94,9 @@ ArrayOptions draw_array_options(Random& random) {
     options.initial_version = level_3_version;
     draw_home_options(random, options);
   }
+  if (options.cluster_host_count == 0 && random.draw_percent(20)) {
+    options.journal_record_capacity = damage_episode_ring_capacity;
+  }
   return options;
 }
 
@@ -160,6 +164,7 @@ class SeedRun {
     if (array_.get_stored_config().format_level() >= 3 && random_.draw_percent(40)) {
       RETURN_IF_ERROR(run_home_fault_episode());
     }
+    RETURN_IF_ERROR(run_journal_episodes());
     if (random_.draw_percent(20)) {
       RETURN_IF_ERROR(run_corruption_episode());
     }
@@ -238,6 +243,16 @@ class SeedRun {
     workload_.stop();
     RETURN_IF_ERROR(workload_.read_all_volumes());
     return workload_.write_all_volumes();
+  }
+
+  Status run_journal_episodes() {
+    if (is_protected_by_journal(array_)) {
+      RETURN_IF_ERROR(run_power_loss_episode(array_, workload_, injector_,
+                                             [this] { return wait_for_next_fault(); }));
+    }
+    return array_.get_options().journal_record_capacity == damage_episode_ring_capacity
+               ? run_journal_damage_episode(array_, workload_, injector_)
+               : Status();
   }
 
   // A corrupt record has one good copy until it is repaired, which nothing outside the controller

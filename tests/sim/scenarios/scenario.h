@@ -7,14 +7,11 @@
 
 namespace dyad::sim {
 
-// An array with dirty caches under load. It prints its trace if the test fails.
-struct Scenario {
-  explicit Scenario(ArrayOptions options = {}) : array(std::move(options)) {
-    workload.start();
-    EXPECT_OK(run_under_load(100ms));
-  }
+// An array whose workload has not started. It prints its trace if the test fails.
+struct IdleScenario {
+  explicit IdleScenario(ArrayOptions options) : array(std::move(options)) {}
 
-  ~Scenario() {
+  ~IdleScenario() {
     if (testing::Test::HasFailure()) {
       for (const TraceEvent& event : array.get_simulation().get_trace()) {
         fmt::print("{}\n", format_trace_event(event));
@@ -61,6 +58,14 @@ struct Scenario {
   Administrator administrator{array, workload};
   ControllerNode& a = array.get_controller(Slot::a);
   ControllerNode& b = array.get_controller(Slot::b);
+};
+
+// An array with dirty caches under load.
+struct Scenario : IdleScenario {
+  explicit Scenario(ArrayOptions options = {}) : IdleScenario(std::move(options)) {
+    workload.start();
+    EXPECT_OK(run_under_load(100ms));
+  }
 };
 
 }  // namespace dyad::sim

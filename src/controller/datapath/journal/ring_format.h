@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "common/format/record.h"
 #include "common/format/volume_layout.h"
+#include "controller/datapath/journal/commit_mark.h"
 
 namespace dyad {
 
@@ -17,24 +17,6 @@ using DescriptorSector = std::array<RecordDescriptor, descriptors_per_sector>;
 // first descriptor of that sector erases it.
 constexpr Lsn get_commit_mark_position(Lsn last_lsn) {
   return round_up(last_lsn + 1, journal_capacity_granularity) + descriptors_per_sector - 1;
-}
-
-// A commit mark is a descriptor with no kind, so releases that know no marks skip it.
-inline RecordDescriptor make_commit_mark(VolumeId volume_id, Epoch epoch, Lsn position,
-                                         Lsn commit_lsn) {
-  RecordDescriptor mark{.lsn = position,
-                        .volume_id = volume_id,
-                        .epoch = epoch,
-                        .commit_distance = position - commit_lsn};
-  mark.update_checksum();
-  return mark;
-}
-
-inline bool is_commit_mark(const RecordDescriptor& entry, VolumeId volume_id, Lsn position) {
-  return entry.kind == RecordKind() && entry.commit_distance > 0 &&
-         entry.commit_distance <= position &&
-         entry ==
-             make_commit_mark(volume_id, entry.epoch, position, position - entry.commit_distance);
 }
 
 }  // namespace dyad

@@ -23,7 +23,8 @@ HomeOptions make_home_options(const ShardOptions& options) {
 Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
              const CacheFile& file, FramePool& pool, std::atomic<int>& urgent_shard_count,
              AdmissionTotals& admission_totals, ShardEvents events)
-    : events_(std::move(events)),
+    : shard_index_(shard_index),
+      events_(std::move(events)),
       poll_call_(reactor.create_deferred_call([this] {
         poll();
         start_tick_timer();
@@ -67,13 +68,38 @@ void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
     }
   }
   std::erase(volumes_, nullptr);
+  // The pool outlives the volumes' sinks and readers. A shard with no volume keeps its pool.
+  const bool has_pool =
+      assignments.empty() ? journal_pool_ != nullptr : assignments.front().journal_pool != nullptr;
+  if (has_pool && !assignments.empty()) {
+    open_journal_pool(*assignments.front().journal_pool);
+  }
   for (VolumeAssignment& assignment : assignments) {
     Volume* volume = find_volume(assignment.target.volume_id);
     volume = volume != nullptr ? volume : &add_volume(assignment);
     volume->announced_milestone = Milestone::none;
     volume->apply_assignment(std::move(assignment));
   }
+  if (!has_pool) {
+    context_.journal_pool = nullptr;
+    journal_pool_.reset();
+  }
   scrub_records();
+}
+
+void Shard::open_journal_pool(const PoolAssignment& assignment) {
+  if (journal_pool_ != nullptr &&
+      journal_pool_->get_assignment().get_own_half().epoch == assignment.get_own_half().epoch) {
+    return;
+  }
+  const auto is_live = [this](const LsnRange& range) {
+    const Volume* volume = find_volume(range.volume_id);
+    return volume != nullptr && volume->may_replay(range.epoch, range.first_lsn, range.last_lsn);
+  };
+  journal_pool_ =
+      std::make_unique<JournalPool>(context_.reactor, context_.foreground_drives,
+                                    context_.background_drives, assignment, shard_index_, is_live);
+  context_.journal_pool = journal_pool_.get();
 }
 
 Volume& Shard::add_volume(const VolumeAssignment& assignment) {
@@ -103,6 +129,8 @@ Volume* Shard::find_volume(VolumeId volume_id) const {
 
 ShardReport Shard::make_report() {
   ShardReport report{.statistics = totals_};
+  report.statistics.full_journal_pool_count =
+      journal_pool_ != nullptr && journal_pool_->is_full() ? 1 : 0;
   if (context_.link != nullptr) {
     report.statistics.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
   }
@@ -196,6 +224,9 @@ void Shard::poll() {
   prefetch_reads();
   poll_active_volumes();
   polled_volumes_.clear();
+  if (journal_pool_ != nullptr) {
+    journal_pool_->poll();
+  }
   context_.destage.poll();
 
   if (MirrorLink* link = context_.link.get()) {
@@ -274,11 +305,12 @@ void Shard::tick() {
   }
   const bool has_demand = tick_admission(now);
   const bool is_dirty = context_.destage.tick(now, get_cache_pressure());
+  const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
   const bool is_watching =
       watch_link(std::min(now - std::exchange(last_tick_time_, now), tick_interval));
   poll();
-  if (is_trimming || is_dirty || has_demand || is_watching || !active_volumes_.empty() ||
-      !context_.cache.frames.is_mirror_reserve_full()) {
+  if (is_trimming || is_pool_busy || is_dirty || has_demand || is_watching ||
+      !active_volumes_.empty() || !context_.cache.frames.is_mirror_reserve_full()) {
     start_tick_timer();
   }
 }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "controller/datapath/cache/cache_scan.h"
+#include "controller/datapath/journal_pool/journal_pool.h"
 #include "controller/datapath/mirror/cache_scrubber.h"
 #include "controller/datapath/shard/request_scheduler.h"
 #include "controller/datapath/volume/forward_server.h"
@@ -43,6 +44,7 @@ class Shard : private MirrorLinkHandler {
   Volume& add_volume(const VolumeAssignment& assignment);
   void remove_volume(std::unique_ptr<Volume> volume);
   Volume* find_volume(VolumeId volume_id) const;
+  void open_journal_pool(const PoolAssignment& assignment);
   void activate_volume(Volume& volume);
   void route_request(IoRequest& request);
 
@@ -67,12 +69,14 @@ class Shard : private MirrorLinkHandler {
   Status receive_forwarded(MirrorMessage type, Bytes body);
   void on_link_failure(const Status& cause) override;
 
+  const uint32_t shard_index_;
   ShardEvents events_;
   std::unique_ptr<DeferredCall> poll_call_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> scrub_timer_;
   std::unique_ptr<Timer> resume_timer_;  // It continues sliced work and paced requests.
   ShardContext context_;
+  std::unique_ptr<JournalPool> journal_pool_;
   Forwarder forwarder_{context_};
   ForwardServer forward_server_{context_};
   RequestScheduler scheduler_{context_, forwarder_};

@@ -2,6 +2,7 @@
 // ownership or mode itself: it prepares for a change, reports that, and follows the result.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -12,6 +13,8 @@
 #include "controller/datapath/volume/volume_policy.h"
 
 namespace dyad {
+
+struct PoolAssignment;
 
 enum class VolumeRole : uint8_t {
   none,     // The holder is dead or unreachable.
@@ -32,6 +35,9 @@ struct VolumeAssignment {
   bool should_journal = false;
   // An administrator has accepted the loss of the journal's damaged records in this takeover.
   bool may_skip_damaged_records = false;
+  // The same for all volumes. Null unless this boot holds its half of the pool.
+  std::shared_ptr<const PoolAssignment> journal_pool;
+  bool should_use_pool = false;  // For a journal that starts in `mirrored`.
   VolumePolicy policy;
 
   bool is_established() const { return record.get_established_epoch() == target.epoch; }
@@ -64,6 +70,7 @@ struct VolumeProgress {
   uint32_t record_format_level = 0;  // See ArrayView.
   // The value of RecoveryRecord::has_home_map that the owner has prepared, if any.
   std::optional<bool> requested_home_map;
+  std::optional<bool> is_journaling_to_pool;  // Empty unless the journal is active.
 };
 
 // See wire::ControllerReport.
@@ -76,6 +83,7 @@ struct CacheStatistics {
   uint64_t resync_sent_bytes = 0;
   uint64_t resync_remaining_bytes = 0;
   uint64_t stalled_volume_count = 0;
+  uint64_t full_journal_pool_count = 0;  // Of shards.
   LostBlocks lost_blocks;
 
   CacheStatistics& operator+=(const CacheStatistics& other) {
@@ -87,6 +95,7 @@ struct CacheStatistics {
     resync_sent_bytes += other.resync_sent_bytes;
     resync_remaining_bytes += other.resync_remaining_bytes;
     stalled_volume_count += other.stalled_volume_count;
+    full_journal_pool_count += other.full_journal_pool_count;
     lost_blocks += other.lost_blocks;
     return *this;
   }

@@ -14,6 +14,8 @@
 
 namespace dyad {
 
+class JournalPool;
+
 // What the volumes of one shard share. Only the shard's reactor touches it.
 struct ShardContext {
   Reactor& reactor;
@@ -32,6 +34,7 @@ struct ShardContext {
   RetrySeniority seniority;
   ConditionLog conditions;
   std::unique_ptr<MirrorLink> link;
+  JournalPool* journal_pool = nullptr;  // Null unless the assignments have one.
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;
   Callback<void(ReservationChange)> store_reservations;

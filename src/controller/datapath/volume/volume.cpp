@@ -225,17 +225,30 @@ Milestone Volume::get_milestone() const {
 
 VolumeProgress Volume::get_progress() const {
   const bool has_patterns = log_.get_last_pattern_lsn() > log_.get_checkpoint_lsn();
-  return {.volume_id = log_.get_volume_id(),
-          .milestone = get_milestone(),
-          .commit_lsn = takeover_ != nullptr ? takeover_->get_commit_lsn() : log_.get_commit_lsn(),
-          .last_lsn = log_.get_last_lsn(),
-          .is_cache_damaged = log_.is_damaged(),
-          .damaged_journal_lsn = takeover_ != nullptr ? takeover_->get_damaged_lsn() : 0,
-          .record_format_level =
-              std::max({assignment_.policy.format_level, assignment_.record.get_format_level(),
-                        has_patterns ? get_feature_level(Feature::pattern_records) : 0}),
-          .requested_home_map =
-              owner_ != nullptr ? std::optional(owner_->needs_home_map()) : std::nullopt};
+  VolumeProgress progress{
+      .volume_id = log_.get_volume_id(),
+      .milestone = get_milestone(),
+      .commit_lsn = takeover_ != nullptr ? takeover_->get_commit_lsn() : log_.get_commit_lsn(),
+      .last_lsn = log_.get_last_lsn(),
+      .is_cache_damaged = log_.is_damaged(),
+      .damaged_journal_lsn = takeover_ != nullptr ? takeover_->get_damaged_lsn() : 0,
+      .record_format_level =
+          std::max({assignment_.policy.format_level, assignment_.record.get_format_level(),
+                    has_patterns ? get_feature_level(Feature::pattern_records) : 0}),
+      .requested_home_map =
+          owner_ != nullptr ? std::optional(owner_->needs_home_map()) : std::nullopt};
+  if (takeover_ != nullptr || owner_ != nullptr) {
+    progress.is_journaling_to_pool =
+        (owner_ != nullptr ? owner_->get_journal() : takeover_->get_journal()).is_in_pool();
+  }
+  return progress;
+}
+
+bool Volume::may_replay(Epoch epoch, Lsn first_lsn, Lsn last_lsn) const {
+  const RecoveryRecord& record = assignment_.record;
+  const Lsn first_live_lsn =
+      std::max({first_lsn, log_.get_checkpoint_lsn() + 1, record.journal_start_lsn});
+  return first_live_lsn <= last_lsn && !record.is_cut_off(epoch, first_live_lsn);
 }
 
 }  // namespace dyad

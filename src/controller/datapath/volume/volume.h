@@ -53,6 +53,9 @@ class Volume {
 
   Milestone get_milestone() const;
   VolumeProgress get_progress() const;
+  // Returns whether a replay may need any of these journaled records, whoever owns the volume. The
+  // mode is irrelevant, because a volume journals before it leaves `mirrored`.
+  bool may_replay(Epoch epoch, Lsn first_lsn, Lsn last_lsn) const;
 
   // The shard's scheduling state.
   bool is_active = false;

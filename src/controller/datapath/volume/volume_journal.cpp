@@ -2,6 +2,8 @@
 
 #include "controller/datapath/journal/ring_reader.h"
 #include "controller/datapath/journal/ring_writer.h"
+#include "controller/datapath/journal_pool/pool_reader.h"
+#include "controller/datapath/journal_pool/pool_sink.h"
 #include "controller/datapath/volume/shard_context.h"
 
 namespace dyad {
@@ -25,8 +27,14 @@ void VolumeJournal::start() {
   if (sink_ == nullptr) {
     const Lsn start_lsn =
         record.has_journal() ? record.journal_start_lsn : log_.get_commit_lsn() + 1;
-    sink_ = std::make_unique<RingWriter>(log_, shard_.foreground_drives, assignment_.target,
-                                         ring_space_, start_lsn, on_progress_);
+    is_in_pool_ = record.has_journal() ? record.uses_journal_pool : assignment_.should_use_pool;
+    if (is_in_pool_) {
+      sink_ = std::make_unique<PoolSink>(*shard_.journal_pool, log_, assignment_.target.epoch,
+                                         start_lsn, on_progress_);
+    } else {
+      sink_ = std::make_unique<RingWriter>(log_, shard_.foreground_drives, assignment_.target,
+                                           ring_space_, start_lsn, on_progress_);
+    }
   }
   if (!first_journaled_ && record.has_journal() && assignment_.is_established()) {
     first_journaled_.emplace(log_, record.journal_start_lsn - 1);
@@ -40,7 +48,10 @@ void VolumeJournal::stop() {
 }
 
 JournalReader& VolumeJournal::get_reader() {
-  if (reader_ == nullptr) {
+  if (reader_ == nullptr && assignment_.record.uses_journal_pool) {
+    reader_ = std::make_unique<PoolReader>(*shard_.journal_pool, shard_.foreground_drives, log_,
+                                           on_progress_);
+  } else if (reader_ == nullptr) {
     reader_ = std::make_unique<RingReader>(shard_.foreground_drives, assignment_.target);
   }
   return *reader_;
@@ -56,17 +67,26 @@ bool VolumeJournal::tick(bool may_trim) {
   if (sink_ != nullptr) {
     sink_->write_commit_mark();
   }
+  if (reader_ != nullptr && log_.is_complete() && !log_.has_corrupt_records()) {
+    reader_.reset();
+  }
   return may_trim && ring_space_.trim();
 }
 
 Lsn VolumeJournal::get_urgent_lsn() const {
-  if (!assignment_.record.has_journal()) {
-    return 0;
+  const RecoveryRecord& record = assignment_.record;
+  const JournalPool* pool = shard_.journal_pool;
+  const Lsn oldest_segment_lsn =
+      pool != nullptr ? pool->get_allocator().get_urgent_lsn(log_.get_volume_id()) : 0;
+  if (!record.has_journal()) {
+    return oldest_segment_lsn;
   }
+  // Inherited records can be in the other half, whose holder cannot destage them.
+  const Lsn inherited_lsn = record.uses_journal_pool ? assignment_.get_inherited_lsn() : 0;
   const uint64_t capacity = assignment_.target.layout.journal_record_capacity;
   const uint64_t retained_count = std::min(capacity / 4, max_idle_journal_record_count);
-  return std::max(assignment_.record.journal_start_lsn - 1,
-                  subtract_saturating(log_.get_last_lsn(), retained_count));
+  return std::max({oldest_segment_lsn, inherited_lsn, record.journal_start_lsn - 1,
+                   subtract_saturating(log_.get_last_lsn(), retained_count)});
 }
 
 size_t VolumeJournal::count_unjournaled_records() const {
@@ -76,6 +96,8 @@ size_t VolumeJournal::count_unjournaled_records() const {
 void VolumeJournal::check_invariants() const {
   DCHECK(is_active() || !first_journaled_);
   if (sink_ != nullptr) {
+    DCHECK(!assignment_.record.has_journal() ||
+           is_in_pool_ == assignment_.record.uses_journal_pool);
     sink_->check_invariants();
   }
 }

@@ -21,6 +21,10 @@ class VolumeJournal {
   void start();
   void stop();
   bool is_active() const { return sink_ != nullptr; }
+  // Returns whether it writes to the pool instead of the ring, or nullopt if it is not active.
+  std::optional<bool> is_in_pool() const {
+    return is_active() ? std::optional(is_in_pool_) : std::nullopt;
+  }
   // The journal must be active.
   JournalSink& get_sink() const { return *sink_; }
 
@@ -28,7 +32,8 @@ class VolumeJournal {
   bool contains_record(Lsn lsn) const {
     return assignment_.record.has_journal() && lsn >= assignment_.record.journal_start_lsn;
   }
-  // The recovery record must have a journal. The reader and its requests last until stop.
+  // The recovery record must have a journal. The reader lasts until stop, or until a tick finds
+  // that the log lacks no data.
   JournalReader& get_reader();
 
   // Submits writes and reads. Returns whether some are left.
@@ -50,6 +55,7 @@ class VolumeJournal {
   std::function<void()> on_progress_;
   RingSpace ring_space_;
   std::unique_ptr<JournalSink> sink_;
+  bool is_in_pool_ = false;
   std::unique_ptr<JournalReader> reader_;
   std::optional<LogCursor> first_journaled_;
 };

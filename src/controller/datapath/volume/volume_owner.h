@@ -28,6 +28,7 @@ class VolumeOwner {
   Status attach_partner(Lsn partner_lsn);
   MirrorSender* get_sender() { return sender_ ? &*sender_ : nullptr; }
   RecordLoader& get_loader() { return loader_; }
+  const VolumeJournal& get_journal() const { return *journal_; }
 
   bool is_accepting_requests() const;
   bool is_journaling() const { return journal_->is_active(); }

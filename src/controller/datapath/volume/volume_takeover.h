@@ -31,6 +31,7 @@ class VolumeTakeover {
   // Returns the damaged journal record that made the recovery fail, or 0.
   Lsn get_damaged_lsn() const { return damaged_lsn_; }
 
+  const VolumeJournal& get_journal() const { return *journal_; }
   // Ends the takeover once its recovery record is persisted. Returns the journal for the owner.
   std::unique_ptr<VolumeJournal> finish();
 

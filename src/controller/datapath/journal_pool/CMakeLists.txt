@@ -1,0 +1,1 @@
+dyad_add_module(journal_pool DEPENDS dyad_journal TEST_DEPENDS dyad_fuzz)

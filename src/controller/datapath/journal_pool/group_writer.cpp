@@ -1,0 +1,200 @@
+#include "controller/datapath/journal_pool/group_writer.h"
+
+#include "common/base/check.h"
+#include "common/base/log.h"
+#include "common/base/work_meter.h"
+#include "controller/datapath/journal/commit_mark.h"
+#include "controller/datapath/journal_pool/pool_scanner.h"
+
+namespace dyad {
+namespace {
+
+constexpr uint32_t min_group_space_bytes = sector_bytes + page_bytes;
+constexpr uint32_t max_group_bytes = sector_bytes + GroupHeader::max_record_count * page_bytes;
+
+}  // namespace
+
+GroupWriter::GroupWriter(DriveQueue& queue, const PoolAssignment& pool, SegmentAllocator& allocator)
+    : layout_(pool.layout),
+      port_(queue, pool.get_own_half(), *this),
+      allocator_(allocator),
+      index_writer_(queue, pool, allocator.get_segments()) {}
+
+void GroupWriter::enqueue_source(GroupSource& source) {
+  if (!source.is_queued && source.submitted.get_next() != nullptr) {
+    source.is_queued = true;
+    sources_.push_back(source);
+  }
+}
+
+void GroupWriter::remove_source(GroupSource& source) {
+  if (source.is_queued) {
+    sources_.erase(source);
+  }
+  for (uint64_t sequence = ended_group_count_; sequence < submitted_group_count_; ++sequence) {
+    std::ranges::replace(get_group(sequence).sources, &source, nullptr);
+  }
+}
+
+bool GroupWriter::add_commit_mark(VolumeId volume_id, Epoch epoch, Lsn commit_lsn) {
+  if (!prepare_active_segment()) {
+    return false;
+  }
+  active_->unindexed_entries.push_back(
+      {make_commit_mark(volume_id, epoch, commit_lsn + 1, commit_lsn)});
+  active_->add_lsn(volume_id, epoch, commit_lsn);
+  return true;
+}
+
+void GroupWriter::poll() {
+  if (retry_time_ && port_.get_time() >= *retry_time_) {
+    retry_time_.reset();
+  }
+  while (!sources_.empty() && !retry_time_ && port_.can_submit(1) &&
+         submitted_group_count_ - ended_group_count_ < groups_.size() &&
+         uncounted_bytes_ + max_group_bytes <= PoolScanner::window_bytes &&
+         prepare_active_segment()) {
+    submit_group();
+  }
+}
+
+bool GroupWriter::tick() {
+  if (active_ != nullptr && !index_writer_.has_space(*active_, 0)) {
+    close_active_segment();
+  }
+  return index_writer_.write_indexes() || is_retrying();
+}
+
+bool GroupWriter::prepare_active_segment() {
+  if (active_ != nullptr) {
+    uint32_t& offset = active_->appends.group_offset;
+    const uint32_t chunk_bytes = layout_.get_chunk_bytes();
+    if (offset % chunk_bytes + min_group_space_bytes > chunk_bytes) {
+      offset = static_cast<uint32_t>(round_up(offset, chunk_bytes));
+    }
+    if (offset == layout_.segment_bytes ||
+        !index_writer_.has_space(*active_, GroupHeader::max_record_count)) {
+      close_active_segment();
+    }
+  }
+  if (active_ == nullptr) {
+    active_ = allocator_.activate_segment();
+  }
+  return active_ != nullptr;
+}
+
+void GroupWriter::close_active_segment() {
+  allocator_.close_segment(*active_);
+  active_ = nullptr;
+}
+
+void GroupWriter::submit_group() {
+  const uint64_t sequence = submitted_group_count_++;
+  Group& group = get_group(sequence);
+  group = {
+      .segment = active_, .offset = active_->appends.group_offset, .length_bytes = sector_bytes};
+  GroupHeader& header = group.header;
+  const uint32_t space_bytes = layout_.get_chunk_bytes() - group.offset % layout_.get_chunk_bytes();
+  const auto has_room = [&] {
+    return header.record_count < GroupHeader::max_record_count &&
+           group.length_bytes + page_bytes <= space_bytes;
+  };
+
+  std::array<Bytes, GroupHeader::max_record_count> payloads;
+  while (!sources_.empty() && has_room()) {
+    GroupSource& source = sources_.pop_front();
+    for (; source.submitted.get_next() != nullptr && has_room(); source.submitted.advance()) {
+      const CachedRecord& record = *source.submitted.get_next();
+      const uint32_t index = header.record_count++;
+      header.descriptors[index] = record.descriptor;
+      group.sources[index] = &source;
+      payloads[index] = source.log.get_data(record);
+      group.length_bytes += record.descriptor.get_payload_bytes();
+    }
+    source.is_queued = false;
+    enqueue_source(source);
+  }
+
+  charge_work(header.record_count * page_copy_cost);
+  update_checksum(header, active_->nonce, group.offset);
+  std::byte* output = port_
+                          .begin_write(active_->location.get_segment_address(group.offset),
+                                       group.length_bytes, Durability::force_unit_access, sequence)
+                          .data();
+  output = std::ranges::copy(view_struct(header), output).out;
+  for (const Bytes payload : std::span(payloads).first(header.record_count)) {
+    output = std::ranges::copy(payload, output).out;
+  }
+  active_->appends.group_offset += group.length_bytes;
+  active_->appends.uncounted_record_count += header.record_count;
+  uncounted_bytes_ += group.length_bytes;
+}
+
+void GroupWriter::on_drive_completion(uint64_t sequence, DriveStatus status, Bytes /*data*/) {
+  if (sequence < ended_group_count_) {
+    return;  // The group was abandoned.
+  }
+  if (status != DriveStatus::ok) {
+    if (status == DriveStatus::media_error) {
+      ++drive_error_count_;
+      if (!std::exchange(is_failing_, true)) {
+        log_error("cannot journal to a segment of the pool: writes wait for another segment");
+      }
+    }
+    abandon_uncounted_groups();
+    return;
+  }
+  get_group(sequence).is_complete = true;
+  while (ended_group_count_ < submitted_group_count_ && get_group(ended_group_count_).is_complete) {
+    count_group(get_group(ended_group_count_++));
+  }
+}
+
+void GroupWriter::count_group(const Group& group) {
+  Segment& segment = *group.segment;
+  uint32_t data_offset = group.offset + sector_bytes;
+  for (uint32_t index = 0; index < group.header.record_count; ++index) {
+    const RecordDescriptor& descriptor = group.header.descriptors[index];
+    segment.unindexed_entries.push_back({descriptor, data_offset});
+    segment.add_lsn(descriptor.volume_id, descriptor.epoch, descriptor.lsn);
+    data_offset += descriptor.get_payload_bytes();
+    if (GroupSource* source = group.sources[index]) {
+      CHECK_EQ(descriptor.lsn, source->durable_lsn + 1);
+      source->durable_lsn = descriptor.lsn;
+      source->on_progress();
+    }
+  }
+  segment.appends.uncounted_record_count -= group.header.record_count;
+  uncounted_bytes_ -= group.length_bytes;
+  is_failing_ = false;
+}
+
+void GroupWriter::abandon_uncounted_groups() {
+  for (; ended_group_count_ < submitted_group_count_; ++ended_group_count_) {
+    const Group& group = get_group(ended_group_count_);
+    group.segment->appends.uncounted_record_count = 0;
+    for (GroupSource* source : group.sources) {
+      if (source != nullptr) {
+        source->submitted.retreat();
+        enqueue_source(*source);
+      }
+    }
+  }
+  uncounted_bytes_ = 0;
+  if (active_ != nullptr) {
+    close_active_segment();
+  }
+  retry_time_ = port_.get_time() + drive_retry_delay;
+}
+
+void GroupWriter::check_invariants() const {
+  DCHECK_LE(uncounted_bytes_, PoolScanner::window_bytes);
+  DCHECK_EQ(uncounted_bytes_ == 0, submitted_group_count_ == ended_group_count_);
+  DCHECK(sources_.empty() || sources_.front()->submitted.get_next() != nullptr);
+  if (active_ != nullptr) {
+    DCHECK_EQ(active_->state, Segment::State::active);
+    DCHECK_LE(active_->appends.group_offset, layout_.segment_bytes);
+  }
+}
+
+}  // namespace dyad

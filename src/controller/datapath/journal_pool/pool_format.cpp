@@ -1,0 +1,96 @@
+#include "controller/datapath/journal_pool/pool_format.h"
+
+#include "common/base/checksum.h"
+#include "common/format/lsn_limit.h"
+#include "common/format/volume_layout.h"
+#include "controller/datapath/journal/commit_mark.h"
+
+namespace dyad {
+namespace {
+
+enum class SectorType : uint32_t { segment_header = 1, group_header = 2, index_block = 3 };
+
+struct ChecksumSeed {
+  SectorType type;
+  uint32_t offset = 0;
+  uint64_t nonce = 0;
+};
+
+template <WireStruct Sector>
+uint32_t compute_sector_checksum(const Sector& sector, const ChecksumSeed& seed) {
+  return compute_crc32c(view_struct(sector).subspan(sizeof(sector.checksum)),
+                        compute_crc32c(view_struct(seed)));
+}
+
+template <WireStruct Sector>
+std::optional<Sector> parse_sector(Bytes input, const ChecksumSeed& seed) {
+  const auto sector = take_struct<Sector>(input);
+  return sector && sector->checksum == compute_sector_checksum(*sector, seed) ? sector
+                                                                              : std::nullopt;
+}
+
+bool is_valid_index_entry(const RecordDescriptor& descriptor, uint64_t data_offset,
+                          uint32_t segment_bytes) {
+  if (!descriptor.is_well_formed()) {
+    return is_commit_mark(descriptor, descriptor.volume_id, descriptor.lsn) &&
+           descriptor.lsn <= lsn_limit;
+  }
+  const uint32_t payload_bytes = descriptor.get_payload_bytes();
+  return data_offset > sector_bytes && data_offset % sector_bytes == 0 &&
+         data_offset + payload_bytes <= segment_bytes &&
+         data_offset % stripe_unit_bytes + payload_bytes <= stripe_unit_bytes;
+}
+
+}  // namespace
+
+uint32_t GroupHeader::get_group_bytes() const {
+  uint32_t group_bytes = sector_bytes;
+  for (const RecordDescriptor& descriptor : get_descriptors()) {
+    group_bytes += descriptor.get_payload_bytes();
+  }
+  return group_bytes;
+}
+
+void update_checksum(SegmentHeader& header) {
+  header.checksum = compute_sector_checksum(header, {SectorType::segment_header});
+}
+
+void update_checksum(GroupHeader& header, uint64_t nonce, uint32_t offset) {
+  header.checksum = compute_sector_checksum(header, {SectorType::group_header, offset, nonce});
+}
+
+void update_checksum(IndexBlock& block, uint64_t nonce, uint32_t offset) {
+  block.checksum = compute_sector_checksum(block, {SectorType::index_block, offset, nonce});
+}
+
+std::optional<SegmentHeader> parse_segment_header(Bytes input) {
+  return parse_sector<SegmentHeader>(input, {SectorType::segment_header});
+}
+
+std::optional<GroupHeader> parse_group_header(Bytes input, uint64_t nonce, uint32_t offset) {
+  const auto header = parse_sector<GroupHeader>(input, {SectorType::group_header, offset, nonce});
+  if (!header || header->record_count == 0 ||
+      header->record_count > GroupHeader::max_record_count ||
+      !std::ranges::all_of(header->get_descriptors(), &RecordDescriptor::is_well_formed) ||
+      header->get_group_bytes() > input.size()) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+std::optional<IndexBlock> parse_index_block(Bytes input, uint64_t nonce, uint32_t offset,
+                                            uint32_t segment_bytes) {
+  const auto block = parse_sector<IndexBlock>(input, {SectorType::index_block, offset, nonce});
+  if (!block || block->entry_count > IndexBlock::max_entry_count) {
+    return std::nullopt;
+  }
+  for (uint32_t index = 0; index < block->entry_count; ++index) {
+    if (!is_valid_index_entry(block->descriptors[index], block->data_offsets[index],
+                              segment_bytes)) {
+      return std::nullopt;
+    }
+  }
+  return block;
+}
+
+}  // namespace dyad

@@ -1,0 +1,81 @@
+#include "controller/datapath/journal_pool/pool_reader.h"
+
+namespace dyad {
+
+PoolReader::PoolReader(JournalPool& pool, DriveQueue& queue, const VolumeLog& log,
+                       Callback<void()> on_progress)
+    : pool_(pool),
+      log_(log),
+      on_progress_(std::move(on_progress)),
+      ports_{DrivePort(queue, pool.get_assignment().halves[0], *this),
+             DrivePort(queue, pool.get_assignment().halves[1], *this)} {}
+
+void PoolReader::start_scan(Lsn /*first_lsn*/, JournalEvidence evidence) {
+  evidence_.emplace(std::move(evidence));
+  request_scan();
+}
+
+void PoolReader::request_scan() {
+  records_.clear();
+  covered_lsn_ = log_.get_commit_lsn();
+  is_scanning_ = true;
+  pool_.request_scan(log_.get_volume_id(), *this);
+}
+
+void PoolReader::add_entry(const PoolEntry& entry) {
+  if (entry.get_lsn() <= log_.get_checkpoint_lsn()) {
+    return;
+  }
+  if (evidence_ && entry.is_indexed) {
+    evidence_->add_commit_mark(entry.descriptor.epoch, entry.get_lsn());
+  }
+  if (!entry.is_commit_mark() && (!evidence_ || evidence_->add_descriptor(entry.descriptor))) {
+    records_.emplace(entry.descriptor.lsn, entry);
+  }
+}
+
+void PoolReader::end_scan(bool has_unreadable_segment) {
+  is_scanning_ = false;
+  may_lack_tail_ = has_unreadable_segment;
+  on_progress_();
+}
+
+JournalReader::DescriptorLookup PoolReader::find_descriptor(Lsn lsn) {
+  if (is_scanning_) {
+    return {.finding = Finding::pending};
+  }
+  if (const auto record = records_.find(lsn); record != records_.end()) {
+    return {.finding = Finding::intact, .descriptor = record->second.descriptor};
+  }
+  // An unreadable segment may continue the log. One damaged record stands for all that it holds.
+  if (may_lack_tail_ && !evidence_->is_committed(lsn) && lsn > log_.get_last_lsn()) {
+    may_lack_tail_ = false;
+    return {.finding = Finding::corrupt};
+  }
+  return {.finding = Finding::absent};
+}
+
+JournalReader::CopyLocation PoolReader::locate_copy(const RecordDescriptor& descriptor,
+                                                    size_t copy_index) {
+  if (is_scanning_) {
+    return {.finding = Finding::pending};
+  }
+  size_t copy_count = 0;
+  for (auto [record, end] = records_.equal_range(descriptor.lsn); record != end; ++record) {
+    const PoolEntry& entry = record->second;
+    if (entry.descriptor == descriptor && copy_count++ == copy_index) {
+      const SegmentLocation location(pool_.get_assignment().layout, entry.segment.slot,
+                                     pool_.get_shard_index(), entry.segment.index);
+      return {.finding = Finding::intact,
+              .port = &ports_[to_index(entry.segment.slot)],
+              .address = location.get_segment_address(entry.data_offset)};
+    }
+  }
+  if (descriptor.lsn > covered_lsn_ && descriptor.lsn <= log_.get_commit_lsn()) {
+    request_scan();
+    return {.finding = Finding::pending};
+  }
+  return {.finding = Finding::absent};
+}
+
+}  // namespace dyad

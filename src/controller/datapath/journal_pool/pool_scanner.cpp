@@ -1,0 +1,148 @@
+#include "controller/datapath/journal_pool/pool_scanner.h"
+
+namespace dyad {
+namespace {
+
+constexpr uint32_t index_read_bytes = 32 * kib;
+// One window of groups can be damaged, and a further one can be unwritten.
+constexpr uint32_t max_group_gap_bytes = 2 * PoolScanner::window_bytes;
+
+}  // namespace
+
+PoolScanner::PoolScanner(DriveQueue& queue, const PoolAssignment& pool, uint32_t shard_index,
+                         std::vector<SegmentId> segments, PoolScanHandler& handler)
+    : layout_(pool.layout),
+      shard_index_(shard_index),
+      handler_(handler),
+      ports_{DrivePort(queue, pool.halves[0], *this), DrivePort(queue, pool.halves[1], *this)},
+      remaining_segments_(std::move(segments)) {}
+
+bool PoolScanner::poll() {
+  bool is_scanning = false;
+  for (size_t scan_index = 0; scan_index < scans_.size(); ++scan_index) {
+    SegmentScan& scan = scans_[scan_index];
+    if (scan.step == Step::idle && !remaining_segments_.empty()) {
+      scan = {.step = Step::segment_header, .segment = remaining_segments_.back()};
+      remaining_segments_.pop_back();
+    }
+    if (scan.step != Step::idle) {
+      is_scanning = true;
+      submit_read(scan_index);
+    }
+  }
+  return is_scanning;
+}
+
+void PoolScanner::submit_read(size_t scan_index) {
+  SegmentScan& scan = scans_[scan_index];
+  DrivePort& port = ports_[to_index(scan.segment.slot)];
+  if (scan.is_submitted || !port.can_submit(1) || port.get_time() < retry_time_) {
+    return;
+  }
+  scan.is_submitted = true;
+  const SegmentLocation location(layout_, scan.segment.slot, shard_index_, scan.segment.index);
+  if (scan.step == Step::segment_header) {
+    port.read(location.get_segment_address(0), sector_bytes, scan_index);
+  } else if (scan.step == Step::index_header) {
+    port.read(location.get_index_address(0), sector_bytes, scan_index);
+  } else if (scan.step == Step::index) {
+    const auto end_offset =
+        std::min<uint64_t>(round_up(scan.offset + 1, index_read_bytes), layout_.get_index_bytes());
+    port.read(location.get_index_address(scan.offset), end_offset - scan.offset, scan_index);
+  } else {
+    port.read(location.get_segment_address(scan.offset), layout_.get_chunk_bytes(), scan_index);
+  }
+}
+
+// After a media error `data` is empty.
+void PoolScanner::on_drive_completion(uint64_t scan_index, DriveStatus status, Bytes data) {
+  SegmentScan& scan = scans_[scan_index];
+  scan.is_submitted = false;
+  if (status != DriveStatus::ok && status != DriveStatus::media_error) {
+    retry_time_ = ports_[0].get_time() + drive_retry_delay;
+  } else if (scan.step == Step::index) {
+    parse_index(scan, data);
+  } else if (scan.step == Step::groups) {
+    parse_groups(scan, data);
+  } else {
+    parse_header(scan, data);
+  }
+}
+
+// No group is written before both headers are durable, so either one suffices.
+void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
+  const SegmentHeader unwritten;
+  const std::optional<SegmentHeader> header =
+      std::ranges::equal(data, view_struct(unwritten)) ? unwritten : parse_segment_header(data);
+  if (header && (!scan.header || std::pair(header->half_epoch, header->sequence) >
+                                     std::pair(scan.header->half_epoch, scan.header->sequence))) {
+    scan.header = header;
+  }
+  if (scan.step == Step::segment_header) {
+    scan.step = Step::index_header;
+  } else if (scan.header && scan.header->nonce != 0) {
+    scan.step = Step::index;
+    scan.offset = sector_bytes;
+  } else {
+    end_scan(scan);
+  }
+}
+
+void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
+  const bool is_readable = !data.empty();
+  while (const auto block =
+             parse_index_block(data, scan.header->nonce, scan.offset, layout_.segment_bytes)) {
+    for (uint32_t index = 0; index < block->entry_count; ++index) {
+      const PoolEntry entry{.descriptor = block->descriptors[index],
+                            .segment = scan.segment,
+                            .data_offset = block->data_offsets[index],
+                            .is_indexed = true};
+      scan.last_data_offset = entry.is_commit_mark() ? scan.last_data_offset : entry.data_offset;
+      handler_.on_entry(entry);
+    }
+    if (block->is_seal != 0) {
+      end_scan(scan);
+      return;
+    }
+    scan.offset += sector_bytes;
+    data = data.subspan(sector_bytes);
+  }
+  if (!is_readable || !data.empty() || scan.offset == layout_.get_index_bytes()) {
+    // The index may end inside a group, so continue at the chunk with that group's header.
+    scan.step = Step::groups;
+    scan.offset =
+        static_cast<uint32_t>(round_down(scan.last_data_offset - 1, layout_.get_chunk_bytes()));
+  }
+}
+
+void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
+  if (data.empty()) {
+    scan.header.reset();
+    end_scan(scan);
+    return;
+  }
+  while (!data.empty()) {
+    uint32_t length_bytes = sector_bytes;
+    if (const auto group = parse_group_header(data, scan.header->nonce, scan.offset)) {
+      for (const RecordDescriptor& descriptor : group->get_descriptors()) {
+        scan.last_data_offset = scan.offset + length_bytes;
+        handler_.on_entry({.descriptor = descriptor,
+                           .segment = scan.segment,
+                           .data_offset = scan.last_data_offset});
+        length_bytes += descriptor.get_payload_bytes();
+      }
+    }
+    scan.offset += length_bytes;
+    data = data.subspan(length_bytes);
+  }
+  if (scan.offset >= std::min(layout_.segment_bytes, scan.last_data_offset + max_group_gap_bytes)) {
+    end_scan(scan);
+  }
+}
+
+void PoolScanner::end_scan(SegmentScan& scan) {
+  scan.step = Step::idle;
+  handler_.on_segment_scanned(scan.segment, scan.header);
+}
+
+}  // namespace dyad

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "controller/datapath/journal_pool/pool_assignment.h"
+#include "controller/datapath/journal_pool/pool_format.h"
+
+namespace dyad {
+
+struct SegmentId {
+  Slot slot = Slot::a;
+  uint32_t index = 0;  // Among the shard's segments in that half.
+};
+
+// A record or a commit mark that a scan has found. A scan may report one several times.
+struct PoolEntry {
+  RecordDescriptor descriptor{};
+  SegmentId segment;
+  uint32_t data_offset = 0;
+  bool is_indexed = false;
+
+  bool is_commit_mark() const { return descriptor.kind == RecordKind(); }
+  // Returns the record's LSN, or the LSN that the mark states.
+  Lsn get_lsn() const {
+    return is_commit_mark() ? descriptor.get_known_commit_lsn() : descriptor.lsn;
+  }
+};
+
+class PoolScanHandler {
+ public:
+  virtual ~PoolScanHandler() = default;
+  virtual void on_entry(const PoolEntry& entry) = 0;
+  // `header` is empty if the segment may hold records that could not be read.
+  virtual void on_segment_scanned(SegmentId segment,
+                                  const std::optional<SegmentHeader>& header) = 0;
+};
+
+// Finds the records of a shard's segments. For each segment it reads both headers, then the index
+// up to its seal or its first invalid block, and without a seal the groups that follow. Each read
+// is small enough to be parsed in one callback, and is repeated after a lost connection.
+class PoolScanner : private DriveCompletionHandler {
+ public:
+  // The most bytes of groups that a shard may have submitted and not yet counted.
+  static constexpr uint32_t window_bytes = mib;
+
+  PoolScanner(DriveQueue& queue, const PoolAssignment& pool, uint32_t shard_index,
+              std::vector<SegmentId> segments, PoolScanHandler& handler);
+
+  // Submits reads. Returns false once every segment has been scanned.
+  bool poll();
+
+ private:
+  enum class Step : uint8_t { idle, segment_header, index_header, index, groups };
+
+  struct SegmentScan {
+    Step step = Step::idle;
+    SegmentId segment;
+    bool is_submitted = false;
+    // The newer valid header. A sector of zeros is valid, and older than any other.
+    std::optional<SegmentHeader> header;
+    uint32_t offset = 0;                       // Of the next read, in the index or the segment.
+    uint32_t last_data_offset = sector_bytes;  // Of the last record that was found.
+  };
+
+  void submit_read(size_t scan_index);
+  void on_drive_completion(uint64_t scan_index, DriveStatus status, Bytes data) override;
+  void parse_header(SegmentScan& scan, Bytes data);
+  void parse_index(SegmentScan& scan, Bytes data);
+  void parse_groups(SegmentScan& scan, Bytes data);
+  void end_scan(SegmentScan& scan);
+
+  const JournalPoolLayout layout_;
+  const uint32_t shard_index_;
+  PoolScanHandler& handler_;
+  std::array<DrivePort, 2> ports_;
+  std::vector<SegmentId> remaining_segments_;
+  std::array<SegmentScan, 16> scans_;
+  TimePoint retry_time_ = TimePoint::min();
+};
+
+}  // namespace dyad

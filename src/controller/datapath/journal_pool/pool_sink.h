@@ -1,0 +1,66 @@
+#pragma once
+
+#include "common/base/check.h"
+#include "controller/datapath/journal/journal_sink.h"
+#include "controller/datapath/journal_pool/journal_pool.h"
+
+namespace dyad {
+
+// Journals one volume in its shard's part of the pool.
+class PoolSink final : public JournalSink {
+ public:
+  // The pool holds the committed records from `journal_start_lsn` on.
+  PoolSink(JournalPool& pool, VolumeLog& log, Epoch epoch, Lsn journal_start_lsn,
+           Callback<void()> on_progress)
+      : pool_(pool),
+        writer_(pool.get_writer()),
+        source_(log, std::move(on_progress)),
+        epoch_(epoch),
+        initial_error_count_(writer_.get_drive_error_count()),
+        is_commit_mark_due_(log.get_commit_lsn() >=
+                            std::max(journal_start_lsn, log.get_checkpoint_lsn() + 1)) {}
+  ~PoolSink() override { writer_.remove_source(source_); }
+
+  Lsn get_durable_lsn() const override { return source_.durable_lsn; }
+  bool has_been_rejected() const override {
+    return writer_.get_drive_error_count() > initial_error_count_ || pool_.is_full();
+  }
+  bool is_connected() const override { return writer_.get_port().can_submit(1); }
+  bool is_ready() const override {
+    return !writer_.is_retrying() && writer_.get_port().can_start_request() &&
+           source_.log.get_last_lsn() - source_.durable_lsn < max_pending_record_count;
+  }
+  // A volume that cannot checkpoint would keep every further segment that it wrote to.
+  bool has_space(Lsn /*last_lsn*/, bool is_checkpoint_stalled) const override {
+    return !pool_.is_full() &&
+           !(is_checkpoint_stalled && pool_.get_allocator().is_over_half_full());
+  }
+
+  bool poll() override {
+    writer_.enqueue_source(source_);
+    return source_.is_queued;
+  }
+
+  // The index marks this sink's own records. The previous owner may have ended before it indexed
+  // its last ones, so they need one explicit mark.
+  void write_commit_mark() override {
+    is_commit_mark_due_ =
+        is_commit_mark_due_ &&
+        !writer_.add_commit_mark(source_.log.get_volume_id(), epoch_, source_.log.get_commit_lsn());
+  }
+
+  void check_invariants() const override {
+    DCHECK_LE(source_.log.get_commit_lsn(), source_.durable_lsn);
+    DCHECK_LE(source_.durable_lsn, source_.log.get_last_lsn());
+  }
+
+ private:
+  JournalPool& pool_;
+  GroupWriter& writer_;
+  GroupSource source_;
+  const Epoch epoch_;
+  const uint64_t initial_error_count_;
+  bool is_commit_mark_due_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,228 @@
+#include "controller/datapath/journal_pool/segment_allocator.h"
+
+#include "common/base/check.h"
+
+namespace dyad {
+namespace {
+
+constexpr uint64_t preallocation_tag = ~uint64_t{0};  // A header write has its segment's index.
+constexpr uint64_t preallocation_write_bytes = 64 * kib;
+// After each write, preallocation pauses for this multiple of the write's latency.
+constexpr int preallocation_pause_factor = 4;
+constexpr Duration preallocation_retry_delay = 1s;
+
+// Small segments fill faster than a header write completes, so more of them are kept ready.
+size_t get_ready_target(const JournalPoolLayout& layout) {
+  return std::clamp<size_t>(4 * mib / layout.segment_bytes, 1, 4);
+}
+
+}  // namespace
+
+SegmentAllocator::SegmentAllocator(Reactor& reactor, DriveQueue& foreground_drives,
+                                   DriveQueue& background_drives, const PoolAssignment& pool,
+                                   uint32_t shard_index, LivenessTest is_live)
+    : reactor_(reactor),
+      layout_(pool.layout),
+      port_(foreground_drives, pool.get_own_half(), *this),
+      background_port_(background_drives, pool.get_own_half(), *this),
+      is_live_(std::move(is_live)),
+      unscanned_count_(layout_.segments_per_shard),
+      preallocation_timer_(reactor.create_timer([this] { preallocate_next_part(); })) {
+  for (uint32_t index = 0; index < layout_.segments_per_shard; ++index) {
+    segments_.push_back({.location{layout_, pool.slot, shard_index, index}});
+  }
+}
+
+void SegmentAllocator::adopt_segment(Segment& segment, const SegmentHeader& header) {
+  --unscanned_count_;
+  segment.is_preallocated = header.is_preallocated != 0;
+  if (header.nonce == 0) {
+    add_free_segment(segment, segment.is_preallocated);
+  } else {
+    segment.state = Segment::State::closed;
+    closed_.insert(closed_.begin(), &segment);
+  }
+}
+
+Segment* SegmentAllocator::activate_segment() {
+  if (ready_.empty()) {
+    return nullptr;
+  }
+  Segment* segment = ready_.back();
+  ready_.pop_back();
+  ++active_count_;
+  segment->state = Segment::State::active;
+  segment->appends = {.needs_seal = true};
+  return segment;
+}
+
+void SegmentAllocator::close_segment(Segment& segment) {
+  --active_count_;
+  segment.state = Segment::State::closed;
+  closed_.push_back(&segment);
+}
+
+void SegmentAllocator::poll() {
+  while (ready_.size() + opening_count_ < get_ready_target(layout_) && !free_.empty() &&
+         port_.can_submit(2) && reactor_.get_time() >= retry_time_) {
+    ++opening_count_;
+    write_headers(*free_.back(), Segment::State::opening);
+    free_.pop_back();
+  }
+}
+
+bool SegmentAllocator::reclaim_segments() {
+  std::erase_if(closed_, [&](Segment* segment) {
+    if (!port_.can_submit(2) || !is_dead(*segment)) {
+      return false;
+    }
+    segment->is_urgent = false;
+    segment->appends = {};
+    segment->unindexed_entries.clear();
+    write_headers(*segment, Segment::State::freeing);
+    return true;
+  });
+  mark_urgent_segments();
+  return !closed_.empty() || ready_.size() < get_ready_target(layout_);
+}
+
+bool SegmentAllocator::is_dead(Segment& segment) {
+  while (!segment.ranges.empty() && !is_live_(segment.ranges.back())) {
+    segment.ranges.pop_back();
+  }
+  return segment.ranges.empty() && segment.appends.uncounted_record_count == 0 &&
+         segment.appends.submitted_block_count == 0;
+}
+
+void SegmentAllocator::mark_urgent_segments() {
+  if (closed_.empty()) {
+    urgent_lsns_.clear();
+  }
+  const size_t excess_count = subtract_saturating(closed_.size(), get_retained_count());
+  for (Segment* segment : std::span(closed_).first(excess_count)) {
+    if (segment->is_urgent) {
+      continue;
+    }
+    segment->is_urgent = segment->appends.uncounted_record_count == 0;
+    for (const LsnRange& range : segment->ranges) {
+      Lsn& urgent_lsn = urgent_lsns_[range.volume_id];
+      urgent_lsn = std::max(urgent_lsn, range.last_lsn);
+    }
+  }
+}
+
+Lsn SegmentAllocator::get_urgent_lsn(VolumeId volume_id) const {
+  const auto entry = urgent_lsns_.find(volume_id);
+  return entry != urgent_lsns_.end() ? entry->second : 0;
+}
+
+void SegmentAllocator::write_headers(Segment& segment, Segment::State state) {
+  segment.state = state;
+  segment.nonce = state == Segment::State::opening ? reactor_.generate_id() : 0;
+  SegmentHeader header{.is_preallocated = segment.is_preallocated ? 1U : 0U,
+                       .half_epoch = port_.get_target().epoch,
+                       .sequence = ++header_sequence_,
+                       .nonce = segment.nonce};
+  update_checksum(header);
+  segment.has_header_failed = false;
+  for (const uint64_t address :
+       {segment.location.get_segment_address(0), segment.location.get_index_address(0)}) {
+    segment.header_command_count += port_.write(
+        address, view_struct(header), Durability::force_unit_access, &segment - segments_.data());
+  }
+}
+
+// A segment whose headers could not be written is free nevertheless, since its contents are dead.
+void SegmentAllocator::complete_header_write(Segment& segment, DriveStatus status) {
+  if (status != DriveStatus::ok) {
+    segment.has_header_failed = true;
+    drive_error_count_ += status == DriveStatus::media_error ? 1 : 0;
+    retry_time_ = reactor_.get_time() + drive_retry_delay;
+  }
+  if (--segment.header_command_count > 0) {
+    return;
+  }
+  const bool is_opening = segment.state == Segment::State::opening;
+  opening_count_ -= is_opening ? 1 : 0;
+  if (is_opening && !segment.has_header_failed) {
+    segment.state = Segment::State::ready;
+    ready_.insert(ready_.begin(), &segment);
+  } else {
+    add_free_segment(segment, segment.is_preallocated && !segment.has_header_failed);
+  }
+}
+
+void SegmentAllocator::add_free_segment(Segment& segment, bool should_use_first) {
+  segment.state = Segment::State::free;
+  free_.insert(should_use_first ? free_.end() : free_.begin(), &segment);
+  if (preallocation_.segment == nullptr && !preallocation_timer_->is_pending()) {
+    preallocation_timer_->start(drive_retry_delay);
+  }
+}
+
+void SegmentAllocator::preallocate_next_part() {
+  if (preallocation_.segment == nullptr) {
+    const auto entry = std::ranges::find(free_, false, &Segment::is_preallocated);
+    if (entry == free_.end() || free_.size() <= get_ready_target(layout_)) {
+      return;
+    }
+    preallocation_ = {.segment = *entry};
+    free_.erase(entry);
+  }
+  if (!background_port_.can_submit(1) || !port_.can_submit(2)) {
+    preallocation_timer_->start(drive_retry_delay);
+    return;
+  }
+  Segment& segment = *preallocation_.segment;
+  const uint64_t offset = preallocation_.written_bytes;
+  const uint64_t segment_bytes = layout_.segment_bytes;
+  const uint64_t end_offset =
+      segment_bytes + (offset < segment_bytes ? 0 : layout_.get_index_bytes());
+  if (offset == end_offset) {
+    segment.is_preallocated = true;
+    write_headers(segment, Segment::State::freeing);
+    preallocation_ = {};
+    return;
+  }
+  preallocation_.submitted_bytes = std::min(preallocation_write_bytes, end_offset - offset);
+  preallocation_.submit_time = reactor_.get_time();
+  const uint64_t address = offset < segment_bytes
+                               ? segment.location.get_segment_address(offset)
+                               : segment.location.get_index_address(offset - segment_bytes);
+  std::ranges::fill(background_port_.begin_write(address, preallocation_.submitted_bytes,
+                                                 Durability::force_unit_access, preallocation_tag),
+                    std::byte{0});
+}
+
+// After a lost connection the write may still land, so the segment stays out of free_ until the
+// replacement connection has answered the same write.
+void SegmentAllocator::complete_preallocation_write(DriveStatus status) {
+  Duration pause = preallocation_retry_delay;
+  if (status == DriveStatus::ok) {
+    preallocation_.written_bytes += preallocation_.submitted_bytes;
+    pause = preallocation_pause_factor *
+            std::min(reactor_.get_time() - preallocation_.submit_time, preallocation_retry_delay);
+  } else if (status == DriveStatus::media_error) {
+    free_.insert(free_.begin(), preallocation_.segment);
+    preallocation_ = {};
+  }
+  preallocation_timer_->start(pause);
+}
+
+void SegmentAllocator::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
+  if (tag == preallocation_tag) {
+    complete_preallocation_write(status);
+  } else {
+    complete_header_write(segments_[tag], status);
+  }
+}
+
+void SegmentAllocator::check_invariants() const {
+  DCHECK_LE(active_count_, 1U);
+  DCHECK_LE(ready_.size() + opening_count_, get_ready_target(layout_));
+  DCHECK_LE(unscanned_count_ + free_.size() + opening_count_ + ready_.size() + active_count_ +
+                closed_.size(),
+            segments_.size());
+}
+
+}  // namespace dyad

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+
+#include "controller/datapath/journal_pool/pool_assignment.h"
+#include "controller/datapath/journal_pool/pool_format.h"
+#include "controller/datapath/journal_pool/segment.h"
+
+namespace dyad {
+
+// Moves a shard's segments through their states, and writes their headers. It keeps segments ready,
+// and frees a closed one only when nothing in it is live. In the background it writes each free
+// segment once, so that journal writes allocate no space in the drives' files.
+class SegmentAllocator : private DriveCompletionHandler {
+ public:
+  SegmentAllocator(Reactor& reactor, DriveQueue& foreground_drives, DriveQueue& background_drives,
+                   const PoolAssignment& pool, uint32_t shard_index, LivenessTest is_live);
+
+  std::span<Segment> get_segments() { return segments_; }
+  // Takes an unscanned segment, once a scan has added its ranges.
+  void adopt_segment(Segment& segment, const SegmentHeader& header);
+
+  // Returns a segment that is now active, or null if none is ready.
+  Segment* activate_segment();
+  void close_segment(Segment& segment);
+
+  // Starts to open free segments, until enough are ready.
+  void poll();
+  // Frees the closed segments that are dead, and finds the urgent ones. Returns whether it should
+  // be called again.
+  bool reclaim_segments();
+
+  // Returns whether no further segment can be opened before a checkpoint.
+  bool is_full() const {
+    return closed_.size() + unscanned_count_ + active_count_ == segments_.size();
+  }
+  bool is_over_half_full() const { return closed_.size() > get_retained_count(); }
+  bool has_unscanned_segments() const { return unscanned_count_ > 0; }
+  // Returns the LSN up to which the volume's checkpoint would help to free the oldest segments.
+  Lsn get_urgent_lsn(VolumeId volume_id) const;
+  uint64_t get_drive_error_count() const { return drive_error_count_; }
+
+  void check_invariants() const;
+
+ private:
+  size_t get_retained_count() const { return (segments_.size() - unscanned_count_) / 2; }
+  void write_headers(Segment& segment, Segment::State state);
+  void complete_header_write(Segment& segment, DriveStatus status);
+  void add_free_segment(Segment& segment, bool should_use_first);
+  bool is_dead(Segment& segment);
+  void mark_urgent_segments();
+  void preallocate_next_part();
+  void complete_preallocation_write(DriveStatus status);
+  void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
+
+  Reactor& reactor_;
+  const JournalPoolLayout layout_;
+  DrivePort port_;
+  DrivePort background_port_;
+  LivenessTest is_live_;
+  std::vector<Segment> segments_;
+  std::vector<Segment*> free_;  // The last one is used first.
+  std::vector<Segment*> ready_;
+  std::vector<Segment*> closed_;  // Oldest first.
+  size_t unscanned_count_;
+  size_t opening_count_ = 0;
+  size_t active_count_ = 0;
+  uint64_t header_sequence_ = 0;
+  uint64_t drive_error_count_ = 0;
+  TimePoint retry_time_ = TimePoint::min();
+  std::map<VolumeId, Lsn> urgent_lsns_;
+
+  struct Preallocation {
+    Segment* segment = nullptr;  // It is free, but not in free_.
+    uint64_t written_bytes = 0;  // Of the segment, and then of its index.
+    uint64_t submitted_bytes = 0;
+    TimePoint submit_time;
+  } preallocation_;
+  std::unique_ptr<Timer> preallocation_timer_;
+};
+
+}  // namespace dyad

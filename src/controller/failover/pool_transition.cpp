@@ -1,0 +1,97 @@
+#include "controller/failover/pool_transition.h"
+
+#include "common/config/feature_use.h"
+#include "common/config/volume_edits.h"
+#include "controller/datapath/journal_pool/pool_assignment.h"
+
+namespace dyad {
+namespace {
+
+bool is_pool_enabled(const ArrayState& state) {
+  return has_feature(get_usable_format_level(*state.config), Feature::journal_pool);
+}
+
+// A takeover may be journaling to the pool before its recovery record says so.
+bool is_pool_in_use(const ArrayState& state) {
+  return std::ranges::any_of(state.volumes, [](const auto& entry) {
+    return entry.second.record.uses_journal_pool || !entry.second.is_established();
+  });
+}
+
+Reservation& change_half_holder(const ArrayState& state, Slot slot, BootId boot_id,
+                                Transition& transition) {
+  Reservation& half = transition.transaction.updates[get_pool_half_id(slot)] =
+      state.pool_halves[to_index(slot)];
+  ++half.epoch;
+  half.holder_slot = slot;
+  half.holder_boot_id = boot_id;
+  return half;
+}
+
+// Stores `config`, and gives the halves its pool's extents. A released half keeps its reservation,
+// with no extent, so that its epoch never falls.
+void store_pool(const ArrayState& state, const wire::ArrayConfig& config, Transition& transition) {
+  add_config(transition, state, config);
+  for (const Slot slot : all_slots) {
+    Reservation& half = change_half_holder(state, slot, 0, transition);
+    half.extents.clear();
+    if (config.has_journal_pool()) {
+      const wire::ExtentConfig& extent = config.journal_pool().extents(static_cast<int>(slot));
+      half.extents.push_back({extent.offset_bytes(), extent.length_bytes()});
+    }
+  }
+}
+
+}  // namespace
+
+Transition plan_pool_change(const ArrayState& state, const Observations& observations) {
+  Transition transition{.transaction = {.expected_generation = state.generation}};
+  const bool has_pool = state.config->has_journal_pool();
+  if (!has_pool && is_pool_enabled(state)) {
+    // Without free space, volumes keep using their rings.
+    if (const auto pool = allocate_journal_pool(*state.config, state.drive_bytes)) {
+      wire::ArrayConfig config = *state.config;
+      *config.mutable_journal_pool() = *pool;
+      store_pool(state, config, transition);
+      transition.volume_counts[Transition::pool_created] = 1;
+    }
+  } else if (has_pool && !is_pool_enabled(state) && !is_pool_in_use(state)) {
+    wire::ArrayConfig config = *state.config;
+    config.clear_journal_pool();
+    store_pool(state, config, transition);
+    transition.volume_counts[Transition::pool_removed] = 1;
+  } else if (has_pool && !state.holds_pool_half(observations.boot_id)) {
+    change_half_holder(state, observations.slot, observations.boot_id, transition);
+    transition.volume_counts[Transition::pool_half_claimed] = 1;
+  }
+  return transition;
+}
+
+void revoke_pool_half(const ArrayState& state, BootId boot_id, Transition& transition) {
+  for (const Slot slot : all_slots) {
+    if (boot_id != 0 && state.pool_halves[to_index(slot)].holder_boot_id == boot_id) {
+      change_half_holder(state, slot, 0, transition);
+    }
+  }
+}
+
+bool should_use_pool(const ArrayState& state, BootId boot_id) {
+  return is_pool_enabled(state) && state.holds_pool_half(boot_id);
+}
+
+std::shared_ptr<const PoolAssignment> make_pool_assignment(const ArrayState& state,
+                                                           const Observations& observations) {
+  if (!state.holds_pool_half(observations.boot_id)) {
+    return nullptr;
+  }
+  PoolAssignment pool{.layout = get_journal_pool_layout(*state.config), .slot = observations.slot};
+  for (const Slot slot : all_slots) {
+    const Reservation& half = state.pool_halves[to_index(slot)];
+    pool.halves[to_index(slot)] = {.volume_id = get_pool_half_id(slot),
+                                   .epoch = half.epoch,
+                                   .layout = {.extents = half.extents}};
+  }
+  return std::make_shared<const PoolAssignment>(std::move(pool));
+}
+
+}  // namespace dyad

@@ -1,0 +1,26 @@
+// The journal pool's part in the transactions of transition.h (safety rule 4).
+//
+// A journal write carries the epoch of its half, not that of a volume. So a boot claims its half
+// before it gets a volume that uses the pool, a fence of any of its volumes revokes the half, and a
+// boot that loses its half exits.
+#pragma once
+
+#include "controller/failover/transition.h"
+
+namespace dyad {
+
+// Plans the creation of the pool, this boot's claim of its half, or the release of the pool for a
+// rollback. The result is empty if none is due, and otherwise must precede any other transition.
+Transition plan_pool_change(const ArrayState& state, const Observations& observations);
+
+// Adds the revocation of the half that `boot_id` holds, if any.
+void revoke_pool_half(const ArrayState& state, BootId boot_id, Transition& transition);
+
+// Returns whether a journal that `boot_id` starts now belongs in the pool. Otherwise it is a ring.
+bool should_use_pool(const ArrayState& state, BootId boot_id);
+
+// Returns null unless this boot holds its half.
+std::shared_ptr<const PoolAssignment> make_pool_assignment(const ArrayState& state,
+                                                           const Observations& observations);
+
+}  // namespace dyad

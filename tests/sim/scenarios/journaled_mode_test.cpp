@@ -1,0 +1,157 @@
+// Format level 3: the mode `journaled`, and the journal pool.
+#include "common/format/journal_pool_layout.h"
+#include "sim/array/journal_media.h"
+#include "sim/scenarios/scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+ArrayOptions make_options_without_batteries(const char* version = level_3_version) {
+  ArrayOptions options;
+  options.initial_version = version;
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.battery_backed = false;
+    controller.tuning.solo_write_through = false;
+  }
+  return options;
+}
+
+bool are_all_volumes_in_mode(const IdleScenario& scenario, VolumeMode mode) {
+  return std::ranges::all_of(scenario.workload.get_volumes(), [&](const auto& volume) {
+    const RecoveryRecord record = get_recovery_record(scenario.array, volume.first);
+    return record.mode == mode && record.uses_journal_pool == record.has_journal();
+  });
+}
+
+void cut_all_power(IdleScenario& scenario) {
+  scenario.a.cut_power();
+  scenario.b.cut_power();
+  scenario.array.get_enclosure().cut_power();
+}
+
+TEST(JournaledMode, PowerLossInAnyOrderLosesNothingAndNeedsNoOperator) {
+  std::string order = "abe";
+  do {
+    SCOPED_TRACE(order);
+    Scenario scenario(make_options_without_batteries());
+    ASSERT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::journaled));
+    for (const char machine : order) {
+      if (machine == 'e') {
+        scenario.array.get_enclosure().cut_power();
+      } else {
+        scenario.array.get_controller(machine == 'a' ? Slot::a : Slot::b).cut_power();
+      }
+      ASSERT_OK(scenario.run_under_load(200ms));
+    }
+    scenario.array.get_enclosure().start();
+    scenario.b.start();
+    ASSERT_OK(scenario.verify_and_heal());
+    EXPECT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::journaled));
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(JournaledMode, FormatLevel2StaysOfflineAfterTheSamePowerLoss) {
+  Scenario scenario(make_options_without_batteries(factory_version));
+  cut_all_power(scenario);
+  scenario.array.heal();
+  ASSERT_OK(scenario.array.run_for(2s));
+  EXPECT_EQ(scenario.a.get_control_plane()->get_view().state, RedundancyState::offline);
+}
+
+TEST(JournaledMode, IsUsedUnlessBothControllersHaveBatteries) {
+  ArrayOptions options = make_options_without_batteries();
+  options.controllers[0].battery_backed = true;
+  EXPECT_TRUE(are_all_volumes_in_mode(Scenario(options), VolumeMode::journaled));
+  options.controllers[1].battery_backed = true;
+  EXPECT_TRUE(are_all_volumes_in_mode(Scenario(options), VolumeMode::mirrored));
+}
+
+TEST(JournaledMode, BeginsAtActivation) {
+  Scenario scenario(make_options_without_batteries(factory_version));
+  Administrator& administrator = scenario.administrator;
+  ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(level_3_version)));
+  ASSERT_OK(scenario.array.wait_until_settled());
+  EXPECT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::mirrored));
+  ASSERT_OK(administrator.wait_for_result(administrator.start_activation()));
+  const auto is_protected = [&] {
+    scenario.workload.start_burst(30);
+    return std::ranges::all_of(
+        scenario.a.get_control_plane()->get_view().volumes,
+        [](const auto& entry) { return entry.second.required_record_count == 0U; });
+  };
+  ASSERT_OK(scenario.array.poll_until(is_protected, 10s));
+  EXPECT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::journaled));
+
+  cut_all_power(scenario);
+  scenario.array.heal();
+  ASSERT_OK(scenario.verify_and_heal());
+}
+
+TEST(JournaledMode, EndsWithARollbackThatReleasesThePool) {
+  Scenario scenario(make_options_without_batteries(protocol_2_version));
+  Administrator& administrator = scenario.administrator;
+  const auto run_to_completion = [&](const CommandResult& result) -> Status {
+    RETURN_IF_ERROR(administrator.wait_for_result(result));
+    RETURN_IF_ERROR(scenario.run_under_load(100ms));
+    RETURN_IF_ERROR(scenario.array.wait_until_settled());
+    return scenario.run_under_load(300ms);
+  };
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    ASSERT_OK(run_to_completion(administrator.start_upgrade(level_3_version)));
+    ASSERT_OK(run_to_completion(administrator.start_activation()));
+    EXPECT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::journaled));
+
+    ASSERT_OK(run_to_completion(administrator.start_rollback()));
+    EXPECT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::mirrored));
+    EXPECT_FALSE(scenario.array.get_stored_config().has_journal_pool());
+    EXPECT_TRUE(scenario.array.get_reservation(get_pool_half_id(Slot::b)).extents.empty());
+  }
+  ASSERT_OK(scenario.verify_and_heal());
+}
+
+// a's half keeps the only durable copy of volume 1's block while a cycles through all its segments.
+TEST(JournalPool, KeepsTheRecordsOfAVolumeThatHasMoved) {
+  IdleScenario scenario(make_options_without_batteries());
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.write_block({.volume_id = 1, .block_index = 1}).status());
+  array.get_enclosure().get_storage_faults().failing_extent = array.get_reservation(1).extents[0];
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents,
+                       array.write_block({.volume_id = 1}));
+  scenario.administrator.move_volume(1, Slot::b);
+  scenario.administrator.move_volume(4, Slot::a);  // It is on the same shard.
+  ASSERT_OK(array.wait_until(
+      [&] { return array.get_owner(1) == Slot::b && array.get_owner(4) == Slot::a; }));
+  const wire::JournalPoolConfig pool = array.get_stored_config().journal_pool();
+  for (uint64_t count = 2 * pool.segments_per_shard() * pool.segment_bytes() / page_bytes;
+       count > 0; --count) {
+    ASSERT_OK(array.write_block({.volume_id = 4}).status());
+  }
+
+  cut_all_power(scenario);
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.read_block({.volume_id = 1}));
+  EXPECT_EQ(contents, expected_contents);
+  ASSERT_OK(scenario.workload.stop_and_verify());
+}
+
+// a's shards keep running, and never learn that b has fenced their volumes.
+TEST(JournalPool, FencedOwnerCannotJournal) {
+  IdleScenario scenario(make_options_without_batteries());
+  SimulatedArray& array = scenario.array;
+  scenario.b.kill();
+  ASSERT_OK(array.wait_for_message("recovered="));
+  ASSERT_OK(array.write_block({}).status());
+  array.get_simulation().record_fault("hang the control reactor of a");
+  scenario.a.get_process()->get_reactor(0).set_hung(true);
+  scenario.b.start();
+  ASSERT_OK(array.wait_for_message("recovered="));
+  ASSERT_OK(array.run_for(50ms));
+
+  ASSERT_OK(array.run_io({.type = OperationType::write, .path_index = 0}).status());
+  scenario.a.kill();
+  ASSERT_OK(scenario.verify_and_heal());
+}
+
+}  // namespace
+}  // namespace dyad::sim

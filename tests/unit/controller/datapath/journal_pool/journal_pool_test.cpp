@@ -1,0 +1,193 @@
+// The pool with segments of several chunks, which the simulator's small caches never have.
+#include "controller/datapath/journal_pool/journal_pool.h"
+
+#include <gtest/gtest.h>
+
+#include "common/base/checksum.h"
+#include "controller/datapath/cache/cache_scan.h"
+#include "controller/datapath/journal_pool/pool_reader.h"
+#include "controller/datapath/journal_pool/pool_sink.h"
+#include "fuzz/shard_fixture.h"
+
+namespace dyad {
+namespace {
+
+class JournalPoolTest : public testing::Test {
+ protected:
+  static constexpr JournalPoolLayout layout{
+      .segment_bytes = 2 * mib, .segments_per_shard = 4, .shard_count = 1};
+  static constexpr SegmentLocation first_segment{layout, Slot::a, 0, 0};
+  static constexpr uint64_t stored_nonce = 77;
+
+  JournalPoolTest() {
+    CacheScan scan(cache_.file, frame_pool_, budget_, 1, {});
+    scan.scan_part(0);
+    scan.release_free_frames(0, cache_.frames);
+    // The slots use different drives, so one reservation can stand for both halves.
+    const Extent extent{mib, layout.get_extent_bytes()};
+    assignment_.halves.fill(
+        {.volume_id = get_pool_half_id(Slot::a), .epoch = 1, .layout = {.extents = {extent}}});
+    fixture_.enclosure.store_reservation(
+        get_pool_half_id(Slot::a),
+        {.epoch = 1, .holder_boot_id = fuzz::shard_boot_id, .extents = {extent}});
+  }
+
+  void boot_pool() {
+    reader_.reset();
+    sink_.reset();
+    pool_.emplace(reactor_, foreground_, background_, assignment_, 0,
+                  [this](const LsnRange& range) { return range.last_lsn > checkpoint_lsn_; });
+    sink_.emplace(*pool_, log_, first_epoch, 1, [] {});
+  }
+
+  bool run_until(const std::function<bool()>& predicate) {
+    for (int step = 0; step < 500 && !predicate(); ++step) {
+      sink_->poll();
+      pool_->poll();
+      if (writes_indexes_ && ++step_count_ % 20 == 0) {
+        pool_->tick();
+      }
+      fixture_.environment.run_for(fuzz::round_trip_duration);
+    }
+    return predicate();
+  }
+
+  static fuzz::Record make_record(Lsn lsn, Lsn commit_lsn) {
+    std::string data = std::to_string(lsn);
+    data.resize(page_bytes);
+    RecordDescriptor descriptor{.lsn = lsn,
+                                .volume_id = 1,
+                                .epoch = first_epoch,
+                                .kind = RecordKind::data,
+                                .sector_count = sectors_per_page,
+                                .commit_distance = lsn - commit_lsn,
+                                .argument = compute_crc32c(view_bytes(data))};
+    descriptor.update_checksum();
+    return {descriptor, data};
+  }
+
+  // Returns false if the pool does not make all records durable.
+  bool journal_through(Lsn last_lsn) {
+    while (log_.get_commit_lsn() < last_lsn) {
+      while (log_.get_last_lsn() < std::min(last_lsn, log_.get_commit_lsn() + 20)) {
+        CHECK(cache_.frames.ensure_available(1));
+        const fuzz::Record record = make_record(log_.get_last_lsn() + 1, log_.get_commit_lsn());
+        log_.append(record.descriptor, view_bytes(record.data));
+      }
+      if (!run_until([&] { return sink_->get_durable_lsn() == log_.get_last_lsn(); })) {
+        return false;
+      }
+      log_.commit_through(log_.get_last_lsn());
+    }
+    return true;
+  }
+
+  void scan_pool() {
+    reader_.emplace(*pool_, foreground_, log_, [] {});
+    reader_->start_scan(1, JournalEvidence(fixture_.assignment.record, 0));
+    ASSERT_TRUE(run_until([&] { return reader_->find_descriptor(1).finding != Finding::pending; }));
+  }
+
+  // Returns `intact` only if the record's descriptor and data are.
+  Finding read_record(Lsn lsn) {
+    const auto lookup = reader_->find_descriptor(lsn);
+    Finding result = lookup.finding;
+    if (result == Finding::intact) {
+      reader_->on_data = [&](const RecordDescriptor&, Finding finding, Bytes) { result = finding; };
+      reader_->request_data(lookup.descriptor);
+      EXPECT_TRUE(run_until([&] { return !reader_->poll(); }));
+    }
+    return result;
+  }
+
+  void store_bytes(uint32_t offset, Bytes bytes) {
+    const uint64_t address = first_segment.get_segment_address(offset);
+    ASSERT_TRUE(fixture_.enclosure
+                    .write(assignment_.halves[0].layout.map_prefix(address, bytes.size()), bytes)
+                    .ok());
+  }
+
+  void store_group(uint32_t offset, Lsn lsn, uint64_t nonce = stored_nonce) {
+    SegmentHeader header{.half_epoch = 1, .sequence = 1, .nonce = stored_nonce};
+    update_checksum(header);
+    store_bytes(0, view_struct(header));
+    const fuzz::Record record = make_record(lsn, lsn - 1);
+    GroupHeader group{.record_count = 1, .descriptors = {record.descriptor}};
+    update_checksum(group, nonce, offset);
+    store_bytes(offset, view_bytes(fuzz::encode_message(group, record.data)));
+  }
+
+  fuzz::ShardFixture fixture_{VolumeMode::solo};
+  Reactor& reactor_ = fixture_.environment.get_reactor();
+  std::unique_ptr<DeferredCall> on_activity_ = reactor_.create_deferred_call([] {});
+  const EnclosureAccess access_ = fixture_.enclosure.get_access(fuzz::shard_boot_id);
+  DriveQueue foreground_{reactor_, access_, 0, DrivePriority::foreground, *on_activity_};
+  DriveQueue background_{reactor_, access_, 0, DrivePriority::background, *on_activity_};
+  const FrameBudget budget_{fuzz::volume_bytes};
+  FramePool frame_pool_{fuzz::cache_frame_count};
+  ShardCache cache_{CacheFile::open(*fixture_.medium, fixture_.medium->open().value()).value(),
+                    frame_pool_, budget_, 1};
+  VolumeLog log_{cache_, 1, 0};
+  PoolAssignment assignment_{.layout = layout};
+  std::optional<JournalPool> pool_;
+  std::optional<PoolSink> sink_;
+  std::optional<PoolReader> reader_;
+  Lsn checkpoint_lsn_ = 0;
+  bool writes_indexes_ = true;
+  uint32_t step_count_ = 0;
+};
+
+TEST_F(JournalPoolTest, ScanFindsEveryRecordOfSealedAndUnsealedSegments) {
+  boot_pool();
+  ASSERT_TRUE(journal_through(700));
+  writes_indexes_ = false;
+  ASSERT_TRUE(journal_through(1200));
+  boot_pool();
+  scan_pool();
+  for (Lsn lsn = 1; lsn <= 1200; ++lsn) {
+    ASSERT_EQ(read_record(lsn), Finding::intact) << lsn;
+  }
+  EXPECT_EQ(read_record(1201), Finding::absent);
+}
+
+TEST_F(JournalPoolTest, NextBootReusesUnindexedSegmentsOnlyAfterACheckpoint) {
+  writes_indexes_ = false;
+  boot_pool();
+  ASSERT_TRUE(journal_through(10));
+  writes_indexes_ = true;
+  boot_pool();
+  ASSERT_FALSE(journal_through(1800));
+  EXPECT_TRUE(sink_->has_been_rejected());
+  EXPECT_GT(pool_->get_allocator().get_urgent_lsn(1), 10);
+  scan_pool();
+  EXPECT_EQ(read_record(10), Finding::intact);
+
+  checkpoint_lsn_ = 10;
+  ASSERT_TRUE(journal_through(1800));
+  EXPECT_FALSE(sink_->has_space(1801, /*is_checkpoint_stalled=*/true));
+  scan_pool();
+  EXPECT_EQ(read_record(10), Finding::absent);
+  EXPECT_EQ(read_record(11), Finding::intact);
+  EXPECT_EQ(read_record(1800), Finding::intact);
+}
+
+TEST_F(JournalPoolTest, ScanFindsEvidenceMoreThanOneWindowAfterTheLastGroup) {
+  store_group(sector_bytes, 1);
+  store_group(7 * mib / 4, 400);
+  boot_pool();
+  scan_pool();
+  EXPECT_TRUE(reader_->get_evidence().is_damaged(2, read_record(2)));
+  EXPECT_FALSE(reader_->get_evidence().is_damaged(401, read_record(401)));
+}
+
+TEST_F(JournalPoolTest, DataInTheFormOfAGroupIsNotReplayed) {
+  store_group(sector_bytes, 1);
+  store_group(2 * sector_bytes + page_bytes, 2, /*nonce=*/stored_nonce + 1);
+  boot_pool();
+  scan_pool();
+  EXPECT_EQ(read_record(1), Finding::intact);
+  EXPECT_EQ(read_record(2), Finding::absent);
+}
+
+}  // namespace
+}  // namespace dyad
