@@ -50,6 +50,10 @@ def run_fleet_console(inventory_path):
             process.terminate()
 
 
+def count_drive_bytes(directory):
+    return sum(path.stat().st_blocks * 512 for path in directory.glob("*/drive-*.img"))
+
+
 def format_flags(options):
     """Converts {"a_b": 1, "c": True, "d": [2, 3]} to --a-b=1 --c --d=2 --d=3."""
     flags = []
@@ -174,6 +178,12 @@ class Lab:
             lambda status: status["state"] == "redundant" and status["balanced"],
             "a redundant, balanced array",
         )
+
+    def wait_until_journal_pool_is_written(self, drive_directory):
+        """From then on, only volumes change the space that the drive files take."""
+        segment_bytes = 2 * self.get_status()["cache_bytes"]
+        pool_bytes = segment_bytes + segment_bytes // 32
+        wait_until(lambda: count_drive_bytes(drive_directory) >= pool_bytes, "the journal pool")
 
     def list_processes(self, node=None):
         """Returns all the lab's processes, or those of node a, b, enclosure or proxy."""

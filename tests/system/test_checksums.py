@@ -3,7 +3,7 @@
 import json
 import os
 
-from lab_harness import BUILD_DIRECTORY, DYAD, run_program, wait_until
+from lab_harness import BUILD_DIRECTORY, DYAD, count_drive_bytes, run_program, wait_until
 from upgrade_harness import ARRAY_OPTIONS, run_verified_load
 
 LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
@@ -12,10 +12,6 @@ BLOCK_BYTES = 4096
 
 def list_drive_files(lab):
     return sorted(lab.directory.glob("drives/drive-*.img"))
-
-
-def get_allocated_bytes(lab):
-    return sum(path.stat().st_blocks * 512 for path in list_drive_files(lab))
 
 
 def list_allocated_offsets(path):
@@ -81,13 +77,14 @@ def test_corruption_of_migrated_data_is_a_media_error_until_the_block_is_written
 
 def test_discard_returns_its_drive_space(lab):
     lab.create(firmware="level-3", volumes=1, volume_size="32MiB")
+    lab.wait_until_journal_pool_is_written(lab.directory)
     histories = [lab.run_job("prefill", "rw=write bs=128k")]
     wait_until_destaged(lab)
-    allocated_bytes = get_allocated_bytes(lab)
+    allocated_bytes = count_drive_bytes(lab.directory)
 
     histories.append(lab.run_job("discard", "rw=trim bs=32m"))
 
-    wait_until(lambda: get_allocated_bytes(lab) < allocated_bytes - (31 << 20), "deallocation")
+    wait_until(lambda: count_drive_bytes(lab.directory) < allocated_bytes - (31 << 20), "deallocation")
     run_program(DYAD, "check", *histories, lab.run_job("verify", "rw=read bs=128k"))
 
 

@@ -96,6 +96,7 @@ def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
     sizes = {"volumes": 2, "volume_size": "128MiB", "cache_size": "16MiB"}
     lab.create(**ARRAY_OPTIONS | sizes, firmware="level-3", drive_dir=small_disk)
     wait_until(lambda: any(small_disk.glob("*/reserve")), "the reserve")
+    lab.wait_until_journal_pool_is_written(small_disk)
     initial_free_bytes = count_free_bytes(small_disk)
     lab.run_job("prefill", "filename=vol2 rw=write bs=128k size=28m", HOST_FLAG)
     wait_until(lambda: count_free_bytes(small_disk) <= initial_free_bytes - 28 * MIB, "destage")
