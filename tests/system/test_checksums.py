@@ -84,7 +84,9 @@ def test_discard_returns_its_drive_space(lab):
 
     histories.append(lab.run_job("discard", "rw=trim bs=32m"))
 
-    wait_until(lambda: count_drive_bytes(lab.directory) < allocated_bytes - (31 << 20), "deallocation")
+    wait_until(
+        lambda: count_drive_bytes(lab.directory) < allocated_bytes - (31 << 20), "deallocation"
+    )
     run_program(DYAD, "check", *histories, lab.run_job("verify", "rw=read bs=128k"))
 
 

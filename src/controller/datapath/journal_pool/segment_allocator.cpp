@@ -62,7 +62,17 @@ void SegmentAllocator::close_segment(Segment& segment) {
   closed_.push_back(&segment);
 }
 
+// The first ready segments of a new pool precede any preallocation.
+void SegmentAllocator::replace_unallocated_ready_segment() {
+  if (ready_.size() == get_ready_target(layout_) && !ready_.back()->is_preallocated &&
+      !free_.empty() && free_.back()->is_preallocated && port_.can_submit(2)) {
+    write_headers(*ready_.back(), Segment::State::freeing);
+    ready_.pop_back();
+  }
+}
+
 void SegmentAllocator::poll() {
+  replace_unallocated_ready_segment();
   while (ready_.size() + opening_count_ < get_ready_target(layout_) && !free_.empty() &&
          port_.can_submit(2) && reactor_.get_time() >= retry_time_) {
     ++opening_count_;

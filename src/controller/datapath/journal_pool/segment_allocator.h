@@ -49,6 +49,7 @@ class SegmentAllocator : private DriveCompletionHandler {
   void add_free_segment(Segment& segment, bool should_use_first);
   bool is_dead(Segment& segment);
   void mark_urgent_segments();
+  void replace_unallocated_ready_segment();
   void preallocate_next_part();
   void complete_preallocation_write(DriveStatus status);
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
