@@ -106,6 +106,49 @@ TEST(Destage, SlowDiscardAtLevel2DoesNotDelayAnotherVolumesCheckpoint) {
   EXPECT_EQ(array.get_reservation(1).marker, discarded_volume_lsn);
 }
 
+// Small caches and a continuous scrub keep batches, write-throughs, deallocations and reads of the
+// same few blocks under way at each fault. Reads follow it before a write can hide its damage.
+TEST(HomeWrite, InterruptionAtAnyStepCausesNoErrorAndNoStaleData) {
+  for (uint64_t seed = 0; seed < 24 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ArrayOptions options = make_home_options(3);
+    options.seed = seed;
+    options.volumes = {{.size_bytes = seed % 4 == 0 ? 256 * kib : 32 * kib}};
+    options.cache_bytes = 64 * kib;
+    options.enclosure.cached_read_percent = 20;
+    for (ControllerNodeOptions& controller : options.controllers) {
+      controller.tuning.destage_threshold_percent = 0;
+      controller.tuning.metadata_cache_bytes = seed % 3 == 0 ? 0 : mib;
+      controller.tuning.drive_scrub_interval = 10ms;
+    }
+    SimulatedArray array(options);
+    Workload workload(array, {.zeroing_percent = 15, .hot_percent = 20, .max_length_bytes = 8 * kib});
+    Random& random = array.get_simulation().get_random();
+    for (int fault_index = 0; fault_index < 6; ++fault_index) {
+      ControllerNode& owner = array.get_controller(Slot::a);
+      if (seed % 2 == 0) {
+        array.get_controller(Slot::b).kill();
+      }
+      workload.start();
+      workload.start_burst(400);
+      ASSERT_OK(array.run_for(random.draw_duration(40ms, 80ms)));
+      workload.stop();
+      if (fault_index % 3 != 0) {
+        owner.crash();
+      }
+      if (fault_index % 3 != 1) {
+        array.get_enclosure().cut_power();
+      }
+      array.heal();
+      ASSERT_OK(workload.read_all_volumes());
+      ASSERT_OK(array.wait_until_settled());
+      ASSERT_OK(workload.read_all_volumes());
+    }
+    EXPECT_OK(array.check_history());
+    EXPECT_EQ(array.get_simulation().count_messages("lost block"), 0);
+  }
+}
+
 class HomeStoreTest : public testing::Test, protected HomeScenario {};
 
 TEST_F(HomeStoreTest, CheckpointOfADiscardDoesNotWaitForItsDeallocation) {
