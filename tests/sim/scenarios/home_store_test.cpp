@@ -122,7 +122,8 @@ TEST(HomeWrite, InterruptionAtAnyStepCausesNoErrorAndNoStaleData) {
       controller.tuning.drive_scrub_interval = 10ms;
     }
     SimulatedArray array(options);
-    Workload workload(array, {.zeroing_percent = 15, .hot_percent = 20, .max_length_bytes = 8 * kib});
+    Workload workload(array,
+                      {.zeroing_percent = 15, .hot_percent = 20, .max_length_bytes = 8 * kib});
     Random& random = array.get_simulation().get_random();
     for (int fault_index = 0; fault_index < 6; ++fault_index) {
       ControllerNode& owner = array.get_controller(Slot::a);
