@@ -17,7 +17,7 @@ set_target_properties(dyad-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 add_dependencies(unit_tests dyad-sim)
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
-dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_array)
+dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_campaign)
 
 add_test(NAME sim_mixed_seeds COMMAND dyad-sim --mixed-traffic --seeds 1..60 --jobs 2)
 if(DYAD_SANITIZERS)
