@@ -71,6 +71,7 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   const TimePoint scan_time = reactor.get_time();
   ShardOptions shard_options = get_shard_options();
   shard_options.shard_count = config.shard_count();
+  shard_options.quarantined_volume_ids = options_.quarantined_volume_ids;
   shards_ = std::make_unique<ShardSet>(reactor, options_.io_reactors, shard_options, *file,
                                        coordinator_->make_shard_events());
   co_await shards_->recover_cache(coordinator_->get_boot_assignments());

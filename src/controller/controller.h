@@ -34,6 +34,8 @@ struct ControllerOptions {
   // The checkpoint_lsn of a new volume.
   Lsn initial_lsn = 0;
   Tuning tuning;
+  // Earlier boots kept failing on these, so this one leaves them to the partner at first.
+  std::vector<VolumeId> quarantined_volume_ids;
   // The cache survives a power loss. At format level 3, commits otherwise wait for the drives.
   bool has_battery = false;
 

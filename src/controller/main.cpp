@@ -27,6 +27,7 @@
 #include "controller/management/telemetry/monitor.h"
 #include "controller/management/upgrade/agent.h"
 #include "controller/management/upgrade/local_platform.h"
+#include "controller/volume_failure_log.h"
 
 namespace dyad {
 namespace {
@@ -140,6 +141,9 @@ Status run_controller(const std::string& config_path) {
   RETURN_IF_ERROR(start_exit_guard());
   const std::jthread secret_watcher = watch_array_secret(config.secret_file, options.secret);
 
+  VolumeFailureLog failure_log(config.cache_file + ".failures");
+  options.quarantined_volume_ids = failure_log.get_failing_volume_ids();
+
   ASSIGN_OR_RETURN(const auto control_loop, create_event_loop(config.io_backend));
   ASSIGN_OR_RETURN(
       const auto io_loops,
@@ -228,6 +232,9 @@ Status run_controller(const std::string& config_path) {
       control_loop->watch_readable(signals.get(), [&] { stop_orderly("a signal", EXIT_SUCCESS); });
   const auto report_watch = control_loop->watch_readable(
       report_signals.get(), [&] { report_idle_polling(report_signals, *io_loops, config.cores); });
+  for (Reactor* reactor : io_loops->get_reactors()) {
+    reactor->post([&] { failure_log.watch_current_thread(); });
+  }
   io_loops->start(config.first_cpu);
   raise_thread_priority();
   control_loop->run();

@@ -136,6 +136,7 @@ void ControllerNode::construct_firmware() {
       .transfer_limit_bytes = array_options_.transfer_limit_bytes,
       .initial_lsn = array_options_.initial_lsn,
       .tuning = options_.tuning,
+      .quarantined_volume_ids = quarantined_volume_ids,
       .has_battery = options_.battery_backed,
       .control_reactor = &reactor,
       .io_reactors = process.get_worker_reactors(),

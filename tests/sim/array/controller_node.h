@@ -67,6 +67,9 @@ class ControllerNode {
   void mark_cache_intact() { has_intact_cache_ = overwritten_boot_count_ != boot_count_; }
   bool is_healthy() const;
 
+  // For later boots, in place of the VolumeFailureLog.
+  std::vector<VolumeId> quarantined_volume_ids;
+
   Machine& get_machine() { return machine_; }
   CacheDevice& get_cache() { return cache_; }
   upgrade::MemoryFirmware& get_firmware() { return firmware_; }

@@ -1,6 +1,8 @@
 #include "controller/datapath/shard/request_scheduler.h"
 #include "enclosure/client/enclosure_witness.h"
 
+#include "common/base/volume_scope.h"
+
 namespace dyad {
 
 RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> volumes) {
@@ -9,6 +11,7 @@ RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> v
   }
   round_ = {.time = shard_.reactor.get_time()};
   for (Volume* volume : volumes) {
+    const VolumeScope scope(volume->get_log().get_volume_id());
     start_small_reads(*volume);
     push_candidate({.volume = volume});
   }
@@ -20,6 +23,7 @@ RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> v
     Candidate candidate = heap_.back();
     heap_.pop_back();
     Volume& volume = *candidate.volume;
+    const VolumeScope scope(volume.get_log().get_volume_id());
     candidate.unblocked_classes &=
         volume.get_owner() != nullptr ? ~admit_request(volume, candidate.selection)
                                       : ~forward_request(volume, candidate.selection.request_class);

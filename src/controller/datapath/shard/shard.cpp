@@ -1,5 +1,7 @@
 #include "controller/datapath/shard/shard.h"
 
+#include "common/base/volume_scope.h"
+
 namespace dyad {
 namespace {
 
@@ -220,6 +222,7 @@ void Shard::poll() {
     return;
   }
   start_cleanup_slice();
+  DEBUG_ONLY(check_invariants());
   polled_volumes_.swap(active_volumes_);
   prefetch_reads();
   poll_active_volumes();
@@ -241,6 +244,13 @@ void Shard::poll() {
   if (!context_.cache.cleanup.is_empty() || !repair_requests_.empty()) {
     resume_timer_->start({});
   }
+}
+
+void Shard::check_invariants() const {
+  DCHECK_EQ(volumes_.size(), volumes_by_id_.size());
+  DCHECK_LE(active_volumes_.size(), volumes_.size());
+  DCHECK(context_.link != nullptr ||
+         (context_.unconfirmed_reads.empty() && repair_requests_.empty()));
 }
 
 void Shard::start_cleanup_slice() {
@@ -298,6 +308,7 @@ void Shard::tick() {
   const TimePoint now = context_.reactor.get_time();
   bool is_trimming = false;
   for (const auto& volume : volumes_) {
+    const VolumeScope scope(volume->get_log().get_volume_id());
     volume->expire_requests(now);
     if (VolumeOwner* owner = volume->get_owner()) {
       is_trimming |= owner->tick(!is_trimming);

@@ -49,6 +49,7 @@ class Shard : private MirrorLinkHandler {
   void route_request(IoRequest& request);
 
   void poll();
+  void check_invariants() const;
   void start_cleanup_slice();
   void prefetch_reads();
   void poll_active_volumes();

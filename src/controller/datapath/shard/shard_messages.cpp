@@ -3,6 +3,8 @@
 #include "controller/datapath/shard/shard.h"
 #include "enclosure/client/enclosure_witness.h"
 
+#include "common/base/volume_scope.h"
+
 namespace dyad {
 namespace {
 
@@ -54,6 +56,7 @@ Status Shard::receive_record(MirrorMessage type, Bytes body) {
     return {};
   }
   activate_volume(*volume);
+  const VolumeScope scope(descriptor->volume_id);
   if (type != MirrorMessage::repair_reply && volume->get_receiver() != nullptr) {
     return volume->get_receiver()->receive_record(type, *descriptor, body);
   }
@@ -84,6 +87,7 @@ Status Shard::receive_position(MirrorMessage type, Bytes body) {
   if (witness && position->checkpoint_lsn > volume->get_log().get_checkpoint_lsn()) {
     witness->record_marker(position->volume_id, position->checkpoint_lsn);
   }
+  const VolumeScope scope(position->volume_id);
   return volume->get_receiver()->receive_position(type, *position);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "common/base/time.h"
 #include "common/format/versions.h"
 #include "controller/datapath/volume/tuning.h"
@@ -13,6 +15,7 @@ struct ShardOptions {
   uint32_t transfer_limit_bytes = 0;
   Duration failure_timeout{};
   Tuning tuning;
+  std::vector<VolumeId> quarantined_volume_ids;  // See ControllerOptions.
   VersionRange mirror_protocols = mirror_protocol_versions;
 };
 

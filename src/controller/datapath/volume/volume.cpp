@@ -1,14 +1,36 @@
 #include "controller/datapath/volume/volume.h"
 
+#include "common/base/volume_scope.h"
+
 namespace dyad {
+namespace {
+
+constexpr Duration quarantine_duration = 10min;
+
+}  // namespace
 
 Volume::Volume(ShardContext& shard, const VolumeAssignment& assignment,
                Callback<void(Volume&)> request_poll)
     : shard_(shard),
       request_poll_(std::move(request_poll)),
-      log_(shard.cache, assignment.target.volume_id, assignment.volume_index) {}
+      log_(shard.cache, assignment.target.volume_id, assignment.volume_index) {
+  if (std::ranges::count(shard.options.quarantined_volume_ids, log_.get_volume_id()) == 0) {
+    return;
+  }
+  log_error(
+      "volume {}: this controller keeps crashing or hanging on it, and will neither own nor mirror "
+      "it for {} minutes",
+      log_.get_volume_id(), quarantine_duration / 1min);
+  quarantine_timer_ = shard.reactor.create_timer([this] {
+    is_role_pending_ = true;
+    request_poll_(*this);
+    quarantine_timer_.reset();
+  });
+  quarantine_timer_->start(quarantine_duration);
+}
 
 void Volume::apply_assignment(VolumeAssignment assignment) {
+  const VolumeScope scope(log_.get_volume_id());
   const bool is_new_epoch = assignment.target.epoch != get_epoch();
   const bool is_new_history = assignment.record.epoch_starts != assignment_.record.epoch_starts;
   if (is_new_epoch) {
@@ -44,7 +66,7 @@ void Volume::begin_deletion() {
 
 void Volume::assume_role() {
   is_role_pending_ = owner_ == nullptr && takeover_ == nullptr && !receiver_ && log_.is_releasing();
-  if (is_role_pending_) {
+  if (is_role_pending_ || is_quarantined()) {
     return;
   }
   const auto on_progress = [this] { request_poll_(*this); };
@@ -130,6 +152,7 @@ void Volume::list_reads(Prefetcher& prefetcher) const {
 }
 
 Status Volume::route_requests(Forwarder& forwarder) {
+  const VolumeScope scope(log_.get_volume_id());
   if (is_role_pending_) {
     assume_role();
   }
@@ -200,10 +223,10 @@ void Volume::expire_requests(TimePoint now) {
     complete_request(commands.pop_front(), IoStatus::busy);
   }
   queue_.expire_requests(now);
-  DEBUG_ONLY(queue_.check_invariants());
 }
 
 bool Volume::poll() {
+  const VolumeScope scope(log_.get_volume_id());
   if (owner_ != nullptr) {
     owner_->execute_reservation_commands(queued_reservation_commands_);
   }
@@ -213,10 +236,24 @@ bool Volume::poll() {
   }
   has_work |= takeover_ != nullptr && takeover_->poll();
   has_work |= owner_ != nullptr && owner_->poll();
+  DEBUG_ONLY(check_invariants());
   return has_work || is_role_pending_;
 }
 
+void Volume::check_invariants() const {
+  DCHECK(owner_ == nullptr || takeover_ == nullptr);
+  DCHECK(!receiver_ || (owner_ == nullptr && takeover_ == nullptr));
+  log_.check_invariants();
+  queue_.check_invariants();
+  if (owner_ != nullptr) {
+    owner_->check_invariants();
+  }
+}
+
 Milestone Volume::get_milestone() const {
+  if (is_quarantined() && assignment_.role == VolumeRole::owner) {
+    return Milestone::recovery_failed;
+  }
   if (takeover_ != nullptr) {
     return takeover_->get_milestone();
   }

@@ -57,12 +57,15 @@ class Volume {
   // mode is irrelevant, because a volume journals before it leaves `mirrored`.
   bool may_replay(Epoch epoch, Lsn first_lsn, Lsn last_lsn) const;
 
+  void check_invariants() const;
+
   // The shard's scheduling state.
   bool is_active = false;
   uint64_t admitted_bytes = 0;
   Milestone announced_milestone = Milestone::none;
 
  private:
+  bool is_quarantined() const { return quarantine_timer_ != nullptr; }
   void end_role();
   void assume_role();
   void apply_policy();
@@ -80,7 +83,8 @@ class Volume {
   // The write that the owner is deciding on, and write-throughs that a drive has failed.
   RequestList offered_writes_;
   RequestList queued_reservation_commands_;
-  bool is_role_pending_ = false;  // The next role waits for the log to end a release.
+  std::unique_ptr<Timer> quarantine_timer_;  // Until it fires, the volume takes no role here.
+  bool is_role_pending_ = false;             // The next role waits for the log to end a release.
   std::optional<VolumeLsn> attach_;
   std::unique_ptr<VolumeTakeover> takeover_;
   std::unique_ptr<VolumeOwner> owner_;

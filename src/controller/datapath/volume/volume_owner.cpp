@@ -310,6 +310,12 @@ void VolumeOwner::abandon_requests() {
   }
 }
 
+void VolumeOwner::check_invariants() const {
+  DCHECK_LE(barrier_lsn_, log_.get_last_lsn());
+  DCHECK(uncommitted_writes_.empty() ||
+         uncommitted_writes_.back()->progress.awaited_sequence <= log_.get_last_lsn());
+}
+
 Milestone VolumeOwner::get_milestone() const {
   if (get_mode() == VolumeMode::solo) {
     // A live drive connection shows that no write-through of a lost one can still land.

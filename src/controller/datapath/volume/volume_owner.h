@@ -59,6 +59,8 @@ class VolumeOwner {
   bool needs_home_map() const { return home_.needs_map(); }
   CacheStatistics get_statistics() const;
 
+  void check_invariants() const;
+
  private:
   VolumeMode get_mode() const { return assignment_.record.mode; }
   bool is_partner_required() const {

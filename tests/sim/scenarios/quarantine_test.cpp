@@ -1,0 +1,43 @@
+// Controllers that have kept failing on one volume.
+#include "sim/scenarios/scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+class VolumeQuarantine : public testing::Test, protected Scenario {
+ protected:
+  void SetUp() override { ASSERT_OK(workload.stop_and_verify()); }
+
+  void restart_both(std::vector<VolumeId> volume_ids_of_a, std::vector<VolumeId> volume_ids_of_b) {
+    a.kill();
+    b.kill();
+    a.quarantined_volume_ids = std::move(volume_ids_of_a);
+    b.quarantined_volume_ids = std::move(volume_ids_of_b);
+    array.heal();
+  }
+};
+
+TEST_F(VolumeQuarantine, BothControllersServeTheOtherVolumesAndKeepItsData) {
+  restart_both({1}, {1});
+  ASSERT_OK(array.run_for(3s));
+  for (const VolumeId volume_id : {2, 3, 4}) {
+    EXPECT_OK(array.write_block({.volume_id = volume_id}));
+  }
+  EXPECT_OK(array.wait_until([&] { return array.get_reservation(1).holder_boot_id == 0; }));
+  restart_both({}, {});
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_F(VolumeQuarantine, PartnerServesTheVolumeAlone) {
+  restart_both({1}, {});
+  workload.start();
+  ASSERT_OK(run_under_load(3s));
+  ASSERT_OK(workload.stop_and_verify());
+  EXPECT_EQ(array.get_owner(1), Slot::b);
+  EXPECT_FALSE(array.is_redundant());
+  restart_both({}, {});
+  EXPECT_OK(verify_and_heal());
+}
+
+}  // namespace
+}  // namespace dyad::sim
