@@ -79,7 +79,7 @@ def test_token_that_is_revoked_before_the_body_arrives_changes_nothing(lab, tmp_
     assert set(lab.directory.rglob("*.img")) == image_paths
 
 
-def test_isolated_controller_does_not_accept_a_token_that_was_revoked_meanwhile(lab, tmp_path):
+def test_isolated_controller_neither_accepts_a_revoked_token_nor_refuses_a_new_one(lab, tmp_path):
     lab.create(link_faults=True)
     token_path = tmp_path / "alice.token"
     lab.run_command("token", "create", "alice", "--output", token_path)
@@ -90,6 +90,8 @@ def test_isolated_controller_does_not_accept_a_token_that_was_revoked_meanwhile(
     lab.wait_for_state("solo")
     lab.run_command("token", "revoke", "alice")
     assert send_request(lab, "b", "GET", "/v1/hosts", headers=headers)[0] == 503
+    lab.run_command("token", "rotate")
+    assert send_request(lab, "b", "GET", "/v1/hosts")[0] == 503
 
 
 def test_refused_token_is_logged_without_its_value(lab):

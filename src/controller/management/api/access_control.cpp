@@ -18,11 +18,14 @@ std::shared_ptr<const wire::ArrayConfig> AccessControl::get_config() const {
   return config_;
 }
 
-StatusOr<wire::TokenConfig> AccessControl::authenticate_request(const Request& request) const {
+std::string hash_request_token(const Request& request) {
   const std::string scheme = "Bearer ";
   const bool has_token = absl::StartsWithIgnoreCase(request.authorization, scheme);
-  return find_token(get_config()->access(),
-                    has_token ? hash_token(request.authorization.substr(scheme.size())) : "");
+  return has_token ? hash_token(request.authorization.substr(scheme.size())) : "";
+}
+
+StatusOr<wire::TokenConfig> AccessControl::authenticate_request(const Request& request) const {
+  return find_token(get_config()->access(), hash_request_token(request));
 }
 
 StatusOr<TlsContext> AccessControl::get_tls_context() {

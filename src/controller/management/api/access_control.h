@@ -26,6 +26,8 @@ class AccessControl {
   TlsContext tls_context_;
 };
 
+// Returns the SHA-256 of the request's token, or an empty string if it has none.
+std::string hash_request_token(const Request& request);
 // Returns the token whose SHA-256 is `hash`, or fails with kUnauthenticated.
 StatusOr<wire::TokenConfig> find_token(const wire::AccessConfig& access, std::string_view hash);
 

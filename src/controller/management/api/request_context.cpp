@@ -69,7 +69,7 @@ std::string RequestContext::describe_request() const {
   return absl::CHexEscape(fmt::format("{} {}{}", request_.method, request_.path, field_text_));
 }
 
-Status RequestContext::confirm_token() {
+StatusOr<std::shared_ptr<const wire::ArrayConfig>> RequestContext::get_confirmed_config() {
   using Result = StatusOr<std::shared_ptr<const wire::ArrayConfig>>;
   const Result config = services_.bridge.run_operation<Result>(
       request_.get_deadline(),
@@ -84,7 +84,12 @@ Status RequestContext::confirm_token() {
   if (!config.ok()) {
     return absl::UnavailableError(config.status().message());
   }
-  return find_token((*config)->access(), token_.sha256()).status();
+  return *config;
+}
+
+Status RequestContext::confirm_token() {
+  ASSIGN_OR_RETURN(const auto config, get_confirmed_config());
+  return find_token(config->access(), token_.sha256()).status();
 }
 
 StatusOr<ArrayView> RequestContext::get_view() {

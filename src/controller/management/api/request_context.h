@@ -42,6 +42,8 @@ class RequestContext {
     return {services_.upload_mutex, std::try_to_lock};
   }
 
+  // Returns a configuration that has every change that completed before this call.
+  StatusOr<std::shared_ptr<const wire::ArrayConfig>> get_confirmed_config();
   // Fails unless the token is in a configuration that is confirmed as current during this call.
   Status confirm_token();
 

@@ -83,19 +83,14 @@ class RunningServer final : public Server {
     const std::optional<RouteMatch> match = find_route(request);
     const bool is_public = match && match->route->is_public;
     StatusOr<wire::TokenConfig> token =
-        is_public ? wire::TokenConfig() : access_control_.authenticate_request(request);
+        is_public ? wire::TokenConfig() : authenticate_request(request);
     if (!token.ok()) {
-      log_refused_token(request);
+      if (absl::IsUnauthenticated(token.status())) {
+        log_refused_token(request);
+      }
       return build_error_response(token.status());
     }
-    // The token may be revoked while a slow client sends its body.
-    Request checked_request = request;
-    checked_request.read_body = [&](size_t max_bytes) -> StatusOr<std::string> {
-      ASSIGN_OR_RETURN(std::string body, request.read_body(max_bytes));
-      RETURN_IF_ERROR(access_control_.authenticate_request(request).status());
-      return body;
-    };
-    RequestContext context(checked_request, services_, *std::move(token));
+    RequestContext context(request, services_, *std::move(token));
     StatusOr<Response> result = dispatch_request(context, match);
     if (!is_public && request.method != "GET") {
       log_change(context, result.status());
@@ -107,6 +102,28 @@ class RunningServer final : public Server {
     return response;
   }
 
+  // A token that this controller does not know may be newer than its configuration. Any client can
+  // send one, so such requests share their confirmations, whose rate is limited.
+  StatusOr<wire::TokenConfig> authenticate_request(const Request& request) {
+    constexpr Duration min_confirmation_interval = 5ms;
+    const std::string hash = hash_request_token(request);
+    if (auto token = access_control_.authenticate_request(request); token.ok() || hash.empty()) {
+      return token;
+    }
+    const TimePoint arrival_time = std::chrono::steady_clock::now();
+    const std::lock_guard lock(confirmation_mutex_);
+    if (confirmation_start_time_ < arrival_time) {
+      std::this_thread::sleep_until(confirmation_start_time_ + min_confirmation_interval);
+      confirmation_start_time_ = std::chrono::steady_clock::now();
+      confirmed_config_ =
+          RequestContext(request, services_, {}).get_confirmed_config().value_or(nullptr);
+    }
+    if (confirmed_config_ == nullptr) {
+      return absl::UnavailableError("the controller cannot verify the token now");
+    }
+    return find_token(confirmed_config_->access(), hash);
+  }
+
   // Logs at most one line per second, because any client can cause it.
   void log_refused_token(const Request& request) {
     const uint64_t refusal_count = ++refused_token_count_;
@@ -116,6 +133,10 @@ class RunningServer final : public Server {
                   refusal_count);
     }
   }
+
+  std::mutex confirmation_mutex_;  // Protects the next two members.
+  TimePoint confirmation_start_time_;
+  std::shared_ptr<const wire::ArrayConfig> confirmed_config_;  // Null if the confirmation failed.
 
   std::atomic<uint64_t> refused_token_count_ = 0;
   std::atomic<int64_t> last_refusal_second_ = -1;

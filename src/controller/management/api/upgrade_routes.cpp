@@ -46,6 +46,8 @@ StatusOr<CommandArguments> stage_upgrade(RequestContext& context) {
     return make_error(StatusCode::kUnavailable, "another image is being uploaded");
   }
   ASSIGN_OR_RETURN(std::string contents, request.read_body(image::max_image_bytes));
+  // The token may have been revoked during the upload. Other changes check it when they commit.
+  RETURN_IF_ERROR(context.confirm_token());
   using Result = StatusOr<wire::FirmwareImage>;
   auto stage_image = [contents = std::move(contents)](Agent& agent,
                                                       Callback<void(Result)> on_done) mutable {
