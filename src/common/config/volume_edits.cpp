@@ -87,9 +87,16 @@ Status grow_extents(ExtentConfigs& extents, uint64_t required_bytes,
   return {};
 }
 
+// A new metadata extent can keep the last data extent from growing in place. So the metadata at
+// least doubles, which bounds the extents that repeated resizes add.
 Status grow_metadata_extents(wire::VolumeConfig& volume, std::vector<Extent>& free_extents) {
+  const uint64_t required_bytes = get_required_metadata_bytes(volume.size_bytes());
+  const uint64_t present_bytes = get_extent_bytes(volume.metadata_extents());
+  if (required_bytes <= present_bytes) {
+    return {};
+  }
   return grow_extents(*volume.mutable_metadata_extents(),
-                      get_required_metadata_bytes(volume.size_bytes()), free_extents,
+                      std::max(required_bytes, 2 * present_bytes), free_extents,
                       fmt::format("the metadata of volume '{}'", volume.name()));
 }
 

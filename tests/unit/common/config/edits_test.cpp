@@ -60,6 +60,16 @@ class ConfigEdits : public testing::Test {
   uint64_t drive_bytes_ = 15 * tib;
 };
 
+TEST_F(ConfigEdits, MetadataDoesNotFragmentAVolumeThatGrowsInManySteps) {
+  config_.set_format_level(3);
+  ASSERT_OK(add_volume("a"));
+  for (uint64_t size_bytes = gib; size_bytes <= tib; size_bytes += gib) {
+    ASSERT_OK(resize_volume(config_, tib, "a", size_bytes));
+  }
+  EXPECT_LE(config_.volumes(0).extents_size(), 12);
+  EXPECT_OK(validate_array_config(config_, tib));
+}
+
 TEST_F(ConfigEdits, BalancesPreferredSlots) {
   add_volumes(2);
   EXPECT_EQ(get_volume("vol1").preferred_slot(), 0);
