@@ -83,6 +83,22 @@ TEST_F(FailoverPlan, ABlankCacheIsEligibleOnceTheCheckpointReachesTheJournal) {
   EXPECT_EQ(describe_plan(), "fenced=1");
 }
 
+TEST_F(FailoverPlan, WithoutBatteriesACutoverAndAnEvictionContinueTheJournal) {
+  wire::ArrayConfig config;
+  config.set_format_level(3);
+  state_.config = std::make_shared<wire::ArrayConfig>(config);
+  RecoveryRecord& record = state_.volumes[1].record;
+  record.mode = VolumeMode::solo;
+  self_.progress[1].milestone = Milestone::in_sync;
+  record = get_planned_record(1);
+  EXPECT_EQ(record.mode, VolumeMode::journaled);
+  EXPECT_EQ(record.journal_start_lsn, 1);
+
+  self_.session.reset();
+  EXPECT_EQ(get_planned_record(1).mode, VolumeMode::solo);
+  EXPECT_EQ(get_planned_record(1).journal_start_lsn, 1);
+}
+
 TEST_F(FailoverPlan, RecoveryCutsOffTheOldEpochAfterTheEndOfTheLog) {
   self_.session.reset();
   state_.volumes[1].reservation.epoch = 2;

@@ -52,6 +52,12 @@ class JournalPoolTest : public testing::Test {
     return predicate();
   }
 
+  void wait_for_indexes() {
+    writes_indexes_ = true;
+    const uint32_t end_step_count = step_count_ + 100;
+    ASSERT_TRUE(run_until([&] { return step_count_ == end_step_count; }));
+  }
+
   static fuzz::Record make_record(Lsn lsn, Lsn commit_lsn) {
     std::string data = std::to_string(lsn);
     data.resize(page_bytes);
@@ -178,6 +184,32 @@ TEST_F(JournalPoolTest, ScanFindsEvidenceMoreThanOneWindowAfterTheLastGroup) {
   scan_pool();
   EXPECT_TRUE(reader_->get_evidence().is_damaged(2, read_record(2)));
   EXPECT_FALSE(reader_->get_evidence().is_damaged(401, read_record(401)));
+}
+
+TEST_F(JournalPoolTest, VoidRecordsAreNeitherReplayedNorEvidence) {
+  boot_pool();
+  ASSERT_TRUE(journal_through(10));
+  wait_for_indexes();
+  fixture_.assignment.record.begin_epoch(first_epoch + 1, 8, 0);
+  scan_pool();
+  EXPECT_EQ(read_record(7), Finding::intact);
+  EXPECT_EQ(read_record(8), Finding::absent);
+  EXPECT_EQ(reader_->get_evidence().get_commit_lsn(), 7);
+}
+
+TEST_F(JournalPoolTest, NewOwnerMarksRecordsThatWereNeverIndexed) {
+  writes_indexes_ = false;
+  boot_pool();
+  ASSERT_TRUE(journal_through(10));
+  boot_pool();
+  wait_for_indexes();
+  scan_pool();
+  EXPECT_FALSE(reader_->get_evidence().is_committed(10));
+
+  sink_->write_commit_mark();
+  wait_for_indexes();
+  scan_pool();
+  EXPECT_TRUE(reader_->get_evidence().is_committed(10));
 }
 
 TEST_F(JournalPoolTest, DataInTheFormOfAGroupIsNotReplayed) {
