@@ -27,9 +27,17 @@ def list_allocated_offsets(path):
             offsets.update(range(start, end, BLOCK_BYTES))
 
 
-def wait_until_destaged(lab):
-    lab.wait_for_status(lambda status: status["dirty_bytes"] > 0, "a report of the writes")
-    lab.wait_for_status(lambda status: status["dirty_bytes"] == 0, "a clean cache")
+def prefill_drives(lab, size_mib):
+    """Writes the start of the volume, waits for its destage, and returns the history's path."""
+    history = lab.run_job("prefill", f"rw=write bs=128k size={size_mib}m")
+
+    def is_destaged(status):
+        # A report has both figures, so one that counts all the writes is not from before them.
+        write_count = sum(entry["write_count"] for entry in status["controllers"])
+        return write_count >= size_mib * 8 and status["dirty_bytes"] == 0
+
+    lab.wait_for_status(is_destaged, "a clean cache")
+    return history
 
 
 def activate_level_3(lab):
@@ -45,8 +53,7 @@ def test_corruption_of_migrated_data_is_a_media_error_until_the_block_is_written
     lab.create(volumes=1, volume_size="1TiB")
     drive_path = list_drive_files(lab)[5]
     old_offsets = list_allocated_offsets(drive_path)
-    histories = [lab.run_job("prefill", "rw=write bs=128k size=6m")]
-    wait_until_destaged(lab)
+    histories = [prefill_drives(lab, size_mib=6)]
     data_offset = max(list_allocated_offsets(drive_path) - old_offsets)
     activate_level_3(lab)
     wait_until(
@@ -76,10 +83,9 @@ def test_corruption_of_migrated_data_is_a_media_error_until_the_block_is_written
 
 
 def test_discard_returns_its_drive_space(lab):
-    lab.create(firmware="level-3", volumes=1, volume_size="32MiB")
+    lab.create(firmware="level-3", volumes=1, volume_size="32MiB", cache_size="16MiB")
     lab.wait_until_journal_pool_is_written(lab.directory)
-    histories = [lab.run_job("prefill", "rw=write bs=128k")]
-    wait_until_destaged(lab)
+    histories = [prefill_drives(lab, size_mib=32)]
     allocated_bytes = count_drive_bytes(lab.directory)
 
     histories.append(lab.run_job("discard", "rw=trim bs=32m"))
