@@ -162,9 +162,7 @@ class UringPoller final : public Poller {
       check_enter_result(io_uring_submit_and_get_events(&ring_));
     } else {
       __kernel_timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-      io_uring_cqe* completion = nullptr;
-      check_enter_result(io_uring_submit_and_wait_timeout(
-          &ring_, &completion, 1, timeout == Duration::max() ? nullptr : &limit, nullptr));
+      wait_for_completion(timeout == Duration::max() ? nullptr : &limit);
     }
     submit_remaining_requests();
   }
@@ -216,6 +214,24 @@ class UringPoller final : public Poller {
       default:
         return entry.interest.error;
     }
+  }
+
+  // Linux accounts this sleep as iowait whenever a request is pending, even a poll. Linux 6.15 has
+  // a flag against that, which liburing 2.3 cannot pass.
+  void wait_for_completion(__kernel_timespec* limit) {
+    constexpr uint32_t no_iowait_feature = 1U << 17;  // IORING_FEAT_NO_IOWAIT
+    constexpr uint32_t no_iowait_flag = 1U << 7;      // IORING_ENTER_NO_IOWAIT
+    if ((ring_.features & no_iowait_feature) == 0) {
+      io_uring_cqe* completion = nullptr;
+      check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &completion, 1, limit, nullptr));
+      return;
+    }
+    submit_remaining_requests();
+    io_uring_getevents_arg argument{.ts = reinterpret_cast<uintptr_t>(limit)};
+    check_enter_result(
+        io_uring_enter2(ring_.ring_fd, /*to_submit=*/0, /*min_complete=*/1,
+                        IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG | no_iowait_flag,
+                        reinterpret_cast<sigset_t*>(&argument), sizeof(argument)));
   }
 
   void mark_changed(Entry& entry) {
