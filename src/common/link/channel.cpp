@@ -144,6 +144,7 @@ bool Channel::close_if_secret_expired() {
 }
 
 size_t Channel::on_receive(Bytes input) {
+  DEBUG_ONLY(check_invariants());
   if (close_if_secret_expired()) {
     return input.size();
   }
@@ -230,6 +231,11 @@ void Channel::close(const Status& cause) {
   handshake_timer_.reset();
   stream_.reset();
   handler_.on_close(first_cause);
+}
+
+void Channel::check_invariants() const {
+  DCHECK_EQ(stream_ == nullptr, state_ == State::closed);
+  DCHECK_EQ(handshake_ != nullptr, state_ == State::handshaking || state_ == State::refusing);
 }
 
 }  // namespace dyad

@@ -116,6 +116,7 @@ class Channel final : private StreamHandler {
   // Returns true if it has closed the channel.
   bool close_if_secret_expired();
   void close(const Status& cause);
+  void check_invariants() const;
 
   ChannelHandler& handler_;
   std::unique_ptr<Stream> stream_;  // Null once closed.

@@ -90,6 +90,7 @@ void ClientConnection::connect() {
 }
 
 Status ClientConnection::handle_message(uint16_t type, Bytes body) {
+  DEBUG_ONLY(check_invariants());
   silent_interval_count_ = 0;
   if (type == keep_alive_message) {
     return {};
@@ -171,6 +172,11 @@ void ClientConnection::fail_connection(const Status& cause) {
   reconnect_delay_ = std::clamp(2 * reconnect_delay_, min_reconnect_delay, max_reconnect_delay);
   reconnect_timer_->start(reconnect_delay_);
   handler_.on_failure(error);
+}
+
+void ClientConnection::check_invariants() const {
+  DCHECK_NE(attempt_ != nullptr, reconnect_timer_->is_pending());
+  DCHECK(!ready_ || (attempt_ != nullptr && timed_out_attempt_ == nullptr));
 }
 
 }  // namespace dyad::enclosure

@@ -53,6 +53,7 @@ class ClientConnection {
   void expect_reply();
   void start_reply_timer();
   void check_reply_timeout();
+  void check_invariants() const;
 
   Reactor& reactor_;
   ClientConnectionHandler& handler_;

@@ -1,4 +1,5 @@
 #include "enclosure/client/request_queue.h"
+#include "common/base/check.h"
 #include "common/protocol/enclosure_codec.h"
 #include "enclosure/client/enclosure_witness.h"
 
@@ -25,6 +26,7 @@ void RequestQueue::send_request(const wire::EnclosureRequest& request, ReplyCall
   if (connection_.is_ready()) {
     send_queued_requests();
   }
+  DEBUG_ONLY(check_invariants());
 }
 
 void RequestQueue::send_queued_requests() {
@@ -70,6 +72,10 @@ void RequestQueue::on_failure(const Status& cause) {
       callback(cause);
     }
   }
+}
+
+void RequestQueue::check_invariants() const {
+  DCHECK_EQ(unsent_requests_.size(), connection_.is_ready() ? 0 : callbacks_.size());
 }
 
 }  // namespace dyad::enclosure

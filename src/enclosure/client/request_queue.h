@@ -31,6 +31,7 @@ class RequestQueue final : private ClientConnectionHandler {
   bool is_awaiting_reply() const override { return !callbacks_.empty(); }
 
   void send_queued_requests();
+  void check_invariants() const;
 
   Reactor& reactor_;
   std::vector<std::string> unsent_requests_;

@@ -67,6 +67,11 @@ void AccessTable::notify_if_drained() {
   if (draining_pin_count_ == 0) {
     std::exchange(on_drained_, nullptr)();
   }
+  DEBUG_ONLY(check_invariants());
+}
+
+void AccessTable::check_invariants() const {
+  DCHECK_EQ(draining_pin_count_ > 0, on_drained_ != nullptr);
 }
 
 }  // namespace dyad::enclosure

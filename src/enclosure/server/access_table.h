@@ -60,6 +60,7 @@ class AccessTable {
   };
 
   void notify_if_drained();
+  void check_invariants() const;
 
   const std::atomic<uint64_t>& published_generation_;
   absl::flat_hash_map<VolumeId, Entry> entries_;

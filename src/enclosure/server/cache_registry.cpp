@@ -1,6 +1,7 @@
 #include "enclosure/server/cache_registry.h"
 
 #include <algorithm>
+#include "common/base/check.h"
 
 namespace dyad::enclosure {
 
@@ -25,6 +26,7 @@ uint64_t CacheRegistry::record_sequence(CacheId cache_id, uint64_t sequence) {
     changed_ids_.insert(oldest->first);
     records_.erase(oldest);
   }
+  DEBUG_ONLY(check_invariants());
   return previous_sequence;
 }
 
@@ -38,5 +40,7 @@ void CacheRegistry::take_changes(StateUpdate& update) {
   }
   changed_ids_.clear();
 }
+
+void CacheRegistry::check_invariants() const { DCHECK_LE(records_.size(), max_cache_count); }
 
 }  // namespace dyad::enclosure

@@ -20,6 +20,8 @@ class CacheRegistry {
   void take_changes(StateUpdate& update);
 
  private:
+  void check_invariants() const;
+
   std::map<CacheId, CacheRecord> records_;
   std::set<CacheId> changed_ids_;
   uint64_t last_use_ = 0;

@@ -1,4 +1,5 @@
 #include "enclosure/server/completion_throttle.h"
+#include "common/base/check.h"
 
 namespace dyad::enclosure {
 
@@ -54,6 +55,12 @@ void CompletionThrottle::release_writes() {
     }
   }
   writes_.erase(writes_.begin(), write);
+  DEBUG_ONLY(check_invariants());
+}
+
+void CompletionThrottle::check_invariants() const {
+  DCHECK_EQ(writes_.empty(), reserved_bytes_ + unreserved_bytes_ == 0);
+  DCHECK(writes_.empty() || grant_timer_->is_pending());
 }
 
 }  // namespace dyad::enclosure

@@ -29,6 +29,7 @@ class CompletionThrottle {
   };
 
   void release_writes();
+  void check_invariants() const;
 
   Reactor& reactor_;
   WriteRateLimiter& limiter_;

@@ -77,6 +77,7 @@ Status Connection::on_message(uint16_t type, Bytes body) {
     keep_alive_timer_->start(keep_alive_interval);
   }
   update_flow_control();
+  DEBUG_ONLY(check_invariants());
   return {};
 }
 
@@ -136,6 +137,11 @@ void ConnectionSet::update_connections() {
       connection.send_message(ready_message, view_bytes(std::exchange(connection.ready_body_, {})));
     }
   }
+}
+
+void Connection::check_invariants() const {
+  DCHECK(is_ready_ || operation_count_ == 0);
+  DCHECK(!has_pending_replies() || keep_alive_timer_->is_pending());
 }
 
 }  // namespace dyad::enclosure

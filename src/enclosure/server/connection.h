@@ -51,6 +51,7 @@ class Connection : private ChannelHandler {
 
   void close_channel(bool is_closed_by_client);
   void send_keep_alive();
+  void check_invariants() const;
 
   ConnectionSet& set_;
   LinkIdentity client_;

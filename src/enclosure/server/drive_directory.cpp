@@ -47,12 +47,35 @@ StatusOr<uint64_t> begin_formatting(const MediaSpec& spec) {
   return enclosure_id;
 }
 
+StatusOr<std::vector<std::unique_ptr<DriveFile>>> open_drives(const MediaSpec& spec,
+                                                              const MediaIdentity& identity) {
+  std::vector<std::unique_ptr<DriveFile>> files(drive_count);
+  if (!spec.devices.empty()) {
+    ASSIGN_OR_RETURN(const BlockDevices devices, BlockDevices::open(spec.devices));
+    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+      ASSIGN_OR_RETURN(files[drive_index], devices.open_drive(identity, drive_index));
+    }
+    return files;
+  }
+  if (identity.drive_bytes != spec.drive_bytes) {
+    return make_input_error("drive_size={} differs from the {} bytes of the drives in {}",
+                            spec.drive_bytes, identity.drive_bytes, spec.directory);
+  }
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    ASSIGN_OR_RETURN(auto medium, Medium::open(get_drive_path(spec.directory, drive_index),
+                                               /*is_device=*/false));
+    ASSIGN_OR_RETURN(files[drive_index],
+                     DriveFile::open(std::move(medium), 0, identity, drive_index));
+  }
+  return files;
+}
+
 Status format_drives(const MediaSpec& spec, MediaIdentity& identity) {
   if (spec.devices.empty()) {
     for (uint32_t index = 0; index < drive_count; ++index) {
       RETURN_IF_ERROR(DriveFile::create(get_drive_path(spec.directory, index), identity, index));
     }
-    return {};
+    return open_drives(spec, identity).status();  // Opening syncs them.
   }
   ASSIGN_OR_RETURN(const BlockDevices devices, BlockDevices::open(spec.devices));
   ASSIGN_OR_RETURN(identity.drive_bytes, devices.compute_drive_bytes());
@@ -75,29 +98,6 @@ Status create_store(const MediaSpec& spec, const MediaIdentity& identity) {
 Status end_formatting(const MediaSpec& spec) {
   const std::string path = get_formatting_path(spec);
   return ::unlink(path.c_str()) == 0 ? sync_parent_directory(path) : Status();
-}
-
-StatusOr<std::vector<std::unique_ptr<DriveFile>>> open_drives(const MediaSpec& spec,
-                                                              const MediaIdentity& identity) {
-  std::vector<std::unique_ptr<DriveFile>> files(drive_count);
-  if (!spec.devices.empty()) {
-    ASSIGN_OR_RETURN(const BlockDevices devices, BlockDevices::open(spec.devices));
-    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-      ASSIGN_OR_RETURN(files[drive_index], devices.open_drive(identity, drive_index));
-    }
-    return files;
-  }
-  if (identity.drive_bytes != spec.drive_bytes) {
-    return make_input_error("drive_size={} differs from the {} bytes of the drives in {}",
-                            spec.drive_bytes, identity.drive_bytes, spec.directory);
-  }
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    ASSIGN_OR_RETURN(auto medium, Medium::open(get_drive_path(spec.directory, drive_index),
-                                               /*is_device=*/false));
-    ASSIGN_OR_RETURN(files[drive_index],
-                     DriveFile::open(std::move(medium), 0, identity, drive_index));
-  }
-  return files;
 }
 
 }  // namespace

@@ -153,12 +153,12 @@ Status DriveFile::create(const std::string& path, const MediaIdentity& identity,
   const StoredLabel label = make_label(identity, drive_index, {});
   const auto label_offset = static_cast<off_t>(identity.drive_bytes);
   if (::ftruncate(file.get(), label_offset + page_bytes) != 0 ||
-      ::pwrite(file.get(), &label, sizeof(label), label_offset) != sizeof(label) ||
-      ::fsync(file.get()) != 0) {
+      ::pwrite(file.get(), &label, sizeof(label), label_offset) != sizeof(label)) {
     return make_errno_error(
         fmt::format("cannot create {} with drive_bytes={}", path, identity.drive_bytes));
   }
-  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  // Starting the writeback now lets the syncs of all new files share one file system commit.
+  ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   return {};
 }
 

@@ -38,7 +38,7 @@ struct Medium {
 // found that the drive was overwritten with an old copy or another drive.
 class DriveFile {
  public:
-  // Creates a sparse file with a label.
+  // Creates a sparse file with a label. It is durable after open().
   static Status create(const std::string& path, const MediaIdentity& identity,
                        uint32_t drive_index);
   // Writes the label of a drive that begins at `start_offset` of a device.

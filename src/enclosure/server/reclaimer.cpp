@@ -1,5 +1,6 @@
 #include "enclosure/server/reclaimer.h"
 
+#include "common/base/check.h"
 #include "common/base/limits.h"
 
 namespace dyad::enclosure {
@@ -34,6 +35,7 @@ bool Reclaimer::request_clean_extents(const ExtentSet& extents) {
   unverified_extents_.remove_all(extents);
   const ExtentSet dirty_part = extents.get_intersection(dirty_extents_);
   urgent_extents_.add_all(dirty_part);
+  DEBUG_ONLY(check_invariants());
   return dirty_part.empty();
 }
 
@@ -111,6 +113,11 @@ uint64_t Reclaimer::count_sync_failures() const {
     failure_count += drives_.get_sync_failure_count(drive_index);
   }
   return failure_count;
+}
+
+void Reclaimer::check_invariants() const {
+  DCHECK(urgent_extents_.empty() || !dirty_extents_.empty());
+  DCHECK(dirty_extents_.empty() || pass_ || start_timer_->is_pending());
 }
 
 }  // namespace dyad::enclosure

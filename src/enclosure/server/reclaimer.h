@@ -34,6 +34,8 @@ class Reclaimer {
   void finish_pass(const Status& status);
   uint64_t count_sync_failures() const;
 
+  void check_invariants() const;
+
   // Deallocates a snapshot of the dirty or urgent extents, one step at a time, then syncs.
   struct Pass {
     ExtentSet extents;

@@ -1,6 +1,7 @@
 #include "enclosure/server/reservation_service.h"
 
 #include <algorithm>
+#include "common/base/check.h"
 
 namespace dyad::enclosure {
 
@@ -48,6 +49,7 @@ void ReservationService::cancel_request(const Connection& connection) {
 }
 
 void ReservationService::run_requests() {
+  DEBUG_ONLY(check_invariants());
   for (auto request = requests_.begin(); request != requests_.end() && !active_;) {
     request = try_request(*request) ? requests_.erase(request) : std::next(request);
   }
@@ -103,6 +105,11 @@ void ReservationService::finish_transaction() {
   reclaimer_.add_dirty_extents(finished.plan.released_extents);
   finished.on_done({});
   run_call_->schedule();
+}
+
+void ReservationService::check_invariants() const {
+  DCHECK(active_ || drive_service_.get_published_generation() ==
+                        committer_.get_durable_state().table.generation);
 }
 
 }  // namespace dyad::enclosure

@@ -47,6 +47,7 @@ class ReservationService {
   bool try_request(Request& request);
   void execute_transaction(Request& request, TransactionPlan plan);
   void finish_transaction();
+  void check_invariants() const;
 
   struct ActiveTransaction {
     TransactionPlan plan;

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "common/base/bytes.h"
+#include "common/base/check.h"
 #include "common/base/log.h"
 
 namespace dyad::enclosure {
@@ -23,6 +24,7 @@ SpaceReserve::SpaceReserve(FileDescriptor directory)
       is_exhausted_(file_.is_open() && allocated_bytes_ == 0) {}
 
 FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint now) {
+  DEBUG_ONLY(check_invariants());
   struct statvfs statistics{};
   if (::fstatvfs(directory_.get(), &statistics) != 0) {
     return {.is_exhausted = is_exhausted_};
@@ -74,6 +76,10 @@ void SpaceReserve::free_file() {
   if (::ftruncate(file_.get(), 0) == 0) {
     allocated_bytes_ = 0;
   }
+}
+
+void SpaceReserve::check_invariants() const {
+  DCHECK_EQ(file_.is_open(), allocated_bytes_ > 0 || is_exhausted_);
 }
 
 }  // namespace dyad::enclosure

@@ -25,6 +25,7 @@ class SpaceReserve {
  private:
   void allocate_file(uint64_t reserve_bytes);
   void free_file();
+  void check_invariants() const;
 
   const FileDescriptor directory_;
   FileDescriptor file_;

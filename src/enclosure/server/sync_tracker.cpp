@@ -1,4 +1,5 @@
 #include "enclosure/server/sync_tracker.h"
+#include "common/base/check.h"
 
 namespace dyad::enclosure {
 
@@ -21,6 +22,7 @@ void SyncTracker::add_flush(uint16_t command_id) {
 }
 
 void SyncTracker::start_round() {
+  DEBUG_ONLY(check_invariants());
   if (pending_sync_count_ > 0 || next_round_.flush_ids.empty()) {
     return;
   }
@@ -51,6 +53,11 @@ void SyncTracker::finish_round() {
   }
   on_round_(current_round_.flush_ids, has_failed_);
   current_round_.flush_ids.clear();
+}
+
+void SyncTracker::check_invariants() const {
+  DCHECK_EQ(pending_sync_count_ == 0, current_round_.flush_ids.empty());
+  DCHECK_LE(pending_sync_count_, drive_count);
 }
 
 }  // namespace dyad::enclosure

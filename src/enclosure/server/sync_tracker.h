@@ -31,6 +31,7 @@ class SyncTracker {
 
   void start_round();
   void finish_round();
+  void check_invariants() const;
 
   Reactor& reactor_;
   Drives& drives_;

@@ -1,4 +1,5 @@
 #include "controller/datapath/drive_io/drive_queue.h"
+#include "common/base/check.h"
 
 namespace dyad {
 
@@ -51,6 +52,7 @@ void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status,
   const Command command = *std::exchange(commands_[command_index], std::nullopt);
   commands_.release(static_cast<uint32_t>(command_index));
   in_flight_bytes_ -= command.transfer_bytes;
+  DEBUG_ONLY(check_invariants());
   on_activity_.schedule();
   // Ports retry both failures alike. The heartbeats report the lack of space.
   status = status == DriveStatus::no_space ? DriveStatus::media_error : status;
@@ -63,6 +65,10 @@ void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status,
                 command.destination.data());
     route.handler->on_drive_completion(command.tag, status, data);
   }
+}
+
+void DriveQueue::check_invariants() const {
+  DCHECK_LE(in_flight_bytes_, commands_.get_used_count() * stripe_unit_bytes);
 }
 
 }  // namespace dyad

@@ -44,6 +44,8 @@ class DriveQueue : private DriveCompletionHandler {
   DriveCommand register_command(VolumeId volume_id, Epoch epoch, Command command);
   void on_drive_completion(uint64_t command_index, DriveStatus status, Bytes data) override;
 
+  void check_invariants() const;
+
   Reactor& reactor_;
   const EnclosureAccess access_;
   const uint32_t shard_index_;
