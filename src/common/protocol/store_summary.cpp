@@ -76,14 +76,18 @@ Status check_position_reached(const StorePosition& known, const StoreSummary& pr
   if (position.generation < known.generation) {
     return make_old_store_error("generation", position.generation, known.generation);
   }
-  // Only a transaction lowers the file version, which discards the counts and runs.
+  const bool has_commit_count = present.enclosure_id != 0;
+  if (has_commit_count && position.commit_count < known.commit_count) {
+    return make_old_store_error("commit_count", position.commit_count, known.commit_count);
+  }
+  // Only a transaction lowers the file version, which discards the runs.
   const bool was_lowered = position.run_id == 0 ? position.generation > known.generation
                                                 : position.base_generation > known.generation;
   if (known.run_id == 0 || was_lowered) {
     return {};
   }
-  if (position.commit_count < known.commit_count) {
-    return make_old_store_error("commit_count", position.commit_count, known.commit_count);
+  if (position.run_id == 0) {
+    return make_old_store_error("file version", 1, 2);
   }
   const auto next_run =
       std::ranges::upper_bound(present.runs, known.commit_count, {}, &StoreRun::first_commit_count);

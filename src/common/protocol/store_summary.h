@@ -13,10 +13,11 @@ namespace dyad {
 // From this format level on, the enclosure's files have version 2, which counts commits and runs.
 constexpr uint32_t counted_store_format_level = 3;
 
-// One durable state of the store. At file version 1, all fields but `generation` are 0.
+// One durable state of the store. File version 1 has no base_generation or run_id, and protocol 1
+// has only `generation`.
 struct StorePosition {
   uint64_t generation = 0;
-  uint64_t base_generation = 0;  // When the store got version 2, and commit_count began at 1.
+  uint64_t base_generation = 0;  // When the store got version 2.
   uint64_t commit_count = 0;
   uint64_t run_id = 0;
 

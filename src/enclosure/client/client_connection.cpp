@@ -128,7 +128,8 @@ void ClientConnection::request_table_summary() {
 Status ClientConnection::verify_enclosure(StatusOr<StoreSummary> summary) {
   RETURN_IF_ERROR(summary.status());
   RETURN_IF_ERROR(witness_->verify_enclosure(std::exchange(attempt_->expected_summary, {}),
-                                             *std::move(summary), get_protocol_version()));
+                                             *std::move(summary), get_protocol_version(),
+                                             attempt_->channel->get_peer().boot_id));
   mark_ready();
   return {};
 }

@@ -16,13 +16,17 @@ StorePosition EnclosureWitness::get_known_position() const {
 }
 
 Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSummary present,
-                                          uint16_t protocol_version) {
+                                          uint16_t protocol_version, BootId boot_id) {
   Status counter_status = check_position_reached(expected.position, present);
   counter_status.Update(check_markers_reached(expected, present));
 
   std::unique_lock lock(mutex_);
+  if (boot_id != 0 && boot_id == refused_boot_id_) {
+    return absl::FailedPreconditionError(status_.refusal);
+  }
   Status status = check_same_store(known_, present);
   status.Update(counter_status);
+  refused_boot_id_ = status.ok() ? 0 : boot_id;
   const bool is_new_verdict = status_.refusal != get_message(status);
   status_.refusal = get_message(status);
   if (status.ok() && !present.array_uuid.empty()) {
@@ -43,7 +47,8 @@ Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSum
 
 Status EnclosureWitness::verify_stored_position(const StorePosition& position) const {
   const std::lock_guard lock(mutex_);
-  return check_position_reached(position, {.position = known_.position, .runs = runs_});
+  return check_position_reached(
+      position, {.enclosure_id = known_.enclosure_id, .position = known_.position, .runs = runs_});
 }
 
 void EnclosureWitness::record_position(const StorePosition& position) {

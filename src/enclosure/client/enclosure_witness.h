@@ -20,9 +20,11 @@ class EnclosureWitness {
   StorePosition get_known_position() const;
 
   // `expected` is a result of get_known_summary from before the enclosure produced `present`. The
-  // first enclosure that holds an array defines the identity.
+  // first enclosure that holds an array defines the identity. A process that was refused stays
+  // refused, since
+  // a controller with a blank cache can advance its counters. Release 1.2.0 has no `boot_id`.
   Status verify_enclosure(const StoreSummary& expected, StoreSummary present,
-                          uint16_t protocol_version);
+                          uint16_t protocol_version, BootId boot_id);
   // Checks the last accepted enclosure against a position that an earlier boot has stored.
   Status verify_stored_position(const StorePosition& position) const;
 
@@ -44,6 +46,7 @@ class EnclosureWitness {
   StoreSummary known_;  // Its markers are those learned during its generation. It has no runs.
   std::vector<StoreRun> runs_;  // Of the last accepted enclosure.
   EnclosureStatus status_;
+  BootId refused_boot_id_ = 0;
   alignas(64) std::atomic<bool> is_space_exhausted_ = false;
 };
 

@@ -81,7 +81,11 @@ Status Connection::on_message(uint16_t type, Bytes body) {
   return {};
 }
 
-void Connection::on_close(const Status& /*cause*/) { close_channel(/*is_closed_by_client=*/true); }
+void Connection::on_close(const Status& cause) {
+  // This end closes a channel whose secret was rotated, or that delivered a corrupt frame.
+  close_channel(/*is_closed_by_client=*/!absl::IsUnauthenticated(cause) &&
+                !absl::IsDataLoss(cause));
+}
 
 void Connection::close_channel(bool is_closed_by_client) {
   channel_.reset();

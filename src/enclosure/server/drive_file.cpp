@@ -113,6 +113,7 @@ StatusOr<std::shared_ptr<Medium>> Medium::open(const std::string& path, bool is_
   };
   RETURN_IF_ERROR(wait_until(path + ", which is mounted or in use by another process",
                              medium_lock_timeout, try_lock));
+  ASSIGN_OR_RETURN(medium->entry, DirectoryEntry::open(path));
   // This saves an inode update per read. It fails, harmlessly, unless this user owns the file.
   ::fcntl(medium->file.get(), F_SETFL, O_NOATIME);
   // The nodes of block devices are on a tmpfs.
@@ -369,7 +370,17 @@ Status DriveFile::store_label(const LabelCounters& counters) {
                       Bytes(page.bytes).first(medium_->block_bytes), /*is_fua=*/true);
 }
 
+void DriveFile::check_directory_entry() {
+  if (const bool is_replaced = medium_->entry.is_replaced(); is_replaced != is_replaced_) {
+    is_replaced_ = is_replaced;
+  }
+}
+
 Status DriveFile::check_usable() const {
+  if (is_replaced_.load(std::memory_order_relaxed)) {
+    return make_error(StatusCode::kDataLoss, "{} was removed or replaced while it was in use",
+                      name_);
+  }
   if (is_overwritten_.load(std::memory_order_relaxed)) {
     return make_error(StatusCode::kDataLoss,
                       "{} was overwritten with an old copy or other data while it was in use",

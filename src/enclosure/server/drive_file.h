@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/base/file.h"
+#include "enclosure/server/directory_entry.h"
 #include "enclosure/server/storage.h"
 
 namespace dyad::enclosure {
@@ -24,6 +25,7 @@ struct Medium {
 
   std::string path;
   FileDescriptor file;
+  DirectoryEntry entry;
   bool is_device = false;  // It is one of `drive_devices`, and has a fixed size.
   bool is_in_memory = false;
   uint32_t block_bytes = sector_bytes;  // The alignment that O_DIRECT requires.
@@ -60,6 +62,9 @@ class DriveFile {
   Status sync();
   Status write_label(const LabelCounters& counters);
 
+  // Makes all I/O fail while another file has the name of this one.
+  void check_directory_entry();
+
   // Returns the medium's offset for a read or write that needs only one transfer, and that would
   // pass the checks of execute(). It does not block.
   std::optional<uint64_t> find_transfer_offset(const DriveOperation& operation);
@@ -93,6 +98,7 @@ class DriveFile {
   LabelCounters initial_counters_;
   uint64_t min_change_count_ = 0;  // The label has at least this count, unless it was overwritten.
   std::atomic<bool> is_overwritten_ = false;
+  std::atomic<bool> is_replaced_ = false;
   std::atomic<TimePoint> next_log_time_ = TimePoint::min();
 };
 

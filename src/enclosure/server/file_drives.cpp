@@ -97,9 +97,9 @@ class FileDrives final : public Drives {
     if (!are_on_devices() && std::chrono::steady_clock::now() >= next_measurement_time_.load()) {
       next_measurement_time_ = TimePoint::max();
       if (is_sync_required_) {
-        workers_->foreground.submit_work([this] { measure_space(); });
+        workers_->foreground.submit_work([this] { poll_file_system(); });
       } else {
-        measure_space();
+        poll_file_system();
       }
     }
     const std::lock_guard lock(space_mutex_);
@@ -236,7 +236,10 @@ class FileDrives final : public Drives {
 
   bool are_on_devices() const { return drives_[0].file->get_medium().is_device; }
 
-  void measure_space() {
+  void poll_file_system() {
+    for (Drive& drive : drives_) {
+      drive.file->check_directory_entry();
+    }
     const TimePoint now = std::chrono::steady_clock::now();
     const FileSystemSpace space = reserve_.update_reserve(reserve_bytes_, now);
     const std::lock_guard lock(space_mutex_);

@@ -45,8 +45,6 @@ std::vector<EventLoop*> list_uring_loops(const EventLoopGroup& group) {
 Status run_enclosure(const std::string& config_path) {
   apply_crash_policy();
   RETURN_IF_ERROR(start_log_relay());
-  apply_crash_policy();
-  RETURN_IF_ERROR(start_log_relay());
   ASSIGN_OR_RETURN(const FileDescriptor stop_signals, open_signal_descriptor({SIGTERM, SIGINT}));
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

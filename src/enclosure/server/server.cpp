@@ -25,11 +25,13 @@ class ReactorServer final : public Server {
   ~ReactorServer() override { drives_.stop(); }
 
   Status listen(const ServerOptions& options) {
-    const ChannelOptions channel_options{.service = LinkService::enclosure,
-                                         .secret = options.secret,
-                                         .versions = options.protocol_versions,
-                                         .max_body_bytes = max_control_message_bytes,
-                                         .closes_after_rotation = true};
+    const ChannelOptions channel_options{
+        .service = LinkService::enclosure,
+        .secret = options.secret,
+        .versions = options.protocol_versions,
+        .identity = {.boot_id = options.control_reactor->generate_id()},
+        .max_body_bytes = max_control_message_bytes,
+        .closes_after_rotation = true};
     const auto on_channel = [this](DetachedChannel channel) {
       dispatch_channel(std::move(channel));
     };

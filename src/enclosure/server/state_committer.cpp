@@ -137,6 +137,7 @@ void StateCommitter::start_commit() {
   if (is_history_required_) {
     add_history(*update_);
   }
+  cache_registry_.record_sequence(commit_counter_id, get_position(state_).commit_count + 1);
   cache_registry_.take_changes(*update_);
   DEBUG_ONLY(check_invariants());
   submit_update();
@@ -174,7 +175,7 @@ void StateCommitter::add_history(StateUpdate& update) const {
   update.history = state_.history.value_or(StoreHistory{.counters = initial_counters});
 
   StoreCounters& counters = update.history->counters;
-  ++counters.commit_count;
+  counters.commit_count = get_position(state_).commit_count + 1;
   counters.change_counts = {};
   if (label_state_ == LabelState::counting) {
     counters.change_counts = labels_.get_change_counts();

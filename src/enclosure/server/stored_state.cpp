@@ -28,7 +28,9 @@ void apply_update(const StateUpdate& update, StoredState& state) {
 
 StorePosition get_position(const StoredState& state) {
   if (!state.history || state.history->runs.empty()) {
-    return {.generation = state.table.generation};
+    const auto counter = state.caches.find(commit_counter_id);
+    return {.generation = state.table.generation,
+            .commit_count = counter != state.caches.end() ? counter->second.max_sequence : 0};
   }
   return {.generation = state.table.generation,
           .base_generation = state.history->counters.base_generation,

@@ -16,6 +16,10 @@ struct CacheRecord {
   uint64_t last_use = 0;  // Higher for a more recently used cache ID.
 };
 
+// The max_sequence of this cache record counts the store's commits. It exists at both file
+// versions, because release 1.2.0 preserves cache records, and refuses new kinds of records.
+constexpr CacheId commit_counter_id = UINT64_MAX;
+
 // What file version 2 adds to a drive's label. A label of version 1 has both counts at 0.
 struct LabelCounters {
   uint64_t change_count = 0;  // It advances after the drive has changed, and at each start.

@@ -67,6 +67,13 @@ class Media : public EnclosureTest {
     return label_count;
   }
 
+  void wait_for_commit_retry() {
+    wait_until([&, attempt_count = size_t{0}]() mutable {
+      attempt_count += store_.commit_gate.take_operation_count();
+      return attempt_count >= 2;
+    });
+  }
+
   void write_checkpoint(uint64_t marker) {
     auto client = connect_drives(Slot::a, 1);
     ASSERT_EQ(client.wait_for_status(client.submit_write(1, get_page_range(1), 'x')),
@@ -212,16 +219,41 @@ TEST_F(Media, CommitNothingToAStoreThatIsOverwrittenWhileInUse) {
   write_bytes_at(store_path_, 0, old_store);
   store_.commit_gate.take_operation_count();
   const auto takeover = start_takeover();
-  wait_until([&, attempt_count = size_t{0}]() mutable {
-    attempt_count += store_.commit_gate.take_operation_count();
-    return attempt_count >= 2;
-  });
+  wait_for_commit_retry();
   store_.commit_gate.close();
   wait_for_operation(store_.commit_gate);
   EXPECT_TRUE(read_store().starts_with(old_store));
   write_bytes_at(store_path_, 0, current_store);
   store_.commit_gate.open();
   EXPECT_EQ(wait_for_reply(takeover)->reservations.at(1).marker, 1);
+}
+
+TEST_F(Media, WriteNothingToFilesThatAreReplacedWhileInUse) {
+  auto client = connect_drives(Slot::a, 1);
+  HeartbeatClient heartbeats(*loop_, get_access(Slot::a));
+  const std::array paths{get_drive_path(directory_.get_path(), 0), store_path_};
+  for (const std::string& path : paths) {
+    ASSERT_EQ(::rename(path.c_str(), (path + ".own").c_str()), 0);
+    ASSERT_OK(write_file(path, "copy"));
+  }
+  const auto wait_for_write_status = [&](DriveStatus expected_status) {
+    wait_until([&] {
+      EXPECT_OK(exchange_heartbeat(heartbeats));
+      return client.wait_for_status(client.submit_write(1, get_page_range(1), 'x')) ==
+             expected_status;
+    });
+  };
+  wait_for_write_status(DriveStatus::media_error);
+  store_.commit_gate.take_operation_count();
+  const size_t checkpoint = client.submit_marker(1, 1);
+  wait_for_commit_retry();
+  EXPECT_FALSE(client.is_complete(checkpoint));
+
+  for (const std::string& path : paths) {
+    ASSERT_EQ(::rename((path + ".own").c_str(), path.c_str()), 0);
+  }
+  wait_for_write_status(DriveStatus::ok);
+  EXPECT_EQ(client.wait_for_status(checkpoint), DriveStatus::ok);
 }
 
 TEST_F(Media, AnswerATransactionOnceOneLabelRecordsIt) {
