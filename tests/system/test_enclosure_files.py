@@ -45,6 +45,26 @@ def test_running_controllers_refuse_blank_and_old_drives(lab, options):
     verify_data(lab, history)
 
 
+def test_old_copy_is_refused_without_a_later_transaction_or_checkpoint(lab):
+    lab.create(**ARRAY_OPTIONS)
+    lab.inject_fault("kill", "b")
+    lab.wait_for_state("solo")
+    lab.inject_fault("copy-drives", "enclosure")
+    lab.wait_for_state("solo")
+    # These writes bypass the cache, and outlast the interval between the store's commits.
+    history = lab.run_job("write", "rw=write bs=128k rate_iops=6", HOST_FLAG)
+    lab.inject_fault("swap-drives", "enclosure")
+    wait_for_refusal(lab, "old copy: commit_count")
+
+    log_path = lab.directory / "a.log"
+    lab.inject_fault("restart", "a")
+    wait_until(lambda: log_path.read_text().count("old copy") > 1, "the next boot's refusal")
+
+    for node in ("enclosure", "both"):
+        lab.inject_fault("restart", node)
+    verify_data(lab, history)
+
+
 def test_booting_controllers_refuse_an_old_directory(lab):
     lab.create(**ARRAY_OPTIONS, firmware="level-3")
     lab.inject_fault("copy-drives", "enclosure")

@@ -33,6 +33,7 @@ StatusOr<LmdbDatabase> LmdbDatabase::open_descriptor(const std::string& path, in
   LmdbDatabase database;
   database.path_ = path;
   ASSIGN_OR_RETURN(database.file_, open_file(path, O_RDWR | flags));
+  ASSIGN_OR_RETURN(database.entry_, DirectoryEntry::open(path));
   database.is_in_memory_ = is_on_tmpfs(database.file_);
   database.file_bytes_ = get_store_file_bytes(database.file_);
   return database;
@@ -208,6 +209,10 @@ Status LmdbDatabase::run_transaction(const std::vector<Mutation>& mutations,
 
 // The size comes first, because reading a truncated mapping raises SIGBUS.
 Status LmdbDatabase::check_not_overwritten() const {
+  if (entry_.is_replaced()) {
+    return make_error(StatusCode::kDataLoss, "{} was removed or replaced while it was in use",
+                      path_);
+  }
   if (get_store_file_bytes(file_) < file_bytes_ ||
       (environment_ && read_transaction_id() < transaction_id_)) {
     return make_error(StatusCode::kDataLoss,

@@ -11,6 +11,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/file.h"
+#include "enclosure/server/directory_entry.h"
 
 namespace dyad::enclosure {
 
@@ -62,6 +63,7 @@ class LmdbDatabase {
 
   std::string path_;
   FileDescriptor file_;
+  DirectoryEntry entry_;
   bool is_in_memory_ = false;
   std::unique_ptr<MDB_env, decltype(&mdb_env_close)> environment_{nullptr, mdb_env_close};
   MDB_dbi table_ = 0;

@@ -49,6 +49,8 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"failed write to the journal pool", "cannot journal to a segment"},
     {"failed drive sync", "storage fails a sync"},
     {"failed table commit", "storage fails a commit"},
+    {"foreign drives refused", "its drives hold another array"},
+    {"old drives refused", "refusing the enclosure: its reservations.mdb is an old copy"},
     {"failed destage", "a drive failed its destage"},
     {"lost home write", "loses a home write"},
     {"corrupt home write", "corrupts a home write"},

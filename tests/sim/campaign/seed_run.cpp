@@ -4,6 +4,7 @@
 #include "sim/array/home_faults.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/journal_episodes.h"
+#include "sim/campaign/media_swap.h"
 
 namespace dyad::sim {
 namespace {
@@ -161,6 +162,11 @@ class SeedRun {
     for (uint32_t count = random_.draw_between(2, 4); count > 0; --count) {
       RETURN_IF_ERROR(run_episode());
     }
+    // A controller that boots on the wrong files exits, so no other fault is concurrent.
+    if (random_.draw_percent(15)) {
+      RETURN_IF_ERROR(run_enclosure_on_wrong_media(array_, workload_));
+      RETURN_IF_ERROR(injector_.heal());
+    }
     if (array_.get_stored_config().format_level() >= 3 && random_.draw_percent(40)) {
       RETURN_IF_ERROR(run_home_fault_episode());
     }
@@ -293,6 +299,10 @@ SeedResult run_seed(uint64_t seed, bool has_mixed_traffic, TraceLevel trace_leve
     for (ControllerNodeOptions& controller : options.controllers) {
       controller.tuning.cleanup_step_count = has_mixed_traffic ? 32 : 4;
     }
+  }
+  if (options.initial_version == factory_version && option_random.draw_percent(30)) {
+    options.initial_version = protocol_2_version;
+    options.enclosure.max_protocol_version = 1;
   }
   options.seed = seed;
   options.allows_overload = true;
