@@ -10,4 +10,4 @@ only at its next timer.
 | Two TEST UNIT READY commands | 9.2 ms | 0.08 ms |
 
 The likely cause, not confirmed, is that the kernel defers the eventfd's signal. The accounting is cosmetic, and the latency is
-not. Linux 6.15 has `IORING_ENTER_NO_IOWAIT`, which is the option left to try.
+not. Linux 6.15 has `IORING_ENTER_NO_IOWAIT`, and the loop now passes it. Older kernels still count the sleep.
