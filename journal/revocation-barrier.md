@@ -33,3 +33,14 @@ consecutive configurations.
 
 A stored registration names a host entry, and level 2 has no room for the initiator's name. So removing or renaming the initiator
 removes its registrations.
+
+## Mutations
+
+Each was applied to `revocation_tracker.cpp`, and fails a directed test in `tests/conformance/iscsi/revocation_test.cpp`.
+
+| Removed | Failing seeds, of 60 |
+|---|---|
+| Revocation by a reset | 19 |
+| By an unmap or a new IQN | 16 |
+| By a preempt | 9 |
+| After a skipped generation | 0: only the directed test reaches it |

@@ -1,8 +1,11 @@
 #include "controller/failover/config_updates.h"
 
+#include "common/base/check.h"
+
 namespace dyad {
 
 std::optional<ConfigUpdates::Update> ConfigUpdates::take_update() {
+  DEBUG_ONLY(check_invariants());
   if (queued_.empty()) {
     return std::nullopt;
   }
@@ -37,6 +40,10 @@ void ConfigUpdates::refuse_queued_updates(const Status& cause) {
   for (Update& update : std::exchange(queued_, {})) {
     update.on_done(cause);
   }
+}
+
+void ConfigUpdates::check_invariants() const {
+  DCHECK(std::ranges::is_sorted(stored_, {}, &Update::generation));
 }
 
 }  // namespace dyad

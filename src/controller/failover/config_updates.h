@@ -28,6 +28,8 @@ class ConfigUpdates {
   void complete_through(uint64_t applied_generation);
   void refuse_queued_updates(const Status& cause);
 
+  void check_invariants() const;
+
  private:
   std::deque<Update> queued_;
   std::deque<Update> stored_;

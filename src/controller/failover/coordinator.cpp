@@ -1,5 +1,6 @@
 #include "controller/failover/coordinator.h"
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 #include "common/config/feature_use.h"
 #include "controller/failover/pool_transition.h"
@@ -101,6 +102,7 @@ void Coordinator::mark_listening() {
 Task<> Coordinator::run_loop() {
   for (;;) {
     is_loop_woken_ = false;
+    DEBUG_ONLY(check_invariants());
     const bool has_changed = co_await reconcile();
     if (!has_changed && !is_loop_woken_) {
       co_await await_callback([&](auto resume) { resume_loop_ = resume; });
@@ -277,6 +279,7 @@ void Coordinator::publish_catalog(Callback<void()> on_applied) {
   catalog.is_restart_pending =
       is_restart_pending_ ||
       get_slot_config(*store_.get_state().config, options_.shard_options.access.slot).drained();
+  catalog.is_last_controller = is_isolated_ && is_last_controller();
   front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
                              std::move(on_applied));
 }
@@ -285,6 +288,13 @@ void Coordinator::set_restart_pending(bool is_pending) {
   if (std::exchange(is_restart_pending_, is_pending) != is_pending && front_end_ != nullptr) {
     publish_catalog([] {});
   }
+}
+
+void Coordinator::check_invariants() const {
+  DCHECK_LE(applied_generation_, assigned_generation_);
+  DCHECK_LE(assigned_generation_, store_.get_state().generation);
+  DCHECK_EQ(partnership_.has_value(), shards_ != nullptr);
+  DCHECK(!is_listening_ || front_end_ != nullptr);
 }
 
 }  // namespace dyad

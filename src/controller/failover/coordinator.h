@@ -55,6 +55,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
     observers_.push_back(std::move(on_change));
   }
 
+  void check_invariants() const;
+
  private:
   // The loop, in coordinator.cpp.
   Task<> run_loop();
@@ -80,6 +82,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void tick();
   void check_partner(Duration elapsed);
   void check_isolation();
+  bool is_last_controller() const;
   void check_shards();
   void refresh_checkpoints_if_awaited();
   bool do_both_have_batteries() const;

@@ -17,6 +17,9 @@ constexpr Duration checkpoint_refresh_interval = 400ms;
 // Without a mirror session, an owner that has had fewer host paths than its partner for this long
 // yields to it.
 constexpr Duration yield_delay = 300ms;
+// The last controller has no partner to send its hosts to, so it outlasts two of TCP's
+// retransmissions (200 and 400 ms) before it reports its paths as inaccessible.
+constexpr Duration last_controller_isolation_delay = 800ms;
 
 }  // namespace
 
@@ -93,8 +96,11 @@ void Coordinator::check_isolation() {
   }
   // Isolation ends only once this controller knows that it was not fenced meanwhile.
   const bool has_session = get_session() != nullptr && get_session()->is_open();
+  const bool is_cut_off =
+      !is_reachable && (is_isolated_ || !is_last_controller() ||
+                        heartbeats_.get_enclosure_silence() >= last_controller_isolation_delay);
   const bool is_isolated =
-      (!has_session && (!is_reachable || (is_isolated_ && store_.is_stale()))) ||
+      (!has_session && (is_cut_off || (is_isolated_ && store_.is_stale()))) ||
       is_shutting_down(*store_.get_state().config, options_.shard_options.access.boot_id);
   if (std::exchange(is_isolated_, is_isolated) != is_isolated) {
     log_warning("isolation {}", is_isolated ? "began: refusing I/O" : "ended");
@@ -102,6 +108,9 @@ void Coordinator::check_isolation() {
     publish_catalog([] {});
   }
 }
+
+// Returns whether the partner was down when the enclosure last answered.
+bool Coordinator::is_last_controller() const { return heartbeats_.get_live_partner_boot_id() == 0; }
 
 // Reports progress to the watchdog only if every shard answers.
 void Coordinator::check_shards() {

@@ -1,5 +1,6 @@
 #include "controller/failover/heartbeat_monitor.h"
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 
 namespace dyad {
@@ -24,6 +25,7 @@ HeartbeatMonitor::HeartbeatMonitor(Reactor& reactor, const EnclosureAccess& acce
       probe_timer_(reactor.create_timer([this] { exchange_heartbeat(); })) {}
 
 void HeartbeatMonitor::tick(Duration elapsed) {
+  DEBUG_ONLY(check_invariants());
   const bool was_reachable = is_enclosure_reachable();
   enclosure_silence_ += elapsed;
   if (!is_exchanging_) {
@@ -109,6 +111,12 @@ void HeartbeatMonitor::receive_reply(StatusOr<HeartbeatReply> reply) {
   if (summarize() != previous_summary) {
     on_change_();
   }
+}
+
+void HeartbeatMonitor::check_invariants() const {
+  DCHECK_GE(partner_silence_, -reconnect_allowance);
+  DCHECK_LE(uncounted_silence_, max_heartbeat_interval);
+  DCHECK(is_partner_slow_ || partner_lateness_ < failure_timeout_);
 }
 
 }  // namespace dyad

@@ -28,6 +28,7 @@ class HeartbeatMonitor {
   void probe_mailbox(uint32_t repeat_count = 0);
 
   bool is_enclosure_reachable() const { return enclosure_silence_ < failure_timeout_; }
+  Duration get_enclosure_silence() const { return enclosure_silence_; }
   // Returns true once after the heartbeat connection has been lost and has been replaced.
   bool take_reconnection() { return !has_failed_ && std::exchange(has_reconnected_, false); }
   // Returns the generation at which the mailbox was last read.
@@ -43,6 +44,8 @@ class HeartbeatMonitor {
   bool has_connected_partner_stalled() const;
   // Returns the last report in the partner's mailbox.
   const wire::ControllerReport& get_partner_report() const { return partner_report_; }
+
+  void check_invariants() const;
 
  private:
   void exchange_heartbeat();

@@ -1,5 +1,6 @@
 #include "controller/failover/host_reservation_store.h"
 
+#include "common/base/check.h"
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 
@@ -83,6 +84,12 @@ void HostReservationStore::finish_transaction(const Status& status) {
     entry.change.on_done(status.ok() ? entry.status : IoStatus::busy);
   }
   pause_timer_->start(transaction_interval);
+  DEBUG_ONLY(check_invariants());
+}
+
+void HostReservationStore::check_invariants() const {
+  // A queued change always has a transaction or a timer that will start it.
+  DCHECK(queued_.empty() || !batch_.empty() || pause_timer_->is_pending());
 }
 
 }  // namespace dyad

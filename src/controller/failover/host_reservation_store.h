@@ -17,6 +17,8 @@ class HostReservationStore {
 
   void enqueue_change(ReservationChange change);
 
+  void check_invariants() const;
+
  private:
   struct Entry {
     ReservationChange change;

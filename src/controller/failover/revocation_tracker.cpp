@@ -47,13 +47,23 @@ void RevocationTracker::update_state(const ArrayState& state) {
     if (tracked.config == nullptr || (has_skipped_configs && !was_awaited)) {
       tracked.revocations.revoke_all(state.generation);
     }
-    tracked.revocations.check_invariants();
     tracked.config = volume.config;
     tracked.owned_epoch = owned_epoch;
     tracked.mirror_session_id = session_id;
   }
   generation_ = state.generation;
   config_ = state.config;
+  DEBUG_ONLY(check_invariants());
+}
+
+void RevocationTracker::check_invariants() const {
+  DCHECK_LE(std::ssize(volumes_), config_->volumes_size());
+  for (const auto& [volume_id, tracked] : volumes_) {
+    DCHECK_EQ(tracked.config->id(), volume_id);
+    DCHECK_LE(tracked.change_generation, generation_);
+    DCHECK_LE(tracked.revocations.get_last_generation(), generation_);
+    tracked.revocations.check_invariants();
+  }
 }
 
 const Revocations& RevocationTracker::get_revocations(VolumeId volume_id) const {

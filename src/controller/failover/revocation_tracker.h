@@ -22,6 +22,8 @@ class RevocationTracker {
   // `generation` or later.
   bool has_changed_since(VolumeId volume_id, uint64_t generation) const;
 
+  void check_invariants() const;
+
  private:
   struct TrackedVolume {
     const wire::VolumeConfig* config = nullptr;  // In config_.

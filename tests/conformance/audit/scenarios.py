@@ -1,16 +1,19 @@
 """Fault timelines. Each starts on a recovered array under load, and undoes its faults."""
 
+import asyncio
 import functools
 import os
 import signal
 import subprocess
 import time
+from unittest import mock
 
 from lab_harness import DYAD, wait_until
 
+from .association import NAMESPACE_CNS
 from .audited_array import FAILURE_LIMIT, NO_LIMIT, PLANNED_LIMIT
 from .catalog import register_scenario
-from .multipath import HostSettings
+from .multipath import STOCK_TIMEOUTS, HostSettings
 from .nvme_host import NvmeHost
 from .record import SECTOR_BYTES, Isolation, Request, is_sector_of
 from .session import OPTIMIZED, DelayingWriter
@@ -351,6 +354,50 @@ def unmap_volume(array):
     array.wait_for_recovery()
     for volume in (never_mapped, unmapped, unmapped_while_solo):
         attempt_unmapped_io(array, host, volume)
+
+
+async def hold_revoked_write(host, path, volume):
+    """Sends a write's header. Returns a coroutine that sends its data and awaits its status."""
+    queue, r2t = host.sessions[path].io_queue, asyncio.Future()
+    queue.in_capsule_bytes = 0
+    with mock.patch.object(queue, "send_write_data", lambda *fields: r2t.set_result(fields)):
+        request = Request("write", volume.nsid, 0, 8, is_unmapped=True)
+        write = asyncio.create_task(host.submit_passthrough(request, path))
+        await r2t
+
+    async def finish_write():
+        queue.send_write_data(*r2t.result())
+        await write
+
+    return finish_write()
+
+
+@register_scenario(modes=("nvme", "mixed"))
+def revoke_and_resize_during_cut(array):
+    """Each controller in turn unmaps a host that has a write waiting on every path."""
+    volume = array.create_extra_volume()
+    name = f"extra{len(array.workload.hosts)}"
+    host = array.add_host(NvmeHost, name, STOCK_TIMEOUTS, volume.name)
+    run_coroutine = array.workload.run_coroutine
+    array.wait_for_recovery()
+    login_count = host.login_counts.total()
+    array.inject_fault("cut", "mirror")
+    wait_until(lambda: host.login_counts.total() > login_count, "the fenced controller's restart")
+    array.wait_for_paths()
+    for size_mib, slot in enumerate(array.choose_slots(), start=2):
+        writes = [run_coroutine(hold_revoked_write(host, path, volume)) for path in host.sessions]
+        with array.manage_through(slot):
+            array.run_command("host", "unmap", name, volume.name, "--force")
+            array.run_command("host", "map", name, volume.name)
+            array.run_command("volume", "resize", volume.name, f"--size={size_mib}MiB")
+        for session in host.sessions.values():
+            identity = run_coroutine(session.read_identity(NAMESPACE_CNS, volume.nsid))
+            assert int.from_bytes(identity[:8], "little") * volume.block_bytes == size_mib << 20
+        array.workload.access_volume("write", volume)
+        for write in writes:
+            run_coroutine(write)
+        array.workload.access_volume("read", volume)
+    array.inject_fault("heal")
 
 
 @register_scenario()

@@ -203,10 +203,10 @@ class RevocationScenario : public Scenario {
 
   // A path gets several writes, since each unit attention fails one.
   std::vector<const Exchange*> write_on_all_paths(uint64_t block_index) {
-    std::vector<const Exchange*> writes;
-    for (size_t index = 0; index < 6 * victims.size(); ++index) {
-      writes.push_back(
-          &victims[index / 6]->write_block(to_slot(index % 2), block_index, victim_value));
+    std::vector<const Exchange*> writes(6 * victims.size());
+    for (size_t index = 0; index < writes.size(); ++index) {
+      writes[index] =
+          &victims[index / 6]->write_block(to_slot(index % 2), block_index, victim_value);
     }
     return writes;
   }
@@ -373,6 +373,50 @@ TEST_F(StaleConfiguration, PartnerConfirmsASizeWithoutTheEnclosure) {
   array.get_enclosure().kill();
   ASSERT_OK(array.wait_for_message("the enclosure is unreachable"));
   EXPECT_EQ(wait_for_state(nvme_victim.read_capacity(Slot::b)), State::succeeded);
+}
+
+class LastController : public testing::Test, protected RevocationScenario {
+ protected:
+  void SetUp() override {
+    b.kill();
+    ASSERT_OK(array.run_for(1s));
+    prepare_victim(iscsi_victim, Slot::a);
+  }
+};
+
+TEST_F(LastController, IsNotIsolatedByOneRetransmissionTimeout) {
+  array.cut_link(Link::enclosure_a);
+  ASSERT_OK(array.run_for(230ms));
+  array.get_network().restore_all_links();
+  ASSERT_OK(array.wait_for_message("the enclosure is reachable"));
+  EXPECT_EQ(array.get_simulation().count_messages("isolation began"), 0);
+}
+
+TEST_F(LastController, HoldsTheIoOfAHostWithoutAluaThroughAnEnclosureOutage) {
+  array.get_enclosure().kill();
+  const Exchange& write = iscsi_victim.write_block(Slot::a, 0, victim_value);
+  ASSERT_OK(array.wait_for_message("isolation began"));
+  wait_for_state(iscsi_victim.probe_path(Slot::a));  // It takes the unit attention.
+  const Exchange& read = iscsi_victim.read_block(Slot::a, 64);
+  ASSERT_OK(array.run_for(20s));
+  array.get_enclosure().start();
+  ASSERT_OK(array.wait_for_message("isolation ended"));
+  EXPECT_EQ(wait_for_state(write), State::succeeded);
+  EXPECT_EQ(wait_for_state(read), State::succeeded);
+}
+
+TEST_F(LastController, DropsALongHeldWriteWhoseHostIsSilent) {
+  overwrite_blocks();
+  array.get_enclosure().kill();
+  ASSERT_OK(array.wait_for_message("isolation began"));
+  wait_for_state(iscsi_victim.probe_path(Slot::a));  // It takes the unit attention.
+  last_held_write = &iscsi_victim.write_block(Slot::a, 0, victim_value);
+  ASSERT_EQ(wait_for_state(*last_held_write), State::pending);
+  iscsi_victim.get_process().pause();
+  ASSERT_OK(array.run_for(6s));
+  array.get_enclosure().start();
+  ASSERT_OK(array.wait_for_message("isolation ended"));
+  release_writes_and_verify(iscsi_victim, Slot::a);
 }
 
 class RevocationCampaign : public testing::TestWithParam<uint64_t>, protected RevocationScenario {
