@@ -211,3 +211,32 @@ after its handover, now also asserts that the new owner's guard held the write.
 One local run of the audit's `mixed` upgrade, without pause limits, had a wait of 30 s. It shared its CPU time with compilers, and
 its client logged over 70 stalls of its own. With its own scheduler group and pause limits, that seed and four others had no
 client stall, and waits of at most 135 ms. The first run's logs were not kept, so starvation of the client is an inference.
+
+## Release 1.3.0
+
+A model that wrote none of these changes read each change since a78577b to a file that existed then in `tests/` or
+`scenarios/`, and to the lab's campaign and verdict. It ran none of the changed tests. No pause limit, allowance or history check
+changed, and `scenarios/` did not change. It wrote the changes to `tests/conformance/audit` itself, so those have no such review:
+they add cases and checks, and keep the seeds, load and limits of the existing cases.
+
+| Change | Reason | As strict |
+|---|---|---|
+| The simulator's default images offer mirror protocol 3 | They follow the product | **No.** No scenario or seed ran protocol 2 any more, which is the one beside 1.2.0. The mirror fuzzer also sends only protocol 3's forward request |
+| 35% of the seeds start on the level 3 image, and 20% of those without a cluster have a ring of a fixed size | New formats and episodes | Each seed is. The same number of seeds has fewer at level 2, and a seed number no longer gives its old schedule |
+| New input of `UnreadableRecordOutsideTheVolumeDoesNotStallDestage` | The old one also committed a void record, which now invalidates the log | **Not shown.** It was not run without the fix that it protects |
+| `KeepsSectorsAtomicBetweenThreads` is deleted | `DriveFile` has no locks now | Yes. `ExcludesOverlappingCommandsOfDifferentReactors` checks the scheduler's exclusion in both directions, deterministically |
+| `FaultyDrives` never executes a command inline | Its gates must hold every command | Not for the inline path on tmpfs, which is left to the simulator, the fuzzer and labs in memory |
+| `WithholdsTheNewHoldersDataFromASlowRead` awaits the write after the read | The write is now ordered behind the read | Yes. The read must still be `fenced`, and the write's status is now checked |
+| The flush test expects 52 operations instead of 2 | 50 FUA writes pass the same gate | Yes. 51 flushes still share two syncs |
+| `StopReadingBeyondTheBufferLimit` alternates two offsets; a fencing test awaits its deallocation | Equal writes are merged; the start is asynchronous | Yes |
+| Simulated writes take effect late, and FUA writes are visible before they are durable | The enclosure is asynchronous | Stricter |
+| Simulated work delays its reactor, and 1 ms in a callback fails the run; debug checks are on; corruption includes the cache's magic; a skip fails CI | | Stricter |
+| `HostNode::may_fail_read` | Level 3 must report lost blocks | Yes. It is set only during injected drive damage, and only for the damaged pages |
+| `mark_cache_intact` has no effect in a boot whose cache was overwritten | A new fault | Yes. Other faults are unaffected |
+| The campaign test has more cycles with the same seed | New kinds | Yes. Each kind still runs once, in another order |
+| `host unmap` and `host remove` get `--force` | They now refuse a connected host | Yes |
+| The level 1 image must be older, instead of older by 1; an upgrade ends at the highest mirror protocol, instead of 2 | Protocol 3 | Yes |
+| `test_access.py` waits for its log lines | Logging is asynchronous | Yes. It looks for secrets once the last request's line is present |
+| The package test expects a third secret | `dyad enroll` rotates | Stricter. The retired machine must be refused |
+
+The other edits add tests, rename identifiers, move code or follow an interface.
