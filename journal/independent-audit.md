@@ -118,3 +118,37 @@ Two were overloaded, both with a 64 KiB cache and drives capped at 2 MiB/s: 8214
 controller journaled and destaged about 670 records in 2.8 s, with no mirror link and no handover.
 
 The release commit, 99f6eee, passed all 111 cases again with 1,141,265 commands, and gave the same result for the 100,000 seeds.
+
+## Release 1.3.0
+
+A model that wrote none of the release's product code read the changes since a78577b to revocation, confirmation, the
+enclosure, the cache file, journal replay, admission, destage and enrollment. It read only part of level 3's journal pool and
+checksums. The earlier audits had missed a whole class of defects: their hosts never stalled in mid-command, and nobody swapped
+a file under a running node.
+
+| New promise | Scenario |
+|---|---|
+| No command outlives a preempt, an unmap or a reset | `revoke_held_writes`, with the negative control `hold_writes_without_revoking` |
+| Only a current configuration gives a size, a final error or access | `change_configuration_during` |
+| A swapped cache file is not trusted | `swap_live_cache` |
+| Blank, old and replaced drives are not trusted | `swap_drives`, `swap_drives_after_write_through`, `replace_open_drive_files` |
+| Level 3 survives a power loss, with or without batteries | `lose_power` |
+| The pause limits hold beside bulk writes | `kill_beside_bulk_writes` |
+| The five original promises hold at level 3 | Every scenario, with the profiles `level3` and `nobattery` |
+| Journal and drive damage is reported; tokens and secrets; volume limits; a full file system; 50 ms for small requests | None |
+
+A simpler `revoke_held_writes` would pass without the barrier: a unit attention stops the first held SCSI write,
+a reservation or a missing mapping stops all of them, and an overwrite invokes the ghost write guard. So the victims regain
+access and consume their attentions, the volume has no reservation, and nobody overwrites the blocks.
+
+The review predicted four wrong answers at level 2. Three were real, on processes built from 8ee4272:
+
+| Trigger | Result | Fix, in 1804e09 |
+|---|---|---|
+| The enclosure runs on an old copy, both controllers refuse it, and one is restarted | The new boot advanced the copy's generation, so its partner accepted the copy too. Both served it, and then refused the true drives as old | A refused process stays refused |
+| The copy lacks only a solo controller's write-throughs | No generation or checkpoint differed, so a read returned old data | Level 2 counts commits too |
+| Copies are renamed over the drive files of a running enclosure | It wrote to the unlinked files with no warning, and its restart lost those writes | It polls the files' names |
+
+The fourth was wrong: a copy of a cache from a long cut of its enclosure link is harmless, because that controller leaves the mirror.
+Reading also found that an isolated controller refused a new token with a final status, and could finish an upload whose token
+had been revoked. f5c7d82 fixed both.

@@ -221,7 +221,7 @@ they add cases and checks, and keep the seeds, load and limits of the existing c
 
 | Change | Reason | As strict |
 |---|---|---|
-| The simulator's default images offer mirror protocol 3 | They follow the product | **No.** No scenario or seed ran protocol 2 any more, which is the one beside 1.2.0. The mirror fuzzer also sends only protocol 3's forward request |
+| The simulator's default images offer mirror protocol 3 | They follow the product | **No.** Nothing simulated ran protocol 2 any more, which is the one beside 1.2.0. Since 9c52ba4, about a fifth of the seeds do. The directed scenarios and the mirror fuzzer still do not |
 | 35% of the seeds start on the level 3 image, and 20% of those without a cluster have a ring of a fixed size | New formats and episodes | Each seed is. The same number of seeds has fewer at level 2, and a seed number no longer gives its old schedule |
 | New input of `UnreadableRecordOutsideTheVolumeDoesNotStallDestage` | The old one also committed a void record, which now invalidates the log | **Not shown.** It was not run without the fix that it protects |
 | `KeepsSectorsAtomicBetweenThreads` is deleted | `DriveFile` has no locks now | Yes. `ExcludesOverlappingCommandsOfDifferentReactors` checks the scheduler's exclusion in both directions, deterministically |
@@ -233,6 +233,7 @@ they add cases and checks, and keep the seeds, load and limits of the existing c
 | Simulated work delays its reactor, and 1 ms in a callback fails the run; debug checks are on; corruption includes the cache's magic; a skip fails CI | | Stricter |
 | `HostNode::may_fail_read` | Level 3 must report lost blocks | Yes. It is set only during injected drive damage, and only for the damaged pages |
 | `mark_cache_intact` has no effect in a boot whose cache was overwritten | A new fault | Yes. Other faults are unaffected |
+| Seeds end with further episodes; `keep_firmware` replaces two kinds of fault | Journal damage, power losses and swapped files | Yes. The original episodes run first, with all their kinds |
 | The campaign test has more cycles with the same seed | New kinds | Yes. Each kind still runs once, in another order |
 | `host unmap` and `host remove` get `--force` | They now refuse a connected host | Yes |
 | The level 1 image must be older, instead of older by 1; an upgrade ends at the highest mirror protocol, instead of 2 | Protocol 3 | Yes |
