@@ -192,7 +192,8 @@ void DriveFile::execute(DriveOperation& operation) {
 
 std::optional<uint64_t> DriveFile::find_transfer_offset(const DriveOperation& operation) {
   const uint64_t offset = start_offset_ + operation.range.offset_bytes;
-  return is_aligned(offset, operation.range.length_bytes) && check_usable().ok()
+  return is_aligned(offset, operation.range.length_bytes) &&
+                 check_usable(operation.changes_drive()).ok()
              ? std::optional(offset)
              : std::nullopt;
 }
@@ -207,7 +208,7 @@ void DriveFile::fail_operation(DriveOperation& operation, const Status& error) {
 }
 
 Status DriveFile::run_operation(DriveOperation& operation, uint64_t offset) {
-  RETURN_IF_ERROR(check_usable());
+  RETURN_IF_ERROR(check_usable(operation.changes_drive()));
   if (operation.opcode == Opcode::read) {
     return read_sectors(offset, operation.output);
   }
@@ -319,7 +320,7 @@ Status DriveFile::write_label(const LabelCounters& counters) {
     is_overwritten_ = !present.ok() || present->change_count < min_change_count_;
   }
   if (!present.ok() || is_overwritten_) {
-    return report_error(present.ok() ? check_usable() : present.status());
+    return report_error(present.ok() ? check_usable(/*changes_drive=*/true) : present.status());
   }
   min_change_count_ = std::min(min_change_count_, counters.change_count);
   if (const Status status = store_label(counters); !status.ok()) {
@@ -376,8 +377,8 @@ void DriveFile::check_directory_entry() {
   }
 }
 
-Status DriveFile::check_usable() const {
-  if (is_replaced_.load(std::memory_order_relaxed)) {
+Status DriveFile::check_usable(bool changes_drive) const {
+  if (changes_drive && is_replaced_.load(std::memory_order_relaxed)) {
     return make_error(StatusCode::kDataLoss, "{} was removed or replaced while it was in use",
                       name_);
   }

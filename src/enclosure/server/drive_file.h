@@ -62,7 +62,7 @@ class DriveFile {
   Status sync();
   Status write_label(const LabelCounters& counters);
 
-  // Makes all I/O fail while another file has the name of this one.
+  // Makes changes fail while another file has the name of this one. Reads stay right.
   void check_directory_entry();
 
   // Returns the medium's offset for a read or write that needs only one transfer, and that would
@@ -87,7 +87,7 @@ class DriveFile {
 
   StatusOr<LabelCounters> read_label();
   Status store_label(const LabelCounters& counters);
-  Status check_usable() const;
+  Status check_usable(bool changes_drive) const;
   Status report_error(Status error);
 
   const std::shared_ptr<Medium> medium_;

@@ -244,6 +244,7 @@ TEST_F(Media, WriteNothingToFilesThatAreReplacedWhileInUse) {
     });
   };
   wait_for_write_status(DriveStatus::media_error);
+  EXPECT_EQ(client.read_data(1, get_page_range(1, 1)), make_page(0));
   store_.commit_gate.take_operation_count();
   const size_t checkpoint = client.submit_marker(1, 1);
   wait_for_commit_retry();
