@@ -41,5 +41,5 @@ were not measured one by one.
 **Not reached.** The aims were 50 ms for small requests, 500 ms for any, and twice the p99. For the first half second after the
 crash, the p99 of all requests is 3 to 4 ms and large writes wait about 120 ms. Then both rise. That repeats after the
 replacement deletes a cache file. This VM returns free memory to its hypervisor, so the likely cause is the first touch of the level 2
-journal's new pages. No profile confirms that. Without a fault, the small p99 is 2 to 8 times that of the reference load. It is
+journal's new pages. No profile confirms that. Without a fault, the small p99 is 1.8 to 7.9 ms, against 0.6 to 1.0 ms alone. It is
 highest where the same host process generates the restore, but that share was not separated.

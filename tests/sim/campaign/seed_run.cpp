@@ -118,7 +118,8 @@ void enlarge_for_mixed_traffic(Random& random, ArrayOptions& options) {
   options.cache_bytes = random.choose_value({2 * mib, 5 * mib});
   options.transfer_limit_bytes = random.choose_value<uint32_t>({128 * kib, 256 * kib});
   options.journal_record_capacity = 2048;
-  options.volumes.front().size_bytes = 8 * mib;
+  VolumeOptions& volume = options.volumes.front();
+  volume.size_bytes = std::min(volume.unused_bytes + 8 * mib, max_volume_bytes);
   for (host::InitiatorOptions& host : options.hosts) {
     host.queue_depth = 64;
   }
