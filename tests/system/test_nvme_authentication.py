@@ -1,4 +1,4 @@
-"""DH-HMAC-CHAP through faults and firmware changes. tests/conformance/guest checks it against Linux."""
+"""DH-HMAC-CHAP through faults and firmware changes. The guest tests check it against Linux."""
 
 import asyncio
 import base64

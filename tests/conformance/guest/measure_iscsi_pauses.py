@@ -4,7 +4,6 @@ import argparse
 import tempfile
 from pathlib import Path
 
-from firmware_images import pack_image
 from conformance.guest.guest_image import build_guest_image
 from conformance.guest.iscsi_initiator import (
     list_disks,
@@ -15,6 +14,7 @@ from conformance.guest.iscsi_initiator import (
 from conformance.guest.linux_guest import Guest
 from conformance.guest.measure_pauses import measure_latency_ms
 from conformance.iscsi.client import HOST_IQN
+from firmware_images import pack_image
 from lab_harness import Lab
 
 # The arguments of `dyad` that start and that reverse each event.

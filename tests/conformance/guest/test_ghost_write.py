@@ -3,7 +3,13 @@
 import pytest
 
 from conformance.guest.delaying_proxy import DelayingProxy
-from conformance.guest.nvme_initiator import HOST_NQN, IO_TIMEOUT_MS, find_disk, list_live_paths, run_connect
+from conformance.guest.nvme_initiator import (
+    HOST_NQN,
+    IO_TIMEOUT_MS,
+    find_disk,
+    list_live_paths,
+    run_connect,
+)
 from lab_harness import wait_until
 
 RESPONSE_PDU_TYPE = 0x05

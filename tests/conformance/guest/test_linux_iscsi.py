@@ -6,13 +6,18 @@ import threading
 
 import pytest
 
-from firmware_images import pack_image
 from conformance.guest import iscsi_initiator, nvme_initiator
 from conformance.guest.ext4_workload import Ext4Workload
-from conformance.guest.iscsi_initiator import list_disks, list_portals, log_in_to_all_portals, start_iscsid
+from conformance.guest.iscsi_initiator import (
+    list_disks,
+    list_portals,
+    log_in_to_all_portals,
+    start_iscsid,
+)
 from conformance.guest.login_proxy import LoginProxy
 from conformance.guest.postgres_workload import PostgresWorkload
 from conformance.iscsi.client import HOST_IQN
+from firmware_images import pack_image
 
 pytestmark = pytest.mark.parametrize("guest", ["6.1"], indirect=True)
 

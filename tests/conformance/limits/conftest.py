@@ -3,8 +3,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from lab_harness import DYAD, run_program
 from conformance.limits.memory_cap import cap_memory
+from lab_harness import DYAD, run_program
 
 
 @pytest.fixture

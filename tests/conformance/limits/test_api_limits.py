@@ -8,9 +8,9 @@ from contextlib import ExitStack, closing, suppress
 import pytest
 
 from api_harness import open_connection, read_token, send_request
-from lab_harness import DYAD, run_program
 from conformance.limits.connections import is_open
 from conformance.limits.memory_cap import MIB, cap_memory
+from lab_harness import DYAD, run_program
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
 MAX_CONNECTION_COUNT = 64

@@ -6,8 +6,8 @@ import os
 import pytest
 
 from api_harness import send_request
-from lab_harness import BUILD_DIRECTORY, DYAD, DYAD_HOST, DYAD_IMAGE, run_program
 from conformance.limits.memory_cap import MIB
+from lab_harness import BUILD_DIRECTORY, DYAD, DYAD_HOST, DYAD_IMAGE, run_program
 
 CAP_COMMAND = ["prlimit", f"--data={256 * MIB}"]
 NQN_PREFIX = "nqn.2025-01.com.example:"

@@ -8,7 +8,6 @@ from contextlib import ExitStack
 
 import pytest
 
-from lab_harness import wait_until
 from conformance.limits.connections import (
     is_open,
     open_socket,
@@ -17,6 +16,7 @@ from conformance.limits.connections import (
     wait_for_close,
 )
 from conformance.limits.memory_cap import KIB, MIB
+from lab_harness import wait_until
 
 # Offsets in the lab's block of ports. Only controller b listens for the mirror link.
 PORT_OFFSETS = {"mirror": 12, "image": 13, "enclosure": 7}

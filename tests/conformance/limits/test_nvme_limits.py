@@ -4,8 +4,13 @@ import struct
 
 import pytest
 
-from conformance.audit.nvme_tcp import CAPSULE_COMMAND, CAPSULE_RESPONSE, COMMON_HEADER, IC_REQUEST, build_entry
-from lab_harness import wait_until
+from conformance.audit.nvme_tcp import (
+    CAPSULE_COMMAND,
+    CAPSULE_RESPONSE,
+    COMMON_HEADER,
+    IC_REQUEST,
+    build_entry,
+)
 from conformance.limits.connections import (
     expect_silent_connection_limit,
     open_socket,
@@ -13,6 +18,7 @@ from conformance.limits.connections import (
     send_until_blocked,
 )
 from conformance.limits.memory_cap import KIB, MIB
+from lab_harness import wait_until
 
 HOST_NQNS = [f"nqn.2025-01.com.example:db{index}" for index in range(9)]
 WRITE, READ, GET_LOG_PAGE, FABRICS = 0x01, 0x02, 0x02, 0x7F

@@ -2,8 +2,8 @@
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, run_program
 from conformance.limits.memory_cap import MIB
+from lab_harness import BUILD_DIRECTORY, run_program
 
 TEST_NAMES_BY_PROGRAM = {
     "enclosure_test": [

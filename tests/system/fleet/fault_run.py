@@ -13,8 +13,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from firmware_images import make_crashing_image, read_manifest
-from system.fleet.fleet_commands import Fleet, read_events
 from lab_harness import CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, Lab, run_program, wait_until
+from system.fleet.fleet_commands import Fleet, read_events
 
 ARRAY_OPTIONS = {"volumes": 96, "volume_size": "128KiB", "cache_size": "8MiB", "cores": 1}
 LOAD_OPTIONS = "rw=randrw bs=4k iodepth=8 rate_iops=40,60 rate_process=poisson"
