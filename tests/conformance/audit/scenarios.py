@@ -383,7 +383,8 @@ def revoke_and_resize_during_cut(array):
     login_count = host.login_counts.total()
     array.inject_fault("cut", "mirror")
     wait_until(lambda: host.login_counts.total() > login_count, "the fenced controller's restart")
-    array.wait_for_paths()
+    # That controller reaches no volume, so its iSCSI portals stay closed until the cut ends.
+    wait_until(lambda: all(entry.is_live for entry in host.sessions.values()), "four NVMe paths")
     for size_mib, slot in enumerate(array.choose_slots(), start=2):
         writes = [run_coroutine(hold_revoked_write(host, path, volume)) for path in host.sessions]
         with array.manage_through(slot):
