@@ -366,5 +366,19 @@ TEST(HomeMigration, RollbackUnderLoadResumesAfterAFaultAndCanBeFollowedByAnActiv
   }
 }
 
+TEST(NewVolumeMap, FirstDiscardHidesTheDataOfAnInterruptedBatch) {
+  IdleScenario scenario(make_home_options(3));
+  SimulatedArray& array = scenario.array;
+  HomeFaults faults(array);
+  faults.corrupt_range(faults.locate_page(tested_block));  // Home data that the map does not list.
+  ASSERT_OK(
+      array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}).status());
+  ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker > 0; }, 5s));
+
+  array.get_controller(array.get_owner(1)).kill();
+
+  ASSERT_OK(scenario.workload.stop_and_verify());
+}
+
 }  // namespace
 }  // namespace dyad::sim

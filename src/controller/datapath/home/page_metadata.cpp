@@ -25,6 +25,13 @@ size_t count_slice_changes(std::span<const StateRun> changes) {
   return count;
 }
 
+// An unwritten root means `zero` only until the first checkpoint, and then `unverified`. So an
+// update stores it even if no state changes: a discard must hide data that an interrupted batch has
+// left.
+bool is_unwritten_root(const MetadataSector& sector) {
+  return sector.node_id == map_root && sector.current_copies == 0 && sector.version == 0;
+}
+
 }  // namespace
 
 SectorState MapPath::walk_to_page(MetadataIo& io, uint64_t page_index) {
@@ -137,7 +144,7 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
     std::vector<SectorPin> changed_nodes;
     for (size_t index = 0; index < nodes[level].size(); ++index) {
       if (const MapUpdate::Visit& visit = update.get_visits(level)[index];
-          update.apply_visit(visit)) {
+          update.apply_visit(visit) || is_unwritten_root(*nodes[level][index])) {
         changed_nodes.emplace_back(context_.cache, *nodes[level][index]);
         observer_.note_change({visit.changes.front().pages.first, visit.changes.back().pages.end});
       }
