@@ -149,6 +149,7 @@ CommandResult Administrator::submit_command(const std::string& description, Comm
     result->emplace(StatusCode::kUnavailable, "the controller is not running");
     return result;
   }
+  submitted_results_.push_back(result);
   controller.get_process()->get_reactor(0).post(
       [&simulation, &controller, description, result, command = std::move(command)]() mutable {
         simulation.trace_event("command: {}", description);
@@ -158,6 +159,13 @@ CommandResult Administrator::submit_command(const std::string& description, Comm
         });
       });
   return result;
+}
+
+bool Administrator::has_pending_command() const {
+  return std::ranges::any_of(submitted_results_, [](const CommandResult::weak_type& submitted) {
+    const CommandResult result = submitted.lock();
+    return result != nullptr && !result->has_value();
+  });
 }
 
 CommandResult Administrator::submit_edit(const std::string& description,

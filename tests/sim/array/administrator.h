@@ -33,6 +33,8 @@ class Administrator {
   // Sends later commands to `slot`. By default a random running controller gets each.
   void select_controller(std::optional<Slot> slot) { selected_slot_ = slot; }
   Status wait_for_result(const CommandResult& result);
+  // Returns whether a controller still holds a command that it has not answered.
+  bool has_pending_command() const;
 
  private:
   using OnDone = Callback<void(Status)>;
@@ -43,6 +45,7 @@ class Administrator {
   SimulatedArray& array_;
   Workload& workload_;
   std::optional<Slot> selected_slot_;
+  std::vector<CommandResult::weak_type> submitted_results_;
 };
 
 }  // namespace dyad::sim

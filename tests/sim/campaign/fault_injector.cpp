@@ -87,6 +87,12 @@ Status FaultInjector::heal() {
     RETURN_IF_ERROR(repeat_on_both_controllers(&Administrator::resume_upgrade));
   }
   RETURN_IF_ERROR(array_.wait_until_settled());
+  // A command that a hung controller has queued could lower the format level in the next episode.
+  if (administrator_.has_pending_command()) {
+    RETURN_IF_ERROR(
+        array_.poll_until([this] { return !administrator_.has_pending_command(); }, 60s));
+    RETURN_IF_ERROR(array_.wait_until_settled());
+  }
   const bool needs_backup =
       std::ranges::count(enabled_actions_, &FaultInjector::restore_stale_cache) > 0;
   return needs_backup && stale_caches_.empty() ? back_up_caches() : Status();
