@@ -152,3 +152,17 @@ The review predicted four wrong answers at level 2. Three were real, on processe
 The fourth was wrong: a copy of a cache from a long cut of its enclosure link is harmless, because that controller leaves the mirror.
 Reading also found that an isolated controller refused a new token with a final status, and could finish an upload whose token
 had been revoked. f5c7d82 fixed both.
+
+The first fix of the renamed drives also failed their reads, and the audit reported 143 host errors. Since 483b89c only changes
+fail. The names are polled, so at level 2 a write-through or checkpoint within about 45 ms of the rename can still be lost.
+
+**The whole audit does not pass yet.** On a 32-core VM with the drives on one shared disk, image 83bf6d5417394520 and its
+level 3 twin passed 399 of 411 cases, with 2,903,969 commands and 23,306 preempts in those. No case reported wrong data, a host
+error or a fencing violation, but seven ended before their record was checked.
+
+| Failed cases | Finding |
+|---|---|
+| `level2`: `drain_and_replace`, 2.70 s against 1 s, and `kill_both_and_restart_one`, 2.36 s against 2 s. `level3`: the latter, 2.26 s, and `lose_power`, 2.05 s. `nobattery`: `kill_during_resync`, 1.34 s against 1 s before any fault | **Open.** The client logged no stall. In the three records that were kept, a solo controller's writes took up to 350 to 650 ms, so hosts reached their timeout of 250 ms, and lost 1 s in each reconnect. The run does not show whether the shared disk or the enclosure's new FUA writes made them slow. A run beside 1.2.0's enclosure would |
+| `nobattery`: both variants of `kill_beside_bulk_writes` | **Open.** The hosts with short timeouts had not completed their I/O 30 s after the kill |
+| Level 3: `replace_open_drive_files`, twice | The scenario was wrong: the enclosure rightly refuses the copies as old. It now requires that refusal, restores the originals and checks the data |
+| `revoke_and_resize_during_cut` with mixed hosts, three times | The scenario was wrong: it awaited iSCSI paths to a controller that reaches no volume |

@@ -214,14 +214,14 @@ client stall, and waits of at most 135 ms. The first run's logs were not kept, s
 
 ## Release 1.3.0
 
-A model that wrote none of these changes read each change since a78577b to a file that existed then in `tests/` or
+A model that wrote none of these changes read each change from a78577b to 489bba8 to a file that existed then in `tests/` or
 `scenarios/`, and to the lab's campaign and verdict. It ran none of the changed tests. No pause limit, allowance or history check
-changed, and `scenarios/` did not change. It wrote the changes to `tests/conformance/audit` itself, so those have no such review:
+changed, and `scenarios/` did not change. It wrote most changes to `tests/conformance/audit` itself, so those have no such review:
 they add cases and checks, and keep the seeds, load and limits of the existing cases.
 
 | Change | Reason | As strict |
 |---|---|---|
-| The simulator's default images offer mirror protocol 3 | They follow the product | **No.** Nothing simulated ran protocol 2 any more, which is the one beside 1.2.0. Since 9c52ba4, about a fifth of the seeds do. The directed scenarios and the mirror fuzzer still do not |
+| The simulator's default images offer mirror protocol 3 | They follow the product | **No.** Nothing simulated ran protocol 2 any more, which is the one beside 1.2.0. Since 9c52ba4, about a fifth of the seeds do, and since e1cdcc7 the mirror fuzzer does. The directed scenarios still do not |
 | 35% of the seeds start on the level 3 image, and 20% of those without a cluster have a ring of a fixed size | New formats and episodes | Each seed is. The same number of seeds has fewer at level 2, and a seed number no longer gives its old schedule |
 | New input of `UnreadableRecordOutsideTheVolumeDoesNotStallDestage` | The old one also committed a void record, which now invalidates the log | **Not shown.** It was not run without the fix that it protects |
 | `KeepsSectorsAtomicBetweenThreads` is deleted | `DriveFile` has no locks now | Yes. `ExcludesOverlappingCommandsOfDifferentReactors` checks the scheduler's exclusion in both directions, deterministically |
@@ -235,6 +235,7 @@ they add cases and checks, and keep the seeds, load and limits of the existing c
 | `mark_cache_intact` has no effect in a boot whose cache was overwritten | A new fault | Yes. Other faults are unaffected |
 | Seeds end with further episodes; `keep_firmware` replaces two kinds of fault | Journal damage, power losses and swapped files | Yes. The original episodes run first, with all their kinds |
 | The campaign test has more cycles with the same seed | New kinds | Yes. Each kind still runs once, in another order |
+| `revoke_and_resize_during_cut` awaits only its victim's NVMe paths during the cut | The restarted controller's iSCSI portals are closed by design | Yes. All paths must return after the cut, and every check remains |
 | `host unmap` and `host remove` get `--force` | They now refuse a connected host | Yes |
 | The level 1 image must be older, instead of older by 1; an upgrade ends at the highest mirror protocol, instead of 2 | Protocol 3 | Yes |
 | `test_access.py` waits for its log lines | Logging is asynchronous | Yes. It looks for secrets once the last request's line is present |

@@ -98,7 +98,9 @@ def replace_open_drive_files(array):
     """Each drive file is replaced by an exact copy, while the enclosure keeps the original open."""
     volume = array.create_extra_volume()
     array.inject_fault("pause", "enclosure", limit=NO_LIMIT)
-    for path in list((array.lab.directory / "drives").glob("*.img")):
+    paths = list((array.lab.directory / "drives").glob("*.img"))
+    for path in paths:
+        path.with_suffix(".original").hardlink_to(path)
         run_program("cp", path, path.with_suffix(".copy"))
         path.with_suffix(".copy").rename(path)
     array.inject_fault("resume", "enclosure", limit=NO_LIMIT)
@@ -106,6 +108,11 @@ def replace_open_drive_files(array):
         array.list_hosts("stock")[0].submit_request(Request("write", volume.nsid, 0, 128))
     )
     wait_for_probes(array, "a", 1000)
+    if array.format_level == 3:  # The originals' change counts have advanced.
+        result = array.lab.inject_fault("restart", "enclosure", check=False)
+        assert ".img is an old copy" in result.stderr, result
+        for path in paths:
+            path.with_suffix(".original").rename(path)
     array.inject_fault("restart", "enclosure")
     array.workload.access_volume("read", volume)
 
