@@ -173,6 +173,13 @@ class Lab:
     def wait_for_state(self, state):
         return self.wait_for_status(lambda status: status["state"] == state, f"state={state}")
 
+    def wait_until_hosts_have_left(self):
+        """The partner's paths come from its periodic report, so they outlast a host's exit."""
+        self.wait_for_status(
+            lambda status: not any(entry["host_path_count"] for entry in status["controllers"]),
+            "every host path to close",
+        )
+
     def wait_until_balanced(self):
         return self.wait_for_status(
             lambda status: status["state"] == "redundant" and status["balanced"],

@@ -330,6 +330,7 @@ def test_initialization_uses_only_blank_block_devices(array, tmp_path, request):
     array.file.write_text(array.file.read_text().replace("/srv/used", "/srv/large-sectors"))
     array.initialize()
     history = array.run_job("write", "rw=write bs=128k", HOST_FLAG)
+    array.wait_until_hosts_have_left()
     array.run_command("shutdown")
     for machine in array.controllers:
         machine.run_program("systemctl", "stop", CONTROLLER_UNIT)

@@ -141,6 +141,7 @@ def test_status_names_firmware_that_cannot_read_the_format_level(lab):
     lab.create(**ARRAY_OPTIONS)
     versions = get_versions(lab.get_status())
     history = lab.run_job("write", "rw=write bs=64k")
+    lab.wait_until_hosts_have_left()
     lab.run_command("shutdown")
     lab.inject_fault("kill", "both")
     for slot in "ab":
