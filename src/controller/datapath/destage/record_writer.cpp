@@ -54,7 +54,7 @@ void RecordWriter::set_batch(HomeBatch* batch) {
 bool RecordWriter::start_step(Lsn last_lsn) {
   Step& step = get_new_step() = {};
   step_limit_lsn_ = last_lsn;
-  is_locked_out_ = false;
+  locked_pages_ = {};
   missing_record_.reset();
   while (port_.can_submit(1) && can_take(cursor_.get_next()) &&
          submit_record(*cursor_.get_next())) {
@@ -132,9 +132,8 @@ bool RecordWriter::submit_record(CachedRecord& record) {
 }
 
 bool RecordWriter::submit_discard(PageRange pages) {
-  is_locked_out_ = home_.is_locked(pages);
   const bool needs_deallocation = batch_ == nullptr || batch_->needs_deallocation();
-  if (is_locked_out_ || (needs_deallocation && !start_deallocation(pages))) {
+  if (is_locked(pages) || (needs_deallocation && !start_deallocation(pages))) {
     return false;
   }
   if (batch_ != nullptr) {
@@ -159,9 +158,13 @@ bool RecordWriter::start_deallocation(PageRange pages) {
   return true;
 }
 
+bool RecordWriter::is_locked(PageRange pages) {
+  locked_pages_ = home_.is_locked(pages) ? pages : PageRange();
+  return !locked_pages_.empty();
+}
+
 bool RecordWriter::is_writable(PageRange pages) {
-  is_locked_out_ = home_.is_locked(pages);
-  return !is_locked_out_ && std::ranges::none_of(deallocating_, [&](PageRange discarded) {
+  return !is_locked(pages) && std::ranges::none_of(deallocating_, [&](PageRange discarded) {
     return discarded.overlaps(pages);
   });
 }

@@ -23,7 +23,9 @@ class RecordWriter : private DriveCompletionHandler {
   Lsn get_completed_lsn() const { return completed_lsn_; }
   bool can_start_step() const { return begun_step_count_ - ended_step_count_ < steps_.size(); }
   bool is_idle() const { return begun_step_count_ == ended_step_count_ && deallocating_.empty(); }
-  bool awaits_deallocation() const { return !deallocating_.empty() || is_locked_out_; }
+  bool awaits_deallocation() const {
+    return !deallocating_.empty() || home_.is_locked(locked_pages_);
+  }
   // Returns the record with no readable copy that keeps the next step from starting, or null.
   const CachedRecord* find_unreadable_record() const;
 
@@ -53,6 +55,7 @@ class RecordWriter : private DriveCompletionHandler {
   bool submit_record(CachedRecord& record);
   bool submit_discard(PageRange pages);
   bool start_deallocation(PageRange pages);
+  bool is_locked(PageRange pages);
   bool is_writable(PageRange pages);
   bool can_write_directly(const CachedRecord& record) const;
   void write_adjacent_records();
@@ -82,7 +85,7 @@ class RecordWriter : private DriveCompletionHandler {
   // The discards that were submitted since deallocation_count_ was last 0.
   std::vector<PageRange> deallocating_;
   uint32_t deallocation_count_ = 0;
-  bool is_locked_out_ = false;
+  PageRange locked_pages_;  // Those of the record at which a lock ended the last step.
   bool abandons_corrupt_records_ = false;
   // A record of the next record's page, whose data is missing.
   std::optional<RecordDescriptor> missing_record_;
