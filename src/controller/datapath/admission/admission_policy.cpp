@@ -185,6 +185,9 @@ double AdmissionPolicy::compute_cache_rate(const Band& band) const {
 }
 
 AdmissionDecision AdmissionPolicy::check_drives(const AdmissionRequest& request) {
+  if (request.is_journal_space_low) {
+    return {DelayCause::journal_space, max_retry_delay};
+  }
   const auto window_bytes =
       static_cast<uint64_t>(bulk_.share * static_cast<double>(drive_window_.get_size_bytes()));
   if (drive_window_.get_in_flight_bytes() >= std::max(window_bytes, bulk_threshold_bytes)) {

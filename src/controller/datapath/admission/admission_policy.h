@@ -44,6 +44,7 @@ struct AdmissionRequest {
   Duration priority{};
   uint64_t volume_record_count = 0;
   bool is_volume_journaling = false;  // Its commits wait for the drives.
+  bool is_journal_space_low = false;  // The rest is kept for small writes.
   bool is_volume_stalled = false;     // It cannot destage, and this request would not repair it.
   VolumeLimiter* limiter = nullptr;   // Null without limits.
 };
@@ -56,6 +57,7 @@ enum class DelayCause : uint8_t {
   cache_budget,
   window,
   destage_budget,
+  journal_space,
 };
 
 struct AdmissionDecision {

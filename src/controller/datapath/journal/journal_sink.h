@@ -21,6 +21,8 @@ class JournalSink {
   virtual bool is_ready() const = 0;
   // Returns whether the log may grow to `last_lsn`.
   virtual bool has_space(Lsn last_lsn, bool is_checkpoint_stalled) const = 0;
+  // Returns whether little is left of journal space that volumes share. Destage is then freeing it.
+  virtual bool is_shared_space_low() const { return false; }
 
   // Submits new records. Returns whether some are left for a later call.
   virtual bool poll() = 0;

@@ -101,6 +101,7 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
                                    .priority = selection.priority,
                                    .volume_record_count = volume.get_log().get_record_count(),
                                    .is_volume_journaling = owner.is_journaling(),
+                                   .is_journal_space_low = owner.is_journal_space_low(),
                                    .is_volume_stalled = owner.is_stalled_for(request),
                                    .limiter = volume.get_limiter()};
   const AdmissionDecision decision = shard_.admission.check_request(admission);

@@ -32,6 +32,9 @@ class VolumeOwner {
 
   bool is_accepting_requests() const;
   bool is_journaling() const { return journal_->is_active(); }
+  bool is_journal_space_low() const {
+    return is_journaling() && journal_->get_sink().is_shared_space_low();
+  }
   // Returns whether the volume cannot destage, and `request` would not change that.
   bool is_stalled_for(const IoRequest& request) const;
   void start_read(IoRequest& request) {
