@@ -1,5 +1,7 @@
 #include "lab/array/lab_array.h"
 
+#include <filesystem>
+
 #include "common/base/file_tree.h"
 #include "common/base/polling.h"
 #include "lab/array/log_reader.h"
@@ -68,7 +70,8 @@ Status LabArray::start_node(Node node, const std::string& config_path) const {
     signal_group(id, SIGKILL);
     return status;
   }
-  if (node == Node::enclosure) {
+  // A log that is a pipe cannot be read back.
+  if (node == Node::enclosure && std::filesystem::is_regular_file(spec.log_path)) {
     return wait_until("the enclosure to listen", signal_timeout, [&]() -> StatusOr<bool> {
       RETURN_IF_ERROR(check_running(node));
       return std::ranges::any_of(log.read_new_lines(), [](const std::string& line) {
