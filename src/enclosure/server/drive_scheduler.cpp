@@ -119,7 +119,8 @@ void DriveScheduler::Queue::finish_entry(size_t index, const Entry& remainder) {
   const Entry& entry = entries[index];
   DCHECK(entry.is_started);
   --started_counts[entry.operation_class];
-  has_changed |= entry.changes_drive;
+  // A copy of the drive that lacks only failed changes is not old.
+  has_changed |= entry.changes_drive && entry.operation->status == DriveStatus::ok;
   for (Entry& later : std::span(entries).subspan(index + 1)) {
     if (later.conflicts_with(entry) && !later.conflicts_with(remainder)) {
       --later.conflict_count;

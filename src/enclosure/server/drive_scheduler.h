@@ -32,7 +32,7 @@ class DriveScheduler {
   using MergePredicate = bool (*)(const DriveOperation& earlier, const DriveOperation& later);
   DriveOperation* try_merge(DriveOperation& operation, MergePredicate can_merge);
 
-  // Returns whether a change of the drive has finished since the last call. The first call returns
+  // Returns whether a change of the drive has succeeded since the last call. The first call returns
   // true.
   bool take_changed_flag(uint32_t drive_index);
 

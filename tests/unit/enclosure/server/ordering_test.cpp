@@ -6,6 +6,17 @@
 namespace dyad::enclosure {
 namespace {
 
+TEST(DriveScheduler, ReportsOnlySuccessfulChanges) {
+  DriveScheduler scheduler(sector_bytes);
+  EXPECT_TRUE(scheduler.take_changed_flag(0));
+  for (const DriveStatus status : {DriveStatus::media_error, DriveStatus::ok}) {
+    DriveOperation write{.opcode = Opcode::write, .range = {0, 0, page_bytes}, .status = status};
+    ASSERT_TRUE(scheduler.add_operation(write));
+    scheduler.remove_operation(write);
+    EXPECT_EQ(scheduler.take_changed_flag(0), status == DriveStatus::ok);
+  }
+}
+
 class Ordering : public EnclosureTest {
  protected:
   // Returns once the enclosure has received all of the client's commands.
