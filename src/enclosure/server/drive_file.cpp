@@ -323,7 +323,7 @@ Status DriveFile::write_label(const LabelCounters& counters) {
     return report_error(present.ok() ? check_usable(/*changes_drive=*/true) : present.status());
   }
   min_change_count_ = std::min(min_change_count_, counters.change_count);
-  if (const Status status = store_label(counters); !status.ok()) {
+  if (Status status = store_label(counters); !status.ok()) {
     ++medium_->sync_failure_count;
     return report_error(status);
   }
@@ -334,7 +334,7 @@ Status DriveFile::write_label(const LabelCounters& counters) {
 StatusOr<LabelCounters> DriveFile::read_label() {
   AlignedPage page;
   const MutableBytes block = MutableBytes(page.bytes).first(medium_->block_bytes);
-  const Status status = read_blocks(start_offset_ + identity_.drive_bytes, block);
+  Status status = read_blocks(start_offset_ + identity_.drive_bytes, block);
   if (!status.ok() && !absl::IsDataLoss(status)) {
     return status;
   }
