@@ -33,6 +33,10 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure) {
     if (volume->is_clean() || now < volume->retry_time_) {
       continue;
     }
+    // A stalled volume may be waiting for the space that a deallocation frees.
+    if (is_nearly_full && !volume->is_stalled()) {
+      volume->home_.get_context().nearly_full_time = now;
+    }
     volume->start_checkpoint(now, is_nearly_full ? nearly_full_max_batch_age : max_batch_age);
     const bool is_due = pressure != CachePressure::low || volume->drive_error_count_ > 0 ||
                         now - volume->last_write_time_ >= idle_delay;

@@ -66,7 +66,8 @@ class HomeContext {
   uint64_t map_update_count = 0;  // See MapSequence.
   size_t partial_page_count = 0;  // In all batches.
   TimePoint next_scrub_time = TimePoint::min();
-  bool is_reclaiming = false;  // One volume at a time deallocates.
+  TimePoint nearly_full_time = TimePoint::min();  // When destage last saw a nearly full cache.
+  bool is_reclaiming = false;                     // One volume at a time deallocates.
 
  private:
   void resume_ready_tasks();

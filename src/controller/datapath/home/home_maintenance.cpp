@@ -7,6 +7,9 @@ namespace dyad {
 namespace {
 
 constexpr Duration maintenance_retry_delay = 100ms;
+// A step locks pages, which delays the destage that writers wait for in a nearly full cache. So
+// steps are then this far apart.
+constexpr Duration nearly_full_step_interval = 1s;
 
 }  // namespace
 
@@ -48,8 +51,13 @@ void HomeMaintenance::start_step() {
   if (!home_.has_metadata()) {
     return;
   }
-  const Duration scrub_delay =
-      scrubber_.get_next_step_time() - home_.get_context().reactor.get_time();
+  const TimePoint now = home_.get_context().reactor.get_time();
+  if (now < home_.get_context().nearly_full_time + maintenance_retry_delay &&
+      now < step_end_time_ + nearly_full_step_interval && !is_rolling_back_) {
+    timer_->start(maintenance_retry_delay);
+    return;
+  }
+  const Duration scrub_delay = scrubber_.get_next_step_time() - now;
   is_reclaimer_turn_ = !is_reclaimer_turn_ && !reclaimer_.is_idle();
   if (const auto page_index = std::exchange(suspect_page_index_, std::nullopt)) {
     start_task(scrubber_.update_pages(
@@ -80,6 +88,7 @@ void HomeMaintenance::start_rollback_step() {
 
 void HomeMaintenance::start_task(Task<DriveStatus> task) {
   runner_.start_task(home_.get_context(), std::move(task), [this](DriveStatus status) {
+    step_end_time_ = home_.get_context().reactor.get_time();
     timer_->start(status == DriveStatus::ok ? Duration() : maintenance_retry_delay);
   });
 }

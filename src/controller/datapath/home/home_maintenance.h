@@ -29,6 +29,7 @@ class HomeMaintenance {
   HomeReclaimer reclaimer_;
   HomeScrubber scrubber_;
   std::optional<uint64_t> suspect_page_index_;
+  TimePoint step_end_time_ = TimePoint::min();
   bool is_reclaimer_turn_ = false;
   bool is_rolling_back_ = false;
   // A rollback needs a pass over the whole map that finds no lost page.
