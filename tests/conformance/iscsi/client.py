@@ -102,6 +102,15 @@ class Session:
         self.received_pdus.append(Pdu(header, self._receive_segment(int.from_bytes(header[5:8]))))
         return self.received_pdus[-1]
 
+    def receive_reply(self):
+        """Returns the next PDU of a task. Pings and asynchronous messages may precede any reply."""
+        while (pdu := self.receive_pdu()).opcode in (NOP_IN, ASYNC_MESSAGE):
+            if pdu.opcode == NOP_IN:
+                self.socket.sendall(
+                    self.encode_pdu(NOP_OUT | IMMEDIATE, FINAL, 0, RESERVED_TAG, pdu.get_word(20))
+                )
+        return pdu
+
     def exchange_login(self, flags, **keys):
         self.send_request(
             LOGIN_REQUEST | IMMEDIATE, flags, self._isid << 16, 0, data=encode_keys(keys)
@@ -129,19 +138,15 @@ class Session:
         """Returns the outcome and the Data-In of the only outstanding command."""
         data_in = b""
         while True:
-            pdu = self.receive_pdu()
-            if pdu.opcode == NOP_IN:
-                self.socket.sendall(
-                    self.encode_pdu(NOP_OUT | IMMEDIATE, FINAL, 0, RESERVED_TAG, pdu.get_word(20))
-                )
-            elif pdu.opcode == R2T:
+            pdu = self.receive_reply()
+            if pdu.opcode == R2T:
                 self.answer_r2t(pdu, data_out)
             elif pdu.opcode == DATA_IN:
                 assert pdu.get_word(40) == len(data_in)
                 data_in += pdu.data
                 if pdu.header[1] & 1:
                     return pdu.header[3], data_in
-            elif pdu.opcode != ASYNC_MESSAGE:
+            else:
                 assert pdu.opcode == RESPONSE
                 sense = pdu.data[2:]
                 return int.from_bytes(sense[2:3] + sense[12:14]) or pdu.header[3], data_in

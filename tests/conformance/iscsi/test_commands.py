@@ -214,9 +214,9 @@ def test_aborted_write_is_not_executed_when_its_data_arrives(status):
     session.take_attentions(0)
     data = os.urandom(1024)
     task_tag = session.send_command(0, make_block_cdb(0x8A, 0, 2), data, immediate_bytes=512)
-    r2t = session.receive_pdu()
+    r2t = session.receive_reply()
     session.send_request(MANAGEMENT_REQUEST | IMMEDIATE, FINAL | 1, argument=task_tag)
-    assert session.receive_pdu().header[:3] == b"\x22\x80\x00"
+    assert session.receive_reply().header[:3] == b"\x22\x80\x00"
     session.answer_r2t(r2t, data)
     assert session.read_blocks(0, 0, 2) == bytes(1024)
 
@@ -228,9 +228,9 @@ def test_reset_aborts_another_hosts_forwarded_writes(status, function):
     data, r2ts = os.urandom(512), []
     for block_index in range(3):
         victim.send_command(1, make_block_cdb(0x8A, block_index, 1), data, immediate_bytes=0)
-        r2ts.append(victim.receive_pdu())
+        r2ts.append(victim.receive_reply())
     winner.send_request(MANAGEMENT_REQUEST | IMMEDIATE, FINAL | function, lun_field=1 << 48)
-    assert winner.receive_pdu().header[:3] == b"\x22\x80\x00"
+    assert winner.receive_reply().header[:3] == b"\x22\x80\x00"
     for r2t, expected_outcome in zip(r2ts, [RESET_OCCURRED, BUSY, BUSY], strict=True):
         victim.answer_r2t(r2t, data)
         assert victim.finish_command()[0] == expected_outcome
