@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 
+#include "enclosure/server/xtrace.h"
 namespace dyad::enclosure {
 namespace {
 
@@ -109,6 +110,7 @@ void DriveConnection::schedule_command(const CommandHeader& header, Bytes data) 
   command.connection = this;
   command.index = index;
   command.header = header;
+  if (xt::base()) xt::starts[&command] = xt::now();
   buffered_bytes_ += get_transfer_bytes(header);
   begin_operation();
 
@@ -234,6 +236,8 @@ void DriveConnection::unpin_volume(Command& command) {
 }
 
 void DriveConnection::finish_command(Command& command) {
+  if (xt::base()) { const auto& h = command.header; int c = h.opcode == Opcode::read ? (is_background_ ? 1 : h.length_bytes < 4096 ? 11 : 0) : h.opcode == Opcode::write ? 2 : h.opcode != Opcode::write_fua ? 3 : is_background_ ? 4 : h.volume_id > 4000000000u ? (h.length_bytes > 4096 ? 5 : 12) : h.length_bytes % 4096 ? 6 : 7;
+  xt::add(c, xt::starts[&command], h.length_bytes); }
   if (command.opcode != Opcode::find_data) {
     core_.scheduler.remove_operation(command);
   }

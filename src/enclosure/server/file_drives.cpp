@@ -8,6 +8,7 @@
 #include "enclosure/server/transfer_ring.h"
 #include "enclosure/server/worker_pool.h"
 
+#include "enclosure/server/xtrace.h"
 namespace dyad::enclosure {
 namespace {
 
@@ -214,7 +215,7 @@ class FileDrives final : public Drives {
         std::this_thread::sleep_for(1ms);
       }
     }
-    RETURN_IF_ERROR(drive.file->write_label(counters));
+    auto t0 = xt::now(); RETURN_IF_ERROR(drive.file->write_label(counters)); xt::add(9, t0);
     drive.may_use_ring = has_version_2;
     return {};
   }
@@ -225,7 +226,7 @@ class FileDrives final : public Drives {
     while (!queue.requests.empty()) {
       std::vector<SyncRequest> requests = std::exchange(queue.requests, {});
       lock.unlock();
-      drive.file->sync().IgnoreError();  // The medium counts a failure.
+      auto t0 = xt::now(); drive.file->sync().IgnoreError(); xt::add(8, t0);  // The medium counts a failure.
       for (SyncRequest& request : requests) {
         request.reactor->post(std::move(request.on_done));
       }

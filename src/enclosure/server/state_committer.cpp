@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "common/base/log.h"
 
+#include "enclosure/server/xtrace.h"
 namespace dyad::enclosure {
 namespace {
 
@@ -197,6 +198,7 @@ void StateCommitter::add_history(StateUpdate& update) const {
 }
 
 void StateCommitter::submit_update() {
+  xt::starts[this] = xt::now();
   store_.commit_update(update_, reactor_, [this](const Status& status) {
     if (status.ok() && update_->history && label_state_ == LabelState::counting) {
       labels_.record_commit_count(
@@ -209,6 +211,7 @@ void StateCommitter::submit_update() {
 }
 
 void StateCommitter::finish_commit(const Status& status) {
+  xt::add(update_->generation ? 13 : 10, xt::starts[this]);
   const bool was_retrying = std::exchange(is_retrying_, !status.ok());
   if (!status.ok()) {
     if (!was_retrying) {
