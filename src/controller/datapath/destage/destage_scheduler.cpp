@@ -2,6 +2,7 @@
 
 #include "controller/datapath/destage/volume_destager.h"
 
+#include "enclosure/server/xtrace.h"
 namespace dyad {
 namespace {
 
@@ -37,7 +38,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure) {
     if (is_nearly_full && !volume->is_stalled()) {
       volume->home_.get_context().nearly_full_time = now;
     }
-    volume->start_checkpoint(now, is_nearly_full ? nearly_full_max_batch_age : max_batch_age);
+    volume->start_checkpoint(now, is_nearly_full ? nearly_full_max_batch_age * KNOB("K_AGE", 1) : max_batch_age);
     const bool is_due = pressure != CachePressure::low || volume->drive_error_count_ > 0 ||
                         now - volume->last_write_time_ >= idle_delay;
     if (volume->is_urgent() || (is_due && has_spare_bandwidth)) {

@@ -1,5 +1,6 @@
 #include "controller/datapath/journal/ring_space.h"
 
+#include "enclosure/server/xtrace.h"
 namespace dyad {
 namespace {
 
@@ -27,6 +28,7 @@ Lsn RingSpace::get_limit_lsn(Lsn journal_start_lsn) const {
 }
 
 bool RingSpace::trim() {
+  if (KNOB("K_NOTRIM", 0)) return false;
   if (command_count_ > 0 || !port_.can_submit(2 * port_.get_max_deallocate_command_count())) {
     return trim_start_lsn_.has_value();
   }
