@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 
+#include "enclosure/server/xtrace.h"
 namespace dyad::enclosure {
 
 bool DriveScheduler::add_operation(DriveOperation& operation) {
@@ -91,7 +92,7 @@ size_t DriveScheduler::Queue::find_index(const DriveOperation& operation) const 
 }
 
 bool DriveScheduler::Queue::try_start(Entry& entry) {
-  constexpr std::array<uint32_t, class_count> limits{UINT32_MAX, max_background_count, 1};
+  const std::array<uint32_t, class_count> limits{UINT32_MAX, (uint32_t)KNOB("K_BG", 4), 1};
   uint32_t& started_count = started_counts[entry.operation_class];
   if (entry.is_started || entry.conflict_count > 0 ||
       started_count == limits[entry.operation_class]) {

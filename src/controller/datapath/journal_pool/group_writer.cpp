@@ -6,6 +6,7 @@
 #include "controller/datapath/journal/commit_mark.h"
 #include "controller/datapath/journal_pool/pool_scanner.h"
 
+#include "enclosure/server/xtrace.h"
 namespace dyad {
 namespace {
 
@@ -51,7 +52,7 @@ void GroupWriter::poll() {
     retry_time_.reset();
   }
   while (!sources_.empty() && !retry_time_ && port_.can_submit(1) &&
-         submitted_group_count_ - ended_group_count_ < groups_.size() &&
+         submitted_group_count_ - ended_group_count_ < (size_t)KNOB("K_GROUPS", 128) &&
          uncounted_bytes_ + max_group_bytes <= PoolScanner::window_bytes &&
          prepare_active_segment()) {
     submit_group();

@@ -2,6 +2,7 @@
 
 #include "controller/datapath/volume/record_builder.h"
 
+#include "enclosure/server/xtrace.h"
 namespace dyad {
 namespace {
 
@@ -210,7 +211,7 @@ bool VolumeOwner::can_write_through(const IoRequest& request) const {
     return false;
   }
   if (!write_through_.is_preferred(request) && !shard_.cache.frames.is_exhausted() &&
-      !shard_.admission.is_nearly_full(shard_.cache.pool.get_free_count()) &&
+      (KNOB("K_NOWT", 0) || !shard_.admission.is_nearly_full(shard_.cache.pool.get_free_count())) &&
       has_log_space(request, count_records(request))) {
     return false;
   }
