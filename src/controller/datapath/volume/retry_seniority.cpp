@@ -8,20 +8,22 @@
 namespace dyad {
 namespace {
 
-constexpr size_t entry_count = 4096;
+constexpr size_t entry_count = 8192;
 constexpr size_t max_search_count = 128;
 constexpr size_t set_size = 8;
 // A retry can wait this long in a congested path.
 constexpr Duration entry_retention = 2s;
 constexpr Duration max_turn_duration = 20ms;
 
-uint64_t hash_request(const IoRequest& request) {
-  // The data tells concurrent writes of one block apart.
-  const Bytes data(request.data, request.operation == IoOperation::write ? sector_bytes : 0);
-  return compute_crc32c(data) +
-         mix_bits(mix_bits(mix_bits(uint64_t{request.host_id} << 32 | request.volume_id) +
+uint64_t hash_range(const IoRequest& request) {
+  return mix_bits(mix_bits(mix_bits(uint64_t{request.host_id} << 32 | request.volume_id) +
                            request.offset_bytes) +
-                  request.length_bytes);
+                  request.length_bytes + static_cast<uint64_t>(request.operation));
+}
+
+uint64_t hash_range_and_data(const IoRequest& request) {
+  const Bytes data(request.data, request.operation == IoOperation::write ? sector_bytes : 0);
+  return mix_bits(hash_range(request) + compute_crc32c(data));
 }
 
 }  // namespace
@@ -31,23 +33,26 @@ void RetrySeniority::remember_request(const IoRequest& request, IoStatus status)
     return;  // A host that regains access sends a new command, which has no claim to this turn.
   }
   entries_.resize(entry_count);
-  const uint64_t hash = hash_request(request);
-  const TimePoint expiry_time = request.progress.arrival_time + entry_retention;
-  Entry& entry = select_entry(hash);
+  store_entry(hash_range(request), request, false);
+  store_entry(hash_range_and_data(request), request,
+              status == IoStatus::proof_required && !has_started_slices(request));
+}
+
+void RetrySeniority::store_entry(uint64_t hash, const IoRequest& request, bool is_same_command) {
+  const IoRequest::Progress& progress = request.progress;
+  TimePoint first_time = progress.first_arrival_time;
   // A host that abandons a path retries before the earlier attempt has left its queue.
-  const bool has_other_attempt =
-      entry.hash == hash && request.progress.arrival_time < entry.expiry_time;
-  const TimePoint first_time =
-      std::min(request.progress.first_arrival_time,
-               has_other_attempt ? entry.first_arrival_time : TimePoint::max());
-  entry = {hash, first_time, expiry_time,
-           status == IoStatus::proof_required && !has_started_slices(request)};
+  if (const std::optional<Entry> other_attempt = take_entry(hash, progress.arrival_time)) {
+    first_time = std::min(first_time, other_attempt->first_arrival_time);
+  }
+  const TimePoint expiry_time = progress.arrival_time + entry_retention;
+  select_entry(hash) = {hash, first_time, expiry_time, is_same_command};
   expiry_time_ = std::max(expiry_time_, expiry_time);
 }
 
 void RetrySeniority::enqueue_request(RequestList& requests, IoRequest& request) {
   TimePoint& arrival_time = request.progress.arrival_time;
-  const std::optional<Entry> entry = take_entry(request);
+  const std::optional<Entry> entry = take_entries(request);
   const TimePoint first_time = request.progress.first_arrival_time =
       entry ? entry->first_arrival_time : arrival_time;
   if (!entry) {
@@ -107,12 +112,17 @@ RetrySeniority::Entry& RetrySeniority::select_entry(uint64_t hash) {
   });
 }
 
-std::optional<RetrySeniority::Entry> RetrySeniority::take_entry(const IoRequest& request) {
+std::optional<RetrySeniority::Entry> RetrySeniority::take_entries(const IoRequest& request) {
   const TimePoint now = request.progress.arrival_time;
   if (now >= expiry_time_) {
     return std::nullopt;
   }
-  const uint64_t hash = hash_request(request);
+  const std::optional<Entry> range_entry = take_entry(hash_range(request), now);
+  const std::optional<Entry> exact_entry = take_entry(hash_range_and_data(request), now);
+  return exact_entry ? exact_entry : range_entry;
+}
+
+std::optional<RetrySeniority::Entry> RetrySeniority::take_entry(uint64_t hash, TimePoint now) {
   Entry& entry = select_entry(hash);
   return entry.hash == hash && now < entry.expiry_time ? std::optional(std::exchange(entry, {}))
                                                        : std::nullopt;

@@ -9,6 +9,9 @@ namespace dyad {
 
 // Lets a request that was sent back, as `busy` or for a liveness proof, keep its turn. Otherwise
 // every retry would start at the end of the queue, and could be sent back without limit.
+//
+// A request has two entries. One includes its data, which tells concurrent writes of one range
+// apart. The other does not, because a host may change its buffer between two attempts.
 class RetrySeniority {
  public:
   void remember_request(const IoRequest& request, IoStatus status = IoStatus::busy);
@@ -40,7 +43,10 @@ class RetrySeniority {
 
   // Returns the entry of `hash`, or else the one of its set that expires first.
   Entry& select_entry(uint64_t hash);
-  std::optional<Entry> take_entry(const IoRequest& request);
+  void store_entry(uint64_t hash, const IoRequest& request, bool is_same_command);
+  // Removes both entries of the request, and returns the more specific one.
+  std::optional<Entry> take_entries(const IoRequest& request);
+  std::optional<Entry> take_entry(uint64_t hash, TimePoint now);
 
   std::vector<Entry> entries_;
   TimePoint expiry_time_ = TimePoint::min();
