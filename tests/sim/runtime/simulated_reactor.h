@@ -53,6 +53,7 @@ class SimulatedReactor final : public Reactor {
   bool is_healthy() const { return !hung_ && slowdown_ == Duration(); }
   // Delays each iteration by `slowdown`, as if the thread were starved.
   void set_slowdown(Duration slowdown) { slowdown_ = slowdown; }
+  bool is_hung() const { return hung_; }
   void set_hung(bool hung) { hung_ = hung; }
 
  private:
