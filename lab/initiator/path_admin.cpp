@@ -10,6 +10,7 @@ constexpr uint32_t max_nsid = 65535;
 constexpr size_t scan_batch_size =
     24;  // The admin queue also holds keep-alives and an event request.
 constexpr uint8_t cmic_ana_reporting = 1U << 3;
+constexpr uint32_t ctratt_traffic_based_keep_alive = 1U << 6;
 
 nvme::Command make_identify(nvme::IdentifyCns cns, uint32_t nsid = 0) {
   return {.opcode = static_cast<uint8_t>(nvme::AdminOpcode::identify),
@@ -28,6 +29,9 @@ nvme::Command make_set_features(nvme::FeatureId feature, uint32_t value) {
 Task<> Path::use_controller() {
   co_await run_admin_command(make_identify(nvme::IdentifyCns::controller),
                              view_output(controller_));
+  if ((controller_.ctratt & ctratt_traffic_based_keep_alive) != 0) {
+    enable_traffic_based_keep_alive();
+  }
   co_await connect_io_queues();
   const uint32_t event_mask =
       controller_.oaes & (nvme::event_mask_namespace_change | nvme::event_mask_ana_change);
