@@ -10,7 +10,6 @@ constexpr uint32_t max_nsid = 65535;
 constexpr size_t scan_batch_size =
     24;  // The admin queue also holds keep-alives and an event request.
 constexpr uint8_t cmic_ana_reporting = 1U << 3;
-constexpr uint32_t ctratt_traffic_based_keep_alive = 1U << 6;
 
 nvme::Command make_identify(nvme::IdentifyCns cns, uint32_t nsid = 0) {
   return {.opcode = static_cast<uint8_t>(nvme::AdminOpcode::identify),
@@ -29,7 +28,7 @@ nvme::Command make_set_features(nvme::FeatureId feature, uint32_t value) {
 Task<> Path::use_controller() {
   co_await run_admin_command(make_identify(nvme::IdentifyCns::controller),
                              view_output(controller_));
-  if ((controller_.ctratt & ctratt_traffic_based_keep_alive) != 0) {
+  if ((controller_.ctratt & nvme::ctratt_traffic_based_keep_alive) != 0) {
     enable_traffic_based_keep_alive();
   }
   co_await connect_io_queues();

@@ -31,6 +31,8 @@ struct PortSpec {
   std::optional<Endpoint> advertised;  // The default is `listen`.
 };
 
+wire::PortConfig build_port_config(const PortSpec& spec);
+
 struct SlotSpec {
   std::vector<PortSpec> nvme_ports;
   PortSpec mirror_port;
@@ -61,9 +63,6 @@ ReservationTransaction build_initial_transaction(const wire::ArrayConfig& config
 // Checks every property that a controller relies on, except that it can read the format level.
 // `drive_bytes` is the size of each drive.
 Status validate_array_config(const wire::ArrayConfig& config, uint64_t drive_bytes);
-
-// Replaces a controller's iSCSI ports. An array that firmware 1.0 initialized has none.
-Status set_iscsi_ports(wire::ArrayConfig& config, Slot slot, const std::vector<PortSpec>& ports);
 
 // The names are "low", "normal" and "high".
 Status set_resync_priority(wire::ArrayConfig& config, std::string_view name);

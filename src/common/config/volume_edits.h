@@ -28,7 +28,7 @@ struct VolumeLimitChange {
 struct VolumeSpec {
   std::string name;
   uint64_t size_bytes = 0;  // Rounded up to a whole block.
-  uint32_t block_bytes = 4096;
+  uint32_t block_bytes = sector_bytes;
   std::optional<Slot> preferred_slot;  // The default is the slot that fewer volumes prefer.
   std::optional<uint64_t> journal_record_capacity;  // The default follows from the cache size.
 };
@@ -36,8 +36,6 @@ struct VolumeSpec {
 // Fails with kNotFound. The pointer is valid until `config` changes.
 StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
                                                 std::string_view name);
-
-inline uint32_t get_lun(const wire::VolumeConfig& volume) { return volume.nsid() - 1; }
 
 std::vector<Extent> list_extents(const ExtentConfigs& extents);
 // Returns the extents of the volume's reservation: those for data, then those for metadata.
