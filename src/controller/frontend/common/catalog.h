@@ -70,8 +70,8 @@ struct Catalog {
   std::vector<CatalogHost> hosts;
   // This controller is drained, or about to restart with every host connected to its partner.
   bool is_restart_pending = false;
-  // While a restart is pending, the hosts that have an iSCSI session with the partner.
-  std::set<HostId> partner_iscsi_host_ids;
+  // While a restart is pending, the hosts that have no iSCSI session with the partner.
+  std::set<HostId> dependent_host_ids;
   // This controller is isolated, and its partner was down before that, so no better path is known.
   bool is_last_controller = false;
   uint32_t format_level = format_levels.max;

@@ -33,7 +33,7 @@ AccessState compute_access_state(const Catalog& catalog, HostId host_id,
   if (volume.path_state == PathState::inaccessible) {
     return catalog.is_last_controller ? AccessState::non_optimized : AccessState::unavailable;
   }
-  return catalog.is_restart_pending && catalog.partner_iscsi_host_ids.contains(host_id)
+  return catalog.is_restart_pending && !catalog.dependent_host_ids.contains(host_id)
              ? AccessState::standby
              : AccessState::non_optimized;
 }
