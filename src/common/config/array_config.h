@@ -64,6 +64,10 @@ ReservationTransaction build_initial_transaction(const wire::ArrayConfig& config
 // `drive_bytes` is the size of each drive.
 Status validate_array_config(const wire::ArrayConfig& config, uint64_t drive_bytes);
 
+// Replaces a controller's iSCSI ports. A port whose listen address stays keeps its index, and each
+// new one gets the lowest free index. An array that firmware 1.0 initialized has none.
+Status set_iscsi_ports(wire::ArrayConfig& config, Slot slot, const std::vector<PortSpec>& ports);
+
 // The names are "low", "normal" and "high".
 Status set_resync_priority(wire::ArrayConfig& config, std::string_view name);
 std::string_view get_resync_priority_name(const wire::ArrayConfig& config);

@@ -19,8 +19,4 @@ inline uint32_t get_iscsi_port_index(const wire::SlotConfig& slot, int position)
 // Returns nullptr if no iSCSI port has `port_index`.
 const wire::PortConfig* find_iscsi_port(const wire::SlotConfig& slot, uint32_t port_index);
 
-// Replaces a controller's iSCSI ports. A port whose listen address stays keeps its index, and each
-// new one gets the lowest free index. An array that firmware 1.0 initialized has none.
-Status set_iscsi_ports(wire::ArrayConfig& config, Slot slot, const std::vector<PortSpec>& ports);
-
 }  // namespace dyad

@@ -1,6 +1,7 @@
 // Pure edits of the configuration's volumes. An edit that fails changes nothing.
 #pragma once
 
+#include "common/base/limits.h"
 #include "common/config/array_config.h"
 
 namespace dyad {
@@ -36,6 +37,8 @@ struct VolumeSpec {
 // Fails with kNotFound. The pointer is valid until `config` changes.
 StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
                                                 std::string_view name);
+
+inline uint32_t get_lun(const wire::VolumeConfig& volume) { return volume.nsid() - 1; }
 
 std::vector<Extent> list_extents(const ExtentConfigs& extents);
 // Returns the extents of the volume's reservation: those for data, then those for metadata.
