@@ -1,0 +1,24 @@
+# Unmerged work for 1.3.0
+
+These commits are in the history, but their changes are not in the tree: they have not been built together, and the whole suite
+has not run on any of them. Apply a283ceb and ba501c2 first, and then each range, with `git cherry-pick`. A merge does nothing.
+
+| Work | Commits |
+|---|---|
+| Level 3 as the default, and the rest of its correctness work | `ba501c2..786d390` |
+| Shared syncs for FUA writes | `e292870..0e14713` |
+| Write slices, and the order of retried writes | `ba501c2..0c5bd9f` |
+| FailureDetector | `668f66d..ee4cfe1` |
+| Network namespaces in the lab. Portal takeover is not written | `ba501c2..7e11208` |
+| Front ends for stock initiators | `ba501c2..170e0da` |
+| Drive inventory and operator commands | `668f66d..82201ab` |
+| An access probe for the campaign, and the check behind seed 10614. Not compiled | `ba501c2..25120ab` |
+
+## Findings
+
+- The regression on disks at level 2 comes from one `RWF_DSYNC` for each write. With a shared `fdatasync`, the crash and the swap
+  went from 275 and 328 ms to 62 and 84 ms on a 32-core VM.
+- `RetrySeniority` hashes a write's data, so a retry with other data loses its turn. That is the suspected cause of the audit's
+  30 s starvation without a battery.
+- In seed 10614, a read of a block that the seed had destroyed ends with a path error during a handover. The initiator returns
+  that status only after other errors have used its retries, and the simulator accepts only a media error there.
