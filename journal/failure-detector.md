@@ -19,7 +19,7 @@
   untried. At 600 ms the takeover works, but the slow joiner opens its session late, which replaces the reported cause.
 - Seeds 89 and 168 exceed the 2 s pause limit, undiagnosed. The run of 1..300 had a 40 s limit and may not have finished.
 - `AfterHandover.OldOwnerNotifiesHostsOnceTheNewOwnerHas` and `Checks.PauseCheckFailsWhenAHostStaysOnASilentPath`,
-  undiagnosed. These are from a partial run of `sim_test`.
+  and `FieldFailureCongestion.ResyncEndsOnACongestedLinkAtEveryPriority`, all undiagnosed. These are from a partial run of `sim_test`.
 
 ## Not done
 - Never run: the three cases, any system test, the fuzzers, clang-tidy, 1.2.0 as partner, thousands of seeds, the
