@@ -5,10 +5,10 @@ has not run on any of them. Apply a283ceb and ba501c2 first, and then each range
 
 | Work | Commits |
 |---|---|
-| Level 3 as the default, and the rest of its correctness work | `ba501c2..786d390` |
+| Level 3 as the default, and the rest of its correctness work | `ba501c2..fa72881` |
 | Shared syncs for FUA writes | `e292870..0e14713` |
-| Write slices, and the order of retried writes | `ba501c2..0c5bd9f` |
-| FailureDetector | `668f66d..ee4cfe1` |
+| Write slices, and the order of retried writes | `ba501c2..8420e81` |
+| FailureDetector | `ba501c2..e172f16` |
 | Network namespaces in the lab. Portal takeover is not written | `ba501c2..7e11208` |
 | Front ends for stock initiators | `ba501c2..170e0da` |
 | Drive inventory and operator commands | `668f66d..82201ab` |
