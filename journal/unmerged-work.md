@@ -22,3 +22,6 @@ has not run on any of them. Apply a283ceb and ba501c2 first, and then each range
   30 s starvation without a battery.
 - In seed 10614, a read of a block that the seed had destroyed ends with a path error during a handover. The initiator returns
   that status only after other errors have used its retries, and the simulator accepts only a media error there.
+- At level 3 in memory with write slices, one run of `restore` made small requests wait 1,132 ms in a crash, and large ones 5,352 ms
+  in a swap. There is no run without the slices. A full journal pool is suspected. Seeds 5676 and 15750 fail with the slices.
+- The FailureDetector fails seeds 89 and 168 and four simulator scenarios. The lab's namespaces have never run.
