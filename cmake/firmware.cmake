@@ -5,13 +5,11 @@ if(NOT TARGET dyad-controller)
 endif()
 
 add_custom_command(
-  OUTPUT firmware/current.img firmware/level-3.img firmware/signing-key.pub
+  OUTPUT firmware/current.img firmware/signing-key.pub
   COMMAND ${CMAKE_COMMAND} -E make_directory firmware keys
   COMMAND dyad-image keygen --key keys/signing-key.pem --public-key firmware/signing-key.pub
   COMMAND ${CMAKE_STRIP} -o dyad-controller.stripped $<TARGET_FILE:dyad-controller>
   COMMAND dyad-image pack dyad-controller.stripped --key keys/signing-key.pem -o firmware/current.img
-  COMMAND dyad-image pack dyad-controller.stripped --key keys/signing-key.pem -o firmware/level-3.img
-          --max-format-level 3
   DEPENDS dyad-controller dyad-image
   VERBATIM)
 add_custom_target(current_image ALL DEPENDS firmware/current.img)

@@ -14,9 +14,7 @@ std::string format_path_line(std::string_view key, const std::string& path) {
                       : fmt::format("{} = {}", key, format_toml_string(path));
 }
 
-bool is_build_image(std::string_view name) {
-  return name == "current" || name == "previous" || name == "level-3";
-}
+bool is_build_image(std::string_view name) { return name == "current" || name == "previous"; }
 
 }  // namespace
 
@@ -63,6 +61,7 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .controller_settings =
           table.contains("setting") ? table.get_strings("setting") : defaults.controller_settings,
       .firmware_path = read_firmware_path(table, defaults.firmware_path),
+      .max_format_level = get_count("format_level", format_levels.max, defaults.max_format_level),
       .program_directory = table.get_path("program_dir", defaults.program_directory),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
       .lacks_battery = table.get_bool("no_battery", defaults.lacks_battery),
@@ -83,6 +82,7 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           "host_iqn = " + format_toml_strings(options.host_iqns),
           "setting = " + format_toml_strings(options.controller_settings),
           format_path_line("firmware", options.firmware_path),
+          fmt::format("format_level = {}", options.max_format_level),
           format_path_line("program_dir", options.program_directory),
           fmt::format("link_faults = {}", options.has_link_faults),
           fmt::format("no_battery = {}", options.lacks_battery),

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/config/toml_table.h"
+#include "common/format/versions.h"
 #include "common/io/event_loop.h"
 
 namespace dyad::lab {
@@ -24,6 +25,8 @@ struct ArrayOptions {
   // Lines of TOML that replace or add to those of both controllers' configuration files.
   std::vector<std::string> controller_settings;
   std::string firmware_path;
+  // A new array has the highest level that its firmware offers, up to this one.
+  uint32_t max_format_level = format_levels.max;
   // The directory of dyad-enclosure and dyad-supervisor. The default is this program's.
   std::string program_directory;
   bool has_link_faults = false;

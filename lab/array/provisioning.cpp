@@ -15,7 +15,6 @@
 #include "common/config/node_config.h"
 #include "common/config/profile.h"
 #include "common/config/volume_edits.h"
-#include "common/format/versions.h"
 #include "lab/array/links.h"
 
 namespace dyad::lab {
@@ -183,7 +182,7 @@ Status provision_array(const LabArray& array) {
       .slots = {build_slot_spec(layout, Slot::a), build_slot_spec(layout, Slot::b)},
       .access = credentials.access};
   ASSIGN_OR_RETURN(wire::ArrayConfig config, build_initial_config(spec, fill_secure_random));
-  config.set_format_level(std::min<uint32_t>(format_levels.max, firmware.max_format_level()));
+  config.set_format_level(std::min(layout.options.max_format_level, firmware.max_format_level()));
   RETURN_IF_ERROR(add_volumes_and_hosts(layout.options, config));
 
   // This build formats the drives even for the enclosure of release 1.2.0, which lacks the flag.

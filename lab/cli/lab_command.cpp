@@ -53,6 +53,8 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
                &Options::host_iqns);
   set.add_option("--firmware", "An image file, or the build's 'current' (default) or 'previous'",
                  &Options::firmware_path, lab::resolve_firmware_path);
+  set.add_option("--format-level", "Create the array below its firmware's highest format level",
+                 &Options::max_format_level, parse_count<format_levels.max>);
   set.add_option("--program-dir", "Run the dyad-enclosure and dyad-supervisor in this directory",
                  &Options::program_directory, get_canonical_path);
   set.add_list("--setting", "KEY=VALUE for both controllers' configuration files; repeatable",

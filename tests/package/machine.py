@@ -1,6 +1,7 @@
 """A test machine: a mount namespace in which changes to /etc, /usr and /var are private."""
 
 import subprocess
+import tempfile
 import uuid
 from pathlib import Path
 
@@ -8,12 +9,15 @@ from lab_harness import SOURCE_DIRECTORY, run_program
 
 SETUP_SCRIPT = """
 mount -t tmpfs tmpfs "$1"
+mount --bind "$3" /srv
+chmod 755 /srv
 for name in etc usr var; do
   mkdir "$1/$name" "$1/$name.work"
   mount -t overlay overlay -o "lowerdir=/$name,upperdir=$1/$name,workdir=$1/$name.work" "/$name"
 done
 install "$2/tests/package/systemctl" /usr/local/bin/
-for directory in /run /srv; do mount -t tmpfs -o mode=755 tmpfs "$directory"; done
+mount -t tmpfs -o mode=755 tmpfs /run
+mount -t tmpfs tmpfs /dev/shm
 [ ! -d "$2" ] || mount -t tmpfs tmpfs "$2"  # Hides the checkout.
 echo ready
 read -r _
@@ -30,8 +34,11 @@ class MachineUnavailableError(Exception):
 class Machine:
     def __init__(self, directory):
         directory.mkdir()
+        # Unlike /tmp, /var/tmp is never a tmpfs, which `dyad init` refuses.
+        self.disk_directory = tempfile.TemporaryDirectory(dir="/var/tmp")
+        directories = [directory, SOURCE_DIRECTORY, self.disk_directory.name]
         self.holder = subprocess.Popen(
-            ["unshare", "--mount", "sh", "-ec", SETUP_SCRIPT, "sh", directory, SOURCE_DIRECTORY],
+            ["unshare", "--mount", "sh", "-ec", SETUP_SCRIPT, "sh", *directories],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -55,8 +62,9 @@ class Machine:
     def get_process_id(self, unit):
         return int(self.get_path(f"/run/{unit}.pid").read_text())
 
-    def change_boot_id(self):
-        """Makes programs that start later conclude that the machine has rebooted."""
+    def simulate_reboot(self):
+        """Empties the shared memory, and changes the boot ID for programs that start later."""
+        self.run_program("find", "/dev/shm", "-name", "dyad-cache-*", "-delete")
         boot_id = uuid.uuid4()
         self.get_path(f"/run/{boot_id}").write_text(f"{boot_id}\n")
         self.run_program("mount", "--bind", f"/run/{boot_id}", "/proc/sys/kernel/random/boot_id")
@@ -70,3 +78,4 @@ class Machine:
         for path in self.get_path("/var/log").glob("dyad-*.log"):
             print(f"==> {path}", *path.read_text().splitlines()[-30:], sep="\n")
         self.holder.communicate()
+        self.disk_directory.cleanup()

@@ -95,8 +95,14 @@ class InstalledArray(Lab):
 
     def boot_controllers(self):
         for machine in self.controllers:
-            machine.change_boot_id()
+            machine.simulate_reboot()
             machine.run_program("systemctl", "start", CONTROLLER_UNIT)
+
+    def cycle_power(self):
+        for machine in self.machines.values():
+            machine.cut_power()
+        self.machines["enclosure"].run_program("systemctl", "start", ENCLOSURE_UNIT)
+        self.boot_controllers()
 
     def get_boot_ids(self):
         return [controller["boot_id"] for controller in self.get_status()["controllers"]]
@@ -178,7 +184,7 @@ def test_initialization_refuses_firmware_that_cannot_read_the_format_level(array
     machine = array.machines["a"]
     shutil.copyfile(LEVEL_1_IMAGE, machine.get_path("/usr/lib/dyad/firmware/current.img"))
     error = get_error(run_program(DYAD, "init", array.file, "--timeout=0s", check=False))
-    assert "cannot read the new array's format level 2" in error
+    assert "cannot read the new array's format level 3" in error
     assert not machine.get_path("/etc/dyad/secret").exists()
 
     machine.install_package(package)
@@ -279,7 +285,11 @@ def test_erased_controllers_hold_nothing_and_can_be_enrolled_one_at_a_time(array
     assert secret_path.read_text() != secret
 
 
-def test_caches_survive_reboots_but_not_a_power_loss_of_both_machines(array):
+def test_declared_batteries_survive_reboots_and_their_failure_is_reported(array):
+    setting = 'cache_directory = "/srv/cache"'
+    array.file.write_text(
+        array.file.read_text().replace(setting, f"{setting}\ncache_battery_backed = true")
+    )
     array.initialize()
     histories = []
     for verb in ("stop", "kill"):
@@ -294,16 +304,21 @@ def test_caches_survive_reboots_but_not_a_power_loss_of_both_machines(array):
         histories.append(array.run_job(f"read-{verb}", "rw=read bs=128k", HOST_FLAG))
     run_program(DYAD, "check", *histories)
 
-    for machine in array.machines.values():
-        machine.cut_power()
-    array.machines["enclosure"].run_program("systemctl", "start", ENCLOSURE_UNIT)
-    array.boot_controllers()
+    array.cycle_power()
     array.wait_for_status(
         lambda status: all(entry.get("serving") for entry in status["controllers"]), "both to boot"
     )
     assert array.get_status()["state"] == "offline"
     array.run_command("volume", "recover", "ledger", "--accept-data-loss")
     array.wait_until_balanced()
+
+
+def test_default_installation_loses_nothing_in_a_power_loss_of_all_machines(array):
+    array.initialize()
+    history = array.run_job("write", "rw=randwrite bs=4k size=1m iodepth=8", HOST_FLAG)
+    array.cycle_power()
+    array.wait_until_balanced()
+    array.verify_data(history)
 
 
 def test_initialization_uses_only_blank_block_devices(array, tmp_path, request):

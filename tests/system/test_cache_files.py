@@ -5,10 +5,9 @@ import shutil
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, DYAD, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
 from upgrade_harness import run_verified_load
 
-LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
 ARRAY_OPTIONS = {"volumes": 1, "volume_size": "4MiB", "cache_size": "16MiB", "block_size": 512}
 
 
@@ -99,7 +98,7 @@ def test_restore_cache_brings_back_the_writes_of_two_lost_controllers(lab, tmp_p
 
 def test_battery_saves_the_live_cache_in_a_power_loss(disk_lab):
     lab = disk_lab
-    history = create_dirty_array(lab, firmware=LEVEL_3_IMAGE)
+    history = create_dirty_array(lab)
     live_paths = [get_cache_path(lab, slot).readlink() for slot in "ab"]
     lab.inject_fault("battery-failure", "b")
     lab.inject_fault("power-loss", "a")
@@ -122,7 +121,7 @@ def is_trusted_after_a_reboot(lab, slot):
 def test_declared_battery_is_trusted_for_a_mapped_disk_file_only_below_level_3(disk_lab):
     lab = disk_lab
     lab.create(**ARRAY_OPTIONS, firmware="previous")
-    lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     assert is_trusted_after_a_reboot(lab, "a")
     lab.run_command("upgrade", "activate")
     wait_until(lambda: not is_trusted_after_a_reboot(lab, "a"), "the header to change")
@@ -133,7 +132,7 @@ def test_declared_battery_is_trusted_for_a_mapped_disk_file_only_below_level_3(d
 def test_rollback_returns_the_live_caches_to_the_previous_release(disk_lab):
     lab = disk_lab
     lab.create(**ARRAY_OPTIONS, firmware="previous")
-    lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     lab.run_command("upgrade", "activate")
     lab.stop()
     lab.start()

@@ -3,10 +3,9 @@
 import json
 import os
 
-from lab_harness import BUILD_DIRECTORY, DYAD, count_drive_bytes, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, count_drive_bytes, run_program, wait_until
 from upgrade_harness import ARRAY_OPTIONS, run_verified_load
 
-LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
 BLOCK_BYTES = 4096
 
 
@@ -41,7 +40,7 @@ def prefill_drives(lab, size_mib):
 
 
 def activate_level_3(lab):
-    lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     lab.run_command("upgrade", "activate")
 
 
@@ -50,7 +49,7 @@ def list_loss_warnings(status):
 
 
 def test_corruption_of_migrated_data_is_a_media_error_until_the_block_is_written(lab):
-    lab.create(volumes=1, volume_size="1TiB")
+    lab.create(volumes=1, volume_size="1TiB", firmware="previous")
     drive_path = list_drive_files(lab)[5]
     old_offsets = list_allocated_offsets(drive_path)
     histories = [prefill_drives(lab, size_mib=6)]
@@ -83,7 +82,7 @@ def test_corruption_of_migrated_data_is_a_media_error_until_the_block_is_written
 
 
 def test_discard_returns_its_drive_space(lab):
-    lab.create(firmware="level-3", volumes=1, volume_size="32MiB", cache_size="16MiB")
+    lab.create(volumes=1, volume_size="32MiB", cache_size="16MiB")
     lab.wait_until_journal_pool_is_written(lab.directory)
     histories = [prefill_drives(lab, size_mib=32)]
     allocated_bytes = count_drive_bytes(lab.directory)

@@ -11,6 +11,7 @@ MIB = 1 << 20
 HOST_NQN = "nqn.2025-01.example.dyad:enclosure-files"
 HOST_FLAG = f"--host-nqn={HOST_NQN}"
 ARRAY_OPTIONS = {"volumes": 1, "volume_size": "2MiB", "host_nqn": HOST_NQN}
+PREVIOUS_ENCLOSURE_OPTIONS = {"program_dir": PREVIOUS_PROGRAM_DIRECTORY, "format_level": 2}
 
 
 def verify_data(lab, *histories):
@@ -27,9 +28,7 @@ def has_warning(status, code):
     return any(warning["code"] == code for warning in status["warnings"])
 
 
-@pytest.mark.parametrize(
-    "options", [{}, {"program_dir": PREVIOUS_PROGRAM_DIRECTORY}], ids=["current", "previous"]
-)
+@pytest.mark.parametrize("options", [{}, PREVIOUS_ENCLOSURE_OPTIONS], ids=["current", "previous"])
 def test_running_controllers_refuse_blank_and_old_drives(lab, options):
     lab.create(**ARRAY_OPTIONS, **options)
     with lab.run_load("load", "rw=randwrite bs=4k rate_iops=200", HOST_FLAG) as history:
@@ -66,7 +65,7 @@ def test_old_copy_is_refused_without_a_later_transaction_or_checkpoint(lab):
 
 
 def test_booting_controllers_refuse_an_old_directory(lab):
-    lab.create(**ARRAY_OPTIONS, firmware="level-3")
+    lab.create(**ARRAY_OPTIONS)
     lab.inject_fault("copy-drives", "enclosure")
     history = lab.run_job("write", "rw=write bs=128k", HOST_FLAG)
     lab.run_command("volume", "move", "vol1", "b")
@@ -88,8 +87,7 @@ def test_booting_controllers_refuse_an_old_directory(lab):
 
 
 def test_level_3_needs_the_current_enclosure(lab):
-    lab.create(**ARRAY_OPTIONS, program_dir=PREVIOUS_PROGRAM_DIRECTORY)
-    lab.run_command("upgrade", "start", DYAD.parent.parent / "firmware/level-3.img", "--wait")
+    lab.create(**ARRAY_OPTIONS, **PREVIOUS_ENCLOSURE_OPTIONS)
     lab.expect_failure("the enclosure", "upgrade", "activate")
 
 
@@ -114,7 +112,7 @@ def small_disk(lab, tmp_path):
 
 def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
     sizes = {"volumes": 2, "volume_size": "128MiB", "cache_size": "16MiB"}
-    lab.create(**ARRAY_OPTIONS | sizes, firmware="level-3", drive_dir=small_disk)
+    lab.create(**ARRAY_OPTIONS | sizes, drive_dir=small_disk)
     wait_until(lambda: any(small_disk.glob("*/reserve")), "the reserve")
     lab.wait_until_journal_pool_is_written(small_disk)
     initial_free_bytes = count_free_bytes(small_disk)

@@ -20,7 +20,8 @@ def flip_descriptor_bit(lab, lsn):
 
 
 def test_damaged_record_is_named_and_only_that_write_is_lost(lab):
-    lab.create(volumes=1, volume_size="8MiB", host_nqn=HOST_NQN, setting="solo_write_through=false")
+    options = {"format_level": 2, "setting": "solo_write_through=false"}
+    lab.create(volumes=1, volume_size="8MiB", host_nqn=HOST_NQN, **options)
     lab.inject_fault("kill", "b")
     lab.wait_for_state("solo")
     # Continuous writes to the second half keep the volume from destaging while idle.
@@ -39,7 +40,7 @@ def test_damaged_record_is_named_and_only_that_write_is_lost(lab):
 
 @pytest.mark.parametrize("order", [("both", "enclosure"), ("b", "enclosure", "a")], ids="-".join)
 def test_power_loss_without_batteries_loses_nothing(lab, order):
-    lab.create(firmware="level-3", no_battery=True, host_nqn=HOST_NQN)
+    lab.create(no_battery=True, host_nqn=HOST_NQN)
     assert lab.get_status()["power_loss_protection"] == "journal"
     with lab.run_load("load", "rw=randrw rate_iops=1000", HOST_FLAG) as history:
         lab.wait_for_writes(500)

@@ -129,7 +129,7 @@ def test_current_firmware_runs_under_the_previous_enclosure_and_supervisor(lab):
     lab.create(**PREVIOUS_PACKAGE_OPTIONS, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
-        lab.run_command("upgrade", "activate")
+        lab.expect_failure("the enclosure runs release 1.2.0", "upgrade", "activate")
         for node in ("enclosure", "a", "b"):
             lab.inject_fault("restart", node)
             wait_for_versions(lab, [new, new])

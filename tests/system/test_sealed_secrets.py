@@ -4,10 +4,8 @@ import os
 import secrets
 
 from conformance.iscsi.client import HOST_IQN, get_url
-from lab_harness import BUILD_DIRECTORY, DYAD, PREVIOUS_IMAGE, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program, wait_until
 from upgrade_harness import ARRAY_OPTIONS, get_versions, wait_for_versions
-
-LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
 
 
 def write_secret(path):
@@ -51,7 +49,7 @@ def test_secrets_survive_activation_a_rotation_an_old_spare_and_a_rollback(lab, 
     lab.create(firmware=PREVIOUS_IMAGE, host_iqn=HOST_IQN, **ARRAY_OPTIONS)
     first_secret = set_chap_secret(lab)
     assert is_in_store(lab, first_secret)
-    lab.run_command("upgrade", "start", LEVEL_3_IMAGE, "--wait")
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     lab.run_command("upgrade", "activate")
     assert not is_in_store(lab, first_secret)
     assert list_accepting_slots(lab, first_secret) == ["a", "b"]
@@ -74,7 +72,7 @@ def test_secrets_survive_activation_a_rotation_an_old_spare_and_a_rollback(lab, 
 
 
 def test_array_whose_secret_was_lost_serves_after_a_reset_and_locks_out_chap_hosts(lab):
-    lab.create(firmware=LEVEL_3_IMAGE, host_iqn=HOST_IQN, **ARRAY_OPTIONS)
+    lab.create(host_iqn=HOST_IQN, **ARRAY_OPTIONS)
     certificate_path = lab.directory / "certificate.pem"
     assert not is_in_store(lab, certificate_path.read_text())
     chap_secret = set_chap_secret(lab)

@@ -135,7 +135,7 @@ def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab):
 @needs_level_1_image
 def test_status_names_firmware_that_cannot_read_the_format_level(lab):
     def wait_for_cause(slot):
-        pattern = rf"Controller {slot} runs firmware \S+, which cannot read format level 2"
+        pattern = rf"Controller {slot} runs firmware \S+, which cannot read format level 3"
         return lab.wait_for_status(lambda status: re.search(pattern, status["cause"]), pattern)
 
     lab.create(**ARRAY_OPTIONS)

@@ -158,7 +158,7 @@ wire::FirmwareImage get_build_manifest() {
   wire::FirmwareImage manifest;
   manifest.set_version(std::string(get_firmware_version()));
   manifest.set_min_format_level(format_levels.min);
-  manifest.set_max_format_level(default_format_level);
+  manifest.set_max_format_level(format_levels.max);
   manifest.set_min_mirror_protocol(mirror_protocol_versions.min);
   manifest.set_max_mirror_protocol(mirror_protocol_versions.max);
   return manifest;
@@ -187,9 +187,6 @@ StatusOr<std::string> pack_image(std::string_view description, std::string_view 
   }
   if (!options.version.empty()) {
     json["version"] = options.version;
-  }
-  if (options.max_format_level != 0) {
-    json["max_format_level"] = options.max_format_level;
   }
   json["substitute"] = options.substitute;
   json["program_bytes"] = program.size();

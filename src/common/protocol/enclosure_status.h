@@ -1,9 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 namespace dyad {
+
+namespace wire {
+class DriveInventory;
+}
 
 // The file system under sparse drive files. Block devices and protocol 1 leave all fields 0.
 struct FileSystemSpace {
@@ -18,6 +23,7 @@ struct EnclosureStatus {
   std::string refusal;  // Why the controller refuses it. Empty if it was accepted.
   uint16_t protocol_version = 0;
   FileSystemSpace space;
+  std::shared_ptr<const wire::DriveInventory> inventory;  // Null with protocol 1.
 };
 
 }  // namespace dyad

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from lab_harness import CURRENT_IMAGE, DYAD_IMAGE, LEVEL_1_IMAGE, PREVIOUS_IMAGE, run_program
 
-from .audited_array import LEVEL_3_IMAGE, PROFILES
+from .audited_array import PROFILES
 from .catalog import SCENARIOS
 from .runner import Case, run_logged_case
 
@@ -44,7 +44,7 @@ def list_cases(arguments):
 
 
 def check_images():
-    for image in (LEVEL_1_IMAGE, PREVIOUS_IMAGE, CURRENT_IMAGE, LEVEL_3_IMAGE):
+    for image in (LEVEL_1_IMAGE, PREVIOUS_IMAGE, CURRENT_IMAGE):
         if not image.exists():
             sys.exit(f"error: {image} does not exist; run `make test-firmware`")
         manifest = json.loads(run_program(DYAD_IMAGE, "inspect", image).stdout)

@@ -6,7 +6,7 @@ import random
 import re
 import time
 
-from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, run_program, wait_until
+from lab_harness import DYAD, LEVEL_1_IMAGE, run_program, wait_until
 
 from .checker import check_record, list_waits
 from .cluster import MEMBER_COUNT, Cluster, get_member_settings
@@ -18,21 +18,16 @@ from .workload import ISCSI_HOSTS, NVME_HOSTS, Volume, Workload
 
 # The host types of each mode. A scenario's extra hosts have the last one.
 MODES = {"nvme": [NvmeHost], "iscsi": [IscsiHost], "mixed": [NvmeHost, IscsiHost]}
-LEVEL_3_IMAGE = BUILD_DIRECTORY / "firmware/level-3.img"
-# The flags of `dyad lab up` for each profile. An upgrade scenario upgrades to its firmware.
-PROFILES = {
-    "level2": {"firmware": CURRENT_IMAGE},
-    "level3": {"firmware": LEVEL_3_IMAGE},
-    "nobattery": {"firmware": LEVEL_3_IMAGE, "no_battery": True},
-}
+# The flags of `dyad lab up` for each profile.
+PROFILES = {"level2": {"format_level": 2}, "level3": {}, "nobattery": {"no_battery": True}}
+LEVEL_3_PROFILES = ("level3", "nobattery")
 PLANNED_LIMIT, FAILURE_LIMIT, NO_LIMIT = 1.0, 2.0, math.inf
 
 
 class AuditedArray:
     def __init__(self, lab, seed, mode, profile):
         self.lab = lab
-        self.image = PROFILES[profile]["firmware"]
-        self.format_level = 3 if self.image == LEVEL_3_IMAGE else 2
+        self.format_level = PROFILES[profile].get("format_level", 3)
         self.host_types = MODES[mode]
         self.seed = seed
         self.random = random.Random(seed)

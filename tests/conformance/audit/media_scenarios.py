@@ -5,7 +5,7 @@ import time
 
 from lab_harness import run_program, wait_until
 
-from .audited_array import FAILURE_LIMIT, NO_LIMIT
+from .audited_array import FAILURE_LIMIT, LEVEL_3_PROFILES, NO_LIMIT
 from .catalog import register_scenario
 from .multipath import STOCK_TIMEOUTS
 from .record import Request
@@ -117,7 +117,7 @@ def replace_open_drive_files(array):
     array.workload.access_volume("read", volume)
 
 
-@register_scenario("mirrored", "solo", profiles=("level3", "nobattery"))
+@register_scenario("mirrored", "solo", profiles=LEVEL_3_PROFILES)
 def lose_power(array, mode):
     """Without a battery both caches are lost, so the drives must hold every acknowledged write."""
     first, second = array.choose_slots()

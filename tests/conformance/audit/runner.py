@@ -26,7 +26,7 @@ class Case:
     seed: str  # Selects the workload, the slots and the random faults. Timing is not repeatable.
     min_duration: float = 0  # The scenario repeats on its array for at least this long.
     has_pause_limits: bool = True
-    profile: str = "level2"
+    profile: str = "level3"
 
     def __str__(self):
         return f"{self.profile}-{self.mode}-{self.scenario_name}-{self.seed}"

@@ -16,7 +16,7 @@ CASES = [
         marks=[needs_level_1_image] if scenario.needs_older_firmware else [],
     )
     for name, scenario in SCENARIOS.items()
-    if "nvme" in scenario.modes and "level2" in scenario.profiles
+    if "nvme" in scenario.modes and "level3" in scenario.profiles
 ]
 # Up to 19 hosts share one Python thread, so on a busy machine their waits measure the client.
 CASES += [
@@ -25,6 +25,7 @@ CASES += [
     Case("revoke_held_writes-takeover", "mixed", "1", has_pause_limits=False),
     Case("change_configuration_during-pause", "mixed", "1", has_pause_limits=False),
     Case("lose_power-mirrored", "mixed", "1", has_pause_limits=False, profile="nobattery"),
+    Case("kill_both_and_restart_one", "mixed", "1", has_pause_limits=False, profile="level2"),
 ]
 
 

@@ -2,8 +2,9 @@
 
 import json
 
-from lab_harness import LEVEL_1_IMAGE, wait_until
+from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE, wait_until
 
+from .audited_array import LEVEL_3_PROFILES
 from .catalog import register_scenario
 from .workload import NVME_HOSTS
 
@@ -12,10 +13,10 @@ def get_image_ids(array):
     return [controller["image_id"] for controller in array.lab.get_status()["controllers"]]
 
 
-@register_scenario(needs_older_firmware=True)
+@register_scenario(profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
 def upgrade_activate_and_roll_back(array):
     original_ids = get_image_ids(array)
-    array.run_command("upgrade", "start", array.image, "--wait")
+    array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     assert set(get_image_ids(array)).isdisjoint(original_ids)
     array.run_command("upgrade", "activate")
     array.wait_for_io()
@@ -23,11 +24,11 @@ def upgrade_activate_and_roll_back(array):
     assert get_image_ids(array) == original_ids
 
 
-@register_scenario(modes=("mixed",), firmware=LEVEL_1_IMAGE)
+@register_scenario(modes=("mixed",), profiles=LEVEL_3_PROFILES, firmware=LEVEL_1_IMAGE)
 def use_iscsi_between_upgrade_and_rollback(array):
     """The level 1 release must return what iSCSI hosts wrote, although it has no iSCSI."""
     original_ids = get_image_ids(array)
-    array.run_command("upgrade", "start", array.image, "--wait")
+    array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     array.run_command("upgrade", "activate")
     level = array.format_level
     array.lab.wait_for_status(lambda status: status["format_level"] == level, f"format {level=}")
@@ -54,14 +55,14 @@ def pause_upgrade(array, step):
         upgrade = json.loads(array.lab.run_command("upgrade", "status", "--json").stdout)
         return upgrade["paused"] and upgrade["step"] == step
 
-    array.run_command("upgrade", "start", array.image, f"--pause-at={step}")
+    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--pause-at={step}")
     wait_until(is_paused, f"an upgrade paused at step={step}")
 
 
 UPGRADE_STEPS = ("stage", "precheck", "evacuate", "restart", "rejoin", "restore-paths", "rebalance")
 
 
-@register_scenario(needs_older_firmware=True)
+@register_scenario(profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
 def roll_back_at_each_step(array):
     original_ids = get_image_ids(array)
     for step in UPGRADE_STEPS:
@@ -71,7 +72,7 @@ def roll_back_at_each_step(array):
         assert get_image_ids(array) == original_ids
 
 
-@register_scenario(needs_older_firmware=True)
+@register_scenario(profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
 def kill_with_mixed_versions(array):
     original_ids = get_image_ids(array)
     slot, _ = array.choose_slots()
@@ -85,12 +86,12 @@ def kill_with_mixed_versions(array):
     assert get_image_ids(array) == original_ids
 
 
-@register_scenario(modes=("mixed",), needs_older_firmware=True)
+@register_scenario(modes=("mixed",), profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
 def move_volumes_with_mixed_versions(array):
     """The releases differ in when they tell hosts about a handover."""
     original_ids = get_image_ids(array)
     slots = array.choose_slots()
-    array.run_command("upgrade", "start", array.image, f"--controller={slots[0]}", "--wait")
+    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--controller={slots[0]}", "--wait")
     array.wait_for_recovery()
     for slot in slots * 25:
         for volume in array.volumes:

@@ -22,7 +22,7 @@ constexpr const char* previous_release_version = "0.1.0";
 
 // One whose version starts with this has format level 2 and mirror protocol 2.
 constexpr const char* protocol_2_version = "0.2.0";
-// One whose major version is this one's offers format level 3. Others offer default_format_level.
+// One whose major version is this one's offers format level 3. Others offer level 2.
 constexpr const char* level_3_version = "30.0.0";
 
 inline wire::FirmwareImage make_image(const std::string& version) {
@@ -33,7 +33,7 @@ inline wire::FirmwareImage make_image(const std::string& version) {
     return upgrade::make_manifest(version, 1, 2);
   }
   wire::FirmwareImage image =
-      upgrade::make_manifest(version, 1, version.starts_with("30.") ? 3 : default_format_level);
+      upgrade::make_manifest(version, 1, version.starts_with("30.") ? 3 : 2);
   image.set_max_mirror_protocol(mirror_protocol_versions.max);
   return image;
 }
