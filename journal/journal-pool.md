@@ -10,6 +10,7 @@ journal write allocated pages in a drive's file. The pool's speed has not been m
 | Segments are written in the background | Writing the pool before its use | That would delay a first boot by 16 s at 1 GB/s |
 | A repair scans the pool again | Keeping each record's location | The write path stays free of it |
 | A released half keeps its reservation | Deleting it | Its epoch would fall at the next activation |
+| Segments are zeroed after a deletion | Zeroing each freed segment | That would double the pool's writes after every takeover. The header's list of 119 volumes limits a boot's erasure to the segments that were in use |
 
 ## Wrong guesses
 

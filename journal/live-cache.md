@@ -24,6 +24,9 @@ A file is verified in place before it is loaded, so that another array's file or
 A failed `fsync` of a mapped file invalidates it: the kernel may already have dropped the pages. A failed save can be repeated,
 because each attempt writes every byte from memory.
 
+On DAX, flushing the cache lines of each page and descriptor would add a second store path that no machine of ours can test.
+So a DAX file is mapped directly only where the platform flushes the CPU caches itself. Other DAX devices count as disks.
+
 ## Not measured
 
 The time to save and load 8 GB, the main job with live caches, DAX, and `mlock` on a machine with swap space.

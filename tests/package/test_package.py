@@ -179,6 +179,15 @@ def test_initialization_never_overwrites_data_and_can_be_repeated(array):
     assert array.get_status()["volumes"][0]["name"] == "ledger"
 
 
+def test_initialization_refuses_a_tmpfs(array):
+    for key, name in [("drive_directory", "drives"), ("cache_directory", "cache")]:
+        array.file.write_text(array.file.read_text().replace(f"/srv/{name}", f"/run/new/{name}"))
+        error = get_error(run_program(DYAD, "init", array.file, check=False))
+        assert f"{key}=/run/new/{name} is on a tmpfs" in error
+        array.write_array_file()
+    array.initialize()
+
+
 @needs_level_1_image
 def test_initialization_refuses_firmware_that_cannot_read_the_format_level(array, package):
     machine = array.machines["a"]

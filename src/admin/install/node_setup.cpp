@@ -1,8 +1,10 @@
 #include "admin/install/node_setup.h"
 
 #include <absl/strings/str_replace.h>
+#include <linux/magic.h>
 #include <pwd.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -51,6 +53,21 @@ Status check_same_array(const NodeBundle& bundle) {
                       installed_secret_path);
   }
   return absl::IsNotFound(secret.status()) ? Status() : secret.status();
+}
+
+// `directory` need not exist yet. `key` is its name in the array file.
+Status check_persistent(std::string_view key, const std::string& directory) {
+  struct statfs file_system{};
+  fs::path path = directory;
+  while (::statfs(path.c_str(), &file_system) != 0 && path.has_relative_path()) {
+    path = path.parent_path();
+  }
+  if (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC) {
+    return make_input_error(
+        "{}={} is on a tmpfs or ramfs, which a reboot empties: use a directory on a disk", key,
+        directory);
+  }
+  return {};
 }
 
 // Gives the service user a directory that is new or empty, or that it owns already.
@@ -124,6 +141,7 @@ Status format_drives(const NodeBundle& bundle) {
 }
 
 Status install_enclosure(const NodeBundle& bundle) {
+  RETURN_IF_ERROR(check_persistent("drive_directory", bundle.data_directory));
   ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
   const StatusOr<EnclosureConfig> existing = load_enclosure_config(enclosure_config_path);
   if (!absl::IsNotFound(existing.status())) {
@@ -232,6 +250,7 @@ Status check_replacement(const NodeBundle& bundle, Slot slot) {
 }
 
 Status install_controller(const NodeBundle& bundle, const std::string& factory_image_path) {
+  RETURN_IF_ERROR(check_persistent("cache_directory", bundle.data_directory));
   RETURN_IF_ERROR(check_initial_firmware(bundle, factory_image_path));
   ControllerConfig config{.cache_file = fs::path(bundle.data_directory) / "cache",
                           .firmware_directory = installed_firmware_directory,

@@ -19,7 +19,4 @@ constexpr VersionRange mirror_protocol_versions{.min = 1, .max = 3};
 // common/format/features.h lists what each level adds.
 constexpr VersionRange format_levels{.min = 1, .max = 3};
 
-// The highest level that an image offers, unless `dyad-image pack --max-format-level` raises it.
-constexpr uint32_t default_format_level = 2;
-
 }  // namespace dyad

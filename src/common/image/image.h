@@ -26,8 +26,7 @@ wire::FirmwareImage get_build_manifest();
 std::string describe_build();
 
 struct PackOptions {
-  std::string version;            // If not empty, it replaces the description's.
-  uint32_t max_format_level = 0;  // Likewise, if not 0.
+  std::string version;  // If not empty, it replaces the description's.
   bool substitute = false;
 };
 

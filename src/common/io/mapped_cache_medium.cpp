@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <condition_variable>
+#include <filesystem>
 #include <thread>
 #include <vector>
 
@@ -26,10 +27,23 @@ StatusOr<uint64_t> hash_kernel_boot_id() {
   return (high_bits << 32) | compute_crc32c(bytes) | 1;
 }
 
+// The controller flushes no cache lines. So DAX keeps its stores through a power loss only if the
+// device's NVDIMM region includes the CPU caches in its persistence domain.
 bool is_on_persistent_memory(const FileDescriptor& file) {
   struct statx metadata{};
-  return ::statx(file.get(), "", AT_EMPTY_PATH, 0, &metadata) == 0 &&
-         (metadata.stx_attributes & STATX_ATTR_DAX) != 0;
+  if (::statx(file.get(), "", AT_EMPTY_PATH, 0, &metadata) != 0 ||
+      (metadata.stx_attributes & STATX_ATTR_DAX) == 0) {
+    return false;
+  }
+  std::error_code error;
+  std::filesystem::path device = std::filesystem::canonical(
+      fmt::format("/sys/dev/block/{}:{}", metadata.stx_dev_major, metadata.stx_dev_minor), error);
+  for (; device.has_relative_path(); device = device.parent_path()) {
+    if (const auto domain = read_file(device / "persistence_domain", 4 * kib); domain.ok()) {
+      return domain->starts_with("cpu_cache");
+    }
+  }
+  return false;
 }
 
 class Medium final : public MappedCacheMedium {

@@ -102,7 +102,13 @@ void* map_aligned(const FileDescriptor& file, uint64_t size_bytes, int protectio
     size_t space_bytes = range_bytes;
     hint = std::align(huge_page_bytes, size_bytes, range, space_bytes);
   }
-  return ::mmap(hint, size_bytes, protection, MAP_SHARED, file.get(), 0);
+  // On DAX, MAP_SYNC makes a page's file system metadata durable before the first store to it.
+  // Other files refuse the flag.
+  void* address =
+      ::mmap(hint, size_bytes, protection, MAP_SHARED_VALIDATE | MAP_SYNC, file.get(), 0);
+  return address != MAP_FAILED || (errno != EOPNOTSUPP && errno != EINVAL)
+             ? address
+             : ::mmap(hint, size_bytes, protection, MAP_SHARED, file.get(), 0);
 }
 
 // Locked pages cost more to map and unmap, so a machine without swap space gets no lock.

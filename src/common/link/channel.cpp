@@ -12,7 +12,7 @@ namespace dyad {
 struct Channel::FrameHeader {
   uint32_t body_bytes;
   uint16_t type;
-  uint16_t checked_bytes;  // The checksum covers this prefix of the body, or all of it for 0.
+  uint16_t reserved;
 };
 
 Channel::Channel(ChannelHandler& handler) : handler_(handler) {}
@@ -52,27 +52,13 @@ uint16_t Channel::get_version() const { return version_; }
 
 void Channel::send_message(uint16_t type, Bytes header, Bytes payload) {
   CHECK_LE(header.size() + payload.size(), UINT32_MAX);
-  const FrameHeader frame{.body_bytes = static_cast<uint32_t>(header.size() + payload.size()),
-                          .type = type};
-  const MutableBytes output = append_frame(frame, compute_checksum(frame, header, payload), header);
-  std::copy_n(payload.data(), payload.size(), output.data());
-}
-
-MutableBytes Channel::append_page_message(uint16_t type, Bytes header, size_t payload_bytes) {
-  CHECK(!header.empty() && header.size() <= UINT16_MAX && payload_bytes <= INT32_MAX);
-  const FrameHeader frame{
-      .body_bytes = static_cast<uint32_t>(header.size() + payload_bytes),
-      .type = type,
-      .checked_bytes = static_cast<uint16_t>(checksum_seed_ ? header.size() : 0)};
-  return append_frame(frame, compute_checksum(frame, header), header);
-}
-
-MutableBytes Channel::append_frame(const FrameHeader& frame, uint32_t checksum, Bytes header) {
   CHECK(handshake_ == nullptr);
   if (state_ == State::closed) {
-    dropped_body_.resize(frame.body_bytes - header.size());
-    return dropped_body_;
+    return;
   }
+  const FrameHeader frame{.body_bytes = static_cast<uint32_t>(header.size() + payload.size()),
+                          .type = type};
+  const uint32_t checksum = compute_checksum(frame, header, payload);
   const size_t body_offset = sizeof(frame) + (checksum_seed_ ? sizeof(checksum) : 0);
   const MutableBytes output = stream_->append_output(body_offset + frame.body_bytes);
   std::memcpy(output.data(), &frame, sizeof(frame));
@@ -80,7 +66,7 @@ MutableBytes Channel::append_frame(const FrameHeader& frame, uint32_t checksum, 
     std::memcpy(&output[sizeof(frame)], &checksum, sizeof(checksum));
   }
   std::copy_n(header.data(), header.size(), output.data() + body_offset);
-  return output.subspan(body_offset + header.size());
+  std::copy_n(payload.data(), payload.size(), output.data() + body_offset + header.size());
 }
 
 uint32_t Channel::compute_checksum(const FrameHeader& frame, Bytes header, Bytes payload) const {
@@ -197,8 +183,7 @@ bool Channel::receive_message(Bytes& input) {
     return false;
   }
   const Bytes body = remaining.first(header->body_bytes);
-  const size_t checked_bytes = header->checked_bytes != 0 ? header->checked_bytes : body.size();
-  if (*checksum != compute_checksum(*header, body.first(std::min(checked_bytes, body.size())))) {
+  if (*checksum != compute_checksum(*header, body)) {
     close(make_error(StatusCode::kDataLoss,
                      "a frame with type={} and body_bytes={} has a wrong checksum", header->type,
                      header->body_bytes));

@@ -82,9 +82,6 @@ class Channel final : private StreamHandler {
 
   // Queues a message whose body is `header` followed by `payload`.
   void send_message(uint16_t type, Bytes header, Bytes payload = {});
-  // The same for page data, which has a checksum of its own: the frame's covers only `header`.
-  // Returns the payload, to be filled before the next call on this channel.
-  MutableBytes append_page_message(uint16_t type, Bytes header, size_t payload_bytes);
 
   size_t get_unsent_bytes() const;
   void set_input_paused(bool paused);
@@ -103,8 +100,6 @@ class Channel final : private StreamHandler {
   void on_close(const Status& cause) override;
   void on_drain() override;
 
-  // Queues `frame`, `checksum` and `header`, and returns the rest of the body.
-  MutableBytes append_frame(const FrameHeader& frame, uint32_t checksum, Bytes header);
   // Returns 0 if the protocol has no checksums.
   uint32_t compute_checksum(const FrameHeader& frame, Bytes header, Bytes payload = {}) const;
   void start_handshake(Reactor& reactor, const ChannelOptions& options, bool is_connector);
@@ -134,7 +129,6 @@ class Channel final : private StreamHandler {
   std::unique_ptr<Handshake> handshake_;
   std::unique_ptr<Timer> handshake_timer_;
   Status handshake_error_;
-  std::vector<std::byte> dropped_body_;
 };
 
 }  // namespace dyad

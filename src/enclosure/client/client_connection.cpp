@@ -68,9 +68,9 @@ void ClientConnection::send_control_request(Bytes body) {
   attempt_->channel->send_message(control_request_message, body);
 }
 
-MutableBytes ClientConnection::append_drive_command(Bytes header, size_t data_bytes) {
+void ClientConnection::send_drive_command(Bytes header, Bytes data) {
   expect_reply();
-  return attempt_->channel->append_page_message(drive_command_message, header, data_bytes);
+  attempt_->channel->send_message(drive_command_message, header, data);
 }
 
 void ClientConnection::expect_reply() {

@@ -33,8 +33,7 @@ class ClientConnection {
   // These three require is_ready().
   uint16_t get_protocol_version() const;
   void send_control_request(Bytes body);
-  // Queues a drive command, and returns the buffer for its data.
-  MutableBytes append_drive_command(Bytes header, size_t data_bytes);
+  void send_drive_command(Bytes header, Bytes data = {});
 
   // Returns null if the client has no witness.
   EnclosureWitness* get_witness() const { return witness_.get(); }

@@ -16,6 +16,7 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
                Callback<void()> on_connected, Callback<void()> on_disconnected)
       : on_connected_(std::move(on_connected)),
         on_disconnected_(std::move(on_disconnected)),
+        send_call_(reactor.create_deferred_call([this] { send_staged_write(); })),
         connection_(reactor, access, channel_index, enclosure::max_drive_message_bytes, *this) {}
 
   size_t get_free_command_count() const {
@@ -40,8 +41,15 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
                                     .result_bytes = get_result_bytes(header),
                                     .volume_id = command.volume_id,
                                     .marker = marker};
-    return connection_.append_drive_command(view_struct(header),
-                                            header.is_write() ? range.length_bytes : 0);
+    send_staged_write();
+    if (!header.is_write()) {
+      connection_.send_drive_command(view_struct(header));
+      return {};
+    }
+    staged_write_ = header;
+    staged_data_.resize(std::max<size_t>(staged_data_.size(), range.length_bytes));
+    send_call_->schedule();
+    return std::span(staged_data_).first(range.length_bytes);
   }
 
   bool supports_find_data() const {
@@ -62,6 +70,13 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
       return sizeof(uint64_t);
     }
     return header.opcode == Opcode::read ? header.length_bytes : 0;
+  }
+
+  void send_staged_write() {
+    if (const auto header = std::exchange(staged_write_, std::nullopt)) {
+      connection_.send_drive_command(view_struct(*header),
+                                     std::span(staged_data_).first(header->length_bytes));
+    }
   }
 
   void on_ready() override {
@@ -85,6 +100,7 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
   }
 
   void on_failure(const Status& /*cause*/) override {
+    staged_write_.reset();
     if (!std::exchange(connected_, false)) {
       return;
     }
@@ -137,6 +153,11 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
   bool connected_ = false;
   std::vector<PendingCommand> commands_;  // Grows to the highest queue depth used.
   std::vector<uint16_t> free_ids_;
+  // The frame's checksum covers a write's data, so the latest write is sent only after its caller
+  // has filled the buffer: before the next command, or at the end of the reactor's iteration.
+  std::optional<enclosure::CommandHeader> staged_write_;
+  std::vector<std::byte> staged_data_;
+  std::unique_ptr<DeferredCall> send_call_;
   enclosure::ClientConnection connection_;
 };
 

@@ -38,13 +38,6 @@ void Connection::send_message(uint16_t type, Bytes header, Bytes payload) {
   }
 }
 
-void Connection::send_page_message(uint16_t type, Bytes header, Bytes payload) {
-  if (is_open()) {
-    const MutableBytes output = channel_->append_page_message(type, header, payload.size());
-    std::memcpy(output.data(), payload.data(), payload.size());
-  }
-}
-
 void Connection::update_flow_control() {
   if (!is_open()) {
     return;

@@ -35,7 +35,6 @@ class Connection : private ChannelHandler {
 
   // These two do nothing if the connection is closed. See Channel for the difference.
   void send_message(uint16_t type, Bytes header = {}, Bytes payload = {});
-  void send_page_message(uint16_t type, Bytes header, Bytes payload);
   void update_flow_control();
 
   // These enclose asynchronous work that refers to this object or can still take effect.

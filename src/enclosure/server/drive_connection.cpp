@@ -89,11 +89,7 @@ void DriveConnection::send_completion(uint16_t command_id, DriveStatus status, B
     status = DriveStatus::media_error;
   }
   const CompletionHeader header{.command_id = command_id, .status = status};
-  if (data.size() >= sector_bytes) {
-    send_page_message(drive_completion_message, view_struct(header), data);
-  } else {
-    send_message(drive_completion_message, view_struct(header), data);
-  }
+  send_message(drive_completion_message, view_struct(header), data);
 }
 
 void DriveConnection::schedule_command(const CommandHeader& header, Bytes data) {

@@ -52,6 +52,14 @@ uint64_t SimulatedDrives::count_hole_bytes(const DriveRange& range) const {
   return entry == end ? range.length_bytes : entry->first - range.offset_bytes;
 }
 
+bool SimulatedDrives::contains_sector(Bytes contents) const {
+  return std::ranges::any_of(drives_, [&](const Drive& drive) {
+    return std::ranges::any_of(drive.sectors_by_offset, [&](const auto& entry) {
+      return entry.second.current != nullptr && std::ranges::equal(*entry.second.current, contents);
+    });
+  });
+}
+
 void SimulatedDrives::sync_range(const DriveRange& range) {
   Drive& drive = drives_.at(range.drive_index);
   const auto end = drive.sectors_by_offset.lower_bound(range.offset_bytes + range.length_bytes);

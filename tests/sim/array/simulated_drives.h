@@ -21,6 +21,7 @@ class SimulatedDrives {
   void corrupt_range(const DriveRange& range, Random& random);
   // Returns the length of the range's prefix that has no data.
   uint64_t count_hole_bytes(const DriveRange& range) const;
+  bool contains_sector(Bytes contents) const;
   // Makes the current contents of the range durable.
   void sync_range(const DriveRange& range);
 

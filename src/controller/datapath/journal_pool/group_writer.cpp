@@ -59,7 +59,8 @@ void GroupWriter::poll() {
 }
 
 bool GroupWriter::tick() {
-  if (active_ != nullptr && !index_writer_.has_space(*active_, 0)) {
+  if (active_ != nullptr && (!index_writer_.has_space(*active_, 0) ||
+                             (active_->needs_erasure && allocator_.is_next_segment_erased()))) {
     close_active_segment();
   }
   return index_writer_.write_indexes() || is_retrying();
@@ -103,6 +104,7 @@ void GroupWriter::submit_group() {
   std::array<Bytes, GroupHeader::max_record_count> payloads;
   while (!sources_.empty() && has_room()) {
     GroupSource& source = sources_.pop_front();
+    allocator_.add_volume(source.log.get_volume_id());
     for (; source.submitted.get_next() != nullptr && has_room(); source.submitted.advance()) {
       const CachedRecord& record = *source.submitted.get_next();
       const uint32_t index = header.record_count++;

@@ -15,12 +15,16 @@
 namespace dyad {
 
 struct SegmentHeader {
+  static constexpr uint32_t max_volume_count = 119;
+
   uint32_t checksum = 0;
   uint32_t is_preallocated = 0;  // The whole segment and its index have been written once.
   uint64_t half_epoch = 0;
   uint64_t sequence = 0;  // It rises with each header that is written in that epoch.
   uint64_t nonce = 0;     // Random for each use of the segment, or 0 if the segment is free.
-  std::array<std::byte, 480> padding{};
+  // The volumes whose data a free segment may still hold. A count above the maximum means any.
+  uint32_t volume_count = 0;
+  std::array<VolumeId, max_volume_count> volume_ids{};
 
   bool operator==(const SegmentHeader&) const = default;
 };

@@ -33,6 +33,8 @@ struct Segment {
   State state = State::unscanned;
   uint64_t nonce = 0;
   bool is_preallocated = false;
+  bool has_host_data = false;    // Since it was last zeroed.
+  bool needs_erasure = false;    // It may hold data of a deleted volume.
   bool is_urgent = false;        // Its volumes have been told to destage its records.
   std::vector<LsnRange> ranges;  // In the order of volume and epoch.
 

@@ -1,5 +1,7 @@
 #include "controller/datapath/journal_pool/segment_allocator.h"
 
+#include <limits>
+
 #include "common/base/check.h"
 
 namespace dyad {
@@ -14,6 +16,11 @@ constexpr Duration preallocation_retry_delay = 1s;
 // Small segments fill faster than a header write completes, so more of them are kept ready.
 size_t get_ready_target(const JournalPoolLayout& layout) {
   return std::clamp<size_t>(4 * mib / layout.segment_bytes, 1, 4);
+}
+
+void mark_for_erasure(Segment& segment) {
+  segment.needs_erasure = true;
+  segment.is_preallocated = false;
 }
 
 }  // namespace
@@ -36,12 +43,45 @@ SegmentAllocator::SegmentAllocator(Reactor& reactor, DriveQueue& foreground_driv
 void SegmentAllocator::adopt_segment(Segment& segment, const SegmentHeader& header) {
   --unscanned_count_;
   segment.is_preallocated = header.is_preallocated != 0;
+  adopt_volumes(segment, header);
   if (header.nonce == 0) {
     add_free_segment(segment, segment.is_preallocated);
   } else {
     segment.state = Segment::State::closed;
     closed_.insert(closed_.begin(), &segment);
   }
+}
+
+// A segment that was in use may hold torn groups, whose volumes no scan reports.
+void SegmentAllocator::adopt_volumes(Segment& segment, const SegmentHeader& header) {
+  const bool is_list_complete =
+      header.nonce == 0 && header.volume_count <= SegmentHeader::max_volume_count;
+  const auto ids = std::span(header.volume_ids).first(is_list_complete ? header.volume_count : 0);
+  segment.has_host_data = !is_list_complete || !ids.empty();
+  if (is_list_complete && std::ranges::none_of(ids, [&](VolumeId id) { return is_deleted(id); })) {
+    volume_ids_.insert(ids.begin(), ids.end());
+  } else {
+    mark_for_erasure(segment);
+  }
+}
+
+// Only a deletion makes a volume's future records dead.
+bool SegmentAllocator::is_deleted(VolumeId volume_id) {
+  constexpr Lsn last_lsn = std::numeric_limits<Lsn>::max() - 1;
+  return !is_live_({volume_id, std::numeric_limits<Epoch>::max(), last_lsn, last_lsn});
+}
+
+void SegmentAllocator::mark_segments_for_erasure() {
+  if (std::erase_if(volume_ids_, [&](VolumeId id) { return is_deleted(id); }) == 0) {
+    return;
+  }
+  for (Segment& segment : segments_) {
+    if (segment.has_host_data) {
+      mark_for_erasure(segment);
+    }
+  }
+  std::ranges::partition(free_, [](const Segment* segment) { return !segment->is_preallocated; });
+  schedule_preallocation();
 }
 
 Segment* SegmentAllocator::activate_segment() {
@@ -52,6 +92,7 @@ Segment* SegmentAllocator::activate_segment() {
   ready_.pop_back();
   ++active_count_;
   segment->state = Segment::State::active;
+  segment->has_host_data = true;
   segment->appends = {.needs_seal = true};
   return segment;
 }
@@ -62,12 +103,13 @@ void SegmentAllocator::close_segment(Segment& segment) {
   closed_.push_back(&segment);
 }
 
-// The first ready segments of a new pool precede any preallocation.
+// The first ready segments of a new pool precede any preallocation, and others a deletion.
 void SegmentAllocator::replace_unallocated_ready_segment() {
-  if (ready_.size() == get_ready_target(layout_) && !ready_.back()->is_preallocated &&
-      !free_.empty() && free_.back()->is_preallocated && port_.can_submit(2)) {
-    write_headers(*ready_.back(), Segment::State::freeing);
-    ready_.pop_back();
+  const auto segment = std::ranges::find(ready_, false, &Segment::is_preallocated);
+  if (ready_.size() == get_ready_target(layout_) && segment != ready_.end() && !free_.empty() &&
+      free_.back()->is_preallocated && port_.can_submit(2)) {
+    write_headers(**segment, Segment::State::freeing);
+    ready_.erase(segment);
   }
 }
 
@@ -82,6 +124,7 @@ void SegmentAllocator::poll() {
 }
 
 bool SegmentAllocator::reclaim_segments() {
+  mark_segments_for_erasure();
   std::erase_if(closed_, [&](Segment* segment) {
     if (!port_.can_submit(2) || !is_dead(*segment)) {
       return false;
@@ -93,7 +136,8 @@ bool SegmentAllocator::reclaim_segments() {
     return true;
   });
   mark_urgent_segments();
-  return !closed_.empty() || ready_.size() < get_ready_target(layout_);
+  return !closed_.empty() || ready_.size() < get_ready_target(layout_) ||
+         std::ranges::any_of(segments_, &Segment::needs_erasure);
 }
 
 bool SegmentAllocator::is_dead(Segment& segment) {
@@ -109,8 +153,9 @@ void SegmentAllocator::mark_urgent_segments() {
     urgent_lsns_.clear();
   }
   const size_t excess_count = subtract_saturating(closed_.size(), get_retained_count());
-  for (Segment* segment : std::span(closed_).first(excess_count)) {
-    if (segment->is_urgent) {
+  for (size_t index = 0; index < closed_.size(); ++index) {
+    Segment* segment = closed_[index];
+    if (segment->is_urgent || (index >= excess_count && !segment->needs_erasure)) {
       continue;
     }
     segment->is_urgent = segment->appends.uncounted_record_count == 0;
@@ -133,6 +178,13 @@ void SegmentAllocator::write_headers(Segment& segment, Segment::State state) {
                        .half_epoch = port_.get_target().epoch,
                        .sequence = ++header_sequence_,
                        .nonce = segment.nonce};
+  if (segment.needs_erasure ||
+      (segment.has_host_data && volume_ids_.size() > header.volume_ids.size())) {
+    header.volume_count = SegmentHeader::max_volume_count + 1;
+  } else if (segment.has_host_data) {
+    header.volume_count = static_cast<uint32_t>(volume_ids_.size());
+    std::ranges::copy(volume_ids_, header.volume_ids.begin());
+  }
   update_checksum(header);
   segment.has_header_failed = false;
   for (const uint64_t address :
@@ -165,6 +217,10 @@ void SegmentAllocator::complete_header_write(Segment& segment, DriveStatus statu
 void SegmentAllocator::add_free_segment(Segment& segment, bool should_use_first) {
   segment.state = Segment::State::free;
   free_.insert(should_use_first ? free_.end() : free_.begin(), &segment);
+  schedule_preallocation();
+}
+
+void SegmentAllocator::schedule_preallocation() {
   if (preallocation_.segment == nullptr && !preallocation_timer_->is_pending()) {
     preallocation_timer_->start(drive_retry_delay);
   }

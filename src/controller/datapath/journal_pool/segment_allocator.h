@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "controller/datapath/journal_pool/pool_assignment.h"
 #include "controller/datapath/journal_pool/pool_format.h"
@@ -10,7 +11,8 @@ namespace dyad {
 
 // Moves a shard's segments through their states, and writes their headers. It keeps segments ready,
 // and frees a closed one only when nothing in it is live. In the background it writes each free
-// segment once, so that journal writes allocate no space in the drives' files.
+// segment once, so that journal writes allocate no space in the drives' files. After a volume's
+// deletion, the same writes erase every segment that has been used.
 class SegmentAllocator : private DriveCompletionHandler {
  public:
   SegmentAllocator(Reactor& reactor, DriveQueue& foreground_drives, DriveQueue& background_drives,
@@ -23,6 +25,9 @@ class SegmentAllocator : private DriveCompletionHandler {
   // Returns a segment that is now active, or null if none is ready.
   Segment* activate_segment();
   void close_segment(Segment& segment);
+  // Call it before a record of the volume is written to a segment.
+  void add_volume(VolumeId volume_id) { volume_ids_.insert(volume_id); }
+  bool is_next_segment_erased() const { return !ready_.empty() && !ready_.back()->needs_erasure; }
 
   // Starts to open free segments, until enough are ready.
   void poll();
@@ -49,6 +54,10 @@ class SegmentAllocator : private DriveCompletionHandler {
   void complete_header_write(Segment& segment, DriveStatus status);
   void add_free_segment(Segment& segment, bool should_use_first);
   bool is_dead(Segment& segment);
+  bool is_deleted(VolumeId volume_id);
+  void adopt_volumes(Segment& segment, const SegmentHeader& header);
+  void mark_segments_for_erasure();
+  void schedule_preallocation();
   void mark_urgent_segments();
   void replace_unallocated_ready_segment();
   void preallocate_next_part();
@@ -71,6 +80,7 @@ class SegmentAllocator : private DriveCompletionHandler {
   uint64_t drive_error_count_ = 0;
   TimePoint retry_time_ = TimePoint::min();
   std::map<VolumeId, Lsn> urgent_lsns_;
+  std::set<VolumeId> volume_ids_;  // Of all host data in the segments that need no erasure.
 
   struct Preallocation {
     Segment* segment = nullptr;  // It is free, but not in free_.

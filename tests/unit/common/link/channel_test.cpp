@@ -118,8 +118,8 @@ TEST_P(ChannelTest, ExchangesIdentitiesAndSelectsHighestCommonVersion) {
             "b 1 2 3 4");
 }
 
-TEST_P(ChannelTest, DeliversNoFrameWithAFlippedBitOutsideItsPageData) {
-  const auto expect_detection = [&](bool has_page_data, size_t flipped_offset) {
+TEST_P(ChannelTest, DeliversNoFrameWithAFlippedBit) {
+  const auto expect_detection = [&](size_t flipped_offset) {
     RawEnd client_side;
     RawEnd server_side{};
     server_side.forward_target = &client_side;
@@ -133,12 +133,7 @@ TEST_P(ChannelTest, DeliversNoFrameWithAFlippedBitOutsideItsPageData) {
     })));
     client_side.forward_target = nullptr;
     client_side.input.clear();
-    if (has_page_data) {
-      std::ranges::fill(client_.channel->append_page_message(7, view_bytes("head"), 4),
-                        std::byte{1});
-    } else {
-      client_.channel->send_message(7, view_bytes("head"), view_bytes("body"));
-    }
+    client_.channel->send_message(7, view_bytes("head"), view_bytes("body"));
     ASSERT_OK(wait_until([&] { return client_side.input.size() == 20; }));
     std::string corrupt_frame = client_side.input;
     corrupt_frame[flipped_offset] ^= 1;
@@ -152,11 +147,10 @@ TEST_P(ChannelTest, DeliversNoFrameWithAFlippedBitOutsideItsPageData) {
        {std::pair(LinkService::enclosure, 2), std::pair(LinkService::mirror, 3)}) {
     client_.options.service = server_.options.service = service;
     client_.options.versions.max = server_.options.versions.max = version;
-    // The offsets of body_bytes, type, checked_bytes, the checksum and the header.
-    for (const size_t offset : {0, 4, 6, 8, 12}) {
-      expect_detection(/*has_page_data=*/true, offset);
+    // The offsets of body_bytes, type, reserved, the checksum, the header and the payload.
+    for (const size_t offset : {0, 4, 6, 8, 12, 19}) {
+      expect_detection(offset);
     }
-    expect_detection(/*has_page_data=*/false, 19);
   }
 }
 
