@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "enclosure/server/fua_writer.h"
 #include "enclosure/server/space_reserve.h"
 #include "enclosure/server/transfer_ring.h"
 #include "enclosure/server/worker_pool.h"
@@ -49,7 +50,10 @@ class FileDrives final : public Drives {
   }
 
   void submit(DriveOperation& operation) override {
-    if (!is_transfer(operation) || !try_submit_to_ring(operation)) {
+    // A block device has no inode to sync, and may support FUA itself.
+    if (operation.opcode == Opcode::write_fua && !are_on_devices()) {
+      drives_[operation.range.drive_index].fua_writer.submit_write(*this, operation);
+    } else if (!is_transfer(operation) || !try_submit_to_ring(operation)) {
       submit_to_worker(operation);
     }
   }
@@ -135,6 +139,7 @@ class FileDrives final : public Drives {
   struct alignas(64) Drive {
     std::unique_ptr<DriveFile> file;
     SyncQueue* sync_queue = nullptr;
+    FuaWriter fua_writer;
     std::atomic<bool> may_use_ring = false;  // Its label durably has version 2.
     std::atomic<uint32_t> ring_transfer_count = 0;
   };
@@ -144,7 +149,7 @@ class FileDrives final : public Drives {
     WorkerPool foreground{32};
     WorkerPool background{12};
     WorkerPool deallocation{4};
-    WorkerPool sync{12};
+    WorkerPool sync{drive_count};  // A busy drive keeps its thread.
   };
 
   void add_ring(EventLoop& loop) {
