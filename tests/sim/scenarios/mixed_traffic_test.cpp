@@ -50,6 +50,40 @@ TEST_P(MixedTraffic, SmallWritesOfTheSameVolumePassBulkWritesThroughACrashAndASw
 
 INSTANTIATE_TEST_SUITE_P(FloodAndRestore, MixedTraffic, testing::Values(32 * kib, 256 * kib));
 
+// One write of 1 MiB takes the drives 25 ms.
+TEST(LargeWrite, LetsSmallWritesOfItsVolumePassBetweenItsSlices) {
+  ArrayOptions options = make_mixed_options();
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.solo_write_through = false;
+  }
+  Scenario scenario(options);
+  scenario.workload.stop();
+  scenario.a.kill();
+  RequestLoop small{scenario.array, 0, make_write_io(1, page_bytes), 1, 1ms};
+  RequestLoop large{scenario.array, 1, make_write_io(1, mib), 1};
+  ASSERT_OK(scenario.array.run_for(200ms));
+  EXPECT_LT(small.measure_waits(300ms).back(), 15ms);
+  EXPECT_GE(large.measure_waits(300ms).size(), 3);
+  small.stop();
+  large.stop();
+  EXPECT_OK(scenario.workload.stop_and_verify());
+}
+
+// The restore has 0.8 s of the drives' rate outstanding.
+TEST(LargeWrite, DoesNotWaitForTheWholeBacklogOfAnotherVolume) {
+  ArrayOptions options = make_mixed_options();
+  options.enclosure.write_bytes_per_second = 5 * mib;
+  options.hosts = {{}, {.io_timeout = 30s, .keep_alive_timeout = 5s}};
+  Scenario scenario(options);
+  scenario.workload.stop();
+  scenario.a.kill();
+  RequestLoop restore{scenario.array, 1, make_write_io(1, 128 * kib), 32};
+  RequestLoop other{scenario.array, 0, make_write_io(3, 64 * kib), 1};
+  ASSERT_OK(scenario.array.run_for(1s));
+  EXPECT_THAT(other.measure_waits(1500ms),
+              testing::AllOf(testing::SizeIs(testing::Ge(3)), testing::Each(testing::Lt(500ms))));
+}
+
 TEST(LargeRead, StartsAgainWhenItsConfirmationIsLostWithThePartner) {
   SimulatedArray array(make_mixed_options());
   ASSERT_OK_AND_ASSIGN(const history::WriteId expected, array.run_io(make_write_io(1, mib)));

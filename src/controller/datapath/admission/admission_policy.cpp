@@ -22,6 +22,9 @@ constexpr double destaged_bytes_per_bulk_byte = 2;
 // that the drives can carry would grow for as long as data has a single copy.
 constexpr Duration overdue_priority = 100ms;
 
+// Beside small requests, one loop iteration starts this much of large ones: about 50 us of work.
+constexpr uint64_t slice_bytes = 64 * kib;
+
 constexpr Duration link_target_latency = 500us;
 constexpr Duration drive_target_latency = 2ms;
 // The backlog of an open-loop host after a takeover looks like a flood. It must drain faster than
@@ -106,9 +109,13 @@ bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
 void AdmissionPolicy::begin_round(uint64_t free_frame_count, TimePoint now) {
   free_frame_count_ = free_frame_count;
   now_ = now;
+  round_large_bytes_ = 0;
 }
 
 AdmissionDecision AdmissionPolicy::check_request(const AdmissionRequest& request) {
+  if (request.has_started_slices) {
+    return request.is_about_to_expire ? AdmissionDecision() : check_window(request);
+  }
   if (is_limited(request)) {
     const Duration delay = request.limiter->get_delay(request.byte_count, now_, max_retry_delay);
     if (delay > Duration()) {
@@ -121,20 +128,21 @@ AdmissionDecision AdmissionPolicy::check_request(const AdmissionRequest& request
       return decision;
     }
   }
-  const BulkWindow* window = find_window(request);
-  if (window == &drive_window_) {
-    return check_drives(request);
+  if (request.request_class == RequestClass::large_write && request.is_journal_space_low) {
+    return {DelayCause::journal_space, max_retry_delay};
   }
-  if (window == &drive_flood_window_) {
-    return window->get_in_flight_bytes() >=
-                   std::max(window->get_size_bytes(), min_drive_flood_window_bytes)
-               ? AdmissionDecision{DelayCause::window, max_retry_delay}
-               : check_destage(request);
-  }
-  if (window != nullptr && window->get_in_flight_bytes() >= window->get_size_bytes()) {
-    return {DelayCause::window, max_retry_delay};
-  }
-  return {};
+  const AdmissionDecision decision = check_window(request);
+  const bool competes_with_destage =
+      request.is_volume_journaling &&
+      contains_class(bulk_classes & write_classes, request.request_class);
+  return decision.cause == DelayCause::none && competes_with_destage ? check_destage(request)
+                                                                     : decision;
+}
+
+uint64_t AdmissionPolicy::get_slice_bytes(const AdmissionRequest& request) const {
+  const bool is_sliced = request.request_class == RequestClass::large_write &&
+                         has_small_requests() && !request.is_about_to_expire;
+  return is_sliced ? slice_bytes : UINT64_MAX;
 }
 
 AdmissionDecision AdmissionPolicy::check_cache(const AdmissionRequest& request) {
@@ -184,22 +192,31 @@ double AdmissionPolicy::compute_cache_rate(const Band& band) const {
          static_cast<double>(band.end_frame_count - free_frame_count_);
 }
 
-AdmissionDecision AdmissionPolicy::check_drives(const AdmissionRequest& request) {
-  if (request.is_journal_space_low) {
-    return {DelayCause::journal_space, max_retry_delay};
+AdmissionDecision AdmissionPolicy::check_window(const AdmissionRequest& request) {
+  const BulkWindow* window = find_window(request);
+  if (window == nullptr) {
+    return {};
   }
-  const auto window_bytes =
-      static_cast<uint64_t>(bulk_.share * static_cast<double>(drive_window_.get_size_bytes()));
-  if (drive_window_.get_in_flight_bytes() >= std::max(window_bytes, bulk_threshold_bytes)) {
+  uint64_t size_bytes = window->get_size_bytes();
+  if (window == &drive_flood_window_) {
+    size_bytes = std::max(size_bytes, min_drive_flood_window_bytes);
+  } else if (window == &drive_window_) {
+    size_bytes = std::max(static_cast<uint64_t>(bulk_.share * static_cast<double>(size_bytes)),
+                          bulk_threshold_bytes);
+  }
+  if (window->get_in_flight_bytes() >= size_bytes) {
     return {DelayCause::window, max_retry_delay};
+  }
+  if (has_small_requests() && contains_class(large_classes, request.request_class) &&
+      round_large_bytes_ >= slice_bytes) {
+    return {DelayCause::round_full};
+  }
+  if (window != &drive_window_) {
+    return {};
   }
   // One write can exceed this shard's part of the window. The shard then leaves a gap after it.
   drive_bucket_.refill(bulk_.share * drive_window_.get_bytes_per_second(), now_);
-  if (const AdmissionDecision decision = check_bucket(drive_bucket_, DelayCause::window);
-      decision.cause != DelayCause::none) {
-    return decision;
-  }
-  return check_destage(request);
+  return check_bucket(drive_bucket_, DelayCause::window);
 }
 
 AdmissionDecision AdmissionPolicy::check_destage(const AdmissionRequest& request) {
@@ -211,7 +228,15 @@ AdmissionDecision AdmissionPolicy::check_destage(const AdmissionRequest& request
   return check_bucket(destage_bucket_, DelayCause::destage_budget);
 }
 
-void AdmissionPolicy::charge_request(const AdmissionRequest& request) {
+void AdmissionPolicy::charge_request(const AdmissionRequest& request, uint64_t deferred_bytes) {
+  const uint64_t started_bytes = request.byte_count - deferred_bytes;
+  round_large_bytes_ += contains_class(large_classes, request.request_class) ? started_bytes : 0;
+  if (find_window(request) == &drive_window_) {
+    drive_bucket_.charge(std::min(started_bytes, drive_window_.get_size_bytes()));
+  }
+  if (request.has_started_slices) {
+    return;
+  }
   if (is_limited(request)) {
     request.limiter->charge_request(request.byte_count);
   }
@@ -236,9 +261,6 @@ void AdmissionPolicy::charge_request(const AdmissionRequest& request) {
       std::max<int64_t>(guaranteed_bulk_bytes_, 0) - static_cast<int64_t>(frame_bytes);
   if (request.is_volume_journaling) {
     destage_bucket_.charge(frame_bytes);
-  }
-  if (find_window(request) == &drive_window_) {
-    drive_bucket_.charge(std::min(request.byte_count, drive_window_.get_size_bytes()));
   }
 }
 

@@ -16,6 +16,9 @@
 // - A window keeps the queues of the mirror link and of the drives short.
 // - The destage budget applies while data has a single copy, and leaves most of the drives to it.
 //
+// Beside small requests, a large write starts in slices. The first needs and is charged all budgets
+// for the whole write. The others need only the window.
+//
 // The cache and the drives belong to the whole controller. Each shard takes a part of their budgets
 // in proportion to its demand, which the shards exchange at each tick.
 #pragma once
@@ -40,8 +43,10 @@ struct AdmissionSample {
 // A waiting request, and the state of its volume.
 struct AdmissionRequest {
   RequestClass request_class = RequestClass::small_write;
-  uint64_t byte_count = 0;
+  uint64_t byte_count = 0;  // Without the slices that have started.
   Duration priority{};
+  bool has_started_slices = false;
+  bool is_about_to_expire = false;
   uint64_t volume_record_count = 0;
   bool is_volume_journaling = false;  // Its commits wait for the drives.
   bool is_journal_space_low = false;  // The rest is kept for small writes.
@@ -56,6 +61,7 @@ enum class DelayCause : uint8_t {
   cache_full,  // The request's cache budget is 0.
   cache_budget,
   window,
+  round_full,
   destage_budget,
   journal_space,
 };
@@ -76,8 +82,10 @@ class AdmissionPolicy {
   // Begins a round of decisions. The next two functions use its arguments.
   void begin_round(uint64_t free_frame_count, TimePoint now);
   AdmissionDecision check_request(const AdmissionRequest& request);
-  // Charges the budgets for a request that has started.
-  void charge_request(const AdmissionRequest& request);
+  // Returns how many bytes of an admitted write may start now.
+  uint64_t get_slice_bytes(const AdmissionRequest& request) const;
+  // Charges the budgets for a request that has started, except for its last `deferred_bytes`.
+  void charge_request(const AdmissionRequest& request, uint64_t deferred_bytes = 0);
   // A request that was answered without starting counts only as an operation of its volume.
   static void charge_refusal(const AdmissionRequest& request);
   // Returns the window that the request occupies while it is in flight, or null.
@@ -135,11 +143,12 @@ class AdmissionPolicy {
   // It absorbs late timers.
   static constexpr Duration pacing_burst_duration = 500us;
 
+  bool has_small_requests() const { return now_ < protection_end_time_; }
   WriteBudget& get_budget(const AdmissionRequest& request) {
     return contains_class(bulk_classes, request.request_class) ? bulk_ : small_;
   }
   AdmissionDecision check_cache(const AdmissionRequest& request);
-  AdmissionDecision check_drives(const AdmissionRequest& request);
+  AdmissionDecision check_window(const AdmissionRequest& request);
   AdmissionDecision check_destage(const AdmissionRequest& request);
   double compute_cache_rate(const Band& band) const;
 
@@ -148,6 +157,7 @@ class AdmissionPolicy {
   const uint64_t floor_frame_count_;
   TimePoint now_;
   uint64_t free_frame_count_ = 0;
+  uint64_t round_large_bytes_ = 0;        // Of the large requests that this round has started.
   uint64_t large_write_frame_count_ = 0;  // The free frames that the latest large write needed.
 
   WriteBudget small_;

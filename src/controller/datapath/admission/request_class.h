@@ -50,15 +50,24 @@ constexpr RequestClassMask limited_classes =
 // The wait after which a large request goes before a new small one.
 constexpr Duration small_request_priority = 200ms;
 
-// Returns the priority of a request whose host first sent it `age` ago. The highest goes first.
-// Every priority grows without bound, so no class starves.
-constexpr Duration compute_priority(RequestClass request_class, Duration age) {
+// A large request gains at most this much priority while it waits behind those of its own volume.
+// Beyond that, volumes take turns, so that one deep queue does not set the wait of all others.
+constexpr Duration max_backlog_priority = 250ms;
+
+// Returns the priority of a request whose host first sent it `age` ago, and which has spent
+// `backlog_wait` of that behind requests of its volume and class. The highest goes first. Every
+// priority grows without bound, so no class starves.
+constexpr Duration compute_priority(RequestClass request_class, Duration age,
+                                    Duration backlog_wait = {}) {
   if (request_class == RequestClass::flood_write) {
     // A burst of an open-loop host looks like a flood, so it waits a tenth as long as a large
     // write.
     return age + std::min(9 * age, small_request_priority);
   }
-  return contains_class(large_classes, request_class) ? age : age + small_request_priority;
+  if (contains_class(large_classes, request_class)) {
+    return age - backlog_wait + std::min(backlog_wait, max_backlog_priority);
+  }
+  return age + small_request_priority;
 }
 
 }  // namespace dyad

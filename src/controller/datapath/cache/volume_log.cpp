@@ -220,22 +220,6 @@ void VolumeLog::commit_through(Lsn lsn) {
   }
 }
 
-void VolumeLog::discard_above(Lsn lsn) {
-  while (!records_.empty() && records_.back()->descriptor.lsn > lsn) {
-    free_record(*records_.back());
-  }
-}
-
-void VolumeLog::invalidate() {
-  // Stored before anything is freed, so that a kill leaves no log that claims to be complete.
-  entry_.complete_lsn = checkpoint_lsn_;
-  entry_.is_damaged = true;
-  cache_.file.store_volume_entry(volume_index_, entry_);
-  is_backfilling_ = true;
-  discard_above(0);
-  commit_lsn_ = checkpoint_lsn_;
-}
-
 void VolumeLog::discard_uncommitted(const std::function<bool(const RecordDescriptor&)>& is_void) {
   // Newest first, so that a kill leaves no gap.
   for (CachedRecord* next = records_.back(); next != last_committed_;) {

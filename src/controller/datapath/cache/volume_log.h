@@ -74,16 +74,18 @@ class VolumeLog {
   void release_through(Lsn lsn);
   // Releases every record, and leaves the volume's entry in the cache file to its next user.
   void release_deleted_volume();
-  // Returns whether records up to the checkpoint have yet to be freed.
+  // Returns whether records up to the checkpoint, or invalidated ones, have yet to be freed.
   bool is_releasing() const {
-    return !records_.empty() && records_.front()->descriptor.lsn <= checkpoint_lsn_;
+    return cleanup_.is_invalidating ||
+           (!records_.empty() && records_.front()->descriptor.lsn <= checkpoint_lsn_);
   }
   // Returns whether a later slice of the CleanupQueue may free records.
   bool has_obsolete_records() const { return cleanup_.has_discards() || is_releasing(); }
   // Frees obsolete records while the CleanupQueue has steps left, and then joins that queue.
   void free_obsolete_records();
-  // Frees committed records too, so the volume's journal must hold them.
-  void discard_above(Lsn lsn);
+  // Frees committed records too, so the volume's journal must hold them. Returns false if the
+  // CleanupQueue has run out of steps, and a later slice must call it again.
+  [[nodiscard]] bool discard_above(Lsn lsn);
   // Frees the uncommitted records for which `is_void` returns true.
   void discard_uncommitted(const std::function<bool(const RecordDescriptor&)>& is_void);
   // Returns whether `record` voids a committed record. A takeover that lost an acknowledged write
@@ -92,7 +94,7 @@ class VolumeLog {
     return last_committed_ != nullptr &&
            record.is_cut_off(last_committed_->descriptor.epoch, last_committed_->descriptor.lsn);
   }
-  // Frees all records, and marks the log damaged until a resync or a replay has rebuilt it.
+  // Releases all records, and marks the log damaged until a resync or a replay has rebuilt it.
   void invalidate();
 
   // Copies the latest committed contents of consecutive sectors of one page to `output`.
@@ -141,6 +143,7 @@ class VolumeLog {
     CachedRecord* next_swept_record = nullptr;               // Null between sweeps.
     Lsn sweep_end_lsn = 0;
     bool needs_sweep = false;
+    bool is_invalidating = false;
     bool is_queued = false;
 
     bool has_discards() const {
@@ -158,6 +161,7 @@ class VolumeLog {
   void free_superseded_records(uint64_t page_index);
   void add_discard(const RecordDescriptor& descriptor);
   void release_first_record();
+  void free_last_invalidated_record();
   void free_next_discarded_page();
   void sweep_next_record();
   // Returns the latest committed record for each sector, ignoring those up to `zero_lsn`.

@@ -1,4 +1,5 @@
-// Frees the records that a checkpoint, a discard or a deletion has made obsolete, in slices.
+// Frees the records that a checkpoint, a discard, a deletion or a recovery has made obsolete, in
+// slices.
 #include "common/base/work_meter.h"
 #include "controller/datapath/cache/volume_log.h"
 
@@ -34,6 +35,27 @@ void VolumeLog::release_deleted_volume() {
   free_obsolete_records();
 }
 
+bool VolumeLog::discard_above(Lsn lsn) {
+  size_t& step_count = cache_.cleanup.remaining_step_count_;
+  for (; !records_.empty() && records_.back()->descriptor.lsn > lsn; --step_count) {
+    if (step_count == 0) {
+      return false;
+    }
+    free_record(*records_.back());
+  }
+  return true;
+}
+
+void VolumeLog::invalidate() {
+  // Stored before anything is freed, so that a kill leaves no log that claims to be complete.
+  entry_.complete_lsn = checkpoint_lsn_;
+  entry_.is_damaged = true;
+  cache_.file.store_volume_entry(volume_index_, entry_);
+  is_backfilling_ = true;
+  cleanup_.is_invalidating = true;
+  free_obsolete_records();
+}
+
 void VolumeLog::add_discard(const RecordDescriptor& descriptor) {
   zero_ranges_.add(descriptor);
   cleanup_.page_count += descriptor.get_page_count();
@@ -51,7 +73,9 @@ void VolumeLog::free_obsolete_records() {
   size_t& step_count = cache_.cleanup.remaining_step_count_;
   for (; step_count > 0 && has_obsolete_records(); --step_count) {
     charge_work(record_visit_cost);
-    if (is_releasing()) {
+    if (cleanup_.is_invalidating) {
+      free_last_invalidated_record();
+    } else if (is_releasing()) {
       release_first_record();
     } else if (cleanup_.page_count > 0) {
       free_next_discarded_page();
@@ -72,6 +96,16 @@ void VolumeLog::release_first_record() {
   }
   free_record(*records_.front());
   ++cache_.released_record_count;
+}
+
+void VolumeLog::free_last_invalidated_record() {
+  if (!records_.empty()) {
+    free_record(*records_.back());
+  }
+  if (records_.empty()) {
+    cleanup_.is_invalidating = false;
+    commit_lsn_ = checkpoint_lsn_;
+  }
 }
 
 void VolumeLog::free_next_discarded_page() {

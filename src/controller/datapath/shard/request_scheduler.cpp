@@ -92,50 +92,77 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
   }
   const IoRequest& request = *volume.get_queue().get_requests(selection.request_class).front();
   const VolumeOwner& owner = *volume.get_owner();
-  if (round_.is_flood_window_full && selection.request_class == RequestClass::large_write) {
+  const bool has_started = has_started_slices(request);
+  if (round_.is_flood_window_full && selection.request_class == RequestClass::large_write &&
+      !has_started) {
     volume.get_queue().mark_throttled(selection.request_class, round_.time);
     return make_class_mask(selection.request_class);
   }
-  const AdmissionRequest admission{.request_class = selection.request_class,
-                                   .byte_count = get_transfer_bytes(request),
-                                   .priority = selection.priority,
-                                   .volume_record_count = volume.get_log().get_record_count(),
-                                   .is_volume_journaling = owner.is_journaling(),
-                                   .is_journal_space_low = owner.is_journal_space_low(),
-                                   .is_volume_stalled = owner.is_stalled_for(request),
-                                   .limiter = volume.get_limiter()};
+  const AdmissionRequest admission{
+      .request_class = selection.request_class,
+      .byte_count = get_transfer_bytes(request) - (has_started ? request.progress.issued_bytes : 0),
+      .priority = selection.priority,
+      .has_started_slices = has_started,
+      // A handover waits for the rest of a write that has started.
+      .is_about_to_expire =
+          is_about_to_expire(request, round_.time) || !owner.is_accepting_requests(),
+      .volume_record_count = volume.get_log().get_record_count(),
+      .is_volume_journaling = owner.is_journaling(),
+      .is_journal_space_low = owner.is_journal_space_low(),
+      .is_volume_stalled = owner.is_stalled_for(request),
+      .limiter = volume.get_limiter()};
   const AdmissionDecision decision = shard_.admission.check_request(admission);
   if (decision.cause != DelayCause::none) {
     record_delay(volume, selection.request_class, decision);
     return make_class_mask(selection.request_class);
   }
-  return start_request(volume, admission);
+  if (contains_class(write_classes, selection.request_class)) {
+    return start_write(volume, admission);
+  }
+  start_read(volume, admission);
+  return 0;
 }
 
-RequestClassMask RequestScheduler::start_request(Volume& volume,
-                                                 const AdmissionRequest& admission) {
-  const bool is_write = contains_class(write_classes, admission.request_class);
-  if (is_write && shard_.link != nullptr && shard_.link->is_window_full()) {
-    return write_classes;
-  }
+void RequestScheduler::start_read(Volume& volume, const AdmissionRequest& admission) {
   IoRequest& request = volume.get_queue().take_first(admission.request_class);
-  const uint64_t cost_bytes = get_cost_bytes(request);
   if (BulkWindow* window = shard_.admission.find_window(admission)) {
     enter_window(request, *window, round_.time);
   }
-  Admission result = Admission::started;
-  if (is_write) {
-    result = volume.offer_write(request, round_.has_cache_space);
-  } else {
-    volume.get_owner()->start_read(request);
+  volume.get_owner()->start_read(request);
+  record_start(volume, admission, 0);
+}
+
+void RequestScheduler::record_start(Volume& volume, const AdmissionRequest& admission,
+                                    uint64_t deferred_bytes) {
+  shard_.admission.charge_request(admission, deferred_bytes);
+  round_.started_bytes += std::max<uint64_t>(admission.byte_count - deferred_bytes, page_bytes);
+  if (deferred_bytes == 0) {
+    volume.get_queue().mark_served(admission.request_class, round_.time);
   }
-  switch (result) {
+}
+
+RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRequest& admission) {
+  if (shard_.link != nullptr && shard_.link->is_window_full()) {
+    return write_classes;
+  }
+  RequestQueue& queue = volume.get_queue();
+  const IoRequest& request = *queue.get_requests(admission.request_class).front();
+  if (const RequestClassMask classes = shard_.seniority.claim_turn(request, round_.time)) {
+    return classes;
+  }
+  const WriteGrant grant{.slice_bytes = shard_.admission.get_slice_bytes(admission),
+                         .window = shard_.admission.find_window(admission),
+                         .may_use_cache = round_.has_cache_space};
+  switch (volume.offer_write(queue.take_first(admission.request_class), grant)) {
     case Admission::started:
-      shard_.admission.charge_request(admission);
-      round_.started_bytes += cost_bytes;
+      record_start(volume, admission, 0);
+      return 0;
+    case Admission::started_slice:
+      record_start(volume, admission, request.length_bytes - request.progress.issued_bytes);
       return 0;
     case Admission::dequeued:
       AdmissionPolicy::charge_refusal(admission);
+      queue.mark_served(admission.request_class, round_.time);
       return 0;
     case Admission::needs_cache_space:
       round_.has_cache_space = false;

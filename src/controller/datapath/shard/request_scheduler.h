@@ -48,7 +48,9 @@ class RequestScheduler {
   // These three return the volume's classes that must wait for the next round.
   RequestClassMask forward_request(Volume& volume, RequestClass request_class);
   RequestClassMask admit_request(Volume& volume, const RequestQueue::Selection& selection);
-  RequestClassMask start_request(Volume& volume, const AdmissionRequest& admission);
+  RequestClassMask start_write(Volume& volume, const AdmissionRequest& admission);
+  void start_read(Volume& volume, const AdmissionRequest& admission);
+  void record_start(Volume& volume, const AdmissionRequest& admission, uint64_t deferred_bytes);
   void record_delay(Volume& volume, RequestClass request_class, const AdmissionDecision& decision);
 
   ShardContext& shard_;

@@ -20,18 +20,28 @@ uint64_t get_record_bytes(const IoRequest& request, uint64_t position) {
 
 }  // namespace
 
-size_t count_records(const IoRequest& request) {
+uint64_t find_slice_end(const IoRequest& request, uint64_t slice_bytes) {
+  const uint64_t position = request.progress.issued_bytes;
+  if (slice_bytes >= request.length_bytes - position) {
+    return request.length_bytes;
+  }
+  const uint64_t end_offset = round_up(request.offset_bytes + position + slice_bytes, page_bytes);
+  return std::min(end_offset - request.offset_bytes, request.length_bytes);
+}
+
+size_t count_records(const IoRequest& request, uint64_t end_position) {
   size_t record_count = 0;
-  for (uint64_t position = 0; position < request.length_bytes; ++record_count) {
+  for (uint64_t position = request.progress.issued_bytes; position < end_position; ++record_count) {
     position += get_record_bytes(request, position);
   }
   return record_count;
 }
 
-void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, bool allows_patterns) {
+void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint64_t end_position,
+                    bool allows_patterns) {
   const uint64_t compared_bytes =
       request.operation == IoOperation::compare_and_write ? request.length_bytes : 0;
-  for (uint64_t position = 0; position < request.length_bytes;) {
+  for (uint64_t position = request.progress.issued_bytes; position < end_position;) {
     const uint64_t offset_bytes = request.offset_bytes + position;
     const uint64_t record_bytes = get_record_bytes(request, position);
     const Lsn lsn = log.get_last_lsn() + 1;

@@ -5,11 +5,18 @@
 
 namespace dyad {
 
-// Returns how many records append_records makes of a write or zero request.
-size_t count_records(const IoRequest& request);
+// A slice of a write or zero request runs from Progress::issued_bytes to `end_position`. Both count
+// bytes from the request's start.
 
-// Gives a write or zero request its LSNs: one record for each page that it writes, and one for all
-// whole pages that it zeroes. The caller has made the frames available.
-void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, bool allows_patterns);
+// Returns the `end_position` of a slice of `slice_bytes`, which is extended to a page boundary.
+uint64_t find_slice_end(const IoRequest& request, uint64_t slice_bytes);
+
+// Returns how many records append_records makes of a slice.
+size_t count_records(const IoRequest& request, uint64_t end_position);
+
+// Gives a slice its LSNs: one record for each page that it writes, and one for all whole pages that
+// it zeroes. The caller has made the frames available.
+void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint64_t end_position,
+                    bool allows_patterns);
 
 }  // namespace dyad

@@ -13,7 +13,10 @@ namespace dyad {
 // A request that has not started after this long is answered `busy`, before a host with a 250 ms
 // I/O timeout would reset its connection.
 constexpr Duration max_hold_duration = 150ms;
-// The same for a throttled request with IoRequest::allows_long_hold. Linux times out after 30 s.
+// A command's waits share max_hold_duration, since their sum must stay below a host's I/O timeout.
+// A later wait, at the owner or after a liveness proof, gets at least this much.
+constexpr Duration min_hold_duration = 25ms;
+// The limit for a throttled request with IoRequest::allows_long_hold. Linux times out after 30 s.
 constexpr Duration max_throttled_hold_duration = 5s;
 
 struct GetRequestLinks {
@@ -28,6 +31,11 @@ inline RequestClass get_class(const IoRequest& request) {
 inline uint64_t get_transfer_bytes(const IoRequest& request) {
   return get_input_bytes(request.operation, request.length_bytes) +
          get_output_bytes(request.operation, request.length_bytes);
+}
+
+// Returns whether some of a write's slices have records.
+inline bool has_started_slices(const IoRequest& request) {
+  return request.operation == IoOperation::write && request.progress.issued_bytes > 0;
 }
 
 // A request of one sector costs as much as one of a page.
@@ -55,7 +63,8 @@ inline void leave_window(IoRequest& request, bool has_succeeded) {
 // Returns a request, which is in no list, to its origin.
 inline void complete_request(IoRequest& request, IoStatus status) {
   leave_window(request, status == IoStatus::ok);
-  request.status = status;
+  // The other failures state that nothing was written.
+  request.status = status != IoStatus::ok && has_started_slices(request) ? IoStatus::busy : status;
   request.run = [](Job& job) {
     auto& completed = static_cast<IoRequest&>(job);
     completed.on_complete(completed);
@@ -71,6 +80,10 @@ inline void complete_requests(RequestList& requests, IoStatus status) {
 
 inline bool has_expired(const IoRequest& request, TimePoint now) {
   return now - request.progress.arrival_time >= max_hold_duration;
+}
+
+inline bool is_about_to_expire(const IoRequest& request, TimePoint now) {
+  return has_expired(request, now + min_hold_duration);
 }
 
 // Gives an expired, throttled request another max_hold_duration, if its host still waits for it.

@@ -24,9 +24,11 @@ uint64_t RequestQueue::count_bytes(RequestClassMask classes) const {
 RequestQueue::Selection RequestQueue::select_class(RequestClassMask classes, TimePoint now) const {
   Selection best;
   for (; classes != 0; classes &= classes - 1) {
-    const IoRequest& request = *lanes_[std::countr_zero(classes)].requests.front();
-    const Duration priority =
-        compute_priority(get_class(request), now - request.progress.first_arrival_time);
+    const Lane& lane = lanes_[std::countr_zero(classes)];
+    const IoRequest& request = *lane.requests.front();
+    const TimePoint first_time = request.progress.first_arrival_time;
+    const Duration priority = compute_priority(
+        get_class(request), now - first_time, std::max(lane.service_time, first_time) - first_time);
     if (priority > best.priority) {
       best = {get_class(request), priority};
     }
@@ -70,7 +72,9 @@ IoRequest& RequestQueue::take_first(RequestClass request_class) {
 }
 
 void RequestQueue::restore_first(IoRequest& request) {
-  get_lane(request).requests.insert_after(nullptr, request);
+  RequestList& requests = get_lane(request).requests;
+  const bool has_first_started = !requests.empty() && has_started_slices(*requests.front());
+  requests.insert_after(has_first_started ? requests.front() : nullptr, request);
   count_request(request);
 }
 
@@ -108,8 +112,10 @@ void RequestQueue::expire_requests(TimePoint now) {
         continue;
       }
       seniority_.remember_request(request);
-      // Unlike `busy`, `aborted` tells the partner that it may forward the request again.
-      const bool is_repeatable = is_throttled && request.progress.is_from_partner;
+      // Unlike `busy`, `aborted` tells the partner or the front end that it may submit the request
+      // again.
+      const bool is_repeatable = (is_throttled && request.progress.is_from_partner) ||
+                                 request.operation == IoOperation::compare_and_write;
       complete_request(remove_request(request), is_repeatable ? IoStatus::aborted : IoStatus::busy);
     }
   }

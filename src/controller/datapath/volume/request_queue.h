@@ -24,6 +24,11 @@ class RequestQueue {
   uint64_t count_bytes(RequestClassMask classes) const;
   // Returns which of `classes` has the request with the highest priority. Each must have a request.
   Selection select_class(RequestClassMask classes, TimePoint now) const;
+  // Returns whether the first large write has started. No other queued request can have.
+  bool has_started_write() const {
+    const IoRequest* request = get_requests(RequestClass::large_write).front();
+    return request != nullptr && has_started_slices(*request);
+  }
   bool is_host_flooding(const IoRequest& request) const {
     return request.progress.arrival_time < hosts_[request.host_id % hosts_.size()].flood_end_time;
   }
@@ -34,6 +39,10 @@ class RequestQueue {
   // Reverses take_first.
   void restore_first(IoRequest& request);
 
+  // Notes that a request of the class has had its turn.
+  void mark_served(RequestClass request_class, TimePoint now) {
+    lanes_[static_cast<size_t>(request_class)].service_time = now;
+  }
   // Notes that the AdmissionPolicy delays the class, and that no failure does.
   void mark_throttled(RequestClass request_class, TimePoint now) {
     lanes_[static_cast<size_t>(request_class)].throttle_end_time = now + max_hold_duration;
@@ -50,6 +59,7 @@ class RequestQueue {
     RequestList requests;
     uint64_t byte_count = 0;
     TimePoint throttle_end_time = TimePoint::min();
+    TimePoint service_time = TimePoint::min();
   };
   // Hosts whose IDs are congruent share an entry.
   struct HostState {

@@ -53,6 +53,9 @@ void Volume::end_role() {
   if (owner_ != nullptr) {
     owner_->abandon_requests();
   }
+  if (queue_.has_started_write()) {
+    complete_request(queue_.take_first(RequestClass::large_write), IoStatus::busy);
+  }
   owner_.reset();
   takeover_.reset();
   receiver_.reset();
@@ -197,14 +200,16 @@ RequestClassMask Volume::get_startable_classes() const {
   if (owner_ != nullptr && !shard_.cache.file.get_header().accepts_writes()) {
     classes &= read_classes;  // Safety rule 11.
   }
-  return classes != 0 && (owner_ != nullptr ? owner_->is_accepting_requests() : is_forwarding())
-             ? classes
-             : 0;
+  if (classes == 0 || (owner_ != nullptr ? owner_->is_accepting_requests() : is_forwarding())) {
+    return classes;
+  }
+  const bool can_finish_write = queue_.has_started_write() && owner_->can_add_records();
+  return can_finish_write ? classes & make_class_mask(RequestClass::large_write) : 0;
 }
 
-Admission Volume::offer_write(IoRequest& request, bool may_use_cache) {
+Admission Volume::offer_write(IoRequest& request, const WriteGrant& grant) {
   offered_writes_.insert_after(nullptr, request);
-  const Admission admission = owner_->admit_write(may_use_cache);
+  const Admission admission = owner_->admit_write(grant);
   requeue_offered_writes();
   return admission;
 }
@@ -220,7 +225,7 @@ void Volume::requeue_offered_writes() {
 void Volume::expire_requests(TimePoint now) {
   RequestList& commands = queued_reservation_commands_;
   while (!commands.empty() && has_expired(*commands.front(), now)) {
-    complete_request(commands.pop_front(), IoStatus::busy);
+    complete_request(commands.pop_front(), IoStatus::aborted);
   }
   queue_.expire_requests(now);
 }
@@ -243,6 +248,7 @@ bool Volume::poll() {
 void Volume::check_invariants() const {
   DCHECK(owner_ == nullptr || takeover_ == nullptr);
   DCHECK(!receiver_ || (owner_ == nullptr && takeover_ == nullptr));
+  DCHECK(owner_ != nullptr || !queue_.has_started_write());
   log_.check_invariants();
   queue_.check_invariants();
   if (owner_ != nullptr) {
@@ -257,7 +263,9 @@ Milestone Volume::get_milestone() const {
   if (takeover_ != nullptr) {
     return takeover_->get_milestone();
   }
-  return owner_ != nullptr ? owner_->get_milestone() : Milestone::none;
+  const Milestone milestone = owner_ != nullptr ? owner_->get_milestone() : Milestone::none;
+  return milestone == Milestone::drained && queue_.has_started_write() ? Milestone::none
+                                                                       : milestone;
 }
 
 VolumeProgress Volume::get_progress() const {

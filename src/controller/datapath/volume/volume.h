@@ -43,8 +43,8 @@ class Volume {
   bool may_forward(const IoRequest& request) const {
     return assignment_.role != VolumeRole::none && !request.progress.is_from_partner;
   }
-  // Passes a write that has left the queue to the owner. If it must wait, it returns to the queue.
-  Admission offer_write(IoRequest& request, bool may_use_cache);
+  // Passes a write that has left the queue to the owner. What must wait returns to the queue.
+  Admission offer_write(IoRequest& request, const WriteGrant& grant);
   // Sends what those steps produced. Returns whether work is left.
   bool poll();
 
@@ -61,7 +61,6 @@ class Volume {
 
   // The shard's scheduling state.
   bool is_active = false;
-  uint64_t admitted_bytes = 0;
   Milestone announced_milestone = Milestone::none;
 
  private:

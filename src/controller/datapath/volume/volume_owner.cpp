@@ -5,7 +5,6 @@
 namespace dyad {
 namespace {
 
-constexpr Duration max_reserved_turn_duration = 20ms;
 // A discard can end a stall without its cause having ended. So the volume counts as stalled for
 // this much longer, and destages new records at once.
 constexpr Duration stall_check_duration = 500ms;
@@ -86,22 +85,18 @@ Status VolumeOwner::attach_partner(Lsn partner_lsn) {
   return {};
 }
 
-bool VolumeOwner::is_accepting_requests() const {
+bool VolumeOwner::can_add_records() const {
   // An inherited record that still lacks a second copy may have been acknowledged.
-  return !assignment_.should_hand_over &&
-         log_.get_commit_lsn() >= std::max(assignment_.get_inherited_lsn(), barrier_lsn_) &&
+  return log_.get_commit_lsn() >= std::max(assignment_.get_inherited_lsn(), barrier_lsn_) &&
          (!is_partner_required() || is_partner_attached());
 }
 
-Admission VolumeOwner::admit_write(bool may_use_cache) {
+Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   IoRequest& request = *queued_writes_.front();
   const TimePoint now = shard_.reactor.get_time();
-  if (is_behind_reserved_turn(request, now)) {
-    return Admission::blocked;
-  }
   if (const IoStatus status = check_origin(request, now); status != IoStatus::ok) {
     if (status == IoStatus::proof_required) {
-      reserve_turn(request, now);
+      shard_.seniority.reserve_turn(request, now);
     }
     shard_.seniority.remember_request(request, status);
     complete_request(queued_writes_.pop_front(), status);
@@ -117,29 +112,54 @@ Admission VolumeOwner::admit_write(bool may_use_cache) {
     }
   }
 
-  if (can_write_through(request)) {
+  const bool is_first_slice = !has_started_slices(request);
+  Admission admission = Admission::started;
+  if (is_first_slice && can_write_through(request)) {
+    if (grant.window != nullptr) {
+      enter_window(request, *grant.window, now);
+    }
     write_through_.start_write(queued_writes_.pop_front());
   } else {
-    const size_t record_count = count_records(request);
-    if (!has_log_space(request, record_count)) {
-      return Admission::blocked;
-    }
-    if (!may_use_cache || !reserve_cache_space(record_count)) {
-      shard_.conditions.report_condition(ConditionLog::cache_full, request.volume_id, now);
-      return Admission::needs_cache_space;
-    }
-    append_records(log_, assignment_.target.epoch, request,
-                   assignment_.policy.allows_pattern_records());
-    request.progress.awaited_sequence = log_.get_last_lsn();
-    uncommitted_writes_.push_back(queued_writes_.pop_front());
-    if (sender_) {
-      sender_->poll();  // Spends the credits before another volume counts them.
-    }
+    admission = append_slice(request, grant, now);
+  }
+  if (admission != Admission::started && admission != Admission::started_slice) {
+    return admission;
   }
   if (shared_access_ != nullptr) {
     shared_access_->note_started_write();
   }
-  shard_.ghost_write_guard.record_write(request, now);
+  if (is_first_slice) {
+    shard_.ghost_write_guard.record_write(request, now);
+  }
+  return admission;
+}
+
+Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant, TimePoint now) {
+  const uint64_t end_position = find_slice_end(request, grant.slice_bytes);
+  const size_t record_count = count_records(request, end_position);
+  if (!has_log_space(request, record_count)) {
+    return Admission::blocked;
+  }
+  if (!grant.may_use_cache || !reserve_cache_space(record_count)) {
+    shard_.conditions.report_condition(ConditionLog::cache_full, request.volume_id, now);
+    return Admission::needs_cache_space;
+  }
+  append_records(log_, assignment_.target.epoch, request, end_position,
+                 assignment_.policy.allows_pattern_records());
+  if (sender_) {
+    sender_->poll();  // Spends the credits before another volume counts them.
+  }
+  if (grant.window != nullptr) {
+    const uint64_t byte_count = end_position - request.progress.issued_bytes;
+    grant.window->begin_request(byte_count);
+    uncommitted_slices_.push_back({log_.get_last_lsn(), byte_count, grant.window, now});
+  }
+  if (end_position < request.length_bytes) {
+    request.progress.issued_bytes = static_cast<uint32_t>(end_position);
+    return Admission::started_slice;
+  }
+  request.progress.awaited_sequence = log_.get_last_lsn();
+  uncommitted_writes_.push_back(queued_writes_.pop_front());
   return Admission::started;
 }
 
@@ -187,23 +207,6 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
   return IoStatus::proof_required;
 }
 
-void VolumeOwner::reserve_turn(const IoRequest& request, TimePoint now) {
-  if (now - request.progress.first_arrival_time > 2 * max_hold_duration) {
-    reserved_turn_ = {request.host_id, request.progress.first_arrival_time,
-                      now + max_reserved_turn_duration};
-  }
-}
-
-bool VolumeOwner::is_behind_reserved_turn(const IoRequest& request, TimePoint now) {
-  if (now >= reserved_turn_.expiry_time || request.host_id != reserved_turn_.host_id) {
-    return false;
-  }
-  if (request.progress.first_arrival_time <= reserved_turn_.first_arrival_time) {
-    reserved_turn_ = {};
-  }
-  return now < reserved_turn_.expiry_time;
-}
-
 bool VolumeOwner::can_write_through(const IoRequest& request) const {
   if (is_partner_required() || !shard_.options.tuning.solo_write_through ||
       !write_through_.can_start(request) || reads_.conflicts_with(request)) {
@@ -211,7 +214,7 @@ bool VolumeOwner::can_write_through(const IoRequest& request) const {
   }
   if (!write_through_.is_preferred(request) && !shard_.cache.frames.is_exhausted() &&
       !shard_.admission.is_nearly_full(shard_.cache.pool.get_free_count()) &&
-      has_log_space(request, count_records(request))) {
+      has_log_space(request, count_records(request, request.length_bytes))) {
     return false;
   }
   const uint64_t end_page_index =
@@ -268,6 +271,12 @@ void VolumeOwner::commit_writes() {
     commit_lsn = std::min(commit_lsn, sender_ ? sender_->get_acknowledged_lsn() : 0);
   }
   log_.commit_through(commit_lsn);
+  while (!uncommitted_slices_.empty() && uncommitted_slices_.front().last_lsn <= commit_lsn) {
+    const BulkSlice& slice = uncommitted_slices_.front();
+    slice.window->end_request(slice.byte_count);
+    slice.window->record_latency(slice.byte_count, shard_.reactor.get_time() - slice.start_time);
+    uncommitted_slices_.pop_front();
+  }
   while (!uncommitted_writes_.empty() &&
          uncommitted_writes_.front()->progress.awaited_sequence <= commit_lsn) {
     IoRequest& request = uncommitted_writes_.pop_front();
@@ -302,6 +311,10 @@ bool VolumeOwner::tick(bool may_trim) {
 }
 
 void VolumeOwner::abandon_requests() {
+  for (const BulkSlice& slice : uncommitted_slices_) {
+    slice.window->end_request(slice.byte_count);
+  }
+  uncommitted_slices_.clear();
   complete_requests(uncommitted_writes_, IoStatus::busy);
   write_through_.abandon_requests();
   reads_.abandon_requests();

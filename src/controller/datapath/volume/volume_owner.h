@@ -6,6 +6,8 @@
 // `mirrored`, the journal in `solo`, and both in `journaled` and during a change of mode.
 #pragma once
 
+#include <deque>
+
 #include "controller/datapath/destage/volume_destager.h"
 #include "controller/datapath/mirror/mirror_sender.h"
 #include "controller/datapath/volume/read_path.h"
@@ -30,7 +32,9 @@ class VolumeOwner {
   RecordLoader& get_loader() { return loader_; }
   const VolumeJournal& get_journal() const { return *journal_; }
 
-  bool is_accepting_requests() const;
+  bool is_accepting_requests() const { return !assignment_.should_hand_over && can_add_records(); }
+  // A handover still lets a write that has started add its other slices.
+  bool can_add_records() const;
   bool is_journaling() const { return journal_->is_active(); }
   bool is_journal_space_low() const {
     return is_journaling() && journal_->get_sink().is_shared_space_low();
@@ -45,8 +49,8 @@ class VolumeOwner {
     }
   }
   void resume_queued_reads() { reads_.resume_queued_reads(); }
-  // Tries to start the first queued write. Without `may_use_cache`, only if it needs no record.
-  Admission admit_write(bool may_use_cache);
+  // Tries to start the first queued write, or its next slice. It stays queued until its last one.
+  Admission admit_write(const WriteGrant& grant);
   // Starts the reservation commands that can start. They pass the queued writes.
   void execute_reservation_commands(RequestList& commands);
   // Completes the writes that have become committed.
@@ -75,8 +79,7 @@ class VolumeOwner {
   }
   SharedAccess& get_shared_access();
   IoStatus check_origin(IoRequest& request, TimePoint now) const;
-  void reserve_turn(const IoRequest& request, TimePoint now);
-  bool is_behind_reserved_turn(const IoRequest& request, TimePoint now);
+  Admission append_slice(IoRequest& request, const WriteGrant& grant, TimePoint now);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;
   bool reserve_cache_space(size_t record_count);
@@ -88,12 +91,14 @@ class VolumeOwner {
   std::function<void()> on_progress_;
   const TimePoint ownership_time_;
 
-  // The oldest write that keeps being challenged, because its host's later writes overtake it.
-  struct ReservedTurn {
-    HostId host_id = 0;
-    TimePoint first_arrival_time;
-    TimePoint expiry_time = TimePoint::min();
-  } reserved_turn_;
+  // Records that occupy a window until they are committed.
+  struct BulkSlice {
+    Lsn last_lsn = 0;
+    uint64_t byte_count = 0;
+    BulkWindow* window = nullptr;
+    TimePoint start_time;
+  };
+  std::deque<BulkSlice> uncommitted_slices_;
   TimePoint stall_check_end_time_ = TimePoint::min();
   RequestList uncommitted_writes_;
   // The end of the log at the last revocation. No request starts until it is committed, so that

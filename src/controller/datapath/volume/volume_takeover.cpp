@@ -67,7 +67,7 @@ bool VolumeTakeover::was_partner() const {
 }
 
 void VolumeTakeover::replay_journal() {
-  if (shard_.reactor.get_time() < retry_time_ || slice_timer_->is_pending()) {
+  if (slice_timer_->is_pending() || !finish_discard() || shard_.reactor.get_time() < retry_time_) {
     return;
   }
   if (replay_ == nullptr) {
@@ -109,13 +109,26 @@ void VolumeTakeover::complete_replay() {
 }
 
 void VolumeTakeover::postpone_replay() {
+  // Later records that the cache kept take space beside those that they supersede. Without them,
+  // a replay passes only through states that fitted the old owner's cache.
+  discard_lsn_ = std::max(log_.get_complete_lsn(), assignment_.record.journal_start_lsn - 1);
+  slice_timer_->start({});
+  retry_time_ = shard_.reactor.get_time() + drive_retry_delay;
+}
+
+bool VolumeTakeover::finish_discard() {
+  if (!discard_lsn_) {
+    return true;
+  }
+  if (!log_.discard_above(*discard_lsn_)) {
+    slice_timer_->start({});
+    return false;
+  }
+  discard_lsn_.reset();
   if (++cache_full_count_ > max_cache_full_count) {
     fail_recovery("the cache has no space for the journal's records");
   }
-  // Later records that the cache kept take space beside those that they supersede. Without them,
-  // a replay passes only through states that fitted the old owner's cache.
-  log_.discard_above(std::max(log_.get_complete_lsn(), assignment_.record.journal_start_lsn - 1));
-  retry_time_ = shard_.reactor.get_time() + drive_retry_delay;
+  return milestone_ == Milestone::none;
 }
 
 bool VolumeTakeover::make_frame_available() {

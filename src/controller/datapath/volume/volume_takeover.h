@@ -42,6 +42,8 @@ class VolumeTakeover {
   void replay_journal();
   void complete_replay();
   void postpone_replay();
+  // Frees a slice of the records above discard_lsn_. Returns whether the next replay may begin.
+  bool finish_discard();
   bool make_frame_available();
   void start_journal();
   void fail_recovery(std::string_view cause);
@@ -57,6 +59,7 @@ class VolumeTakeover {
   Lsn damaged_lsn_ = 0;
   TimePoint retry_time_ = TimePoint::min();
   uint32_t cache_full_count_ = 0;
+  std::optional<Lsn> discard_lsn_;
 };
 
 // Removes from `log` what the takeovers in the assignment's recovery record did not keep.

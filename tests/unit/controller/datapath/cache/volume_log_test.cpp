@@ -217,6 +217,27 @@ TEST_F(SlicedCleanup, SweepContinuesAfterItsNextRecordIsReleased) {
   EXPECT_EQ(log->get_record_count(), 10 + 1);
 }
 
+TEST_F(SlicedCleanup, InvalidatedLogReleasesItsRecordsInSlices) {
+  log->invalidate();
+  EXPECT_TRUE(log->is_damaged());
+  EXPECT_TRUE(log->is_releasing());
+  EXPECT_GE(log->get_record_count(), write_count - slice_step_count);
+  log->release_through(5);
+  finish_cleanup();
+  EXPECT_FALSE(log->is_releasing());
+  EXPECT_EQ(log->get_record_count(), 0);
+  EXPECT_EQ(log->get_last_lsn(), 5);
+}
+
+TEST_F(SlicedCleanup, DiscardAboveContinuesInTheNextSlice) {
+  const Lsn last_kept_lsn = write_count - slice_step_count - 1;
+  cache->cleanup.start_slice(slice_step_count);
+  EXPECT_FALSE(log->discard_above(last_kept_lsn));
+  cache->cleanup.start_slice(slice_step_count);
+  EXPECT_TRUE(log->discard_above(last_kept_lsn));
+  EXPECT_EQ(log->get_record_count(), last_kept_lsn);
+}
+
 TEST_F(SlicedCleanup, SmallDiscardVisitsOnlyItsPages) {
   discard_pages(11, 8);
   EXPECT_EQ(finish_cleanup(), 8 / slice_step_count);
