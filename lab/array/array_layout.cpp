@@ -5,6 +5,7 @@
 #include "common/base/file_tree.h"
 #include "common/config/profile.h"
 #include "common/io/cache_storage.h"
+#include "lab/array/lab_network.h"
 #include "lab/link_proxy/proxy_config.h"
 
 namespace dyad::lab {
@@ -62,10 +63,16 @@ void ArrayLayout::remove_cache(Slot slot) const {
   CacheStorage(get_path(get_cache_file(slot))).remove_data_files();
 }
 
-Endpoint ArrayLayout::get_advertised_endpoint(Slot slot, Service service) const {
-  return options.has_link_faults && service != Service::management
-             ? ports.get_proxied_endpoint(slot, service)
+Endpoint ArrayLayout::get_listen_endpoint(Slot slot, Service service) const {
+  return options.has_network_namespaces
+             ? get_namespace_endpoint(slot, service, options.has_ipv6_portals)
              : ports.get_direct_endpoint(slot, service);
+}
+
+Endpoint ArrayLayout::get_advertised_endpoint(Slot slot, Service service) const {
+  return options.uses_link_proxy() && service != Service::management
+             ? ports.get_proxied_endpoint(slot, service)
+             : get_listen_endpoint(slot, service);
 }
 
 bool has_manifest(const std::string& directory) {

@@ -55,7 +55,11 @@ struct ArrayLayout {
   // Removes a stopped controller's cache, which may be in shared memory.
   void remove_cache(Slot slot) const;
 
-  // Returns the address that clients use: the proxy's, if the array has link faults.
+  Endpoint get_listen_endpoint(Slot slot, Service service) const;
+  Endpoint get_enclosure_endpoint() const {
+    return get_listen_endpoint(Slot::a, Service::enclosure);
+  }
+  // Returns the address that clients use: the link proxy's, if the array has one.
   Endpoint get_advertised_endpoint(Slot slot, Service service) const;
 };
 

@@ -64,6 +64,9 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .max_format_level = get_count("format_level", format_levels.max, defaults.max_format_level),
       .program_directory = table.get_path("program_dir", defaults.program_directory),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
+      .has_network_namespaces =
+          table.get_bool("network_namespaces", defaults.has_network_namespaces),
+      .has_ipv6_portals = table.get_bool("ipv6", defaults.has_ipv6_portals),
       .lacks_battery = table.get_bool("no_battery", defaults.lacks_battery),
       .io_backend = table.get_parsed("io_backend", parse_io_backend, defaults.io_backend),
       .has_dedicated_cpus = table.get_bool("dedicated_cpus", defaults.has_dedicated_cpus)};
@@ -85,6 +88,8 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           fmt::format("format_level = {}", options.max_format_level),
           format_path_line("program_dir", options.program_directory),
           fmt::format("link_faults = {}", options.has_link_faults),
+          fmt::format("network_namespaces = {}", options.has_network_namespaces),
+          fmt::format("ipv6 = {}", options.has_ipv6_portals),
           fmt::format("no_battery = {}", options.lacks_battery),
           "io_backend = " + format_toml_string(to_string(options.io_backend)),
           fmt::format("dedicated_cpus = {}", options.has_dedicated_cpus)};

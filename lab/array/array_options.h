@@ -30,12 +30,15 @@ struct ArrayOptions {
   // The directory of dyad-enclosure and dyad-supervisor. The default is this program's.
   std::string program_directory;
   bool has_link_faults = false;
+  bool has_network_namespaces = false;
+  bool has_ipv6_portals = false;  // Only with network namespaces.
   bool lacks_battery = false;
   IoBackend io_backend = IoBackend::automatic;
   // On a machine with enough CPUs, gives each reactor one of its own, on which it polls while it is
   // busy (journal/dedicated-cpus.md).
   bool has_dedicated_cpus = true;
 
+  bool uses_link_proxy() const { return has_link_faults && !has_network_namespaces; }
   // Controller a's CPUs come first, then b's, then the enclosure's.
   uint32_t get_dedicated_cpu_count() const;
 };

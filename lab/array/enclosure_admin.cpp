@@ -1,8 +1,10 @@
 #include "lab/array/enclosure_admin.h"
 
+#include "common/base/network_namespace.h"
 #include "common/base/polling.h"
 #include "common/config/node_config.h"
 #include "enclosure/client/reservation_client.h"
+#include "lab/array/lab_network.h"
 
 namespace dyad::lab {
 namespace {
@@ -10,7 +12,7 @@ namespace {
 using Request = absl::FunctionRef<void(ReservationClient&, Callback<void(Status)> on_reply)>;
 
 // `send_request` must be idempotent: it is repeated while the enclosure is still starting.
-Status call_enclosure(const LabArray& array, Request send_request) {
+Status retry_request(const LabArray& array, Request send_request) {
   constexpr Duration timeout = 10s;
   const ArrayLayout& layout = array.get_layout();
   ASSIGN_OR_RETURN(const std::string secret, read_secret_file(layout.get_path(secret_file_name)));
@@ -20,7 +22,7 @@ Status call_enclosure(const LabArray& array, Request send_request) {
     RETURN_IF_ERROR(array.check_running(Node::enclosure));
     bool has_succeeded = false;
     ReservationClient client(*loop,
-                             {.endpoint = layout.ports.get_enclosure_endpoint(), .secret = secret});
+                             {.endpoint = layout.get_enclosure_endpoint(), .secret = secret});
     send_request(client, [&](const Status& status) {
       has_succeeded = status.ok();
       loop->stop();
@@ -29,6 +31,12 @@ Status call_enclosure(const LabArray& array, Request send_request) {
     loop->run();
     return has_succeeded;
   });
+}
+
+Status call_enclosure(const LabArray& array, Request send_request) {
+  return run_in_network_namespace(
+      LabNetwork(array.get_layout()).get_node_namespace_path(Node::enclosure),
+      [&] { return retry_request(array, send_request); });
 }
 
 }  // namespace

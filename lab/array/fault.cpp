@@ -5,6 +5,7 @@
 #include "common/base/file_tree.h"
 #include "common/base/polling.h"
 #include "lab/array/keyword.h"
+#include "lab/array/lab_network.h"
 #include "lab/array/links.h"
 #include "lab/array/log_reader.h"
 #include "lab/array/provisioning.h"
@@ -49,12 +50,24 @@ Status start_nodes(const LabArray& array, std::span<const Node> nodes) {
   return {};
 }
 
+// With network namespaces, no peer sees the nodes' connections end.
+Status power_off_nodes(const LabArray& array, std::span<const Node> nodes) {
+  if (array.get_layout().options.has_network_namespaces) {
+    array.signal_nodes(nodes, SIGSTOP);
+    for (const Node node : nodes) {
+      RETURN_IF_ERROR(LabNetwork(array.get_layout()).power_off_node(node));
+    }
+  }
+  return array.kill_nodes(nodes);
+}
+
 Status replace_controllers(const LabArray& array, const Fault& fault) {
   const ArrayLayout& layout = array.get_layout();
   const std::string image_path =
       fault.firmware_path.empty() ? layout.get_path(factory_image_file_name) : fault.firmware_path;
   RETURN_IF_ERROR(verify_firmware(layout, image_path).status());
   RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
+  RETURN_IF_ERROR(power_off_nodes(array, fault.nodes));
   for (const Node node : fault.nodes) {
     layout.remove_cache(to_slot(node));
     RETURN_IF_ERROR(reset_controller(layout, to_slot(node), image_path));
@@ -82,7 +95,7 @@ Status save_cache(const ArrayLayout& layout, Node node) {
 
 Status cut_power(const LabArray& array, const Fault& fault) {
   const ArrayLayout& layout = array.get_layout();
-  RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
+  RETURN_IF_ERROR(power_off_nodes(array, fault.nodes));
   for (const Node node : fault.nodes) {
     if (get_effective_kind(fault.kind, layout.options) == FaultKind::power_loss) {
       RETURN_IF_ERROR(save_cache(layout, node));
@@ -171,10 +184,17 @@ Status inject_fault(const LabArray& array, const Fault& fault) {
       RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
       return start_enclosure_on_spare(array);
     case FaultKind::cut:
+      if (array.get_layout().options.has_network_namespaces) {
+        return LabNetwork(array.get_layout()).cut_link(fault.link_name);
+      }
       return has_link_faults ? array.send_proxy_request(fault.link_name)
                              : make_error(StatusCode::kFailedPrecondition,
-                                          "cut needs an array that was created with --link-faults");
+                                          "cut needs an array that was created with --link-faults "
+                                          "or --network-namespaces");
     case FaultKind::heal:
+      if (array.get_layout().options.has_network_namespaces) {
+        return LabNetwork(array.get_layout()).heal_links();
+      }
       return has_link_faults ? array.send_proxy_request(link_proxy::heal_request) : Status();
   }
 }

@@ -11,6 +11,7 @@
 #include "lab/array/array_status.h"
 #include "lab/array/failure_monitor.h"
 #include "lab/array/fault.h"
+#include "lab/array/lab_network.h"
 #include "lab/array/provisioning.h"
 
 namespace dyad::lab {
@@ -85,7 +86,8 @@ Status create_arrays(const LabSpec& spec, std::vector<LabArray>& arrays) {
 
 Status start_all_nodes(const LabArray& array) {
   array.signal_nodes(all_nodes, SIGCONT);
-  if (array.get_layout().options.has_link_faults) {
+  RETURN_IF_ERROR(LabNetwork(array.get_layout()).create_namespaces());
+  if (array.get_layout().options.uses_link_proxy()) {
     RETURN_IF_ERROR(array.start_node(Node::proxy));
   }
   RETURN_IF_ERROR(inject_fault(array, {.kind = FaultKind::heal}));
@@ -232,6 +234,7 @@ Status kill_arrays(std::span<const LabArray> arrays) {
   Status status;
   for (const LabArray& array : arrays) {
     status.Update(array.kill_nodes(all_nodes));
+    status.Update(LabNetwork(array.get_layout()).remove_namespaces());
   }
   std::ranges::copy(list_exit_guards(arrays), std::back_inserter(guards));
   for (const ProcessId& guard : guards) {

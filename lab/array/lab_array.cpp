@@ -3,7 +3,9 @@
 #include <filesystem>
 
 #include "common/base/file_tree.h"
+#include "common/base/network_namespace.h"
 #include "common/base/polling.h"
+#include "lab/array/lab_network.h"
 #include "lab/array/log_reader.h"
 #include "lab/link_proxy/proxy_config.h"
 
@@ -52,9 +54,16 @@ Status LabArray::start_node(Node node, const std::string& config_path) const {
   if (is_running(node)) {
     return {};
   }
+  const LabNetwork network(layout_);
+  RETURN_IF_ERROR(network.power_on_node(node));
+  return run_in_network_namespace(network.get_node_namespace_path(node),
+                                  [&] { return start_node_process(node, config_path); });
+}
+
+Status LabArray::start_node_process(Node node, const std::string& config_path) const {
   if (node == Node::enclosure) {
     // The kernel closes a killed process's io_uring, and the sockets in it, asynchronously.
-    const Endpoint endpoint = layout_.ports.get_enclosure_endpoint();
+    const Endpoint endpoint = layout_.get_enclosure_endpoint();
     RETURN_IF_ERROR(wait_until("another process to release " + to_string(endpoint), 5s,
                                [&] { return check_port_is_free(endpoint).ok(); }));
   } else if (node == Node::proxy) {

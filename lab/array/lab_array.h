@@ -40,6 +40,7 @@ class LabArray {
   Status send_proxy_request(std::string_view request) const;
 
  private:
+  Status start_node_process(Node node, const std::string& config_path) const;
   Status wait_for_proxy() const;
 
   ArrayLayout layout_;

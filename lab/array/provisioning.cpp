@@ -8,6 +8,7 @@
 #include "admin/install/subprocess.h"
 #include "admin/provision/initialize.h"
 #include "common/base/file_tree.h"
+#include "common/base/network_namespace.h"
 #include "common/base/polling.h"
 #include "common/boot/firmware_directory.h"
 #include "common/config/credentials.h"
@@ -15,6 +16,7 @@
 #include "common/config/node_config.h"
 #include "common/config/profile.h"
 #include "common/config/volume_edits.h"
+#include "lab/array/lab_network.h"
 #include "lab/array/links.h"
 
 namespace dyad::lab {
@@ -98,12 +100,12 @@ Status write_node_configs(const ArrayLayout& layout) {
     RETURN_IF_ERROR(apply_controller_settings(layout.get_config_path(to_node(slot)),
                                               options.controller_settings));
   }
-  if (options.has_link_faults) {
+  if (options.uses_link_proxy()) {
     RETURN_IF_ERROR(link_proxy::save_proxy_config(layout.get_config_path(Node::proxy),
                                                   build_proxy_config(layout.ports)));
   }
   return save_enclosure_config(layout.get_config_path(Node::enclosure),
-                               {.listen = layout.ports.get_enclosure_endpoint(),
+                               {.listen = layout.get_enclosure_endpoint(),
                                 .secret_file = std::string(secret_file_name),
                                 .drive_directory = layout.drive_directory,
                                 .write_rate = options.drive_write_rate,
@@ -117,7 +119,8 @@ Status write_node_configs(const ArrayLayout& layout) {
 StatusOr<Credentials> write_credentials(const ArrayLayout& layout) {
   ASSIGN_OR_RETURN(
       Credentials credentials,
-      generate_credentials({layout.get_advertised_endpoint(Slot::a, Service::management)}));
+      generate_credentials({layout.get_advertised_endpoint(Slot::a, Service::management),
+                            layout.get_advertised_endpoint(Slot::b, Service::management)}));
   RETURN_IF_ERROR(write_file_atomically(layout.get_path(secret_file_name), credentials.secret));
   RETURN_IF_ERROR(write_file_atomically(layout.get_path(token_file_name), credentials.admin_token));
   RETURN_IF_ERROR(write_file_atomically(layout.get_path(certificate_file_name),
@@ -128,7 +131,8 @@ StatusOr<Credentials> write_credentials(const ArrayLayout& layout) {
 Status write_profile(const ArrayLayout& layout, const std::string& nqn) {
   Profile profile{.nqn = nqn,
                   .certificate_file = std::string(certificate_file_name),
-                  .token_file = std::string(token_file_name)};
+                  .token_file = std::string(token_file_name),
+                  .network_namespace = LabNetwork(layout).get_host_namespace_path()};
   for (const Slot slot : all_slots) {
     profile.management_addresses[to_index(slot)] =
         layout.get_advertised_endpoint(slot, Service::management);
@@ -140,7 +144,7 @@ Status write_profile(const ArrayLayout& layout, const std::string& nqn) {
 
 SlotSpec build_slot_spec(const ArrayLayout& layout, Slot slot) {
   const auto build_port = [&](Service service) {
-    return PortSpec{.listen = layout.ports.get_direct_endpoint(slot, service),
+    return PortSpec{.listen = layout.get_listen_endpoint(slot, service),
                     .advertised = layout.get_advertised_endpoint(slot, service)};
   };
   return {.nvme_ports = {build_port(Service::nvme_0), build_port(Service::nvme_1)},
@@ -190,7 +194,9 @@ Status provision_array(const LabArray& array) {
                                         layout.get_config_path(Node::enclosure), "--format"}));
   RETURN_IF_ERROR(array.start_node(Node::enclosure));
   const Status status =
-      initialize_array(layout.ports.get_enclosure_endpoint(), credentials.secret, config);
+      run_in_network_namespace(LabNetwork(layout).get_node_namespace_path(Node::enclosure), [&] {
+        return initialize_array(layout.get_enclosure_endpoint(), credentials.secret, config);
+      });
   RETURN_IF_ERROR(array.check_running(Node::enclosure));
   RETURN_IF_ERROR(status);
   // The profile comes last: its presence shows that the array is complete.
@@ -199,6 +205,8 @@ Status provision_array(const LabArray& array) {
 
 Status allocate_resources(ArrayLayout& layout) {
   ASSIGN_OR_RETURN(layout.ports, allocate_port_block(layout.directory));
+  // The port block names the namespaces. Its previous holder may have been killed.
+  RETURN_IF_ERROR(LabNetwork(layout).remove_namespaces());
   if (const std::string& parent = layout.options.cache_directory; !parent.empty()) {
     ASSIGN_OR_RETURN(layout.cache_directory, create_unique_directory(parent));
   }
@@ -217,6 +225,9 @@ StatusOr<LabArray> create_array(const std::string& directory, const ArrayOptions
                       "firmware image {} does not exist; 'make firmware' builds the images",
                       options.firmware_path);
   }
+  if (options.has_ipv6_portals && !options.has_network_namespaces) {
+    return make_input_error("--ipv6 needs --network-namespaces");
+  }
   ArrayLayout layout{.options = options};
   ASSIGN_OR_RETURN(layout.directory, create_directories(directory));
   for (const std::string& path : layout.list_state_paths()) {
@@ -234,6 +245,7 @@ StatusOr<LabArray> create_array(const std::string& directory, const ArrayOptions
     return array;
   }
   array.kill_nodes(all_nodes).IgnoreError();
+  LabNetwork(layout).remove_namespaces().IgnoreError();
   remove_array_state(layout).IgnoreError();
   return status;
 }

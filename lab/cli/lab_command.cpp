@@ -1,12 +1,15 @@
 #include "lab/cli/lab_command.h"
 
 #include <absl/strings/str_join.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "admin/cli/option_set.h"
 #include "common/base/file_tree.h"
 #include "common/base/limits.h"
+#include "common/base/network_namespace.h"
+#include "common/base/pointer_array.h"
 #include "common/base/polling.h"
 #include "common/base/units.h"
 #include "common/config/node_config.h"
@@ -14,6 +17,7 @@
 #include "lab/array/enclosure_admin.h"
 #include "lab/array/fault.h"
 #include "lab/array/lab.h"
+#include "lab/array/lab_network.h"
 #include "lab/cli/scenario_command.h"
 
 namespace dyad::cli {
@@ -64,6 +68,10 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
                &Options::has_dedicated_cpus, false);
   set.add_flag("--link-faults", "Route the links through a proxy, so that they can be cut",
                &Options::has_link_faults, true);
+  set.add_flag("--network-namespaces", "Give each node its own namespace and addresses; needs root",
+               &Options::has_network_namespaces, true);
+  set.add_flag("--ipv6", "With --network-namespaces: give the portals IPv6 addresses",
+               &Options::has_ipv6_portals, true);
   set.add_flag("--no-battery", "Do not declare the caches battery-backed", &Options::lacks_battery,
                true);
   set.add_option("--io-backend", "auto (default), io_uring or epoll", &Options::io_backend,
@@ -161,6 +169,19 @@ void add_fault_command(const Command& parent) {
   });
 }
 
+void add_exec_command(const Command& parent) {
+  const Command command = parent.add_subcommand("exec", "Run a command in the hosts' network");
+  const std::string& directory = command.add_argument("DIR", "The directory of one array");
+  const std::vector<std::string>& arguments =
+      command.add_list("COMMAND", "The program and its arguments, after --", /*required=*/true);
+  command.set_action([&](const GlobalOptions&) {
+    ASSIGN_OR_RETURN(const lab::ArrayLayout layout, lab::load_manifest(directory));
+    RETURN_IF_ERROR(enter_network_namespace(lab::LabNetwork(layout).get_host_namespace_path()));
+    ::execvp(arguments.front().c_str(), make_pointer_array(arguments).data());
+    return make_errno_error("cannot run " + arguments.front());
+  });
+}
+
 void add_drive_rate_command(const Command& parent) {
   const Command command =
       parent.add_subcommand("drive-rate", "Change the cap on the drives' write rate");
@@ -180,6 +201,7 @@ void add_lab_commands(const Command& program) {
   add_up_command(parent);
   add_down_command(parent);
   add_fault_command(parent);
+  add_exec_command(parent);
   add_drive_rate_command(parent);
   add_scenario_commands(parent);
 }

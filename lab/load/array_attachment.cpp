@@ -10,6 +10,7 @@
 #include "common/base/checksum.h"
 #include "common/base/file.h"
 #include "common/base/log.h"
+#include "common/base/network_namespace.h"
 
 namespace dyad::load {
 namespace {
@@ -55,6 +56,7 @@ ArrayAttachment::~ArrayAttachment() {
 
 Status ArrayAttachment::complete_options(const std::string& location, LoadOptions& options) {
   ASSIGN_OR_RETURN(const Profile profile, load_profile(location));
+  RETURN_IF_ERROR(enter_network_namespace(profile.network_namespace));
   host::InitiatorOptions& initiator = options.initiator;
   initiator.subsystem_nqn = initiator.subsystem_nqn.empty() ? profile.nqn : initiator.subsystem_nqn;
   if (initiator.portals.empty()) {

@@ -48,13 +48,14 @@ cores = {cores}
 dedicated_cpus = {dedicated_cpus}
 setting = {settings}
 io_backend = {io_backend}
+network_namespaces = {network_namespaces}
 firmware = {firmware}
 
 [load]
 hosts = {hosts}
 streams = {streams}
 prefill = true
-host_flags = ["--path-policy={path_policy}"]
+host_flags = ["--path-policy={path_policy}"{timer_flag}]
 job_text = """
 {global_options}
 [reference]
@@ -191,6 +192,8 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("data_directory", format_toml_string(options.data_directory)),
       fmt::arg("cores", options.core_count), fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
       fmt::arg("settings", format_toml_strings(options.controller_settings)),
+      fmt::arg("network_namespaces", options.has_network_namespaces),
+      fmt::arg("timer_flag", options.uses_linux_defaults ? ", \"--linux-defaults\"" : ""),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
       fmt::arg("firmware", format_toml_string(
                                kinds.contains(EventKind::upgrade) ? "previous" : options.firmware)),

@@ -27,6 +27,8 @@ struct BenchmarkOptions {
   bool has_dedicated_cpus = true;
   bool fills_cache = true;
   uint32_t core_count = 1;
+  bool uses_linux_defaults = false;
+  bool has_network_namespaces = false;
   IoBackend io_backend = IoBackend::automatic;
   std::vector<std::string> controller_settings;
   std::string data_directory = "/dev/shm";

@@ -30,6 +30,7 @@ drive_write_rate = "200MB"
 link_faults = true
 cores = {cores}
 io_backend = {io_backend}
+network_namespaces = {network_namespaces}
 
 [load]
 hosts = {hosts}
@@ -313,6 +314,7 @@ StatusOr<std::string> generate_campaign_scenario(const CampaignOptions& options,
   return fmt::format(
       fmt::runtime(campaign_template), fmt::arg("cycles", options.cycle_count),
       fmt::arg("hosts", options.host_count), fmt::arg("cores", options.core_count),
+      fmt::arg("network_namespaces", options.has_network_namespaces),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
       fmt::arg("steps", CycleWriter(seed).format_cycles(kinds, options.cycle_count)));
 }

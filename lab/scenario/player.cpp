@@ -276,7 +276,7 @@ class Player {
   Status check_processes() {
     for (const lab::Node node : lab::all_nodes) {
       if (observer_.get_fault_model().is_responsive(node) &&
-          (node != lab::Node::proxy || scenario_.array.has_link_faults)) {
+          (node != lab::Node::proxy || scenario_.array.uses_link_proxy())) {
         RETURN_IF_ERROR(array_.check_running(node));
       }
     }

@@ -132,8 +132,10 @@ Step read_step(const TomlTable& table, const Scenario& scenario) {
   if (fault != nullptr) {
     fault->kind = lab::get_effective_kind(fault->kind, array);
   }
-  if (fault != nullptr && fault->kind == lab::FaultKind::cut && !array.has_link_faults) {
-    table.reject_value("do", "cut needs link_faults = true in [array]");
+  if (fault != nullptr && fault->kind == lab::FaultKind::cut && !array.has_link_faults &&
+      !array.has_network_namespaces) {
+    table.reject_value("do",
+                       "cut needs link_faults = true in [array], or network_namespaces = true");
   }
   if (std::holds_alternative<FillCache>(step.action) &&
       array.volume_count * array.volume_bytes < array.cache_bytes) {

@@ -83,6 +83,7 @@ HttpRequest Client::build_request(Slot slot, const std::string& method,
                                   const std::string& path) const {
   return {.slot = slot,
           .endpoint = profile_.management_addresses[to_index(slot)],
+          .network_namespace = profile_.network_namespace,
           .certificate_pem = certificate_pem_,
           .method = method,
           .path = path,

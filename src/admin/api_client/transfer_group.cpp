@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "common/base/check.h"
+#include "common/base/network_namespace.h"
 #include "common/protocol/management.h"
 
 namespace dyad::api {
@@ -25,7 +26,10 @@ size_t append_reply_data(char* data, size_t /*element_bytes*/, size_t byte_count
 class TransferGroup::Transfer {
  public:
   Transfer(CURLM* multi_handle, const HttpRequest& request, Duration timeout)
-      : multi_handle_(multi_handle), slot_(request.slot), endpoint_(request.endpoint) {
+      : multi_handle_(multi_handle),
+        slot_(request.slot),
+        endpoint_(request.endpoint),
+        network_namespace_(request.network_namespace) {
     CHECK(handle_ != nullptr);
     for (const std::string& line : request.header_lines) {
       headers_ = curl_slist_append(headers_, line.c_str());
@@ -43,6 +47,8 @@ class TransferGroup::Transfer {
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_WRITEFUNCTION, append_reply_data);
     set_option(CURLOPT_WRITEDATA, &reply_body_);
+    set_option(CURLOPT_OPENSOCKETFUNCTION, open_socket);
+    set_option(CURLOPT_OPENSOCKETDATA, this);
     set_option(CURLOPT_PRIVATE, this);
     CHECK(curl_multi_add_handle(multi_handle_, handle_) == CURLM_OK);
   }
@@ -74,6 +80,17 @@ class TransferGroup::Transfer {
   }
 
  private:
+  static curl_socket_t open_socket(void* context, curlsocktype /*purpose*/,
+                                   curl_sockaddr* address) {
+    auto& transfer = *static_cast<Transfer*>(context);
+    curl_socket_t descriptor = CURL_SOCKET_BAD;
+    transfer.socket_status_ = run_in_network_namespace(transfer.network_namespace_, [&] {
+      descriptor = ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
+      return Status();
+    });
+    return descriptor;
+  }
+
   template <typename T>
   void set_option(CURLoption option, T value) {
     CHECK(curl_easy_setopt(handle_, option, value) == CURLE_OK);
@@ -98,6 +115,9 @@ class TransferGroup::Transfer {
   }
 
   Status describe_error(CURLcode code) const {
+    if (!socket_status_.ok()) {
+      return absl::UnavailableError(socket_status_.message());
+    }
     if (code == CURLE_PEER_FAILED_VERIFICATION) {
       return absl::UnauthenticatedError(
           "its certificate is not the profile's certificate_file, or its firmware is too old to "
@@ -117,6 +137,8 @@ class TransferGroup::Transfer {
   curl_slist* headers_ = nullptr;
   Slot slot_;
   Endpoint endpoint_;
+  std::string network_namespace_;
+  Status socket_status_;
   std::string reply_body_;
 };
 

@@ -15,6 +15,7 @@ namespace dyad::api {
 struct HttpRequest {
   Slot slot = Slot::a;
   Endpoint endpoint;
+  std::string network_namespace;     // As in Profile.
   std::string_view certificate_pem;  // The only certificate that the server may present.
   std::string method;
   std::string path;

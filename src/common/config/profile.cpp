@@ -32,7 +32,8 @@ StatusOr<Profile> load_profile(const std::string& location) {
   ASSIGN_OR_RETURN(const TomlTable file, TomlTable::load(path));
   Profile profile{.nqn = file.get_string("nqn"),
                   .certificate_file = file.get_path("certificate_file"),
-                  .token_file = file.get_path("token_file")};
+                  .token_file = file.get_path("token_file"),
+                  .network_namespace = file.get_path("network_namespace", "")};
   for (const Slot slot : all_slots) {
     const TomlTable controllers = file.get_table("controller");
     if (!controllers.contains(to_string(slot))) {
@@ -50,6 +51,9 @@ Status save_profile(const std::string& path, const Profile& profile) {
   std::string text = fmt::format(
       "nqn = {}\ncertificate_file = {}\ntoken_file = {}\n", format_toml_string(profile.nqn),
       format_toml_string(profile.certificate_file), format_toml_string(profile.token_file));
+  if (!profile.network_namespace.empty()) {
+    text += fmt::format("network_namespace = {}\n", format_toml_string(profile.network_namespace));
+  }
   for (const Slot slot : all_slots) {
     std::vector<std::string> portals;
     for (const Endpoint& portal : profile.nvme_portals[to_index(slot)]) {

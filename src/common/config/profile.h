@@ -18,6 +18,8 @@ struct Profile {
   std::array<std::vector<Endpoint>, 2> nvme_portals;  // By slot.
   std::string certificate_file;
   std::string token_file;
+  // The path of the network namespace that reaches a lab array's addresses, or empty.
+  std::string network_namespace;
 
   bool operator==(const Profile&) const = default;
 };
