@@ -49,6 +49,32 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: *error
 
+  /v1/drives:
+    get:
+      summary: List the drives. It fails if the enclosure is unreachable or runs release 1.2.0
+      responses:
+        "200":
+          description: The enclosure's latest measurements.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  drives:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        index: {type: integer}
+                        path: {type: string}
+                        health: {enum: [ok, failing, unresponsive, failed]}
+                        latency_ms: {type: number}
+                        size_bytes: {type: integer}
+                        used_bytes: {type: integer}
+                        error_count: {type: integer}
+                        last_error: {type: string}
+        default: *error
+
   /v1/events:
     get:
       summary: List the latest events of both controllers
@@ -702,6 +728,8 @@ components:
         single_copy_bytes: *cache_total
         capacity_bytes: {type: integer}
         allocated_bytes: {type: integer}
+        used_bytes: &measured_bytes {type: [integer, "null"], description: Null unless the enclosure has measured it.}
+        file_system_free_bytes: *measured_bytes
         io: &io {$ref: "#/components/schemas/RecentIo"}
         resync:
           type: [object, "null"]
@@ -790,6 +818,7 @@ components:
       type: object
       properties:
         name: {type: string}
+        used_bytes: *measured_bytes
         id: {type: integer}
         nsid: {type: integer}
         lun: {type: integer}

@@ -28,13 +28,27 @@ groups:
           summary: Acknowledged writes on {{ $labels.array }} are in only one cache.
           remedy: Keep the running controller up, and check the drives' write rate.
 
+      - alert: DyadDriveFailed
+        expr: min by (array, drive) (dyad_drive_healthy) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: Drive {{ $labels.drive }} of {{ $labels.array }} fails commands or does not answer.
+          remedy: &check_drives Run 'dyad status' and 'dyad drive list'.
+
+      - alert: DyadDriveSpaceExhausted
+        expr: max by (array) (dyad_array_warnings{code="drive_space_exhausted"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Writes to {{ $labels.array }} wait, because the drives' file system is full.
+          remedy: &free_space Enlarge the file system, delete a volume, or discard unused blocks.
+
       - alert: DyadDestageStalled
         expr: sum by (array) (dyad_destage_stalled_volumes) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Cached writes on {{ $labels.array }} cannot reach the drives.
-          remedy: &check_drives Read the logs of the enclosure and the controllers.
+          remedy: *check_drives
 
       - alert: DyadBlocksLost
         expr: sum by (array) (dyad_lost_blocks) > 0
@@ -97,6 +111,21 @@ groups:
         annotations:
           summary: Hosts write to {{ $labels.array }} faster than its drives do.
           remedy: *see_iostat
+
+      - alert: DyadDriveSpaceLow
+        expr: min by (array) (dyad_file_system_free_bytes / dyad_file_system_size_bytes) < 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The file system under the drives of {{ $labels.array }} is over 80% full.
+          remedy: *free_space
+
+      - alert: DyadCapacityLow
+        expr: max by (array) (dyad_array_allocated_bytes / dyad_array_capacity_bytes) > 0.9
+        labels: {severity: warning}
+        annotations:
+          summary: Volumes have over 90% of the capacity of {{ $labels.array }}.
+          remedy: Delete unused volumes, or create new ones on another array.
 
       - alert: DyadHostPathsNotRedundant
         expr: >

@@ -17,6 +17,7 @@ void add_commands(const Command& program) {
   add_support_bundle_command(program);
   add_volume_commands(program);
   add_host_commands(program);
+  add_drive_commands(program);
   add_controller_commands(program);
   add_upgrade_commands(program);
   add_fleet_commands(program);

@@ -24,6 +24,7 @@
 #include "controller/controller.h"
 #include "controller/listen_retrier.h"
 #include "controller/management/api/server.h"
+#include "controller/management/api/warnings.h"
 #include "controller/management/telemetry/monitor.h"
 #include "controller/management/upgrade/agent.h"
 #include "controller/management/upgrade/local_platform.h"
@@ -181,7 +182,8 @@ Status run_controller(const std::string& config_path) {
        .event_file_path = config.cache_file + ".events",
        .control_reactor = control_loop.get(),
        .io_reactors = io_loops->get_reactors(),
-       .list_listen_errors = [&] { return listen_retrier.list_errors(); }});
+       .list_listen_errors = [&] { return listen_retrier.list_errors(); },
+       .find_warnings = api::find_warnings});
   std::unique_ptr<api::Server> api_server;
   std::optional<ListenRetrier::Retry> api_server_start;
   std::unique_ptr<Controller> controller;

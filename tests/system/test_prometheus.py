@@ -27,6 +27,16 @@ ALERT_CASES = {
         'dyad_array_state{controller="b",state="offline"}': ("1", "0"),
     },
     "DyadSingleCopyData": {"dyad_single_copy_bytes{}": ("4096", "0")},
+    "DyadDriveFailed": {'dyad_drive_healthy{drive="7"}': ("0", "1")},
+    "DyadDriveSpaceExhausted": {'dyad_array_warnings{code="drive_space_exhausted"}': ("1", "_")},
+    "DyadDriveSpaceLow": {  # Block devices report 0 for both.
+        "dyad_file_system_free_bytes{}": ("19", "0"),
+        "dyad_file_system_size_bytes{}": ("100", "0"),
+    },
+    "DyadCapacityLow": {
+        "dyad_array_allocated_bytes{}": ("91", "89"),
+        "dyad_array_capacity_bytes{}": ("100", "100"),
+    },
     "DyadDestageStalled": {"dyad_destage_stalled_volumes{}": ("1", "0")},
     "DyadBlocksLost": {"dyad_lost_blocks{}": ("1", "0")},
     "DyadMediaErrors": {'dyad_volume_media_errors_total{volume="v"}': ("0+1", "5")},

@@ -107,6 +107,20 @@ std::string summarize_power_loss_protection(const Json& status) {
   return protection == "none" ? "no battery; a power loss can lose acknowledged writes" : "";
 }
 
+std::string summarize_space(const Json& status) {
+  std::string text =
+      fmt::format("{} of {} allocated", format_size_member(status, "allocated_bytes"),
+                  format_size_member(status, "capacity_bytes"));
+  for (const auto& [key, label] :
+       {std::pair("used_bytes", "used"),
+        std::pair("file_system_free_bytes", "free on their file system")}) {
+    if (!status.value(key, Json()).is_null()) {
+      text += fmt::format(", {} {}", format_size_member(status, key), label);
+    }
+  }
+  return text;
+}
+
 // Release 1.0.0 sends no warnings, resync or io.
 std::string format_status(const Json& status) {
   return format_state(status) + format_warnings(status.value("warnings", Json())) +
@@ -119,9 +133,7 @@ std::string format_status(const Json& status) {
                                           format_size_member(status, "dirty_bytes"),
                                           format_size_member(status, "cache_bytes"),
                                           format_size_member(status, "single_copy_bytes"))) +
-         format_line("drives", fmt::format("{} of {} allocated",
-                                           format_size_member(status, "allocated_bytes"),
-                                           format_size_member(status, "capacity_bytes"))) +
+         format_line("drives", summarize_space(status)) +
          format_line("power", summarize_power_loss_protection(status)) +
          format_line("takeovers", format_member(status, "takeover_count")) +
          format_line("upgrade", summarize_upgrade(status.at("upgrade"))) + "\n" +

@@ -70,6 +70,11 @@ void EnclosureWitness::record_space(const FileSystemSpace& space) {
   status_.space = space;
 }
 
+void EnclosureWitness::record_inventory(std::shared_ptr<const wire::DriveInventory> inventory) {
+  const std::lock_guard lock(mutex_);
+  status_.inventory.swap(inventory);
+}
+
 EnclosureStatus EnclosureWitness::get_status() const {
   const std::lock_guard lock(mutex_);
   return status_;

@@ -32,6 +32,7 @@ class EnclosureWitness {
   void record_position(const StorePosition& position);
   void record_marker(VolumeId volume_id, uint64_t marker);
   void record_space(const FileSystemSpace& space);
+  void record_inventory(std::shared_ptr<const wire::DriveInventory> inventory);
 
   EnclosureStatus get_status() const;
   // It takes no lock.

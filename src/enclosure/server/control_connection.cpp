@@ -123,6 +123,10 @@ void ControlConnection::send_heartbeat_reply(CacheId cache_id, uint64_t max_cach
     reply.set_free_bytes(space.free_bytes);
     reply.set_file_system_bytes(space.total_bytes);
     reply.set_is_space_exhausted(space.is_exhausted);
+    if (auto inventory = core_.drives.poll_inventory(state.table); inventory != sent_inventory_) {
+      *reply.mutable_inventory() = *inventory;
+      sent_inventory_ = std::move(inventory);
+    }
   }
   send_reply(reply);
 }

@@ -39,6 +39,7 @@ class ControlConnection final : public Connection {
   bool has_request_ = false;
   bool has_posted_heartbeat_ = false;
   uint64_t requested_sequence_ = 0;  // The last cache sequence for which it has requested a commit.
+  std::shared_ptr<const wire::DriveInventory> sent_inventory_;
 };
 
 }  // namespace dyad::enclosure

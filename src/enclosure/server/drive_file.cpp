@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -398,7 +399,37 @@ Status DriveFile::check_usable(bool changes_drive) const {
                           expected_bytes);
 }
 
+// It reads the label, because a read of a hole does not reach the device.
+Status DriveFile::probe_medium() {
+  RETURN_IF_ERROR(check_usable(/*changes_drive=*/true));
+  AlignedPage page;
+  return read_blocks(start_offset_ + identity_.drive_bytes,
+                     MutableBytes(page.bytes).first(medium_->block_bytes));
+}
+
+StatusOr<uint64_t> DriveFile::measure_hole(const Extent& extent) {
+  return count_hole_bytes(start_offset_ + extent.offset_bytes, extent.length_bytes);
+}
+
+std::optional<uint64_t> DriveFile::find_allocated_bytes() const {
+  struct stat attributes{};
+  if (medium_->is_device || ::fstat(medium_->file.get(), &attributes) != 0) {
+    return std::nullopt;
+  }
+  return static_cast<uint64_t>(attributes.st_blocks) * S_BLKSIZE;
+}
+
+std::string DriveFile::get_last_error() const {
+  const std::lock_guard lock(last_error_mutex_);
+  return last_error_;
+}
+
 Status DriveFile::report_error(Status error) {
+  if (!absl::IsResourceExhausted(error)) {
+    const std::lock_guard lock(last_error_mutex_);
+    last_error_ = get_message(error);
+    ++error_count_;
+  }
   const TimePoint now = std::chrono::steady_clock::now();
   if (now >= next_log_time_.load()) {
     next_log_time_ = now + 1s;

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "common/base/file.h"
 #include "enclosure/server/directory_entry.h"
@@ -71,6 +72,16 @@ class DriveFile {
   // Sets the result of an operation that has failed with `error`.
   void fail_operation(DriveOperation& operation, const Status& error);
 
+  // Fails unless the drive accepts changes and a read of it succeeds. It counts no error.
+  Status probe_medium();
+  // Returns the length of the hole at the start of `extent`.
+  StatusOr<uint64_t> measure_hole(const Extent& extent);
+  // Returns the space that a sparse file takes, or nullopt for a block device.
+  std::optional<uint64_t> find_allocated_bytes() const;
+  // These two cover every failed command and sync, unless its cause was a full file system.
+  uint64_t get_error_count() const { return error_count_; }
+  std::string get_last_error() const;
+
  private:
   DriveFile(std::shared_ptr<Medium> medium, uint64_t start_offset, const MediaIdentity& identity,
             uint32_t drive_index);
@@ -100,6 +111,9 @@ class DriveFile {
   std::atomic<bool> is_overwritten_ = false;
   std::atomic<bool> is_replaced_ = false;
   std::atomic<TimePoint> next_log_time_ = TimePoint::min();
+  std::atomic<uint64_t> error_count_ = 0;
+  mutable std::mutex last_error_mutex_;
+  std::string last_error_;
 };
 
 // Makes a range of whole blocks read as zeros, and frees its space if the medium can.

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "enclosure/server/drive_monitor.h"
 #include "enclosure/server/fua_writer.h"
 #include "enclosure/server/space_reserve.h"
 #include "enclosure/server/transfer_ring.h"
@@ -25,7 +26,7 @@ class FileDrives final : public Drives {
  public:
   FileDrives(FileDescriptor directory, std::vector<std::unique_ptr<DriveFile>> files,
              std::span<EventLoop* const> ring_loops)
-      : reserve_(std::move(directory)) {
+      : reserve_(std::move(directory)), monitor_(files) {
     CHECK_EQ(files.size(), drive_count);
     for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
       Drive& drive = drives_[drive_index];
@@ -113,6 +114,11 @@ class FileDrives final : public Drives {
   // On tmpfs, a reserve would take as much memory as a third cache.
   void set_reserve_bytes(uint64_t reserve_bytes) override {
     reserve_bytes_ = is_sync_required_ ? reserve_bytes : 0;
+  }
+
+  std::shared_ptr<const wire::DriveInventory> poll_inventory(
+      const ReservationTable& table) override {
+    return monitor_.poll_inventory(table, std::chrono::steady_clock::now());
   }
 
   std::string get_name(uint32_t drive_index) const override {
@@ -263,6 +269,7 @@ class FileDrives final : public Drives {
   std::atomic<TimePoint> next_measurement_time_ = TimePoint::min();  // The maximum during one.
   std::mutex space_mutex_;
   FileSystemSpace space_;
+  DriveMonitor monitor_;
 
   std::vector<std::unique_ptr<TransferRing>> rings_;
   std::unique_ptr<Workers> workers_ = std::make_unique<Workers>();

@@ -68,6 +68,12 @@ class Drives {
   // these two.
   virtual void set_reserve_bytes(uint64_t /*reserve_bytes*/) {}
 
+  // Returns recent measurements without blocking, or null. Only the control reactor calls it.
+  virtual std::shared_ptr<const wire::DriveInventory> poll_inventory(
+      const ReservationTable& /*table*/) {
+    return nullptr;
+  }
+
   // The results of the remaining functions never change.
   virtual std::string get_name(uint32_t drive_index) const {
     return fmt::format("drive {}", drive_index);

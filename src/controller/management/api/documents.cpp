@@ -6,6 +6,7 @@
 #include "common/base/limits.h"
 #include "common/config/host_edits.h"
 #include "common/config/volume_edits.h"
+#include "controller/control_plane/drive_health.h"
 #include "controller/management/api/health.h"
 #include "controller/management/api/warnings.h"
 #include "controller/management/telemetry/documents.h"
@@ -66,6 +67,20 @@ Json summarize_hosts(const ArrayView& view) {
   return hosts;
 }
 
+Json sum_used_bytes(const ArrayView& view) {
+  const auto& drives = get_drive_inventory(view).drives();
+  uint64_t used_bytes = 0;
+  for (const wire::DriveInventory::Drive& drive : drives) {
+    used_bytes += drive.used_bytes();
+  }
+  return drives.empty() ? Json() : Json(used_bytes);
+}
+
+Json describe_free_space(const ArrayView& view) {
+  const FileSystemSpace& space = view.enclosure.space;
+  return view.enclosure_reachable && space.total_bytes != 0 ? Json(space.free_bytes) : Json();
+}
+
 }  // namespace
 
 Json describe_array(const ArrayView& view) {
@@ -100,6 +115,8 @@ Json describe_array(const ArrayView& view) {
            describe_total(report_a.single_copy_bytes() + report_b.single_copy_bytes())},
           {"capacity_bytes", view.drive_bytes * drive_count},
           {"allocated_bytes", get_allocated_bytes(config)},
+          {"used_bytes", sum_used_bytes(view)},
+          {"file_system_free_bytes", describe_free_space(view)},
           {"io", telemetry::describe_recent_io(view, all_slots)},
           {"resync", telemetry::describe_resync(view)},
           {"controllers",
@@ -141,6 +158,7 @@ Json describe_controller(const ArrayView& view, Slot slot) {
 
 Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
   const VolumeView& volume_view = get_volume_view(view, volume.id());
+  const std::optional<uint64_t> used_bytes = find_used_bytes(view, volume.id());
   Json required_cache_ids = Json::array();
   for (const CacheId cache_id : volume_view.required_cache_ids) {
     required_cache_ids.push_back(format_id(cache_id));
@@ -152,6 +170,7 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
       {"lun", get_lun(volume)},
       {"uuid", format_uuid(volume.uuid())},
       {"size_bytes", volume.size_bytes()},
+      {"used_bytes", used_bytes ? Json(*used_bytes) : Json()},
       {"block_bytes", volume.block_bytes()},
       {"max_iops", volume.max_operations_per_second()},
       {"max_bytes_per_second", volume.max_bytes_per_second()},
@@ -169,6 +188,21 @@ Json describe_volumes(const ArrayView& view) {
     volumes.push_back(describe_volume(view, volume));
   }
   return volumes;
+}
+
+Json describe_drives(const ArrayView& view) {
+  Json drives = Json::array();
+  for (const wire::DriveInventory::Drive& drive : get_drive_inventory(view).drives()) {
+    drives.push_back({{"index", drives.size()},
+                      {"path", drive.path()},
+                      {"health", get_health_name(drive.health())},
+                      {"latency_ms", static_cast<double>(drive.latency_us()) / 1000},
+                      {"size_bytes", view.drive_bytes},
+                      {"used_bytes", drive.used_bytes()},
+                      {"error_count", drive.error_count()},
+                      {"last_error", drive.last_error()}});
+  }
+  return drives;
 }
 
 Json describe_host(const ArrayView& view, const wire::HostConfig& host) {

@@ -11,6 +11,7 @@ Json describe_array(const ArrayView& view);
 Json describe_controller(const ArrayView& view, Slot slot);
 Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume);
 Json describe_volumes(const ArrayView& view);
+Json describe_drives(const ArrayView& view);
 // Includes the names of the host's volumes, which describe_array omits.
 Json describe_host(const ArrayView& view, const wire::HostConfig& host);
 

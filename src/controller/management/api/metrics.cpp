@@ -6,7 +6,9 @@
 
 #include "common/base/limits.h"
 #include "common/base/recent_log.h"
+#include "controller/control_plane/drive_health.h"
 #include "controller/management/api/health.h"
+#include "controller/management/api/warnings.h"
 
 namespace dyad::api {
 namespace {
@@ -171,7 +173,45 @@ void add_controller_metrics(MetricWriter& writer, const ArrayView& view) {
                     get_dropped_log_line_count());
 }
 
+void add_warning_metrics(MetricWriter& writer, const ArrayView& view) {
+  std::map<std::string, size_t> counts_by_code;
+  for (const upgrade::Obstacle& warning : find_warnings(view)) {
+    ++counts_by_code[warning.code];
+  }
+  writer.begin_family("array_warnings", "Warnings of the status that have this code.");
+  for (const auto& [code, count] : counts_by_code) {
+    writer.add_sample(format_label("code", code), count);
+  }
+}
+
+void add_drive_metrics(MetricWriter& writer, const ArrayView& view) {
+  using Drive = wire::DriveInventory::Drive;
+  const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.begin_family(name, help);
+    for (int index = 0; const Drive& drive : get_drive_inventory(view).drives()) {
+      writer.add_sample(format_label("drive", std::to_string(index++)), get_value(drive));
+    }
+  };
+  add_family("drive_healthy", "1 if the drive's health is 'ok'.",
+             [](const Drive& drive) { return drive.health() == wire::DriveInventory::OK; });
+  add_family("drive_latency_seconds", "Duration of the latest probe's read.",
+             [](const Drive& drive) { return convert_us_to_seconds(drive.latency_us()); });
+  add_family("drive_used_bytes", "Space in use on the drive.", std::mem_fn(&Drive::used_bytes));
+  add_family("drive_errors_total", "Commands that the drive has failed.",
+             std::mem_fn(&Drive::error_count));
+  writer.add_metric("file_system_size_bytes", "Size of the file system that holds the drive files.",
+                    view.enclosure.space.total_bytes);
+  writer.add_metric("file_system_free_bytes", "Free space of that file system.",
+                    view.enclosure.space.free_bytes);
+}
+
 void add_volume_metrics(MetricWriter& writer, const ArrayView& view) {
+  writer.begin_family("volume_used_bytes", "Estimated drive space that the volume takes.");
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    if (const std::optional<uint64_t> used_bytes = find_used_bytes(view, volume.id())) {
+      writer.add_sample(format_label("volume", volume.name()), *used_bytes);
+    }
+  }
   writer.begin_family("volume_size_bytes", "Size of the volume.");
   for (const wire::VolumeConfig& volume : view.config->volumes()) {
     writer.add_sample(format_label("volume", volume.name()), volume.size_bytes());
@@ -221,6 +261,8 @@ std::string format_metrics(const MetricSources& sources) {
   const telemetry::IoStatistics& statistics = sources.statistics;
   MetricWriter writer(view.local_slot);
   add_array_metrics(writer, view);
+  add_warning_metrics(writer, view);
+  add_drive_metrics(writer, view);
   add_pause_metrics(writer, sources);
   add_controller_metrics(writer, view);
   add_io_metrics(writer, {.bucket_factor = 2, .counters_by_labels = {{"", &statistics.total}}});

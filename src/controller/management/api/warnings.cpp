@@ -1,8 +1,11 @@
 #include "controller/management/api/warnings.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <algorithm>
+#include "common/base/limits.h"
 #include "common/base/units.h"
+#include "controller/control_plane/drive_health.h"
 #include "controller/control_plane/lost_blocks.h"
 #include "controller/management/api/health.h"
 
@@ -23,7 +26,7 @@ void check_controller(const ArrayView& view, Slot slot, upgrade::Obstacles& warn
         {"media_errors",
          fmt::format("Controller {} returned {} media error(s) to hosts in the last 10 s.",
                      to_string(slot), error_count),
-         "Run 'dyad iostat --by volume', and find the failing drive in the enclosure's log."});
+         "Run 'dyad iostat --by volume' and 'dyad drive list'."});
   }
 }
 
@@ -46,22 +49,27 @@ void check_pathless_hosts(const ArrayView& view, upgrade::Obstacles& warnings) {
   }
 }
 
+std::string format_sentence(std::string clause) {
+  clause.front() = absl::ascii_toupper(clause.front());
+  return clause + ".";
+}
+
 void check_drive_space(const ArrayView& view, upgrade::Obstacles& warnings) {
   const FileSystemSpace& space = view.enclosure.space;
-  constexpr const char* remedy =
-      "Enlarge it, delete a volume, or discard unused blocks, for example with fstrim.";
-  if (space.is_exhausted) {
-    warnings.push_back({"drive_space_exhausted",
-                        fmt::format("The drives' file system is full. Writes wait until it has "
-                                    "more than {} of free space.",
-                                    format_size(view.config->cache_bytes())),
-                        remedy});
-  } else if (space.free_bytes <
-             std::min(space.total_bytes / 10, get_allocated_bytes(*view.config))) {
-    warnings.push_back({"drive_space_low",
-                        fmt::format("The drives' file system has only {} of free space.",
-                                    format_size(space.free_bytes)),
-                        remedy});
+  const uint64_t allocated_bytes = get_allocated_bytes(*view.config);
+  if (!space.is_exhausted && space.free_bytes < std::min(space.total_bytes / 10, allocated_bytes)) {
+    warnings.push_back(
+        {"drive_space_low",
+         fmt::format("The drives' file system has only {} of free space.",
+                     format_size(space.free_bytes)),
+         "Enlarge it, delete a volume, or discard unused blocks, for example with fstrim."});
+  }
+  const uint64_t capacity_bytes = view.drive_bytes * drive_count;
+  if (allocated_bytes > capacity_bytes - capacity_bytes / 10) {
+    warnings.push_back({"capacity_low",
+                        fmt::format("Volumes have {} of the drives' {}.",
+                                    format_size(allocated_bytes), format_size(capacity_bytes)),
+                        "Existing volumes are not affected. Delete one before you need more."});
   }
 }
 
@@ -83,6 +91,9 @@ void check_clocks(const ArrayView& view, upgrade::Obstacles& warnings) {
 
 upgrade::Obstacles find_warnings(const ArrayView& view) {
   upgrade::Obstacles warnings;
+  for (const auto& [code, cause, remedy] : find_drive_faults(view)) {
+    warnings.push_back({code, format_sentence(cause), format_sentence(remedy)});
+  }
   if (const std::string description = describe_lost_blocks(view); !description.empty()) {
     warnings.push_back(
         {"blocks_lost", description + ".",
@@ -98,7 +109,7 @@ upgrade::Obstacles find_warnings(const ArrayView& view) {
       warnings.push_back({"destage_stalled",
                           fmt::format("Controller {} cannot destage {} volume(s).", to_string(slot),
                                       report.stalled_volume_count()),
-                          "Find the failing drive or record in its log and the enclosure's."});
+                          "Run 'dyad drive list', or find the unreadable record in its log."});
     }
     // In any other state the diagnosis explains the missing paths.
     const auto host_names = list_dependent_hosts(view, slot);

@@ -8,6 +8,7 @@
 #include "controller/management/telemetry/path_loss_tracker.h"
 #include "controller/management/telemetry/resync_tracker.h"
 #include "controller/management/telemetry/view_events.h"
+#include "controller/management/telemetry/warning_tracker.h"
 
 namespace dyad::telemetry {
 namespace {
@@ -21,6 +22,7 @@ class RunningMonitor final : public Monitor {
   explicit RunningMonitor(const MonitorOptions& options)
       : reactor_(*options.control_reactor),
         list_listen_errors_(options.list_listen_errors),
+        find_warnings_(options.find_warnings),
         meters_(options.io_reactors),
         events_(options.slot, reactor_.generate_id()),
         event_file_(options.event_file_path) {
@@ -162,6 +164,7 @@ class RunningMonitor final : public Monitor {
     recent_io_ = make_window(recent_sample_count);
 
     refresh_view();
+    warnings_.note_warnings(view_, find_warnings_(view_));
     extend_timeline();
     save_changed_events();
     if (std::exchange(has_config_changed_, false)) {
@@ -216,6 +219,7 @@ class RunningMonitor final : public Monitor {
 
   Reactor& reactor_;
   const std::function<std::vector<std::string>()> list_listen_errors_;
+  const std::function<upgrade::Obstacles(const ArrayView&)> find_warnings_;
   const TimePoint boot_time_ = reactor_.get_time();
   MeteredVolumes meters_;
   EventLog events_;
@@ -224,6 +228,7 @@ class RunningMonitor final : public Monitor {
   uint64_t scanned_sequence_ = 0;  // The changes of events_ that recent_io_ reflects.
   ResyncTracker resyncs_{events_};
   PathLossTracker path_losses_;
+  WarningTracker warnings_{events_};
   InterruptionTracker interruptions_{
       events_, [this](ResumeProbe probe) { meters_.start_probe(std::move(probe)); }};
 

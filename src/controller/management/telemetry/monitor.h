@@ -3,6 +3,7 @@
 #include <deque>
 
 #include <functional>
+#include "common/protocol/obstacle.h"
 #include "controller/control_plane/control_plane.h"
 #include "controller/control_plane/failover_observer.h"
 #include "controller/management/telemetry/measurements.h"
@@ -35,6 +36,10 @@ struct MonitorOptions {
   std::vector<Reactor*> io_reactors;
   std::function<std::vector<std::string>()> list_listen_errors = [] {
     return std::vector<std::string>();
+  };
+  // The warnings of the status. Each one's start and end become events.
+  std::function<upgrade::Obstacles(const ArrayView&)> find_warnings = [](const ArrayView&) {
+    return upgrade::Obstacles();
   };
 };
 

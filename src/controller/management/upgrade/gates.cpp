@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/image/image.h"
+#include "controller/control_plane/drive_health.h"
 #include "controller/management/upgrade/assignment.h"
 
 namespace dyad::upgrade {
@@ -178,6 +179,7 @@ void check_redundancy(const ArrayView& view, Obstacles& obstacles) {
 }
 
 void check_drives(const ArrayView& view, Obstacles& obstacles) {
+  std::ranges::move(find_drive_faults(view), std::back_inserter(obstacles));
   for (const Slot slot : all_slots) {
     const wire::ControllerReport& report = get_controller(view, slot).report;
     if (const uint64_t count = report.stalled_volume_count()) {
@@ -190,7 +192,7 @@ void check_drives(const ArrayView& view, Obstacles& obstacles) {
       obstacles.push_back({"media_errors",
                            fmt::format("controller {} returned {} media errors in the last 10 s",
                                        to_string(slot), count),
-                           "repair the drive that the enclosure's log names"});
+                           "run `dyad status` for the drive or the lost blocks"});
     }
   }
 }

@@ -1,0 +1,66 @@
+#include "controller/control_plane/drive_health.h"
+
+#include <algorithm>
+
+#include "common/base/units.h"
+
+namespace dyad {
+
+std::string_view get_health_name(wire::DriveInventory::Health health) {
+  switch (health) {
+    case wire::DriveInventory::OK:
+      return "ok";
+    case wire::DriveInventory::FAILING:
+      return "failing";
+    case wire::DriveInventory::UNRESPONSIVE:
+      return "unresponsive";
+    default:
+      return "failed";
+  }
+}
+
+const wire::DriveInventory& get_drive_inventory(const ArrayView& view) {
+  return view.enclosure_reachable && view.enclosure.inventory
+             ? *view.enclosure.inventory
+             : wire::DriveInventory::default_instance();
+}
+
+std::optional<uint64_t> find_used_bytes(const ArrayView& view, VolumeId volume_id) {
+  const auto& volumes = get_drive_inventory(view).volumes();
+  const auto volume = std::partition_point(
+      volumes.begin(), volumes.end(), [&](const auto& entry) { return entry.id() < volume_id; });
+  if (volume == volumes.end() || volume->id() != volume_id) {
+    return std::nullopt;
+  }
+  return volume->used_bytes();
+}
+
+upgrade::Obstacles find_drive_faults(const ArrayView& view) {
+  upgrade::Obstacles faults;
+  const auto& drives = get_drive_inventory(view).drives();
+  for (int index = 0; index < drives.size(); ++index) {
+    const wire::DriveInventory::Drive& drive = drives[index];
+    if (drive.health() == wire::DriveInventory::OK) {
+      continue;
+    }
+    const bool has_failed = drive.health() != wire::DriveInventory::FAILING;
+    faults.push_back(
+        {fmt::format("drive_{}", get_health_name(drive.health())),
+         drive.health() == wire::DriveInventory::UNRESPONSIVE
+             ? fmt::format("drive {} does not complete reads of {}", index, drive.path())
+             : fmt::format("drive {} {}: {}", index, has_failed ? "has failed" : "is failing",
+                           drive.last_error()),
+         "run 'dyad drive list', and repair the drive on the enclosure's machine"});
+  }
+  if (view.enclosure.space.is_exhausted) {
+    faults.push_back(
+        {"drive_space_exhausted",
+         fmt::format("the drives' file system is full, so writes wait until it has more than {} of "
+                     "free space",
+                     format_size(view.config->cache_bytes())),
+         "enlarge it, delete a volume, or discard unused blocks, for example with fstrim"});
+  }
+  return faults;
+}
+
+}  // namespace dyad
