@@ -69,7 +69,10 @@ void Path::handle_completion(Request& request, const nvme::Completion& completio
   } else {
     progress.starts_attempt = true;
     is_finished = completion.has_do_not_retry() || progress.error_count >= max_retry_count;
-    progress.error_count += nvme::is_path_error(status) ? 0 : 1;
+    if (!nvme::is_path_error(status)) {
+      ++progress.error_count;
+      progress.last_error = status;
+    }
   }
   if (status >= CommandStatus::ana_persistent_loss && status <= CommandStatus::ana_transition &&
       request.nsid < ana_states_.size()) {

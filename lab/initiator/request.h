@@ -35,6 +35,7 @@ struct Request {
     uint32_t completed_bytes = 0;
     uint32_t command_bytes = 0;
     uint32_t error_count = 0;
+    nvme::CommandStatus last_error{};  // The last one in error_count.
     bool starts_attempt = true;
     uint32_t block_bytes = 0;
     nvme::DatasetRange range;

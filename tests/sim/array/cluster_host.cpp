@@ -92,19 +92,5 @@ dyad::Task<host::QueuePair*> ClusterHost::select_queue() {
   }
 }
 
-dyad::Task<> ClusterHost::Path::use_controller() {
-  constexpr uint16_t io_entry_count = 8;
-  request_event();
-  co_await run_admin_command({.opcode = static_cast<uint8_t>(nvme::AdminOpcode::keep_alive)});
-  co_await connect_queue(io_entry_count);
-  is_live_ = true;
-}
-
 // Each new request is a liveness proof (safety rule 12).
-void ClusterHost::Path::request_event() {
-  get_queue(0).submit_command(
-      {.opcode = static_cast<uint8_t>(nvme::AdminOpcode::async_event_request)}, {}, false,
-      [this](const nvme::Completion&) { request_event(); });
-}
-
 }  // namespace dyad::sim

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "lab/initiator/association.h"
+#include "lab/initiator/raw_path.h"
 #include "sim/array/simulated_array.h"
 
 namespace dyad::sim {
@@ -33,30 +33,13 @@ class ClusterHost {
   }
 
  private:
-  class Path final : public host::Association {
-   public:
-    Path(Reactor& reactor, const host::InitiatorOptions& options, Endpoint portal)
-        : Association(reactor, options, std::move(portal), options.subsystem_nqn) {}
-
-    host::QueuePair* find_queue(size_t queue_id) const {
-      return is_live_ ? &get_queue(queue_id) : nullptr;
-    }
-
-   private:
-    dyad::Task<> use_controller() override;
-    void handle_failure() override { is_live_ = false; }
-    void request_event();
-
-    bool is_live_ = false;
-  };
-
   dyad::Task<host::QueuePair*> select_queue();
 
   Simulation& simulation_;
   const VolumeId volume_id_;
   const host::InitiatorOptions options_;
   Process process_;
-  std::deque<Path> paths_;
+  std::deque<host::RawPath> paths_;
   std::unique_ptr<Timer> sleep_timer_;
   Callback<void()> resume_;
 };

@@ -9,6 +9,13 @@ history::SectorAddress get_first_sector(const HostIo& io) {
   return {.volume_key = io.volume_id, .sector_index = io.offset_bytes / sector_bytes};
 }
 
+// As in Linux, a request that has used its retries ends with the status of its last attempt, which
+// can be a path error. A path error alone uses no retry.
+bool has_media_error(const host::Request& request) {
+  return (nvme::is_path_error(request.status) ? request.progress.last_error : request.status) ==
+         nvme::CommandStatus::unrecovered_read_error;
+}
+
 }  // namespace
 
 std::string describe_io(const HostIo& io) {
@@ -92,8 +99,7 @@ void HostNode::record_progress(OutstandingRequest& request) {
 
 void HostNode::complete_request(OutstandingRequest& request) {
   const HostIo& io = request.io;
-  if (request.status == nvme::CommandStatus::unrecovered_read_error &&
-      io.type == OperationType::read && may_fail_read && may_fail_read(io)) {
+  if (has_media_error(request) && io.type == OperationType::read && may_fail_read && may_fail_read(io)) {
     finish_request(request, lost_contents);
     return;
   }
