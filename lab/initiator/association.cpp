@@ -28,6 +28,8 @@ Task<> Association::run_attempt() {
   queues_.clear();
   connect_data_.cntlid = nvme::dynamic_cntlid;
   keep_alive_time_ = TimePoint::max();
+  is_keep_alive_traffic_based_ = false;
+  keep_alive_age_.reset();
   tick_timer_->start({});
   co_await connect_queue(admin_entry_count);
 
@@ -126,22 +128,49 @@ void Association::fail(const Status& cause) {
 void Association::tick() {
   const Duration interval = std::min<Duration>(options_.io_timeout / ticks_per_io_timeout, 100ms);
   tick_timer_->start(interval);
-  bool has_timed_out =
-      initialization_age_ && (*initialization_age_ += interval) > options_.admin_timeout;
-  for (const auto& queue : queues_) {
-    has_timed_out |= queue->advance_age(interval) >=
-                     (queue == queues_[0] ? options_.admin_timeout : options_.io_timeout);
-  }
-  if (has_timed_out) {
+  if (advance_ages(interval)) {
     fail(make_error(StatusCode::kDeadlineExceeded, "a command timed out"));
   } else if (is_suspect_ && fail_if_silent()) {
     return;
   } else if (reactor_.get_time() >= keep_alive_time_) {
-    send_keep_alive(
-        [this, is_probe = is_suspect_](const nvme::Completion&) { is_suspect_ &= !is_probe; });
+    send_due_keep_alive();
   } else if (on_next_tick_) {
     std::exchange(on_next_tick_, nullptr)();
   }
+}
+
+bool Association::advance_ages(Duration elapsed) {
+  bool has_timed_out =
+      initialization_age_ && (*initialization_age_ += elapsed) > options_.admin_timeout;
+  has_timed_out |= keep_alive_age_ && (*keep_alive_age_ += elapsed) > options_.keep_alive_timeout;
+  for (const auto& queue : queues_) {
+    has_timed_out |= queue->advance_age(elapsed) >=
+                     (queue == queues_[0] ? options_.admin_timeout : options_.io_timeout);
+  }
+  return has_timed_out;
+}
+
+// The intervals are those of Linux's nvme_keep_alive_work_period.
+void Association::schedule_keep_alive() {
+  const Duration interval = options_.keep_alive_timeout / (is_keep_alive_traffic_based_ ? 4 : 2);
+  keep_alive_time_ = interval > Duration() ? reactor_.get_time() + interval : TimePoint::max();
+}
+
+void Association::send_due_keep_alive() {
+  bool has_completion = false;
+  for (const auto& queue : queues_) {
+    has_completion |= queue->take_completion_flag();
+  }
+  if (is_keep_alive_traffic_based_ && has_completion && !is_suspect_) {
+    schedule_keep_alive();
+    return;
+  }
+  keep_alive_age_ = keep_alive_age_.value_or(Duration());
+  send_keep_alive([this, is_probe = is_suspect_](const nvme::Completion&) {
+    is_suspect_ &= !is_probe;
+    keep_alive_age_.reset();
+    queues_[0]->take_completion_flag();  // A Keep Alive does not count as traffic.
+  });
 }
 
 // The Keep Alive waits for the next tick, so that it adds no work to a handover.
@@ -163,9 +192,7 @@ bool Association::fail_if_silent() {
 }
 
 void Association::send_keep_alive(QueuePair::OnCompletion on_completion) {
-  keep_alive_time_ = options_.keep_alive_timeout > Duration()
-                         ? reactor_.get_time() + options_.keep_alive_timeout / 2
-                         : TimePoint::max();
+  schedule_keep_alive();
   queues_[0]->submit_command({.opcode = static_cast<uint8_t>(nvme::AdminOpcode::keep_alive)}, {},
                              true, std::move(on_completion));
 }

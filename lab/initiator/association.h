@@ -40,6 +40,8 @@ class Association {
   // Returns the command's result, and fails the association if the command fails.
   Task<uint64_t> run_admin_command(nvme::Command command, MutableBytes data = {});
   void send_keep_alive(QueuePair::OnCompletion on_completion = [](const nvme::Completion&) {});
+  // For a controller with TBKAS: sends no Keep Alive while other commands complete.
+  void enable_traffic_based_keep_alive() { is_keep_alive_traffic_based_ = true; }
   void fail(const Status& cause);
   void disconnect();
 
@@ -52,6 +54,10 @@ class Association {
     return run_admin_command(std::bit_cast<nvme::Command>(command));
   }
   void tick();
+  // Returns whether a command or a connection attempt has timed out.
+  bool advance_ages(Duration elapsed);
+  void schedule_keep_alive();
+  void send_due_keep_alive();
   // Returns whether it ended the association.
   bool fail_if_silent();
 
@@ -64,6 +70,8 @@ class Association {
   std::optional<Task<>> attempt_;
   uint32_t max_entry_count_ = 0;
   TimePoint keep_alive_time_ = TimePoint::max();
+  bool is_keep_alive_traffic_based_ = false;
+  std::optional<Duration> keep_alive_age_;  // Of the oldest unanswered periodic Keep Alive.
   std::optional<Duration> initialization_age_;
   bool is_suspect_ = false;
   Callback<void()> on_next_tick_;

@@ -36,13 +36,17 @@ Initiator::~Initiator() = default;
 
 // A silent controller's other port would cost a retry a second timeout. And a path to one that has
 // rebooted without a reset would stay inaccessible until its next Keep Alive.
-void Initiator::probe_paths() { std::ranges::for_each(paths_, &Path::probe_controller); }
+void Initiator::probe_paths() {
+  if (options_.uses_failover_shortcuts) {
+    std::ranges::for_each(paths_, &Path::probe_controller);
+  }
+}
 
 void Initiator::create_paths() {
   // A takeover confirms that a silent controller has failed, so its timeout need not run out.
   const auto suspect_paths = [this] {
     for (const auto& path : paths_) {
-      if (path->is_live()) {
+      if (options_.uses_failover_shortcuts && path->is_live()) {
         path->suspect_controller();
       }
     }

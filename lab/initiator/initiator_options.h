@@ -31,6 +31,18 @@ struct InitiatorOptions {
   Duration admin_timeout = 1s;       // Also limits each step of connecting.
   Duration keep_alive_timeout = 1s;  // 0 disables keep-alive.
   Duration reconnect_delay = 100ms;
+  // Probe every path after a timeout, and reset a silent path once another has become optimized.
+  // Linux does neither.
+  bool uses_failover_shortcuts = true;
 };
+
+// Selects the timers and the path handling of a Linux host that has no Dyad settings.
+inline void apply_linux_defaults(InitiatorOptions& options) {
+  options.io_timeout = 30s;
+  options.admin_timeout = 60s;
+  options.keep_alive_timeout = 5s;
+  options.reconnect_delay = 10s;
+  options.uses_failover_shortcuts = false;
+}
 
 }  // namespace dyad::host

@@ -28,6 +28,9 @@ nvme::Command make_set_features(nvme::FeatureId feature, uint32_t value) {
 Task<> Path::use_controller() {
   co_await run_admin_command(make_identify(nvme::IdentifyCns::controller),
                              view_output(controller_));
+  if ((controller_.ctratt & nvme::ctratt_traffic_based_keep_alive) != 0) {
+    enable_traffic_based_keep_alive();
+  }
   co_await connect_io_queues();
   const uint32_t event_mask =
       controller_.oaes & (nvme::event_mask_namespace_change | nvme::event_mask_ana_change);

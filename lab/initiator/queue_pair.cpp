@@ -164,6 +164,7 @@ Status QueuePair::complete_command(nvme::Completion completion) {
     timed_commands_.erase(*command);
   }
   commands_.release(completion.cid);
+  has_completion_ = true;
   std::exchange(command->on_completion, nullptr)(completion);
   return {};
 }

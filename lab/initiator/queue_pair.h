@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <utility>
 
 #include "common/base/index_table.h"
 #include "common/base/intrusive_list.h"
@@ -35,6 +36,8 @@ class QueuePair : private StreamHandler {
 
   // Ages the outstanding commands by `elapsed`, and returns the age of the oldest.
   Duration advance_age(Duration elapsed);
+  // Returns whether a command has completed since the previous call.
+  bool take_completion_flag() { return std::exchange(has_completion_, false); }
   // Returns how long commands have been outstanding without any input.
   Duration get_silence() const {
     return timed_commands_.empty()
@@ -73,6 +76,7 @@ class QueuePair : private StreamHandler {
   IndexTable<PendingCommand> commands_;
   IntrusiveList<PendingCommand, std::identity> timed_commands_;
   bool is_data_paused_ = false;
+  bool has_completion_ = false;
   std::vector<std::pair<nvme::TransferPdu, Bytes>> paused_transfers_;
   Duration age_{};
   Duration input_age_{};

@@ -80,7 +80,7 @@ struct JobSpec {
   uint32_t get_buffer_bytes() const;
 };
 
-// `file_name` is for error messages. ${NAME} is replaced from the environment.
+// Included files are relative to `file_name`. ${NAME} is replaced from the environment.
 StatusOr<std::vector<JobSpec>> parse_job_file(std::string_view text, std::string_view file_name);
 
 // Applies one line of a job file. `value` is empty for a bare option.

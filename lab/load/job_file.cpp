@@ -3,6 +3,9 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <filesystem>
+
+#include "common/base/file.h"
 #include "common/base/limits.h"
 #include "lab/load/job.h"
 
@@ -11,6 +14,7 @@ namespace {
 
 constexpr uint64_t max_buffer_bytes = 4 * gib;
 constexpr uint64_t max_clone_count = 4096;
+constexpr int max_include_depth = 8;
 
 std::string strip_text(absl::string_view text) {
   return std::string(absl::StripAsciiWhitespace(text));
@@ -55,13 +59,39 @@ Status validate_job(const JobSpec& job) {
 
 class JobFileParser {
  public:
-  Status parse_line(absl::string_view text) {
+  Status parse_text(std::string_view text, std::string_view file_name) {
+    if (text.find('\0') != std::string_view::npos) {
+      return make_input_error("{} is not UTF-8 text: it contains a NUL byte", file_name);
+    }
+    size_t line_number = 0;
+    for (const absl::string_view line :
+         absl::StrSplit(absl::StripPrefix({text.data(), text.size()}, "\xEF\xBB\xBF"), '\n')) {
+      ++line_number;
+      if (const Status status = parse_line(line, file_name); !status.ok()) {
+        return make_input_error("{}:{}: {}", file_name, line_number, get_message(status));
+      }
+    }
+    return {};
+  }
+
+  std::vector<JobSpec> jobs;
+
+ private:
+  Status parse_line(absl::string_view text, std::string_view file_name) {
+    // A comment would otherwise hide the options after it, which an editor shows on other lines.
+    if (absl::StrContains(absl::StripTrailingAsciiWhitespace(text), '\r')) {
+      return make_input_error("a line ends in CR: expected LF or CRLF");
+    }
     const std::string line = strip_text(text.substr(0, text.find_first_of(";#")));
     if (line.empty()) {
       return {};
     }
     if (line.starts_with('[')) {
       return begin_section(line);
+    }
+    if (constexpr std::string_view prefix = "include "; line.starts_with(prefix)) {
+      return include_file(std::filesystem::path(file_name).parent_path() /
+                          strip_text(line.substr(prefix.size())));
     }
     const std::pair<absl::string_view, absl::string_view> option =
         absl::StrSplit(line, absl::MaxSplits('=', 1));
@@ -72,9 +102,17 @@ class JobFileParser {
     return set_job_option(*section_, strip_text(option.first), value);
   }
 
-  std::vector<JobSpec> jobs;
+  Status include_file(const std::string& path) {
+    if (include_depth_ == max_include_depth) {
+      return make_input_error("includes are nested more than {} deep", max_include_depth);
+    }
+    ASSIGN_OR_RETURN(const std::string text, read_file(path, mib));
+    ++include_depth_;
+    RETURN_IF_ERROR(parse_text(text, path));
+    --include_depth_;
+    return {};
+  }
 
- private:
   Status begin_section(const std::string& line) {
     if (!line.ends_with(']')) {
       return make_input_error("section header '{}' lacks its ']'", line);
@@ -87,6 +125,7 @@ class JobFileParser {
 
   JobSpec global_;
   JobSpec* section_ = nullptr;
+  int include_depth_ = 0;
 };
 
 }  // namespace
@@ -107,23 +146,8 @@ uint32_t JobSpec::get_buffer_bytes() const {
 }
 
 StatusOr<std::vector<JobSpec>> parse_job_file(std::string_view text, std::string_view file_name) {
-  if (text.find('\0') != std::string_view::npos) {
-    return make_input_error("{} is not UTF-8 text: it contains a NUL byte", file_name);
-  }
   JobFileParser parser;
-  size_t line_number = 0;
-  for (const absl::string_view line :
-       absl::StrSplit(absl::StripPrefix({text.data(), text.size()}, "\xEF\xBB\xBF"), '\n')) {
-    ++line_number;
-    // A comment would otherwise hide the options after it, which an editor shows on other lines.
-    if (absl::StrContains(absl::StripTrailingAsciiWhitespace(line), '\r')) {
-      return make_input_error("{}:{}: a line ends in CR: expected LF or CRLF", file_name,
-                              line_number);
-    }
-    if (const Status status = parser.parse_line(line); !status.ok()) {
-      return make_input_error("{}:{}: {}", file_name, line_number, get_message(status));
-    }
-  }
+  RETURN_IF_ERROR(parser.parse_text(text, file_name));
   uint64_t buffer_bytes = 0;
   uint64_t clone_count = 0;
   for (JobSpec& job : parser.jobs) {

@@ -242,7 +242,8 @@ const std::map<std::string, Setter>& get_setters() {
                       Text text) { return parse_number(text, job.seed.emplace(), 0, UINT64_MAX); }},
       {"continue_on_error",
        [](JobSpec& job, Text text) {
-         return parse_choice(text == "all" ? "io" : text, "none", "io", job.continues_on_error);
+         return parse_choice(text, "none", "io", job.continues_on_error) ||
+                parse_choice(text, "verify", "all", job.continues_on_error);
        }},
       {"zero_buffers",
        [](JobSpec& job, Text text) { return parse_flag(text, job.has_zero_buffers); }},
@@ -268,7 +269,7 @@ std::string_view describe_valid_values(Text name) {
       {{"size", "offset", "offset_increment"}, "an integer size such as 256m, or a percentage"},
       {{"runtime", "ramp_time", "startdelay"}, "an integer time such as 30, 500ms or 10m"},
       {{"rate_process"}, "linear or poisson"},
-      {{"continue_on_error"}, "none, io or all"},
+      {{"continue_on_error"}, "none, io, verify or all"},
       {{"norandommap", "time_based", "stonewall", "do_verify", "zero_buffers"},
        "0, 1 or no value"}};
   for (const auto& [names, description] : descriptions) {
@@ -287,10 +288,38 @@ Status set_job_option(JobSpec& job, const std::string& name, const std::string& 
       {"bsrange", "bs"},      {"blocksize_range", "bs"},
       {"ba", "blockalign"},   {"io_limit", "io_size"},
       {"fdatasync", "fsync"}, {"wait_for_previous", "stonewall"}};
-  static const std::set<std::string> options_without_effect{
-      "ioengine",        "direct",      "buffered",     "sync",        "thread",
-      "group_reporting", "description", "invalidate",   "randrepeat",  "random_generator",
-      "refill_buffers",  "gtod_reduce", "verify_fatal", "verify_dump", "verify_state_save"};
+  static const std::set<std::string> options_without_effect{"ioengine",
+                                                            "direct",
+                                                            "buffered",
+                                                            "sync",
+                                                            "thread",
+                                                            "group_reporting",
+                                                            "description",
+                                                            "invalidate",
+                                                            "randrepeat",
+                                                            "random_generator",
+                                                            "refill_buffers",
+                                                            "gtod_reduce",
+                                                            "verify_fatal",
+                                                            "verify_dump",
+                                                            "verify_state_save",
+                                                            "verify_backlog",
+                                                            "verify_backlog_batch",
+                                                            "verify_async",
+                                                            "clocksource",
+                                                            "overwrite",
+                                                            "fallocate",
+                                                            "new_group",
+                                                            "write_bw_log",
+                                                            "write_lat_log",
+                                                            "write_iops_log",
+                                                            "write_hist_log",
+                                                            "log_avg_msec",
+                                                            "log_hist_msec",
+                                                            "per_job_logs",
+                                                            "percentile_list",
+                                                            "lat_percentiles",
+                                                            "clat_percentiles"};
   if (options_without_effect.contains(name)) {
     return {};
   }

@@ -65,6 +65,10 @@ void add_initiator_options(CLI::App& app, host::InitiatorOptions& options) {
       ->check(CLI::Range(1, 4096));
   app.add_flag("--header-digest", options.has_header_digest, "Use header digests");
   app.add_flag("--data-digest", options.has_data_digest, "Use data digests");
+  // Callbacks run in the order of their definition, so the timer options below override this one.
+  app.add_flag_callback(
+      "--linux-defaults", [&options] { host::apply_linux_defaults(options); },
+      "Use the timers and path handling of a Linux host without Dyad's settings");
   add_duration_option(app, "--io-timeout", options.io_timeout, "A slower command resets its path");
   add_duration_option(app, "--keep-alive-timeout", options.keep_alive_timeout,
                       "0s disables keep-alive");

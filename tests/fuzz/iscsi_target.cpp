@@ -44,6 +44,7 @@ class IscsiFixture final : private VolumeService {
 
   Environment environment;
   const Endpoint portal = environment.allocate_endpoint();
+  const std::map<uint32_t, Endpoint> portals{{0, portal}};
   IoStatus first_host_status = IoStatus::ok;
 
  private:
@@ -74,9 +75,8 @@ class IscsiFixture final : private VolumeService {
     complete_request(request, status);
   }
 
-  Catalog catalog_{.iqn = array_iqn,
-                   .iscsi_portals = {{{portal}, {portal}}},
-                   .iscsi_listen_endpoints = {portal}};
+  Catalog catalog_{
+      .iqn = array_iqn, .iscsi_portals = {portals, portals}, .iscsi_listen_endpoints = portals};
   std::unique_ptr<FrontEnd> target_;
 };
 

@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "admin/cli/administration_commands.h"
@@ -73,6 +75,42 @@ void add_iqn_commands(const Command& parent) {
   });
 }
 
+void add_relogin_delay_command(const Command& parent) {
+  const Command command = parent.add_subcommand(
+      "set-relogin-delay", "Choose how long an iSCSI host waits before it logs in again");
+  const std::string& name = command.add_argument("HOST", "The host");
+  const std::string& delay = command.add_argument(
+      "DELAY", "default, or none: answer DefaultTime2Wait=0, which departs from RFC 7143");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    if (delay != "default" && delay != "none") {
+      return make_input_error("invalid delay '{}': expected default or none", delay);
+    }
+    return change_host(session, name, "relogin-delay", {{"skip", delay == "none"}});
+  });
+}
+
+std::string format_luns(const Json& luns) {
+  TextTable table{{"VOLUME", "LUN"}};
+  for (const auto& entry : luns.items()) {
+    table.push_back({entry.key(), entry.value().dump()});
+  }
+  return format_table(table);
+}
+
+void add_luns_command(const Command& parent) {
+  const Command command = parent.add_subcommand("luns", "List the LUNs of an iSCSI host");
+  const std::string& name = command.add_argument("HOST", "The host");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
+    ASSIGN_OR_RETURN(const Json host, session.client.get_document(path));
+    if (!host.contains("luns")) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "firmware before 1.3.0 gives every host the LUNs of 'dyad volume list'");
+    }
+    return session.print_result(host.at("luns"), format_luns);
+  });
+}
+
 void add_chap_commands(const Command& parent) {
   const Command set = parent.add_subcommand("set-chap", "Require CHAP in a host's iSCSI logins");
   const std::string& name = set.add_argument("HOST", "The host");
@@ -137,8 +175,16 @@ const bool& add_force_flag(const Command& command) {
 void add_map_command(const Command& parent) {
   const Command command = parent.add_subcommand("map", "Give a host access to volumes");
   const std::string& name = command.add_argument("HOST", "The host");
-  set_array_action(command, [&, get_fields = add_volume_selection(command)](ArraySession& session) {
-    return change_host(session, name, "map", get_fields());
+  const auto get_fields = add_volume_selection(command);
+  const std::string& lun_text = command.add_option("--lun", "The LUN of a single volume, 0 to 255");
+  set_array_action(command, [&, get_fields](ArraySession& session) -> Status {
+    Json body = get_fields();
+    if (uint32_t lun = 0; absl::SimpleAtoi(lun_text, &lun)) {
+      body["lun"] = lun;
+    } else if (!lun_text.empty()) {
+      return make_input_error("invalid --lun '{}': expected 0 to 255", lun_text);
+    }
+    return change_host(session, name, "map", body);
   });
 }
 
@@ -174,6 +220,8 @@ void add_host_commands(const Command& program) {
   add_connect_command(parent);
   set_array_action(parent.add_subcommand("list", "List the hosts and their paths"), list_hosts);
   add_iqn_commands(parent);
+  add_relogin_delay_command(parent);
+  add_luns_command(parent);
   add_chap_commands(parent);
   add_dhchap_commands(parent);
   add_paths_command(parent);

@@ -4,6 +4,7 @@
 
 #include "common/base/limits.h"
 #include "common/config/names.h"
+#include "common/config/port_edits.h"
 #include "common/config/toml_table.h"
 
 namespace dyad::install {
@@ -31,10 +32,8 @@ class AddressReader {
     if (address.host.empty()) {
       return {};  // The table has recorded the cause.
     }
-    if (address.host == "0.0.0.0" || address.host == "::" || address.port == 0) {
-      table.reject_value(key, "expected an address that other machines can connect to");
-    } else if (!addresses_.insert(address).second) {
-      table.reject_value(key, fmt::format("{} is used twice", to_string(address)));
+    if (const Status status = reserve_address(address, addresses_); !status.ok()) {
+      table.reject_value(key, get_message(status));
     }
     return {.listen = address};
   }

@@ -15,13 +15,6 @@ namespace {
 constexpr std::array<std::string_view, wire::ResyncPriority_ARRAYSIZE> resync_priority_names{
     "normal", "low", "high"};
 
-wire::PortConfig build_port_config(const PortSpec& spec) {
-  wire::PortConfig port;
-  port.set_listen_address(to_string(spec.listen));
-  port.set_advertised_address(to_string(spec.advertised.value_or(spec.listen)));
-  return port;
-}
-
 wire::SlotConfig build_slot_config(const SlotSpec& spec) {
   wire::SlotConfig slot;
   for (const PortSpec& port : spec.nvme_ports) {
@@ -37,6 +30,13 @@ wire::SlotConfig build_slot_config(const SlotSpec& spec) {
 }
 
 }  // namespace
+
+wire::PortConfig build_port_config(const PortSpec& spec) {
+  wire::PortConfig port;
+  port.set_listen_address(to_string(spec.listen));
+  port.set_advertised_address(to_string(spec.advertised.value_or(spec.listen)));
+  return port;
+}
 
 std::string generate_uuid(RandomSource fill_random) {
   std::array<std::byte, uuid_bytes> uuid{};
@@ -75,19 +75,6 @@ StatusOr<wire::ArrayConfig> build_initial_config(const ArraySpec& spec, RandomSo
 ReservationTransaction build_initial_transaction(const wire::ArrayConfig& config) {
   return {.expected_generation = 0,
           .updates = {{system_volume_id, {.epoch = 1, .value = serialize_stored_config(config)}}}};
-}
-
-Status set_iscsi_ports(wire::ArrayConfig& config, Slot slot, const std::vector<PortSpec>& ports) {
-  if (ports.size() > max_iscsi_port_count) {
-    return make_input_error("{} iSCSI ports exceed the limit of {} for a controller", ports.size(),
-                            max_iscsi_port_count);
-  }
-  wire::SlotConfig& slot_config = *config.mutable_slots(static_cast<int>(slot));
-  slot_config.clear_iscsi_ports();
-  for (const PortSpec& port : ports) {
-    *slot_config.add_iscsi_ports() = build_port_config(port);
-  }
-  return {};
 }
 
 Status set_resync_priority(wire::ArrayConfig& config, std::string_view name) {

@@ -31,6 +31,8 @@ struct PortSpec {
   std::optional<Endpoint> advertised;  // The default is `listen`.
 };
 
+wire::PortConfig build_port_config(const PortSpec& spec);
+
 struct SlotSpec {
   std::vector<PortSpec> nvme_ports;
   PortSpec mirror_port;
@@ -62,7 +64,8 @@ ReservationTransaction build_initial_transaction(const wire::ArrayConfig& config
 // `drive_bytes` is the size of each drive.
 Status validate_array_config(const wire::ArrayConfig& config, uint64_t drive_bytes);
 
-// Replaces a controller's iSCSI ports. An array that firmware 1.0 initialized has none.
+// Replaces a controller's iSCSI ports. A port whose listen address stays keeps its index, and each
+// new one gets the lowest free index. An array that firmware 1.0 initialized has none.
 Status set_iscsi_ports(wire::ArrayConfig& config, Slot slot, const std::vector<PortSpec>& ports);
 
 // The names are "low", "normal" and "high".

@@ -3,7 +3,9 @@
 #include <set>
 
 #include "common/config/array_config.h"
+#include "common/config/luns.h"
 #include "common/config/names.h"
+#include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "common/format/journal_pool_layout.h"
 #include "common/format/metadata_layout.h"
@@ -49,8 +51,12 @@ Status validate_slot(const wire::SlotConfig& slot) {
   }
   RETURN_IF_ERROR(
       check_range("iscsi_port_count", slot.iscsi_ports_size(), 0, max_iscsi_port_count));
-  for (const wire::PortConfig& port : slot.iscsi_ports()) {
-    RETURN_IF_ERROR(add_context("iscsi_ports", validate_port(port)));
+  std::set<uint32_t> port_indexes;
+  for (int position = 0; position < slot.iscsi_ports_size(); ++position) {
+    RETURN_IF_ERROR(add_context("iscsi_ports", validate_port(slot.iscsi_ports(position))));
+    const uint32_t port_index = get_iscsi_port_index(slot, position);
+    RETURN_IF_ERROR(check_range("port_index", port_index, 0, max_iscsi_port_count - 1));
+    RETURN_IF_ERROR(insert_unique("port_index", port_index, port_indexes));
   }
   RETURN_IF_ERROR(add_context("mirror_port", validate_port(slot.mirror_port())));
   RETURN_IF_ERROR(add_context("image_port", validate_port(slot.image_port())));
@@ -193,7 +199,7 @@ class ConfigValidator {
       }
       previous_id = volume_id;
     }
-    return {};
+    return validate_luns(config_, host);
   }
 
   const wire::ArrayConfig& config_;

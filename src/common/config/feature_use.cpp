@@ -23,6 +23,16 @@ Users select_users(std::string_view kind, const Objects& objects, Predicate is_u
   return users;
 }
 
+Users list_controllers_with_port_gaps(const wire::ArrayConfig& config) {
+  Users users;
+  for (int index = 0; index < config.slots_size(); ++index) {
+    if (std::ranges::any_of(config.slots(index).iscsi_ports(), &wire::PortConfig::has_port_index)) {
+      users.insert(fmt::format("controller {}", to_string(static_cast<Slot>(index))));
+    }
+  }
+  return users;
+}
+
 // Returns names such as "volume 'vol1'".
 Users list_users(const wire::ArrayConfig& config, Feature feature) {
   switch (feature) {
@@ -44,6 +54,11 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
       return select_users("host", config.hosts(), [](const wire::HostConfig& host) {
         return !host.dhchap_host_secret().empty() || !host.dhchap_controller_secret().empty();
       });
+    case Feature::mapping_luns:
+      return select_users("host", config.hosts(),
+                          [](const wire::HostConfig& host) { return !host.luns().empty(); });
+    case Feature::stable_port_indexes:
+      return list_controllers_with_port_gaps(config);
     case Feature::pattern_records:    // A checkpoint removes them.
     case Feature::compare_and_write:  // It leaves no state.
     case Feature::page_checksums:     // A rollback converts each feature of level 3.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/base/limits.h"
+#include "common/config/luns.h"
 #include "common/config/names.h"
 #include "common/config/volume_edits.h"
 #include "common/nvme_wire/nvme_authentication.h"
@@ -37,13 +38,15 @@ StatusOr<std::set<VolumeId>> find_volume_ids(const wire::ArrayConfig& config,
 Status add_mappings(const wire::ArrayConfig& config, const VolumeSelection& volumes,
                     wire::HostConfig& host) {
   ASSIGN_OR_RETURN(std::set<VolumeId> volume_ids, find_volume_ids(config, volumes.names));
+  const std::map<VolumeId, uint32_t> previous_luns = list_luns(config, host);
   if (volumes.all || host.maps_all_volumes()) {
     host.set_maps_all_volumes(true);
     host.clear_volume_ids();
-    return {};
+  } else {
+    volume_ids.insert(host.volume_ids().begin(), host.volume_ids().end());
+    host.mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
   }
-  volume_ids.insert(host.volume_ids().begin(), host.volume_ids().end());
-  host.mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
+  assign_luns(config, previous_luns, host);
   return {};
 }
 
@@ -62,7 +65,7 @@ Status check_new_host(const wire::ArrayConfig& config, const HostSpec& spec) {
   }
   for (const wire::HostConfig& host : config.hosts()) {
     const bool has_same_nqn = !spec.nqn.empty() && host.nqn() == spec.nqn;
-    if (has_same_nqn || (!spec.iqn.empty() && host.iqn() == spec.iqn)) {
+    if (has_same_nqn || is_same_iqn(host.iqn(), spec.iqn)) {
       return make_error(StatusCode::kAlreadyExists, "{} already belongs to host '{}'",
                         has_same_nqn ? spec.nqn : spec.iqn, host.name());
     }
@@ -73,6 +76,14 @@ Status check_new_host(const wire::ArrayConfig& config, const HostSpec& spec) {
   }
   if (config.last_host_id() == std::numeric_limits<HostId>::max()) {
     return make_error(StatusCode::kResourceExhausted, "the array has used every host ID");
+  }
+  return {};
+}
+
+Status check_has_iqn(const wire::HostConfig& host) {
+  if (host.iqn().empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "host '{0}' has no IQN; run 'dyad host set-iqn {0} IQN'", host.name());
   }
   return {};
 }
@@ -171,15 +182,19 @@ Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std:
   wire::HostConfig& host = *config.mutable_hosts(index);
   RETURN_IF_ERROR(validate_host_names({.name = host.name(), .nqn = host.nqn(), .iqn = iqn}));
   for (const wire::HostConfig& other : config.hosts()) {
-    if (!iqn.empty() && other.iqn() == iqn && other.id() != host.id()) {
+    if (is_same_iqn(other.iqn(), iqn) && other.id() != host.id()) {
       return make_error(StatusCode::kAlreadyExists, "{} already belongs to host '{}'", iqn,
                         other.name());
     }
   }
-  if (host.iqn() != iqn) {
+  if (!is_same_iqn(host.iqn(), iqn)) {
     unregister_initiator(config, host.id(), HostProtocol::iscsi);
   }
+  const bool keeps_luns = !host.iqn().empty() && !iqn.empty();
   host.set_iqn(iqn);
+  if (!keeps_luns) {
+    assign_luns(config, {}, host);
+  }
   return iqn.empty() ? set_host_chap(config, name, {}, {}) : Status();
 }
 
@@ -193,10 +208,7 @@ Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const Cha
   if (chap.secret.empty() && !mutual_chap.secret.empty()) {
     return make_input_error("mutual CHAP also needs a CHAP user and secret for the host");
   }
-  if (!chap.secret.empty() && host.iqn().empty()) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "host '{0}' has no IQN; run 'dyad host set-iqn {0} IQN'", name);
-  }
+  RETURN_IF_ERROR(chap.secret.empty() ? Status() : check_has_iqn(host));
   host.clear_chap();
   host.clear_mutual_chap();
   if (!chap.secret.empty()) {
@@ -207,6 +219,13 @@ Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const Cha
     host.mutable_mutual_chap()->set_user(mutual_chap.user);
     host.mutable_mutual_chap()->set_secret(mutual_chap.secret);
   }
+  return {};
+}
+
+Status set_host_relogin_delay(wire::ArrayConfig& config, std::string_view name, bool is_skipped) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, name));
+  RETURN_IF_ERROR(is_skipped ? check_has_iqn(config.hosts(index)) : Status());
+  config.mutable_hosts(index)->set_skips_relogin_delay(is_skipped);
   return {};
 }
 
@@ -247,6 +266,31 @@ Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
   }
   host.mutable_volume_ids()->Assign(kept_ids.begin(), kept_ids.end());
   host.set_maps_all_volumes(false);
+  release_unmapped_luns(config, host);
+  return {};
+}
+
+Status map_volume_at_lun(wire::ArrayConfig& config, std::string_view host_name,
+                         const std::string& volume_name, uint64_t lun) {
+  ASSIGN_OR_RETURN(const int index, find_host_index(config, host_name));
+  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(config, volume_name));
+  wire::HostConfig& host = *config.mutable_hosts(index);
+  RETURN_IF_ERROR(check_has_iqn(host));
+  if (lun >= portable_lun_count) {
+    return make_input_error("invalid lun={}: expected 0 to {}", lun, portable_lun_count - 1);
+  }
+  std::map<VolumeId, uint32_t> luns = list_luns(config, host);
+  for (const wire::VolumeConfig& other : config.volumes()) {
+    const auto mapping = luns.find(other.id());
+    if (mapping != luns.end() && (other.id() == volume->id()) != (mapping->second == lun)) {
+      return make_error(StatusCode::kAlreadyExists,
+                        "host '{}' has volume '{}' at LUN {}: unmap it first", host_name,
+                        other.name(), get_host_visible_lun(mapping->second));
+    }
+  }
+  RETURN_IF_ERROR(add_mappings(config, {.names = {volume_name}}, host));
+  luns[volume->id()] = static_cast<uint32_t>(lun);
+  assign_luns(config, luns, host);
   return {};
 }
 

@@ -42,6 +42,9 @@ Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std:
 Status set_host_chap(wire::ArrayConfig& config, std::string_view name, const ChapSpec& chap,
                      const ChapSpec& mutual_chap);
 
+// See wire::HostConfig::skips_relogin_delay.
+Status set_host_relogin_delay(wire::ArrayConfig& config, std::string_view name, bool is_skipped);
+
 // Replaces a host's DH-HMAC-CHAP secrets. An empty one is removed.
 Status set_host_dhchap(wire::ArrayConfig& config, std::string_view name,
                        const std::string& host_secret, const std::string& controller_secret);
@@ -51,5 +54,8 @@ Status map_volumes(wire::ArrayConfig& config, std::string_view host_name,
                    const VolumeSelection& volumes);
 Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
                      const VolumeSelection& volumes);
+// Maps one volume at a chosen LUN, which is below portable_lun_count.
+Status map_volume_at_lun(wire::ArrayConfig& config, std::string_view host_name,
+                         const std::string& volume_name, uint64_t lun);
 
 }  // namespace dyad

@@ -54,4 +54,9 @@ Status validate_iqn(std::string_view iqn) {
       "iqn", iqn, is_identifier ? "???.?*" : "iqn.[0-9][0-9][0-9][0-9]-[01][0-9].?*");
 }
 
+bool is_same_iqn(std::string_view first, std::string_view second) {
+  return !first.empty() &&
+         std::ranges::equal(first, second, {}, absl::ascii_tolower, absl::ascii_tolower);
+}
+
 }  // namespace dyad

@@ -19,5 +19,7 @@ Status validate_nqn(std::string_view nqn);
 
 // Accepts "iqn.YYYY-MM.<authority>", "eui.<identifier>" and "naa.<identifier>".
 Status validate_iqn(std::string_view iqn);
+// iSCSI names are case-insensitive (RFC 3722). An empty name equals no other.
+bool is_same_iqn(std::string_view first, std::string_view second);
 
 }  // namespace dyad

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "common/base/units.h"
+#include "common/config/luns.h"
 #include "common/config/names.h"
 #include "common/format/features.h"
 #include "common/format/journal_pool_layout.h"
@@ -158,6 +159,18 @@ Status check_new_volume(const wire::ArrayConfig& config, const VolumeSpec& spec)
   return {};
 }
 
+void assign_luns_of_last_volume(wire::ArrayConfig& config) {
+  const wire::VolumeConfig& volume = *config.volumes().rbegin();
+  for (wire::HostConfig& host : *config.mutable_hosts()) {
+    const bool gets_default = host.luns().empty() && get_default_lun(volume) < portable_lun_count;
+    if (host.maps_all_volumes() && !host.iqn().empty() && !gets_default) {
+      std::map<VolumeId, uint32_t> previous_luns = list_luns(config, host);
+      previous_luns.erase(volume.id());
+      assign_luns(config, previous_luns, host);
+    }
+  }
+}
+
 Status check_rate_limit(std::string_view unit, uint64_t value, uint64_t min, uint64_t max) {
   if (value != 0 && (value < min || value > max)) {
     return make_input_error("invalid limit of {} {} per second: expected {} to {}, or 0 for none",
@@ -240,6 +253,7 @@ Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const Volu
   volume.set_nsid(allocate_nsid(config));
   config.set_last_volume_id(volume.id());
   *config.add_volumes() = std::move(volume);
+  assign_luns_of_last_volume(config);
   return {};
 }
 
@@ -351,6 +365,9 @@ Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool forc
   }
   config.add_released_nsids(volume.nsid());
   config.mutable_volumes()->DeleteSubrange(index, 1);
+  for (wire::HostConfig& host : *config.mutable_hosts()) {
+    release_unmapped_luns(config, host);
+  }
   return {};
 }
 

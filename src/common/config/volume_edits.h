@@ -1,6 +1,7 @@
 // Pure edits of the configuration's volumes. An edit that fails changes nothing.
 #pragma once
 
+#include "common/base/limits.h"
 #include "common/config/array_config.h"
 
 namespace dyad {
@@ -28,7 +29,7 @@ struct VolumeLimitChange {
 struct VolumeSpec {
   std::string name;
   uint64_t size_bytes = 0;  // Rounded up to a whole block.
-  uint32_t block_bytes = 4096;
+  uint32_t block_bytes = sector_bytes;
   std::optional<Slot> preferred_slot;  // The default is the slot that fewer volumes prefer.
   std::optional<uint64_t> journal_record_capacity;  // The default follows from the cache size.
 };

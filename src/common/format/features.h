@@ -22,6 +22,8 @@ enum class Feature : uint8_t {
   enclosure_counters,
   saved_cache,
   encrypted_secrets,
+  mapping_luns,
+  stable_port_indexes,
 };
 
 struct FeatureDefinition {
@@ -45,6 +47,8 @@ constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
     {Feature::enclosure_counters, 3, "the enclosure's digest and counters"},
     {Feature::saved_cache, 3, "the saved cache"},
     {Feature::encrypted_secrets, 3, "encrypted secrets"},
+    {Feature::mapping_luns, 3, "a LUN for each mapping"},
+    {Feature::stable_port_indexes, 3, "gaps in the numbers of iSCSI ports"},
 });
 
 constexpr uint32_t get_feature_level(Feature feature) {

@@ -7,6 +7,10 @@
 namespace dyad::nvme {
 
 // The low byte of Identify's cdw10.
+// Bits of IdentifyController::ctratt.
+constexpr uint32_t ctratt_long_host_identifiers = 1U << 0;
+constexpr uint32_t ctratt_traffic_based_keep_alive = 1U << 6;
+
 enum class IdentifyCns : uint8_t {
   namespace_data = 0x00,
   controller = 0x01,
@@ -14,6 +18,8 @@ enum class IdentifyCns : uint8_t {
   namespace_descriptors = 0x03,
   command_set_namespace = 0x05,
   command_set_controller = 0x06,
+  namespace_controllers = 0x12,
+  subsystem_controllers = 0x13,
 };
 
 constexpr uint32_t identify_bytes = 4096;

@@ -2,6 +2,7 @@
 
 #include "common/base/checksum.h"
 #include "common/config/feature_use.h"
+#include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/data_loss.h"
 #include "controller/failover/pool_transition.h"
@@ -59,7 +60,14 @@ CatalogHost make_catalog_host(const ArrayState& state, const wire::HostConfig& c
                    .chap = {config.chap().user(), config.chap().secret()},
                    .mutual_chap = {config.mutual_chap().user(), config.mutual_chap().secret()},
                    .dhchap_host_secret = config.dhchap_host_secret(),
-                   .dhchap_controller_secret = config.dhchap_controller_secret()};
+                   .dhchap_controller_secret = config.dhchap_controller_secret(),
+                   .skips_relogin_delay = config.skips_relogin_delay()};
+  for (const wire::LunAssignment& assignment : config.luns()) {
+    if (const auto volume = state.volumes.find(assignment.volume_id());
+        volume != state.volumes.end()) {
+      host.lun_by_nsid[volume->second.config->nsid()] = assignment.lun();
+    }
+  }
   if (config.maps_all_volumes()) {
     host.nsids = all_nsids;
     return host;
@@ -76,10 +84,13 @@ CatalogHost make_catalog_host(const ArrayState& state, const wire::HostConfig& c
 void add_iscsi_target(const wire::ArrayConfig& config, Slot local_slot, Catalog& catalog) {
   catalog.iqn = config.iqn();
   for (const Slot slot : all_slots) {
-    for (const wire::PortConfig& port : get_slot_config(config, slot).iscsi_ports()) {
-      catalog.iscsi_portals[to_index(slot)].push_back(*parse_endpoint(port.advertised_address()));
+    const wire::SlotConfig& slot_config = get_slot_config(config, slot);
+    for (int position = 0; position < slot_config.iscsi_ports_size(); ++position) {
+      const wire::PortConfig& port = slot_config.iscsi_ports(position);
+      const uint32_t index = get_iscsi_port_index(slot_config, position);
+      catalog.iscsi_portals[to_index(slot)][index] = *parse_endpoint(port.advertised_address());
       if (slot == local_slot) {
-        catalog.iscsi_listen_endpoints.push_back(*parse_endpoint(port.listen_address()));
+        catalog.iscsi_listen_endpoints[index] = *parse_endpoint(port.listen_address());
       }
     }
   }

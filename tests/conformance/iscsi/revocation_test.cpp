@@ -4,6 +4,7 @@
 
 #include "common/config/access_edits.h"
 #include "common/config/host_edits.h"
+#include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "conformance/iscsi/scripted_hosts.h"
 #include "sim/campaign/fault_injector.h"

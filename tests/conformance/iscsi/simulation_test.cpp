@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "common/config/host_edits.h"
+#include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "common/io/task.h"
 #include "conformance/iscsi/initiator.h"

@@ -1,1 +1,1 @@
-dyad_add_module(frontend DEPENDS dyad_reservations dyad_io dyad_protocol)
+dyad_add_module(frontend DEPENDS dyad_config dyad_reservations dyad_io dyad_protocol)

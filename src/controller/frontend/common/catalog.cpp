@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/config/names.h"
+
 namespace dyad {
 
 const CatalogVolume* Catalog::find_volume(uint32_t nsid) const {
@@ -14,9 +16,15 @@ const CatalogHost* Catalog::find_host(std::string_view host_nqn) const {
   return host != hosts.end() && !host_nqn.empty() ? &*host : nullptr;
 }
 
+// Release 1.2.0 accepted hosts whose names differ only in case, so an exact match takes precedence.
 const CatalogHost* Catalog::find_host_by_iqn(std::string_view host_iqn) const {
-  const auto host = std::ranges::find(hosts, host_iqn, &CatalogHost::iqn);
-  return host != hosts.end() && !host_iqn.empty() ? &*host : nullptr;
+  const CatalogHost* match = nullptr;
+  for (const CatalogHost& host : hosts) {
+    if (is_same_iqn(host.iqn, host_iqn) && (match == nullptr || host.iqn == host_iqn)) {
+      match = &host;
+    }
+  }
+  return match;
 }
 
 }  // namespace dyad

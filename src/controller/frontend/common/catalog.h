@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -53,6 +55,8 @@ struct CatalogHost {
   ChapCredentials mutual_chap;
   std::string dhchap_host_secret;
   std::string dhchap_controller_secret;
+  std::map<uint32_t, uint32_t> lun_by_nsid;  // Only the LUNs that are not the NSID minus 1.
+  bool skips_relogin_delay = false;
 
   bool operator==(const CatalogHost&) const = default;
 };
@@ -66,13 +70,15 @@ struct Catalog {
   std::vector<CatalogHost> hosts;
   // This controller is drained, or about to restart with every host connected to its partner.
   bool is_restart_pending = false;
+  // While a restart is pending, the hosts that have no iSCSI session with the partner.
+  std::set<HostId> dependent_host_ids;
   // This controller is isolated, and its partner was down before that, so no better path is known.
   bool is_last_controller = false;
   uint32_t format_level = format_levels.max;
-  // These three are empty if the format level lacks iSCSI.
+  // These three are empty if the format level lacks iSCSI. The keys are port indexes.
   std::string iqn;
-  std::array<std::vector<Endpoint>, 2> iscsi_portals;  // The advertised addresses, by slot.
-  std::vector<Endpoint> iscsi_listen_endpoints;        // This controller's.
+  std::array<std::map<uint32_t, Endpoint>, 2> iscsi_portals;  // The advertised addresses, by slot.
+  std::map<uint32_t, Endpoint> iscsi_listen_endpoints;        // This controller's.
 
   bool operator==(const Catalog&) const = default;
 

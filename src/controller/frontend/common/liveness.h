@@ -52,7 +52,8 @@ class ProofTracker {
     virtual void on_proof_timeout() = 0;
   };
 
-  static constexpr Duration proof_timeout = 1s;
+  // Some hosts poll for events once per second, and a write can need two round trips in series.
+  static constexpr Duration proof_timeout = 5s;
 
   ProofTracker(Reactor& reactor, Handler& handler, const LivenessProof& initial_proof);
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/config/names.h"
 #include "controller/frontend/iscsi/target_limits.h"
 
 namespace dyad::iscsi {
@@ -139,9 +140,10 @@ std::optional<LoginRefusal> Login::identify_host(TextKeys& keys, const Catalog& 
     return make_refusal(LoginStatus::authorization_failure, "unknown host IQN");
   }
   result_.host_id = host->id;
+  result_.parameters.skips_relogin_delay = host->skips_relogin_delay;
   result_.chap = host->chap;
   result_.mutual_chap = host->mutual_chap;
-  if (!result_.is_discovery && target_name != catalog.iqn) {
+  if (!result_.is_discovery && !is_same_iqn(target_name, catalog.iqn)) {
     return make_refusal(LoginStatus::target_not_found, "unknown TargetName {}",
                         quote_text(target_name));
   }

@@ -74,7 +74,9 @@ std::string select_answer(const std::string& key, const std::string& offer,
     return offer == "Yes" || offer == "No" ? offer : rejected;
   }
   if (key == "DefaultTime2Wait") {
-    return parse_number(offer).value_or(UINT32_MAX) <= 3600 ? offer : rejected;
+    // The RFC's result function is Maximum, but open-iscsi adopts a lower answer.
+    const std::string answer = parameters.skips_relogin_delay ? "0" : offer;
+    return parse_number(offer).value_or(UINT32_MAX) <= 3600 ? answer : rejected;
   }
   const auto fixed = std::ranges::find(fixed_keys, key, &FixedKey::key);
   return fixed != fixed_keys.end() ? fixed->answer : "NotUnderstood";

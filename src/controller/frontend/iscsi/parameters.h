@@ -12,6 +12,7 @@ struct SessionParameters {
   Digests digests;
   uint32_t max_send_segment_bytes = 8 * kib;
   uint32_t max_burst_bytes = 256 * kib;
+  bool skips_relogin_delay = false;  // See wire::HostConfig.
 };
 
 // Applies one key from the initiator, and appends its answer, if it needs one, to `reply`.

@@ -1,6 +1,7 @@
 #include "controller/frontend/iscsi/session.h"
 
 #include "common/base/check.h"
+#include "common/config/names.h"
 
 namespace dyad::iscsi {
 namespace {
@@ -11,11 +12,9 @@ constexpr size_t max_uncharged_output_bytes = 4 * max_segment_bytes;
 void append_target(const Catalog& catalog, std::string& reply) {
   append_key(reply, "TargetName", catalog.iqn);
   for (const Slot slot : all_slots) {
-    const std::vector<Endpoint>& portals = catalog.iscsi_portals[to_index(slot)];
-    for (size_t index = 0; index < portals.size(); ++index) {
-      append_key(
-          reply, "TargetAddress",
-          fmt::format("{},{}", to_string(portals[index]), scsi::get_relative_port_id(slot, index)));
+    for (const auto& [index, portal] : catalog.iscsi_portals[to_index(slot)]) {
+      append_key(reply, "TargetAddress",
+                 fmt::format("{},{}", to_string(portal), scsi::get_relative_port_id(slot, index)));
     }
   }
 }
@@ -28,7 +27,7 @@ std::string answer_text_keys(const TextKeys& keys, const Catalog& catalog,
       negotiate_key(key, value, parameters, reply);
     } else if (key != "SendTargets") {
       append_key(reply, key, "NotUnderstood");
-    } else if (value.empty() || value == "All" || value == catalog.iqn) {
+    } else if (value.empty() || value == "All" || is_same_iqn(value, catalog.iqn)) {
       append_target(catalog, reply);
     }
   }
@@ -52,6 +51,7 @@ Session::Session(WorkerContext& context, SessionRequest& request,
       command_account_(context.command_budget, request.login.host_id, *on_memory_granted_),
       transfer_account_(context.transfer_budget, request.login.host_id, *on_memory_granted_),
       prover_(state_->initial_proof),
+      deferred_ping_timer_(context.reactor.create_timer([this] { send_ping(); })),
       liveness_timer_(context.reactor.create_timer([this] { check_liveness(); })),
       stall_timer_(context.reactor.create_timer([this] { check_stall(); })) {
   write_pdu(*stream_, {}, view_struct(request.response.header), view_bytes(request.response.text));
@@ -133,6 +133,7 @@ void Session::on_stop() {
   if (task_count_ == 0) {
     context_.router.destroy_session(*state_);
   }
+  deferred_ping_timer_->cancel();
   liveness_timer_->cancel();
   stall_timer_->cancel();
   nexus_.stop();
@@ -149,7 +150,7 @@ std::string Session::describe_peer() const {
 // Safety rule 12. The round trip is a NOP-In that the host must answer.
 void Session::send_challenges(const ChallengeSet& challenges) {
   prover_.add_challenges(challenges);
-  send_ping();
+  request_ping();
 }
 
 void Session::on_proof_timeout() {
@@ -213,16 +214,30 @@ void Session::handle_nop_out(const Pdu& pdu) {
     nexus_.update_proof(prover_.get_proof());
   }
   if (prover_.needs_round_trip()) {
-    send_ping();
+    request_ping();
   }
 }
 
-// Does nothing while a ping is outstanding.
+// Does nothing while a ping is outstanding. libiscsi 1.19 drops its session if a NOP-In arrives
+// while it has Data-Out PDUs to send. So a ping waits for the outstanding R2Ts, and new R2Ts wait
+// for the ping.
+void Session::request_ping() {
+  if (ping_ || is_ping_deferred()) {
+    return;
+  }
+  if (get_tasks(Phase::awaiting_data).empty()) {
+    send_ping();
+  } else {
+    deferred_ping_timer_->start(max_ping_deferral);
+  }
+}
+
 void Session::send_ping() {
-  if (!ping_) {
-    ping_ = Ping{allocate_transfer_tag(), context_.reactor.get_time()};
-    prover_.begin_round_trip();
-    send_pdu({.opcode = Opcode::nop_in, .transfer_tag = ping_->transfer_tag});
+  ping_ = Ping{allocate_transfer_tag(), context_.reactor.get_time()};
+  prover_.begin_round_trip();
+  send_pdu({.opcode = Opcode::nop_in, .transfer_tag = ping_->transfer_tag});
+  while (Task* task = get_tasks(Phase::awaiting_ping).front()) {
+    send_r2t(*task);
   }
 }
 
@@ -237,7 +252,7 @@ void Session::check_liveness() {
   }
   state_->is_silent = ping_ && now - ping_->send_time >= ping_interval;
   if (now - receive_time_ >= ping_interval || stream_->get_unsent_bytes() > 0) {
-    send_ping();
+    request_ping();
   }
   liveness_timer_->start(ping_interval);
 }

@@ -59,6 +59,8 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void send_reject(const RequestHeader& header, RejectReason reason);
   uint32_t allocate_transfer_tag() { return transfer_tag_count_++ % reserved_tag; }
   void handle_nop_out(const Pdu& pdu);
+  void request_ping();
+  bool is_ping_deferred() const { return deferred_ping_timer_->is_pending(); }
   void send_ping();
   void check_liveness();
   void start_stall_timer();
@@ -69,6 +71,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
 
   TaskList& get_tasks(Phase phase) { return tasks_[static_cast<size_t>(phase)]; }
   Task& create_task(const RequestHeader& header);
+  void leave_phase(Task& task);
   void set_phase(Task& task, Phase phase);
   void handle_command(const Pdu& pdu);
   void start_task(Task& task, Bytes immediate_data);
@@ -76,6 +79,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void start_transfer(Task& task);
   void acquire_buffers(Task& task);
   void request_data_or_execute(Task& task);
+  void send_r2t(Task& task);
   void handle_data_out(const Pdu& pdu);
   void send_task_response(Task& task, const scsi::Outcome& outcome);
   void send_data_in(const ResponseHeader& response, Bytes data);
@@ -101,7 +105,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   std::string unsent_text_;
 
   scsi::Nexus nexus_;
-  std::array<TaskList, 4> tasks_;  // By phase, oldest first.
+  std::array<TaskList, 5> tasks_;  // By phase, oldest first.
   size_t task_count_ = 0;
   size_t aborted_task_count_ = 0;
   std::vector<ResponseHeader> deferred_responses_;  // They wait for the aborted tasks.
@@ -114,6 +118,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
 
   LivenessProver prover_;
   std::optional<Ping> ping_;
+  std::unique_ptr<Timer> deferred_ping_timer_;
   std::unique_ptr<Timer> liveness_timer_;
   std::unique_ptr<Timer> stall_timer_;
   uint32_t stalled_check_count_ = 0;

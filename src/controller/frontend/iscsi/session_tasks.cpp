@@ -45,8 +45,17 @@ Task& Session::create_task(const RequestHeader& header) {
   return task;
 }
 
+void Session::leave_phase(Task& task) {
+  TaskList& tasks = get_tasks(task.transfer.phase);
+  tasks.erase(task);
+  if (task.transfer.phase == Phase::awaiting_data && tasks.empty() && is_ping_deferred()) {
+    deferred_ping_timer_->start({});
+  }
+}
+
 void Session::set_phase(Task& task, Phase phase) {
-  get_tasks(std::exchange(task.transfer.phase, phase)).erase(task);
+  leave_phase(task);
+  task.transfer.phase = phase;
   get_tasks(phase).push_back(task);
 }
 
@@ -121,13 +130,19 @@ void Session::acquire_buffers(Task& task) {
 }
 
 void Session::request_data_or_execute(Task& task) {
-  Task::Transfer& transfer = task.transfer;
-  const uint32_t missing_bytes = task.plan.data_out_bytes - transfer.received_bytes;
-  if (missing_bytes == 0) {
+  if (task.transfer.received_bytes == task.plan.data_out_bytes) {
     set_phase(task, Phase::executing);
     nexus_.execute_task(task);
-    return;
+  } else if (is_ping_deferred()) {
+    set_phase(task, Phase::awaiting_ping);
+  } else {
+    send_r2t(task);
   }
+}
+
+void Session::send_r2t(Task& task) {
+  Task::Transfer& transfer = task.transfer;
+  const uint32_t missing_bytes = task.plan.data_out_bytes - transfer.received_bytes;
   const uint32_t burst_bytes = std::min(missing_bytes, parameters_.max_burst_bytes);
   set_phase(task, Phase::awaiting_data);
   task.start_time = context_.reactor.get_time();
@@ -242,7 +257,7 @@ void Session::send_data_in(const ResponseHeader& response, Bytes data) {
 }
 
 void Session::destroy_task(Task& task) {
-  get_tasks(task.transfer.phase).erase(task);
+  leave_phase(task);
   command_account_.release(task.transfer.command_charge_bytes);
   if (task.transfer.transfer_charge_bytes > 0) {
     transfer_account_.release(task.transfer.transfer_charge_bytes);

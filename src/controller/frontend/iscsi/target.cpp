@@ -72,12 +72,12 @@ class Target final : public FrontEnd, private Router {
   // A port opens only once the controller reaches a volume. Until then, a host with a single path
   // keeps reconnecting, where NOT READY would fail its I/O.
   void update_listeners() {
-    const std::vector<Endpoint>& endpoints = catalog_->iscsi_listen_endpoints;
-    ports_.resize(endpoints.size());
-    for (uint32_t index = 0; index < ports_.size(); ++index) {
+    const std::map<uint32_t, Endpoint>& endpoints = catalog_->iscsi_listen_endpoints;
+    std::erase_if(ports_, [&](const auto& entry) { return !endpoints.contains(entry.first); });
+    for (const auto& [index, endpoint] : endpoints) {
       Port& port = ports_[index];
-      if (port.endpoint != endpoints[index]) {
-        port = {.endpoint = endpoints[index]};
+      if (port.endpoint != endpoint) {
+        port = {.endpoint = endpoint};
       }
       if (port.listener || reaches_no_volume(*catalog_)) {
         continue;
@@ -94,7 +94,7 @@ class Target final : public FrontEnd, private Router {
   bool is_authorized(const LoginResult& login, uint32_t port_index) const {
     const CatalogHost* host = catalog_->find_host_by_iqn(login.host_iqn);
     return host != nullptr && host->id == login.host_id &&
-           port_index < catalog_->iscsi_listen_endpoints.size();
+           catalog_->iscsi_listen_endpoints.contains(port_index);
   }
 
   void end_session(SessionState& session) {
@@ -223,7 +223,7 @@ class Target final : public FrontEnd, private Router {
   std::shared_ptr<const Catalog> catalog_;
   std::map<AssociationId, std::shared_ptr<SessionState>> sessions_;
   uint64_t login_count_ = 0;
-  std::vector<Port> ports_;
+  std::map<uint32_t, Port> ports_;
   bool is_listening_ = false;
 };
 

@@ -23,6 +23,8 @@ constexpr Duration login_timeout = 15s;
 constexpr Duration login_confirmation_timeout = 1s;
 // A session that is idle or has unsent output gets a NOP-In this often.
 constexpr Duration ping_interval = 5s;
+// How long a NOP-In waits for the data of outstanding R2Ts.
+constexpr Duration max_ping_deferral = 2s;
 // A session is closed if it leaves a NOP-In or an R2T unanswered for this long.
 constexpr Duration response_timeout = 30s;
 // While commands wait for the controller's buffers, a session that holds some is closed once it has

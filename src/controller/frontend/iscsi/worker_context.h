@@ -29,7 +29,7 @@ struct SessionRequest {
 };
 
 struct Task : scsi::Task {
-  enum class Phase : uint8_t { arrived, awaiting_memory, awaiting_data, executing };
+  enum class Phase : uint8_t { arrived, awaiting_memory, awaiting_ping, awaiting_data, executing };
 
   // The session's part, which it resets for each command.
   struct Transfer {

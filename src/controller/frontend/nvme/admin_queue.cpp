@@ -69,6 +69,11 @@ CommandStatus AdminQueue::check_transfer(const Command& command) const {
 }
 
 void AdminQueue::execute_request(Request& request) {
+  // An event request is no traffic: probes and their answers would keep each other going.
+  if (const auto opcode = static_cast<AdminOpcode>(request.command.opcode);
+      opcode != AdminOpcode::keep_alive && opcode != AdminOpcode::async_event_request) {
+    association_->note_traffic(request.start_time);
+  }
   if (!needs_current_catalog(request.command)) {
     answer_request(request);
     return;
@@ -129,7 +134,7 @@ std::optional<Reply> AdminQueue::execute_admin_command(const Command& command,
     case AdminOpcode::async_event_request:
       return accept_event_request(command.cid);
     case AdminOpcode::get_log_page:
-      return log_pages_.execute_get_log_page(command, buffer);
+      return log_pages_.execute_get_log_page(command, association_->io_counters, buffer);
     case AdminOpcode::identify:
       return execute_identify(command, context_.options, *association_, log_pages_.get_view(),
                               buffer);
@@ -200,6 +205,8 @@ std::optional<Reply> AdminQueue::accept_event_request(uint16_t cid) {
   event_request_cid_ = cid;
   association_->can_prove_liveness = true;
   if (prover_.finish_round_trip()) {
+    association_->has_answered_probe = true;
+    association_->deadline.extend_writes(event_time_, association_->keep_alive_timeout);
     context_.router.publish_proof(*association_, prover_.get_proof());
   }
   return std::nullopt;
@@ -212,6 +219,7 @@ void AdminQueue::send_pending_event() {
   const std::optional<uint32_t> event = notices_.take_event();
   if (event || prover_.needs_round_trip()) {
     prover_.begin_round_trip();
+    event_time_ = context_.reactor.get_time();
     send_completion(*event_request_cid_, {.result = event.value_or(event_liveness_probe)});
     event_request_cid_.reset();
   }
@@ -244,8 +252,27 @@ void AdminQueue::check_keep_alive() {
     close_on_deadline();
   } else {
     // The end of the setup can move the deadline earlier, but never to less than one timeout away.
-    keep_alive_timer_->start(std::min(deadline - now, association_->keep_alive_timeout.load()));
+    keep_alive_timer_->start(
+        std::min(deadline - now, association_->has_traffic_based_keep_alive
+                                     ? probe_for_write_deadline(now)
+                                     : association_->keep_alive_timeout.load()));
   }
+}
+
+// A host that sends its Keep Alives, twice per timeout, is never probed for this.
+Duration AdminQueue::probe_for_write_deadline(TimePoint now) {
+  const Duration timeout = association_->keep_alive_timeout;
+  const TimePoint write_deadline = association_->deadline.get_write_time();
+  if (now + timeout / 3 < write_deadline) {
+    return std::min(write_deadline - now, timeout) - timeout / 3;
+  }
+  if (write_deadline < association_->deadline.get_time()) {
+    ChallengeSet challenges{};
+    challenges[to_index(context_.options.slot)] = {.boot_id = context_.options.boot_id,
+                                                   .time = now};
+    add_challenges(challenges);
+  }
+  return timeout / 3;
 }
 
 }  // namespace dyad::nvme

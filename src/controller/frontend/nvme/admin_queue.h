@@ -39,6 +39,8 @@ class AdminQueue final : public Queue {
   std::optional<Reply> accept_event_request(uint16_t cid);
   void send_pending_event();
   void check_keep_alive();
+  // Returns the delay until the next call.
+  Duration probe_for_write_deadline(TimePoint now);
   std::optional<Reply> start_long_poll(const Command& command);
   void complete_long_poll();
 
@@ -48,6 +50,7 @@ class AdminQueue final : public Queue {
   LivenessProver prover_;
   CatalogConfirmer confirmer_;
   std::optional<uint16_t> event_request_cid_;
+  TimePoint event_time_;  // When the latest event was sent.
   std::unique_ptr<Timer> keep_alive_timer_;
   std::optional<uint16_t> long_poll_cid_;
   std::unique_ptr<Timer> long_poll_timer_;

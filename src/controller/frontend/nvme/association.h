@@ -12,6 +12,21 @@
 
 namespace dyad::nvme {
 
+// An association's completed Read and Write commands, for the health log.
+struct alignas(64) IoCounters {
+  struct Direction {
+    std::atomic<uint64_t> command_count = 0;
+    std::atomic<uint64_t> byte_count = 0;
+
+    void count_command(uint64_t length_bytes) {
+      command_count.fetch_add(1, std::memory_order_relaxed);
+      byte_count.fetch_add(length_bytes, std::memory_order_relaxed);
+    }
+  };
+  Direction reads;
+  Direction writes;
+};
+
 // What the queues of one NVMe controller share across reactors.
 struct Association {
   // Constant once the association is admitted.
@@ -24,6 +39,7 @@ struct Association {
   uint32_t port_index = 0;
   size_t admin_worker_index = 0;
   LivenessProof initial_proof;
+  bool has_traffic_based_keep_alive = false;  // CTRATT.TBKAS.
 
   AssociationDeadline deadline;
 
@@ -31,14 +47,20 @@ struct Association {
   std::atomic<Duration> keep_alive_timeout{};  // 0: none.
   std::atomic<bool> is_enabled = false;
   std::atomic<bool> can_prove_liveness = false;
+  std::atomic<bool> has_answered_probe = false;
   std::atomic<uint32_t> granted_io_queue_count = 0;  // 0: not negotiated.
+
+  // It ended on a timeout while the host could not be probed, or had answered no probe.
+  std::atomic<bool> has_failed_probing = false;
 
   // The IoQueue objects, each of which exists until the volume layer has returned its requests.
   std::atomic<uint32_t> io_queue_count = 0;
 
-  // Only claim_io_queue writes these. A bit is never cleared: the association ends with that queue.
+  // Only claim_io_queue and release_io_queue write these.
   std::atomic<uint64_t> io_queue_mask = 0;
   std::atomic<TimePoint> last_io_queue_time;
+
+  IoCounters io_counters;
 
   static_assert(max_io_queue_count <= 64);
   static uint64_t get_queue_bit(uint16_t qid) { return uint64_t{1} << (qid - 1); }
@@ -55,12 +77,22 @@ struct Association {
     return true;
   }
 
+  void release_io_queue(uint16_t qid) { io_queue_mask &= ~get_queue_bit(qid); }
+
   bool allows_long_hold() const {
     return keep_alive_timeout.load(std::memory_order_relaxed) > tuned_keep_alive_timeout;
   }
 
   // Restarts the keep-alive timer, or returns false if it has expired.
   bool renew_deadline(TimePoint now) { return deadline.renew(now, keep_alive_timeout); }
+
+  // With TBKAS, any command keeps the association alive. Only probes then renew the deadline of its
+  // writes, so this needs a host that can be probed.
+  void note_traffic(TimePoint now) {
+    if (has_traffic_based_keep_alive && can_prove_liveness) {
+      deadline.extend_for_traffic(now, keep_alive_timeout);
+    }
+  }
 
   // Linux 6.1 sends its first Keep Alive only after it has connected every queue, and gives up a
   // path whose first connect fails. So each step of the setup restarts the timer, with at least

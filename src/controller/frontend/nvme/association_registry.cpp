@@ -84,6 +84,11 @@ void AssociationRegistry::remove_queue(uint16_t cntlid, uint16_t qid, size_t wor
   Entry& entry = entries_.at(cntlid);
   count_queue(*entry.association, qid, worker_index, -1);
   if (--entry.queue_count == 0) {
+    if (entry.association->has_answered_probe) {
+      unprobeable_host_ids_.erase(entry.association->host_id);
+    } else if (entry.association->has_failed_probing) {
+      unprobeable_host_ids_.insert(entry.association->host_id);
+    }
     entries_.erase(cntlid);
   }
   DEBUG_ONLY(check_invariants());
@@ -105,7 +110,7 @@ std::vector<HostPath> AssociationRegistry::list_host_paths() const {
     const bool is_established = io_queue_count >= association.granted_io_queue_count ||
                                 association.can_prove_liveness ||
                                 now - association.last_io_queue_time.load() >= connect_settle_time;
-    if (io_queue_count > 0 && is_established && !association.deadline.has_passed(now)) {
+    if (io_queue_count > 0 && is_established && association.deadline.allows_writes(now)) {
       paths.push_back({.host_id = association.host_id, .port_index = association.port_index});
     }
   }
@@ -140,6 +145,11 @@ Admission AssociationRegistry::admit_admin_queue(const ConnectRequest& request,
   association->keep_alive_timeout = association->is_discovery && request.command.kato_ms == 0
                                         ? discovery_timeout
                                         : std::chrono::milliseconds(request.command.kato_ms);
+  // A Keep Alive in flight delays the failover of Linux 6.1 until it times out. A host with the
+  // settings' short timeout relies on its Keep Alives to find a silent path.
+  association->has_traffic_based_keep_alive = !association->is_discovery &&
+                                              association->allows_long_hold() &&
+                                              !unprobeable_host_ids_.contains(host.id);
   association->renew_deadline_for_setup(now);
 
   Entry& entry = entries_[association->cntlid];

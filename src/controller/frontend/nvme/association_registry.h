@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -52,6 +53,7 @@ class AssociationRegistry {
   std::map<uint16_t, Entry> entries_;  // By CNTLID.
   std::vector<WorkerLoad> worker_loads_;
   std::map<HostId, int> queue_count_by_host_;
+  std::set<HostId> unprobeable_host_ids_;  // They get no TBKAS.
   int queue_count_ = 0;
   uint64_t cntlid_sequence_;
 };

@@ -67,8 +67,8 @@ IdentifyController describe_controller(const FrontEndOptions& options,
   data.cntlid = association.cntlid;
   data.ver = specification_version;
   data.oaes = get_supported_notices(association.is_discovery);
-  // 128-bit host identifiers. No TBKAS, with which a delayed write would renew its own deadline.
-  data.ctratt = 1;
+  data.ctratt = ctratt_long_host_identifiers |
+                (association.has_traffic_based_keep_alive ? ctratt_traffic_based_keep_alive : 0);
   data.cntrltype = association.is_discovery ? 2 : 1;
   data.lpa = 0b100;  // Log offsets and 32-bit lengths.
   data.kas = 1;
@@ -81,17 +81,22 @@ IdentifyController describe_controller(const FrontEndOptions& options,
   return data;
 }
 
-IdentifyNamespace describe_namespace(const CatalogVolume& volume, const Catalog& catalog) {
+IdentifyNamespace describe_common_capabilities(const Catalog& catalog) {
   IdentifyNamespace data;
+  data.nmic = 1;         // Shared between controllers.
+  data.dlfeat = 0b1001;  // Deallocated blocks read as zeros, and Write Zeroes may deallocate.
+  // Persistence through power loss, all six types, and the current meaning of IEKEY.
+  data.rescap = catalog.has_feature(Feature::host_reservations) ? 0xFF : 0;
+  return data;
+}
+
+IdentifyNamespace describe_namespace(const CatalogVolume& volume, const Catalog& catalog) {
+  IdentifyNamespace data = describe_common_capabilities(catalog);
   data.nsze = data.ncap = volume.size_bytes / volume.block_bytes;
   data.nuse = volume.path_state == PathState::inaccessible ? 0 : data.nsze;
   data.nsfeat = 1U << 4;  // The preferred granularities below are valid.
   data.npwg = data.npwa = data.npdg = data.npda = data.nows =
       static_cast<uint16_t>(page_bytes / volume.block_bytes - 1);
-  data.nmic = 1;         // Shared between controllers.
-  data.dlfeat = 0b1001;  // Deallocated blocks read as zeros, and Write Zeroes may deallocate.
-  // Persistence through power loss, all six types, and the current meaning of IEKEY.
-  data.rescap = catalog.has_feature(Feature::host_reservations) ? 0xFF : 0;
   data.anagrpid = volume.nsid;
   data.nguid = volume.uuid;
   data.lbaf[0].lbads = static_cast<uint8_t>(std::countr_zero(volume.block_bytes));
@@ -99,6 +104,9 @@ IdentifyNamespace describe_namespace(const CatalogVolume& volume, const Catalog&
 }
 
 Reply identify_namespace(uint32_t nsid, const HostView& view, MutableBytes buffer) {
+  if (nsid == broadcast_nsid) {
+    return reply_with_data(view_struct(describe_common_capabilities(view.get_catalog())), buffer);
+  }
   if (nsid == 0 || nsid > max_volume_count) {
     return {.status = CommandStatus::invalid_namespace};
   }
@@ -132,6 +140,14 @@ Reply list_namespace_descriptors(const CatalogVolume* volume, MutableBytes buffe
   return reply_with_data(view_struct(descriptors), buffer);
 }
 
+// Controllers are dynamic, and each one reports only itself.
+Reply list_controllers(const Command& command, uint16_t cntlid, bool is_attached,
+                       MutableBytes buffer) {
+  const std::array<uint16_t, 2> list{1, cntlid};
+  const bool is_listed = is_attached && cntlid >= command.cdw10 >> 16;
+  return reply_with_data(is_listed ? view_struct(list) : Bytes(), buffer);
+}
+
 }  // namespace
 
 Reply execute_identify(const Command& command, const FrontEndOptions& options,
@@ -153,6 +169,11 @@ Reply execute_identify(const Command& command, const FrontEndOptions& options,
       return list_namespaces_after(command.nsid, view, buffer);
     case IdentifyCns::namespace_descriptors:
       return list_namespace_descriptors(view.find_volume(command.nsid), buffer);
+    case IdentifyCns::namespace_controllers:
+      return list_controllers(command, association.cntlid,
+                              view.find_volume(command.nsid) != nullptr, buffer);
+    case IdentifyCns::subsystem_controllers:
+      return list_controllers(command, association.cntlid, /*is_attached=*/true, buffer);
     default:
       break;
   }

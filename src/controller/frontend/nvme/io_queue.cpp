@@ -49,12 +49,13 @@ CommandStatus check_command(const Command& command, const Catalog& catalog,
   return check_block_range(*volume, command.get_first_block(), block_count);
 }
 
-// A write that the volume layer has held beyond command_wait_timeout gets that long again.
-TimePoint compute_proof_expiry_time(const Request& request, TimePoint now) {
-  const Duration age = now - request.start_time;
-  const bool is_held =
-      request.allows_long_hold && age >= command_wait_timeout && age < long_command_wait_timeout;
-  return (is_held ? now : request.start_time) + command_wait_timeout;
+bool is_idempotent(IoOperation operation) {
+  return operation != IoOperation::compare_and_write &&
+         operation != IoOperation::change_reservations;
+}
+
+TimePoint get_long_hold_end_time(const Request& request) {
+  return request.start_time - request.transfer_wait + long_command_wait_timeout;
 }
 
 }  // namespace
@@ -66,7 +67,10 @@ IoQueue::IoQueue(WorkerContext& context, ConnectRequest& request,
       initiator_(get_initiator_id(*association_)),
       view_(std::move(catalog), association_->host_id),
       proof_tracker_(context.reactor, *this, association_->initial_proof),
-      confirmer_(context.options, context.reactor, command_wait_timeout) {
+      confirmer_(context.options, context.reactor, command_wait_timeout),
+      delayed_requests_(context.reactor, [this](IoRequest& delayed) {
+        resubmit_request(static_cast<Request&>(delayed));
+      }) {
   ++association_->io_queue_count;
 }
 
@@ -127,6 +131,7 @@ void IoQueue::on_stop() {
   Queue::on_stop();
   proof_tracker_.reject_held_writes();
   confirmer_.fail_waiters();
+  delayed_requests_.resubmit_requests();
 }
 
 void IoQueue::send_challenges(const ChallengeSet& challenges) {
@@ -138,6 +143,7 @@ void IoQueue::reject_write(IoRequest& request) {
 }
 
 void IoQueue::on_proof_timeout() {
+  association_->has_failed_probing = true;
   fail(
       fmt::format("a write needs a liveness proof, and the host has posted no Asynchronous Event "
                   "Request for {} ms",
@@ -188,7 +194,8 @@ void IoQueue::submit_range(Request& request, IoOperation operation, uint64_t off
   request.host_id = initiator_.host_id;
   request.initiator_port_id = initiator_.port_id;
   request.association_id = association_->id;
-  request.deadline = association_->deadline.get_atomic();
+  request.deadline = operation == IoOperation::read ? association_->deadline.get_atomic()
+                                                    : association_->deadline.get_write_atomic();
   request.origin = &context_.reactor;
   request.on_complete = [](IoRequest& completed) {
     auto& own_request = static_cast<Request&>(completed);
@@ -211,13 +218,8 @@ void IoQueue::handle_volume_completion(Request& request) {
     release_request(request);
     return;
   }
-  if (request.status == IoStatus::proof_required) {
-    proof_tracker_.hold_write(request,
-                              compute_proof_expiry_time(request, context_.reactor.get_time()));
-    return;
-  }
   if (request.status != IoStatus::ok) {
-    complete_request(request, {.status = translate_status(request)});
+    handle_failure(request);
     return;
   }
   if (request.challenge.stamp.boot_id != 0) {
@@ -232,6 +234,55 @@ void IoQueue::handle_volume_completion(Request& request) {
   }
 }
 
+void IoQueue::handle_failure(Request& request) {
+  const TimePoint now = context_.reactor.get_time();
+  const AssociationDeadline& deadline = association_->deadline;
+  if (request.status == IoStatus::proof_required) {
+    hold_for_proof(request);
+  } else if (!should_resubmit(request, now)) {
+    complete_request(request, {.status = translate_status(request)});
+  } else if (request.operation != IoOperation::read && !deadline.allows_writes(now)) {
+    request.challenge = {.slot = context_.options.slot,
+                         .stamp = {.boot_id = context_.options.boot_id, .time = now}};
+    hold_for_proof(request);
+  } else {
+    delayed_requests_.add_request(request, now);
+  }
+}
+
+void IoQueue::hold_for_proof(Request& request) {
+  const TimePoint expiry_time =
+      request.allows_long_hold ? std::min(context_.reactor.get_time() + ProofTracker::proof_timeout,
+                                          get_long_hold_end_time(request))
+                               : request.start_time + command_wait_timeout;
+  proof_tracker_.hold_write(request, expiry_time);
+}
+
+// Linux without native multipath fails an I/O after five path errors, and SPDK's library at the
+// first. So their commands are held, unless the partner may offer a better path.
+bool IoQueue::should_resubmit(const Request& request, TimePoint now) const {
+  const bool is_repeatable = !may_have_executed(request.status) ||
+                             (request.status == IoStatus::busy && is_idempotent(request.operation));
+  return request.allows_long_hold && is_repeatable && now < get_long_hold_end_time(request) &&
+         !association_->deadline.has_passed(now) &&
+         (!is_inaccessible(request) || view_.get_catalog().is_last_controller);
+}
+
+void IoQueue::resubmit_request(Request& request) {
+  const CatalogVolume* volume = view_.find_volume(request.command.nsid);
+  if (is_open() && volume != nullptr && volume->id == request.volume_id) {
+    request.is_resubmitted = is_idempotent(request.operation);
+    submit_to_volume(request);
+  } else {
+    complete_request(request, {.status = CommandStatus::internal_path_error});
+  }
+}
+
+bool IoQueue::is_inaccessible(const Request& request) const {
+  const CatalogVolume* volume = view_.find_volume(request.command.nsid);
+  return volume != nullptr && volume->path_state == PathState::inaccessible;
+}
+
 // Internal Path Error makes the host retry on any path without limit. It also answers a volume
 // layer that disagrees with the catalog, since one of the two is about to change. In particular a
 // host told "inaccessible" reads the ANA log, which must say the same.
@@ -244,7 +295,9 @@ CommandStatus IoQueue::translate_status(const Request& request) const {
     case IoStatus::miscompare:
       return CommandStatus::compare_failure;
     case IoStatus::reservation_conflict:
-      return CommandStatus::reservation_conflict;
+      // A conflict claims that nothing changed, but an earlier submission may have taken effect.
+      return request.is_resubmitted ? CommandStatus::internal_path_error
+                                    : CommandStatus::reservation_conflict;
     case IoStatus::invalid_reservation_parameter:
     case IoStatus::wrong_release_type:
       return CommandStatus::invalid_field;
@@ -255,9 +308,7 @@ CommandStatus IoQueue::translate_status(const Request& request) const {
     default:
       break;
   }
-  const CatalogVolume* volume = view_.find_volume(request.command.nsid);
-  const bool is_inaccessible = volume != nullptr && volume->path_state == PathState::inaccessible;
-  return request.status == IoStatus::path_unavailable && is_inaccessible
+  return request.status == IoStatus::path_unavailable && is_inaccessible(request)
              ? CommandStatus::ana_inaccessible
              : CommandStatus::internal_path_error;
 }

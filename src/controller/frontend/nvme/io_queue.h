@@ -4,6 +4,7 @@
 #include "controller/frontend/common/catalog_confirmer.h"
 #include "controller/frontend/common/host_view.h"
 #include "controller/frontend/common/liveness.h"
+#include "controller/frontend/common/resubmission.h"
 #include "controller/frontend/nvme/queue.h"
 
 namespace dyad::nvme {
@@ -39,6 +40,11 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
                     uint64_t length_bytes, const Buffer& buffer);
   void submit_to_volume(IoRequest& request);
   void handle_volume_completion(Request& request);
+  void hold_for_proof(Request& request);
+  bool should_resubmit(const Request& request, TimePoint now) const;
+  void resubmit_request(Request& request);
+  bool is_inaccessible(const Request& request) const;
+  void handle_failure(Request& request);
   CommandStatus translate_status(const Request& request) const;
 
   // Defined in io_queue_sharing.cpp.
@@ -55,6 +61,7 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
   HostView view_;
   ProofTracker proof_tracker_;
   CatalogConfirmer confirmer_;
+  ResubmissionQueue delayed_requests_;
 };
 
 }  // namespace dyad::nvme

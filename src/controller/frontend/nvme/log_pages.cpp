@@ -82,10 +82,15 @@ std::array<uint32_t, 256> build_supported_logs() {
 }
 
 // Volumes have no wear or temperature. The management API reports the array's health.
-std::array<uint8_t, 512> build_health_log() {
-  constexpr size_t available_spare_offset = 3;
-  std::array<uint8_t, 512> log{};
-  log[available_spare_offset] = 100;
+std::array<uint64_t, 64> build_health_log(const IoCounters& counters) {
+  constexpr uint64_t data_unit_bytes = 512'000;
+  std::array<uint64_t, 64> log{};
+  log[0] = 100U << 24;  // Available Spare, in percent.
+  // Four 128-bit counters start at byte 32.
+  log[4] = divide_round_up(counters.reads.byte_count.load(), data_unit_bytes);
+  log[6] = divide_round_up(counters.writes.byte_count.load(), data_unit_bytes);
+  log[8] = counters.reads.command_count;
+  log[10] = counters.writes.command_count;
   return log;
 }
 
@@ -175,7 +180,8 @@ void LogPages::update_view(HostView view) {
   view_ = std::move(view);
 }
 
-Reply LogPages::execute_get_log_page(const Command& command, MutableBytes buffer) {
+Reply LogPages::execute_get_log_page(const Command& command, const IoCounters& counters,
+                                     MutableBytes buffer) {
   const auto id = static_cast<LogId>(command.cdw10 & 0xFF);
   const uint64_t dword_count = uint64_t{command.cdw11 << 16 | command.cdw10 >> 16} + 1;
   const LogRead read{.offset_bytes = uint64_t{command.cdw13} << 32 | command.cdw12,
@@ -197,7 +203,7 @@ Reply LogPages::execute_get_log_page(const Command& command, MutableBytes buffer
     case LogId::error_information:
       return read.copy_from({}, error_log_bytes);
     case LogId::health:
-      return read.copy_from(view_struct(build_health_log()));
+      return read.copy_from(view_struct(build_health_log(counters)));
     case LogId::firmware_slots:
       return read.copy_from(view_struct(build_firmware_log(firmware_version_)));
     case LogId::command_effects:

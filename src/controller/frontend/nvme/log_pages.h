@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "controller/frontend/common/host_view.h"
+#include "controller/frontend/nvme/association.h"
 #include "controller/frontend/nvme/notices.h"
 #include "controller/frontend/nvme/reply.h"
 #include "controller/frontend/nvme/reservation_log.h"
@@ -20,7 +21,8 @@ class LogPages {
   void update_view(HostView view);
   ReservationLog& get_reservation_log() { return reservation_log_; }
 
-  Reply execute_get_log_page(const Command& command, MutableBytes buffer);
+  Reply execute_get_log_page(const Command& command, const IoCounters& counters,
+                             MutableBytes buffer);
 
  private:
   struct LogRead;

@@ -90,7 +90,7 @@ void Queue::answer_connect(const ConnectCommand& command) {
 }
 
 void Queue::end_association(EndMode mode) {
-  if (is_admin_queue() || !awaits_authentication_) {
+  if (is_admin_queue() || (!awaits_authentication_ && !has_left_association_)) {
     context_.router.end_association(*association_, mode);
   }
 }
@@ -173,6 +173,9 @@ void Queue::close_on_deadline() {
   if (association_->deadline.has_ended()) {
     close();
   } else {
+    if (!association_->can_prove_liveness && association_->io_queue_mask != 0) {
+      association_->has_failed_probing = true;
+    }
     fail(fmt::format("no Keep Alive command within {} ms",
                      to_milliseconds(association_->keep_alive_timeout)));
   }
@@ -185,6 +188,9 @@ size_t Queue::on_receive(Bytes input) {
   if (deadline.has_passed(receive_time_) && !(is_admin_queue() && deadline.has_ended())) {
     close_on_deadline();
     return 0;
+  }
+  if (!is_admin_queue() && !awaits_authentication_) {
+    association_->note_traffic(receive_time_);
   }
   size_t consumed_bytes = 0;
   while (is_open() && consumed_bytes < input.size()) {
@@ -201,6 +207,11 @@ size_t Queue::on_receive(Bytes input) {
 }
 
 void Queue::on_close(const Status& cause) {
+  if (is_open() && !is_admin_queue() && !awaits_authentication_ && count_commands() == 0 &&
+      association_->can_prove_liveness) {
+    has_left_association_ = true;
+    association_->release_io_queue(qid_);
+  }
   end_association(EndMode::orderly);
   Connection::on_close(cause);
 }
@@ -234,7 +245,7 @@ std::string Queue::describe_peer() const {
 }
 
 bool Queue::receive_command(const PduLayout& layout, Bytes input) {
-  if (request_count_ + waiting_commands_.size() + get_rejected_command_count() >= max_queue_depth) {
+  if (count_commands() >= max_queue_depth) {
     terminate(
         {.status = FatalStatus::sequence_error,
          .message = fmt::format("outstanding commands exceed max_queue_depth={}", max_queue_depth)},
@@ -328,6 +339,7 @@ Request& Queue::create_request(const Command& command, uint64_t access_generatio
   request.account = &account;
   request.start_time = receive_time_;
   request.transfer_wait = {};
+  request.is_resubmitted = false;
   request.allows_long_hold = association_->allows_long_hold();
   if (data_bytes > 0) {
     request.buffer = context_.buffers.acquire(data_bytes);
@@ -430,8 +442,7 @@ void Queue::update_backpressure() {
 }
 
 void Queue::check_invariants() const {
-  DCHECK_LE(request_count_ + waiting_commands_.size() + get_rejected_command_count(),
-            max_queue_depth);
+  DCHECK_LE(count_commands(), max_queue_depth);
   DCHECK_LE(sqhd_, last_sqhd_);
   DCHECK(!receiver_.is_inside_pdu() || request_count_ > 0);
 }

@@ -5,6 +5,8 @@
 // - No input is processed after the association's keep-alive timer has expired.
 // - When the queue stops for any reason, its association ends, unless it is an I/O queue that
 //   has not authenticated. Such a queue has no effect on the association, and may share its qid.
+//   A host that can be probed for liveness may also close an idle I/O queue by itself, as SPDK
+//   does.
 // - The queue is destroyed only after every request that it passed to execute_request is complete.
 #pragma once
 
@@ -58,6 +60,9 @@ class Queue : public Connection {
   std::string describe_peer() const override;
 
   bool is_admin_queue() const { return qid_ == 0; }
+  size_t count_commands() const {
+    return request_count_ + waiting_commands_.size() + get_rejected_command_count();
+  }
   void end_association(EndMode mode);
   void dispatch_request(Request& request);
 
@@ -93,6 +98,7 @@ class Queue : public Connection {
   uint16_t sqhd_ = 1;  // Connect was the first entry.
   TimePoint receive_time_;
   uint32_t request_count_ = 0;
+  bool has_left_association_ = false;
 
   bool awaits_authentication_ = false;
   std::unique_ptr<Authenticator> authenticator_;

@@ -28,7 +28,8 @@ std::optional<ReservationCommand> parse_register(const Command& command,
                                                  const ReservationKeys& keys) {
   const auto action = get_action<RegisterAction>(command);
   const uint64_t new_key = action == RegisterAction::unregister_key ? 0 : keys.nrkey_or_prkey;
-  if (new_key == 0 && action != RegisterAction::unregister_key) {
+  // Linux unregisters by a Replace with the new key 0.
+  if (new_key == 0 && action == RegisterAction::register_key) {
     return std::nullopt;
   }
   ReservationCommand parsed{

@@ -26,7 +26,7 @@ constexpr Duration command_wait_timeout = 150ms;
 // The keep-alive timeout of the host settings. A host with a longer one is taken to have Linux's
 // I/O timeout of 30 s, and may not retry without limit. Its commands wait longer.
 constexpr Duration tuned_keep_alive_timeout = 1s;
-constexpr Duration long_command_wait_timeout = 5s;
+constexpr Duration long_command_wait_timeout = 20s;
 // An association ends if an admin command waits this long for the confirmation of the catalog.
 constexpr Duration admin_confirmation_timeout = 5s;
 // A connection is closed if it owes data or has unread output, and moves none for this long.

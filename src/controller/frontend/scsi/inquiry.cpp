@@ -49,8 +49,8 @@ void add_identification(const ReportContext& context, ParameterData& data) {
   data.add_field<4>(0x51'94'00'04);
   data.add_field<4>(context.relative_port_id);
   data.add_field<4>(0x51'95'00'04);
-  data.add_field<4>(get_port_group_id(context.options.slot));
-  const std::string& iqn = context.view.get_catalog().iqn;
+  data.add_field<4>(get_port_group_id(get_port_slot(context.relative_port_id)));
+  const std::string& iqn = context.get_catalog().iqn;
   add_name_designator(data, 0x53'98'00'00,
                       fmt::format("{},t,0x{:04x}", iqn, context.relative_port_id));
   add_name_designator(data, 0x53'A8'00'00, iqn);

@@ -23,44 +23,75 @@ Outcome to_attention(ReservationEvent event) {
                                                          : outcomes::reservations_preempted;
 }
 
-}  // namespace
-
-AccessState get_access_state(const Catalog& catalog, const CatalogVolume& volume) {
-  if (volume.path_state == PathState::non_optimized) {
-    return catalog.is_restart_pending ? AccessState::standby : AccessState::non_optimized;
+// An inactive state fails the host's I/O unless it has another path. Without one, commands are
+// forwarded or held.
+AccessState compute_access_state(const Catalog& catalog, HostId host_id,
+                                 const CatalogVolume& volume) {
+  if (volume.path_state == PathState::optimized) {
+    return AccessState::optimized;
   }
-  return volume.path_state == PathState::optimized ? AccessState::optimized
-                                                   : AccessState::unavailable;
+  if (volume.path_state == PathState::inaccessible) {
+    return catalog.is_last_controller ? AccessState::non_optimized : AccessState::unavailable;
+  }
+  return catalog.is_restart_pending && !catalog.dependent_host_ids.contains(host_id)
+             ? AccessState::standby
+             : AccessState::non_optimized;
 }
+
+}  // namespace
 
 LogicalUnits::LogicalUnits(std::shared_ptr<const CatalogIndex> catalog,
                            const InitiatorId& initiator)
     : initiator_(initiator), view_(std::move(catalog), initiator.host_id) {
-  for (const CatalogVolume* volume : view_.list_volumes()) {
-    add_unit(volume->nsid - 1);
+  for (uint32_t lun = 0; lun < nsids_.size(); ++lun) {
+    if (nsids_[lun] != 0) {
+      add_unit(lun);
+    }
   }
+}
+
+AccessState LogicalUnits::get_access_state(const CatalogVolume& volume) const {
+  return compute_access_state(view_.get_catalog(), initiator_.host_id, volume);
+}
+
+LogicalUnits::NsidTable LogicalUnits::build_nsid_table() const {
+  NsidTable nsids{};
+  const std::vector<CatalogHost>& hosts = view_.get_catalog().hosts;
+  if (const auto host = std::ranges::find(hosts, initiator_.host_id, &CatalogHost::id);
+      host != hosts.end()) {
+    for (const uint32_t nsid : host->nsids) {
+      const auto assigned = host->lun_by_nsid.find(nsid);
+      nsids.at(assigned != host->lun_by_nsid.end() ? assigned->second : nsid - 1) =
+          static_cast<uint16_t>(nsid);
+    }
+  }
+  return nsids;
 }
 
 LogicalUnits::Changes LogicalUnits::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
   const HostView old_view = std::exchange(view_, HostView(std::move(catalog), initiator_.host_id));
+  const NsidTable old_nsids = std::exchange(nsids_, build_nsid_table());
   Changes changes;
-  for (const CatalogVolume* before : old_view.list_volumes()) {
-    if (view_.find_volume(before->nsid) == nullptr) {
-      unprobed_luns_.reset(before->nsid - 1);
-      changes.has_new_inventory = true;
+  for (uint32_t lun = 0; lun < nsids_.size(); ++lun) {
+    if (old_nsids[lun] == 0 && nsids_[lun] == 0) {
+      continue;
     }
-  }
-  for (const CatalogVolume* after : view_.list_volumes()) {
-    const uint32_t lun = after->nsid - 1;
-    const CatalogVolume* before = old_view.find_volume(after->nsid);
+    const CatalogVolume* before = old_view.find_volume(old_nsids[lun]);
+    const CatalogVolume* after = find_volume(lun);
+    if (after == nullptr) {
+      unprobed_luns_.reset(lun);
+      changes.has_new_inventory |= before != nullptr;
+      continue;
+    }
     if (before == nullptr || before->id != after->id) {
       add_unit(lun);
       changes.has_new_inventory = true;
       continue;
     }
-    compare_volumes(*before, *after);
-    const AccessState old_state = get_access_state(old_view.get_catalog(), *before);
-    const AccessState new_state = get_access_state(view_.get_catalog(), *after);
+    compare_volumes(lun, *before, *after);
+    const AccessState old_state =
+        compute_access_state(old_view.get_catalog(), initiator_.host_id, *before);
+    const AccessState new_state = get_access_state(*after);
     if (old_state != new_state) {
       raise_attention(lun, outcomes::access_state_changed);
     }
@@ -96,8 +127,8 @@ void LogicalUnits::raise_attention(uint32_t lun, const Outcome& attention) {
       1U << (std::ranges::find(unit_attentions, attention) - unit_attentions.begin());
 }
 
-void LogicalUnits::compare_volumes(const CatalogVolume& before, const CatalogVolume& after) {
-  const uint32_t lun = after.nsid - 1;
+void LogicalUnits::compare_volumes(uint32_t lun, const CatalogVolume& before,
+                                   const CatalogVolume& after) {
   if (before.size_bytes != after.size_bytes) {
     raise_attention(lun, outcomes::capacity_changed);
   }

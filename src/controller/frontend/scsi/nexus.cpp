@@ -11,8 +11,6 @@
 namespace dyad::scsi {
 namespace {
 
-constexpr Duration min_resubmit_delay = 2ms;
-constexpr Duration max_resubmit_delay = 20ms;
 // Holds the longest parameter data: READ FULL STATUS with max_registration_count long names.
 constexpr uint32_t max_parameter_data_bytes = 64 * kib;
 
@@ -23,7 +21,7 @@ constexpr Duration confirmation_delay_without_probe = 10s;
 
 constexpr Outcome aborted_command = outcomes::make_sense(0xB, 0x0000);
 
-// Further ones wait in the nexus, since one that expires in a volume's queue must be aborted.
+// Further ones wait in the nexus, since one that a failover interrupts must be aborted.
 constexpr uint32_t max_non_idempotent_request_count = 8;
 
 bool is_idempotent(CommandType type) {
@@ -68,13 +66,6 @@ Outcome plan_parameters(Task& task) {
   return outcomes::good;
 }
 
-Outcome check_access_state(AccessState state) {
-  if (is_active(state)) {
-    return outcomes::good;
-  }
-  return state == AccessState::standby ? outcomes::port_in_standby : outcomes::port_unavailable;
-}
-
 // Returns nullopt if the request may succeed later. That includes a volume layer that disagrees
 // with the catalog, since one of the two is about to change.
 std::optional<Outcome> translate_failure(const Task& task) {
@@ -112,7 +103,7 @@ Nexus::Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transp
       units_(std::move(catalog), state.initiator),
       proof_tracker_(reactor, *this, state.initial_proof),
       confirmer_(options, reactor, max_task_hold_duration),
-      resubmit_timer_(reactor.create_timer([this] { resubmit_delayed_tasks(); })) {
+      delayed_tasks_(reactor, [this](IoRequest& task) { submit_task(static_cast<Task&>(task)); }) {
   state_.confirmation_time = reactor_.get_time() + confirmation_delay_without_probe;
 }
 
@@ -128,7 +119,7 @@ void Nexus::stop() {
   state_.deadline.end();
   proof_tracker_.reject_held_writes();
   cancel_confirmations();
-  resubmit_delayed_tasks();
+  delayed_tasks_.resubmit_requests();
 }
 
 Outcome Nexus::prepare_task(Task& task) {
@@ -208,12 +199,10 @@ Outcome Nexus::check_path(const Task& task, const CatalogVolume& volume) {
     state_.last_io_time.store(task.start_time, std::memory_order_relaxed);
   }
   const Outcome attention = units_.take_attention(task.lun);
-  if (!attention.is_good() || !needs_active_path(task.command.type) ||
-      should_hold_while_inaccessible()) {
+  if (!attention.is_good() || !needs_active_path(task.command.type)) {
     return attention;
   }
-  const Outcome outcome =
-      check_access_state(get_access_state(units_.get_view().get_catalog(), volume));
+  const Outcome outcome = check_access_state(volume);
   if (outcome.is_good() && units_.mark_probed(task.lun)) {
     state_.confirmation_time =
         std::min(state_.confirmation_time.load(), task.start_time + confirmation_delay_after_probe);
@@ -283,7 +272,7 @@ Outcome Nexus::fill_data_in(Task& task, const CatalogVolume* volume) {
 
 Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volume,
                                     ParameterData& data) {
-  const ReportContext context{task.command.cdb, options_, units_.get_view(), volume,
+  const ReportContext context{task.command.cdb, options_, units_, volume,
                               get_relative_port_id(state_.initiator)};
   switch (task.command.type) {
     case CommandType::inquiry:
@@ -309,7 +298,7 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
       return execute_report_opcodes(context, data);
     case CommandType::reserve_in:
       if (const auto state = decode_host_reservations(task.scratch.get_bytes()); state.ok()) {
-        report_reservations(context.cdb, *state, context.view.get_catalog(), data);
+        report_reservations(context.cdb, *state, context.get_catalog(), data);
         return outcomes::good;
       }
       return outcomes::busy;
@@ -361,7 +350,7 @@ void Nexus::handle_volume_completion(Task& task) {
     }
     complete_or_submit(task, outcome);
   } else if (task.status == IoStatus::proof_required) {
-    proof_tracker_.hold_write(task, task.start_time + max_task_hold_duration);
+    proof_tracker_.hold_write(task, reactor_.get_time() + ProofTracker::proof_timeout);
   } else if (const auto failure = translate_failure(task)) {
     // The failure claims that nothing changed, but an earlier submission may have taken effect.
     const bool is_uncertain = task.plan.is_resubmitted && task.status != IoStatus::media_error;
@@ -374,31 +363,34 @@ void Nexus::handle_volume_completion(Task& task) {
 // Unlike NVMe, SCSI has no status that moves a command to another path without failing this one.
 void Nexus::handle_transient_failure(Task& task) {
   const CatalogVolume* volume = find_task_volume(task);
-  if (!is_idempotent(task.command.type)) {
-    transport_.complete_task(task, aborted_command);  // It may have taken effect.
-  } else if (volume != nullptr && volume->path_state == PathState::inaccessible &&
-             !should_hold_while_inaccessible()) {
-    transport_.complete_task(task, outcomes::port_unavailable);
+  const Outcome path_error = volume != nullptr && volume->path_state == PathState::inaccessible
+                                 ? check_access_state(*volume)
+                                 : outcomes::good;
+  if (!is_idempotent(task.command.type) && may_have_executed(task.status)) {
+    transport_.complete_task(task, aborted_command);
+  } else if (!path_error.is_good()) {
+    transport_.complete_task(task, path_error);
   } else {
-    task.plan.is_resubmitted = true;
+    task.plan.is_resubmitted = is_idempotent(task.command.type);
     delay_task(task);
   }
 }
 
-// NOT READY is an I/O error on a host without a multipath layer. A host that has one needs it, in
-// case the partner has returned.
-bool Nexus::should_hold_while_inaccessible() const {
-  return !uses_alua_ && units_.get_view().get_catalog().is_last_controller;
+// NOT READY is an I/O error for a session without a multipath layer, such as QEMU's. Its commands
+// are forwarded or held instead.
+Outcome Nexus::check_access_state(const CatalogVolume& volume) const {
+  const AccessState state = units_.get_access_state(volume);
+  if (!uses_alua_ || is_active(state)) {
+    return outcomes::good;
+  }
+  return state == AccessState::standby ? outcomes::port_in_standby : outcomes::port_unavailable;
 }
 
 void Nexus::delay_task(Task& task) {
   const TimePoint now = reactor_.get_time();
-  if (const Duration age = now - task.start_time; age < max_task_hold_duration) {
-    delayed_tasks_.push_back(&task);
-    if (!resubmit_timer_->is_pending()) {
-      resubmit_timer_->start(age < 1s ? min_resubmit_delay : max_resubmit_delay);
-    }
-  } else if (addresses_blocks(task.command.type) && is_idempotent(task.command.type)) {
+  if (now - task.start_time < max_task_hold_duration) {
+    delayed_tasks_.add_request(task, now);
+  } else if (task.command.type != CommandType::reset) {
     extend_hold(task, now);
   } else {
     transport_.complete_task(task, outcomes::busy);
@@ -409,23 +401,16 @@ void Nexus::delay_task(Task& task) {
 // has died.
 void Nexus::extend_hold(Task& task, TimePoint now) {
   task.start_time = now;
-  if (task.operation == IoOperation::read) {
+  if (task.operation == IoOperation::read || task.operation == IoOperation::report_reservations) {
     submit_task(task);
     return;
   }
   task.challenge = {.slot = options_.slot, .stamp = {.boot_id = options_.boot_id, .time = now}};
-  proof_tracker_.hold_write(task, now + max_task_hold_duration);
-}
-
-void Nexus::resubmit_delayed_tasks() {
-  for (Task* task : std::exchange(delayed_tasks_, {})) {
-    submit_task(*task);
-  }
+  proof_tracker_.hold_write(task, now + ProofTracker::proof_timeout);
 }
 
 void Nexus::check_invariants() const {
   DCHECK_LE(non_idempotent_request_count_, max_non_idempotent_request_count);
-  DCHECK(delayed_tasks_.empty() || resubmit_timer_->is_pending());
 }
 
 }  // namespace dyad::scsi

@@ -10,13 +10,15 @@
 #include "controller/frontend/common/association_deadline.h"
 #include "controller/frontend/common/catalog_confirmer.h"
 #include "controller/frontend/common/liveness.h"
+#include "controller/frontend/common/resubmission.h"
 #include "controller/frontend/scsi/logical_units.h"
 #include "controller/frontend/scsi/task.h"
 
 namespace dyad::scsi {
 
-// A read or a write that cannot start is held until its host aborts it, since some hosts retry BUSY
-// only a few times. Any other command gets BUSY after this long.
+// A command that cannot start is held until its host aborts it, since some hosts retry BUSY only a
+// few times. After this long, one that changes state needs a new liveness proof. A reset, or a
+// command that waits for a confirmation of the catalog, fails instead.
 constexpr Duration max_task_hold_duration = 5s;
 
 // What the control reactor may use of a nexus.
@@ -93,10 +95,9 @@ class Nexus final : private ProofTracker::Handler {
   void submit_task(Task& task);
   void handle_volume_completion(Task& task);
   void handle_transient_failure(Task& task);
-  bool should_hold_while_inaccessible() const;
+  Outcome check_access_state(const CatalogVolume& volume) const;
   void delay_task(Task& task);
   void extend_hold(Task& task, TimePoint now);
-  void resubmit_delayed_tasks();
 
   Reactor& reactor_;
   const FrontEndOptions& options_;
@@ -107,8 +108,7 @@ class Nexus final : private ProofTracker::Handler {
   CatalogConfirmer confirmer_;
   uint32_t non_idempotent_request_count_ = 0;  // In the volume layer.
   bool uses_alua_ = false;
-  std::vector<Task*> delayed_tasks_;
-  std::unique_ptr<Timer> resubmit_timer_;
+  ResubmissionQueue delayed_tasks_;
 };
 
 }  // namespace dyad::scsi

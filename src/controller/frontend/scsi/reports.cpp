@@ -61,8 +61,10 @@ Outcome execute_report_luns(const ReportContext& context, ParameterData& data) {
   }
   data.add_zeros(8);
   if (selection != Selection::well_known) {
-    for (const CatalogVolume* volume : context.view.list_volumes()) {
-      data.add_field<8>(encode_lun(volume->nsid - 1));
+    for (uint32_t lun = 0; lun < max_volume_count; ++lun) {
+      if (context.units.find_volume(lun) != nullptr) {
+        data.add_field<8>(encode_lun(lun));
+      }
     }
   }
   data.set_length_field<4>(0, 8);
@@ -80,19 +82,18 @@ Outcome execute_report_port_groups(const ReportContext& context, ParameterData& 
   if (header_format == 1) {
     data.add_field<4>(0x1000'0000);
   }
-  const Catalog& catalog = context.view.get_catalog();
-  const AccessState local_state = get_access_state(catalog, *context.volume);
+  const Slot local_slot = get_port_slot(context.relative_port_id);
+  const AccessState local_state = context.units.get_access_state(*context.volume);
   const AccessState partner_state =
       local_state == AccessState::optimized ? AccessState::non_optimized : AccessState::optimized;
   for (const Slot slot : all_slots) {
-    const size_t port_count = catalog.iscsi_portals[to_index(slot)].size();
-    data.add_field<1>(
-        static_cast<uint8_t>(slot == context.options.slot ? local_state : partner_state));
+    const auto& portals = context.get_catalog().iscsi_portals[to_index(slot)];
+    data.add_field<1>(static_cast<uint8_t>(slot == local_slot ? local_state : partner_state));
     data.add_field<1>(0x0F);  // The four states of AccessState are supported.
     data.add_field<2>(get_port_group_id(slot));
     data.add_field<2>(0x02);  // The state was set implicitly.
-    data.add_field<2>(port_count);
-    for (size_t port_index = 0; port_index < port_count; ++port_index) {
+    data.add_field<2>(portals.size());
+    for (const auto& [port_index, portal] : portals) {
       data.add_field<4>(get_relative_port_id(slot, port_index));
     }
   }

@@ -10,9 +10,11 @@ namespace dyad::scsi {
 struct ReportContext {
   const Cdb& cdb;
   const FrontEndOptions& options;
-  const HostView& view;
+  const LogicalUnits& units;
   const CatalogVolume* volume;  // Null only for a command that needs no logical unit.
   uint32_t relative_port_id;
+
+  const Catalog& get_catalog() const { return units.get_view().get_catalog(); }
 };
 
 // Each appends all its data to `data`, which is empty. The caller applies the allocation length.

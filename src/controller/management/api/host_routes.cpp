@@ -63,10 +63,17 @@ Status revoke_access(RequestContext& context, const RequestFields& fields,
 }
 
 StatusOr<Json> handle_map_volumes(RequestContext& context, const std::string& name) {
-  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"volumes", "all_volumes"}));
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"volumes", "all_volumes", "lun"}));
   ASSIGN_OR_RETURN(const VolumeSelection selection, get_required_selection(fields));
+  ASSIGN_OR_RETURN(const uint64_t lun, fields.get_value<uint64_t>("lun", 0));
+  const bool has_lun = fields.contains("lun");
+  if (has_lun && selection.names.size() != 1) {
+    return make_input_error("--lun needs exactly one volume");
+  }
   RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
-    return map_volumes(config, name, selection);
+    return has_lun ? map_volume_at_lun(config, name, selection.names[0], lun)
+                   : map_volumes(config, name, selection);
   }));
   return handle_get_host(context, name);
 }
@@ -86,6 +93,15 @@ StatusOr<Json> handle_set_iqn(RequestContext& context, const std::string& name) 
   ASSIGN_OR_RETURN(const std::string iqn, fields.get_value<std::string>("iqn"));
   RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
     return set_host_iqn(config, name, iqn);
+  }));
+  return handle_get_host(context, name);
+}
+
+StatusOr<Json> handle_set_relogin_delay(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"skip"}));
+  ASSIGN_OR_RETURN(const bool is_skipped, fields.get_value<bool>("skip"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return set_host_relogin_delay(config, name, is_skipped);
   }));
   return handle_get_host(context, name);
 }
@@ -133,6 +149,7 @@ constexpr auto host_routes = std::to_array<Route>({
     {"GET", "/v1/hosts/*", handle_get_host},
     {"DELETE", "/v1/hosts/*", handle_remove_host},
     {"POST", "/v1/hosts/*/iqn", handle_set_iqn},
+    {"POST", "/v1/hosts/*/relogin-delay", handle_set_relogin_delay},
     {"POST", "/v1/hosts/*/chap", handle_set_chap},
     {"POST", "/v1/hosts/*/dhchap", handle_set_dhchap},
     {"POST", "/v1/hosts/*/map", handle_map_volumes},

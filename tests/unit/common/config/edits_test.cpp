@@ -1,7 +1,10 @@
 #include <algorithm>
 #include <random>
 
+#include "common/config/feature_use.h"
 #include "common/config/host_edits.h"
+#include "common/config/luns.h"
+#include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "common/format/volume_layout.h"
 #include "support/status_assertions.h"
@@ -10,6 +13,8 @@ namespace dyad {
 namespace {
 
 constexpr const char* host_nqn = "nqn.2024-01.com.example:db1";
+
+constexpr const char* host_iqn = "iqn.2024-01.com.example:db1";
 
 void fill_zeros(MutableBytes output) { std::ranges::fill(output, std::byte{0}); }
 
@@ -59,6 +64,60 @@ class ConfigEdits : public testing::Test {
   wire::ArrayConfig config_;
   uint64_t drive_bytes_ = 15 * tib;
 };
+
+TEST_F(ConfigEdits, NewMappingGetsALunBelow256AndOldOnesKeepTheirs) {
+  using Luns = std::map<VolumeId, uint32_t>;
+  config_.set_format_level(2);
+  add_volumes(300);
+  ASSERT_OK(add_host(config_, {.name = "db", .iqn = host_iqn, .volumes = {{"vol2", "vol298"}}}));
+  config_.set_format_level(3);
+  ASSERT_OK(map_volumes(config_, "db", {.names = {"vol299"}}));
+  ASSERT_OK(map_volumes(config_, "db", {.names = {"vol1"}}));
+  EXPECT_EQ(list_luns(config_, config_.hosts(0)), (Luns{{1, 2}, {2, 1}, {298, 297}, {299, 0}}));
+  EXPECT_ERROR(map_volume_at_lun(config_, "db", "vol5", 1), "has volume 'vol2' at LUN 1");
+  EXPECT_ERROR(convert_config_to_level(config_, 2), "a LUN for each mapping (host 'db')");
+
+  ASSERT_OK(delete_volume(config_, "vol299", /*force=*/true));
+  ASSERT_OK(map_volumes(config_, "db", {.names = {"vol300"}}));
+  EXPECT_EQ(list_luns(config_, config_.hosts(0)), (Luns{{1, 2}, {2, 1}, {298, 297}, {300, 3}}));
+  ASSERT_OK(unmap_volumes(config_, "db", {.names = {"vol1", "vol300"}}));
+  EXPECT_OK(convert_config_to_level(config_, 2));
+}
+
+TEST_F(ConfigEdits, HostThatMapsAllVolumesStaysBelowLun256AfterManyCreations) {
+  config_.set_format_level(3);
+  ASSERT_OK(add_host(config_, {.name = "db", .iqn = host_iqn, .volumes = {.all = true}}));
+  for (uint32_t index = 0; index < 600; ++index) {
+    ASSERT_OK(add_volume("scratch"));
+    ASSERT_EQ(list_luns(config_, config_.hosts(0)).at(index + 1), index % 256);
+    ASSERT_OK(delete_volume(config_, "scratch", /*force=*/false));
+  }
+}
+
+TEST_F(ConfigEdits, IqnBelongsToOneHostInAnyCase) {
+  ASSERT_OK(add_host(config_, {.name = "db", .iqn = host_iqn}));
+  EXPECT_ERROR(add_host(config_, {.name = "other", .iqn = "iqn.2024-01.com.example:DB1"}),
+               "already belongs to host 'db'");
+}
+
+TEST_F(ConfigEdits, IscsiPortsAreValidatedAndKeepTheirIndexes) {
+  const PortSpec first{.listen = {"127.0.0.1", 2}};
+  const PortSpec second{.listen = {"127.0.0.1", 3}};
+  const PortSpec wildcard{.listen = {"0.0.0.0", 2}};
+  const PortSpec nvme_port{.listen = {"127.0.0.1", 1}};
+  EXPECT_ERROR(set_iscsi_ports(config_, Slot::a, {first, first}), "127.0.0.1:2 is used twice");
+  EXPECT_ERROR(set_iscsi_ports(config_, Slot::a, {nvme_port}), "127.0.0.1:1 is used twice");
+  EXPECT_ERROR(set_iscsi_ports(config_, Slot::a, {wildcard}), "other machines can connect to");
+
+  config_.set_format_level(2);
+  ASSERT_OK(set_iscsi_ports(config_, Slot::a, {first, second}));
+  const wire::ArrayConfig before = config_;
+  ASSERT_OK(set_iscsi_ports(config_, Slot::a, {second}));
+  EXPECT_EQ(get_iscsi_port_index(config_.slots(0), 0), 1);
+  EXPECT_ERROR(check_new_feature_use(before, config_), "needs format level 3");
+  ASSERT_OK(set_iscsi_ports(config_, Slot::a, {second, first}));
+  EXPECT_EQ(config_.SerializeAsString(), before.SerializeAsString());
+}
 
 TEST_F(ConfigEdits, MetadataDoesNotFragmentAVolumeThatGrowsInManySteps) {
   config_.set_format_level(3);

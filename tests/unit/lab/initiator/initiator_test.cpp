@@ -122,6 +122,17 @@ TEST_F(InitiatorTest, LeavesAHungControllerWhoseCommandIsYoungerThanTheTakeover)
             "it is silent, and another path has become optimized");
 }
 
+TEST_F(InitiatorTest, FindsAHungControllerOnlyByKeepAliveWithLinuxDefaults) {
+  apply_linux_defaults(options_);
+  options_.keep_alive_timeout = 1s;
+  connect_initiator();
+  owner_.is_hung = true;
+  partner_.ana_state = AnaState::optimized;
+  ASSERT_TRUE(partner_.send_event(nvme::event_ana_change));
+  EXPECT_EQ(run_request(OperationType::read).attempt_count, 2);
+  EXPECT_EQ(get_message(get_owner_path().last_error), "a command timed out");
+}
+
 TEST_F(InitiatorTest, TimesOutAControllerThatNeverBecomesReady) {
   owner_.is_ready = false;
   connect_initiator();

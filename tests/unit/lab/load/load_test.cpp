@@ -1,5 +1,6 @@
 #include <sys/eventfd.h>
 
+#include <fstream>
 #include <set>
 
 #include "common/base/file.h"
@@ -35,6 +36,19 @@ TEST(JobFile, NamesTheLineAndCauseOfAnError) {
         {"[global]", "f has no job section"}}) {
     EXPECT_EQ(get_message(parse_job_file(text, "f").status()), expected);
   }
+}
+
+TEST(JobFile, IncludesAFileRelativeToTheIncludingFileAndRefusesACycle) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path("job.fio");
+  std::ofstream(directory.get_path("shared.fio")) << "iodepth=7\ncontinue_on_error=verify\n";
+  ASSERT_OK_AND_ASSIGN(const auto jobs, parse_job_file("[a]\nnew_group\ninclude shared.fio", path));
+  EXPECT_EQ(jobs[0].depth, 7);
+  EXPECT_FALSE(jobs[0].continues_on_error);
+
+  std::ofstream(path) << "include job.fio\n";
+  EXPECT_TRUE(get_message(parse_job_file("[a]\ninclude job.fio", path).status())
+                  .ends_with("includes are nested more than 8 deep"));
 }
 
 TEST(Distributions, ZipfFrequenciesFollowThePowerLaw) {

@@ -39,6 +39,21 @@ class NvmeGhostWrite : public testing::Test {
     return !queue.collect_responses().empty();
   }
 
+  // Executes a write, and returns the deadline that the volume layer saw.
+  TimePoint get_write_deadline() {
+    target_.volumes.set_interceptor([](IoRequest&) { return false; });
+    submit_write(host_.io);
+    const TimePoint deadline = target_.volumes.get_kept_requests().at(0)->deadline->load();
+    target_.volumes.resume_requests();
+    host_.io.receive_response();
+    return deadline;
+  }
+
+  static bool has_tbkas(TestHost& host) {
+    const Response response = host.admin.execute_command(make_identify(IdentifyCns::controller));
+    return (load_struct<IdentifyController>(response.data).ctratt & 1U << 6) != 0;
+  }
+
   TestTarget target_;
   TestHost host_{target_.get_port(), {.kato_ms = 60'000}};
 };
@@ -151,27 +166,91 @@ TEST_F(NvmeGhostWrite, BackgroundProofServesAQueueThatConnectsLater) {
   EXPECT_EQ(host_.collect_events(), Events{});
 }
 
-TEST_F(NvmeGhostWrite, UnprovenWriteIsReturnedForARetryAndNeverExecuted) {
+TEST_F(NvmeGhostWrite, UnprovenWriteOfATunedHostIsReturnedForARetryAndNeverExecuted) {
+  TestHost host(target_.get_port(), {.kato_ms = 1000});
+  host.request_event();
+  demand_proof(10s);
+  submit_write(host.io);
+  target_.advance_time(command_wait_timeout);
+  EXPECT_EQ(host.io.receive_response().get_status(), CommandStatus::internal_path_error);
+
+  host.request_event();
+  target_.flush_reactors();
+  EXPECT_EQ(host.read_data(1, 0, 512), ByteVector(512));
+}
+
+TEST_F(NvmeGhostWrite, WriteIsHeldForAHostThatPollsItsEventsSlowly) {
   host_.request_event();
   demand_proof(10s);
   submit_write(host_.io);
-  target_.advance_time(command_wait_timeout);
-  EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::internal_path_error);
-
+  target_.advance_time(3s);
+  EXPECT_FALSE(has_response(host_.io));
   host_.request_event();
-  target_.flush_reactors();
-  EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
+  EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::success);
 }
 
-TEST_F(NvmeGhostWrite, HostThatKeepsIgnoringAProbeIsDisconnected) {
+TEST_F(NvmeGhostWrite, HostThatIgnoresAProbeIsDisconnectedAndGetsNoTbkas) {
+  EXPECT_TRUE(has_tbkas(host_));
   host_.request_event();
   demand_proof(10s);
   submit_write(host_.io);
   target_.advance_time(ProofTracker::proof_timeout);
-  host_.io.receive_response();
-  submit_write(host_.io);
-  target_.advance_time(command_wait_timeout);
   EXPECT_FALSE(host_.io.receive_pdu());
+  target_.flush_reactors();
+  TestHost next_host(target_.get_port(), {.kato_ms = 60'000});
+  EXPECT_FALSE(has_tbkas(next_host));
+}
+
+TEST_F(NvmeGhostWrite, TrafficExtendsTheAssociationButOnlyAProbeExtendsItsWrites) {
+  host_.request_event();
+  const TimePoint start_time = get_write_deadline() - 60s;
+  target_.advance_time(40s);
+  EXPECT_EQ(get_write_deadline(), start_time + 60s);
+  EXPECT_EQ(host_.collect_events(), Events{event_liveness_probe});
+  target_.advance_time(10s);
+  host_.request_event();
+  EXPECT_EQ(get_write_deadline(), start_time + 40s + 60s);
+  target_.advance_time(30s);
+  EXPECT_EQ(host_.read_data(1, 512, 512), ByteVector(512));
+}
+
+TEST_F(NvmeGhostWrite, DelayedKeepAliveDoesNotReleaseAWriteAfterItsDeadline) {
+  host_.request_event();
+  const TimePoint write_deadline = get_write_deadline();
+  target_.advance_time(60s);
+  target_.volumes.set_interceptor([=](IoRequest& request) {
+    request.status = request.deadline->load() <= write_deadline ? IoStatus::aborted : IoStatus::ok;
+    return true;
+  });
+  EXPECT_EQ(host_.collect_events(), Events{event_liveness_probe});
+  host_.admin.execute_command(make_command(AdminOpcode::keep_alive));
+  submit_write(host_.io);
+  EXPECT_FALSE(has_response(host_.io));
+  host_.request_event();
+  EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::success);
+}
+
+TEST_F(NvmeGhostWrite, HostThatCanBeProbedMayCloseAndReconnectAnIdleQueue) {
+  host_.request_event();
+  for (int round = 0; round < 2; ++round) {
+    TestQueue queue = host_.connect_io_queue(2);
+    queue.shut_down_output();
+    ASSERT_FALSE(queue.receive_pdu());
+    EXPECT_EQ(host_.write_data(1, 0, ByteVector(512)), CommandStatus::success);
+  }
+}
+
+TEST_F(NvmeGhostWrite, BusyWriteOfAnUntunedHostIsHeldUntilItSucceeds) {
+  target_.volumes.set_interceptor([](IoRequest& request) {
+    request.status = IoStatus::busy;
+    return true;
+  });
+  submit_write(host_.io);
+  target_.advance_time(10s);
+  EXPECT_FALSE(has_response(host_.io));
+  target_.volumes.set_interceptor(nullptr);
+  target_.advance_time(1s);
+  EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::success);
 }
 
 }  // namespace
