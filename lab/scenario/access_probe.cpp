@@ -70,7 +70,8 @@ Status AccessProbe::revoke_access() {
   RETURN_IF_ERROR(change_mapping("map"));
   const api::Json size{{"size_bytes", final_block_count * page_bytes}};
   RETURN_IF_ERROR(
-      client_.send_change("POST", fmt::format("/v1/volumes/{}/resize", probe_name), size.dump()).status());
+      client_.send_change("POST", fmt::format("/v1/volumes/{}/resize", probe_name), size.dump())
+          .status());
   for (const Slot slot : all_slots) {
     if (host::QueuePair* queue = paths_[to_index(slot)].find_queue(1)) {
       queue->set_data_paused(false);
@@ -79,9 +80,8 @@ Status AccessProbe::revoke_access() {
         &submit_command(slot, 0, {.opcode = static_cast<uint8_t>(nvme::AdminOpcode::identify)}));
     new_block_reads_.push_back(&submit_transfer(slot, IoOpcode::read, final_block_count - 1));
   }
-  return run_until("one controller's answer", [&] {
-    return std::ranges::any_of(size_queries_, &Exchange::is_complete);
-  });
+  return run_until("one controller's answer",
+                   [&] { return std::ranges::any_of(size_queries_, &Exchange::is_complete); });
 }
 
 Status AccessProbe::check_access() {
@@ -95,7 +95,8 @@ Status AccessProbe::check_access() {
   }
   for (const char* collection : {"hosts", "volumes"}) {
     RETURN_IF_ERROR(
-        client_.send_forced_change("DELETE", fmt::format("/v1/{}/{}", collection, probe_name)).status());
+        client_.send_forced_change("DELETE", fmt::format("/v1/{}/{}", collection, probe_name))
+            .status());
   }
   return {};
 }
@@ -109,7 +110,8 @@ Status AccessProbe::check_answers() const {
   }
   for (const Exchange* query : size_queries_) {
     Bytes data = query->data;
-    if (query->status == CommandStatus::success && take_struct<uint64_t>(data) != final_block_count) {
+    if (query->status == CommandStatus::success &&
+        take_struct<uint64_t>(data) != final_block_count) {
       return make_error(StatusCode::kDataLoss, "controller {} reported the size before a resize",
                         to_string(query->slot));
     }
@@ -128,14 +130,17 @@ Status AccessProbe::change_mapping(std::string_view action) {
   const std::string path = fmt::format("/v1/hosts/{}/{}", probe_name, action);
   const std::string body = api::Json{{"volumes", api::Json::array({probe_name})}}.dump();
   return (action == "unmap" ? client_.send_forced_change("POST", path, body)
-                            : client_.send_change("POST", path, body)).status();
+                            : client_.send_change("POST", path, body))
+      .status();
 }
 
 const AccessProbe::Exchange& AccessProbe::submit_command(Slot slot, size_t queue_id,
                                                          nvme::Command command) {
   host::QueuePair* queue = paths_[to_index(slot)].find_queue(queue_id);
-  Exchange& exchange = exchanges_.emplace_back(Exchange{
-      .slot = slot, .data = std::vector(page_bytes, std::byte{0x55}), .is_complete = queue == nullptr});
+  Exchange& exchange =
+      exchanges_.emplace_back(Exchange{.slot = slot,
+                                       .data = std::vector(page_bytes, std::byte{0x55}),
+                                       .is_complete = queue == nullptr});
   if (queue != nullptr) {
     command.nsid = nsid_;
     queue->submit_command(command, exchange.data, /*is_timed=*/false,

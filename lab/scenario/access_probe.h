@@ -18,7 +18,8 @@ class AccessProbe {
 
   // Creates the host and the volume, and sends each controller a write without its data.
   Status hold_writes();
-  // Unmaps, maps and grows the volume. Then it sends the data, and asks each controller for the size.
+  // Unmaps, maps and grows the volume. Then it sends the data, and asks each controller for the
+  // size.
   Status revoke_access();
   // Fails if a held write took effect, or a controller answered from the old configuration. Removes
   // the host and the volume.

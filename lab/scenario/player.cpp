@@ -5,10 +5,10 @@
 
 #include "common/base/file_tree.h"
 #include "common/base/polling.h"
+#include "common/base/pressure_meter.h"
 #include "common/format/journal_pool_layout.h"
 #include "common/format/recovery_record.h"
 #include "lab/array/enclosure_admin.h"
-#include "lab/scenario/cpu_pressure.h"
 #include "lab/scenario/observer.h"
 
 namespace dyad::scenario {
@@ -61,7 +61,7 @@ class Player {
       RETURN_IF_ERROR(prefill_volumes());
     }
     RETURN_IF_ERROR(start_load());
-    const CpuPressureMeter cpu_pressure;
+    PressureMeter cpu_pressure({"cpu"});
     Status status = play_steps(scenario_.steps);
     recording_.timeline.end_time = get_time();
     recording_.cpu_pressure_percent = cpu_pressure.read_percentage();

@@ -16,6 +16,7 @@ Controller::Controller(ControllerOptions options)
                          .initial_lsn = options_.initial_lsn,
                          .has_battery = options_.has_battery,
                          .get_firmware_report = [this] { return options_.get_firmware_report(); },
+                         .is_machine_congested = options_.is_machine_congested,
                          .on_progress = std::move(options_.on_progress),
                          .on_exit = [this](Status cause) { options_.on_exit(std::move(cause)); },
                          .failover_observer = options_.failover_observer});

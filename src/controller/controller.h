@@ -49,6 +49,8 @@ struct ControllerOptions {
 
   // These run on the control reactor.
   bool (*can_accept_connection)() = [] { return true; };  // See FrontEndOptions.
+  // Returns whether tasks have waited much for CPUs, memory or disks since the previous call.
+  std::function<bool()> is_machine_congested = [] { return false; };
   Callback<wire::FirmwareReport()> get_firmware_report;
   // The configuration is loaded. If the firmware report excludes its format level, the controller
   // goes no further: it only keeps the view current, and refuses changes.

@@ -10,6 +10,7 @@
 #include "common/base/descriptor_limit.h"
 #include "common/base/log.h"
 #include "common/base/log_relay.h"
+#include "common/base/pressure_meter.h"
 #include "common/base/process_setup.h"
 #include "common/base/version.h"
 #include "common/boot/exit_codes.h"
@@ -53,7 +54,11 @@ ControllerOptions make_options(const ControllerConfig& config) {
           .failure_timeout = config.failure_timeout,
           .tuning = {.solo_write_through = config.solo_write_through,
                      .resync_newest_first = config.resync_newest_first,
-                     .destage_threshold_percent = config.destage_threshold_percent}};
+                     .destage_threshold_percent = config.destage_threshold_percent},
+          .is_machine_congested = [meter = PressureMeter({"cpu", "io", "memory"})]() mutable {
+            constexpr double congested_percent = 30;
+            return meter.read_percentage().value_or(0) >= congested_percent;
+          }};
 }
 
 // An array with a small cache keeps its memory small instead.

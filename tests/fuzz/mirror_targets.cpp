@@ -277,7 +277,7 @@ bool fuzz_mirror_session(Input& input) {
     CHECK(is_accepted && session.get_partner_generation() == generation);
     CHECK(session.get_partner_report()->SerializeAsString() == report.SerializeAsString());
   }
-  session.tick(1s, 1s);
+  session.close(absl::CancelledError("the input has ended"));
   CHECK(environment.run_until([&] { return !peer.is_open; }));
   return is_accepted;
 }

@@ -84,6 +84,7 @@ void ShardFixture::open_link(ChannelPeer& peer, VolumeRole role) {
   std::vector<DetachedChannel> channels;
   channels.push_back(peer.open_mirror_channel(environment));
   shards_->open_links(std::move(channels), session_id);
+  shards_->mark_links_proven();
   assignment.session_id = session_id;
   assignment.role = role;
   apply_assignment();

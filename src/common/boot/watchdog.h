@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/base/status.h"
-#include "common/base/time.h"
+#include "common/base/timeouts.h"
 
 namespace dyad::supervisor {
 
@@ -14,7 +14,7 @@ enum class Progress : char { starting = 's', opening_cache = 'o', configured = '
 
 struct WatchdogOptions {
   Duration tick_interval = 100ms;
-  Duration hang_timeout = 900ms;
+  Duration hang_timeout = default_hang_timeout;
   // Until the first progress report, and while the cache is being opened: page faults of its
   // allocation can block every thread.
   Duration boot_timeout = 20s;

@@ -6,12 +6,12 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/base/timeouts.h"
 #include "common/io/event_loop.h"
 
 namespace dyad {
 
 constexpr uint32_t max_core_count = 64;
-constexpr Duration default_failure_timeout = 125ms;
 
 struct ControllerConfig {
   Slot slot = Slot::a;

@@ -26,8 +26,7 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
       store_(reactor, options_.shard_options.access,
              get_readable_levels(options_.get_firmware_report()), options_.on_exit),
       heartbeats_(
-          reactor, options_.shard_options.access, options_.shard_options.failure_timeout,
-          [this] { return make_heartbeat(); },
+          reactor, options_.shard_options.access, detector_, [this] { return make_heartbeat(); },
           [this] {
             store_.note_generation(heartbeats_.get_generation());
             wake_loop();
@@ -37,6 +36,11 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
               cache_monitor_->receive_reply(reply);
             }
             record_round_trip(heartbeat_confirmation_sequence_, reply.generation);
+            // The loop would learn it only after the slow thread has answered.
+            if (heartbeats_.get_partner_report().fenced_boot_id() ==
+                options_.shard_options.access.boot_id) {
+              options_.on_exit(absl::AbortedError("fenced: an I/O thread was too slow"));
+            }
           }),
       tick_timer_(reactor.create_timer([this] { tick(); })) {
   tick_timer_->start({});
@@ -83,13 +87,14 @@ Task<Status> Coordinator::start_serving(CacheFile cache_file, ShardSet& shards,
       mirror_protocol_versions.max, options_.get_firmware_report().max_mirror_protocol()));
   cache_monitor_.emplace(cache_file, options_.on_exit);
   shards_ = &shards;
-  partnership_.emplace(
-      reactor_, options_.shard_options, cache_file.get_identity().cache_id, shards, [this] {
-        feed_.note_session(get_session());
-        store_.note_generation(get_session() != nullptr ? get_session()->get_partner_generation()
-                                                        : 0);
-        wake_loop();
-      });
+  partnership_.emplace(reactor_, options_.shard_options, cache_file.get_identity().cache_id, shards,
+                       detector_, [this] {
+                         feed_.note_session(get_session());
+                         store_.note_generation(get_session() != nullptr
+                                                    ? get_session()->get_partner_generation()
+                                                    : 0);
+                         wake_loop();
+                       });
   wake_loop();
   co_return partnership_->listen(config);
 }
@@ -138,7 +143,7 @@ Task<bool> Coordinator::reconcile() {
     if (assign_volumes()) {
       co_return true;
     }
-    if (!heartbeats_.has_partner_stalled() && partnership_->begin_connected_session()) {
+    if (!detector_.has_partner_stalled() && partnership_->begin_connected_session()) {
       adopt_new_state();
       co_return true;
     }
@@ -183,6 +188,9 @@ Task<Status> Coordinator::commit_transition(const Transition& transition) {
   if (status.ok()) {
     if (transition.volume_counts[Transition::handed_over] > 0) {
       notification_delay_.note_handover(store_.get_state().generation);
+    }
+    if (transition.volume_counts[Transition::fenced] > 0) {
+      fenced_boot_id_ = detector_.get_starved_boot_id();
     }
     adopt_new_state();
     log_info("generation {}: {}, stored in {:.2f} ms", store_.get_state().generation,
@@ -266,7 +274,7 @@ Task<> Coordinator::announce_state() {
   complete_config_updates();
 
   const std::tuple observed(generation, get_common_generation(), session_id,
-                            heartbeats_.get_live_partner_boot_id());
+                            detector_.get_live_partner_boot_id());
   if (std::exchange(observed_, observed) != observed) {
     for (auto& on_change : observers_) {
       on_change();

@@ -27,6 +27,7 @@ struct CoordinatorOptions {
   Lsn initial_lsn = 0;
   bool has_battery = false;
   Callback<wire::FirmwareReport() const> get_firmware_report;
+  std::function<bool()> is_machine_congested;
   Callback<void()> on_progress;
   std::function<void(Status)> on_exit;
   FailoverObserver* failover_observer = nullptr;
@@ -78,9 +79,10 @@ class Coordinator : public ControlPlane, public CatalogSource {
   std::set<VolumeId> list_volumes_to_fence() const;
   bool is_outside_session(BootId boot_id) const;
 
-  // Failure detection and reporting, in coordinator_liveness.cpp.
+  // The failure detector's inputs and the reports, in coordinator_liveness.cpp.
   void tick();
-  void check_partner(Duration elapsed);
+  HealthSample sample_health();
+  void check_partner();
   void check_isolation();
   bool is_last_controller() const;
   void check_shards();
@@ -98,6 +100,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Reactor& reactor_;
   CoordinatorOptions options_;
   StateStore store_;
+  FailureDetector detector_{FailureTimeouts{options_.shard_options.failure_timeout}};
   HeartbeatMonitor heartbeats_;
   ConfigUpdates config_updates_;
   ConfigConfirmations confirmations_;
@@ -126,9 +129,10 @@ class Coordinator : public ControlPlane, public CatalogSource {
   CacheStatistics statistics_;
   uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.
   RecoveryFailures recovery_failures_;
-  Duration partner_deficit_duration_{};
+  DataPathSample data_path_sample_;  // Of the last tick.
   TimePoint next_report_time_ = TimePoint::min();
   TimePoint next_checkpoint_refresh_time_ = TimePoint::min();
+  BootId fenced_boot_id_ = 0;  // See wire::ControllerReport.
   bool is_checking_shards_ = false;
   bool is_isolated_ = false;
   bool is_restart_pending_ = false;

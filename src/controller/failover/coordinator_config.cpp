@@ -31,7 +31,7 @@ void Coordinator::record_round_trip(uint64_t sequence, uint64_t generation) {
 }
 
 void Coordinator::expire_confirmations() {
-  const bool can_confirm = heartbeats_.is_enclosure_reachable() ||
+  const bool can_confirm = detector_.is_enclosure_reachable() ||
                            (get_session() != nullptr && get_session()->can_probe());
   confirmations_.expire_requests(can_confirm ? reactor_.get_time() : TimePoint::max());
   confirmations_.check_invariants();
@@ -52,7 +52,7 @@ void Coordinator::complete_config_updates() {
     return;
   }
   uint64_t generation = get_common_generation();
-  const BootId partner_boot_id = heartbeats_.get_live_partner_boot_id();
+  const BootId partner_boot_id = detector_.get_live_partner_boot_id();
   const auto is_held_by_partner = [&](const auto& entry) {
     return entry.second.is_held_by(partner_boot_id);
   };
@@ -73,7 +73,7 @@ std::set<VolumeId> Coordinator::list_volumes_to_fence() const {
   }
   for (const auto& [volume_id, volume] : store_.get_state().volumes) {
     const BootId holder = volume.reservation.holder_boot_id;
-    if (is_outside_session(holder) && holder != heartbeats_.get_live_partner_boot_id() &&
+    if (is_outside_session(holder) && holder != detector_.get_live_partner_boot_id() &&
         revocations_.has_changed_since(volume_id, *generation)) {
       volume_ids.insert(volume_id);
     }

@@ -1,5 +1,5 @@
-// The coordinator's inputs: its judgements of who is alive, and the reports that it exchanges. A
-// wrong judgement costs time, never data.
+// The coordinator's tick, which feeds the failure detector and acts on its verdicts, and the
+// reports that it exchanges.
 #include <ranges>
 
 #include "common/base/log.h"
@@ -11,63 +11,83 @@
 namespace dyad {
 namespace {
 
-constexpr int ticks_per_failure_timeout = 5;
-constexpr Duration report_interval = 90ms;
 constexpr Duration checkpoint_refresh_interval = 400ms;
-// Without a mirror session, an owner that has had fewer host paths than its partner for this long
-// yields to it.
-constexpr Duration yield_delay = 300ms;
 // The last controller has no partner to send its hosts to, so it outlasts two of TCP's
 // retransmissions (200 and 400 ms) before it reports its paths as inaccessible.
-constexpr Duration last_controller_isolation_delay = 800ms;
+constexpr Duration last_controller_isolation_delay = 4 * tcp_retransmission_timeout;
 
 }  // namespace
 
 void Coordinator::tick() {
-  const Duration interval = options_.shard_options.failure_timeout / ticks_per_failure_timeout;
-  const Duration elapsed = std::min(interval, max_heartbeat_interval);
+  const Duration elapsed = detector_.get_timeouts().tick_interval;
   tick_timer_->start(elapsed);
   if (cache_monitor_) {
     cache_monitor_->tick(elapsed);
   }
-  heartbeats_.tick(elapsed);
+  const bool was_reachable = detector_.is_enclosure_reachable();
+  if (const Status verdict = detector_.tick(sample_health()); !verdict.ok()) {
+    get_session()->close(verdict);
+  }
+  if (was_reachable && !detector_.is_enclosure_reachable()) {
+    log_warning("the enclosure is unreachable");
+    wake_loop();
+  }
+  heartbeats_.tick();
   expire_confirmations();
 
   if (shards_ == nullptr) {
     config_updates_.refuse_queued_updates(
         make_error(StatusCode::kUnavailable, "the controller has not finished booting"));
   } else {
-    check_partner(elapsed);
+    check_partner();
     check_isolation();
   }
   if (const TimePoint now = reactor_.get_time(); now >= next_report_time_) {
-    next_report_time_ = now + report_interval;
+    next_report_time_ = now + controller_report_interval;
     check_shards();
   }
 }
 
-void Coordinator::check_partner(Duration elapsed) {
+HealthSample Coordinator::sample_health() {
+  if (shards_ == nullptr) {
+    return {};
+  }
+  data_path_sample_ = shards_->sample_health(partnership_->get_session_id());
+  const wire::ControllerReport& partner = heartbeats_.get_partner_report();
+  MirrorSession* session = get_session();
+  if (session == nullptr || !session->is_open()) {
+    return {.data_path = data_path_sample_,
+            .has_more_host_paths = partner.serving() && partner.host_path_count() <
+                                                            front_end_->list_host_paths().size()};
+  }
+  // The costlier measurements only explain delays, so a healthy array skips them.
+  const bool has_delay =
+      std::max<Duration>(data_path_sample_.link_delay, 1us * partner.io_thread_delay_us()) >=
+      detector_.get_timeouts().tolerated_link_delay;
+  const auto needs_partner = [&peer = session->get_peer()](const auto& entry) {
+    return entry.second.is_held_by(peer.boot_id) && !entry.second.is_mirrored_in(peer.session_id);
+  };
+  return {.has_session = true,
+          .has_control_message = session->take_activity(),
+          .control_delay = session->measure_delay(has_delay),
+          .data_path = data_path_sample_,
+          .is_machine_congested = has_delay && options_.is_machine_congested(),
+          .can_replace_partner =
+              has_delay && std::ranges::none_of(store_.get_state().volumes, needs_partner)};
+}
+
+void Coordinator::check_partner() {
   const ArrayState& state = store_.get_state();
   const wire::ControllerReport& partner = heartbeats_.get_partner_report();
-  partnership_->tick(elapsed, *state.config,
-                     heartbeats_.get_live_partner_boot_id() != 0 && partner.serving());
+  partnership_->tick(*state.config, detector_.get_live_partner_boot_id() != 0 &&
+                                        partner.serving() && !partner.is_delaying_rejoin());
 
   MirrorSession* session = get_session();
-  const bool has_fewer_paths =
-      session == nullptr && partner.host_path_count() < front_end_->list_host_paths().size();
-  partner_deficit_duration_ =
-      has_fewer_paths && heartbeats_.get_live_partner_boot_id() != 0 && partner.serving()
-          ? partner_deficit_duration_ + elapsed
-          : Duration();
   if (session == nullptr) {
     if (config_updates_.get_oldest_stored_generation()) {
       wake_loop();  // The update may wait for the report in the partner's mailbox.
     }
     return;
-  }
-  if (heartbeats_.has_connected_partner_stalled()) {
-    session->close(
-        make_error(StatusCode::kDeadlineExceeded, "the partner's heartbeat mailbox has stalled"));
   }
   // Until its handover is complete, a drained partner forwards the requests of hosts.
   if (observe().is_partner_drained && get_common_generation() >= state.generation) {
@@ -84,7 +104,7 @@ void Coordinator::check_partner(Duration elapsed) {
 }
 
 void Coordinator::check_isolation() {
-  const bool is_reachable = heartbeats_.is_enclosure_reachable();
+  const bool is_reachable = detector_.is_enclosure_reachable();
   if (!is_reachable) {
     config_updates_.refuse_queued_updates(
         make_error(StatusCode::kUnavailable, "the controller cannot reach the enclosure"));
@@ -98,7 +118,7 @@ void Coordinator::check_isolation() {
   const bool has_session = get_session() != nullptr && get_session()->is_open();
   const bool is_cut_off =
       !is_reachable && (is_isolated_ || !is_last_controller() ||
-                        heartbeats_.get_enclosure_silence() >= last_controller_isolation_delay);
+                        detector_.get_enclosure_silence() >= last_controller_isolation_delay);
   const bool is_isolated =
       (!has_session && (is_cut_off || (is_isolated_ && store_.is_stale()))) ||
       is_shutting_down(*store_.get_state().config, options_.shard_options.access.boot_id);
@@ -110,7 +130,7 @@ void Coordinator::check_isolation() {
 }
 
 // Returns whether the partner was down when the enclosure last answered.
-bool Coordinator::is_last_controller() const { return heartbeats_.get_live_partner_boot_id() == 0; }
+bool Coordinator::is_last_controller() const { return detector_.get_live_partner_boot_id() == 0; }
 
 // Reports progress to the watchdog only if every shard answers.
 void Coordinator::check_shards() {
@@ -142,7 +162,7 @@ void Coordinator::refresh_checkpoints_if_awaited() {
            !volume.record.is_complete_on_drives(volume.get_checkpoint_lsn());
   };
   const TimePoint now = reactor_.get_time();
-  if (now >= next_checkpoint_refresh_time_ && heartbeats_.is_enclosure_reachable() &&
+  if (now >= next_checkpoint_refresh_time_ && detector_.is_enclosure_reachable() &&
       (statistics_.full_journal_pool_count > 0 ||
        std::ranges::any_of(store_.get_state().volumes, is_unprotected))) {
     next_checkpoint_refresh_time_ = now + checkpoint_refresh_interval;
@@ -173,10 +193,8 @@ Observations Coordinator::observe() const {
   if (const MirrorSession* session = get_session()) {
     observations.session = session->get_peer();
     observations.protected_boot_id = session->get_peer().boot_id;
-  } else if (heartbeats_.get_generation() >= state.generation &&
-             !heartbeats_.is_partner_unknown()) {
-    observations.protected_boot_id =
-        partner_deficit_duration_ < yield_delay ? heartbeats_.get_live_partner_boot_id() : 0;
+  } else if (heartbeats_.get_generation() >= state.generation) {
+    observations.protected_boot_id = detector_.get_protected_boot_id();
   }
   observations.unrecoverable_volume_ids =
       recovery_failures_.list_deferred_volumes(reactor_.get_time());
@@ -213,6 +231,14 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_write_count(statistics_.write_count);
   report.set_resync_sent_bytes(statistics_.resync_sent_bytes);
   report.set_cache_id(cache_monitor_ ? cache_monitor_->get_cache_id() : 0);
+  report.set_io_thread_delay_us(
+      static_cast<uint32_t>(std::clamp<Duration>(data_path_sample_.thread_delay, 1us, 1h) / 1us));
+  report.set_lacks_drive_connection(data_path_sample_.lacks_drive_connection);
+  if (partnership_) {
+    report.set_is_delaying_rejoin(partnership_->is_delaying_rejoin());
+    report.set_failed_part(partnership_->get_failed_part());
+  }
+  report.set_fenced_boot_id(fenced_boot_id_);
   feed_.add_figures(report);
   return report;
 }
@@ -228,9 +254,7 @@ void Coordinator::exchange_reports() {
 
 Heartbeat Coordinator::make_heartbeat() {
   heartbeat_confirmation_sequence_ = confirmations_.get_last_sequence();
-  wire::ControllerReport report = make_report();
-  report.clear_host_paths();
-  Heartbeat heartbeat{.payload = report.SerializeAsString()};
+  Heartbeat heartbeat{.payload = encode_mailbox_report(make_report())};
   if (cache_monitor_) {
     cache_monitor_->save_store_position(
         options_.shard_options.access.witness->get_known_position());
@@ -262,14 +286,14 @@ ArrayView Coordinator::get_view() const {
       .config = state.config,
       .generation = state.generation,
       .drive_bytes = state.drive_bytes,
-      .enclosure_reachable = heartbeats_.is_enclosure_reachable(),
+      .enclosure_reachable = detector_.is_enclosure_reachable(),
       .enclosure = options_.shard_options.access.witness->get_status(),
       .mirror_connected = session != nullptr,
       .mirror_protocol = session != nullptr ? session->get_peer().protocol_version : uint16_t{0}};
   view.controllers[to_index(view.local_slot)] = {.online = true, .report = make_report()};
   const bool has_session_report = session != nullptr && session->get_partner_report() != nullptr;
   view.controllers[to_index(get_partner(view.local_slot))] = {
-      .online = session != nullptr || heartbeats_.get_live_partner_boot_id() != 0,
+      .online = session != nullptr || detector_.get_live_partner_boot_id() != 0,
       .report =
           has_session_report ? *session->get_partner_report() : heartbeats_.get_partner_report()};
   view.record_format_level = record_format_level_;

@@ -7,11 +7,6 @@
 namespace dyad {
 namespace {
 
-// A session that ends sooner counts as a flap.
-constexpr Duration flap_duration = 2s;
-constexpr uint32_t max_flap_count = 5;
-constexpr Duration base_rejoin_delay = 25ms;
-constexpr Duration base_failback_delay = 100ms;
 // Room for a message's header, and for a report with every host's paths.
 constexpr uint32_t max_control_bytes = 64 * kib;
 
@@ -28,10 +23,11 @@ ChannelOptions make_channel_options(const ShardOptions& options, CacheId cache_i
 }  // namespace
 
 Partnership::Partnership(Reactor& reactor, const ShardOptions& options, CacheId cache_id,
-                         ShardSet& shards, std::function<void()> on_change)
+                         ShardSet& shards, FailureDetector& detector,
+                         std::function<void()> on_change)
     : reactor_(reactor),
       slot_(options.access.slot),
-      failure_timeout_(options.failure_timeout),
+      detector_(detector),
       shards_(shards),
       on_change_(std::move(on_change)),
       connector_(reactor, make_channel_options(options, cache_id), options.shard_count,
@@ -50,20 +46,30 @@ Status Partnership::listen(const wire::ArrayConfig& config) {
                           : Status();
 }
 
-void Partnership::tick(Duration elapsed, const wire::ArrayConfig& config, bool is_partner_serving) {
+void Partnership::tick(const wire::ArrayConfig& config, bool is_partner_ready) {
   DEBUG_ONLY(check_invariants());
-  if (session_ != nullptr) {
-    session_->tick(elapsed, failure_timeout_);
-  } else if (slot_ == Slot::a && is_partner_serving &&
-             reactor_.get_time() - change_time_ >= get_backoff(base_rejoin_delay)) {
-    connector_.dial(
-        *parse_endpoint(get_slot_config(config, Slot::b).mirror_port().advertised_address()));
+  if (session_ == nullptr) {
+    if (slot_ == Slot::a && is_partner_ready && !is_delaying_rejoin()) {
+      connector_.dial(
+          *parse_endpoint(get_slot_config(config, Slot::b).mirror_port().advertised_address()));
+    }
+    return;
+  }
+  session_->send_heartbeat();
+  if (!is_proven_ && session_->is_open() &&
+      detector_.get_healthy_duration() > backoff_.get_proof_duration()) {
+    is_proven_ = true;
+    failed_part_ = wire::NO_FAILED_PART;
+    shards_.mark_links_proven();
   }
 }
 
 bool Partnership::is_stable() const {
-  return session_ != nullptr &&
-         reactor_.get_time() - change_time_ >= get_backoff(base_failback_delay);
+  return session_ != nullptr && reactor_.get_time() - change_time_ >= backoff_.get_failback_delay();
+}
+
+bool Partnership::is_delaying_rejoin() const {
+  return session_ == nullptr && reactor_.get_time() - change_time_ < backoff_.get_rejoin_delay();
 }
 
 bool Partnership::end_closed_session() {
@@ -71,10 +77,7 @@ bool Partnership::end_closed_session() {
     return false;
   }
   session_.reset();
-  const TimePoint now = reactor_.get_time();
-  flap_count_ = now - std::exchange(change_time_, now) < flap_duration
-                    ? std::min(flap_count_ + 1, max_flap_count)
-                    : 0;
+  change_time_ = reactor_.get_time();
   return true;
 }
 
@@ -89,22 +92,29 @@ bool Partnership::begin_connected_session() {
   session_ = std::make_unique<MirrorSession>(reactor_, peer, std::move(connected->channels.back()),
                                              [this] {
                                                if (!session_->is_open()) {
-                                                 shards_.close_links();
+                                                 handle_session_close();
                                                }
                                                on_change_();
                                              });
   connected->channels.pop_back();
+  detector_.record_session_start();
   shards_.open_links(std::move(connected->channels), peer.session_id);
   change_time_ = reactor_.get_time();
   return true;
 }
 
-Duration Partnership::get_backoff(Duration base) const {
-  return flap_count_ == 0 ? Duration() : base * (1 << (flap_count_ - 1));
+void Partnership::handle_session_close() {
+  shards_.close_links();
+  const wire::FailedPart failed_part = detector_.record_session_end();
+  if (failed_part != wire::NO_FAILED_PART) {
+    failed_part_ = failed_part;
+  }
+  backoff_.record_session_end(reactor_.get_time() - change_time_, failed_part,
+                              std::exchange(is_proven_, false));
 }
 
 void Partnership::check_invariants() const {
-  DCHECK_LE(flap_count_, max_flap_count);
+  DCHECK(session_ != nullptr || !is_proven_);
   DCHECK_LE(change_time_, reactor_.get_time());
   DCHECK_EQ(get_session_id() != 0, session_ != nullptr);
 }

@@ -3,18 +3,21 @@
 #include "common/protocol/array_config.pb.h"
 #include "controller/datapath/mirror/mirror_session.h"
 #include "controller/datapath/shard/shard_set.h"
+#include "controller/failover/failure_detector.h"
+#include "controller/failover/rejoin_backoff.h"
 
 namespace dyad {
 
-// The succession of mirror sessions between this boot and its partner. It backs off while sessions
-// keep failing soon after they open.
+// The succession of mirror sessions between this boot and its partner. A session must prove
+// healthy before any commit waits for it, and repeated failures back off.
 class Partnership {
  public:
   Partnership(Reactor& reactor, const ShardOptions& options, CacheId cache_id, ShardSet& shards,
-              std::function<void()> on_change);
+              FailureDetector& detector, std::function<void()> on_change);
 
   Status listen(const wire::ArrayConfig& config);
-  void tick(Duration elapsed, const wire::ArrayConfig& config, bool is_partner_serving);
+  // Call it after the detector's tick.
+  void tick(const wire::ArrayConfig& config, bool is_partner_ready);
 
   // Returns the session, which stays after it has closed until end_closed_session, or null.
   MirrorSession* get_session() const { return session_.get(); }
@@ -23,6 +26,9 @@ class Partnership {
   }
   // Returns whether the session has lasted long enough to move volumes over it.
   bool is_stable() const;
+  bool is_delaying_rejoin() const;
+  // Returns the last part that has ended a session, until a later session is proven.
+  wire::FailedPart get_failed_part() const { return failed_part_; }
 
   // These two return whether they changed the session. Only the coordinator's loop calls them, so
   // the session stays the same from a report of the shards to the transaction planned on it.
@@ -32,17 +38,19 @@ class Partnership {
   void check_invariants() const;
 
  private:
-  Duration get_backoff(Duration base) const;
+  void handle_session_close();
 
   Reactor& reactor_;
   const Slot slot_;
-  const Duration failure_timeout_;
+  FailureDetector& detector_;
   ShardSet& shards_;
   std::function<void()> on_change_;
   SessionConnector connector_;
   std::unique_ptr<MirrorSession> session_;
   TimePoint change_time_;  // When the last session began or ended.
-  uint32_t flap_count_ = 0;
+  RejoinBackoff backoff_;
+  bool is_proven_ = false;
+  wire::FailedPart failed_part_ = wire::NO_FAILED_PART;
 };
 
 }  // namespace dyad

@@ -99,7 +99,8 @@ void HostNode::record_progress(OutstandingRequest& request) {
 
 void HostNode::complete_request(OutstandingRequest& request) {
   const HostIo& io = request.io;
-  if (has_media_error(request) && io.type == OperationType::read && may_fail_read && may_fail_read(io)) {
+  if (has_media_error(request) && io.type == OperationType::read && may_fail_read &&
+      may_fail_read(io)) {
     finish_request(request, lost_contents);
     return;
   }

@@ -296,20 +296,49 @@ void SimulatedArray::pause_controller(Slot slot) {
 }
 
 void SimulatedArray::cut_link(Link link) {
-  const bool is_on_b = link == Link::enclosure_b || link == Link::hosts_b;
-  const Machine& controller = get_controller(is_on_b ? Slot::b : Slot::a).get_machine();
-  const auto cut_from = [&](const Machine& peer) {
+  visit_link(link, [&](const Machine& controller, const Machine& peer) {
     simulation_.record_fault("cut {} <-> {}", controller.name, peer.name);
     network_.cut_link(controller, peer);
     network_.cut_link(peer, controller);
+  });
+}
+
+void SimulatedArray::impair_link(Link link, const LinkImpairment& outbound,
+                                 const LinkImpairment& inbound) {
+  const auto impair_direction = [&](const Machine& source, const Machine& destination,
+                                    const LinkImpairment& impairment) {
+    simulation_.record_fault(
+        "impair {} -> {}: delay={} ms bytes_per_second={} loss_permille={} "
+        "drops_full_size_packets={}",
+        source.name, destination.name, impairment.delay / 1ms, impairment.bytes_per_second,
+        impairment.loss_permille, impairment.drops_full_size_packets);
+    network_.impair_link(source, destination, impairment);
   };
+  visit_link(link, [&](const Machine& controller, const Machine& peer) {
+    impair_direction(controller, peer, outbound);
+    impair_direction(peer, controller, inbound);
+  });
+}
+
+void SimulatedArray::repair_link(Link link) {
+  visit_link(link, [&](const Machine& controller, const Machine& peer) {
+    simulation_.trace_event("repair {} <-> {}", controller.name, peer.name);
+    network_.repair_link(controller, peer);
+    network_.repair_link(peer, controller);
+  });
+}
+
+void SimulatedArray::visit_link(Link link,
+                                absl::FunctionRef<void(const Machine&, const Machine&)> visit) {
+  const bool is_on_b = link == Link::enclosure_b || link == Link::hosts_b;
+  const Machine& controller = get_controller(is_on_b ? Slot::b : Slot::a).get_machine();
   if (link == Link::mirror) {
-    cut_from(get_controller(Slot::b).get_machine());
+    visit(controller, get_controller(Slot::b).get_machine());
   } else if (link == Link::enclosure_a || link == Link::enclosure_b) {
-    cut_from(enclosure_.get_machine());
+    visit(controller, enclosure_.get_machine());
   } else {
     for (HostNode& host : hosts_) {
-      cut_from(host.get_machine());
+      visit(controller, host.get_machine());
     }
   }
 }

@@ -70,10 +70,16 @@ class SimulatedArray {
   void pause_controller(Slot slot);
   // Silently drops the link's packets in both directions.
   void cut_link(Link link);
+  // Impairs the direction from the controller, which is a for the mirror link, and the opposite
+  // one.
+  void impair_link(Link link, const LinkImpairment& outbound, const LinkImpairment& inbound);
+  void repair_link(Link link);
   // Ends every fault, and starts every machine.
   void heal();
 
  private:
+  // Calls `visit` with the controller and each machine at the other end.
+  void visit_link(Link link, absl::FunctionRef<void(const Machine&, const Machine&)> visit);
   wire::ArrayConfig build_config();
   void add_hosts(const wire::ArrayConfig& config);
   std::string find_unsettled_cause();

@@ -21,8 +21,10 @@ FaultInjector::FaultInjector(SimulatedArray& array, Workload& workload)
                                &Self::pause_process,
                                &Self::slow_process,
                                &Self::hang_reactor,
+                               &Self::starve_reactor,
                                &Self::jump_clock,
                                &Self::cut_link,
+                               &Self::impair_link,
                                &Self::cut_connection,
                                &Self::reset_connection,
                                &Self::restart_enclosure,
@@ -221,6 +223,16 @@ void FaultInjector::hang_reactor() {
   }
 }
 
+void FaultInjector::starve_reactor() {
+  if (Process* process = draw_process_to_resume()) {
+    const size_t index = random_.draw_index(process->get_reactor_count());
+    const Duration slowdown = random_.draw_duration(5ms, 700ms);
+    simulation_.record_fault("starve reactor {} of {} for {} ms an iteration", index,
+                             process->get_machine().name, slowdown / 1ms);
+    process->get_reactor(index).set_slowdown(slowdown);
+  }
+}
+
 void FaultInjector::jump_clock() {
   if (Process* process = draw_process_to_resume()) {
     const Duration amount = random_.draw_duration(10ms, 1h);
@@ -263,6 +275,20 @@ void FaultInjector::cut_link() {
       array_.get_network().restore_link(*source, *destination);
     }
   });
+}
+
+void FaultInjector::impair_link() {
+  const auto link =
+      random_.choose_value({Link::mirror, Link::mirror, Link::enclosure_a, Link::enclosure_b});
+  const auto impairment = random_.choose_value<LinkImpairment>(
+      {{.delay = random_.draw_duration(1ms, 400ms)},
+       {.bytes_per_second = 128 * kib << random_.draw_index(9)},
+       {.loss_permille = random_.choose_value({1U, 10U, 100U})},
+       {.drops_full_size_packets = true}});
+  std::array directions{impairment, random_.draw_percent(40) ? LinkImpairment() : impairment};
+  random_.shuffle_elements(directions);
+  array_.impair_link(link, directions[0], directions[1]);
+  schedule_repair([this, link] { array_.repair_link(link); });
 }
 
 void FaultInjector::cut_connection() {

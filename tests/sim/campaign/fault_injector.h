@@ -38,9 +38,11 @@ class FaultInjector {
   void pause_process();
   void slow_process();
   void hang_reactor();
+  void starve_reactor();
   void jump_clock();
   // The network.
   void cut_link();
+  void impair_link();
   void cut_connection();
   void reset_connection();
   // The enclosure.

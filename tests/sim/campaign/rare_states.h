@@ -34,6 +34,8 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"controller isolated", "isolation began"},
     {"isolation ended without a fence", "isolation ended"},
     {"partner's mailbox stalled", "mailbox has stalled"},
+    {"slow mirror link", "the mirror link has been slow"},
+    {"slow I/O thread", "thread of the partner has been slow"},
     {"partner drained", "the partner is drained"},
     {"watchdog kill", "exits: watchdog"},
     {"kill between two cache stores", "between two cache stores"},

@@ -1,10 +1,13 @@
 #include "sim/runtime/network.h"
 
+#include "common/base/timeouts.h"
+
 namespace dyad::sim {
 namespace {
 
 constexpr Duration syn_retransmission_timeout = 1s;
-constexpr Duration max_retransmission_timeout = 200ms;
+constexpr Duration max_retransmission_timeout = 120s;
+constexpr size_t full_size_packet_bytes = 1460;
 
 }  // namespace
 
@@ -61,7 +64,7 @@ size_t Connection::send_bytes(Side side, Bytes data) {
     simulation_.update_digest(data.first(byte_count));
     end.unread_bytes.append(view_text(data.first(byte_count)));
     end.sent.byte_count += byte_count;
-    transmit_segment(side);
+    transmit_segment(side, byte_count);
   }
   return byte_count;
 }
@@ -122,25 +125,6 @@ void Connection::inject_reset() {
   }
 }
 
-void Connection::set_cut(Side sender, bool cut) {
-  if (std::exchange(ends_[sender].cut, cut) && !cut) {
-    schedule_retransmission();
-  }
-}
-
-void Connection::schedule_retransmission() {
-  for (const Side sender : {client, server}) {
-    const Side receiver = get_peer(sender);
-    const bool is_pending = ends_[sender].arrived != ends_[sender].propagated ||
-                            (ends_[receiver].closed && has_input(receiver));
-    if (is_pending && !is_blocked(sender)) {
-      simulation_.schedule_event(
-          simulation_.get_random().draw_duration(100us, max_retransmission_timeout),
-          [self = shared_from_this(), sender] { self->deliver_segments(sender); });
-    }
-  }
-}
-
 bool Connection::is_blocked(Side sender) const {
   const Machine& destination = *ends_[get_peer(sender)].machine;
   return ends_[sender].cut || !destination.powered ||
@@ -150,29 +134,43 @@ bool Connection::is_blocked(Side sender) const {
 void Connection::send_terminator(Side sender, Terminator terminator) {
   if (ends_[sender].sent.terminator < terminator) {
     ends_[sender].sent.terminator = terminator;
-    transmit_segment(sender);
+    transmit_segment(sender, 0);
   }
 }
 
-void Connection::transmit_segment(Side sender) {
+void Connection::transmit_segment(Side sender, size_t byte_count) {
   End& end = ends_[sender];
   const Duration now = simulation_.get_time();
-  end.last_arrival_time = std::max(end.last_arrival_time, now + network_.draw_delay());
-  simulation_.schedule_event(
-      end.last_arrival_time - now, [self = shared_from_this(), sender, position = end.sent] {
-        End& source = self->ends_[sender];
-        source.propagated = {std::min(position.byte_count, source.sent.byte_count),
-                             position.terminator};
-        self->deliver_segments(sender);
-      });
+  const Duration impairment_delay =
+      network_.enqueue_segment(*end.machine, *ends_[get_peer(sender)].machine, byte_count);
+  end.last_arrival_time =
+      std::max(end.last_arrival_time, now + network_.draw_delay() + impairment_delay);
+  simulation_.schedule_event(end.last_arrival_time - now, [self = shared_from_this(), sender,
+                                                           byte_count, position = end.sent] {
+    End& source = self->ends_[sender];
+    source.propagated = {std::min(position.byte_count, source.sent.byte_count),
+                         position.terminator};
+    source.has_full_size_packet |= byte_count >= full_size_packet_bytes;
+    // After a timeout, the congestion window has no room for a new segment.
+    if (source.retransmission_timeout <= tcp_retransmission_timeout) {
+      self->deliver_segments(sender);
+    }
+  });
 }
 
 void Connection::deliver_segments(Side sender) {
-  if (is_blocked(sender)) {
-    return;
-  }
   End& end = ends_[sender];
   const Side receiver = get_peer(sender);
+  if (is_blocked(sender) ||
+      network_.draw_loss(*end.machine, *ends_[receiver].machine, end.has_full_size_packet)) {
+    if (end.retransmission_timeout == Duration()) {
+      start_retransmission_timer(sender, tcp_retransmission_timeout);
+    }
+    return;
+  }
+  end.retransmission_timeout = {};
+  end.has_full_size_packet = false;
+  ++end.delivery_count;
   if (end.closed && !ends_[receiver].closed && end.propagated.byte_count > end.arrived.byte_count &&
       simulation_.get_time() > end.last_arrival_time) {
     simulation_.trace_event("{} delivers bytes after their sender closed it", name_);
@@ -180,9 +178,24 @@ void Connection::deliver_segments(Side sender) {
   end.arrived = end.propagated;
   if (!ends_[receiver].closed) {
     notify_observer(receiver);
-  } else if (has_input(receiver)) {
-    send_terminator(receiver, Terminator::reset);
+  } else if (has_input(receiver) && !end.closed) {
+    // Each segment for a closed socket causes a new reset, which waits for no timer.
+    ends_[receiver].retransmission_timeout = {};
+    ends_[receiver].sent.terminator = Terminator::reset;
+    transmit_segment(receiver, 0);
   }
+}
+
+void Connection::start_retransmission_timer(Side sender, Duration timeout) {
+  ends_[sender].retransmission_timeout = timeout;
+  simulation_.schedule_event(timeout, [self = shared_from_this(), sender, timeout,
+                                       delivery_count = ends_[sender].delivery_count] {
+    const bool is_closed = self->ends_[client].closed && self->ends_[server].closed;
+    if (self->ends_[sender].delivery_count == delivery_count && !is_closed) {
+      self->start_retransmission_timer(sender, std::min(2 * timeout, max_retransmission_timeout));
+      self->deliver_segments(sender);
+    }
+  });
 }
 
 void Connection::notify_observer(Side side) {
@@ -205,12 +218,6 @@ Duration Network::draw_delay() {
 Machine& Network::add_machine(const std::string& name, Duration clock_offset) {
   const std::string address = fmt::format("192.0.2.{}", machines_by_address_.size() + 1);
   return machines_by_address_[address] = {name, address, clock_offset};
-}
-
-void Network::set_powered(Machine& machine, bool powered) {
-  if (!std::exchange(machine.powered, powered) && powered) {
-    schedule_retransmissions();
-  }
 }
 
 Status Network::add_acceptor(const Endpoint& endpoint, Acceptor acceptor) {
@@ -252,17 +259,50 @@ void Network::restore_link(const Machine& source, const Machine& destination) {
   const auto found = std::ranges::find(cut_links_, Link(&source, &destination));
   if (found != cut_links_.end()) {
     cut_links_.erase(found);
-    schedule_retransmissions();
   }
+}
+
+void Network::impair_link(const Machine& source, const Machine& destination,
+                          const LinkImpairment& impairment) {
+  impaired_links_[{&source, &destination}].impairment = impairment;
+}
+
+void Network::repair_link(const Machine& source, const Machine& destination) {
+  impaired_links_.erase({&source, &destination});
+}
+
+Duration Network::enqueue_segment(const Machine& source, const Machine& destination,
+                                  size_t byte_count) {
+  const auto link = impaired_links_.find({&source, &destination});
+  if (link == impaired_links_.end()) {
+    return {};
+  }
+  auto& [impairment, idle_time] = link->second;
+  const Duration now = simulation_.get_time();
+  idle_time = std::max(idle_time, now);
+  if (impairment.bytes_per_second != 0) {
+    idle_time += Duration(byte_count * std::nano::den / impairment.bytes_per_second);
+  }
+  return idle_time - now + impairment.delay;
+}
+
+bool Network::draw_loss(const Machine& source, const Machine& destination, bool is_full_size) {
+  const auto link = impaired_links_.find({&source, &destination});
+  if (link == impaired_links_.end()) {
+    return false;
+  }
+  const LinkImpairment& impairment = link->second.impairment;
+  return (is_full_size && impairment.drops_full_size_packets) ||
+         simulation_.get_random().draw_index(1000) < impairment.loss_permille;
 }
 
 void Network::restore_all_links() {
   cut_links_.clear();
+  impaired_links_.clear();
   for (const auto& connection : get_connections()) {
     connection->set_cut(Connection::client, false);
     connection->set_cut(Connection::server, false);
   }
-  schedule_retransmissions();
 }
 
 bool Network::is_cut(const Machine& source, const Machine& destination) const {
@@ -270,13 +310,9 @@ bool Network::is_cut(const Machine& source, const Machine& destination) const {
 }
 
 bool Network::are_connected(const Machine& first, const Machine& second) const {
-  return !is_cut(first, second) && !is_cut(second, first);
-}
-
-void Network::schedule_retransmissions() {
-  for (const auto& connection : get_connections()) {
-    connection->schedule_retransmission();
-  }
+  return !is_cut(first, second) && !is_cut(second, first) &&
+         !impaired_links_.contains({&first, &second}) &&
+         !impaired_links_.contains({&second, &first});
 }
 
 }  // namespace dyad::sim

@@ -28,10 +28,19 @@ struct NetworkOptions {
   size_t window_bytes = 256 * kib;
 };
 
+// What one direction of a link suffers short of a cut.
+struct LinkImpairment {
+  Duration delay{};
+  uint64_t bytes_per_second = 0;  // 0 is unlimited.
+  uint32_t loss_permille = 0;
+  bool drops_full_size_packets = false;  // As after a reduction of its MTU.
+};
+
 class Network;
 
-// One TCP connection. A cut delays bytes until it ends; it never drops or reorders them. Bytes
-// that were sent before a close are still delivered, however late.
+// One TCP connection. Lost bytes are resent on Linux's timers: with the next segment, or after
+// 200 ms, and from then on only at intervals that double. Bytes that were sent before a close are
+// still delivered, however late.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   enum Side : uint8_t { client, server };
@@ -59,9 +68,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void abandon_socket(Side side);
 
   void inject_reset();
-  void set_cut(Side sender, bool cut);
-  // Delivers, after a retransmission timeout, what a cut has delayed.
-  void schedule_retransmission();
+  void set_cut(Side sender, bool cut) { ends_[sender].cut = cut; }
 
  private:
   enum class Terminator : uint8_t { none, fin, reset };
@@ -87,14 +94,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Position propagated;  // It would have arrived if there were no cut.
     Position arrived;
     Duration last_arrival_time{};
+    bool has_full_size_packet = false;  // Between `arrived` and `propagated`.
+    Duration retransmission_timeout{};  // 0 unless something is lost.
+    uint64_t delivery_count = 0;
   };
 
   static Side get_peer(Side side) { return side == client ? server : client; }
   bool is_blocked(Side sender) const;
   void handle_syn();
   void send_terminator(Side sender, Terminator terminator);
-  void transmit_segment(Side sender);
+  void transmit_segment(Side sender, size_t byte_count);
   void deliver_segments(Side sender);
+  void start_retransmission_timer(Side sender, Duration timeout);
   void notify_observer(Side side);
 
   Network& network_;
@@ -118,7 +129,7 @@ class Network {
 
   // Adds a machine with the next free address.
   Machine& add_machine(const std::string& name, Duration clock_offset);
-  void set_powered(Machine& machine, bool powered);
+  static void set_powered(Machine& machine, bool powered) { machine.powered = powered; }
 
   Status add_acceptor(const Endpoint& endpoint, Acceptor acceptor);
   void remove_acceptor(const Endpoint& endpoint) { acceptors_.erase(endpoint); }
@@ -130,16 +141,27 @@ class Network {
   // Silently drops the packets of one direction. Cuts nest.
   void cut_link(const Machine& source, const Machine& destination);
   void restore_link(const Machine& source, const Machine& destination);
-  // Ends every cut, of links and of single connections.
+  // Replaces the impairment of one direction.
+  void impair_link(const Machine& source, const Machine& destination,
+                   const LinkImpairment& impairment);
+  void repair_link(const Machine& source, const Machine& destination);
+  // Returns the delay that the link's impairment adds to a segment, which occupies its bandwidth.
+  Duration enqueue_segment(const Machine& source, const Machine& destination, size_t byte_count);
+  bool draw_loss(const Machine& source, const Machine& destination, bool is_full_size);
+  // Ends every impairment and every cut, of links and of single connections.
   void restore_all_links();
   bool is_cut(const Machine& source, const Machine& destination) const;
+  // Returns whether neither direction is cut or impaired.
   bool are_connected(const Machine& first, const Machine& second) const;
 
  private:
   using Link = std::pair<const Machine*, const Machine*>;
+  struct ImpairedLink {
+    LinkImpairment impairment;
+    Duration idle_time{};  // When its queue will be empty.
+  };
 
   std::vector<std::shared_ptr<Connection>> get_connections();
-  void schedule_retransmissions();
 
   Simulation& simulation_;
   NetworkOptions options_;
@@ -148,6 +170,7 @@ class Network {
   std::map<Endpoint, Acceptor> acceptors_;
   std::vector<std::weak_ptr<Connection>> connections_;
   std::vector<Link> cut_links_;
+  std::map<Link, ImpairedLink> impaired_links_;
 };
 
 }  // namespace dyad::sim

@@ -41,7 +41,7 @@ std::vector<Reactor*> Process::get_worker_reactors() {
 
 bool Process::is_healthy() const {
   return is_runnable() && slowdown_ == Duration::zero() &&
-         std::ranges::none_of(reactors_, [](const auto& reactor) { return reactor->is_hung(); });
+         std::ranges::all_of(reactors_, &SimulatedReactor::is_healthy);
 }
 
 void Process::resume() {
@@ -49,6 +49,7 @@ void Process::resume() {
   slowdown_ = {};
   for (const auto& reactor : reactors_) {
     reactor->set_hung(false);
+    reactor->set_slowdown({});
     reactor->wake();
   }
 }

@@ -159,7 +159,8 @@ void SimulatedReactor::schedule_iteration(Duration delay) {
     return;
   }
   wakeup_time_ = now + delay;
-  iteration_time_ = std::max(wakeup_time_, work_end_time_) + process_.draw_scheduling_delay();
+  iteration_time_ =
+      std::max(wakeup_time_, work_end_time_) + process_.draw_scheduling_delay() + slowdown_;
   simulation_.schedule_event(iteration_time_ - now, [task = iteration_task_] {
     if (!task->cancelled) {
       task->callback();

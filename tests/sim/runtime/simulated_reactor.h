@@ -50,7 +50,9 @@ class SimulatedReactor final : public Reactor {
   // Destroys all queued work without running it.
   void discard_work();
 
-  bool is_hung() const { return hung_; }
+  bool is_healthy() const { return !hung_ && slowdown_ == Duration(); }
+  // Delays each iteration by `slowdown`, as if the thread were starved.
+  void set_slowdown(Duration slowdown) { slowdown_ = slowdown; }
   void set_hung(bool hung) { hung_ = hung; }
 
  private:
@@ -80,6 +82,7 @@ class SimulatedReactor final : public Reactor {
   Simulation& simulation_;
   std::string name_;
   bool hung_ = false;
+  Duration slowdown_{};
   // The time at which the reactor becomes ready, and the later time at which it runs.
   Duration wakeup_time_ = Duration::max();
   Duration iteration_time_ = Duration::max();

@@ -19,6 +19,7 @@ class DriveQueue : private DriveCompletionHandler {
 
   // Abandons the connection for a new one. Commands in flight complete as `disconnected`.
   void reconnect();
+  bool can_submit() const { return client_->get_free_command_count() > 0; }
   // See DrivePort::can_start_request.
   void set_request_byte_limit(uint64_t byte_count) { request_byte_limit_ = byte_count; }
 

@@ -5,17 +5,23 @@ namespace {
 
 // The record and forwarding windows of a correct partner allow a third of this.
 constexpr size_t max_unsent_bytes = 16 * size_t{max_transfer_bytes};
+// It makes a probe larger than a jumbo frame. Every release ignores it.
+constexpr std::array<std::byte, 9000> probe_padding{};
 
 }  // namespace
 
 MirrorLink::MirrorLink(Reactor& reactor, DetachedChannel channel, SessionId session_id,
-                       FrameAllocator& frames, DeferredCall& on_activity,
+                       FrameAllocator& frames, LinkGauge& gauge, DeferredCall& on_activity,
                        MirrorLinkHandler& handler)
-    : channel_(Channel::adopt(reactor, std::move(channel), *this)),
+    : reactor_(reactor),
+      channel_(Channel::adopt(reactor, std::move(channel), *this)),
       session_id_(session_id),
       frames_(frames),
+      gauge_(gauge),
       on_activity_(on_activity),
-      handler_(handler) {}
+      handler_(handler) {
+  watch_partner();
+}
 
 bool MirrorLink::can_send_backlog() const {
   const size_t oldest_index = (sent_backlog_count_ - backlog_window_size_) % backlog_window_.size();
@@ -40,9 +46,11 @@ uint64_t MirrorLink::request_probe() {
 void MirrorLink::send_progress() {
   local_.granted_record_count = local_.received_record_count + frames_.get_mirror_reserve();
   local_.needs_space = frames_.is_exhausted() ? 1 : 0;
-  if (local_ != sent_) {
-    channel_->send_message(static_cast<uint16_t>(MirrorMessage::link_progress),
-                           view_struct(local_));
+  const bool is_due = std::exchange(is_progress_due_, false);
+  if (is_due || local_ != sent_) {
+    const bool is_padded = is_due && !is_proven_ && local_.probe_sequence != sent_.probe_sequence;
+    channel_->send_message(static_cast<uint16_t>(MirrorMessage::link_progress), view_struct(local_),
+                           is_padded ? Bytes(probe_padding) : Bytes());
     sent_ = local_;
   }
   DEBUG_ONLY(check_invariants());
@@ -55,16 +63,24 @@ void MirrorLink::check_invariants() const {
   DCHECK_LE(remote_.answered_probe_sequence, sent_.probe_sequence);
 }
 
-bool MirrorLink::watch_partner(Duration elapsed) {
-  if (!is_probe_answered(watched_probe_sequence_)) {
-    answer_delay_ += elapsed;
-    return true;
-  }
-  answer_delay_ = {};
-  if (has_unwatched_traffic_) {
+void MirrorLink::watch_partner() {
+  if (!gauge_.probe.is_pending()) {
+    if (is_proven_ && !has_unwatched_traffic_) {
+      gauge_.probe.reset();
+      return;
+    }
     watched_probe_sequence_ = request_probe();
+    has_unwatched_traffic_ = false;
+    gauge_.probe.start_probe(reactor_.get_time());
   }
-  return std::exchange(has_unwatched_traffic_, false);
+  // An unanswered probe is repeated: a later segment lets TCP detect a loss without its timeout.
+  is_progress_due_ = true;
+  on_activity_.schedule();
+}
+
+void MirrorLink::mark_proven() {
+  is_proven_ = true;
+  on_activity_.schedule();
 }
 
 Status MirrorLink::on_message(uint16_t type, Bytes body) {
@@ -73,6 +89,7 @@ Status MirrorLink::on_message(uint16_t type, Bytes body) {
                             channel_->get_unsent_bytes());
   }
   on_activity_.schedule();
+  add_bytes(gauge_.received_bytes, body.size());
   const auto message = static_cast<MirrorMessage>(type);
   if (message == MirrorMessage::link_progress) {
     return receive_progress(body);
@@ -96,6 +113,10 @@ Status MirrorLink::receive_progress(Bytes body) {
   }
   remote_ = *progress;
   local_.answered_probe_sequence = remote_.probe_sequence;
+  if (gauge_.probe.is_pending() && is_probe_answered(watched_probe_sequence_)) {
+    gauge_.probe.finish_probe(reactor_.get_time());
+    gauge_.probed_session_id = session_id_;
+  }
   return {};
 }
 

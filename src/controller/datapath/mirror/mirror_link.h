@@ -3,6 +3,7 @@
 #include "common/link/channel.h"
 #include "common/protocol/mirror_messages.h"
 #include "controller/datapath/cache/frame_allocator.h"
+#include "controller/datapath/mirror/link_gauge.h"
 
 namespace dyad {
 
@@ -24,7 +25,9 @@ class MirrorLink : private ChannelHandler {
  public:
   // `on_activity` is scheduled after each message, and must call send_progress.
   MirrorLink(Reactor& reactor, DetachedChannel channel, SessionId session_id,
-             FrameAllocator& frames, DeferredCall& on_activity, MirrorLinkHandler& handler);
+             FrameAllocator& frames, LinkGauge& gauge, DeferredCall& on_activity,
+             MirrorLinkHandler& handler);
+  ~MirrorLink() override { gauge_.probe.reset(); }
 
   SessionId get_session_id() const { return session_id_; }
   bool supports_revocation() const { return channel_->get_version() >= revocation_mirror_protocol; }
@@ -52,6 +55,7 @@ class MirrorLink : private ChannelHandler {
   void send(MirrorMessage type, const Header& header, Bytes payload = {}) {
     channel_->send_message(static_cast<uint16_t>(type), view_struct(header), payload);
     has_unwatched_traffic_ = true;
+    add_bytes(gauge_.sent_bytes, payload.size());
   }
 
   // Returns the sequence of a probe that the next send_progress will send.
@@ -63,23 +67,31 @@ class MirrorLink : private ChannelHandler {
   // Sends new credits, probes and answers in one message.
   void send_progress();
 
-  // Times the partner's answers while there is traffic, and returns whether it is still waiting
-  // for one. `elapsed` excludes this controller's own stalls.
-  bool watch_partner(Duration elapsed);
-  Duration get_answer_delay() const { return answer_delay_; }
+  // Times one probe at a time in the gauge, while the link has traffic or is not yet proven.
+  void watch_partner();
+  // Until the failure detector has found the session healthy, no resync ends.
+  bool is_proven() const { return is_proven_; }
+  void mark_proven();
 
   void check_invariants() const;
 
  private:
   static constexpr size_t live_window_size = 384;
 
+  // A counter has one writer, so it needs no locked instruction.
+  static void add_bytes(std::atomic<uint64_t>& counter, size_t byte_count) {
+    counter.store(counter.load(std::memory_order_relaxed) + byte_count, std::memory_order_relaxed);
+  }
+
   Status on_message(uint16_t type, Bytes body) override;
   void on_close(const Status& cause) override { handler_.on_link_failure(cause); }
   Status receive_progress(Bytes body);
 
+  Reactor& reactor_;
   std::unique_ptr<Channel> channel_;
   const SessionId session_id_;
   FrameAllocator& frames_;
+  LinkGauge& gauge_;
   DeferredCall& on_activity_;
   MirrorLinkHandler& handler_;
   LinkProgress local_;
@@ -91,7 +103,8 @@ class MirrorLink : private ChannelHandler {
   size_t backlog_window_size_ = 1;
   bool has_unwatched_traffic_ = false;
   uint64_t watched_probe_sequence_ = 0;
-  Duration answer_delay_{};
+  bool is_progress_due_ = false;
+  bool is_proven_ = false;
 };
 
 }  // namespace dyad

@@ -48,7 +48,8 @@ bool MirrorSender::poll() {
     sent_lsn_ = record.descriptor.lsn;
   }
   // An owner that recovered from the journal must load its own cache before both are listed.
-  if (phase_ == Phase::resyncing && send_backlog() && log_.is_complete() && scrub_records()) {
+  if (phase_ == Phase::resyncing && send_backlog() && log_.is_complete() && scrub_records() &&
+      link_->is_proven()) {
     phase_ = Phase::awaiting_resync_ack;
     sent_lsn_ = log_.get_last_lsn();
     link_->send(MirrorMessage::resync_end, get_position());

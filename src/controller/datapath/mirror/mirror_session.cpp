@@ -22,13 +22,17 @@ void MirrorSession::close(const Status& cause) {
   }
 }
 
-void MirrorSession::tick(Duration elapsed, Duration timeout) {
-  announce_generation(generation_);
-  silence_ += elapsed;
-  if (silence_ >= timeout) {
-    close(make_error(StatusCode::kDeadlineExceeded, "no heartbeat for {:.0f} ms",
-                     to_milliseconds(silence_)));
+Duration MirrorSession::measure_delay(bool is_needed) {
+  const TimePoint now = reactor_.get_time();
+  if (!delay_probe_.is_pending()) {
+    if (is_needed && can_probe()) {
+      delay_probe_.start_probe(now);
+      probe_generation([this](uint64_t) { delay_probe_.finish_probe(reactor_.get_time()); });
+    } else {
+      delay_probe_.reset();
+    }
   }
+  return delay_probe_.get_delay(now);
 }
 
 void MirrorSession::announce_generation(uint64_t generation) {
@@ -55,7 +59,7 @@ void MirrorSession::probe_generation(Callback<void(uint64_t)> on_reply) {
 }
 
 Status MirrorSession::on_message(uint16_t type, Bytes body) {
-  silence_ = {};
+  has_activity_ = true;
   last_message_time_ = reactor_.get_time();
   bool is_changed = false;
   if (type == static_cast<uint16_t>(SessionMessage::heartbeat) && body.size() == sizeof(uint64_t)) {

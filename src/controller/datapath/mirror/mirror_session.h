@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/protocol/controller_report.pb.h"
+#include "controller/datapath/mirror/link_gauge.h"
 #include "controller/datapath/mirror/session_connector.h"
 
 namespace dyad {
@@ -20,8 +21,13 @@ class MirrorSession : private ChannelHandler {
   const Status& get_close_cause() const { return close_cause_; }
   TimePoint get_last_message_time() const { return last_message_time_; }
 
-  // Sends a heartbeat, and closes the session if the partner has been silent for `timeout`.
-  void tick(Duration elapsed, Duration timeout);
+  // Returns whether a message has arrived since the previous call.
+  bool take_activity() { return std::exchange(has_activity_, false); }
+  // Returns the channel's round trip, which is measured only while `is_needed`.
+  Duration measure_delay(bool is_needed);
+
+  // Repeats the last announced generation.
+  void send_heartbeat() { announce_generation(generation_); }
   void announce_generation(uint64_t generation);
   void send_report(const wire::ControllerReport& report);
 
@@ -44,7 +50,8 @@ class MirrorSession : private ChannelHandler {
   const SessionPeer peer_;
   std::unique_ptr<Channel> channel_;
   Callback<void()> on_change_;
-  Duration silence_{};
+  bool has_activity_ = false;
+  ProbeTimer delay_probe_;
   uint64_t generation_ = 0;
   uint64_t partner_generation_ = 0;
   std::deque<Callback<void(uint64_t)>> probe_callbacks_;  // Oldest first.

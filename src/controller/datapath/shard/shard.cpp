@@ -8,9 +8,6 @@ namespace {
 constexpr Duration tick_interval = 10ms;
 // While writes wait for space, checkpoints must free it in small and frequent steps.
 constexpr Duration exhausted_tick_interval = 2ms;
-// Heartbeats find a dead partner. A shard's answers also queue behind data, and behind other
-// threads on an overloaded machine, so it gets longer.
-constexpr int slow_shard_timeout_factor = 6;
 constexpr size_t scrub_slice_record_count = 128;
 
 HomeOptions make_home_options(const ShardOptions& options) {
@@ -145,10 +142,10 @@ ShardReport Shard::make_report() {
   return report;
 }
 
-void Shard::open_link(DetachedChannel channel, SessionId session_id) {
+void Shard::open_link(DetachedChannel channel, SessionId session_id, LinkGauge& gauge) {
   MirrorLinkHandler& handler = *this;
   context_.link = std::make_unique<MirrorLink>(context_.reactor, std::move(channel), session_id,
-                                               context_.cache.frames, *poll_call_, handler);
+                                               context_.cache.frames, gauge, *poll_call_, handler);
   poll_call_->schedule();
 }
 
@@ -184,6 +181,10 @@ void Shard::set_isolated(bool is_isolated) {
 void Shard::reconnect_drives() {
   context_.foreground_drives.reconnect();
   context_.background_drives.reconnect();
+}
+
+bool Shard::are_drives_connected() const {
+  return context_.foreground_drives.can_submit() && context_.background_drives.can_submit();
 }
 
 void Shard::submit_request(IoRequest& request, bool is_from_partner) {
@@ -317,11 +318,9 @@ void Shard::tick() {
   const bool has_demand = tick_admission(now);
   const bool is_dirty = context_.destage.tick(now, get_cache_pressure());
   const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
-  const bool is_watching =
-      watch_link(std::min(now - std::exchange(last_tick_time_, now), tick_interval));
   poll();
-  if (is_trimming || is_pool_busy || is_dirty || has_demand || is_watching ||
-      !active_volumes_.empty() || !context_.cache.frames.is_mirror_reserve_full()) {
+  if (is_trimming || is_pool_busy || is_dirty || has_demand || !active_volumes_.empty() ||
+      !context_.cache.frames.is_mirror_reserve_full()) {
     start_tick_timer();
   }
 }
@@ -346,19 +345,6 @@ bool Shard::tick_admission(TimePoint now) {
     sample.has_single_copy_data |= !is_stalled && statistics.single_copy_bytes > 0;
   }
   return context_.admission.tick(sample, now);
-}
-
-bool Shard::watch_link(Duration elapsed) {
-  if (context_.link == nullptr || !context_.link->watch_partner(elapsed)) {
-    return false;
-  }
-  if (const Duration delay = context_.link->get_answer_delay();
-      delay > slow_shard_timeout_factor * context_.options.failure_timeout) {
-    on_link_failure(make_error(StatusCode::kDeadlineExceeded,
-                               "a shard of the partner has not answered for {:.0f} ms",
-                               to_milliseconds(delay)));
-  }
-  return true;
 }
 
 CachePressure Shard::get_cache_pressure() const {

@@ -32,11 +32,13 @@ class Shard : private MirrorLinkHandler {
   void apply_assignments(std::vector<VolumeAssignment> assignments);
   ShardReport make_report();
 
-  void open_link(DetachedChannel channel, SessionId session_id);
+  void open_link(DetachedChannel channel, SessionId session_id, LinkGauge& gauge);
+  MirrorLink* get_link() const { return context_.link.get(); }
   void close_link();
   // An isolated controller reaches neither its partner nor the enclosure, and refuses all I/O.
   void set_isolated(bool is_isolated);
   void reconnect_drives();
+  bool are_drives_connected() const;
 
   void submit_request(IoRequest& request, bool is_from_partner);
 
@@ -55,7 +57,6 @@ class Shard : private MirrorLinkHandler {
   void poll_active_volumes();
   void tick();
   bool tick_admission(TimePoint now);
-  bool watch_link(Duration elapsed);
   CachePressure get_cache_pressure() const;
   void start_tick_timer();
   void scrub_records();
@@ -91,7 +92,6 @@ class Shard : private MirrorLinkHandler {
   std::map<VolumeId, VolumeLsn> early_attaches_;
   std::deque<RecordDescriptor> repair_requests_;
   CacheStatistics totals_;
-  TimePoint last_tick_time_;
   bool is_isolated_ = false;
 };
 

@@ -120,10 +120,53 @@ void ShardSet::collect_report(Callback<void(ShardReport)> on_collected) {
   });
 }
 
+DataPathSample ShardSet::sample_health(SessionId session_id) {
+  const TimePoint now = control_reactor_.get_time();
+  DataPathSample sample{.are_links_probed = true};
+  for (uint32_t shard_index = 0; shard_index < gauges_.size(); ++shard_index) {
+    ShardGauge& gauge = gauges_[shard_index];
+    sample.thread_delay = std::max(sample.thread_delay, gauge.thread_probe.get_delay(now));
+    if (shard_index < options_.shard_count) {
+      sample.link_delay = std::max(sample.link_delay, gauge.link.probe.get_delay(now));
+      sample.sent_bytes += gauge.link.sent_bytes;
+      sample.received_bytes += gauge.link.received_bytes;
+      sample.lacks_drive_connection |= !gauge.are_drives_connected;
+      sample.are_links_probed &= gauge.link.probed_session_id == session_id;
+    }
+    if (!gauge.thread_probe.is_pending()) {
+      gauge.thread_probe.start_probe(now);
+      get_reactor(shard_index).post([this, shard_index] { probe_shard(shard_index); });
+    }
+  }
+  sample.sent_bytes -= std::exchange(sampled_sent_bytes_, sample.sent_bytes);
+  sample.received_bytes -= std::exchange(sampled_received_bytes_, sample.received_bytes);
+  return sample;
+}
+
+void ShardSet::probe_shard(uint32_t shard_index) {
+  ShardGauge& gauge = gauges_[shard_index];
+  gauge.thread_probe.finish_probe(get_reactor(shard_index).get_time());
+  if (shard_index < options_.shard_count) {
+    gauge.are_drives_connected = shards_[shard_index]->are_drives_connected();
+    if (MirrorLink* link = shards_[shard_index]->get_link()) {
+      link->watch_partner();
+    }
+  }
+}
+
 void ShardSet::open_links(std::vector<DetachedChannel> channels, SessionId session_id) {
   auto parts = std::make_shared<std::vector<DetachedChannel>>(std::move(channels));
   run_on_shards([this, parts, session_id](uint32_t shard_index) {
-    shards_[shard_index]->open_link(std::move((*parts)[shard_index]), session_id);
+    shards_[shard_index]->open_link(std::move((*parts)[shard_index]), session_id,
+                                    gauges_[shard_index].link);
+  });
+}
+
+void ShardSet::mark_links_proven() {
+  run_on_shards([this](uint32_t shard_index) {
+    if (MirrorLink* link = shards_[shard_index]->get_link()) {
+      link->mark_proven();
+    }
   });
 }
 
@@ -147,7 +190,7 @@ void ShardSet::run_on_shards(const std::function<void(uint32_t)>& work, Callback
     Callback<void()> on_done;
   };
   // Reactors without a shard take part too, so that the watchdog notices if one hangs.
-  const uint32_t part_count = std::max<uint32_t>(options_.shard_count, io_reactors_.size());
+  const auto part_count = static_cast<uint32_t>(gauges_.size());
   auto barrier = std::make_shared<Barrier>(part_count, std::move(on_done));
   for (uint32_t shard_index = 0; shard_index < part_count; ++shard_index) {
     get_reactor(shard_index).post([this, work, barrier, shard_index] {

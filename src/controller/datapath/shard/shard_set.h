@@ -4,6 +4,7 @@
 #include "common/link/channel.h"
 #include "controller/datapath/admission/admission_totals.h"
 #include "controller/datapath/cache/frame_pool.h"
+#include "controller/datapath/mirror/link_gauge.h"
 #include "controller/datapath/volume/assignment.h"
 #include "controller/datapath/volume/shard_options.h"
 #include "controller/frontend/common/io_request.h"
@@ -32,9 +33,12 @@ class ShardSet : public VolumeService {
   void apply_assignments(std::vector<VolumeAssignment> assignments);
   // The report shows the effect of every earlier call. Its volumes are in no particular order.
   void collect_report(Callback<void(ShardReport)> on_collected);
+  // Reads the state of the probes without waiting for any shard, and starts the next ones.
+  DataPathSample sample_health(SessionId session_id);
 
   // `channels` has one element for each shard.
   void open_links(std::vector<DetachedChannel> channels, SessionId session_id);
+  void mark_links_proven();
   void close_links();
   void set_isolated(bool is_isolated);
   void reconnect_drives();
@@ -42,12 +46,19 @@ class ShardSet : public VolumeService {
   void submit(IoRequest& request) override;
 
  private:
+  struct ShardGauge {
+    LinkGauge link;
+    ProbeTimer thread_probe;
+    std::atomic<bool> are_drives_connected = false;
+  };
+
   uint32_t get_shard_index(VolumeId volume_id) const;
   Reactor& get_reactor(uint32_t shard_index) const {
     return *io_reactors_[shard_index % io_reactors_.size()];
   }
   std::vector<std::vector<VolumeAssignment>> split_assignments(
       std::vector<VolumeAssignment> assignments) const;
+  void probe_shard(uint32_t shard_index);
   void start_shard(uint32_t shard_index);
   void post_reservation_change(Reactor& origin, ReservationChange change);
   // Runs `work` for each shard index on that shard's reactor, and then `on_done` here.
@@ -58,6 +69,10 @@ class ShardSet : public VolumeService {
   const ShardOptions options_;
   CacheFile file_;
   ShardSetEvents events_;
+  // One for each shard, and for each further reactor.
+  std::vector<ShardGauge> gauges_{std::max<size_t>(options_.shard_count, io_reactors_.size())};
+  uint64_t sampled_sent_bytes_ = 0;
+  uint64_t sampled_received_bytes_ = 0;
   FramePool pool_;
   std::atomic<int> urgent_shard_count_ = 0;
   AdmissionTotals admission_totals_;

@@ -73,6 +73,36 @@ void check_drive_space(const ArrayView& view, upgrade::Obstacles& warnings) {
   }
 }
 
+void check_failed_part(const ArrayView& view, Slot slot, upgrade::Obstacles& warnings) {
+  const std::string_view partner = to_string(get_partner(slot));
+  const auto add_warning = [&](const char* code, std::string_view cause, std::string_view checks) {
+    warnings.push_back(
+        {code, fmt::format("Controller {} stopped mirroring because {}.", to_string(slot), cause),
+         fmt::format("Check {}. Mirroring resumes by itself.", checks)});
+  };
+  constexpr std::string_view link_checks = "the link's cables, MTU, packet loss, delay and speed";
+  switch (get_live_report(view, slot).failed_part()) {
+    case wire::SILENT_MIRROR_LINK:
+      add_warning("mirror_link_failed", "the mirror link was silent", link_checks);
+      break;
+    case wire::SLOW_MIRROR_LINK:
+      add_warning("mirror_link_slow", "the mirror link was slow", link_checks);
+      break;
+    case wire::PARTNER_IO_THREAD:
+      add_warning("io_thread_slow", fmt::format("an I/O thread of controller {} was slow", partner),
+                  "that machine's CPUs, memory and cache device");
+      break;
+    case wire::PARTNER_ENCLOSURE_LINK:
+      add_warning(
+          "enclosure_link_slow",
+          fmt::format("heartbeats on the enclosure link of controller {} were late", partner),
+          link_checks);
+      break;
+    default:
+      break;
+  }
+}
+
 void check_clocks(const ArrayView& view, upgrade::Obstacles& warnings) {
   const auto [earlier_us, later_us] = std::minmax({get_live_report(view, Slot::a).unix_time_us(),
                                                    get_live_report(view, Slot::b).unix_time_us()});
@@ -104,6 +134,7 @@ upgrade::Obstacles find_warnings(const ArrayView& view) {
   check_clocks(view, warnings);
   for (const Slot slot : all_slots) {
     check_controller(view, slot, warnings);
+    check_failed_part(view, slot, warnings);
     const wire::ControllerReport& report = get_live_report(view, slot);
     if (report.stalled_volume_count() > 0) {
       warnings.push_back({"destage_stalled",

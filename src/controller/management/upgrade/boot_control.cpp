@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "common/base/timeouts.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/gates.h"
 
@@ -11,7 +12,7 @@ namespace {
 constexpr Duration store_retry_delay = 1s;
 
 // Longer than the age of a report, so that an unchanged operation count means no host I/O.
-constexpr Duration host_io_idle_time = 120ms;
+constexpr Duration host_io_idle_time = max_report_age + 5ms;
 // A host that uses all its paths at once never leaves. It fails over on the TCP reset instead.
 constexpr Duration host_io_timeout = 500ms;
 // A command on a closed iSCSI connection waits 5 s on a host with default settings.

@@ -1,0 +1,229 @@
+#include "controller/failover/failure_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/check.h"
+
+namespace dyad {
+namespace {
+
+// The extra time that the partner gets to reconnect after an outage of the enclosure.
+constexpr Duration reconnect_allowance = 500ms;
+// A part is the cause of a delay only if it is this many times slower than the other parts.
+constexpr int slowness_ratio = 4;
+// While a common cause of delays is likely, time counts this many times slower.
+constexpr int congestion_discount = 4;
+constexpr Duration congestion_hold_duration = 100ms;
+// A link that carries a byte in this time (50 MB/s) is busy, not stalled.
+constexpr Duration busy_link_byte_time = 20ns;
+constexpr Duration max_transfer_time = 200ms;
+
+Status make_verdict(std::string_view description, Duration duration) {
+  return make_error(StatusCode::kDeadlineExceeded, "{} for {:.0f} ms", description,
+                    to_milliseconds(duration));
+}
+
+}  // namespace
+
+Status FailureDetector::tick(const HealthSample& sample) {
+  DEBUG_ONLY(check_invariants());
+  const Duration elapsed = timeouts_.tick_interval;
+  enclosure_silence_ += elapsed;
+  track_thread_delays(sample);
+  if (sample.has_session) {
+    track_silence(sample);
+    track_stalls(sample);
+    return judge_session();
+  }
+  path_deficit_duration_ = sample.has_more_host_paths && get_live_partner_boot_id() != 0
+                               ? path_deficit_duration_ + elapsed
+                               : Duration();
+  sessionless_duration_ += elapsed;
+  if (sessionless_duration_ >= timeouts_.shard_timeout) {
+    starved_boot_id_ = 0;
+  }
+  return {};
+}
+
+void FailureDetector::track_thread_delays(const HealthSample& sample) {
+  const auto update_maximum = [&](Duration& maximum, Duration delay) {
+    maximum = std::max(maximum * 7 / 8, std::min(delay, timeouts_.shard_timeout));
+  };
+  update_maximum(own_thread_delay_, sample.data_path.thread_delay);
+  update_maximum(partner_thread_delay_, mailbox_.thread_delay.value_or(Duration()));
+  remaining_congestion_ =
+      sample.is_machine_congested
+          ? congestion_hold_duration
+          : std::max(remaining_congestion_ - timeouts_.tick_interval, Duration());
+}
+
+void FailureDetector::track_silence(const HealthSample& sample) {
+  const Duration elapsed = timeouts_.tick_interval;
+  const DataPathSample& data_path = sample.data_path;
+  session_.control_silence =
+      elapsed + (sample.has_control_message ? Duration() : session_.control_silence);
+  session_.link_silence =
+      elapsed + (data_path.received_bytes > 0 ? Duration() : session_.link_silence);
+  // The answer may be waiting for this controller's own thread.
+  const bool is_own_thread_late = data_path.thread_delay >= timeouts_.tolerated_link_delay;
+  session_.answer_wait =
+      std::min(data_path.link_delay,
+               session_.answer_wait + elapsed / (is_own_thread_late ? congestion_discount : 1));
+}
+
+void FailureDetector::track_stalls(const HealthSample& sample) {
+  const Duration elapsed = timeouts_.tick_interval;
+  const DataPathSample& data_path = sample.data_path;
+  // Without the partner's own figure, its overload cannot be told from a slow link.
+  const bool may_have_common_cause =
+      remaining_congestion_ > Duration() || !mailbox_.thread_delay || !is_mailbox_current();
+  const auto is_excessive = [&](Duration delay, Duration tolerance, Duration other_delay) {
+    return delay >= (may_have_common_cause ? timeouts_.tolerated_congested_delay : tolerance) &&
+           delay >= slowness_ratio * other_delay;
+  };
+  // A sum grows if its part is stalled for more than a third of the time.
+  const auto update_sum = [&](Duration& sum, bool is_stalled) {
+    const Duration increase = elapsed / (may_have_common_cause ? congestion_discount : 1);
+    sum =
+        std::clamp(sum + (is_stalled ? increase : -elapsed / 2), Duration(), timeouts_.stall_limit);
+  };
+
+  const auto byte_count = static_cast<int64_t>(data_path.sent_bytes + data_path.received_bytes);
+  session_.transfer_time =
+      std::min(max_transfer_time, std::max(session_.transfer_time - elapsed, Duration()) +
+                                      byte_count * busy_link_byte_time);
+  const Duration link_delay = session_.transfer_time >= elapsed
+                                  ? std::min(data_path.link_delay, sample.control_delay)
+                                  : data_path.link_delay;
+  update_sum(session_.link_stall_sum, is_excessive(link_delay, timeouts_.tolerated_link_delay,
+                                                   own_thread_delay_ + partner_thread_delay_));
+  update_sum(session_.thread_stall_sum,
+             sample.can_replace_partner && is_mailbox_current() &&
+                 is_excessive(mailbox_.thread_delay.value_or(Duration()),
+                              timeouts_.tolerated_thread_delay, own_thread_delay_));
+  if (data_path.are_links_probed && !mailbox_.lacks_drive_connection &&
+      session_.link_stall_sum + session_.thread_stall_sum == Duration()) {
+    session_.healthy_duration += elapsed;
+  }
+}
+
+Status FailureDetector::judge_session() const {
+  // The other channels are sampled up to two ticks later than the control channel.
+  const Duration other_silence =
+      std::min(session_.link_silence, std::max(mailbox_silence_, enclosure_silence_)) +
+      2 * timeouts_.tick_interval;
+  if (std::min(session_.control_silence, other_silence) >= timeouts_.failure_timeout ||
+      session_.control_silence >= timeouts_.channel_timeout) {
+    return make_verdict("no heartbeat", session_.control_silence);
+  }
+  if (has_mailbox_failed()) {
+    return make_error(StatusCode::kDeadlineExceeded, "the partner's heartbeat mailbox has stalled");
+  }
+  if (session_.answer_wait > timeouts_.shard_timeout) {
+    return make_verdict("a shard of the partner has not answered", session_.answer_wait);
+  }
+  // Without the enclosure, a slow mirror is the only way to commit.
+  if (!is_enclosure_reachable()) {
+    return {};
+  }
+  if (session_.thread_stall_sum >= timeouts_.stall_limit) {
+    return make_verdict("an I/O thread of the partner has been slow", session_.thread_stall_sum);
+  }
+  if (session_.link_stall_sum >= timeouts_.stall_limit) {
+    return make_verdict("the mirror link has been slow", session_.link_stall_sum);
+  }
+  return {};
+}
+
+void FailureDetector::record_heartbeat_reply(const MailboxSample& mailbox, Duration elapsed) {
+  const Duration timeout = timeouts_.failure_timeout;
+  const MailboxSample previous = std::exchange(mailbox_, mailbox);
+  enclosure_silence_ = {};
+  mailbox_silence_ += elapsed;
+  const bool is_same_boot = mailbox.boot_id == previous.boot_id;
+  if (mailbox.boot_id == 0 ||
+      (is_same_boot && mailbox.heartbeat_count == previous.heartbeat_count)) {
+    return;
+  }
+  // One stall or reboot does not make the partner slow.
+  const Duration interval =
+      std::min(std::exchange(mailbox_silence_, {}), is_same_boot ? timeout / 2 : Duration());
+  // While the controllers' ticks coincide, jitter shows no heartbeat and then two.
+  const int heartbeat_count = mailbox.heartbeat_count > previous.heartbeat_count + 1 ? 2 : 1;
+  constexpr Duration tolerated_interval = max_heartbeat_interval * 11 / 10;
+  mailbox_lateness_ =
+      std::clamp(mailbox_lateness_ + interval - heartbeat_count * tolerated_interval, Duration(),
+                 timeout * 5 / 4);
+  // Without hysteresis, the verdict could end between closing the session and the takeover.
+  is_mailbox_slow_ = mailbox_lateness_ >= (is_mailbox_slow_ ? timeout * 3 / 4 : timeout);
+}
+
+void FailureDetector::record_heartbeat_failure() {
+  mailbox_silence_ = has_partner_stalled() ? mailbox_silence_ : -reconnect_allowance;
+}
+
+void FailureDetector::record_session_start() {
+  session_ = {};
+  path_deficit_duration_ = {};
+  starved_boot_id_ = 0;
+}
+
+wire::FailedPart FailureDetector::record_session_end() {
+  sessionless_duration_ = {};
+  starved_boot_id_ = session_.thread_stall_sum >= timeouts_.stall_limit ? mailbox_.boot_id : 0;
+  return find_failed_part();
+}
+
+// The partner may reach its verdict first, so half of a limit is enough to name the part.
+wire::FailedPart FailureDetector::find_failed_part() const {
+  const bool is_control_silent = session_.control_silence >= timeouts_.failure_timeout;
+  if (has_mailbox_failed() && !is_control_silent) {
+    return wire::PARTNER_ENCLOSURE_LINK;
+  }
+  if (!is_mailbox_current()) {
+    return wire::NO_FAILED_PART;
+  }
+  if (is_control_silent) {
+    return wire::SILENT_MIRROR_LINK;
+  }
+  const Duration stall_sum = std::max(session_.thread_stall_sum, session_.link_stall_sum);
+  if (stall_sum < timeouts_.stall_limit / 2 && session_.answer_wait < timeouts_.shard_timeout) {
+    return wire::NO_FAILED_PART;
+  }
+  return stall_sum > session_.link_stall_sum ? wire::PARTNER_IO_THREAD : wire::SLOW_MIRROR_LINK;
+}
+
+bool FailureDetector::is_mailbox_current() const {
+  return !mailbox_.is_disconnected &&
+         std::max(mailbox_silence_, enclosure_silence_) <= 2 * timeouts_.tick_interval;
+}
+
+bool FailureDetector::has_mailbox_failed() const {
+  return mailbox_silence_ >= timeouts_.channel_timeout || is_mailbox_slow_;
+}
+
+bool FailureDetector::has_partner_stalled() const {
+  return mailbox_silence_ >= timeouts_.failure_timeout || is_mailbox_slow_;
+}
+
+BootId FailureDetector::get_live_partner_boot_id() const {
+  return mailbox_.is_disconnected || has_partner_stalled() ? 0 : mailbox_.boot_id;
+}
+
+std::optional<BootId> FailureDetector::get_protected_boot_id() const {
+  if (mailbox_.boot_id == 0 && !has_partner_stalled()) {
+    return std::nullopt;
+  }
+  const bool must_yield =
+      path_deficit_duration_ >= timeouts_.yield_delay || mailbox_.boot_id == starved_boot_id_;
+  return must_yield ? 0 : get_live_partner_boot_id();
+}
+
+void FailureDetector::check_invariants() const {
+  DCHECK_GE(mailbox_silence_, -reconnect_allowance);
+  DCHECK(is_mailbox_slow_ || mailbox_lateness_ < timeouts_.failure_timeout);
+  DCHECK_LE(std::max(session_.link_stall_sum, session_.thread_stall_sum), timeouts_.stall_limit);
+}
+
+}  // namespace dyad

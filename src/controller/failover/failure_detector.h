@@ -1,0 +1,116 @@
+// Decides whether the partner, a link or the enclosure has failed: ticks and measurements in,
+// verdicts out. It has no I/O and no clock. A wrong verdict costs time, never data.
+//
+// Time is counted in this controller's own ticks, and against the partner's mailbox only while the
+// enclosure answers. So neither a stall of this controller nor one of the enclosure makes the
+// partner suspect. journal/failure-detector.md explains the rules.
+#pragma once
+
+#include <optional>
+
+#include "common/base/status.h"
+#include "common/base/timeouts.h"
+#include "common/protocol/controller_report.pb.h"
+#include "controller/datapath/mirror/link_gauge.h"
+
+namespace dyad {
+
+// The partner's mailbox, as one heartbeat has read it.
+struct MailboxSample {
+  BootId boot_id = 0;
+  uint64_t heartbeat_count = 0;
+  bool is_disconnected = false;
+  bool lacks_drive_connection = false;
+  // The partner's DataPathSample::thread_delay. Releases before 1.3.0 do not report it.
+  std::optional<Duration> thread_delay;
+};
+
+// What a controller has measured during one tick.
+struct HealthSample {
+  bool has_session = false;
+  bool has_control_message = false;  // The session's control channel has received one.
+  Duration control_delay{};          // That channel's round trip, which waits behind no data.
+  DataPathSample data_path;
+  // This machine's tasks wait for CPUs, memory or disks.
+  bool is_machine_congested = false;
+  // This controller's cache is in sync for every volume of the partner.
+  bool can_replace_partner = false;
+  // The partner listens for hosts, and has fewer host paths than this controller.
+  bool has_more_host_paths = false;
+};
+
+class FailureDetector {
+ public:
+  explicit FailureDetector(const FailureTimeouts& timeouts) : timeouts_(timeouts) {}
+
+  const FailureTimeouts& get_timeouts() const { return timeouts_; }
+
+  // Call it every tick_interval, without making up for missed ticks. An error is the reason to
+  // close the mirror session.
+  Status tick(const HealthSample& sample);
+
+  // `elapsed` is tick_interval for the heartbeat that a tick has sent, and 0 for an extra one.
+  void record_heartbeat_reply(const MailboxSample& mailbox, Duration elapsed);
+  void record_heartbeat_failure();
+  void record_session_start();
+  // Returns the part that was failing. Either controller may have closed the session.
+  wire::FailedPart record_session_end();
+
+  bool is_enclosure_reachable() const { return enclosure_silence_ < timeouts_.failure_timeout; }
+  Duration get_enclosure_silence() const { return enclosure_silence_; }
+
+  // Returns 0 if the partner is dead, hung or cut off from the enclosure.
+  BootId get_live_partner_boot_id() const;
+  // Returns whether the partner's heartbeats have stopped, or have long been far too slow.
+  bool has_partner_stalled() const;
+  // Outside a session: returns the partner's boot that keeps its volumes, 0 if there is none, and
+  // nothing if an empty mailbox may still be filled by a partner that is reconnecting.
+  std::optional<BootId> get_protected_boot_id() const;
+  // Returns the partner's boot whose slow I/O thread has just ended the session, or 0.
+  BootId get_starved_boot_id() const { return starved_boot_id_; }
+  // Returns for how long the session has carried full-size messages with no recent stall, while
+  // the partner reached the drives.
+  Duration get_healthy_duration() const { return session_.healthy_duration; }
+
+  void check_invariants() const;
+
+ private:
+  struct SessionHealth {
+    Duration control_silence{};
+    Duration link_silence{};  // Of all shards' links together.
+    Duration answer_wait{};   // For the oldest probe of a link.
+    // Leaky sums of the time for which each part was stalled.
+    Duration link_stall_sum{};
+    Duration thread_stall_sum{};
+    Duration transfer_time{};  // The part of a link delay that the bytes carried can explain.
+    Duration healthy_duration{};
+  };
+
+  void track_thread_delays(const HealthSample& sample);
+  void track_silence(const HealthSample& sample);
+  void track_stalls(const HealthSample& sample);
+  Status judge_session() const;
+  wire::FailedPart find_failed_part() const;
+  bool is_mailbox_current() const;
+  bool has_mailbox_failed() const;
+
+  const FailureTimeouts timeouts_;
+
+  MailboxSample mailbox_;
+  Duration enclosure_silence_{};
+  Duration mailbox_silence_{};
+  Duration mailbox_lateness_{};  // A leaky sum of the excess intervals between heartbeats.
+  bool is_mailbox_slow_ = false;
+
+  // Decaying maxima.
+  Duration own_thread_delay_{};
+  Duration partner_thread_delay_{};
+  Duration remaining_congestion_{};
+
+  SessionHealth session_;
+  Duration sessionless_duration_{};
+  Duration path_deficit_duration_{};
+  BootId starved_boot_id_ = 0;
+};
+
+}  // namespace dyad
