@@ -1,1 +1,1 @@
-dyad_add_module(scenario DEPENDS dyad_enclosure dyad_history dyad_lab_array)
+dyad_add_module(scenario DEPENDS dyad_enclosure dyad_history dyad_initiator dyad_lab_array)

@@ -159,6 +159,20 @@ class CycleWriter {
     add_detection_delay();
   }
 
+  // The configuration changes while the target is cut off or paused, and holds a host's write.
+  void add_revocation() {
+    const std::array<std::string, 3> faults{"cut mirror", "cut enclosure-" + target_,
+                                            "pause " + target_};
+    const size_t fault_index = draw_integer(0, faults.size() - 1);
+    add_step("wait balanced");
+    add_fault("hold-writes");
+    add_held_fault(faults[fault_index], fault_index == 0 ? "solo" : "owns-all " + partner_,
+                   "revoke-access");
+    add_step(fault_index == 2 ? "resume " + target_ : "heal");
+    add_step("wait redundant");
+    add_step("check-access");
+  }
+
   // This order leaves the current firmware running in all other cycles.
   void add_upgrade() {
     add_step("wait balanced");
@@ -271,6 +285,7 @@ constexpr auto cycle_kinds = std::to_array<CycleWriter::Kind>({
     {"crash-loop", &CycleWriter::add_crash_loop},
     {"power-loss", &CycleWriter::add_power_loss},
     {"overwrite-cache", &CycleWriter::add_cache_overwrite},
+    {"revoke-access", &CycleWriter::add_revocation},
 });
 
 StatusOr<std::vector<CycleWriter::Kind>> parse_kinds(const std::vector<std::string>& words) {

@@ -9,6 +9,7 @@
 #include "common/format/journal_pool_layout.h"
 #include "common/format/recovery_record.h"
 #include "lab/array/enclosure_admin.h"
+#include "lab/scenario/access_probe.h"
 #include "lab/scenario/observer.h"
 
 namespace dyad::scenario {
@@ -176,6 +177,20 @@ class Player {
 
   Status perform_action(const ReadBack&, const Step&) { return run_sequential_pass("read"); }
 
+  Status perform_action(AccessStep action, const Step& step) {
+    if ((action == AccessStep::hold_writes) != (access_probe_ == nullptr)) {
+      return make_input_error("expected the order hold-writes, revoke-access, check-access");
+    }
+    if (action == AccessStep::hold_writes) {
+      ASSIGN_OR_RETURN(access_probe_,
+                       AccessProbe::create(array_.get_layout().directory, step.timeout));
+      return access_probe_->hold_writes();
+    }
+    return action == AccessStep::revoke_access
+               ? access_probe_->revoke_access()
+               : std::exchange(access_probe_, nullptr)->check_access();
+  }
+
   Status perform_action(const SetDriveRate& rate, const Step&) {
     drive_write_rate_ = rate.bytes_per_second;
     observer_.get_current_event().pause_limit = failure_pause_limit;
@@ -297,6 +312,7 @@ class Player {
   HostLauncher launcher_;
   ChildGroup load_hosts_;
   ChildGroup fill_hosts_;
+  std::unique_ptr<AccessProbe> access_probe_;
   uint32_t running_host_count_ = 0;
   uint64_t drive_write_rate_;
 };

@@ -19,6 +19,9 @@ constexpr uint64_t max_repeat_count = 1'000'000;
 enum class Verb : uint8_t {
   fill_cache,
   read_back,
+  hold_writes,
+  revoke_access,
+  check_access,
   upgrade,
   rollback,
   // These take one argument.
@@ -33,8 +36,10 @@ enum class Verb : uint8_t {
 };
 
 StatusOr<Verb> parse_verb(std::string_view word) {
-  std::vector<std::string_view> names{"fill-cache", "read-back", "upgrade", "rollback", "run",
-                                      "drive-rate", "drain",     "rejoin",  "wait",     "dyad"};
+  std::vector<std::string_view> names{"fill-cache",   "read-back", "hold-writes", "revoke-access",
+                                      "check-access", "upgrade",   "rollback",    "run",
+                                      "drive-rate",   "drain",     "rejoin",      "wait",
+                                      "dyad"};
   names.insert(names.end(), lab::fault_names.begin(), lab::fault_names.end());
   ASSIGN_OR_RETURN(const Verb verb, lab::parse_keyword<Verb>("action", word, names));
   return std::min(verb, Verb::first_fault);
@@ -72,6 +77,12 @@ StatusOr<Action> parse_action(std::string_view text, const std::string& firmware
       return FillCache{};
     case Verb::read_back:
       return ReadBack{};
+    case Verb::hold_writes:
+      return AccessStep::hold_writes;
+    case Verb::revoke_access:
+      return AccessStep::revoke_access;
+    case Verb::check_access:
+      return AccessStep::check_access;
     case Verb::upgrade:
       return OperatorCommand{
           .arguments = {"upgrade", "start",

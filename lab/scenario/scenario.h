@@ -18,6 +18,8 @@ struct Run {
 };
 struct FillCache {};
 struct ReadBack {};
+// The steps of an AccessProbe.
+enum class AccessStep : uint8_t { hold_writes, revoke_access, check_access };
 struct SetDriveRate {
   uint64_t bytes_per_second = 0;
 };
@@ -30,8 +32,8 @@ struct Repeat {
   std::vector<Step> steps;
 };
 
-using Action =
-    std::variant<Wait, Run, FillCache, ReadBack, SetDriveRate, OperatorCommand, lab::Fault, Repeat>;
+using Action = std::variant<Wait, Run, FillCache, ReadBack, AccessStep, SetDriveRate,
+                            OperatorCommand, lab::Fault, Repeat>;
 
 struct Step {
   std::string text;  // The value of `do`.
