@@ -90,11 +90,11 @@ def test_benchmark_refuses_to_upgrade_from_a_substitute_image(tmp_path):
 
 
 def test_campaign_with_every_kind_of_cycle_keeps_every_promise(tmp_path):
-    flags = ["--seed=1", "--cycles=19", "--directory", tmp_path]
+    flags = ["--seed=1", "--cycles=20", "--directory", tmp_path]
     result = run_program(DYAD, "lab", "campaign", *flags, *RUN_FLAGS)
 
     summary = result.stdout.partition("(no fault)")[2].partition("\n\n")[0]
-    assert [int(row.split()[1]) for row in summary.splitlines()[1:]] == [1] * 19 + [19]
+    assert [int(row.split()[1]) for row in summary.splitlines()[1:]] == [1] * 20 + [20]
     assert result.stdout.endswith("Verdict: PASS, every promise held\n")
 
 

@@ -60,7 +60,7 @@ void add_create_command(const Command& parent) {
   const Command command = parent.add_subcommand("create", "Create a volume that reads as zeros");
   const std::string& name = command.add_argument("NAME", "The new volume's name");
   const std::string& size = command.add_argument("--size", "Its size, such as 1GiB");
-  const std::string& block_size = command.add_option("--block-size", "512 or 4096", "4096");
+  const std::string& block_size = command.add_option("--block-size", "512 or 4096", "512");
   const std::string& owner = command.add_option(
       "--owner", "The preferred owner: a or b (default: the one with fewer volumes)");
   set_array_action(command, [&](ArraySession& session) -> Status {

@@ -284,12 +284,36 @@ Task<> Coordinator::announce_state() {
 
 void Coordinator::publish_catalog(Callback<void()> on_applied) {
   Catalog catalog = make_catalog(store_.get_state(), observe(), is_isolated_);
-  catalog.is_restart_pending =
-      is_restart_pending_ ||
-      get_slot_config(*store_.get_state().config, options_.shard_options.access.slot).drained();
+  catalog.is_restart_pending = is_restart_pending();
+  catalog.dependent_host_ids = dependent_host_ids_ = list_dependent_hosts();
   catalog.is_last_controller = is_isolated_ && is_last_controller();
   front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
                              std::move(on_applied));
+}
+
+bool Coordinator::is_restart_pending() const {
+  return is_restart_pending_ ||
+         get_slot_config(*store_.get_state().config, options_.shard_options.access.slot).drained();
+}
+
+// See Catalog::dependent_host_ids.
+std::set<HostId> Coordinator::list_dependent_hosts() const {
+  const MirrorSession* session = get_session();
+  if (!is_restart_pending() || session == nullptr || session->get_partner_report() == nullptr) {
+    return {};
+  }
+  std::set<HostId> host_ids;
+  for (const HostPath& path : front_end_->list_host_paths()) {
+    if (path.is_iscsi) {
+      host_ids.insert(path.host_id);
+    }
+  }
+  for (const wire::HostPath& path : session->get_partner_report()->host_paths()) {
+    if (path.is_iscsi()) {
+      host_ids.erase(path.host_id());
+    }
+  }
+  return host_ids;
 }
 
 void Coordinator::set_restart_pending(bool is_pending) {

@@ -78,6 +78,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void complete_config_updates();
   std::set<VolumeId> list_volumes_to_fence() const;
   bool is_outside_session(BootId boot_id) const;
+  bool is_restart_pending() const;
+  std::set<HostId> list_dependent_hosts() const;
 
   // The failure detector's inputs and the reports, in coordinator_liveness.cpp.
   void tick();
@@ -136,6 +138,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   bool is_checking_shards_ = false;
   bool is_isolated_ = false;
   bool is_restart_pending_ = false;
+  std::set<HostId> dependent_host_ids_;  // As last published.
 
   std::unique_ptr<Timer> tick_timer_;
   bool is_loop_woken_ = false;

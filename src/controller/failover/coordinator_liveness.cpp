@@ -89,6 +89,9 @@ void Coordinator::check_partner() {
     }
     return;
   }
+  if (list_dependent_hosts() != dependent_host_ids_) {
+    publish_catalog([] {});
+  }
   // Until its handover is complete, a drained partner forwards the requests of hosts.
   if (observe().is_partner_drained && get_common_generation() >= state.generation) {
     const SessionPeer& peer = session->get_peer();

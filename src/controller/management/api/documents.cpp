@@ -5,6 +5,8 @@
 
 #include "common/base/limits.h"
 #include "common/config/host_edits.h"
+#include "common/config/luns.h"
+#include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/api/health.h"
@@ -28,17 +30,24 @@ Json describe_portals(const google::protobuf::RepeatedPtrField<wire::PortConfig>
   return portals;
 }
 
+const wire::PortConfig* find_port(const wire::SlotConfig& slot, const wire::HostPath& path) {
+  if (path.is_iscsi()) {
+    return find_iscsi_port(slot, path.port_index());
+  }
+  return std::cmp_less(path.port_index(), slot.nvme_ports_size())
+             ? &slot.nvme_ports(static_cast<int>(path.port_index()))
+             : nullptr;
+}
+
 Json describe_host_paths(const ArrayView& view, HostId host_id) {
   Json paths = Json::array();
   for (const Slot slot : all_slots) {
     const wire::SlotConfig& config = get_slot_config(*view.config, slot);
     for (const wire::HostPath& path : get_live_report(view, slot).host_paths()) {
-      const auto& ports = path.is_iscsi() ? config.iscsi_ports() : config.nvme_ports();
-      if (path.host_id() == host_id && std::cmp_less(path.port_index(), ports.size())) {
-        const wire::PortConfig& port = ports[static_cast<int>(path.port_index())];
+      if (const auto* port = path.host_id() == host_id ? find_port(config, path) : nullptr) {
         paths.push_back({{"controller", to_string(slot)},
                          {"protocol", path.is_iscsi() ? "iscsi" : "nvme"},
-                         {"portal", port.advertised_address()}});
+                         {"portal", port->advertised_address()}});
       }
     }
   }
@@ -206,13 +215,18 @@ Json describe_drives(const ArrayView& view) {
 }
 
 Json describe_host(const ArrayView& view, const wire::HostConfig& host) {
+  const std::map<VolumeId, uint32_t> luns = list_luns(*view.config, host);
   Json volume_names = Json::array();
+  Json lun_by_name = Json::object();
   for (const wire::VolumeConfig& volume : view.config->volumes()) {
-    if (is_volume_mapped(host, volume.id())) {
+    if (const auto entry = luns.find(volume.id()); entry != luns.end()) {
       volume_names.push_back(volume.name());
+      lun_by_name[volume.name()] = get_host_visible_lun(entry->second);
     }
   }
   Json document = summarize_host(view, host);
+  document["luns"] = std::move(lun_by_name);
+  document["skips_relogin_delay"] = host.skips_relogin_delay();
   document["volumes"] = std::move(volume_names);
   return document;
 }
