@@ -189,7 +189,7 @@ paths:
               properties:
                 name: {type: string}
                 size_bytes: {type: integer}
-                block_bytes: {enum: [512, 4096], default: 4096}
+                block_bytes: {enum: [512, 4096], default: 512}
                 owner: *slot
             example: {name: ledger, size_bytes: 1048576, block_bytes: 512, owner: a}
       responses: &volume_responses
@@ -401,8 +401,23 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {volumes: *strings, all_volumes: {type: boolean}}}
+            schema:
+              type: object
+              properties:
+                volumes: *strings
+                all_volumes: {type: boolean}
+                lun: {type: integer, minimum: 0, maximum: 255, description: For a single volume.}
             example: {volumes: [ledger]}
+      responses: *host_responses
+  /v1/hosts/{host}/relogin-delay:
+    post:
+      summary: Answer DefaultTime2Wait=0 in an iSCSI host's logins, which departs from RFC 7143
+      parameters: [*host, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {skip: {type: boolean}}}
+            example: {skip: false}
       responses: *host_responses
   /v1/hosts/{host}/unmap:
     post:
@@ -854,6 +869,12 @@ components:
               protocol: {enum: [nvme, iscsi]}
               portal: {type: string}
         volumes: {type: array, items: {type: string}, x-optional: true, description: Not in the status.}
+        luns:
+          type: object
+          additionalProperties: {type: integer}
+          x-optional: true
+          description: By volume name. Not in the status.
+        skips_relogin_delay: {type: boolean, x-optional: true, description: Not in the status.}
     Upgrade:
       type: object
       properties:

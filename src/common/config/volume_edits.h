@@ -38,8 +38,6 @@ struct VolumeSpec {
 StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
                                                 std::string_view name);
 
-inline uint32_t get_lun(const wire::VolumeConfig& volume) { return volume.nsid() - 1; }
-
 std::vector<Extent> list_extents(const ExtentConfigs& extents);
 // Returns the extents of the volume's reservation: those for data, then those for metadata.
 std::vector<Extent> list_volume_extents(const wire::VolumeConfig& volume);

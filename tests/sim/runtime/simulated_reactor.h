@@ -50,6 +50,7 @@ class SimulatedReactor final : public Reactor {
   // Destroys all queued work without running it.
   void discard_work();
 
+  bool is_hung() const { return hung_; }
   bool is_healthy() const { return !hung_ && slowdown_ == Duration(); }
   // Delays each iteration by `slowdown`, as if the thread were starved.
   void set_slowdown(Duration slowdown) { slowdown_ = slowdown; }

@@ -176,7 +176,7 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
       {"name", volume.name()},
       {"id", volume.id()},
       {"nsid", volume.nsid()},
-      {"lun", get_lun(volume)},
+      {"lun", get_host_visible_lun(get_default_lun(volume))},
       {"uuid", format_uuid(volume.uuid())},
       {"size_bytes", volume.size_bytes()},
       {"used_bytes", used_bytes ? Json(*used_bytes) : Json()},
