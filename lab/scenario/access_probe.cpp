@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "common/base/limits.h"
 #include "common/base/network_namespace.h"
 #include "common/base/polling.h"
 

@@ -34,8 +34,8 @@ struct FailureTimeouts {
   // A mirror link is stalled while its round trip exceeds this. At about 18 ms, its window no
   // longer carries the reference load's busiest shard.
   Duration tolerated_link_delay = std::max(failure_timeout, default_failure_timeout) / 8;
-  // An I/O thread is stalled while posted work waits for longer than this.
-  Duration tolerated_thread_delay = 3 * tolerated_link_delay;
+  // An I/O thread is stalled while posted work waits for longer than this. A write waits twice.
+  Duration tolerated_thread_delay = 3 * tolerated_link_delay / 2;
   // It replaces both tolerances while a common cause of delays is likely.
   Duration tolerated_congested_delay = 8 * tolerated_link_delay;
   // Stalls that add up to this are a failure.

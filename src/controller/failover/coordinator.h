@@ -84,6 +84,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   // The failure detector's inputs and the reports, in coordinator_liveness.cpp.
   void tick();
   HealthSample sample_health();
+  bool can_recover_partner_volumes() const;
   void check_partner();
   void check_isolation();
   bool is_last_controller() const;

@@ -54,16 +54,20 @@ HealthSample Coordinator::sample_health() {
   }
   data_path_sample_ = shards_->sample_health(partnership_->get_session_id());
   const wire::ControllerReport& partner = heartbeats_.get_partner_report();
-  MirrorSession* session = get_session();
-  if (session == nullptr || !session->is_open()) {
-    return {.data_path = data_path_sample_,
-            .has_more_host_paths = partner.serving() && partner.host_path_count() <
-                                                            front_end_->list_host_paths().size()};
-  }
   // The costlier measurements only explain delays, so a healthy array skips them.
   const bool has_delay =
       std::max<Duration>(data_path_sample_.link_delay, 1us * partner.io_thread_delay_us()) >=
       detector_.get_timeouts().tolerated_link_delay;
+  const bool is_machine_congested = has_delay && options_.is_machine_congested();
+  const bool can_recover = has_delay && can_recover_partner_volumes();
+  MirrorSession* session = get_session();
+  if (session == nullptr || !session->is_open()) {
+    return {.data_path = data_path_sample_,
+            .is_machine_congested = is_machine_congested,
+            .can_recover_partner_volumes = can_recover,
+            .has_more_host_paths = partner.serving() && partner.host_path_count() <
+                                                            front_end_->list_host_paths().size()};
+  }
   const auto needs_partner = [&peer = session->get_peer()](const auto& entry) {
     return entry.second.is_held_by(peer.boot_id) && !entry.second.is_mirrored_in(peer.session_id);
   };
@@ -71,9 +75,25 @@ HealthSample Coordinator::sample_health() {
           .has_control_message = session->take_activity(),
           .control_delay = session->measure_delay(has_delay),
           .data_path = data_path_sample_,
-          .is_machine_congested = has_delay && options_.is_machine_congested(),
+          .is_machine_congested = is_machine_congested,
           .can_replace_partner =
-              has_delay && std::ranges::none_of(store_.get_state().volumes, needs_partner)};
+              has_delay && std::ranges::none_of(store_.get_state().volumes, needs_partner),
+          .can_recover_partner_volumes = can_recover};
+}
+
+bool Coordinator::can_recover_partner_volumes() const {
+  bool has_volume = false;
+  for (const auto& [volume_id, volume] : store_.get_state().volumes) {
+    if (!volume.is_held_by(heartbeats_.get_partner_report().boot_id())) {
+      continue;
+    }
+    if (std::ranges::count(volume.record.cache_ids, cache_monitor_->get_cache_id()) == 0 &&
+        !volume.record.is_complete_on_drives(volume.get_checkpoint_lsn())) {
+      return false;
+    }
+    has_volume = true;
+  }
+  return has_volume;
 }
 
 void Coordinator::check_partner() {
@@ -84,8 +104,9 @@ void Coordinator::check_partner() {
 
   MirrorSession* session = get_session();
   if (session == nullptr) {
-    if (config_updates_.get_oldest_stored_generation()) {
-      wake_loop();  // The update may wait for the report in the partner's mailbox.
+    // An update may wait for the report in the partner's mailbox.
+    if (config_updates_.get_oldest_stored_generation() || detector_.get_starved_boot_id() != 0) {
+      wake_loop();
     }
     return;
   }

@@ -31,6 +31,7 @@ Status FailureDetector::tick(const HealthSample& sample) {
   const Duration elapsed = timeouts_.tick_interval;
   enclosure_silence_ += elapsed;
   track_thread_delays(sample);
+  track_starvation(sample);
   if (sample.has_session) {
     track_silence(sample);
     track_stalls(sample);
@@ -40,7 +41,10 @@ Status FailureDetector::tick(const HealthSample& sample) {
                                ? path_deficit_duration_ + elapsed
                                : Duration();
   sessionless_duration_ += elapsed;
-  if (sessionless_duration_ >= timeouts_.shard_timeout) {
+  if (starvation_sum_ >= timeouts_.stall_limit) {
+    starved_boot_id_ = mailbox_.boot_id;
+    sessionless_duration_ = {};
+  } else if (sessionless_duration_ >= timeouts_.shard_timeout) {
     starved_boot_id_ = 0;
   }
   return {};
@@ -56,6 +60,31 @@ void FailureDetector::track_thread_delays(const HealthSample& sample) {
       sample.is_machine_congested
           ? congestion_hold_duration
           : std::max(remaining_congestion_ - timeouts_.tick_interval, Duration());
+}
+
+// Without the partner's own figure, its overload cannot be told from a slow link.
+bool FailureDetector::may_have_common_cause() const {
+  return remaining_congestion_ > Duration() || !mailbox_.thread_delay || !is_mailbox_current();
+}
+
+bool FailureDetector::is_excessive(Duration delay, Duration tolerance, Duration other_delay) const {
+  return delay >= (may_have_common_cause() ? timeouts_.tolerated_congested_delay : tolerance) &&
+         delay >= slowness_ratio * other_delay;
+}
+
+// A sum grows if its part is stalled for more than a third of the time.
+void FailureDetector::update_stall_sum(Duration& sum, bool is_stalled) const {
+  const Duration elapsed = timeouts_.tick_interval;
+  const Duration increase = elapsed / (may_have_common_cause() ? congestion_discount : 1);
+  sum = std::clamp(sum + (is_stalled ? increase : -elapsed / 2), Duration(), timeouts_.stall_limit);
+}
+
+// A replay can take seconds, so only a thread that hardly runs justifies a takeover that needs one.
+void FailureDetector::track_starvation(const HealthSample& sample) {
+  update_stall_sum(starvation_sum_,
+                   sample.can_recover_partner_volumes && is_mailbox_current() &&
+                       is_excessive(mailbox_.thread_delay.value_or(Duration()),
+                                    timeouts_.tolerated_congested_delay, own_thread_delay_));
 }
 
 void FailureDetector::track_silence(const HealthSample& sample) {
@@ -75,20 +104,6 @@ void FailureDetector::track_silence(const HealthSample& sample) {
 void FailureDetector::track_stalls(const HealthSample& sample) {
   const Duration elapsed = timeouts_.tick_interval;
   const DataPathSample& data_path = sample.data_path;
-  // Without the partner's own figure, its overload cannot be told from a slow link.
-  const bool may_have_common_cause =
-      remaining_congestion_ > Duration() || !mailbox_.thread_delay || !is_mailbox_current();
-  const auto is_excessive = [&](Duration delay, Duration tolerance, Duration other_delay) {
-    return delay >= (may_have_common_cause ? timeouts_.tolerated_congested_delay : tolerance) &&
-           delay >= slowness_ratio * other_delay;
-  };
-  // A sum grows if its part is stalled for more than a third of the time.
-  const auto update_sum = [&](Duration& sum, bool is_stalled) {
-    const Duration increase = elapsed / (may_have_common_cause ? congestion_discount : 1);
-    sum =
-        std::clamp(sum + (is_stalled ? increase : -elapsed / 2), Duration(), timeouts_.stall_limit);
-  };
-
   const auto byte_count = static_cast<int64_t>(data_path.sent_bytes + data_path.received_bytes);
   session_.transfer_time =
       std::min(max_transfer_time, std::max(session_.transfer_time - elapsed, Duration()) +
@@ -96,12 +111,14 @@ void FailureDetector::track_stalls(const HealthSample& sample) {
   const Duration link_delay = session_.transfer_time >= elapsed
                                   ? std::min(data_path.link_delay, sample.control_delay)
                                   : data_path.link_delay;
-  update_sum(session_.link_stall_sum, is_excessive(link_delay, timeouts_.tolerated_link_delay,
-                                                   own_thread_delay_ + partner_thread_delay_));
-  update_sum(session_.thread_stall_sum,
-             sample.can_replace_partner && is_mailbox_current() &&
-                 is_excessive(mailbox_.thread_delay.value_or(Duration()),
-                              timeouts_.tolerated_thread_delay, own_thread_delay_));
+  update_stall_sum(session_.link_stall_sum,
+                   is_excessive(link_delay, timeouts_.tolerated_link_delay,
+                                own_thread_delay_ + partner_thread_delay_));
+  update_stall_sum(session_.thread_stall_sum,
+                   sample.can_replace_partner && is_mailbox_current() &&
+                       is_excessive(mailbox_.thread_delay.value_or(Duration()),
+                                    timeouts_.tolerated_thread_delay, own_thread_delay_));
+  session_.thread_stall_sum = std::max(session_.thread_stall_sum, starvation_sum_);
   if (data_path.are_links_probed && !mailbox_.lacks_drive_connection &&
       session_.link_stall_sum + session_.thread_stall_sum == Duration()) {
     session_.healthy_duration += elapsed;
@@ -142,6 +159,7 @@ void FailureDetector::record_heartbeat_reply(const MailboxSample& mailbox, Durat
   enclosure_silence_ = {};
   mailbox_silence_ += elapsed;
   const bool is_same_boot = mailbox.boot_id == previous.boot_id;
+  starvation_sum_ = is_same_boot ? starvation_sum_ : Duration();
   if (mailbox.boot_id == 0 ||
       (is_same_boot && mailbox.heartbeat_count == previous.heartbeat_count)) {
     return;

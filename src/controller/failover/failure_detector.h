@@ -35,6 +35,8 @@ struct HealthSample {
   bool is_machine_congested = false;
   // This controller's cache is in sync for every volume of the partner.
   bool can_replace_partner = false;
+  // The partner has volumes, and this controller is eligible for each, if only by a replay.
+  bool can_recover_partner_volumes = false;
   // The partner listens for hosts, and has fewer host paths than this controller.
   bool has_more_host_paths = false;
 };
@@ -66,7 +68,7 @@ class FailureDetector {
   // Outside a session: returns the partner's boot that keeps its volumes, 0 if there is none, and
   // nothing if an empty mailbox may still be filled by a partner that is reconnecting.
   std::optional<BootId> get_protected_boot_id() const;
-  // Returns the partner's boot whose slow I/O thread has just ended the session, or 0.
+  // Returns the partner's boot that must yield because of a slow I/O thread, or 0.
   BootId get_starved_boot_id() const { return starved_boot_id_; }
   // Returns for how long the session has carried full-size messages with no recent stall, while
   // the partner reached the drives.
@@ -87,6 +89,10 @@ class FailureDetector {
   };
 
   void track_thread_delays(const HealthSample& sample);
+  void track_starvation(const HealthSample& sample);
+  bool may_have_common_cause() const;
+  bool is_excessive(Duration delay, Duration tolerance, Duration other_delay) const;
+  void update_stall_sum(Duration& sum, bool is_stalled) const;
   void track_silence(const HealthSample& sample);
   void track_stalls(const HealthSample& sample);
   Status judge_session() const;
@@ -106,6 +112,8 @@ class FailureDetector {
   Duration own_thread_delay_{};
   Duration partner_thread_delay_{};
   Duration remaining_congestion_{};
+
+  Duration starvation_sum_{};  // As the session's sums. A starved partner may keep no session.
 
   SessionHealth session_;
   Duration sessionless_duration_{};

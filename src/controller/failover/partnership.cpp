@@ -106,7 +106,10 @@ bool Partnership::begin_connected_session() {
 void Partnership::handle_session_close() {
   shards_.close_links();
   const wire::FailedPart failed_part = detector_.record_session_end();
-  if (failed_part != wire::NO_FAILED_PART) {
+  // A starved joiner opens its side of a session late, which looks like a silent link.
+  const bool is_symptom =
+      failed_part_ == wire::PARTNER_IO_THREAD && failed_part == wire::SILENT_MIRROR_LINK;
+  if (failed_part != wire::NO_FAILED_PART && !is_symptom) {
     failed_part_ = failed_part;
   }
   backoff_.record_session_end(reactor_.get_time() - change_time_, failed_part,

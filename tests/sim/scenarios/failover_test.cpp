@@ -291,7 +291,7 @@ TEST(Checks, PauseCheckFailsWhenAHostStaysOnASilentPath) {
   ASSERT_OK(array.write_block({}));
   array.cut_link(Link::hosts_a);
   array.get_hosts().front().submit_io({}, [](history::WriteId) {});
-  EXPECT_TRUE(get_message(array.run_for(3s)).starts_with("pause limit of 2 s"));
+  EXPECT_ERROR(array.run_for(3s), "pause limit of 2 s");
 }
 
 }  // namespace

@@ -246,6 +246,8 @@ void SegmentAllocator::preallocate_next_part() {
       segment_bytes + (offset < segment_bytes ? 0 : layout_.get_index_bytes());
   if (offset == end_offset) {
     segment.is_preallocated = true;
+    segment.needs_erasure = false;
+    segment.has_host_data = false;
     write_headers(segment, Segment::State::freeing);
     preallocation_ = {};
     return;

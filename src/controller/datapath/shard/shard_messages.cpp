@@ -154,7 +154,7 @@ Status Shard::receive_forwarded(MirrorMessage type, Bytes body) {
   }
   ASSIGN_OR_RETURN(IoRequest* const returned, forwarder_.receive_reply(body));
   if (returned != nullptr && has_expired(*returned, context_.reactor.get_time())) {
-    complete_request(*returned, IoStatus::busy);
+    complete_request(*returned, IoStatus::aborted);
   } else if (returned != nullptr) {
     route_request(*returned);
   }

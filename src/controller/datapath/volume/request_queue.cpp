@@ -112,11 +112,7 @@ void RequestQueue::expire_requests(TimePoint now) {
         continue;
       }
       seniority_.remember_request(request);
-      // Unlike `busy`, `aborted` tells the partner or the front end that it may submit the request
-      // again.
-      const bool is_repeatable = (is_throttled && request.progress.is_from_partner) ||
-                                 request.operation == IoOperation::compare_and_write;
-      complete_request(remove_request(request), is_repeatable ? IoStatus::aborted : IoStatus::busy);
+      complete_request(remove_request(request), IoStatus::aborted);
     }
   }
   // Retries leave a class unordered by expiry. Scanning a long queue in every tick would slow its

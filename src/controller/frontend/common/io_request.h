@@ -29,10 +29,10 @@ enum class IoOperation : uint8_t {
 
 enum class IoStatus : uint8_t {
   ok,
-  busy,              // The host must retry, on any path and without limit.
+  busy,  // It may have taken effect. The host must retry, on any path and without limit.
   path_unavailable,  // This controller cannot reach the volume. The catalog says so, or soon will.
   proof_required,    // Not executed. Prove liveness for `challenge`, then submit it again.
-  aborted,           // Not executed: the association ended or its keep-alive timer expired.
+  aborted,           // Not executed: it waited too long, or its association's deadline passed.
   no_such_volume,
   out_of_range,
   media_error,

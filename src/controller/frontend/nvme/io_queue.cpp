@@ -49,11 +49,6 @@ CommandStatus check_command(const Command& command, const Catalog& catalog,
   return check_block_range(*volume, command.get_first_block(), block_count);
 }
 
-bool is_idempotent(IoOperation operation) {
-  return operation != IoOperation::compare_and_write &&
-         operation != IoOperation::change_reservations;
-}
-
 TimePoint get_long_hold_end_time(const Request& request) {
   return request.start_time - request.transfer_wait + long_command_wait_timeout;
 }
@@ -261,8 +256,10 @@ void IoQueue::hold_for_proof(Request& request) {
 // Linux without native multipath fails an I/O after five path errors, and SPDK's library at the
 // first. So their commands are held, unless the partner may offer a better path.
 bool IoQueue::should_resubmit(const Request& request, TimePoint now) const {
-  const bool is_repeatable = !may_have_executed(request.status) ||
-                             (request.status == IoStatus::busy && is_idempotent(request.operation));
+  // A write that took effect twice in one command could undo another host's later write.
+  const bool is_repeatable =
+      !may_have_executed(request.status) ||
+      (request.status == IoStatus::busy && request.operation == IoOperation::read);
   return request.allows_long_hold && is_repeatable && now < get_long_hold_end_time(request) &&
          !association_->deadline.has_passed(now) &&
          (!is_inaccessible(request) || view_.get_catalog().is_last_controller);
@@ -271,7 +268,6 @@ bool IoQueue::should_resubmit(const Request& request, TimePoint now) const {
 void IoQueue::resubmit_request(Request& request) {
   const CatalogVolume* volume = view_.find_volume(request.command.nsid);
   if (is_open() && volume != nullptr && volume->id == request.volume_id) {
-    request.is_resubmitted = is_idempotent(request.operation);
     submit_to_volume(request);
   } else {
     complete_request(request, {.status = CommandStatus::internal_path_error});
@@ -295,9 +291,7 @@ CommandStatus IoQueue::translate_status(const Request& request) const {
     case IoStatus::miscompare:
       return CommandStatus::compare_failure;
     case IoStatus::reservation_conflict:
-      // A conflict claims that nothing changed, but an earlier submission may have taken effect.
-      return request.is_resubmitted ? CommandStatus::internal_path_error
-                                    : CommandStatus::reservation_conflict;
+      return CommandStatus::reservation_conflict;
     case IoStatus::invalid_reservation_parameter:
     case IoStatus::wrong_release_type:
       return CommandStatus::invalid_field;

@@ -22,7 +22,6 @@ struct Request : IoRequest {
   uint32_t received_bytes = 0;
   bool has_digest_error = false;
 
-  bool is_resubmitted = false;
   uint32_t block_bytes = 0;
   uint32_t next_range_index = 0;  // Of Dataset Management.
 };

@@ -243,9 +243,17 @@ TEST_F(NvmeGhostWrite, HostThatCanBeProbedMayCloseAndReconnectAnIdleQueue) {
   }
 }
 
-TEST_F(NvmeGhostWrite, BusyWriteOfAnUntunedHostIsHeldUntilItSucceeds) {
+TEST_F(NvmeGhostWrite, WriteThatMayHaveTakenEffectIsLeftToTheHostToRepeat) {
   target_.volumes.set_interceptor([](IoRequest& request) {
     request.status = IoStatus::busy;
+    return true;
+  });
+  EXPECT_EQ(host_.write_data(1, 0, ByteVector(512)), CommandStatus::internal_path_error);
+}
+
+TEST_F(NvmeGhostWrite, UnstartedWriteOfAnUntunedHostIsHeldUntilItSucceeds) {
+  target_.volumes.set_interceptor([](IoRequest& request) {
+    request.status = IoStatus::aborted;
     return true;
   });
   submit_write(host_.io);
