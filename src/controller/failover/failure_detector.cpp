@@ -119,8 +119,10 @@ void FailureDetector::track_stalls(const HealthSample& sample) {
                        is_excessive(mailbox_.thread_delay.value_or(Duration()),
                                     timeouts_.tolerated_thread_delay, own_thread_delay_));
   session_.thread_stall_sum = std::max(session_.thread_stall_sum, starvation_sum_);
-  if (data_path.are_links_probed && !mailbox_.lacks_drive_connection &&
-      session_.link_stall_sum + session_.thread_stall_sum == Duration()) {
+  session_.is_usable = data_path.are_links_probed && !mailbox_.lacks_drive_connection &&
+                       session_.thread_stall_sum == Duration() &&
+                       session_.link_stall_sum < timeouts_.stall_limit / 2;
+  if (session_.is_usable && session_.link_stall_sum == Duration()) {
     session_.healthy_duration += elapsed;
   }
 }

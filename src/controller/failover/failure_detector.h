@@ -73,6 +73,8 @@ class FailureDetector {
   // Returns for how long the session has carried full-size messages with no recent stall, while
   // the partner reached the drives.
   Duration get_healthy_duration() const { return session_.healthy_duration; }
+  // The same at the last tick, but allowing for the link delay that a resync itself causes.
+  bool is_session_usable() const { return session_.is_usable; }
 
   void check_invariants() const;
 
@@ -86,6 +88,7 @@ class FailureDetector {
     Duration thread_stall_sum{};
     Duration transfer_time{};  // The part of a link delay that the bytes carried can explain.
     Duration healthy_duration{};
+    bool is_usable = false;
   };
 
   void track_thread_delays(const HealthSample& sample);

@@ -56,8 +56,8 @@ void Partnership::tick(const wire::ArrayConfig& config, bool is_partner_ready) {
     return;
   }
   session_->send_heartbeat();
-  if (!is_proven_ && session_->is_open() &&
-      detector_.get_healthy_duration() > backoff_.get_proof_duration()) {
+  if (!is_proven_ && session_->is_open() && detector_.is_session_usable() &&
+      detector_.get_healthy_duration() >= backoff_.get_proof_duration()) {
     is_proven_ = true;
     failed_part_ = wire::NO_FAILED_PART;
     shards_.mark_links_proven();

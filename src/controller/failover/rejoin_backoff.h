@@ -30,7 +30,7 @@ class RejoinBackoff {
     return is_suspect_ ? compute_delay(250ms, attempt_count_, 4s)
                        : compute_delay(25ms, flap_count_, 400ms);
   }
-  // A session must have been healthy for longer than this before a commit waits for the partner.
+  // A session must have been healthy for this long before a commit waits for the partner.
   Duration get_proof_duration() const {
     return is_suspect_ ? compute_delay(1s, std::max(slow_failure_count_, 1U), max_proof_duration)
                        : Duration();

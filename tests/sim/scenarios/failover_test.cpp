@@ -79,12 +79,19 @@ TEST_F(AfterHandover, CrashOfTheOldOwnerNotifiesHostsAtOnce) {
 }
 
 // b starts its delay late, so that it also covers a handover for which a starts a second delay.
-TEST_F(AfterHandover, OldOwnerNotifiesHostsOnceTheNewOwnerHas) {
+TEST(Handover, OldOwnerNotifiesHostsOnceTheNewOwnerHas) {
+  Scenario scenario({});
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.wait_until_settled());
+  ASSERT_OK(scenario.run_under_load(200ms));
+  scenario.administrator.move_volume(1, Slot::b);
+  ASSERT_OK(array.wait_for_message("stores volume 1: holder=b"));
   array.pause_controller(Slot::b);
+  ASSERT_OK(array.wait_for_message("handed_over="));
   ASSERT_OK(array.run_for(15ms));
-  b.resume();
+  scenario.b.resume();
   ASSERT_OK(array.run_for(10ms));
-  administrator.move_volume(3, Slot::b);
+  scenario.administrator.move_volume(3, Slot::b);
   const host::Initiator& initiator = array.get_hosts().front().get_initiator();
   const auto is_optimized = [&](size_t path_index) {
     return initiator.get_ana_state(path_index, 3) == nvme::AnaState::optimized;
@@ -287,8 +294,12 @@ TEST(Checks, HistoryCheckFailsWhenBothCachesSilentlyLoseAWrite) {
 }
 
 TEST(Checks, PauseCheckFailsWhenAHostStaysOnASilentPath) {
-  SimulatedArray array({.hosts = {{.io_timeout = 30s, .keep_alive_timeout = 0s}}});
+  IdleScenario scenario({.hosts = {{.io_timeout = 30s, .keep_alive_timeout = 0s}}});
+  SimulatedArray& array = scenario.array;
   ASSERT_OK(array.write_block({}));
+  const host::Initiator& initiator = array.get_hosts().front().get_initiator();
+  ASSERT_OK(
+      array.wait_until([&] { return initiator.get_ana_state(0, 1) == nvme::AnaState::optimized; }));
   array.cut_link(Link::hosts_a);
   array.get_hosts().front().submit_io({}, [](history::WriteId) {});
   EXPECT_ERROR(array.run_for(3s), "pause limit of 2 s");
