@@ -297,9 +297,7 @@ TEST(Checks, PauseCheckFailsWhenAHostStaysOnASilentPath) {
   IdleScenario scenario({.hosts = {{.io_timeout = 30s, .keep_alive_timeout = 0s}}});
   SimulatedArray& array = scenario.array;
   ASSERT_OK(array.write_block({}));
-  const host::Initiator& initiator = array.get_hosts().front().get_initiator();
-  ASSERT_OK(
-      array.wait_until([&] { return initiator.get_ana_state(0, 1) == nvme::AnaState::optimized; }));
+  ASSERT_OK(array.run_for(100ms));  // An admin command in flight would time out, and end the path.
   array.cut_link(Link::hosts_a);
   array.get_hosts().front().submit_io({}, [](history::WriteId) {});
   EXPECT_ERROR(array.run_for(3s), "pause limit of 2 s");
