@@ -230,6 +230,20 @@ void FaultInjector::starve_reactor() {
     simulation_.record_fault("starve reactor {} of {} for {} ms an iteration", index,
                              process->get_machine().name, slowdown / 1ms);
     process->get_reactor(index).set_slowdown(slowdown);
+    // A mild slowdown is no failure, but it lowers the capacity below what the workload offers.
+    if (slowdown < 150ms) {
+      simulation_.schedule_event(random_.draw_duration(1ms, 500ms), [this] { end_slowdowns(); });
+    }
+  }
+}
+
+void FaultInjector::end_slowdowns() {
+  for (Process* process : {array_.get_controller(Slot::a).get_process(),
+                           array_.get_controller(Slot::b).get_process(),
+                           array_.get_enclosure().get_process()}) {
+    for (size_t index = 0; process != nullptr && index < process->get_reactor_count(); ++index) {
+      process->get_reactor(index).set_slowdown({});
+    }
   }
 }
 

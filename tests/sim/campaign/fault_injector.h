@@ -39,6 +39,7 @@ class FaultInjector {
   void slow_process();
   void hang_reactor();
   void starve_reactor();
+  void end_slowdowns();
   void jump_clock();
   // The network.
   void cut_link();

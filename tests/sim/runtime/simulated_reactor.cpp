@@ -168,6 +168,13 @@ void SimulatedReactor::schedule_iteration(Duration delay) {
   });
 }
 
+void SimulatedReactor::set_slowdown(Duration slowdown) {
+  if (std::exchange(slowdown_, slowdown) > slowdown) {
+    wakeup_time_ = Duration::max();  // The pending iteration no longer waits.
+    schedule_iteration({});
+  }
+}
+
 void SimulatedReactor::schedule_next_timer() {
   if (!timers_.empty()) {
     schedule_iteration(std::max(timers_.begin()->first.first - get_time(), Duration::zero()));

@@ -53,7 +53,7 @@ class SimulatedReactor final : public Reactor {
   bool is_hung() const { return hung_; }
   bool is_healthy() const { return !hung_ && slowdown_ == Duration(); }
   // Delays each iteration by `slowdown`, as if the thread were starved.
-  void set_slowdown(Duration slowdown) { slowdown_ = slowdown; }
+  void set_slowdown(Duration slowdown);
   void set_hung(bool hung) { hung_ = hung; }
 
  private:

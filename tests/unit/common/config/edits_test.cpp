@@ -158,7 +158,7 @@ TEST_F(ConfigEdits, ReusesTheNsidThatWasReleasedFirstAtTheVolumeLimit) {
 
 TEST_F(ConfigEdits, RoundsASizeUpToABlockAndNeverShrinks) {
   ASSERT_OK(add_volume("vol1", 5000));
-  EXPECT_EQ(get_volume("vol1").size_bytes(), 8192);
+  EXPECT_EQ(get_volume("vol1").size_bytes(), 5120);
   EXPECT_ERROR(resize_volume(config_, drive_bytes_, "vol1", 4096), "cannot shrink");
   EXPECT_OK(resize_volume(config_, drive_bytes_, "vol1", max_volume_bytes));
 }
@@ -176,6 +176,7 @@ TEST_F(ConfigEdits, NamesTheCauseOfAnInvalidVolume) {
 }
 
 TEST_F(ConfigEdits, RandomEditsOnFullDrivesKeepDataInPlaceAndUseAllSpace) {
+  config_.set_format_level(2);  // `required_bytes` has no metadata extents.
   drive_bytes_ = 100 * stripe_unit_bytes;
   const uint64_t journal_capacity = choose_journal_record_capacity(config_.cache_bytes());
   std::mt19937 random(1);

@@ -227,8 +227,8 @@ TEST_F(NvmeGhostWrite, DelayedKeepAliveDoesNotReleaseAWriteAfterItsDeadline) {
   submit_write(host_.io);
   EXPECT_FALSE(has_response(host_.io));
   host_.request_event();  // It answers a probe that is older than the write.
-  EXPECT_FALSE(has_response(host_.io));
   EXPECT_EQ(host_.collect_events(), Events{event_liveness_probe});
+  EXPECT_FALSE(has_response(host_.io));
   host_.request_event();
   EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::success);
 }
