@@ -8,8 +8,10 @@ namespace dyad {
 namespace {
 
 constexpr uint64_t preallocation_tag = ~uint64_t{0};  // A header write has its segment's index.
-constexpr uint64_t preallocation_write_bytes = 64 * kib;
-// After each write, preallocation pauses for this multiple of the write's latency.
+// A takeover is slow until the pool is preallocated, so that normally runs without pauses, in
+// writes of a chunk. Beside a journal in use it has writes of this size, and pauses after each for
+// this multiple of its latency.
+constexpr uint64_t paced_preallocation_write_bytes = 64 * kib;
 constexpr int preallocation_pause_factor = 4;
 constexpr Duration preallocation_retry_delay = 1s;
 
@@ -252,7 +254,9 @@ void SegmentAllocator::preallocate_next_part() {
     preallocation_ = {};
     return;
   }
-  preallocation_.submitted_bytes = std::min(preallocation_write_bytes, end_offset - offset);
+  const uint64_t unit_bytes =
+      is_preallocation_paced() ? paced_preallocation_write_bytes : layout_.get_chunk_bytes();
+  preallocation_.submitted_bytes = std::min(unit_bytes - offset % unit_bytes, end_offset - offset);
   preallocation_.submit_time = reactor_.get_time();
   const uint64_t address = offset < segment_bytes
                                ? segment.location.get_segment_address(offset)
@@ -268,7 +272,7 @@ void SegmentAllocator::complete_preallocation_write(DriveStatus status) {
   Duration pause = preallocation_retry_delay;
   if (status == DriveStatus::ok) {
     preallocation_.written_bytes += preallocation_.submitted_bytes;
-    pause = preallocation_pause_factor *
+    pause = (is_preallocation_paced() ? preallocation_pause_factor : 0) *
             std::min(reactor_.get_time() - preallocation_.submit_time, preallocation_retry_delay);
   } else if (status == DriveStatus::media_error) {
     free_.insert(free_.begin(), preallocation_.segment);

@@ -57,6 +57,7 @@ class SegmentAllocator : private DriveCompletionHandler {
   bool is_deleted(VolumeId volume_id);
   void adopt_volumes(Segment& segment, const SegmentHeader& header);
   void mark_segments_for_erasure();
+  bool is_preallocation_paced() const { return !closed_.empty(); }
   void schedule_preallocation();
   void mark_urgent_segments();
   void replace_unallocated_ready_segment();
