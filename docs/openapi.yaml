@@ -821,6 +821,12 @@ components:
         iscsi_portals: *strings
         volume_count: {type: integer}
         host_path_count: {type: integer}
+        portal_takeover:
+          type: object
+          properties:
+            ready: {type: [boolean, "null"], description: Null while the controller is offline or booting.}
+            cause: {type: string, description: Why it is not ready.}
+            adopted_addresses: *strings  # The partner's IP addresses that this controller serves.
         dependent_hosts: *strings  # Those whose paths of one protocol all lead to this controller.
         dirty_bytes: {type: integer}
         single_copy_bytes: {type: integer}

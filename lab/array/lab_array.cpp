@@ -21,8 +21,15 @@ std::vector<std::string> build_arguments(const ArrayLayout& layout, Node node,
   }
   const std::string name = node == Node::enclosure ? "dyad-enclosure" : "dyad-supervisor";
   const std::string& directory = layout.options.program_directory;
-  return {directory.empty() ? get_program_path(name) : directory + "/" + name, "--config",
-          config_path};
+  std::vector<std::string> arguments{
+      directory.empty() ? get_program_path(name) : directory + "/" + name, "--config", config_path};
+  // In the supervisor's process group, dyad-portals shares every fault of the node.
+  if (node != Node::enclosure && layout.options.has_network_namespaces) {
+    arguments.insert(arguments.begin(),
+                     {"/bin/sh", "-c", R"(setpriv --pdeathsig TERM "$0" & exec "$@")",
+                      get_program_path("dyad-portals")});
+  }
+  return arguments;
 }
 
 std::string get_request_path(const ArrayLayout& layout) {

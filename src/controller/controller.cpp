@@ -26,6 +26,10 @@ Controller::Controller(ControllerOptions options)
 
 Controller::~Controller() = default;
 
+void Controller::set_adopted_addresses(const std::set<std::string>& addresses) {
+  front_end_->set_adopted_addresses(addresses);
+}
+
 Task<> Controller::boot() {
   log_info("controller {} is booting: firmware={} boot_id={:016x}", to_string(options_.slot),
            options_.get_firmware_report().version(), boot_id_);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "common/base/array_secret.h"
@@ -72,6 +73,8 @@ class Controller {
   std::optional<CacheFile> get_cache_file() const { return cache_file_; }
 
   bool is_serving() const { return front_end_ != nullptr; }
+  // See FrontEnd. The controller must be listening for hosts.
+  void set_adopted_addresses(const std::set<std::string>& addresses);
 
  private:
   Task<> boot();

@@ -24,6 +24,11 @@ class HostTargets final : public FrontEnd {
     return iscsi_->listen({});
   }
 
+  void set_adopted_addresses(const std::set<std::string>& addresses) override {
+    nvme_->set_adopted_addresses(addresses);
+    iscsi_->set_adopted_addresses(addresses);
+  }
+
   std::vector<HostPath> list_host_paths() const override {
     std::vector<HostPath> paths = nvme_->list_host_paths();
     const std::vector<HostPath> iscsi_paths = iscsi_->list_host_paths();

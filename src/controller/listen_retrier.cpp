@@ -77,7 +77,12 @@ std::vector<std::string> ListenRetrier::list_errors() const {
 
 StatusOr<std::unique_ptr<Listener>> ListenRetrier::listen(const Endpoint& endpoint,
                                                           AcceptCallback on_accept) {
-  return std::make_unique<RetryingListener>(*this, reactor_, endpoint, std::move(on_accept));
+  return std::make_unique<RetryingListener>(
+      *this, reactor_, endpoint,
+      [this, on_accept = std::move(on_accept)](std::unique_ptr<Socket> socket) mutable {
+        on_connection(*socket);
+        on_accept(std::move(socket));
+      });
 }
 
 Status check_slot_addresses(const wire::ArrayConfig& config, Slot slot) {

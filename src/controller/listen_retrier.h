@@ -16,6 +16,9 @@ class ListenRetrier final : public Reactor {
  public:
   explicit ListenRetrier(Reactor& reactor) : reactor_(reactor) {}
 
+  // Sees each accepted connection before its listener's callback does.
+  Callback<void(const Socket&)> on_connection = [](const Socket&) {};
+
   // Calls `try_listen` now, and then periodically until it succeeds or the retry is destroyed.
   class Retry {
    public:

@@ -29,6 +29,8 @@
 #include "controller/management/telemetry/monitor.h"
 #include "controller/management/upgrade/agent.h"
 #include "controller/management/upgrade/local_platform.h"
+#include "controller/observer_pair.h"
+#include "controller/portal_takeover/portal_takeover.h"
 #include "controller/volume_failure_log.h"
 
 namespace dyad {
@@ -193,12 +195,18 @@ Status run_controller(const std::string& config_path) {
   std::optional<ListenRetrier::Retry> api_server_start;
   std::unique_ptr<Controller> controller;
   std::optional<ShutdownSequencer> shutdown_sequencer;
+  PortalTakeover portal_takeover(*control_loop, config.enclosure, [&](const auto& addresses) {
+    controller->set_adopted_addresses(addresses);
+  });
+  listen_retrier.on_connection =
+      std::bind_front(&PortalTakeover::record_connection, &portal_takeover);
+  ObserverPair failover_observers(*monitor, portal_takeover);
 
   options.control_reactor = &listen_retrier;
   options.io_reactors = io_loops->get_reactors();
   options.cache_medium = medium.get();
   options.has_battery = config.cache_battery_backed;
-  options.failover_observer = monitor.get();
+  options.failover_observer = &failover_observers;
   options.wrap_volumes = [&](VolumeService* volumes) { return monitor->wrap_volumes(volumes); };
   options.can_accept_connection = has_spare_descriptors;
   options.get_firmware_report = [&] { return agent.get_firmware_report(); };
@@ -215,6 +223,7 @@ Status run_controller(const std::string& config_path) {
     set_urgent_ports(list_link_ports(config, *control_plane.get_view().config));
     agent.attach_control_plane(control_plane);
     monitor->attach_control_plane(control_plane);
+    portal_takeover.attach_control_plane(control_plane);
     api_server_start.emplace(listen_retrier, [&]() -> Status {
       ASSIGN_OR_RETURN(api_server,
                        api::Server::start(*control_loop, control_plane, &agent, monitor.get()));

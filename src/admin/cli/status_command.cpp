@@ -107,6 +107,26 @@ std::string summarize_power_loss_protection(const Json& status) {
   return protection == "none" ? "no battery; a power loss can lose acknowledged writes" : "";
 }
 
+// Releases before 1.3.0 do not send the member.
+std::string summarize_portal_takeover(const Json& controllers) {
+  std::string text;
+  for (const Json& controller : controllers) {
+    const Json takeover = controller.value("portal_takeover", Json::object());
+    const Json is_ready = takeover.value("ready", Json());
+    if (is_ready == false) {
+      return "no takeover: " + format_member(takeover, "cause");
+    }
+    if (is_ready == true && !takeover.at("adopted_addresses").empty()) {
+      return fmt::format("{} also serves {}", format_member(controller, "slot"),
+                         format_member(takeover, "adopted_addresses"));
+    }
+    if (is_ready == true) {
+      text = "ready for takeover";
+    }
+  }
+  return text;
+}
+
 std::string summarize_space(const Json& status) {
   std::string text =
       fmt::format("{} of {} allocated", format_size_member(status, "allocated_bytes"),
@@ -135,6 +155,7 @@ std::string format_status(const Json& status) {
                                           format_size_member(status, "single_copy_bytes"))) +
          format_line("drives", summarize_space(status)) +
          format_line("power", summarize_power_loss_protection(status)) +
+         format_line("portals", summarize_portal_takeover(status.at("controllers"))) +
          format_line("takeovers", format_member(status, "takeover_count")) +
          format_line("upgrade", summarize_upgrade(status.at("upgrade"))) + "\n" +
          format_controllers(status.at("controllers"));

@@ -24,6 +24,9 @@ struct FrontEndOptions {
   bool (*can_accept_connection)() = [] { return true; };
 };
 
+// A port of the partner that this controller serves has the partner's index plus this value.
+constexpr uint32_t first_adopted_port_index = 100;
+
 // An association through which its host can issue I/O now.
 struct HostPath {
   HostId host_id = 0;
@@ -45,6 +48,9 @@ class FrontEnd {
                               Callback<void()> on_applied) = 0;
   // Called once, after the first catalog is applied. An endpoint's index is its port index.
   virtual Status listen(const std::vector<Endpoint>& endpoints) = 0;
+  // Also listens on the partner's ports that have one of these IP addresses, and on no others of
+  // the partner. It closes no connection.
+  virtual void set_adopted_addresses(const std::set<std::string>& /*addresses*/) {}
   virtual std::vector<HostPath> list_host_paths() const = 0;
 };
 

@@ -7,7 +7,7 @@ Handshake::Handshake(WorkerContext& context, std::unique_ptr<Socket> socket, uin
     : Connection(context, std::move(socket), {}, max_login_segment_bytes),
       id_(id),
       port_index_(port_index),
-      login_(context.reactor, scsi::get_relative_port_id(context.options.slot, port_index)),
+      login_(context.reactor, get_portal_group_tag(context.options.slot, port_index)),
       confirmer_(context.options, context.reactor, login_confirmation_timeout),
       timeout_timer_(context.reactor.create_timer([this] {
         fail(fmt::format("no complete login within {} ms", to_milliseconds(login_timeout)));

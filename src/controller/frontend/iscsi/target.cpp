@@ -28,6 +28,7 @@ class Target final : public FrontEnd, private Router {
   void update_catalog(std::shared_ptr<const Catalog> catalog,
                       Callback<void()> on_applied) override {
     catalog_ = std::move(catalog);
+    endpoints_ = list_endpoints();
     for (const auto& [id, session] : sessions_) {
       if (!is_authorized(session->login, session->port_index)) {
         end_session(*session);
@@ -45,6 +46,12 @@ class Target final : public FrontEnd, private Router {
     is_listening_ = true;
     update_listeners();
     return {};
+  }
+
+  void set_adopted_addresses(const std::set<std::string>& addresses) override {
+    adopted_addresses_ = addresses;
+    endpoints_ = list_endpoints();
+    update_listeners();
   }
 
   std::vector<HostPath> list_host_paths() const override {
@@ -69,12 +76,22 @@ class Target final : public FrontEnd, private Router {
     std::unique_ptr<Listener> listener;
   };
 
+  std::map<uint32_t, Endpoint> list_endpoints() const {
+    std::map<uint32_t, Endpoint> endpoints = catalog_->iscsi_listen_endpoints;
+    for (const auto& [index, portal] :
+         catalog_->iscsi_portals[to_index(get_partner(options_.slot))]) {
+      if (adopted_addresses_.contains(portal.host)) {
+        endpoints[first_adopted_port_index + index] = portal;
+      }
+    }
+    return endpoints;
+  }
+
   // A port opens only once the controller reaches a volume. Until then, a host with a single path
   // keeps reconnecting, where NOT READY would fail its I/O.
   void update_listeners() {
-    const std::map<uint32_t, Endpoint>& endpoints = catalog_->iscsi_listen_endpoints;
-    std::erase_if(ports_, [&](const auto& entry) { return !endpoints.contains(entry.first); });
-    for (const auto& [index, endpoint] : endpoints) {
+    std::erase_if(ports_, [&](const auto& entry) { return !endpoints_.contains(entry.first); });
+    for (const auto& [index, endpoint] : endpoints_) {
       Port& port = ports_[index];
       if (port.endpoint != endpoint) {
         port = {.endpoint = endpoint};
@@ -93,8 +110,7 @@ class Target final : public FrontEnd, private Router {
 
   bool is_authorized(const LoginResult& login, uint32_t port_index) const {
     const CatalogHost* host = catalog_->find_host_by_iqn(login.host_iqn);
-    return host != nullptr && host->id == login.host_id &&
-           catalog_->iscsi_listen_endpoints.contains(port_index);
+    return host != nullptr && host->id == login.host_id && endpoints_.contains(port_index);
   }
 
   void end_session(SessionState& session) {
@@ -182,7 +198,7 @@ class Target final : public FrontEnd, private Router {
 
   std::shared_ptr<SessionState> add_session(const SessionRequest& request) {
     Reactor& reactor = *options_.control_reactor;
-    const uint32_t port_id = scsi::get_relative_port_id(options_.slot, request.port_index);
+    const uint32_t port_id = get_portal_group_tag(options_.slot, request.port_index);
     const auto session = std::make_shared<SessionState>();
     session->id = reactor.generate_id();
     session->initiator = {request.login.host_id,
@@ -223,6 +239,8 @@ class Target final : public FrontEnd, private Router {
   std::shared_ptr<const Catalog> catalog_;
   std::map<AssociationId, std::shared_ptr<SessionState>> sessions_;
   uint64_t login_count_ = 0;
+  std::set<std::string> adopted_addresses_;
+  std::map<uint32_t, Endpoint> endpoints_;  // By port index, with the adopted ports.
   std::map<uint32_t, Port> ports_;
   bool is_listening_ = false;
 };

@@ -10,6 +10,14 @@
 
 namespace dyad::iscsi {
 
+// An adopted port keeps the identity that it has on the partner, and so its hosts' registrations.
+constexpr uint32_t get_portal_group_tag(Slot local_slot, uint32_t port_index) {
+  return port_index < first_adopted_port_index
+             ? scsi::get_relative_port_id(local_slot, port_index)
+             : scsi::get_relative_port_id(get_partner(local_slot),
+                                          port_index - first_adopted_port_index);
+}
+
 // What a session shares with the control reactor.
 struct SessionState : scsi::NexusState {
   // Constant once the session is admitted.

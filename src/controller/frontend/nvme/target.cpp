@@ -2,6 +2,7 @@
 #include "controller/frontend/nvme/target.h"
 
 #include "common/base/check.h"
+#include "common/base/log.h"
 #include "controller/frontend/common/worker_group.h"
 #include "controller/frontend/nvme/association_registry.h"
 #include "controller/frontend/nvme/worker.h"
@@ -34,6 +35,22 @@ class Target final : public FrontEnd, private Router {
     }
     listeners_ = std::move(listeners);
     return {};
+  }
+
+  void set_adopted_addresses(const std::set<std::string>& addresses) override {
+    const auto& portals = catalog_->catalog->nvme_portals[to_index(get_partner(options_.slot))];
+    for (uint32_t index = 0; index < portals.size(); ++index) {
+      if (!addresses.contains(portals[index].host)) {
+        adopted_listeners_.erase(index);
+      } else if (!adopted_listeners_.contains(index)) {
+        auto listener = workers_.listen_on_port(portals[index], first_adopted_port_index + index);
+        if (listener.ok()) {
+          adopted_listeners_[index] = *std::move(listener);
+        } else {
+          log_error("nvme: {}", get_message(listener.status()));
+        }
+      }
+    }
   }
 
   std::vector<HostPath> list_host_paths() const override { return registry_.list_host_paths(); }
@@ -118,6 +135,7 @@ class Target final : public FrontEnd, private Router {
   AssociationRegistry registry_;
   std::shared_ptr<const CatalogIndex> catalog_;
   std::vector<std::unique_ptr<Listener>> listeners_;
+  std::map<uint32_t, std::unique_ptr<Listener>> adopted_listeners_;  // By the partner's index.
 };
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "controller/control_plane/drive_health.h"
+#include "controller/frontend/common/front_end.h"
 #include "controller/management/api/health.h"
 #include "controller/management/api/warnings.h"
 #include "controller/management/telemetry/documents.h"
@@ -30,21 +31,33 @@ Json describe_portals(const google::protobuf::RepeatedPtrField<wire::PortConfig>
   return portals;
 }
 
-const wire::PortConfig* find_port(const wire::SlotConfig& slot, const wire::HostPath& path) {
+const wire::PortConfig* find_port(const wire::ArrayConfig& config, Slot serving_slot,
+                                  const wire::HostPath& path) {
+  const bool is_adopted = path.port_index() >= first_adopted_port_index;
+  const wire::SlotConfig& slot =
+      get_slot_config(config, is_adopted ? get_partner(serving_slot) : serving_slot);
+  const uint32_t index = path.port_index() - (is_adopted ? first_adopted_port_index : 0);
   if (path.is_iscsi()) {
-    return find_iscsi_port(slot, path.port_index());
+    return find_iscsi_port(slot, index);
   }
-  return std::cmp_less(path.port_index(), slot.nvme_ports_size())
-             ? &slot.nvme_ports(static_cast<int>(path.port_index()))
-             : nullptr;
+  return std::cmp_less(index, slot.nvme_ports_size()) ? &slot.nvme_ports(static_cast<int>(index))
+                                                      : nullptr;
+}
+
+Json describe_portal_takeover(const wire::PortalReport& portals) {
+  const bool is_known = portals.state() != wire::PortalReport::STARTING;
+  const auto& addresses = portals.adopted_addresses();
+  return {{"ready", is_known ? Json(portals.state() == wire::PortalReport::READY) : Json()},
+          {"cause", portals.cause()},
+          {"adopted_addresses", std::vector(addresses.begin(), addresses.end())}};
 }
 
 Json describe_host_paths(const ArrayView& view, HostId host_id) {
   Json paths = Json::array();
   for (const Slot slot : all_slots) {
-    const wire::SlotConfig& config = get_slot_config(*view.config, slot);
     for (const wire::HostPath& path : get_live_report(view, slot).host_paths()) {
-      if (const auto* port = path.host_id() == host_id ? find_port(config, path) : nullptr) {
+      if (const auto* port =
+              path.host_id() == host_id ? find_port(*view.config, slot, path) : nullptr) {
         paths.push_back({{"controller", to_string(slot)},
                          {"protocol", path.is_iscsi() ? "iscsi" : "nvme"},
                          {"portal", port->advertised_address()}});
@@ -155,6 +168,7 @@ Json describe_controller(const ArrayView& view, Slot slot) {
           {"iscsi_portals", describe_portals(config.iscsi_ports())},
           {"volume_count", std::ranges::count_if(view.config->volumes(), is_owned)},
           {"host_path_count", report.host_path_count()},
+          {"portal_takeover", describe_portal_takeover(report.portals())},
           {"dependent_hosts", list_dependent_hosts(view, slot)},
           {"dirty_bytes", report.dirty_bytes()},
           {"single_copy_bytes", report.single_copy_bytes()},

@@ -21,6 +21,13 @@ void check_controller(const ArrayView& view, Slot slot, upgrade::Obstacles& warn
     warnings.push_back({"listen_failed", fmt::format("Controller {}: {}.", to_string(slot), error),
                         "Configure the address on its machine, or free the port. It retries."});
   }
+  if (report.portals().state() == wire::PortalReport::FAILED) {
+    warnings.push_back(
+        {"portal_takeover_failed",
+         fmt::format("Controller {} cannot move portal addresses: {}.", to_string(slot),
+                     report.portals().cause()),
+         "Start dyad-portals.service on its machine. Until then, hosts need the host settings."});
+  }
   if (const uint64_t error_count = report.recent_io().error_count()) {
     warnings.push_back(
         {"media_errors",

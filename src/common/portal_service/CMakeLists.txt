@@ -1,0 +1,1 @@
+dyad_add_module(portal_service DEPENDS dyad_base dyad_protocol)

@@ -1,0 +1,1 @@
+dyad_add_module(portal_takeover DEPENDS dyad_config dyad_control_plane dyad_portal_service)
