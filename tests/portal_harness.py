@@ -1,0 +1,96 @@
+"""Observes and disturbs portal takeover in a lab with network namespaces."""
+
+import json
+import os
+import signal
+import subprocess
+import tomllib
+from contextlib import contextmanager
+
+from lab_harness import DYAD, DYAD_HOST, run_program, wait_until
+
+PORTAL_ADDRESSES = {"a": ["198.18.1.10", "198.18.1.11"], "b": ["198.18.1.20", "198.18.1.21"]}
+IPV6_PORTAL_ADDRESSES = {
+    "a": ["2001:2:0:1::10", "2001:2:0:1::11"],
+    "b": ["2001:2:0:1::20", "2001:2:0:1::21"],
+}
+
+
+def build_host_command(lab, *command):
+    return [DYAD, "lab", "exec", lab.directory, "--", *command]
+
+
+def build_node_command(lab, slot, *command):
+    profile = tomllib.loads((lab.directory / "profile.toml").read_text())
+    namespace_path = profile["network_namespace"].removesuffix("hosts") + slot
+    return ["nsenter", f"--net={namespace_path}", *command]
+
+
+def list_node_addresses(lab, slot):
+    """Returns the global addresses of the controller's interface to the hosts."""
+    command = build_node_command(lab, slot, "ip", "--json", "address", "show", "dev", "hosts")
+    [interface] = json.loads(run_program(*command).stdout)
+    return sorted(entry["local"] for entry in interface["addr_info"] if entry["scope"] == "global")
+
+
+def is_withholding(lab, slot):
+    return "drop" in run_program(*build_node_command(lab, slot, "nft", "list", "ruleset")).stdout
+
+
+def set_carrier(lab, slot, has_carrier):
+    state = "up" if has_carrier else "down"
+    run_program(*build_host_command(lab, "ip", "link", "set", f"hosts-{slot}", state))
+
+
+def signal_program(lab, slot, name, signal_number):
+    """The first process of a name is the program, and a later one is its log relay."""
+    os.kill(min(entry.pid for entry in lab.list_processes(slot) if entry.name == name), signal_number)
+
+
+def kill_portal_service(lab, slot):
+    signal_program(lab, slot, "dyad-portals", signal.SIGKILL)
+
+
+def wait_for_adopted_addresses(lab, **expected_by_slot):
+    """Waits until each named controller is ready, and serves exactly these partner addresses."""
+
+    def has_expected_addresses(status):
+        takeovers = {entry["slot"]: entry["portal_takeover"] for entry in status["controllers"]}
+        return all(
+            takeovers[slot]["ready"] and takeovers[slot]["adopted_addresses"] == addresses
+            for slot, addresses in expected_by_slot.items()
+        )
+
+    return lab.wait_for_status(has_expected_addresses, f"adopted addresses {expected_by_slot}")
+
+
+def wait_for_path_counts(lab, *expected_counts):
+    lab.wait_for_status(
+        lambda status: expected_counts
+        == tuple(entry["host_path_count"] for entry in status["controllers"]),
+        f"host_path_count={expected_counts}",
+    )
+
+
+@contextmanager
+def run_stock_host(lab, *flags):
+    """Runs a verified load with Linux's timers. The yielded dictionary then gets its summary."""
+    job = "rw=randrw bs=4k iodepth=8 rate_iops=200,200 file_service_type=random"
+    command, history = lab.write_job("stock", f"{job} time_based runtime=1h")
+    assert command[0] == DYAD_HOST
+    ready_file = history.with_suffix(".ready")
+    ready_file.unlink(missing_ok=True)
+    command += ["--linux-defaults", "--exclusive", "--json", "--ready-file", ready_file, *flags]
+    summary = {}
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(ready_file.exists, "the host to begin I/O")
+            # By then, each controller has reported the connections to its partner.
+            lab.wait_for_writes(100)
+            yield summary
+            lab.wait_for_writes(20)
+        finally:
+            process.terminate()
+        output = process.stdout.read()
+    assert process.returncode == 0, output
+    summary.update(json.loads(output))

@@ -1,0 +1,186 @@
+"""Portal takeover, in network namespaces, for hosts that have no Dyad settings."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from lab_harness import BUILD_DIRECTORY, run_program, wait_until
+from portal_harness import (
+    IPV6_PORTAL_ADDRESSES,
+    PORTAL_ADDRESSES,
+    build_host_command,
+    build_node_command,
+    is_withholding,
+    kill_portal_service,
+    list_node_addresses,
+    run_stock_host,
+    set_carrier,
+    signal_program,
+    wait_for_adopted_addresses,
+    wait_for_path_counts,
+)
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+HOST_IQN = "iqn.2026-01.org.example:host"
+# Without a takeover, the host waits for at least its keep-alive timeout of 5 s.
+MAX_WAIT_MS = 2000
+# It only shortens the tests: with Linux's 10 s, the host uses its other paths meanwhile.
+RECONNECT_FLAG = "--reconnect-delay=300ms"
+
+
+def create_lab(lab, **options):
+    lab.create(network_namespaces=True, host_iqn=HOST_IQN, **options)
+    wait_for_adopted_addresses(lab, a=[], b=[])
+
+
+def build_iscsi_url(lab, address):
+    return f"iscsi://{address}:3260/{lab.get_status()['iqn']}/0"
+
+
+def read_port_identity(lab, url):
+    """Returns the device identification page, which has the port's number, group and name."""
+    command = build_host_command(lab, "iscsi-inq", "-i", HOST_IQN, "-e", "1", "-c", "131", url)
+    return subprocess.run(command, capture_output=True, timeout=60, check=True).stdout
+
+
+@pytest.mark.parametrize("has_ipv6", [False, True], ids=["ipv4", "ipv6"])
+def test_addresses_move_after_a_power_loss_and_return(lab, has_ipv6):
+    create_lab(lab, **({"ipv6": True} if has_ipv6 else {}))
+    addresses = IPV6_PORTAL_ADDRESSES if has_ipv6 else PORTAL_ADDRESSES
+    with run_stock_host(lab, RECONNECT_FLAG) as summary:
+        for lost_slot, survivor in ("ab", "ba"):
+            lab.inject_fault("power-loss", lost_slot)
+            wait_for_adopted_addresses(lab, **{survivor: addresses[lost_slot]})
+            wait_for_path_counts(lab, *(4 * (slot == survivor) for slot in "ab"))
+            assert f"{survivor} also serves" in lab.run_command("status", check=False).stdout
+
+            lab.inject_fault("restart", lost_slot)
+            lab.wait_until_balanced()
+            wait_for_path_counts(lab, 2, 2)
+            assert list_node_addresses(lab, survivor) == addresses[survivor]
+            lab.wait_for_writes(100)
+    assert summary["longest_wait_ms"] < MAX_WAIT_MS
+
+
+def test_machine_of_a_hung_controller_withholds_its_addresses(lab):
+    create_lab(lab)
+    with run_stock_host(lab, RECONNECT_FLAG) as summary:
+        for name in ("dyad-supervisor", "dyad-controller"):
+            signal_program(lab, "a", name, signal.SIGSTOP)
+        wait_for_path_counts(lab, 0, 4)
+        wait_until(lambda: is_withholding(lab, "a"), "a's machine to withhold its addresses")
+        run_program(*build_host_command(lab, "ip", "neighbor", "flush", "dev", "hosts"))
+        lab.wait_for_writes(100)
+        read_port_identity(lab, build_iscsi_url(lab, PORTAL_ADDRESSES["a"][0]))
+
+        lab.inject_fault("resume", "a")
+        lab.wait_until_balanced()
+        wait_for_path_counts(lab, 2, 2)
+        assert not is_withholding(lab, "a")
+    assert summary["longest_wait_ms"] < MAX_WAIT_MS
+
+
+def test_single_path_host_survives_the_loss_of_the_carrier(lab):
+    create_lab(lab)
+    portal_flag = f"--portal={PORTAL_ADDRESSES['a'][0]}:4420"
+    with run_stock_host(lab, RECONNECT_FLAG, portal_flag) as summary:
+        wait_for_path_counts(lab, 1, 0)
+        set_carrier(lab, "a", False)
+        wait_for_path_counts(lab, 0, 1)
+        lab.wait_for_writes(20)
+        assert lab.get_status()["state"] == "redundant"
+        set_carrier(lab, "a", True)
+        wait_for_path_counts(lab, 1, 0)
+    # Each move also costs the reconnect delay, and a lost SYN costs 1 s.
+    assert summary["longest_wait_ms"] < 2 * MAX_WAIT_MS
+
+
+def test_iscsi_host_finds_the_same_port_at_the_old_address(lab):
+    create_lab(lab)
+    address = PORTAL_ADDRESSES["a"][1]
+    url = build_iscsi_url(lab, address)
+    expected_identity = read_port_identity(lab, url)
+    assert read_port_identity(lab, url.replace(address, "198.18.1.21")) != expected_identity
+    options = (
+        f"driver=iscsi,transport=tcp,portal={address},lun=0,initiator-name={HOST_IQN},"
+        f"target={lab.get_status()['iqn']}"
+    )
+    command = build_host_command(lab, "qemu-io", "--image-opts", options)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as qemu:
+
+        def run_io(io_command):
+            print(io_command, file=qemu.stdin, flush=True)
+            assert "4096/4096 bytes" in qemu.stdout.readline()
+            qemu.stdout.readline()
+
+        try:
+            run_io("write -P 7 0 4k")
+            lab.inject_fault("power-loss", "a")
+            run_io("read -P 7 0 4k")
+            assert read_port_identity(lab, url) == expected_identity
+            run_io("write -P 8 0 4k")
+            lab.inject_fault("restart", "a")
+            wait_for_adopted_addresses(lab, a=[], b=[])
+            run_io("read -P 8 0 4k")
+            wait_for_path_counts(lab, 1, 0)
+        finally:
+            qemu.kill()
+
+
+def test_addresses_return_after_every_process_of_the_holder_is_killed(lab):
+    create_lab(lab)
+    lab.run_command("controller", "drain", "a")
+    lab.inject_fault("power-loss", "a")
+    wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
+    url = build_iscsi_url(lab, PORTAL_ADDRESSES["a"][0])
+    lab.inject_fault("restart", "a")
+    wait_until(lambda: is_withholding(lab, "a"), "the rebooted a to withhold its addresses")
+
+    # With no controller left, only the kernel and the end of b's announcements can return them.
+    signal_program(lab, "a", "dyad-supervisor", signal.SIGSTOP)
+    signal_program(lab, "a", "dyad-controller", signal.SIGKILL)
+    lab.inject_fault("kill", "b")
+    wait_until(lambda: list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"], "b's leases to end")
+    wait_until(lambda: not is_withholding(lab, "a"), "a's machine to answer for its addresses")
+    assert list_node_addresses(lab, "a") == PORTAL_ADDRESSES["a"]
+    lab.start()
+    lab.run_command("controller", "rejoin", "a")
+    wait_for_adopted_addresses(lab, a=[], b=[])
+    read_port_identity(lab, url)
+
+
+def test_status_reports_a_service_without_capabilities(lab):
+    create_lab(lab)
+    kill_portal_service(lab, "b")
+    program = BUILD_DIRECTORY / "bin/dyad-portals"
+    command = build_node_command(lab, "b", "setpriv", "--bounding-set=-all", program)
+    assert "CAP_NET_RAW" in run_program(*command, check=False).stderr
+    lab.wait_for_status(
+        lambda status: "portal_takeover_failed" in str(status["warnings"]), "the warning"
+    )
+    lab.inject_fault("kill", "a")
+    lab.wait_for_state("solo")
+    lab.run_job("write", "rw=write bs=64k size=1m")
+    assert "no takeover: dyad-portals is not running" in lab.run_command("status", check=False).stdout
+    assert list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"]
+
+    command = build_node_command(lab, "b", "setpriv", "--bounding-set=-all,+net_admin,+net_raw")
+    with subprocess.Popen([*command, program]) as service:
+        try:
+            wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
+        finally:
+            service.terminate()
+    assert list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"]
+
+
+def test_takeover_begins_at_activation(lab):
+    lab.create(network_namespaces=True, format_level=2)
+    lab.inject_fault("power-loss", "a")
+    takeover = lab.wait_for_state("solo")["controllers"][1]["portal_takeover"]
+    assert takeover == {"ready": False, "cause": "it needs format level 3", "adopted_addresses": []}
+    lab.start()
+    lab.run_command("upgrade", "activate")
+    wait_for_adopted_addresses(lab, a=[], b=[])
