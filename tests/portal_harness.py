@@ -44,7 +44,9 @@ def set_carrier(lab, slot, has_carrier):
 
 def signal_program(lab, slot, name, signal_number):
     """The first process of a name is the program, and a later one is its log relay."""
-    os.kill(min(entry.pid for entry in lab.list_processes(slot) if entry.name == name), signal_number)
+    os.kill(
+        min(entry.pid for entry in lab.list_processes(slot) if entry.name == name), signal_number
+    )
 
 
 def kill_portal_service(lab, slot):
@@ -66,8 +68,9 @@ def wait_for_adopted_addresses(lab, **expected_by_slot):
 
 def wait_for_path_counts(lab, *expected_counts):
     lab.wait_for_status(
-        lambda status: expected_counts
-        == tuple(entry["host_path_count"] for entry in status["controllers"]),
+        lambda status: (
+            expected_counts == tuple(entry["host_path_count"] for entry in status["controllers"])
+        ),
         f"host_path_count={expected_counts}",
     )
 

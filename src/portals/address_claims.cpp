@@ -4,7 +4,7 @@ namespace dyad::portals {
 
 std::set<IpAddress> AddressClaims::record_request(const std::map<IpAddress, Holder>& holders,
                                                   TimePoint now) {
-  request_deadline_ = now + request_timeout;
+  request_time_ = now;
   std::erase_if(entries_, [&](const auto& entry) { return !holders.contains(entry.first); });
   std::set<IpAddress> confirmed_addresses;
   for (const auto& [address, holder] : holders) {
@@ -24,7 +24,7 @@ void AddressClaims::record_announcement(const IpAddress& address, TimePoint now)
     return;
   }
   Entry& entry = found->second;
-  if (entry.holder != wire::PortalRequest::SELF || !is_controller_live(now) ||
+  if (entry.holder != wire::PortalRequest::SELF || now >= request_time_ + confirmation_duration ||
       now < entry.claim_deadline) {
     entry.claim_deadline = now + claim_duration;
   }

@@ -13,17 +13,20 @@ constexpr Duration announcement_interval = 250ms;
 constexpr Duration claim_duration = 3 * announcement_interval;
 // A controller that sends no request for this long is hung.
 constexpr Duration request_timeout = 1s;
+// For this long, a request outweighs announcements. A partner adopts no address sooner after a
+// hang.
+constexpr Duration confirmation_duration = 100ms;
 
 class AddressClaims {
  public:
   // Returns the addresses that have just been confirmed as this controller's.
   std::set<IpAddress> record_request(const std::map<IpAddress, Holder>& holders, TimePoint now);
   // The controller has exited. Its addresses stay known.
-  void record_disconnection() { request_deadline_ = TimePoint::min(); }
+  void record_disconnection() { request_time_ = TimePoint::min(); }
   // Another machine has announced `address`.
   void record_announcement(const IpAddress& address, TimePoint now);
 
-  bool is_controller_live(TimePoint now) const { return now < request_deadline_; }
+  bool is_controller_live(TimePoint now) const { return now < request_time_ + request_timeout; }
   std::set<IpAddress> list_withheld_addresses(TimePoint now) const;
 
  private:
@@ -33,7 +36,7 @@ class AddressClaims {
   };
 
   std::map<IpAddress, Entry> entries_;
-  TimePoint request_deadline_ = TimePoint::min();
+  TimePoint request_time_ = TimePoint::min();
 };
 
 }  // namespace dyad::portals

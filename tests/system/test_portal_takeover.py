@@ -109,7 +109,9 @@ def test_iscsi_host_finds_the_same_port_at_the_old_address(lab):
         f"target={lab.get_status()['iqn']}"
     )
     command = build_host_command(lab, "qemu-io", "--image-opts", options)
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as qemu:
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as qemu:
 
         def run_io(io_command):
             print(io_command, file=qemu.stdin, flush=True)
@@ -146,7 +148,8 @@ def test_addresses_return_after_every_process_of_the_holder_is_killed(lab):
     wait_until(lambda: list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"], "b's leases to end")
     wait_until(lambda: not is_withholding(lab, "a"), "a's machine to answer for its addresses")
     assert list_node_addresses(lab, "a") == PORTAL_ADDRESSES["a"]
-    lab.start()
+    lab.inject_fault("restart", "both")
+    lab.wait_for_state("solo")
     lab.run_command("controller", "rejoin", "a")
     wait_for_adopted_addresses(lab, a=[], b=[])
     read_port_identity(lab, url)
@@ -164,7 +167,9 @@ def test_status_reports_a_service_without_capabilities(lab):
     lab.inject_fault("kill", "a")
     lab.wait_for_state("solo")
     lab.run_job("write", "rw=write bs=64k size=1m")
-    assert "no takeover: dyad-portals is not running" in lab.run_command("status", check=False).stdout
+    assert (
+        "no takeover: dyad-portals is not running" in lab.run_command("status", check=False).stdout
+    )
     assert list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"]
 
     command = build_node_command(lab, "b", "setpriv", "--bounding-set=-all,+net_admin,+net_raw")

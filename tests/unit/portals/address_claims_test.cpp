@@ -38,7 +38,7 @@ TEST_F(AddressClaimsTest, IgnoresAnnouncementsWhileALiveControllerHoldsTheAddres
 
 TEST_F(AddressClaimsTest, IgnoresTheStaleRequestOfAResumedController) {
   send_request(wire::PortalRequest::SELF);
-  now_ += request_timeout;
+  now_ += confirmation_duration;
   receive_announcement();
   send_request(wire::PortalRequest::SELF);
   EXPECT_TRUE(is_withheld());

@@ -13,8 +13,8 @@ class PortalAddressesTest : public testing::Test {
       wire::SlotConfig& slot = *config_.add_slots();
       *slot.add_nvme_ports() = build_port_config({{"192.0.2." + number, 4420}});
       *slot.add_iscsi_ports() = build_port_config({{"2001:DB8:0::" + number, 3260}});
-      for (auto* port :
-           {slot.mutable_mirror_port(), slot.mutable_image_port(), slot.mutable_management_port()}) {
+      for (auto* port : {slot.mutable_mirror_port(), slot.mutable_image_port(),
+                         slot.mutable_management_port()}) {
         *port = build_port_config({{"198.51.100." + number, 7000}});
       }
     }
@@ -29,8 +29,7 @@ class PortalAddressesTest : public testing::Test {
 
 TEST_F(PortalAddressesTest, NormalizesTheAddressesOfBothProtocols) {
   EXPECT_EQ(list_addresses()->partner, (AddressSet{"192.0.2.1", "2001:db8::1"}));
-  EXPECT_EQ(list_address_spellings(config_, Slot::a, {"2001:db8::1"}),
-            AddressSet{"2001:DB8:0::1"});
+  EXPECT_EQ(list_address_spellings(config_, Slot::a, {"2001:db8::1"}), AddressSet{"2001:DB8:0::1"});
 }
 
 TEST_F(PortalAddressesTest, EndsWhenALowerFormatLevelIsAnnounced) {
