@@ -26,13 +26,13 @@ def measure_wait(fault_name, has_takeover, options):
     with tempfile.TemporaryDirectory() as directory:
         lab = Lab(Path(directory) / "lab")
         try:
-            lab.create(network_namespaces=True, **options)
+            lab.create(network_namespaces=True, volumes=96, volume_size="4MiB", **options)
             wait_for_adopted_addresses(lab, a=[], b=[])
             if not has_takeover:
                 kill_portal_service(lab, "b")
             with run_stock_host(lab) as summary:
                 FAULTS[fault_name](lab)
-                lab.wait_for_writes(200)
+                lab.wait_for_writes(400)
             return summary["longest_wait_ms"]
         finally:
             lab.stop("--remove", check=False)

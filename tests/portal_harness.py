@@ -1,11 +1,14 @@
 """Observes and disturbs portal takeover in a lab with network namespaces."""
 
+import ctypes
 import json
 import os
 import signal
 import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 from lab_harness import DYAD, DYAD_HOST, run_program, wait_until
 
@@ -20,10 +23,25 @@ def build_host_command(lab, *command):
     return [DYAD, "lab", "exec", lab.directory, "--", *command]
 
 
-def build_node_command(lab, slot, *command):
+def get_namespace_path(lab, name):
     profile = tomllib.loads((lab.directory / "profile.toml").read_text())
-    namespace_path = profile["network_namespace"].removesuffix("hosts") + slot
-    return ["nsenter", f"--net={namespace_path}", *command]
+    return profile["network_namespace"].removesuffix("hosts") + name
+
+
+def build_node_command(lab, slot, *command):
+    return ["nsenter", f"--net={get_namespace_path(lab, slot)}", *command]
+
+
+def call_on_host(lab, function, *arguments):
+    """Returns the result of a call on a thread that is in the hosts' namespace."""
+
+    def enter_and_call():
+        with Path(get_namespace_path(lab, "hosts")).open() as namespace:
+            assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+        return function(*arguments)
+
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(enter_and_call).result()
 
 
 def list_node_addresses(lab, slot):

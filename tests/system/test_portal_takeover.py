@@ -6,12 +6,15 @@ import subprocess
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, run_program, wait_until
+from conformance.iscsi.client import HOST_IQN, log_in
+from conformance.iscsi.test_commands import NON_OPTIMIZED, OPTIMIZED, read_group_states
+from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, PREVIOUS_IMAGE, run_program, wait_until
 from portal_harness import (
     IPV6_PORTAL_ADDRESSES,
     PORTAL_ADDRESSES,
     build_host_command,
     build_node_command,
+    call_on_host,
     is_withholding,
     kill_portal_service,
     list_node_addresses,
@@ -24,7 +27,6 @@ from portal_harness import (
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
-HOST_IQN = "iqn.2026-01.org.example:host"
 # Without a takeover, the host waits for at least its keep-alive timeout of 5 s.
 MAX_WAIT_MS = 2000
 # It only shortens the tests: with Linux's 10 s, the host uses its other paths meanwhile.
@@ -132,6 +134,40 @@ def test_iscsi_host_finds_the_same_port_at_the_old_address(lab):
             qemu.kill()
 
 
+def test_idle_iscsi_session_is_reset_and_the_adopted_port_is_not_preferred(lab):
+    create_lab(lab)
+    status = lab.get_status()
+    session = call_on_host(lab, log_in, status, "a")
+    wait_for_path_counts(lab, 1, 0)
+    # A change completes only after an exchange of reports, so b then knows the connection.
+    lab.run_command("volume", "move", "vol2", "a")
+    lab.wait_until_balanced()
+    lab.inject_fault("power-loss", "a")
+    with pytest.raises(ConnectionResetError):
+        session.receive_reply()
+    sessions = [call_on_host(lab, log_in, status, slot) for slot in "ab"]
+    for session in sessions:
+        session.take_attentions(0)
+        assert read_group_states(session, 0) == [NON_OPTIMIZED, OPTIMIZED]
+    paths = lab.wait_for_status(lambda latest: len(latest["hosts"][0]["paths"]) == 2, "both paths")
+    expected_path = {"controller": "b", "protocol": "iscsi", "portal": "198.18.1.10:3260"}
+    assert expected_path in paths["hosts"][0]["paths"]
+
+
+def test_falsely_suspected_controller_yields_its_addresses(lab):
+    create_lab(lab)
+    with run_stock_host(lab, RECONNECT_FLAG) as summary:
+        lab.inject_fault("cut", "enclosure-a")
+        lab.inject_fault("cut", "mirror")
+        wait_until(lambda: is_withholding(lab, "a"), "the isolated a to withhold its addresses")
+        assert list_node_addresses(lab, "a") == PORTAL_ADDRESSES["a"]
+        lab.inject_fault("heal")
+        lab.wait_until_balanced()
+        wait_for_adopted_addresses(lab, a=[], b=[])
+        wait_for_path_counts(lab, 2, 2)
+    assert summary["longest_wait_ms"] < MAX_WAIT_MS
+
+
 def test_addresses_return_after_every_process_of_the_holder_is_killed(lab):
     create_lab(lab)
     lab.run_command("controller", "drain", "a")
@@ -181,11 +217,24 @@ def test_status_reports_a_service_without_capabilities(lab):
     assert list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"]
 
 
-def test_takeover_begins_at_activation(lab):
-    lab.create(network_namespaces=True, format_level=2)
-    lab.inject_fault("power-loss", "a")
-    takeover = lab.wait_for_state("solo")["controllers"][1]["portal_takeover"]
-    assert takeover == {"ready": False, "cause": "it needs format level 3", "adopted_addresses": []}
-    lab.start()
-    lab.run_command("upgrade", "activate")
-    wait_for_adopted_addresses(lab, a=[], b=[])
+def test_takeover_lasts_from_activation_to_rollback(lab):
+    lab.create(network_namespaces=True, firmware=PREVIOUS_IMAGE)
+    with run_stock_host(lab, RECONNECT_FLAG) as summary:
+        lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+        assert "no takeover: it needs format level 3" in lab.run_command("status").stdout
+        assert "portals: adopted" not in (lab.directory / "b.log").read_text()
+
+        lab.run_command("upgrade", "activate")
+        wait_for_adopted_addresses(lab, a=[], b=[])
+        lab.wait_for_writes(100)
+        lab.inject_fault("power-loss", "a")
+        wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
+        lab.inject_fault("restart", "a")
+        lab.wait_until_balanced()
+
+        lab.run_command("upgrade", "rollback", "--wait")
+        wait_for_path_counts(lab, 2, 2)
+    assert summary["longest_wait_ms"] < MAX_WAIT_MS
+    for slot in "ab":
+        assert list_node_addresses(lab, slot) == PORTAL_ADDRESSES[slot]
+        assert not is_withholding(lab, slot)

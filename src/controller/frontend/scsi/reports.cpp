@@ -82,8 +82,11 @@ Outcome execute_report_port_groups(const ReportContext& context, ParameterData& 
   if (header_format == 1) {
     data.add_field<4>(0x1000'0000);
   }
-  const Slot local_slot = get_port_slot(context.relative_port_id);
   const AccessState local_state = context.units.get_access_state(*context.volume);
+  // An active adopted port answers as this controller's own ports do. So hosts prefer those, and
+  // send no I/O through it when it returns to the partner.
+  const Slot local_slot =
+      is_active(local_state) ? context.options.slot : get_port_slot(context.relative_port_id);
   const AccessState partner_state =
       local_state == AccessState::optimized ? AccessState::non_optimized : AccessState::optimized;
   for (const Slot slot : all_slots) {
