@@ -25,8 +25,7 @@ PortalTakeover::PortalTakeover(EventLoop& loop, Endpoint enclosure,
                                Callback<void(const std::set<std::string>&)> set_adopted_addresses)
     : enclosure_(std::move(enclosure)),
       set_adopted_addresses_(std::move(set_adopted_addresses)),
-      client_(loop,
-              [this](StatusOr<wire::PortalReply> result) { receive_result(std::move(result)); }),
+      client_(loop, [this](const StatusOr<wire::PortalReply>& result) { receive_result(result); }),
       update_timer_(loop.create_timer([this] { update_addresses(); })) {}
 
 void PortalTakeover::attach_control_plane(ControlPlane& control_plane) {
@@ -106,7 +105,7 @@ void PortalTakeover::serve_addresses(const ArrayView& view, const AddressSet& ad
   connections_.reset_connections(released_addresses);
 }
 
-void PortalTakeover::receive_result(StatusOr<wire::PortalReply> result) {
+void PortalTakeover::receive_result(const StatusOr<wire::PortalReply>& result) {
   const wire::PortalReply previous = std::exchange(network_, result.value_or(wire::PortalReply()));
   if (addresses_.ok()) {
     if (!result.ok() || !network_.error().empty()) {

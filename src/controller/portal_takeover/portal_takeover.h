@@ -31,7 +31,7 @@ class PortalTakeover final : public FailoverObserver {
  private:
   void update_addresses();
   void serve_addresses(const ArrayView& view, const AddressSet& addresses);
-  void receive_result(StatusOr<wire::PortalReply> result);
+  void receive_result(const StatusOr<wire::PortalReply>& result);
   void set_state(wire::PortalReport::State state, std::string_view cause);
 
   const Endpoint enclosure_;
