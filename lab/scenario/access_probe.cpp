@@ -51,6 +51,11 @@ Status AccessProbe::hold_writes() {
   RETURN_IF_ERROR(change_mapping("map"));
   for (const Slot slot : all_slots) {
     paths_.emplace_back(*loop_, options_, client_.get_profile().nvme_portals[to_index(slot)].at(0));
+    paths_.back().on_failure = [this, slot] {
+      for (Exchange& exchange : exchanges_) {
+        exchange.is_complete |= exchange.slot == slot;
+      }
+    };
   }
   for (const Slot slot : all_slots) {
     RETURN_IF_ERROR(read_first_block({&slot, 1}).status());
