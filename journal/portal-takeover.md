@@ -53,3 +53,7 @@ At first, `dyad-portals` ignored announcements of an own address until its contr
 controller hung within 1.3 s of its start, its machine was still announcing the addresses, and won the host's ARP entry
 back. The host connected to the hung kernel and stayed there, in 2 of 6 runs. A request now outweighs announcements for
 only 100 ms, which is less than any takeover takes. Then 6 of 6 runs passed.
+
+The first campaign with `--network-namespaces --seed 7 --cycles 20` timed out in `check-access`. The takeover had reset the
+access probe's association, and the lab's initiator completes no admin command after a reset. The probe now completes them
+itself. The same campaign then passed, with 19 takeovers and a longest wait of 585 ms.
