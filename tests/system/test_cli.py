@@ -51,8 +51,13 @@ def test_mapped_volume_is_deleted_only_after_unmap_or_with_force(lab):
 
 
 def test_bad_command_names_its_cause_and_changes_nothing(lab, tmp_path):
+    def list_objects():
+        # The enclosure reports `used_bytes` some time after a volume's creation.
+        volumes = [volume | {"used_bytes": 0} for volume in lab.run_json("volume", "list")["volumes"]]
+        return volumes, lab.run_json("host", "list")
+
     lab.create(host_nqn=HOST_NQN)
-    volumes, hosts = lab.run_json("volume", "list"), lab.run_json("host", "list")
+    objects = list_objects()
     expected_errors = {
         "volume": "a subcommand is required",
         "volume make v": "unexpected argument 'make'",
@@ -81,7 +86,7 @@ def test_bad_command_names_its_cause_and_changes_nothing(lab, tmp_path):
     truncated_image.write_bytes(CURRENT_IMAGE.read_bytes()[:-1])
     lab.expect_failure("image", "upgrade", "start", truncated_image)
 
-    assert (lab.run_json("volume", "list"), lab.run_json("host", "list")) == (volumes, hosts)
+    assert list_objects() == objects
     assert lab.run_json("upgrade", "status")["phase"] == "none"
 
 

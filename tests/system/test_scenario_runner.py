@@ -41,9 +41,9 @@ def get_failures(command):
 
 
 @contextmanager
-def start_run(directory, step):
+def start_run(directory, step, settings=SETTINGS):
     """Yields the process and its lab once the scenario's only step has begun."""
-    command = write_scenario(directory, f'{{ do = "{step}" }}')
+    command = write_scenario(directory, f'{{ do = "{step}" }}', settings)
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as process:
         try:
@@ -130,7 +130,9 @@ def test_wait_above_the_pause_limit_fails_the_run(tmp_path):
 
 
 def test_lost_data_fails_the_run(tmp_path):
-    with start_run(tmp_path, "wait solo") as (process, lab):
+    # At level 3, checksums turn the loss into media errors, which end the run before any check.
+    settings = SETTINGS.replace("[array]", "[array]\nformat_level = 2")
+    with start_run(tmp_path, "wait solo", settings) as (process, lab):
         lab.inject_fault("pause", "enclosure")
         for path in tmp_path.glob("data/*/drive-*.img"):
             with path.open("r+b") as drive:

@@ -135,10 +135,10 @@ def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab):
 @needs_level_1_image
 def test_status_names_firmware_that_cannot_read_the_format_level(lab):
     def wait_for_cause(slot):
-        pattern = rf"Controller {slot} runs firmware \S+, which cannot read format level 3"
+        pattern = rf"Controller {slot} runs firmware \S+, which cannot read format level 2"
         return lab.wait_for_status(lambda status: re.search(pattern, status["cause"]), pattern)
 
-    lab.create(**ARRAY_OPTIONS)
+    lab.create(**ARRAY_OPTIONS, format_level=2)  # At level 3, old firmware has no TLS key.
     versions = get_versions(lab.get_status())
     history = lab.run_job("write", "rw=write bs=64k")
     lab.wait_until_hosts_have_left()

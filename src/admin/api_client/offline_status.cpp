@@ -22,7 +22,9 @@ Json describe_unreachable_array(const Profile& profile, const Status& cause) {
   }
   return {{"state", "offline"},
           {"cause", get_message(cause)},
-          {"remedy", "Check the management network, and start the enclosure and a controller."},
+          {"remedy",
+           "Check the management network, and start the enclosure and a controller. If one runs, "
+           "its log has the cause, such as firmware that cannot read the format level."},
           {"nqn", profile.nqn},
           {"iqn", nullptr},
           {"reported_by", nullptr},

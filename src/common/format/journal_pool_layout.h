@@ -24,15 +24,19 @@ struct JournalPoolLayout {
   static constexpr uint32_t min_segments_per_shard = 16;
   static constexpr uint32_t drives_per_half = drive_count / 2;
 
-  // Returns a layout whose halves each hold at least `cache_bytes`.
+  // After a takeover, no segment is reused until the inherited cache has been destaged. The busiest
+  // shard can journal three times its share of the cache meanwhile (journal/pool-capacity.md).
+  static constexpr uint32_t cache_multiple = 3;
+
+  // Returns a layout whose halves each hold at least cache_multiple times `cache_bytes`.
   static constexpr JournalPoolLayout choose(uint64_t cache_bytes, uint32_t shard_count) {
     const uint64_t shard_bytes = cache_bytes / shard_count;
     const auto segment_bytes = std::clamp<uint64_t>(
         std::bit_floor(shard_bytes / min_segments_per_shard), min_segment_bytes, max_segment_bytes);
     return {.segment_bytes = static_cast<uint32_t>(segment_bytes),
             .segments_per_shard =
-                std::max(min_segments_per_shard,
-                         static_cast<uint32_t>(divide_round_up(shard_bytes, segment_bytes))),
+                std::max(min_segments_per_shard, static_cast<uint32_t>(divide_round_up(
+                                                     cache_multiple * shard_bytes, segment_bytes))),
             .shard_count = shard_count};
   }
 

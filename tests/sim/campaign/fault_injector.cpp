@@ -238,9 +238,9 @@ void FaultInjector::starve_reactor() {
 }
 
 void FaultInjector::end_slowdowns() {
-  for (Process* process : {array_.get_controller(Slot::a).get_process(),
-                           array_.get_controller(Slot::b).get_process(),
-                           array_.get_enclosure().get_process()}) {
+  for (Process* process :
+       {array_.get_controller(Slot::a).get_process(), array_.get_controller(Slot::b).get_process(),
+        array_.get_enclosure().get_process()}) {
     for (size_t index = 0; process != nullptr && index < process->get_reactor_count(); ++index) {
       process->get_reactor(index).set_slowdown({});
     }

@@ -33,7 +33,7 @@ class PoolSink final : public JournalSink {
   // A volume that cannot checkpoint would keep every further segment that it wrote to.
   bool has_space(Lsn /*last_lsn*/, bool is_checkpoint_stalled) const override {
     return !pool_.is_full() &&
-           !(is_checkpoint_stalled && pool_.get_allocator().is_over_half_full());
+           !(is_checkpoint_stalled && pool_.get_allocator().has_excess_segments());
   }
   bool is_shared_space_low() const override {
     return pool_.get_allocator().is_over_three_quarters_full();

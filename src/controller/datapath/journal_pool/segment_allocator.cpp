@@ -230,7 +230,12 @@ void SegmentAllocator::schedule_preallocation() {
 
 void SegmentAllocator::preallocate_next_part() {
   if (preallocation_.segment == nullptr) {
-    const auto entry = std::ranges::find(free_, false, &Segment::is_preallocated);
+    auto entry = std::ranges::find(free_, true, &Segment::needs_erasure);
+    if (entry == free_.end() &&
+        std::cmp_less(std::ranges::count(segments_, true, &Segment::is_preallocated),
+                      get_working_count())) {
+      entry = std::ranges::find(free_, false, &Segment::is_preallocated);
+    }
     if (entry == free_.end() || free_.size() <= get_ready_target(layout_)) {
       return;
     }

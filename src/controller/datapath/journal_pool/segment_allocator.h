@@ -39,8 +39,8 @@ class SegmentAllocator : private DriveCompletionHandler {
   bool is_full() const {
     return closed_.size() + unscanned_count_ + active_count_ == segments_.size();
   }
-  bool is_over_half_full() const { return closed_.size() > get_retained_count(); }
-  bool is_over_three_quarters_full() const { return closed_.size() > get_retained_count() * 3 / 2; }
+  bool has_excess_segments() const { return closed_.size() > get_retained_count(); }
+  bool is_over_three_quarters_full() const { return closed_.size() > get_scanned_count() * 3 / 4; }
   bool has_unscanned_segments() const { return unscanned_count_ > 0; }
   // Returns the LSN up to which the volume's checkpoint would help to free the oldest segments.
   Lsn get_urgent_lsn(VolumeId volume_id) const;
@@ -49,7 +49,15 @@ class SegmentAllocator : private DriveCompletionHandler {
   void check_invariants() const;
 
  private:
-  size_t get_retained_count() const { return (segments_.size() - unscanned_count_) / 2; }
+  size_t get_scanned_count() const { return segments_.size() - unscanned_count_; }
+  // Returns how many segments are preallocated: the shard's share of the cache.
+  size_t get_working_count() const {
+    return std::max(
+        get_scanned_count() / JournalPoolLayout::cache_multiple,
+        std::min<size_t>(get_scanned_count(), JournalPoolLayout::min_segments_per_shard));
+  }
+  // Returns how many closed segments may stay before their records become urgent.
+  size_t get_retained_count() const { return get_working_count() / 2; }
   void write_headers(Segment& segment, Segment::State state);
   void complete_header_write(Segment& segment, DriveStatus status);
   void add_free_segment(Segment& segment, bool should_use_first);

@@ -49,6 +49,9 @@ CommandStatus check_command(const Command& command, const Catalog& catalog,
   return check_block_range(*volume, command.get_first_block(), block_count);
 }
 
+// A host's first unproven write gets a status, and only a later one ends its association.
+constexpr Duration max_proof_hold_duration = ProofTracker::proof_timeout - 1s;
+
 TimePoint get_long_hold_end_time(const Request& request) {
   return request.start_time - request.transfer_wait + long_command_wait_timeout;
 }
@@ -247,7 +250,7 @@ void IoQueue::handle_failure(Request& request) {
 
 void IoQueue::hold_for_proof(Request& request) {
   const TimePoint expiry_time =
-      request.allows_long_hold ? std::min(context_.reactor.get_time() + ProofTracker::proof_timeout,
+      request.allows_long_hold ? std::min(context_.reactor.get_time() + max_proof_hold_duration,
                                           get_long_hold_end_time(request))
                                : request.start_time + command_wait_timeout;
   proof_tracker_.hold_write(request, expiry_time);

@@ -194,6 +194,9 @@ TEST_F(NvmeGhostWrite, HostThatIgnoresAProbeIsDisconnectedAndGetsNoTbkas) {
   host_.request_event();
   demand_proof(10s);
   submit_write(host_.io);
+  target_.advance_time(ProofTracker::proof_timeout - 1s);
+  EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::internal_path_error);
+  submit_write(host_.io);
   target_.advance_time(ProofTracker::proof_timeout);
   EXPECT_FALSE(host_.io.receive_pdu());
   target_.flush_reactors();
