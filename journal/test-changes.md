@@ -242,3 +242,33 @@ they add cases and checks, and keep the seeds, load and limits of the existing c
 | The package test expects a third secret | `dyad enroll` rotates | Stricter. The retired machine must be refused |
 
 The other edits add tests, rename identifiers, move code or follow an interface.
+
+## From e292870 to 3d17545
+
+A model that wrote none of these changes reviewed each change to a file that existed at e292870 in `tests/` or `scenarios/`, and to
+the lab's campaign and verdict. It read the source and ran nothing. No pause limit or history check changed, and neither did
+`scenarios/` or `lab/history`.
+
+| Change | Reason | As strict |
+|---|---|---|
+| A starved reactor's slowdown ends within 500 ms if it is under 150 ms (0708b41) | It lowers the capacity below the offered load | **No.** The fault is new, but this shortens it. The detector needs 350 ms to 1.4 s, so few seeds reach its verdict on such a thread. `end_slowdowns` also ends every other reactor's slowdown, however severe, even in a later episode. It should end only its own, and only one that the detector tolerates |
+| `UnprovenWriteIsReturnedForARetryAndNeverExecuted` now uses a keep-alive timeout of 1 s | Other hosts' writes are held for 4 s | **Only for that host.** No test in the file reads back the rejected write of a host with a long timeout, which is the one that the front end resubmits. It should be read after a late proof |
+| A host that ignores a probe is disconnected after 9 s, not 1.15 s | `proof_timeout` is 5 s, for hosts that poll their events | Yes, for the new limit. The first write's status and the loss of TBKAS are now checked |
+| New arrays, and so most system tests and the audit's default profile, have format level 3 | They follow the product | Each test is. **Level 2 has less coverage**, although every upgrade runs on it until activation: `test_promises.py` keeps one case with that profile, and the upgrade scenarios none |
+| `are_connected` is false for an impaired link | New faults | Yes for every old fault. But any impairment counts, even a delay of 1 ms: it suspends the pause check if the other controller is down, and on the mirror link it enables a cut host's keep-alive allowance. Mild ones should not count |
+| Lost segments are resent after 200 ms and then at doubling intervals, instead of within 200 ms of the repair | Linux's timers | Stricter: connections recover later, and delayed writes arrive later. Seeds have new schedules |
+| `has_media_error` accepts a path error that follows a media error | After the last retry, a read ends with any status | Yes. It still needs an unrecovered read error and `may_fail_read`. Path errors alone still fail the run |
+| The iSCSI client's `receive_reply` answers pings and skips asynchronous messages | They may precede any reply | Yes. `finish_command` already did both, and every assertion remains |
+| `OldOwnerNotifiesHostsOnceTheNewOwnerHas` pauses b before a reports the handover | It establishes b's late start | Yes. The limits of 19 and 4 ms are unchanged |
+| `PauseCheckFailsWhenAHostStaysOnASilentPath` idles for 100 ms before the cut | An admin command in flight would end the path | Yes. It requires the same violation within 3 s |
+| `edits_test.cpp` expects 5120 bytes instead of 8192; the random edits set level 2 | The defaults are 512-byte blocks and level 3 | Yes. Rounding to 4 KiB is no longer checked there |
+| `test_cli.py` ignores `used_bytes` | The field is new, and is reported late | Yes. Every older field is compared |
+| `test_lost_data_fails_the_run`, `test_status_names_firmware_that_cannot_read_the_format_level` and the damaged journal test set level 2 | It was their level before | Yes. They say nothing about level 3 |
+| A failed drive fails 2 of 24 reads at level 3 | It also holds checksums | Yes. The count is exact, and level 2 keeps 1 of 24 |
+| Activation under the previous enclosure must fail | Level 3 needs the current enclosure | Yes. The restarts and the verified load remain |
+| The channel test flips payload bits of every frame | Page data now has a checksum | Stricter |
+| The mirror fuzzer closes its session instead of timing it out | The timeout moved to `FailureDetector` | Yes |
+| The campaign test has 20 cycles with the same seed | The new kind `revoke-access` | Yes. Each kind still runs once, in another order |
+| The package test declares its batteries, and a reboot empties shared memory | The default installation has no battery | Stricter. The default must now survive a total power loss |
+
+The other edits add tests, move code or follow an interface.
