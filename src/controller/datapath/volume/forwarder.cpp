@@ -105,6 +105,8 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
   request.challenge = {.slot = get_partner(shard_.options.access.slot),
                        .stamp = {.boot_id = reply->challenge.boot_id,
                                  .time = TimePoint(Duration(reply->challenge.time_ns))}};
+  request.progress.is_partly_written |=
+      status == IoStatus::busy && get_class(request) == RequestClass::large_write;
   if (is_retried(status)) {
     // The retry also has to pass this controller's queue.
     shard_.seniority.remember_request(request, status);

@@ -64,7 +64,9 @@ inline void leave_window(IoRequest& request, bool has_succeeded) {
 inline void complete_request(IoRequest& request, IoStatus status) {
   leave_window(request, status == IoStatus::ok);
   // The other failures state that nothing was written.
-  request.status = status != IoStatus::ok && has_started_slices(request) ? IoStatus::busy : status;
+  request.progress.is_partly_written |= has_started_slices(request);
+  request.status =
+      status != IoStatus::ok && request.progress.is_partly_written ? IoStatus::busy : status;
   request.run = [](Job& job) {
     auto& completed = static_cast<IoRequest&>(job);
     completed.on_complete(completed);

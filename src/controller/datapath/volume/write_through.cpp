@@ -37,6 +37,7 @@ void WriteThrough::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /
   IoRequest& request = from_drive_tag(tag);
   if (status == DriveStatus::media_error) {
     request.progress.requires_record = true;
+    request.progress.is_partly_written = true;
   } else if (status != DriveStatus::ok) {
     request.status = IoStatus::busy;
   }

@@ -135,6 +135,7 @@ struct IoRequest : Job {
     bool is_from_partner = false;
     bool has_drive_command = false;
     bool requires_record = false;
+    bool is_partly_written = false;  // With `busy`, only the host may repeat it.
   } progress;
 };
 

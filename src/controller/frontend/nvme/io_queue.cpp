@@ -216,6 +216,7 @@ void IoQueue::handle_volume_completion(Request& request) {
     release_request(request);
     return;
   }
+  association_->note_traffic(context_.reactor.get_time());  // Linux counts completions as traffic.
   if (request.status != IoStatus::ok) {
     handle_failure(request);
     return;

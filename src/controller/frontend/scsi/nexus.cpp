@@ -370,6 +370,8 @@ void Nexus::handle_transient_failure(Task& task) {
     transport_.complete_task(task, aborted_command);
   } else if (!path_error.is_good()) {
     transport_.complete_task(task, path_error);
+  } else if (task.progress.is_partly_written) {
+    transport_.complete_task(task, outcomes::busy);
   } else {
     task.plan.is_resubmitted = is_idempotent(task.command.type);
     delay_task(task);

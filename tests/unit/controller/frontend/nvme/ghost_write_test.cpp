@@ -196,6 +196,7 @@ TEST_F(NvmeGhostWrite, HostThatIgnoresAProbeIsDisconnectedAndGetsNoTbkas) {
   submit_write(host_.io);
   target_.advance_time(ProofTracker::proof_timeout - 1s);
   EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::internal_path_error);
+  EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
   submit_write(host_.io);
   target_.advance_time(ProofTracker::proof_timeout);
   EXPECT_FALSE(host_.io.receive_pdu());
@@ -229,8 +230,8 @@ TEST_F(NvmeGhostWrite, DelayedKeepAliveDoesNotReleaseAWriteAfterItsDeadline) {
   host_.admin.execute_command(make_command(AdminOpcode::keep_alive));
   submit_write(host_.io);
   EXPECT_FALSE(has_response(host_.io));
-  host_.request_event();  // It answers a probe that is older than the write.
-  EXPECT_EQ(host_.collect_events(), Events{event_liveness_probe});
+  // This answers a probe that is older than the write.
+  EXPECT_EQ(host_.request_event(), Events{event_liveness_probe});
   EXPECT_FALSE(has_response(host_.io));
   host_.request_event();
   EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::success);
