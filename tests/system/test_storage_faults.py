@@ -95,7 +95,9 @@ def run_writer(lab):
 
 
 @pytest.mark.parametrize(("format_level", "affected_drive_count"), [(2, 1), (3, 2)])
-def test_failed_drive_fails_only_reads_whose_data_or_checksum_it_holds(lab, format_level, affected_drive_count):
+def test_failed_drive_fails_only_reads_whose_data_or_checksum_it_holds(
+    lab, format_level, affected_drive_count
+):
     lab.create(**ARRAY_OPTIONS, volume_size="12MiB", format_level=format_level)
     prefill_history = lab.run_job("prefill", "rw=write bs=128k", *HOST_FLAGS)
     wait_until_destaged(lab)

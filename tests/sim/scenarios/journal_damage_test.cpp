@@ -110,6 +110,32 @@ TEST_P(JournalDamage, NewestRecordKeepsItsLsnAndIsRepaired) {
   expect_contents(record_count, contents_.back());
 }
 
+TEST_P(JournalDamage, CommitMarksContinueAfterLostConnections) {
+  // Some of the kills find a commit mark and a record in flight.
+  for (Duration delay = 5ms; delay < 100ms; delay += 7ms) {
+    for (int count = 0; count < 2; ++count) {
+      array_.get_hosts().front().submit_io(
+          {OperationType::write, 1, (record_count + contents_.size()) * page_bytes},
+          [](history::WriteId) {});
+      ASSERT_OK(array_.run_for(delay));
+    }
+    array_.get_enclosure().kill();
+    array_.get_enclosure().start();
+    ASSERT_OK(array_.wait_until([&] { return array_.get_hosts().front().is_idle(); }));
+  }
+  ASSERT_OK(write_records_and_kill_owner());
+  const Lsn last_lsn = std::ranges::max(list_journal_sectors(array_), {}, &JournalSector::lsn).lsn;
+  zero_sectors(last_lsn, {JournalSector::descriptor});
+  scenario_.b.start();
+  array_.wait_for_message("recovered=1", 2s).IgnoreError();
+  const RecoveryRecord record = get_recovery_record(array_, 1);
+  if (array_.get_owner(1) == Slot::b) {
+    EXPECT_EQ(record.epoch_starts.back().first_lsn, last_lsn + 1);
+  } else {
+    EXPECT_NE(scenario_.b.get_control_plane()->get_view().volumes.at(1).damaged_journal_lsn, 0);
+  }
+}
+
 TEST_P(JournalDamage, AcceptedLossKeepsLaterRecordsAndIsFinal) {
   constexpr Lsn lost_lsn = 112;
   ASSERT_OK(write_records_and_kill_owner());

@@ -11,20 +11,27 @@ constexpr Duration idle_delay = 1s;
 constexpr Duration max_batch_age = 100ms;
 constexpr Duration nearly_full_max_batch_age = 20ms;
 
+void publish_state(bool& state, bool new_state, std::atomic<int>& shard_count) {
+  if (std::exchange(state, new_state) != new_state) {
+    shard_count += new_state ? 1 : -1;
+  }
+}
+
 }  // namespace
 
-bool DestageScheduler::tick(TimePoint now, CachePressure pressure) {
+bool DestageScheduler::tick(TimePoint now, CachePressure pressure, bool is_journal_filling) {
   bool is_urgent = false;
   for (VolumeDestager* volume : volumes_) {
     DEBUG_ONLY(volume->check_invariants());
     volume->track_time(now);
     is_urgent |= volume->is_urgent() && !volume->is_stalled() && !volume->is_delayed();
   }
-  if (std::exchange(is_urgent_, is_urgent) != is_urgent) {
-    urgent_shard_count_ += is_urgent ? 1 : -1;
-  }
+  publish_state(is_urgent_, is_urgent, totals_.urgent_shard_count);
+  publish_state(is_filling_, is_urgent && is_journal_filling, totals_.filling_shard_count);
+  const bool has_turn = is_filling_ || totals_.filling_shard_count == 0;
   const bool is_nearly_full = pressure == CachePressure::nearly_full;
-  const bool has_spare_bandwidth = urgent_shard_count_ == 0 || (!is_urgent && is_nearly_full);
+  const bool has_spare_bandwidth =
+      totals_.urgent_shard_count == 0 || (!is_urgent && is_nearly_full);
 
   bool is_dirty = false;
   selected_.clear();
@@ -40,7 +47,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure) {
     volume->start_checkpoint(now, is_nearly_full ? nearly_full_max_batch_age : max_batch_age);
     const bool is_due = pressure != CachePressure::low || volume->drive_error_count_ > 0 ||
                         now - volume->last_write_time_ >= idle_delay;
-    if (volume->is_urgent() || (is_due && has_spare_bandwidth)) {
+    if ((volume->is_urgent() && has_turn) || (is_due && has_spare_bandwidth)) {
       selected_.push_back(volume);
     }
   }

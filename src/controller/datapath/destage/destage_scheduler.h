@@ -17,22 +17,29 @@ struct DestageWindow {
   uint64_t written_record_count = 0;
 };
 
+// How many of a controller's shards are in each state.
+struct DestageTotals {
+  std::atomic<int> urgent_shard_count = 0;
+  std::atomic<int> filling_shard_count = 0;
+};
+
 // Decides which of a shard's volumes destage, and shares the drives among them in turn. A turn is
 // one step without metadata. With metadata it is a whole batch, whose pages share table writes.
 //
 // Urgent records go first, on all shards, unless their volume cannot use the drives now. Other
 // records wait, so that overwrites are absorbed, until the cache passes its threshold or their
-// volume is idle.
+// volume is idle. Among the shards with urgent records, those whose journal is filling go first.
 class DestageScheduler {
  public:
-  // All shards of a controller share `urgent_shard_count`. `poll_call` leads to a call of poll.
-  DestageScheduler(Reactor& reactor, std::atomic<int>& urgent_shard_count, DeferredCall& poll_call)
-      : urgent_shard_count_(urgent_shard_count),
+  // All shards of a controller share `totals`. `poll_call` leads to a call of poll.
+  DestageScheduler(Reactor& reactor, DestageTotals& totals, DeferredCall& poll_call)
+      : totals_(totals),
         poll_call_(poll_call),
         continue_timer_(reactor.create_timer([&poll_call] { poll_call.schedule(); })) {}
 
   // Selects the volumes to destage and starts their checkpoints. Returns whether any is dirty.
-  bool tick(TimePoint now, CachePressure pressure);
+  // `is_journal_filling`: single-copy records keep the shard's pool from reusing its segments.
+  bool tick(TimePoint now, CachePressure pressure, bool is_journal_filling);
   // Submits records while the window has room.
   void poll();
 
@@ -47,7 +54,7 @@ class DestageScheduler {
   void deselect_volume(VolumeDestager& volume) { std::erase(selected_, &volume); }
   void note_progress();
 
-  std::atomic<int>& urgent_shard_count_;
+  DestageTotals& totals_;
   DeferredCall& poll_call_;
   std::unique_ptr<Timer> continue_timer_;
   std::vector<VolumeDestager*> volumes_;
@@ -56,6 +63,7 @@ class DestageScheduler {
   bool is_turn_over_ = true;
   DestageWindow window_;
   bool is_urgent_ = false;
+  bool is_filling_ = false;
   bool may_submit_ = false;
 };
 

@@ -162,6 +162,8 @@ void RingWriter::complete_batch_command(uint64_t batch_sequence, DriveStatus sta
                 failed_lsn_);
     }
     port_.cancel_completions();
+    is_writing_mark_ = false;  // Its completion is cancelled too.
+    marked_lsn_ = 0;
     submitted_.seek(durable_lsn_);
     submitted_sector_ = durable_sector_;
     submitted_batch_count_ = durable_batch_count_;

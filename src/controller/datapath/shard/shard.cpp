@@ -20,7 +20,7 @@ HomeOptions make_home_options(const ShardOptions& options) {
 }  // namespace
 
 Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
-             const CacheFile& file, FramePool& pool, std::atomic<int>& urgent_shard_count,
+             const CacheFile& file, FramePool& pool, DestageTotals& destage_totals,
              AdmissionTotals& admission_totals, ShardEvents events)
     : shard_index_(shard_index),
       events_(std::move(events)),
@@ -40,8 +40,8 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                .background_drives{reactor, options.access, shard_index, DrivePriority::background,
                                   *poll_call_},
                .home{reactor, context_.foreground_drives, context_.background_drives,
-                     urgent_shard_count, make_home_options(options)},
-               .destage{reactor, urgent_shard_count, *poll_call_},
+                     destage_totals.urgent_shard_count, make_home_options(options)},
+               .destage{reactor, destage_totals, *poll_call_},
                .admission_totals = admission_totals} {
   start_cleanup_slice();
   context_.store_reservations = std::move(events_.store_reservations);
@@ -315,8 +315,11 @@ void Shard::tick() {
       is_trimming |= owner->tick(!is_trimming);
     }
   }
-  const bool has_demand = tick_admission(now);
-  const bool is_dirty = context_.destage.tick(now, get_cache_pressure());
+  const AdmissionSample sample = sample_volumes();
+  const bool has_demand = context_.admission.tick(sample, now);
+  const bool is_journal_filling = sample.has_single_copy_data && journal_pool_ != nullptr &&
+                                  journal_pool_->get_allocator().has_excess_segments();
+  const bool is_dirty = context_.destage.tick(now, get_cache_pressure(), is_journal_filling);
   const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
   poll();
   if (is_trimming || is_pool_busy || is_dirty || has_demand || !active_volumes_.empty() ||
@@ -325,7 +328,7 @@ void Shard::tick() {
   }
 }
 
-bool Shard::tick_admission(TimePoint now) {
+AdmissionSample Shard::sample_volumes() const {
   AdmissionSample sample{.written_record_count = context_.destage.get_written_record_count(),
                          .released_record_count = context_.cache.released_record_count};
   for (const auto& volume : volumes_) {
@@ -344,7 +347,7 @@ bool Shard::tick_admission(TimePoint now) {
     sample.is_journaling |= owner->is_journaling();
     sample.has_single_copy_data |= !is_stalled && statistics.single_copy_bytes > 0;
   }
-  return context_.admission.tick(sample, now);
+  return sample;
 }
 
 CachePressure Shard::get_cache_pressure() const {

@@ -22,7 +22,7 @@ struct ShardEvents {
 class Shard : private MirrorLinkHandler {
  public:
   Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index, const CacheFile& file,
-        FramePool& pool, std::atomic<int>& urgent_shard_count, AdmissionTotals& admission_totals,
+        FramePool& pool, DestageTotals& destage_totals, AdmissionTotals& admission_totals,
         ShardEvents events);
 
   // Takes the shard's frames and its volumes' records from the scan, before any assignment.
@@ -56,7 +56,7 @@ class Shard : private MirrorLinkHandler {
   void prefetch_reads();
   void poll_active_volumes();
   void tick();
-  bool tick_admission(TimePoint now);
+  AdmissionSample sample_volumes() const;
   CachePressure get_cache_pressure() const;
   void start_tick_timer();
   void scrub_records();

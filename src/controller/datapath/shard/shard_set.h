@@ -4,6 +4,7 @@
 #include "common/link/channel.h"
 #include "controller/datapath/admission/admission_totals.h"
 #include "controller/datapath/cache/frame_pool.h"
+#include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/datapath/mirror/link_gauge.h"
 #include "controller/datapath/volume/assignment.h"
 #include "controller/datapath/volume/shard_options.h"
@@ -74,7 +75,7 @@ class ShardSet : public VolumeService {
   uint64_t sampled_sent_bytes_ = 0;
   uint64_t sampled_received_bytes_ = 0;
   FramePool pool_;
-  std::atomic<int> urgent_shard_count_ = 0;
+  DestageTotals destage_totals_;
   AdmissionTotals admission_totals_;
   alignas(64) std::vector<std::unique_ptr<Shard>> shards_;
 };

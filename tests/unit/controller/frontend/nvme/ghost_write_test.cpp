@@ -196,13 +196,13 @@ TEST_F(NvmeGhostWrite, HostThatIgnoresAProbeIsDisconnectedAndGetsNoTbkas) {
   submit_write(host_.io);
   target_.advance_time(ProofTracker::proof_timeout - 1s);
   EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::internal_path_error);
-  EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
   submit_write(host_.io);
   target_.advance_time(ProofTracker::proof_timeout);
   EXPECT_FALSE(host_.io.receive_pdu());
   target_.flush_reactors();
   TestHost next_host(target_.get_port(), {.kato_ms = 60'000});
   EXPECT_FALSE(has_tbkas(next_host));
+  EXPECT_EQ(next_host.read_data(1, 0, 512), ByteVector(512));
 }
 
 TEST_F(NvmeGhostWrite, TrafficExtendsTheAssociationButOnlyAProbeExtendsItsWrites) {
