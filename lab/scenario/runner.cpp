@@ -28,9 +28,9 @@ uint64_t get_free_bytes(const std::string& directory) {
 StatusOr<lab::ArrayOptions> choose_array_options(const Scenario& scenario, Report& report) {
   lab::ArrayOptions options = scenario.array;
   std::ranges::copy(list_host_nqns(scenario.load), std::back_inserter(options.host_nqns));
-  // Two cache files with their reserves, and the journals.
+  // Two cache files with their reserves, and the preallocated part of the journal pool.
   const uint64_t required_bytes =
-      3 * options.cache_bytes + 128 * mib +
+      4 * options.cache_bytes + 128 * mib +
       (scenario.load.has_prefill ? options.volume_count * options.volume_bytes : 0);
 
   if (options.cache_directory.empty() && options.drive_directory.empty()) {

@@ -126,13 +126,8 @@ TEST_P(JournalDamage, CommitMarksContinueAfterLostConnections) {
   ASSERT_OK(write_records_and_kill_owner());
   const Lsn last_lsn = std::ranges::max(list_journal_sectors(array_), {}, &JournalSector::lsn).lsn;
   zero_sectors(last_lsn, {JournalSector::descriptor});
-  scenario_.b.start();
-  array_.wait_for_message("recovered=1", 2s).IgnoreError();
-  const RecoveryRecord record = get_recovery_record(array_, 1);
-  if (array_.get_owner(1) == Slot::b) {
-    EXPECT_EQ(record.epoch_starts.back().first_lsn, last_lsn + 1);
-  } else {
-    EXPECT_NE(scenario_.b.get_control_plane()->get_view().volumes.at(1).damaged_journal_lsn, 0);
+  if (!wait_for_damage_report().ok()) {  // The pool's index has a second copy.
+    EXPECT_EQ(get_recovery_record(array_, 1).epoch_starts.back().first_lsn, last_lsn + 1);
   }
 }
 
