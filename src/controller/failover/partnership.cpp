@@ -120,6 +120,9 @@ void Partnership::check_invariants() const {
   DCHECK(session_ != nullptr || !is_proven_);
   DCHECK_LE(change_time_, reactor_.get_time());
   DCHECK_EQ(get_session_id() != 0, session_ != nullptr);
+  if (session_ != nullptr) {
+    session_->check_invariants();
+  }
 }
 
 }  // namespace dyad

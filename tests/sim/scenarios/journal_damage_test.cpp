@@ -112,13 +112,13 @@ TEST_P(JournalDamage, NewestRecordKeepsItsLsnAndIsRepaired) {
 
 TEST_P(JournalDamage, CommitMarksContinueAfterLostConnections) {
   // Some of the kills find a commit mark and a record in flight.
-  for (Duration delay = 5ms; delay < 100ms; delay += 7ms) {
-    for (int count = 0; count < 2; ++count) {
-      array_.get_hosts().front().submit_io(
-          {OperationType::write, 1, (record_count + contents_.size()) * page_bytes},
-          [](history::WriteId) {});
-      ASSERT_OK(array_.run_for(delay));
-    }
+  for (Duration delay = 0ms; delay < 30ms; delay += 250us) {
+    ASSERT_OK(array_.write_block({.block_index = record_count}).status());
+    array_.get_enclosure().get_process()->pause();
+    ASSERT_OK(array_.run_for(delay));
+    array_.get_hosts().front().submit_io({OperationType::write, 1, record_count * page_bytes},
+                                         [](history::WriteId) {});
+    ASSERT_OK(array_.run_for(2ms));
     array_.get_enclosure().kill();
     array_.get_enclosure().start();
     ASSERT_OK(array_.wait_until([&] { return array_.get_hosts().front().is_idle(); }));

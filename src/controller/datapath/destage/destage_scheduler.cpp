@@ -52,6 +52,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure, bool is_journ
     }
   }
   may_submit_ = true;
+  DEBUG_ONLY(check_invariants());
   return is_dirty;
 }
 
@@ -73,6 +74,13 @@ void DestageScheduler::poll() {
       return;
     }
   }
+}
+
+void DestageScheduler::check_invariants() const {
+  DCHECK(is_urgent_ || !is_filling_);
+  DCHECK_GE(totals_.urgent_shard_count.load(), is_urgent_ ? 1 : 0);
+  DCHECK_GE(totals_.filling_shard_count.load(), is_filling_ ? 1 : 0);
+  DCHECK_LE(selected_.size(), volumes_.size());
 }
 
 void DestageScheduler::remove_volume(VolumeDestager& volume) {

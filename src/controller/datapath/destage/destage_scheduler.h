@@ -46,6 +46,8 @@ class DestageScheduler {
   // Returns how many records the shard has written home. A later checkpoint frees their frames.
   uint64_t get_written_record_count() const { return window_.written_record_count; }
 
+  void check_invariants() const;
+
  private:
   friend class VolumeDestager;
 

@@ -1,5 +1,6 @@
 #include "controller/datapath/mirror/mirror_session.h"
 
+#include "common/base/check.h"
 #include "common/base/log.h"
 #include "common/link/protobuf_message.h"
 #include "common/protocol/mirror_messages.h"
@@ -33,6 +34,11 @@ Duration MirrorSession::measure_delay(bool is_needed) {
     }
   }
   return delay_probe_.get_delay(now);
+}
+
+void MirrorSession::check_invariants() const {
+  DCHECK_EQ(is_open(), close_cause_.ok());
+  DCHECK_LE(last_message_time_, reactor_.get_time());
 }
 
 void MirrorSession::announce_generation(uint64_t generation) {

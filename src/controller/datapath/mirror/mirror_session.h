@@ -40,6 +40,8 @@ class MirrorSession : private ChannelHandler {
   // Returns null before the first report.
   const wire::ControllerReport* get_partner_report() const { return report_ ? &*report_ : nullptr; }
 
+  void check_invariants() const;
+
  private:
   Status on_message(uint16_t type, Bytes body) override;
   void on_close(const Status& cause) override { close(cause); }

@@ -140,7 +140,14 @@ DataPathSample ShardSet::sample_health(SessionId session_id) {
   }
   sample.sent_bytes -= std::exchange(sampled_sent_bytes_, sample.sent_bytes);
   sample.received_bytes -= std::exchange(sampled_received_bytes_, sample.received_bytes);
+  DEBUG_ONLY(check_invariants());
   return sample;
+}
+
+void ShardSet::check_invariants() const {
+  DCHECK_GE(gauges_.size(), shards_.size());
+  DCHECK_LE(destage_totals_.urgent_shard_count.load(), std::ssize(shards_));
+  DCHECK_LE(destage_totals_.filling_shard_count.load(), std::ssize(shards_));
 }
 
 void ShardSet::probe_shard(uint32_t shard_index) {

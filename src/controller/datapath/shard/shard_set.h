@@ -46,6 +46,8 @@ class ShardSet : public VolumeService {
 
   void submit(IoRequest& request) override;
 
+  void check_invariants() const;
+
  private:
   struct ShardGauge {
     LinkGauge link;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "common/base/checksum.h"
 #include "common/base/fast_random.h"
 
@@ -84,6 +85,14 @@ void RetrySeniority::reserve_turn(const IoRequest& request, TimePoint now) {
                     .is_large = get_class(request) == RequestClass::large_write,
                     .first_arrival_time = request.progress.first_arrival_time,
                     .expiry_time = now + max_turn_duration});
+  DEBUG_ONLY(check_invariants());
+}
+
+void RetrySeniority::check_invariants() const {
+  DCHECK(entries_.size() == entry_count || expiry_time_ == TimePoint::min());
+  DCHECK(std::ranges::all_of(turns_, [&](const Turn& turn) {
+    return std::ranges::count(turns_, turn.volume_id, &Turn::volume_id) == 1;
+  }));
 }
 
 RequestClassMask RetrySeniority::claim_turn(const IoRequest& request, TimePoint now) {

@@ -25,6 +25,8 @@ class RetrySeniority {
   // If the turn is its own, the reservation ends.
   RequestClassMask claim_turn(const IoRequest& request, TimePoint now);
 
+  void check_invariants() const;
+
  private:
   struct Entry {
     uint64_t hash = 0;
