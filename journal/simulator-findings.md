@@ -109,3 +109,14 @@ seeds as overloaded, by 10 to 510 ms.
   1 s timeout. Seed 65743 has such a delay of 237 ms. Both are within the limit, and are not fixed.
 
 At 735e4d4, seeds 1 to 100,000 had no failure, and the same two were overloaded.
+
+## Release 1.3.0
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A write took effect twice in one NVMe command | Holding commands for stock hosts also repeated a forwarded write whose reply was lost | Only a write that has not started is repeated. A request that expires in a queue is now `aborted`, not `busy` |
+| A zeroed descriptor sector at a ring's end dropped seven acknowledged writes, in 1 of 40,000 seeds | A failed batch cancelled the completion of a commit mark, so no later mark was written | `CommitMarksContinueAfterLostConnections`, which fails without the fix |
+| A deleted volume's data stayed in the pool's active segment | An erased segment kept its flag `needs_erasure` | `PoolErasure` |
+
+A review by another model found two more ways to repeat a write that had partly taken effect: a large iSCSI write that failed between
+slices, and a write-through with one failed drive. The host now gets a retryable status for both. Neither has a directed test.

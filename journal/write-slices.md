@@ -16,7 +16,7 @@ One run of the `restore` workload on a 32-core VM, at level 3 in memory, with 19
 
 The swap exceeds the pause limit. Level 3 was not measured without slices, so their effect is unknown. The p99 of all requests is
 2 ms for about 1.5 s after the crash, and rises only then. The likely cause is the journal pool: nothing in it can be reclaimed until
-the inherited dirty data is destaged, large writes stop when it is 75% full, and small ones fill the rest. No profile confirms that.
+the inherited dirty data is destaged, large writes stop when it is 75% full, and small ones fill the rest. That guess was only partly right: see [pool-capacity.md](pool-capacity.md).
 
 **The stall.** The first guess was that a write loses its place in the drive window during a liveness proof. Reserving that place
 did not end the stall, and neither did a limit on the priority that a volume's own backlog gives. The audit's record shows each
