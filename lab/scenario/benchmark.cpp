@@ -69,6 +69,7 @@ numjobs=${{STREAMS}}
 neighbor_hosts = {neighbor_hosts}
 neighbor_job_text = """
 {global_options}
+iodepth={neighbor_depth}
 {neighbor_jobs}
 """
 )";
@@ -171,6 +172,8 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
   const auto apply_scale = [&](uint64_t value) {
     return std::max<uint64_t>(std::llround(options.scale * static_cast<double>(value)), 1);
   };
+  // The pause limits assume that outstanding bulk requests are in proportion to the drives' rate.
+  const auto neighbor_count = apply_scale(workload.neighbor_count);
   const uint64_t host_count =
       options.host_count > 0 ? options.host_count : apply_scale(default_host_count);
   if (host_count > apply_scale(stream_count)) {
@@ -201,8 +204,10 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("global_options", format_job_lines("[global] norandommap time_based runtime=1000h")),
       fmt::arg("host_jobs", format_job_lines(workload.host_jobs)),
       fmt::arg("neighbor_jobs", format_job_lines(workload.neighbor_jobs)),
-      fmt::arg("neighbor_hosts",
-               workload.neighbor_count > 0 ? apply_scale(workload.neighbor_count) : 0),
+      fmt::arg("neighbor_hosts", workload.neighbor_count > 0 ? neighbor_count : 0),
+      fmt::arg("neighbor_depth",
+               divide_round_up(apply_scale(workload.neighbor_count * workload.neighbor_depth),
+                               neighbor_count)),
       fmt::arg("hosts", host_count), fmt::arg("streams", apply_scale(stream_count)),
       fmt::arg("job_options",
                options.has_uniform_writes

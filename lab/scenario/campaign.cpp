@@ -285,7 +285,7 @@ constexpr auto cycle_kinds = std::to_array<CycleWriter::Kind>({
     {"crash-loop", &CycleWriter::add_crash_loop},
     {"power-loss", &CycleWriter::add_power_loss},
     {"overwrite-cache", &CycleWriter::add_cache_overwrite},
-    {"revoke-access", &CycleWriter::add_revocation},
+    {"revocation", &CycleWriter::add_revocation},
 });
 
 StatusOr<std::vector<CycleWriter::Kind>> parse_kinds(const std::vector<std::string>& words) {

@@ -8,7 +8,7 @@ namespace {
 constexpr std::string_view restore_job =
     "[restore] rw=randwrite bs=512k file_service_type=random:64";
 constexpr std::string_view sequential_restore_job =
-    "[restore] rw=write bs=256k iodepth=8 file_service_type=random:1024";
+    "[restore] rw=write bs=256k file_service_type=random:1024";
 
 // The closed-loop requests of each workload total at most 32 MiB at scale 1.
 constexpr auto workloads = std::to_array<Workload>({
@@ -18,21 +18,22 @@ constexpr auto workloads = std::to_array<Workload>({
     {.name = "restore-all-paths", .host_jobs = restore_job, .path_policy = "all-paths"},
     {.name = "restore-sequential", .neighbor_jobs = sequential_restore_job, .neighbor_count = 8},
     {.name = "restore-hot-volumes",
-     .neighbor_jobs = "[restore] rw=write bs=1m iodepth=16 filename=ns1:ns2",
+     .neighbor_jobs = "[restore] rw=write bs=1m filename=ns1:ns2",
      .neighbor_count = 2,
+     .neighbor_depth = 16,
      .volume_distribution = "zipf:1.3"},
     {.name = "flood",
-     .neighbor_jobs = "[flood] rw=randwrite bs=4k iodepth=128 filename=ns3:ns4",
-     .neighbor_count = 4},
+     .neighbor_jobs = "[flood] rw=randwrite bs=4k filename=ns3:ns4",
+     .neighbor_count = 4,
+     .neighbor_depth = 128},
     {.name = "backup", .host_jobs = "[backup] rw=read bs=512k file_service_type=random:64"},
     {.name = "discard",
-     .neighbor_jobs =
-         "[discard] rw=randtrim bs=1m rate_iops=500 iodepth=8 file_service_type=random",
+     .neighbor_jobs = "[discard] rw=randtrim bs=1m rate_iops=500 file_service_type=random",
      .neighbor_count = 2},
     {.name = "misaligned",
      .host_jobs = "[sectors] rw=randwrite bssplit=512/50:3584/25:8704/25 blockalign=512 "
                   "rate_iops=200 iodepth=8 file_service_type=random",
-     .neighbor_jobs = "[restore] rw=randwrite bs=300k blockalign=512 iodepth=8",
+     .neighbor_jobs = "[restore] rw=randwrite bs=300k blockalign=512",
      .neighbor_count = 4,
      .block_bytes = sector_bytes},
     {.name = "logs",
