@@ -173,7 +173,7 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
     return std::max<uint64_t>(std::llround(options.scale * static_cast<double>(value)), 1);
   };
   // The pause limits assume that outstanding bulk requests are in proportion to the drives' rate.
-  const auto neighbor_count = apply_scale(workload.neighbor_count);
+  const auto neighbor_count = apply_scale(options.workload.neighbor_count);
   const uint64_t host_count =
       options.host_count > 0 ? options.host_count : apply_scale(default_host_count);
   if (host_count > apply_scale(stream_count)) {
