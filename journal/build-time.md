@@ -30,3 +30,9 @@ simulator, and the simulator would then no longer run the objects that ship. The
 An option for the lab, the simulator and `upgrade activate` was planned. The image's manifest already states its highest
 level, and every upgrade rule reads it from there. So `level-3.img` is the same program with another manifest, and the
 default changes with one constant.
+
+## Result
+
+On a 2-core VM with its packages installed and no compiler cache, `make demo` of 1.3.0 took 8 minutes, against a target of 6. That
+includes building release 1.2.0 for `previous.img`. The system tests alone take about 30 minutes in series, so CI misses its 30 minutes.
+Two pytest workers took 12 and 17 minutes for the two halves of the suite beside other load, which is no gain, so CI stays serial.

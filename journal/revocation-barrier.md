@@ -44,3 +44,8 @@ Each was applied to `revocation_tracker.cpp`, and fails a directed test in `test
 | By an unmap or a new IQN | 16 |
 | By a preempt | 9 |
 | After a skipped generation | 0: only the directed test reaches it |
+
+## The campaign's check
+
+The campaign's `revocation` cycle passed 8 of 8 times on 1.3.0. With release 1.2.0's firmware, its first cycle fails with
+"controller b acknowledged a revoked write".

@@ -32,3 +32,8 @@ sparse files saturate the disk, where 1.2.0 merged them in the page cache. That 
 
 With 96 volumes, its anonymous memory was 11.7 MB after the first failover, 21.1 MB after 100 and 24.7 MB after 280. The growth
 slows to about 20 KiB for each failover, and had not ended. Over 80 failovers, 1.2.0 grows equally.
+
+## Seeds
+
+Of 60,000 seeds at level 3's default, none had a wrong answer. Seeds 12666, 27949 and 39825 exceed a pause limit with a write, and
+are undiagnosed. Another 19 are overloaded, where a run of that size allows 8.
