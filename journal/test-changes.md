@@ -272,3 +272,18 @@ the lab's campaign and verdict. It read the source and ran nothing. No pause lim
 | The package test declares its batteries, and a reboot empties shared memory | The default installation has no battery | Stricter. The default must now survive a total power loss |
 
 The other edits add tests, move code or follow an interface.
+
+## From 39e1dbe to 9921cd2
+
+A model that wrote none of these changes read the diff of `tests/` and `lab/scenario/`, and ran nothing. It did not see the
+output of the failed runs. No pause limit or history check changed in that diff.
+
+| Change | Reason | As strict |
+|---|---|---|
+| A starved reactor's slowdown ends within 1 s if it is under 125 ms, and no longer ends the others | Seeds failed with lasting ones; the detector tolerates them of a solo owner | Stricter than 0708b41 (150 ms, 500 ms, every reactor). **Not as strict as the lasting fault that failed.** The detector tolerates 125 ms only if `may_have_common_cause`, and otherwise about 23 ms, but the injector shortens the fault in every process and state. The target for a starved I/O thread has no such exemption. The slowdown should last wherever the lower tolerance applies, and elsewhere last with the data checks on; the solo case is a missed target |
+| The benchmark scales the `iodepth` of neighbor hosts with `--scale` | `test_benchmark_reports_the_bulk_writes_of_neighbor_hosts_separately` exceeded the pause limit at scale 0.01 | **Only for large requests.** For those the test was wrong: 8 requests of 300 KiB are 2.5 MB, and 250 ms of the spare drive rate is about 1.4 MB. But the depth is now 1 where 4 would fit, and the limit for small requests holds at any depth, which this test no longer checks. `flood`, whose requests are 4 KiB, also drops from 128 to 5 at that scale. Scale 1 is unchanged. A case should keep depth 8 and apply the limit to small requests, and `flood` should keep its depth |
+| `HostThatIgnoresAProbeIsDisconnectedAndGetsNoTbkas` reads the block back | The previous review | Stricter. It reads after a disconnection; the read after a late proof that the review asked for is not in this diff |
+| `DelayedKeepAliveDoesNotReleaseAWriteAfterItsDeadline` takes the events from `request_event` | One call replaces two | Yes. It expects the same probe, and the write must still be held until the next answer |
+| The campaign kind `revoke-access` is now `revocation` | A step has the old name | Yes. Its function and its index among the kinds are unchanged, and so are the seeds' schedules |
+
+The other edits add a test, reformat code or raise the free space that a run requires.
