@@ -23,12 +23,12 @@ constexpr auto workloads = std::to_array<Workload>({
      .neighbor_depth = 16,
      .volume_distribution = "zipf:1.3"},
     {.name = "flood",
-     .neighbor_jobs = "[flood] rw=randwrite bs=4k filename=ns3:ns4",
-     .neighbor_count = 4,
-     .neighbor_depth = 128},
+     .neighbor_jobs = "[flood] rw=randwrite bs=4k iodepth=128 filename=ns3:ns4",
+     .neighbor_count = 4},
     {.name = "backup", .host_jobs = "[backup] rw=read bs=512k file_service_type=random:64"},
     {.name = "discard",
-     .neighbor_jobs = "[discard] rw=randtrim bs=1m rate_iops=500 file_service_type=random",
+     .neighbor_jobs =
+         "[discard] rw=randtrim bs=1m rate_iops=500 iodepth=8 file_service_type=random",
      .neighbor_count = 2},
     {.name = "misaligned",
      .host_jobs = "[sectors] rw=randwrite bssplit=512/50:3584/25:8704/25 blockalign=512 "

@@ -15,7 +15,7 @@ struct Workload {
   std::string_view host_jobs;      // Each host of the reference load also runs these.
   std::string_view neighbor_jobs;  // Further hosts run only these.
   uint32_t neighbor_count = 0;     // At scale 1.
-  uint32_t neighbor_depth = 8;     // At scale 1.
+  uint32_t neighbor_depth = 8;     // At scale 1, for the jobs that set no iodepth.
   std::string_view volume_distribution = "zipf:0.99";
   std::string_view path_policy = "sticky";
   uint32_t block_bytes = page_bytes;
