@@ -40,6 +40,9 @@ class CacheMedium {
     return retention_id == get_retention_id();
   }
 
+  // Returns false while a lack of space or of a directory makes a declared battery void.
+  virtual bool can_use_battery() const { return true; }
+
   // Writes all stores to stable storage. It blocks, so it is only for shutdown.
   virtual Status sync() = 0;
 };
