@@ -23,6 +23,7 @@ enum class MirrorMessage : uint16_t {
   log_position = 6,    // LogPosition
   repair_request = 7,  // RecordDescriptor
   forward_reply = 8,   // ForwardReply and a successful read's data.
+  forward_start = 14,  // ForwardStart. It precedes the records that it names.
 
   // From the partner.
   attach = 9,            // VolumeLsn: the partner needs only the records above it.
@@ -30,6 +31,7 @@ enum class MirrorMessage : uint16_t {
   resync_ack = 11,       // VolumeLsn: as record_ack, and resync_end has been stored.
   repair_reply = 12,     // RecordDescriptor and data.
   forward_request = 13,  // ForwardRequest and a write's data.
+  forward_query = 15,    // ForwardQuery. A forward_reply answers it.
 };
 
 // The counts run from the start of the link.
@@ -92,6 +94,30 @@ constexpr uint16_t revocation_mirror_protocol = 3;
 struct RevocableForwardRequest {
   ExtendedForwardRequest request;
   uint64_t access_generation;
+};
+
+// Protocol 4 adds forward_start, forward_query, and this header of forward_request. They tell the
+// partner what became of a request whose session ended before its reply.
+constexpr uint16_t outcome_tracking_mirror_protocol = 4;
+
+struct TrackedForwardRequest {
+  RevocableForwardRequest request;
+  uint64_t request_id;  // Unique within the session. 0: the outcome is not tracked.
+};
+
+// A tracked write, or one of its slices, has its records.
+struct ForwardStart {
+  uint32_t request_index;
+  uint32_t is_last_slice;
+  Lsn first_lsn;
+  Lsn last_lsn;
+};
+
+// Asks for the reply to a tracked request of an earlier session, which keeps its request_index.
+struct ForwardQuery {
+  uint64_t request_index;
+  SessionId session_id;
+  uint64_t request_id;
 };
 
 struct ForwardReply {

@@ -31,6 +31,9 @@ class MirrorLink : private ChannelHandler {
 
   SessionId get_session_id() const { return session_id_; }
   bool supports_revocation() const { return channel_->get_version() >= revocation_mirror_protocol; }
+  bool supports_outcome_tracking() const {
+    return channel_->get_version() >= outcome_tracking_mirror_protocol;
+  }
   bool supports_shared_access() const {
     return channel_->get_version() >= shared_access_mirror_protocol;
   }

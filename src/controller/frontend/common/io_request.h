@@ -105,6 +105,10 @@ struct IoRequest : Job {
   Duration transfer_wait{};
   // The host's I/O timeout is long, and it may not retry without limit.
   bool allows_long_hold = false;
+  // If the mirror session ends while it is forwarded, it waits until its outcome is known.
+  bool awaits_outcome = false;
+  // The host can retry only on this controller, so a write that has started waits out an outage.
+  bool has_no_other_path = false;
 
   IoStatus status = IoStatus::ok;
   uint32_t miscompare_offset = 0;  // With `miscompare`: the index of the first byte that differs.
@@ -135,7 +139,7 @@ struct IoRequest : Job {
     bool is_from_partner = false;
     bool has_drive_command = false;
     bool requires_record = false;
-    bool is_partly_written = false;  // With `busy`, only the host may repeat it.
+    bool is_partly_written = false;  // Any failure then becomes `busy`.
   } progress;
 };
 
