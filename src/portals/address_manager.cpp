@@ -34,9 +34,18 @@ wire::PortalReply AddressManager::apply_request(const wire::PortalRequest& messa
   read_network();
   StatusOr<Request> request = parse_request(message);
   obstacle_ = request.ok() ? check_network(*request, table_) : request.status();
-  request_ = obstacle_.ok() ? *std::move(request) : Request();
+  request_ = std::move(request).value_or(Request());
+  std::map<IpAddress, Holder> holders = request_.own_addresses;
+  if (!obstacle_.ok()) {
+    // No further address moves, but hosts may depend on those that have.
+    std::erase_if(request_.addresses_to_adopt,
+                  [&](const IpAddress& address) { return !leases_.contains(address); });
+    std::erase_if(holders, [&](const auto& entry) {
+      return !network_.filter.get_withheld_addresses().contains(entry.first);
+    });
+  }
   const TimePoint now = reactor_.get_time();
-  for (const IpAddress& address : claims_.record_request(request_.own_addresses, now)) {
+  for (const IpAddress& address : claims_.record_request(holders, now)) {
     schedules_[address] = {.next_time = now};
   }
   update_network();
@@ -44,6 +53,7 @@ wire::PortalReply AddressManager::apply_request(const wire::PortalRequest& messa
 }
 
 void AddressManager::record_disconnection() {
+  read_network();
   claims_.record_disconnection();
   update_network();
 }
@@ -53,6 +63,7 @@ void AddressManager::read_network() {
   // After an interrupted dump, the previous table is used once more.
   read_error_ = absl::IsAborted(table.status()) ? Status() : table.status();
   if (table.ok()) {
+    retain_removed_addresses(request_, table_, *table);
     table_ = *std::move(table);
   }
   for (const Announcement& announcement : network_.announcer.receive_announcements()) {
@@ -71,7 +82,8 @@ void AddressManager::update_network() {
   if (std::exchange(update_error_, status) != status && !status.ok()) {
     log_error("portals: {}", get_message(status));
   }
-  const TimePoint next_time = std::min(send_due_rounds(now), now + poll_interval);
+  const TimePoint next_time =
+      std::min({send_due_rounds(now), announce_releases(now), now + poll_interval});
   timer_->start(std::max(next_time - reactor_.get_time(), Duration()));
 }
 
@@ -88,15 +100,15 @@ Status AddressManager::update_leases(TimePoint now) {
     if (interfaces.contains(address) && interfaces.at(address).index == lease.interface.index) {
       return false;
     }
-    // If this fails, the lease expires.
-    network_.table.remove_address(address, lease.interface.index).IgnoreError();
-    log_info("portals: released {}", to_string(address));
+    release_address(address, lease.interface.index, now);
     return true;
   });
 
   for (const auto& [address, interface] : interfaces) {
     const bool is_new = !leases_.contains(address);
-    if (is_new || now >= leases_[address].renewal_time) {
+    // IPv6 has one entry for each address, so a renewal would limit a configured one's lifetime.
+    if (find_configured_address(table_, address) == nullptr &&
+        (is_new || now >= leases_[address].renewal_time)) {
       RETURN_IF_ERROR(network_.table.lease_address(address, interface.index));
       leases_[address].renewal_time = now + Duration(AddressTable::lease_duration) / 4;
     }
@@ -111,6 +123,19 @@ Status AddressManager::update_leases(TimePoint now) {
     }
   }
   return {};
+}
+
+void AddressManager::release_address(const IpAddress& address, int interface_index, TimePoint now) {
+  if (std::ranges::any_of(table_, [&](const LocalAddress& entry) {
+        return entry.address == address && entry.is_leased;
+      })) {
+    // If this fails, the lease expires.
+    network_.table.remove_address(address, interface_index).IgnoreError();
+  }
+  log_info("portals: released {}", to_string(address));
+  if (network_.table.resolve_neighbor(address, interface_index).ok()) {
+    releases_[address] = {.interface_index = interface_index, .schedule = {.next_time = now}};
+  }
 }
 
 Status AddressManager::update_filter(TimePoint now) {
@@ -140,6 +165,15 @@ const Interface* AddressManager::find_announcement_interface(const IpAddress& ad
   return entry != nullptr && !network_.filter.get_withheld_addresses().contains(address) ? &entry->interface : nullptr;
 }
 
+bool AddressManager::Schedule::start_round(TimePoint now) {
+  if (now < next_time) {
+    return false;
+  }
+  next_time = now + std::min(first_round_interval * (1 << round_count), announcement_interval);
+  round_count = std::min(round_count + 1, probe_round_count);
+  return true;
+}
+
 TimePoint AddressManager::send_due_rounds(TimePoint now) {
   std::erase_if(schedules_, [&](const auto& entry) {
     return find_announcement_interface(entry.first) == nullptr ||
@@ -150,12 +184,10 @@ TimePoint AddressManager::send_due_rounds(TimePoint now) {
   std::set<IpAddress> probed_addresses;
   TimePoint next_time = TimePoint::max();
   for (auto& [address, schedule] : schedules_) {
-    if (now >= schedule.next_time) {
+    const bool should_probe = schedule.round_count < probe_round_count;
+    if (schedule.start_round(now)) {
       network_.announcer.announce_address(address, *find_announcement_interface(address));
-      schedule.next_time =
-          now + std::min(first_round_interval * (1 << schedule.round_count), announcement_interval);
-      if (schedule.round_count < probe_round_count) {
-        ++schedule.round_count;
+      if (should_probe) {
         probed_addresses.insert(address);
       }
     }
@@ -165,6 +197,22 @@ TimePoint AddressManager::send_due_rounds(TimePoint now) {
     if (probed_addresses.contains(connection.portal_address)) {
       network_.resetter.probe_connection(connection);
     }
+  }
+  return next_time;
+}
+
+TimePoint AddressManager::announce_releases(TimePoint now) {
+  std::erase_if(releases_, [&](const auto& entry) {
+    return leases_.contains(entry.first) || entry.second.schedule.round_count == probe_round_count;
+  });
+  TimePoint next_time = TimePoint::max();
+  for (auto& [address, release] : releases_) {
+    if (release.schedule.start_round(now)) {
+      if (const auto mac_address = network_.table.find_neighbor(address, release.interface_index)) {
+        network_.announcer.announce_remote_address(address, release.interface_index, *mac_address);
+      }
+    }
+    next_time = std::min(next_time, release.schedule.next_time);
   }
   return next_time;
 }
@@ -179,9 +227,10 @@ wire::PortalReply AddressManager::make_reply() const {
   for (const IpAddress& address : network_.filter.get_withheld_addresses()) {
     reply.add_withheld_addresses(to_string(address));
   }
-  for (const LocalAddress& entry : table_) {
-    if (request_.own_addresses.contains(entry.address) && !entry.interface.has_carrier) {
-      reply.add_unreachable_addresses(to_string(entry.address));
+  for (const auto& [address, holder] : request_.own_addresses) {
+    const LocalAddress* entry = find_configured_address(table_, address);
+    if (entry == nullptr || !entry->interface.has_carrier) {
+      reply.add_unreachable_addresses(to_string(address));
     }
   }
   return reply;

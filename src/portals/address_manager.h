@@ -37,15 +37,25 @@ class AddressManager {
   struct Schedule {
     TimePoint next_time;
     uint32_t round_count = 0;
+
+    // Returns false if no round is due at `now`.
+    bool start_round(TimePoint now);
+  };
+  // A released address is announced for its owner, whose dyad-portals may not be running.
+  struct Release {
+    int interface_index = 0;
+    Schedule schedule;
   };
 
   void read_network();
   void update_network();
   Status update_leases(TimePoint now);
+  void release_address(const IpAddress& address, int interface_index, TimePoint now);
   Status update_filter(TimePoint now);
   const Interface* find_announcement_interface(const IpAddress& address) const;
-  // Returns the time of the next round.
+  // These two return the time of the next round.
   TimePoint send_due_rounds(TimePoint now);
+  TimePoint announce_releases(TimePoint now);
   wire::PortalReply make_reply() const;
 
   Reactor& reactor_;
@@ -60,6 +70,7 @@ class AddressManager {
   Status update_error_;
   std::map<IpAddress, Lease> leases_;
   std::map<IpAddress, Schedule> schedules_;
+  std::map<IpAddress, Release> releases_;
 };
 
 }  // namespace dyad::portals

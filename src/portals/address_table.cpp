@@ -92,6 +92,16 @@ NetlinkRequest<ifaddrmsg> make_address_request(uint16_t type, uint16_t flags,
   return request;
 }
 
+NetlinkRequest<ndmsg> make_neighbor_request(uint16_t type, uint16_t flags, uint8_t neighbor_flags,
+                                            const IpAddress& address, int interface_index) {
+  NetlinkRequest request(type, NLM_F_ACK | flags,
+                         ndmsg{.ndm_family = static_cast<uint8_t>(address.family),
+                               .ndm_ifindex = interface_index,
+                               .ndm_flags = neighbor_flags});
+  request.add_attribute(NDA_DST, address.get_bytes());
+  return request;
+}
+
 Status add_context(const Status& status, std::string_view operation, const IpAddress& address) {
   return status.ok() ? status
                      : make_error(status.code(), "cannot {} the address {}: {}", operation,
@@ -148,6 +158,30 @@ Status AddressTable::remove_address(const IpAddress& address, int interface_inde
   auto request = make_address_request(RTM_DELADDR, 0, address, interface_index);
   return add_context(exchange_messages(request.get_message(), [](const nlmsghdr&) {}), "remove",
                      address);
+}
+
+Status AddressTable::resolve_neighbor(const IpAddress& address, int interface_index) {
+  // The kernel would use a stale entry for 5 s before it probes. The removal fails if there is
+  // none.
+  auto removal = make_neighbor_request(RTM_DELNEIGH, 0, 0, address, interface_index);
+  exchange_messages(removal.get_message(), [](const nlmsghdr&) {}).IgnoreError();
+  auto request =
+      make_neighbor_request(RTM_NEWNEIGH, NLM_F_CREATE, NTF_USE, address, interface_index);
+  return add_context(exchange_messages(request.get_message(), [](const nlmsghdr&) {}), "resolve",
+                     address);
+}
+
+std::optional<MacAddress> AddressTable::find_neighbor(const IpAddress& address,
+                                                      int interface_index) {
+  std::optional<MacAddress> mac_address;
+  auto request = make_neighbor_request(RTM_GETNEIGH, 0, 0, address, interface_index);
+  const Status status = exchange_messages(request.get_message(), [&](const nlmsghdr& message) {
+    if (get_header<ndmsg>(message).ndm_state == NUD_REACHABLE) {
+      Bytes attribute = find_attribute<ndmsg>(message, NDA_LLADDR);
+      mac_address = take_struct<MacAddress>(attribute);
+    }
+  });
+  return status.ok() ? mac_address : std::nullopt;
 }
 
 Status AddressTable::exchange_messages(nlmsghdr& request, ReplyHandler on_reply) {

@@ -1,9 +1,10 @@
-// The machine's IP addresses, through rtnetlink.
+// The machine's IP addresses and neighbor entries, through rtnetlink.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/base/time.h"
@@ -42,6 +43,11 @@ class AddressTable {
   // Adds the address or renews its lease. It gets no route, and is never a default source address.
   Status lease_address(const IpAddress& address, int interface_index);
   Status remove_address(const IpAddress& address, int interface_index);
+
+  // Discards the neighbor entry of `address`, and makes the kernel resolve it.
+  Status resolve_neighbor(const IpAddress& address, int interface_index);
+  // Returns nullopt unless a machine has recently answered for `address`.
+  std::optional<MacAddress> find_neighbor(const IpAddress& address, int interface_index);
 
  private:
   Status exchange_messages(nlmsghdr& request, absl::FunctionRef<void(const nlmsghdr&)> on_reply);

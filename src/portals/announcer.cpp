@@ -79,19 +79,30 @@ StatusOr<Announcer> Announcer::open() {
 }
 
 void Announcer::announce_address(const IpAddress& address, const Interface& interface) const {
+  send_announcement({address, interface.mac_address}, interface.index, address);
+}
+
+void Announcer::announce_remote_address(const IpAddress& address, int interface_index,
+                                        const MacAddress& owner_mac_address) const {
+  send_announcement({address, owner_mac_address}, interface_index, *parse_ip_address("::"));
+}
+
+void Announcer::send_announcement(const Announcement& announcement, int interface_index,
+                                  const IpAddress& ipv6_source) const {
+  const auto& [address, mac_address] = announcement;
   if (address.is_ipv6()) {
     const NeighborAdvertisement packet{.target_address = address.storage,
-                                       .mac_address = interface.mac_address};
-    send_raw_packet(icmp_socket_, address, *parse_ip_address("ff02::1"), interface.index,
+                                       .mac_address = mac_address};
+    send_raw_packet(icmp_socket_, ipv6_source, *parse_ip_address("ff02::1"), interface_index,
                     view_struct(packet));
     return;
   }
-  ArpPacket packet{.sender_mac_address = interface.mac_address};
+  ArpPacket packet{.sender_mac_address = mac_address};
   std::ranges::copy(address.get_bytes(), packet.sender_address.begin());
   packet.target_address = packet.sender_address;
   const sockaddr_ll broadcast{.sll_family = AF_PACKET,
                               .sll_protocol = htons(ETH_P_ARP),
-                              .sll_ifindex = interface.index,
+                              .sll_ifindex = interface_index,
                               .sll_halen = sizeof(MacAddress),
                               .sll_addr = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF}};
   ::sendto(arp_socket_.get(), &packet, sizeof(packet), 0,

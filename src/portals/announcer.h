@@ -17,10 +17,17 @@ class Announcer {
   static StatusOr<Announcer> open();
 
   void announce_address(const IpAddress& address, const Interface& interface) const;
+  // Announces that another machine, with `owner_mac_address`, has `address`.
+  void announce_remote_address(const IpAddress& address, int interface_index,
+                               const MacAddress& owner_mac_address) const;
   // Returns a bounded number of those that have arrived since the previous call.
   std::vector<Announcement> receive_announcements() const;
 
  private:
+  // `ipv6_source` must be local or unspecified.
+  void send_announcement(const Announcement& announcement, int interface_index,
+                         const IpAddress& ipv6_source) const;
+
   FileDescriptor arp_socket_;
   FileDescriptor icmp_socket_;
 };

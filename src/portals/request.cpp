@@ -96,6 +96,17 @@ const Interface* find_adoption_interface(const Request& request,
   return interface;
 }
 
+void retain_removed_addresses(const Request& request,
+                              const std::vector<LocalAddress>& previous_table,
+                              std::vector<LocalAddress>& table) {
+  for (const auto& [address, holder] : request.own_addresses) {
+    const LocalAddress* previous_entry = find_configured_address(previous_table, address);
+    if (previous_entry != nullptr && find_configured_address(table, address) == nullptr) {
+      table.emplace_back(*previous_entry).interface.has_carrier = false;
+    }
+  }
+}
+
 Status check_network(const Request& request, const std::vector<LocalAddress>& table) {
   for (const auto& [address, holder] : request.own_addresses) {
     RETURN_IF_ERROR(check_own_address(table, address));

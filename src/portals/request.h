@@ -32,6 +32,12 @@ const Interface* find_adoption_interface(const Request& request,
                                          const std::vector<LocalAddress>& table,
                                          const IpAddress& partner_address);
 
+// A network manager may remove an interface's addresses with its carrier. Adds each own address
+// that only `previous_table` has to `table`, as one without a carrier.
+void retain_removed_addresses(const Request& request,
+                              const std::vector<LocalAddress>& previous_table,
+                              std::vector<LocalAddress>& table);
+
 // Fails, with the cause, unless this machine can adopt every address of the partner, and can
 // withhold every own address without harm.
 Status check_network(const Request& request, const std::vector<LocalAddress>& table);
