@@ -174,6 +174,7 @@ def test_addresses_return_after_every_process_of_the_holder_is_killed(lab):
     lab.inject_fault("power-loss", "a")
     wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
     url = build_iscsi_url(lab, PORTAL_ADDRESSES["a"][0])
+    lab.inject_fault("cut", "mirror")  # So b keeps the addresses.
     lab.inject_fault("restart", "a")
     wait_until(lambda: is_withholding(lab, "a"), "the rebooted a to withhold its addresses")
 
@@ -184,11 +185,96 @@ def test_addresses_return_after_every_process_of_the_holder_is_killed(lab):
     wait_until(lambda: list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"], "b's leases to end")
     wait_until(lambda: not is_withholding(lab, "a"), "a's machine to answer for its addresses")
     assert list_node_addresses(lab, "a") == PORTAL_ADDRESSES["a"]
+    lab.inject_fault("heal")
     lab.inject_fault("restart", "both")
     lab.wait_for_state("solo")
     lab.run_command("controller", "rejoin", "a")
     wait_for_adopted_addresses(lab, a=[], b=[])
     read_port_identity(lab, url)
+
+
+def power_off_controller_a(lab, addresses=PORTAL_ADDRESSES):
+    lab.inject_fault("power-loss", "a")
+    wait_for_adopted_addresses(lab, b=addresses["a"])
+
+
+def run_ip(lab, namespace, *arguments):
+    return run_program(*build_node_command(lab, namespace, "ip", *arguments)).stdout
+
+
+def wait_for_obstacle(lab, slot, cause):
+    """Returns the controller's portal_takeover member."""
+    index = "ab".index(slot)
+    status = lab.wait_for_status(
+        lambda latest: cause in latest["controllers"][index]["portal_takeover"]["cause"], cause
+    )
+    return status["controllers"][index]["portal_takeover"]
+
+
+def test_survivor_adopts_the_addresses_after_a_site_outage(lab):
+    create_lab(lab)
+    power_off_controller_a(lab)
+    lab.wait_for_status(lambda status: status["single_copy_bytes"] == 0, "a second copy")
+    lab.inject_fault("power-loss", "b")
+    lab.inject_fault("restart", "enclosure")
+    lab.inject_fault("restart", "b")
+    lab.wait_for_state("solo")
+    wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
+
+
+def test_partner_adopts_addresses_that_are_removed_with_the_carrier(lab):
+    create_lab(lab)
+    set_carrier(lab, "a", False)
+    run_ip(lab, "a", "address", "flush", "dev", "hosts", "scope", "global")
+    wait_for_adopted_addresses(lab, a=[], b=PORTAL_ADDRESSES["a"])
+    read_port_identity(lab, build_iscsi_url(lab, PORTAL_ADDRESSES["a"][0]))
+
+
+def test_adopted_addresses_stay_when_a_new_portal_excludes_takeover(lab):
+    create_lab(lab)
+    power_off_controller_a(lab)
+    portals = [*lab.get_status()["controllers"][1]["iscsi_portals"], "127.0.0.1:3260"]
+    lab.run_command("controller", "set-iscsi-portals", "b", *portals)
+    wait_for_obstacle(lab, "b", "loopback")
+    read_port_identity(lab, build_iscsi_url(lab, PORTAL_ADDRESSES["a"][0]))
+    lab.inject_fault("restart", "a")
+    wait_until(lambda: list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"], "b's leases to end")
+
+
+@pytest.mark.parametrize("has_ipv6", [False, True], ids=["ipv4", "ipv6"])
+def test_holder_announces_the_return_to_a_machine_without_the_service(lab, has_ipv6):
+    create_lab(lab, **({"ipv6": True} if has_ipv6 else {}))
+    addresses = IPV6_PORTAL_ADDRESSES if has_ipv6 else PORTAL_ADDRESSES
+    power_off_controller_a(lab, addresses)
+    lab.inject_fault("cut", "mirror")
+    lab.inject_fault("restart", "a")
+    wait_until(lambda: is_withholding(lab, "a"), "the rebooted a to withhold its addresses")
+    mac_addresses = {
+        slot: run_ip(lab, slot, "-brief", "link", "show", "hosts").split()[2] for slot in "ab"
+    }
+    # The host does not probe an unused entry, so only an announcement changes it.
+    entry = [addresses["a"][0], "dev", "hosts"]
+    run_ip(
+        lab, "hosts", "neighbor", "replace", *entry, "lladdr", mac_addresses["b"], "nud", "stale"
+    )
+    kill_portal_service(lab, "a")
+    wait_until(lambda: list_node_addresses(lab, "b") == addresses["b"], "b's leases to end")
+    wait_until(
+        lambda: mac_addresses["a"] in run_ip(lab, "hosts", "neighbor", "show", *entry),
+        "the host's neighbor entry to name a",
+    )
+
+
+def test_service_keeps_an_adopted_address_that_the_operator_configures(lab):
+    create_lab(lab, ipv6=True)
+    power_off_controller_a(lab, IPV6_PORTAL_ADDRESSES)
+    address, leased_address = IPV6_PORTAL_ADDRESSES["a"]
+    run_ip(lab, "b", "address", "replace", f"{address}/64", "dev", "hosts", "nodad")
+    takeover = wait_for_obstacle(lab, "b", "is configured on this machine")
+    assert takeover["adopted_addresses"] == IPV6_PORTAL_ADDRESSES["a"]
+    signal_program(lab, "b", "dyad-portals", signal.SIGTERM)
+    wait_until(lambda: leased_address not in list_node_addresses(lab, "b"), "b's lease to end")
+    assert address in list_node_addresses(lab, "b")
 
 
 def test_status_reports_a_service_without_capabilities(lab):

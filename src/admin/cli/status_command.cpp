@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 
 #include "admin/api_client/offline_status.h"
@@ -109,22 +111,23 @@ std::string summarize_power_loss_protection(const Json& status) {
 
 // Releases before 1.3.0 do not send the member.
 std::string summarize_portal_takeover(const Json& controllers) {
-  std::string text;
+  std::vector<std::string> parts;
+  std::string readiness;
+  bool has_obstacle = false;
   for (const Json& controller : controllers) {
     const Json takeover = controller.value("portal_takeover", Json::object());
     const Json is_ready = takeover.value("ready", Json());
-    if (is_ready == false) {
-      return "no takeover: " + format_member(takeover, "cause");
-    }
-    if (is_ready == true && !takeover.at("adopted_addresses").empty()) {
-      return fmt::format("{} also serves {}", format_member(controller, "slot"),
-                         format_member(takeover, "adopted_addresses"));
-    }
     if (is_ready == true) {
-      text = "ready for takeover";
+      readiness = "ready for takeover";
+    } else if (is_ready == false && !std::exchange(has_obstacle, true)) {
+      parts.push_back("no takeover: " + format_member(takeover, "cause"));
+    }
+    if (!takeover.value("adopted_addresses", Json()).empty()) {
+      parts.push_back(fmt::format("{} also serves {}", format_member(controller, "slot"),
+                                  format_member(takeover, "adopted_addresses")));
     }
   }
-  return text;
+  return parts.empty() ? readiness : absl::StrJoin(parts, "; ");
 }
 
 std::string summarize_space(const Json& status) {

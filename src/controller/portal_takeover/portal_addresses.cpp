@@ -70,6 +70,16 @@ StatusOr<PortalAddresses> list_portal_addresses(const wire::ArrayConfig& config,
   return addresses;
 }
 
+void remove_unused_addresses(PortalAddresses& addresses, const wire::ArrayConfig& config,
+                             Slot local_slot) {
+  for (const Slot slot : all_slots) {
+    std::erase_if(slot == local_slot ? addresses.own : addresses.partner,
+                  [&](const std::string& address) {
+                    return list_address_spellings(config, slot, {address}).empty();
+                  });
+  }
+}
+
 std::set<std::string> list_address_spellings(const wire::ArrayConfig& config, Slot slot,
                                              const AddressSet& addresses) {
   std::set<std::string> spellings;

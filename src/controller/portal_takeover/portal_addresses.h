@@ -24,6 +24,10 @@ std::string normalize_address(const std::string& host);
 StatusOr<PortalAddresses> list_portal_addresses(const wire::ArrayConfig& config, Slot local_slot,
                                                 const Endpoint& enclosure);
 
+// Removes the addresses at which their controller no longer has a portal in `config`.
+void remove_unused_addresses(PortalAddresses& addresses, const wire::ArrayConfig& config,
+                             Slot local_slot);
+
 // Returns each spelling of `addresses` in the advertised portals of `slot`.
 std::set<std::string> list_address_spellings(const wire::ArrayConfig& config, Slot slot,
                                              const AddressSet& addresses);

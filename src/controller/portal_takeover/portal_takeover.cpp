@@ -6,7 +6,6 @@
 
 #include "common/base/log.h"
 #include "common/io/tcp_socket.h"
-#include "controller/portal_takeover/takeover_policy.h"
 
 namespace dyad {
 namespace {
@@ -14,6 +13,8 @@ namespace {
 // The loss of a carrier and the partner's reports are noticed by polling.
 constexpr Duration update_interval = 40ms;
 constexpr Duration reconnect_interval = 200ms;
+// The partner polls its view at least twice while a part is in the mailbox.
+constexpr Duration mailbox_part_interval = 3 * update_interval;
 
 AddressSet to_address_set(const google::protobuf::RepeatedPtrField<std::string>& addresses) {
   return {addresses.begin(), addresses.end()};
@@ -23,7 +24,8 @@ AddressSet to_address_set(const google::protobuf::RepeatedPtrField<std::string>&
 
 PortalTakeover::PortalTakeover(EventLoop& loop, Endpoint enclosure,
                                Callback<void(const std::set<std::string>&)> set_adopted_addresses)
-    : enclosure_(std::move(enclosure)),
+    : loop_(loop),
+      enclosure_(std::move(enclosure)),
       set_adopted_addresses_(std::move(set_adopted_addresses)),
       client_(loop, [this](const StatusOr<wire::PortalReply>& result) { receive_result(result); }),
       update_timer_(loop.create_timer([this] { update_addresses(); })) {}
@@ -37,20 +39,16 @@ void PortalTakeover::attach_control_plane(ControlPlane& control_plane) {
 void PortalTakeover::record_connection(const Socket& socket) {
   const int descriptor = dynamic_cast<const TcpSocket&>(socket).descriptor.get();
   if (const std::optional<PortalConnection> connection = connections_.add_connection(descriptor)) {
-    partner_connections_.erase(*connection);
+    partner_connections_.remove_connection(*connection);
+    if (served_addresses_.contains(connection->portal.host)) {
+      adoptions_.last_connection_time = loop_.get_time();
+    }
   }
 }
 
-// A live partner resets its connections to an adopted address, but its resets may not reach the
-// hosts. So they stay listed.
 void PortalTakeover::on_partner_report(const wire::ControllerReport& report) {
-  ConnectionSet connections = decode_connections(report.portals().connections());
-  const auto is_served = [&](const PortalConnection& connection) {
-    return served_addresses_.contains(connection.portal.host);
-  };
-  std::erase_if(connections, is_served);
-  std::erase_if(partner_connections_, std::not_fn(is_served));
-  partner_connections_.merge(connections);
+  partner_connections_.record_list(decode_connections(report.portals().connections()),
+                                   served_addresses_);
 }
 
 void PortalTakeover::add_figures(wire::ControllerReport& report) {
@@ -59,36 +57,94 @@ void PortalTakeover::add_figures(wire::ControllerReport& report) {
   portals.set_cause(cause_);
   *portals.mutable_adopted_addresses() = network_.adopted_addresses();
   *portals.mutable_unreachable_addresses() = network_.unreachable_addresses();
+  *portals.mutable_connections() = mailbox_part_;
 }
 
 void PortalTakeover::add_events(wire::ControllerReport& report) {
-  if (addresses_.ok()) {
-    AddressSet addresses = served_addresses_;
-    addresses.insert(addresses_->own.begin(), addresses_->own.end());
-    *report.mutable_portals()->mutable_connections() =
-        encode_connections(connections_.list_connections(addresses));
-  }
+  *report.mutable_portals()->mutable_connections() = encode_connections(list_portal_connections());
 }
 
 void PortalTakeover::update_addresses() {
   const ArrayView view = control_plane_->get_view();
   if (std::exchange(config_, view.config) != view.config) {
-    addresses_ = list_portal_addresses(*config_, view.local_slot, enclosure_);
+    apply_config(view);
   }
+  store_readiness(view);
+  exchange_mailbox_connections(view);
   wire::PortalRequest request;
-  if (addresses_.ok()) {
-    request = plan_portal_request(view, *addresses_, network_);
-    *request.mutable_stale_connections() = encode_connections(partner_connections_);
-  } else {
-    set_state(wire::PortalReport::OFF, get_message(addresses_.status()));
+  if (addresses_) {
+    request = plan_portal_request(view, *addresses_, network_, adoptions_, loop_.get_time());
+    *request.mutable_stale_connections() =
+        encode_connections(partner_connections_.get_connections());
+  }
+  if (!config_obstacle_.ok()) {
+    set_state(wire::PortalReport::OFF, get_message(config_obstacle_));
+    if (!has_moved_address(request) && network_.withheld_addresses().empty()) {
+      addresses_.reset();
+      request.Clear();
+    }
   }
   serve_addresses(view, to_address_set(request.addresses_to_announce()));
   is_update_deferred_ = client_.is_waiting();
-  if (!is_update_deferred_ && (addresses_.ok() || client_.is_connected())) {
+  if (!is_update_deferred_ && (addresses_ || client_.is_connected())) {
     client_.send_request(request);
   }
-  if (addresses_.ok()) {
+  if (addresses_) {
     update_timer_->start(client_.is_connected() ? update_interval : reconnect_interval);
+  }
+}
+
+void PortalTakeover::apply_config(const ArrayView& view) {
+  StatusOr<PortalAddresses> addresses =
+      list_portal_addresses(*config_, view.local_slot, enclosure_);
+  config_obstacle_ = addresses.status();
+  if (addresses.ok()) {
+    addresses_ = *std::move(addresses);
+  } else if (addresses_) {
+    remove_unused_addresses(*addresses_, *config_, view.local_slot);
+  }
+}
+
+void PortalTakeover::store_readiness(const ArrayView& view) {
+  const bool is_ready = state_ == wire::PortalReport::READY;
+  if (!config_obstacle_.ok() || state_ == wire::PortalReport::STARTING ||
+      !view.enclosure_reachable ||
+      get_slot_config(*config_, view.local_slot).can_withhold_portals() == is_ready ||
+      std::exchange(is_storing_readiness_, true)) {
+    return;
+  }
+  control_plane_->update_config(
+      [is_ready](const ArrayView& latest_view, wire::ArrayConfig& config) {
+        config.mutable_slots(static_cast<int>(to_index(latest_view.local_slot)))
+            ->set_can_withhold_portals(is_ready);
+        return Status();
+      },
+      // After a failure, the next update repeats the change.
+      [this](const Status&) { is_storing_readiness_ = false; });
+}
+
+ConnectionSet PortalTakeover::list_portal_connections() {
+  AddressSet addresses = addresses_ ? addresses_->own : AddressSet();
+  addresses.insert(served_addresses_.begin(), served_addresses_.end());
+  return connections_.list_connections(addresses);
+}
+
+void PortalTakeover::exchange_mailbox_connections(const ArrayView& view) {
+  const ControllerView& partner = view.controllers[to_index(get_partner(view.local_slot))];
+  if (view.mirror_connected || !partner.online) {
+    mailbox_part_.Clear();
+    unsent_connections_.clear();
+    return;
+  }
+  const TimePoint now = loop_.get_time();
+  partner_connections_.record_part(decode_connections(partner.report.portals().connections()),
+                                   served_addresses_, now);
+  if (now >= next_part_time_) {
+    if (unsent_connections_.empty()) {
+      unsent_connections_ = list_portal_connections();
+    }
+    mailbox_part_ = take_mailbox_part(unsent_connections_);
+    next_part_time_ = now + mailbox_part_interval;
   }
 }
 
@@ -107,7 +163,7 @@ void PortalTakeover::serve_addresses(const ArrayView& view, const AddressSet& ad
 
 void PortalTakeover::receive_result(const StatusOr<wire::PortalReply>& result) {
   const wire::PortalReply previous = std::exchange(network_, result.value_or(wire::PortalReply()));
-  if (addresses_.ok()) {
+  if (config_obstacle_.ok()) {
     if (!result.ok() || !network_.error().empty()) {
       set_state(wire::PortalReport::FAILED,
                 result.ok() ? network_.error() : get_message(result.status()));

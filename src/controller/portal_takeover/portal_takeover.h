@@ -5,8 +5,9 @@
 
 #include "controller/control_plane/control_plane.h"
 #include "controller/control_plane/failover_observer.h"
-#include "controller/portal_takeover/connection_table.h"
+#include "controller/portal_takeover/partner_connections.h"
 #include "controller/portal_takeover/service_client.h"
+#include "controller/portal_takeover/takeover_policy.h"
 
 namespace dyad {
 
@@ -30,10 +31,15 @@ class PortalTakeover final : public FailoverObserver {
 
  private:
   void update_addresses();
+  void apply_config(const ArrayView& view);
+  void store_readiness(const ArrayView& view);
+  ConnectionSet list_portal_connections();
+  void exchange_mailbox_connections(const ArrayView& view);
   void serve_addresses(const ArrayView& view, const AddressSet& addresses);
   void receive_result(const StatusOr<wire::PortalReply>& result);
   void set_state(wire::PortalReport::State state, std::string_view cause);
 
+  EventLoop& loop_;
   const Endpoint enclosure_;
   Callback<void(const std::set<std::string>&)> set_adopted_addresses_;
   PortalServiceClient client_;
@@ -41,15 +47,22 @@ class PortalTakeover final : public FailoverObserver {
   ControlPlane* control_plane_ = nullptr;
 
   std::shared_ptr<const wire::ArrayConfig> config_;
-  StatusOr<PortalAddresses> addresses_;  // Of config_.
-  wire::PortalReply network_;            // The latest reply. Empty after a failure.
+  Status config_obstacle_;
+  // Those of config_. With an obstacle, the earlier ones stay until each has returned.
+  std::optional<PortalAddresses> addresses_;
+  AdoptionState adoptions_;
+  wire::PortalReply network_;  // The latest reply. Empty after a failure.
   wire::PortalReport::State state_ = wire::PortalReport::STARTING;
   std::string cause_;
   bool is_update_deferred_ = false;  // It waits for the outstanding reply.
+  bool is_storing_readiness_ = false;
 
   AddressSet served_addresses_;  // The partner's, on which the front end listens.
   ConnectionTable connections_;
-  ConnectionSet partner_connections_;
+  PartnerConnections partner_connections_;
+  ConnectionMessages mailbox_part_;
+  ConnectionSet unsent_connections_;
+  TimePoint next_part_time_;
 };
 
 }  // namespace dyad

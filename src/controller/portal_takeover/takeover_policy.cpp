@@ -35,8 +35,17 @@ wire::PortalRequest::Holder find_holder(const ArrayView& view, const std::string
              : wire::PortalRequest::SELF;
 }
 
+bool is_ready(const ArrayView& view, Slot slot) {
+  const ControllerView& controller = view.controllers[to_index(slot)];
+  const wire::PortalReport::State state = controller.report.portals().state();
+  // The mailbox is empty after a restart of the enclosure, and has no state after a failed boot.
+  return !controller.online && state == wire::PortalReport::STARTING
+             ? get_slot_config(*view.config, slot).can_withhold_portals()
+             : state == wire::PortalReport::READY;
+}
+
 bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
-                  const std::string& partner_address) {
+                  const std::string& partner_address, bool is_adopted) {
   // An isolated controller cannot read that it is fenced, but it hears the winner's announcements.
   if (!view.enclosure_reachable && !view.mirror_connected &&
       !network.withheld_addresses().empty()) {
@@ -46,34 +55,87 @@ bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
   const wire::PortalReport& portals = partner.report.portals();
   const bool is_requested =
       view.mirror_connected && contains_address(portals.unreachable_addresses(), partner_address);
-  // A partner that is not READY could not withhold the address when it returns.
-  if (portals.state() == wire::PortalReport::READY && is_listening(view) &&
-      (is_requested || is_sole_survivor(view))) {
-    return true;
+  if (!is_adopted) {
+    // A partner that is not ready could not withhold the address when it returns.
+    return is_ready(view, Slot::a) && is_ready(view, Slot::b) && is_listening(view) &&
+           (is_requested || is_sole_survivor(view));
   }
   const bool cannot_withhold =
       portals.state() == wire::PortalReport::OFF || portals.state() == wire::PortalReport::FAILED;
-  const bool has_returned = partner.online && partner.report.serving() &&
-                            (view.state == RedundancyState::redundant || cannot_withhold);
-  return contains_address(network.adopted_addresses(), partner_address) && !has_returned;
+  const bool has_returned =
+      partner.online && partner.report.serving() && (view.mirror_connected || cannot_withhold);
+  return is_requested || !has_returned;
+}
+
+bool has_nvme_host_only_at_partner(const ArrayView& view) {
+  std::set<uint32_t> local_host_ids;
+  for (const wire::HostPath& path :
+       view.controllers[to_index(view.local_slot)].report.host_paths()) {
+    local_host_ids.insert(path.host_id());
+  }
+  return std::ranges::any_of(get_partner_view(view).report.host_paths(), [&](const auto& path) {
+    return !path.is_iscsi() && !local_host_ids.contains(path.host_id());
+  });
+}
+
+// Returns the earliest time for the move that is due in `entry`.
+TimePoint compute_move_time(const ArrayView& view, const AdoptionState& state,
+                            const AdoptionState::Entry& entry, bool is_leased) {
+  const TimePoint change_time = *entry.change_time;
+  if (!view.mirror_connected || !is_ready(view, get_partner(view.local_slot)) ||
+      (entry.is_adopted && !is_leased)) {
+    return change_time;
+  }
+  if (entry.is_adopted) {
+    return std::min(std::max(change_time, state.last_connection_time) + address_return_delay,
+                    change_time + host_reconnect_timeout);
+  }
+  // A host whose other paths an earlier move has reset would lose its last ones.
+  const TimePoint reconnect_time =
+      has_nvme_host_only_at_partner(view)
+          ? std::min(state.last_withheld_time, change_time) + host_reconnect_timeout
+          : change_time;
+  return std::max(change_time + carrier_loss_delay, reconnect_time);
+}
+
+// Returns the updated decision.
+bool update_adoption(const ArrayView& view, const wire::PortalReply& network,
+                     const std::string& partner_address, AdoptionState& state, TimePoint now) {
+  AdoptionState::Entry& entry = state.entries_by_address[partner_address];
+  if (should_adopt(view, network, partner_address, entry.is_adopted) == entry.is_adopted) {
+    entry.change_time.reset();
+    return entry.is_adopted;
+  }
+  entry.change_time = entry.change_time.value_or(now);
+  const bool is_leased = contains_address(network.adopted_addresses(), partner_address);
+  if (now >= compute_move_time(view, state, entry, is_leased)) {
+    entry = {.is_adopted = !entry.is_adopted};
+  }
+  return entry.is_adopted;
 }
 
 }  // namespace
 
 wire::PortalRequest plan_portal_request(const ArrayView& view, const PortalAddresses& addresses,
-                                        const wire::PortalReply& network) {
+                                        const wire::PortalReply& network, AdoptionState& state,
+                                        TimePoint now) {
+  std::erase_if(state.entries_by_address,
+                [&](const auto& entry) { return !addresses.partner.contains(entry.first); });
   wire::PortalRequest request;
   for (const std::string& address : addresses.own) {
     wire::PortalRequest::OwnAddress& entry = *request.add_own_addresses();
     entry.set_address(address);
     entry.set_holder(find_holder(view, address));
+    if (entry.holder() == wire::PortalRequest::PARTNER) {
+      state.last_withheld_time = now;
+    }
   }
   for (const std::string& address : addresses.private_peers) {
     request.add_private_peer_addresses(address);
   }
   for (const std::string& address : addresses.partner) {
     request.add_partner_addresses(address);
-    if (should_adopt(view, network, address)) {
+    if (update_adoption(view, network, address, state, now)) {
       request.add_addresses_to_adopt(address);
       // The controller can listen on an address once it is added. Until then a host would be
       // refused, and an iSCSI host would wait for 3 s more.
@@ -83,6 +145,13 @@ wire::PortalRequest plan_portal_request(const ArrayView& view, const PortalAddre
     }
   }
   return request;
+}
+
+bool has_moved_address(const wire::PortalRequest& request) {
+  return !request.addresses_to_adopt().empty() ||
+         std::ranges::any_of(request.own_addresses(), [](const auto& entry) {
+           return entry.holder() == wire::PortalRequest::PARTNER;
+         });
 }
 
 }  // namespace dyad

@@ -12,24 +12,46 @@ constexpr const char* partner_address = "192.0.2.1";
 class TakeoverPolicyTest : public testing::Test {
  protected:
   TakeoverPolicyTest() {
-    view_.controllers[1].report.set_serving(true);
+    config_->add_slots();
+    config_->add_slots();
+    local_report_.set_serving(true);
+    local_report_.mutable_portals()->set_state(wire::PortalReport::READY);
     partner_.report.set_serving(true);
     partner_portals_.set_state(wire::PortalReport::READY);
   }
 
-  wire::PortalRequest plan_request() const {
+  wire::PortalRequest plan_request() {
     return plan_portal_request(view_, {.own = {own_address}, .partner = {partner_address}},
-                               network_);
+                               network_, state_, now_);
   }
-  bool should_adopt() const { return plan_request().addresses_to_adopt_size() == 1; }
+  bool should_adopt() { return plan_request().addresses_to_adopt_size() == 1; }
+  // Polls now, and again after `duration`.
+  bool should_adopt_after(Duration duration) {
+    plan_request();
+    now_ += duration;
+    return should_adopt();
+  }
+  void adopt_address() {
+    ASSERT_TRUE(should_adopt());
+    network_.add_adopted_addresses(partner_address);
+  }
+  void connect_partner() {
+    partner_.online = view_.mirror_connected = true;
+    view_.state = RedundancyState::redundant;
+  }
 
+  std::shared_ptr<wire::ArrayConfig> config_ = std::make_shared<wire::ArrayConfig>();
   ArrayView view_{.local_slot = Slot::b,
+                  .config = config_,
                   .state = RedundancyState::solo,
                   .enclosure_reachable = true,
                   .volumes = {{1, {.owner = Slot::b}}}};
   ControllerView& partner_ = view_.controllers[0];
   wire::PortalReport& partner_portals_ = *partner_.report.mutable_portals();
+  wire::ControllerReport& local_report_ = view_.controllers[1].report;
   wire::PortalReply network_;
+  AdoptionState state_;
+  TimePoint now_;
 };
 
 TEST_F(TakeoverPolicyTest, AnnouncesOnlyAnAddressThatHasBeenAdded) {
@@ -54,19 +76,80 @@ TEST_F(TakeoverPolicyTest, AdoptsNothingFromAPartnerThatCannotWithhold) {
   EXPECT_FALSE(should_adopt());
 }
 
-TEST_F(TakeoverPolicyTest, KeepsAnAddressUntilTheArrayIsRedundant) {
-  network_.add_adopted_addresses(partner_address);
-  partner_.online = view_.mirror_connected = true;
-  view_.state = RedundancyState::resyncing;
-  EXPECT_TRUE(should_adopt());
-  view_.state = RedundancyState::redundant;
+TEST_F(TakeoverPolicyTest, UsesTheStoredReadinessIfThePartnersMailboxIsEmpty) {
+  partner_.report.Clear();
   EXPECT_FALSE(should_adopt());
+  config_->mutable_slots(0)->set_can_withhold_portals(true);
+  EXPECT_TRUE(should_adopt());
+}
+
+TEST_F(TakeoverPolicyTest, KeepsAnAddressUntilThePartnerCanServeIt) {
+  adopt_address();
+  partner_.online = true;
+  EXPECT_TRUE(should_adopt_after(60s));
+  view_.mirror_connected = true;
+  partner_.report.set_serving(false);
+  EXPECT_TRUE(should_adopt_after(60s));
+  partner_.report.set_serving(true);
   partner_portals_.add_unreachable_addresses(partner_address);
+  EXPECT_TRUE(should_adopt_after(60s));
+  partner_portals_.clear_unreachable_addresses();
+  EXPECT_TRUE(should_adopt_after(address_return_delay - 1ms));
+  EXPECT_FALSE(should_adopt_after(1ms));
+}
+
+TEST_F(TakeoverPolicyTest, AdoptsAnAddressAgainAfterTheServiceHasLostItsLease) {
+  adopt_address();
+  partner_.online = true;
+  network_.Clear();
+  EXPECT_TRUE(should_adopt_after(60s));
+}
+
+TEST_F(TakeoverPolicyTest, IgnoresAShortLossOfTheCarrier) {
+  connect_partner();
+  for (int flap_index = 0; flap_index < 5; ++flap_index) {
+    partner_portals_.add_unreachable_addresses(partner_address);
+    EXPECT_FALSE(should_adopt_after(400ms));
+    partner_portals_.clear_unreachable_addresses();
+    EXPECT_FALSE(should_adopt_after(400ms));
+  }
+  partner_portals_.add_unreachable_addresses(partner_address);
+  EXPECT_TRUE(should_adopt_after(carrier_loss_delay));
+}
+
+TEST_F(TakeoverPolicyTest, KeepsAnAddressWithoutACarrierWhenTakeoverIsTurnedOff) {
+  adopt_address();
+  connect_partner();
+  partner_portals_.add_unreachable_addresses(partner_address);
+  partner_portals_.set_state(wire::PortalReport::OFF);
+  local_report_.mutable_portals()->set_state(wire::PortalReport::OFF);
+  EXPECT_TRUE(should_adopt_after(60s));
+}
+
+TEST_F(TakeoverPolicyTest, DelaysTheReturnForALimitedTimeWhileHostsConnect) {
+  adopt_address();
+  connect_partner();
+  for (const TimePoint deadline = now_ + host_reconnect_timeout; now_ + 1s < deadline;) {
+    state_.last_connection_time = now_;
+    EXPECT_TRUE(should_adopt_after(1s));
+  }
+  EXPECT_FALSE(should_adopt_after(1s));
+}
+
+TEST_F(TakeoverPolicyTest, KeepsTheLastPathsOfAHostThatReconnectsAfterAnEarlierMove) {
+  connect_partner();
+  partner_.report.add_host_paths()->set_host_id(1);
+  partner_portals_.add_adopted_addresses(own_address);
+  EXPECT_FALSE(should_adopt());
+  partner_portals_.clear_adopted_addresses();
+  partner_portals_.add_unreachable_addresses(partner_address);
+  EXPECT_FALSE(should_adopt_after(5s));
+  local_report_.add_host_paths()->set_host_id(1);
   EXPECT_TRUE(should_adopt());
 }
 
 TEST_F(TakeoverPolicyTest, KeepsAnAddressInIsolationUntilThePartnerIsHeard) {
-  network_.add_adopted_addresses(partner_address);
+  adopt_address();
   view_.enclosure_reachable = false;
   EXPECT_TRUE(should_adopt());
   EXPECT_EQ(plan_request().own_addresses(0).holder(), wire::PortalRequest::UNKNOWN);
