@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "common/base/units.h"
+#include "common/config/feature_use.h"
 #include "common/config/luns.h"
 #include "common/config/names.h"
 #include "common/format/features.h"
@@ -249,6 +250,9 @@ Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const Volu
   volume.set_journal_record_capacity(
       spec.journal_record_capacity.value_or(choose_journal_record_capacity(config.cache_bytes())));
   RETURN_IF_ERROR(allocate_extents(config, drive_bytes, volume));
+  // During a rollback the volume starts without a home map. It gets one if that is withdrawn.
+  volume.set_predates_map(!volume.metadata_extents().empty() &&
+                          !has_feature(get_usable_format_level(config), Feature::page_checksums));
 
   volume.set_nsid(allocate_nsid(config));
   config.set_last_volume_id(volume.id());

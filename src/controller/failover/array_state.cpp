@@ -1,7 +1,9 @@
 #include "controller/failover/array_state.h"
 
+#include "common/config/feature_use.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/volume_edits.h"
+#include "common/format/features.h"
 #include "common/format/journal_pool_layout.h"
 
 namespace dyad {
@@ -21,6 +23,55 @@ Status decode_pool_halves(ReservationTable& table, ArrayState& state) {
   for (const auto& [volume_id, volume] : state.volumes) {
     if (volume.record.uses_journal_pool && extents.empty()) {
       return make_input_error("volume {} uses a journal pool, but the array has none", volume_id);
+    }
+  }
+  return {};
+}
+
+// Early builds of release 1.3.0 could lower the format level in the transaction that followed the
+// creation of a volume with a home map. New extents read as zeros, so that volume needs no map.
+StatusOr<VolumeState> decode_volume(const wire::VolumeConfig& config, Reservation reservation,
+                                    uint32_t format_level) {
+  ASSIGN_OR_RETURN(RecoveryRecord record, decode_recovery_record(reservation.value));
+  const bool lacks_metadata = record.has_home_map && config.metadata_extents().empty();
+  if (lacks_metadata && has_feature(format_level, Feature::page_checksums)) {
+    return make_input_error("volume {} has a home map, but no metadata_extents", config.id());
+  }
+  record.has_home_map &= !lacks_metadata;
+  return VolumeState{.config = &config,
+                     .reservation = std::move(reservation),
+                     .record = std::move(record),
+                     .is_record_repaired = lacks_metadata};
+}
+
+ReservationTable apply_transaction(const ArrayState& state,
+                                   const ReservationTransaction& transaction) {
+  ReservationTable table{.generation = state.generation + 1,
+                         .drive_bytes = state.drive_bytes,
+                         .reservations = transaction.updates};
+  table.reservations.try_emplace(system_volume_id, state.system_volume);
+  for (const Slot slot : all_slots) {
+    table.reservations.try_emplace(get_pool_half_id(slot), state.pool_halves[to_index(slot)]);
+  }
+  for (const auto& [volume_id, volume] : state.volumes) {
+    table.reservations.try_emplace(volume_id, volume.reservation);
+  }
+  for (const VolumeId volume_id : transaction.removals) {
+    table.reservations.erase(volume_id);
+  }
+  return table;
+}
+
+// This firmware would decode such a state, but firmware whose highest level is the stored one not.
+Status check_stored_formats(const ArrayState& state) {
+  const uint32_t level = state.config->format_level();
+  if (state.config->has_journal_pool() && !has_feature(level, Feature::journal_pool)) {
+    return make_input_error("format level {} has no journal pool", level);
+  }
+  for (const auto& [volume_id, volume] : state.volumes) {
+    if (volume.is_record_repaired || volume.record.get_format_level() > level) {
+      return make_input_error("format level {} cannot store the recovery record of volume {}",
+                              level, volume_id);
     }
   }
   return {};
@@ -52,18 +103,29 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
   }
   for (const wire::VolumeConfig& config : state.config->volumes()) {
     if (auto reservation = table.reservations.extract(config.id())) {
-      ASSIGN_OR_RETURN(RecoveryRecord record, decode_recovery_record(reservation.mapped().value));
-      if (record.has_home_map && config.metadata_extents().empty()) {
-        return make_input_error("volume {} has a home map, but no metadata_extents", config.id());
-      }
-      state.holder_change_count += reservation.mapped().epoch - first_epoch;
-      state.volumes[config.id()] = {.config = &config,
-                                    .reservation = std::move(reservation.mapped()),
-                                    .record = std::move(record)};
+      ASSIGN_OR_RETURN(VolumeState volume, decode_volume(config, std::move(reservation.mapped()),
+                                                         state.config->format_level()));
+      state.holder_change_count += volume.reservation.epoch - first_epoch;
+      state.has_home_map |= volume.record.has_home_map;
+      state.volumes[config.id()] = std::move(volume);
     }
   }
   RETURN_IF_ERROR(decode_pool_halves(table, state));
   return state;
+}
+
+Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
+                                SecretSealer sealer) {
+  const StatusOr<ArrayState> result =
+      decode_array_state(apply_transaction(state, transaction), format_levels, state, sealer);
+  const Status status = result.ok() ? check_stored_formats(*result) : result.status();
+  return status.ok() ? status
+                     : make_input_error("no controller could boot after this change: {}",
+                                        get_message(status));
+}
+
+uint32_t get_journal_format_level(const ArrayState& state) {
+  return state.has_home_map ? state.config->format_level() : get_usable_format_level(*state.config);
 }
 
 Slot get_target_slot(const wire::ArrayConfig& config, const wire::VolumeConfig& volume) {

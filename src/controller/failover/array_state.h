@@ -16,6 +16,8 @@ struct VolumeState {
   const wire::VolumeConfig* config = nullptr;
   Reservation reservation;  // Its value is decoded into `record`.
   RecoveryRecord record;
+  // `record` lacks a home map that the stored value has, although the format level has none.
+  bool is_record_repaired = false;
 
   Lsn get_checkpoint_lsn() const { return reservation.marker; }
   bool is_held_by(BootId boot_id) const { return reservation.holder_boot_id == boot_id; }
@@ -36,6 +38,7 @@ struct ArrayState {
   std::map<VolumeId, VolumeState> volumes;
   uint64_t holder_change_count = 0;        // Of `volumes`, since each was created.
   std::array<Reservation, 2> pool_halves;  // Of the journal pool, by slot. Without one, unheld.
+  bool has_home_map = false;               // In any of `volumes`.
 
   bool holds_pool_half(BootId boot_id) const {
     return config->has_journal_pool() &&
@@ -46,6 +49,15 @@ struct ArrayState {
 // Shares the configuration of `previous` if it has not changed.
 StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange readable_levels,
                                         const ArrayState& previous, SecretSealer& sealer);
+
+// Fails with kInvalidArgument unless any firmware that reads the resulting format level can boot
+// from the state that `transaction` would store.
+Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
+                                SecretSealer sealer);
+
+// Returns the level for the mode `journaled` and the journal pool. They protect against a power
+// loss, so a rollback ends them last: the removal of the home maps can take long, or wait.
+uint32_t get_journal_format_level(const ArrayState& state);
 
 // Returns the controller that should own the volume while both are in sync.
 Slot get_target_slot(const wire::ArrayConfig& config, const wire::VolumeConfig& volume);

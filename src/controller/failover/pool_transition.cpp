@@ -1,6 +1,5 @@
 #include "controller/failover/pool_transition.h"
 
-#include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 #include "controller/datapath/journal_pool/pool_assignment.h"
 
@@ -8,7 +7,7 @@ namespace dyad {
 namespace {
 
 bool is_pool_enabled(const ArrayState& state) {
-  return has_feature(get_usable_format_level(*state.config), Feature::journal_pool);
+  return has_feature(get_journal_format_level(state), Feature::journal_pool);
 }
 
 // A takeover may be journaling to the pool before its recovery record says so.

@@ -25,6 +25,9 @@ Task<Status> StateStore::refresh_state() {
 }
 
 Task<Status> StateStore::commit_transaction(const ReservationTransaction& transaction) {
+  if (const Status status = check_transaction_result(state_, transaction, sealer_); !status.ok()) {
+    co_return status;
+  }
   for (const auto& [volume_id, reservation] : transaction.updates) {
     if (reservation.holder_boot_id != boot_id_) {
       released_volume_ids_.insert(volume_id);

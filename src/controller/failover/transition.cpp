@@ -1,7 +1,6 @@
 #include "controller/failover/transition.h"
 
 #include "common/base/check.h"
-#include "common/config/feature_use.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/data_loss.h"
@@ -202,7 +201,8 @@ VolumeState create_volume(const ArrayState& state, const wire::ArrayConfig& conf
                           Lsn initial_lsn) {
   VolumeState volume{.reservation = {.marker = initial_lsn},
                      .record = {.journal_start_lsn = initial_lsn + 1}};
-  volume.record.has_home_map = !volume_config.metadata_extents().empty();
+  volume.record.has_home_map =
+      !volume_config.metadata_extents().empty() && !volume_config.predates_map();
   // Two empty logs are in sync, so the volume can start where it belongs.
   const bool is_mirrored =
       self.session && std::ranges::none_of(config.slots(), &wire::SlotConfig::drained);
@@ -242,8 +242,7 @@ std::string describe_transition(const Transition& transition) {
 }
 
 VolumeMode choose_paired_mode(const ArrayState& state, const Observations& observations) {
-  const bool is_available =
-      has_feature(get_usable_format_level(*state.config), Feature::journaled_mode);
+  const bool is_available = has_feature(get_journal_format_level(state), Feature::journaled_mode);
   return is_available && !observations.do_both_have_batteries ? VolumeMode::journaled
                                                               : VolumeMode::mirrored;
 }
@@ -259,6 +258,9 @@ Transition plan_failover(const ArrayState& state, const Observations& observatio
       if (!volume.is_held_by(observations.boot_id)) {
         revoke_pool_half(state, volume.reservation.holder_boot_id, transition);
       }
+    } else if (volume.is_record_repaired) {
+      add_update(transition, volume_id, volume);
+      ++transition.volume_counts[Transition::home_map_changed];
     }
   }
   if (transition.volume_counts[Transition::fenced] > 0) {

@@ -31,6 +31,12 @@ bool is_upgrading_to(const State& state, const wire::FirmwareImage& image) {
   return is_in_progress(state, State::UPGRADE) && state.target().id() == image.id();
 }
 
+// No controller restarts before the format level is lowered, so such a rollback can be withdrawn.
+bool withdraws_rollback(const State& state, const wire::FirmwareImage& image) {
+  return state.operation() == State::ROLLBACK && state.step() == State::LOWER_FORMAT &&
+         state.paused() && state.target().id() == image.id();
+}
+
 // Returns OK if `obstacles` is empty.
 Status make_refusal(const Obstacles& obstacles) {
   std::string message;
@@ -75,9 +81,8 @@ void check_format_level(const ArrayView& view, const FormatConverter* converter,
     obstacles.push_back({"image_too_old",
                          fmt::format("firmware {} is too old: {}", image.version(), levels),
                          "install the releases in between first"});
-  } else if (image.max_format_level() < level && converter != nullptr) {
-    wire::ArrayConfig config = *view.config;
-    if (const Status status = converter->convert_config(view, config, image.max_format_level());
+  } else if (image.max_format_level() < level) {
+    if (const Status status = check_conversion(view, converter, image.max_format_level());
         !status.ok()) {
       obstacles.push_back({"feature_in_use", std::string(get_message(status)),
                            fmt::format("stop using what firmware {} lacks", image.version())});
@@ -88,7 +93,7 @@ void check_format_level(const ArrayView& view, const FormatConverter* converter,
 void check_no_other_operation(const State& state, const wire::FirmwareImage& image,
                               Obstacles& obstacles) {
   if (state.step() != State::IDLE && state.operation() != State::CONVERGENCE &&
-      !is_upgrading_to(state, image)) {
+      !is_upgrading_to(state, image) && !withdraws_rollback(state, image)) {
     obstacles.push_back({"operation_in_progress",
                          "another upgrade, rollback or activation is in progress",
                          "wait for it, resume it or roll it back"});
@@ -153,7 +158,9 @@ Status start_upgrade(const ArrayView& view, const FormatConverter* converter,
   if (is_assigned_to_all(state, slots, image)) {
     return state.step() == State::IDLE ? resume_operation(state) : Status();
   }
-  set_target(state, image);
+  if (!withdraws_rollback(state, image)) {
+    set_target(state, image);
+  }
   for (const Slot slot : slots) {
     assign_image(state, slot, image);
   }
@@ -229,6 +236,7 @@ Status pause_operation(State& state) {
     return make_error(StatusCode::kFailedPrecondition, "no upgrade or rollback is in progress");
   }
   state.set_paused(true);
+  state.clear_pending_format_level();
   return {};
 }
 

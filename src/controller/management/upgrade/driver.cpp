@@ -130,16 +130,17 @@ ExpiredTimeouts Driver::get_expired_timeouts(const State& state) const {
 }
 
 void Driver::prepare_format_level(const ArrayView& view) {
-  const wire::ArrayConfig& config = *view.config;
-  const uint32_t level = config.upgrade().pending_format_level();
-  conversion_error_ = {};
+  const State& state = view.config->upgrade();
+  const uint32_t level = state.pending_format_level();
+  conversion_error_ = changes_format_level(state.step())
+                          ? check_conversion(view, options_.format_converter,
+                                             get_required_format_level(view, state))
+                          : Status();
   bool ready = level != 0 && boot_control_.get_stored_format_level() >= level;
   if (ready && options_.format_converter != nullptr) {
-    wire::ArrayConfig converted = config;
-    conversion_error_ = options_.format_converter->convert_config(view, converted, level);
     ready = conversion_error_.ok() && options_.format_converter->is_ready_for_level(view, level);
   }
-  format_ready_attempt_ = ready ? config.upgrade().attempt() : 0;
+  format_ready_attempt_ = ready ? state.attempt() : 0;
 }
 
 void Driver::commit_transition() {
@@ -160,7 +161,15 @@ Status Driver::apply_transition(const ArrayView& view, wire::ArrayConfig& config
   if (!transition) {
     return make_error(StatusCode::kAlreadyExists, "no upgrade transition is due");
   }
+  if (const uint32_t level = transition->state.pending_format_level(); level != 0) {
+    RETURN_IF_ERROR(check_conversion(view, options_.format_converter, level));
+  }
   if (transition->format_level != config.format_level() && options_.format_converter != nullptr) {
+    // The controllers reported their readiness for an earlier generation than that of `view`.
+    if (!options_.format_converter->is_ready_for_level(view, transition->format_level)) {
+      return make_error(StatusCode::kUnavailable, "generation {} is not ready for format level {}",
+                        view.generation, transition->format_level);
+    }
     RETURN_IF_ERROR(
         options_.format_converter->convert_config(view, config, transition->format_level));
   }

@@ -34,6 +34,11 @@ class FirmwareConverter final : public FormatConverter {
 
 }  // namespace
 
+Status check_conversion(const ArrayView& view, const FormatConverter* converter, uint32_t level) {
+  wire::ArrayConfig config = *view.config;
+  return converter != nullptr ? converter->convert_config(view, config, level) : Status();
+}
+
 const FormatConverter& get_firmware_converter() {
   static const FirmwareConverter converter;
   return converter;

@@ -19,6 +19,9 @@ class FormatConverter {
                                 uint32_t level) const = 0;
 };
 
+// Names what prevents a change to `level`. `converter` may be null.
+Status check_conversion(const ArrayView& view, const FormatConverter* converter, uint32_t level);
+
 // Returns the converter for the levels in common/format/features.h.
 const FormatConverter& get_firmware_converter();
 

@@ -83,11 +83,13 @@ void check_paths_restored(const ArrayView& view, const State& state, Obstacles& 
 
 void check_format_ready(const ArrayView& view, const State& state, Obstacles& obstacles) {
   for (const Slot slot : all_slots) {
-    if (get_firmware(view, slot).format_ready_attempt() != state.attempt()) {
-      add_pending_work(view, slot,
-                       {"format_conversion_pending", fmt::format("is not ready for format level {}",
-                                                                 state.pending_format_level())},
-                       obstacles);
+    if (state.pending_format_level() == 0 ||
+        get_firmware(view, slot).format_ready_attempt() != state.attempt()) {
+      add_pending_work(
+          view, slot,
+          {"format_conversion_pending",
+           fmt::format("is not ready for format level {}", get_required_format_level(view, state))},
+          obstacles);
     }
   }
 }
@@ -116,7 +118,7 @@ void check_redundant_step(const ArrayView& view, const State& state, Obstacles& 
   } else if (state.step() == State::REBALANCE && !view.balanced) {
     obstacles.push_back(
         {"handover_pending", "volumes are returning to their preferred owners", no_remedy});
-  } else if (state.pending_format_level() != 0) {
+  } else if (changes_format_level(state.step())) {
     check_format_ready(view, state, obstacles);
   }
 }

@@ -36,6 +36,10 @@ constexpr bool has_current_slot(Step step) {
   return step >= State::EVACUATE && step <= State::RESTORE_PATHS;
 }
 
+constexpr bool changes_format_level(Step step) {
+  return step == State::LOWER_FORMAT || step == State::RAISE_FORMAT;
+}
+
 // Returns "unknown" for a step that only newer firmware has.
 std::string_view get_step_name(Step step);
 StatusOr<Step> parse_step(std::string_view name);

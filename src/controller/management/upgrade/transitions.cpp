@@ -28,8 +28,7 @@ void enter_step(const ArrayView& view, Step step, State& state) {
     state.set_restart_boot_id(get_controller(view, slot).report.boot_id());
     state.mutable_restart_host_ids()->Assign(host_ids.begin(), host_ids.end());
   }
-  const bool changes_format = step == State::LOWER_FORMAT || step == State::RAISE_FORMAT;
-  state.set_pending_format_level(changes_format ? get_required_format_level(view, state) : 0);
+  state.clear_pending_format_level();
   state.set_paused(step != State::IDLE && step == state.pause_step());
   if (state.paused() || step == State::IDLE) {
     state.clear_pause_step();
@@ -165,6 +164,20 @@ bool leave_unknown_step(const ArrayView& view, State& state) {
   return true;
 }
 
+// The announcement of a lower level ends the higher level's protections, so it waits until the
+// change can complete.
+bool announce_format_level(const ArrayView& view, State& state) {
+  if (!changes_format_level(state.step()) || state.pending_format_level() != 0) {
+    return false;
+  }
+  Obstacles obstacles;
+  check_redundancy(view, obstacles);
+  if (obstacles.empty()) {
+    state.set_pending_format_level(get_required_format_level(view, state));
+  }
+  return obstacles.empty();
+}
+
 }  // namespace
 
 std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts expired) {
@@ -195,7 +208,7 @@ std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts
       transition.format_level = state.pending_format_level();
     }
     enter_step(view, get_following_step(view, state), state);
-  } else {
+  } else if (!announce_format_level(view, state)) {
     return std::nullopt;
   }
   return transition;

@@ -6,6 +6,7 @@
 // - RESTART ends only when the boot in restart_boot_id has ended, or by that boot's own decision.
 //   Otherwise volumes could return to a controller that is about to exit.
 // - The format level changes only while the array is redundant and both controllers are ready.
+// - A paused operation has no pending format level.
 #pragma once
 
 #include <optional>
