@@ -103,13 +103,24 @@ Status close_cache(CacheFile& cache_file, MappedCacheMedium& medium) {
   return medium.save_cache();
 }
 
+// The same for a boot that has not begun to use the cache that an earlier one left.
+Status close_unused_cache(std::unique_ptr<MappedCacheMedium> medium, Reactor& reactor,
+                          const ControllerConfig& config) {
+  medium.reset();  // It may be moving the cache.
+  ASSIGN_OR_RETURN(
+      medium, create_mapped_cache_medium(reactor, config.cache_file, config.cache_battery_backed));
+  const StatusOr<MutableBytes> memory = medium->open();
+  StatusOr<CacheFile> file = memory.ok() ? CacheFile::open(*medium, *memory) : memory.status();
+  // No boot could use such a cache, and a sync would hide the loss of pages.
+  return !file.ok() || file->may_have_lost_pages() ? Status() : close_cache(*file, *medium);
+}
+
 // Writing a cache to a disk can take minutes. Without reports, the supervisor's watchdog would
 // kill the controller and boot it again, which cancels a shutdown and fails an image on trial.
-Status close_cache_with_progress(CacheFile& cache_file, MappedCacheMedium& medium,
-                                 upgrade::LocalPlatform& platform) {
+Status run_with_progress(const std::function<Status()>& operation,
+                         upgrade::LocalPlatform& platform) {
   constexpr Duration report_interval = 100ms;
-  std::future<Status> result =
-      std::async(std::launch::async, [&] { return close_cache(cache_file, medium); });
+  std::future<Status> result = std::async(std::launch::async, operation);
   do {
     platform.report_progress(/*is_serving=*/false);
   } while (result.wait_for(report_interval) != std::future_status::ready);
@@ -156,8 +167,8 @@ Status run_controller(const std::string& config_path) {
   ASSIGN_OR_RETURN(
       const auto io_loops,
       EventLoopGroup::create("io", config.cores, config.io_backend, config.poll_duration));
-  ASSIGN_OR_RETURN(const auto medium, create_mapped_cache_medium(*control_loop, config.cache_file,
-                                                                 config.cache_battery_backed));
+  ASSIGN_OR_RETURN(auto medium, create_mapped_cache_medium(*control_loop, config.cache_file,
+                                                           config.cache_battery_backed));
   int exit_code = EXIT_SUCCESS;
   // An orderly stop closes the cache.
   const auto stop_orderly = [&](std::string_view cause, int code) {
@@ -167,8 +178,12 @@ Status run_controller(const std::string& config_path) {
   };
   medium->on_displaced = [&] { stop_orderly("the loss of the cache's path", restart_exit_code); };
   const ControlPlane* attached_control_plane = nullptr;
+  std::unique_ptr<Controller> controller;
+  const auto has_live_cache = [&, was_live_at_boot = medium->get_storage().is_live()] {
+    return controller->get_cache_file() ? medium->is_live() : was_live_at_boot;
+  };
   const auto restart_controller = [&] {
-    if (medium->is_live() && !uses_live_cache(*attached_control_plane)) {
+    if (has_live_cache() && !uses_live_cache(*attached_control_plane)) {
       stop_orderly("a restart after the format level was lowered", restart_exit_code);
     } else {
       exit_process(absl::AbortedError("booting another image"));
@@ -180,9 +195,12 @@ Status run_controller(const std::string& config_path) {
                                                    .trusted_key_paths = config.trusted_key_files,
                                                    .on_restart = restart_controller}));
   ListenRetrier listen_retrier(*control_loop);
-  upgrade::Agent agent(listen_retrier, *platform, {.secret = options.secret, .get_busy_time = [&] {
-                                                     return io_loops->get_busy_time();
-                                                   }});
+  upgrade::Agent agent(
+      listen_retrier, *platform,
+      {.secret = options.secret,
+       .get_busy_time = [&] { return io_loops->get_busy_time(); },
+       .get_cache_format_level =
+           [&] { return has_live_cache() ? get_feature_level(Feature::saved_cache) : 0; }});
   const auto monitor = telemetry::Monitor::create(
       {.slot = config.slot,
        .firmware_version = agent.get_firmware_report().version(),
@@ -193,7 +211,7 @@ Status run_controller(const std::string& config_path) {
        .find_warnings = api::find_warnings});
   std::unique_ptr<api::Server> api_server;
   std::optional<ListenRetrier::Retry> api_server_start;
-  std::unique_ptr<Controller> controller;
+  Status boot_failure;
   std::optional<ShutdownSequencer> shutdown_sequencer;
   PortalTakeover portal_takeover(*control_loop, config.enclosure, [&](const auto& addresses) {
     controller->set_adopted_addresses(addresses);
@@ -240,7 +258,12 @@ Status run_controller(const std::string& config_path) {
     if (const auto file = controller->get_cache_file(); file && !file->get_header().is_valid()) {
       medium->get_storage().quarantine_cache().IgnoreError();
     }
-    exit_process(cause);
+    if (absl::IsAborted(cause) || controller->get_cache_file()) {
+      exit_process(cause);
+    }
+    // The next boots will probably fail too, so none may be running when the service stops.
+    boot_failure = cause;
+    control_loop->stop();
   };
 
   controller = std::make_unique<Controller>(std::move(options));
@@ -259,8 +282,13 @@ Status run_controller(const std::string& config_path) {
   api_server.reset();
   std::optional<CacheFile> cache_file = controller->get_cache_file();
   controller.reset();  // The partner takes over while the cache is synced.
-  exit_process(cache_file ? close_cache_with_progress(*cache_file, *medium, *platform) : Status(),
-               exit_code);
+  const Status close_status = run_with_progress(
+      [&] {
+        return cache_file ? close_cache(*cache_file, *medium)
+                          : close_unused_cache(std::move(medium), *control_loop, config);
+      },
+      *platform);
+  exit_process(boot_failure.ok() ? close_status : boot_failure, exit_code);
 }
 
 }  // namespace

@@ -2,11 +2,12 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 
 from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
-from upgrade_harness import run_verified_load
+from upgrade_harness import get_versions, run_verified_load, wait_for_versions
 
 ARRAY_OPTIONS = {"volumes": 1, "volume_size": "4MiB", "cache_size": "16MiB", "block_size": 512}
 
@@ -129,18 +130,57 @@ def test_declared_battery_is_trusted_for_a_mapped_disk_file_only_below_level_3(d
     assert "quarantining" not in (lab.directory / "a.log").read_text()
 
 
-def test_rollback_returns_the_live_caches_to_the_previous_release(disk_lab):
-    lab = disk_lab
+def create_upgraded_array_with_live_caches(lab):
+    """Returns the firmware versions before the upgrade."""
     lab.create(**ARRAY_OPTIONS, firmware="previous")
+    old_versions = get_versions(lab.get_status())
     lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     lab.run_command("upgrade", "activate")
     lab.stop()
     lab.start()
     assert all(get_cache_path(lab, slot).is_symlink() for slot in "ab")
+    return old_versions
 
+
+def test_rollback_returns_the_live_caches_to_the_previous_release(disk_lab):
+    lab = disk_lab
+    create_upgraded_array_with_live_caches(lab)
     history = lab.run_job("write", "rw=write bs=64k")
     lab.run_command("upgrade", "rollback", "--wait")
     for slot in "ab":
         assert not get_cache_path(lab, slot).is_symlink()
         assert (lab.directory / f"{slot}.log").read_text().count("creating a blank cache") == 1
+    verify_data(lab, history)
+
+
+def test_controller_that_boots_during_a_rollback_saves_its_live_cache(disk_lab):
+    lab = disk_lab
+    old_versions = create_upgraded_array_with_live_caches(lab)
+    lab.run_command("upgrade", "rollback", "--pause-at=precheck", "--wait")
+    lab.inject_fault("kill", "a")
+    lab.wait_for_state("solo")
+    lab.run_command("upgrade", "resume")
+    lab.inject_fault("restart", "a")
+    wait_for_versions(lab, old_versions)
+    assert not any(get_cache_path(lab, slot).is_symlink() for slot in "ab")
+
+
+def test_stop_saves_the_live_cache_of_a_controller_that_waits_for_the_enclosure(disk_lab):
+    lab = disk_lab
+    history = create_dirty_array(lab)
+    for node in ("enclosure", "both"):
+        lab.inject_fault("kill", node)
+    live_path = get_cache_path(lab, "a").readlink()
+    log_path = lab.directory / "a.log"
+    log_length = len(log_path.read_text())
+    lab.inject_fault("restart", "a")
+    wait_until(lambda: "is booting" in log_path.read_text()[log_length:], "a to boot")
+
+    os.kill(lab.list_processes("a")[0].group_id, signal.SIGTERM)
+    wait_until(lambda: not lab.list_processes("a"), "the supervisor to stop")
+    assert not live_path.exists()
+
+    for node in ("enclosure", "a"):
+        lab.inject_fault("restart", node)
+    lab.wait_for_state("solo")
     verify_data(lab, history)

@@ -80,7 +80,7 @@ void Driver::poll_view() {
   prepare_format_level(view);
   // In RESTART, the commit in flight may be this boot's decision not to exit.
   if (!committing_ || state.step() != State::RESTART) {
-    boot_control_.apply_view(view);
+    boot_control_.apply_view(view, options_.get_cache_format_level());
     control_plane_.set_restart_pending(boot_control_.is_restart_pending());
   }
   if (!committing_ && !boot_control_.is_restarting() &&
