@@ -189,6 +189,17 @@ def test_console_resumes_pauses_and_rolls_back_an_upgrade(lab, browser, tmp_path
     browser.save_screenshot("rolled-back")
 
 
+def test_console_refuses_a_rollback_confirmed_for_other_firmware(lab, browser, tmp_path):
+    lab.create(firmware=CURRENT_IMAGE)
+    lab.run_command("upgrade", "start", pack_image(tmp_path), "--wait")
+    browser.sign_in(lab, read_token(lab))
+    browser.click_when_enabled("#rollback")
+    revision = lab.run_json("upgrade", "start", CURRENT_IMAGE, "--wait")["revision"]
+    browser.driver.switch_to.alert.accept()
+    browser.wait_for_text("#command-error", "has changed the array's firmware")
+    assert lab.get_status()["upgrade"]["revision"] == revision
+
+
 def test_grid_groups_arrays_by_version_and_follows_a_takeover(make_lab, browser, tmp_path):
     labs = [make_lab(f"array{index}") for index in range(2)]
     for lab in labs:

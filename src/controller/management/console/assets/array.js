@@ -140,10 +140,18 @@ async function checkPartnerAccess() {
   setContent("partner-access", notice);
 }
 
-async function sendUpgradeCommand(command) {
+// The command applies only to the images of `displayedUpgrade`, on which the user decided. That
+// document's own revision would be too strict, because each note and each resume changes it.
+async function sendUpgradeCommand(command, displayedUpgrade = session.status.upgrade) {
+  const { client } = session;
   setContent("command-error");
   try {
-    renderUpgrade(await session.client.sendChange(`/v1/upgrade/${command}`), false);
+    const { upgrade } = await client.fetchStatus();
+    if (["source", "target"].some((key) => upgrade[key]?.id !== displayedUpgrade[key]?.id)) {
+      throw new Error("Another command has changed the array's firmware meanwhile.");
+    }
+    const path = `/v1/upgrade/${command}?if_revision=${encodeURIComponent(upgrade.revision)}`;
+    renderUpgrade(await client.sendChange(path), false);
   } catch (error) {
     const title = `The ${command} command failed:`;
     setContent("command-error", createNotice("error", title, error.message));
@@ -166,7 +174,7 @@ getElement("resume").addEventListener("click", () => sendUpgradeCommand("resume"
 getElement("rollback").addEventListener("click", () => {
   const { name, upgrade } = session.status;
   if (confirm(`Roll array ${name} back to firmware ${upgrade.source.version}?`)) {
-    sendUpgradeCommand("rollback");
+    sendUpgradeCommand("rollback", upgrade);
   }
 });
 
