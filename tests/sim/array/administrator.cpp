@@ -112,8 +112,8 @@ CommandResult Administrator::start_rollback() {
 }
 
 CommandResult Administrator::start_activation() {
-  const auto edit = [](const ArrayView& view, Converter, State& state) {
-    return upgrade::start_activation(view, state);
+  const auto edit = [](const ArrayView& view, Converter converter, State& state) {
+    return upgrade::start_activation(view, converter, state);
   };
   return submit_command("activate", make_upgrade_command(edit));
 }

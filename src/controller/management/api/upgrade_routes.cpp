@@ -113,7 +113,7 @@ StatusOr<Json> handle_rollback(RequestContext& context, const std::string&) {
 
 StatusOr<Json> handle_activate(RequestContext& context, const std::string&) {
   const auto command = [](const ArrayView& view, const CommandArguments& arguments, State& state) {
-    RETURN_IF_ERROR(upgrade::start_activation(view, state));
+    RETURN_IF_ERROR(upgrade::start_activation(view, arguments.converter, state));
     // An activation that does not raise the format level has no steps.
     if (state.step() != State::IDLE) {
       state.set_pause_step(arguments.roll_options.pause_step);

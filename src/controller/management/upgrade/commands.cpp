@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/base/checksum.h"
-#include "common/protocol/store_summary.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/gates.h"
 #include "controller/management/upgrade/load_check.h"
@@ -200,7 +199,7 @@ Status start_rollback(const ArrayView& view, const FormatConverter* converter,
   return {};
 }
 
-Status start_activation(const ArrayView& view, State& state) {
+Status start_activation(const ArrayView& view, const FormatConverter* converter, State& state) {
   if (is_in_progress(state, State::ACTIVATION)) {
     return {};
   }
@@ -215,17 +214,10 @@ Status start_activation(const ArrayView& view, State& state) {
                       "activation needs both controllers on the same firmware, with no upgrade or "
                       "rollback in progress");
   }
-  if (image.max_format_level() >= counted_store_format_level &&
-      view.enclosure.protocol_version == 1) {
-    return make_error(
-        StatusCode::kFailedPrecondition,
-        "the enclosure runs release 1.2.0 or older, which cannot protect format level {}: install "
-        "the new package on its machine, and restart dyad-enclosure",
-        image.max_format_level());
-  }
   state.clear_failure();
   state.set_on_trial(false);
   if (image.max_format_level() > view.config->format_level()) {
+    RETURN_IF_ERROR(check_conversion(view, converter, image.max_format_level()));
     begin_operation(view, State::ACTIVATION, State::IDLE, state);
   }
   return {};

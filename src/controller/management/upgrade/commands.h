@@ -38,7 +38,7 @@ Status start_upgrade(const ArrayView& view, const FormatConverter* converter,
                      const wire::FirmwareImage& image, const RollOptions& options, State& state);
 Status start_rollback(const ArrayView& view, const FormatConverter* converter,
                       const RollOptions& options, State& state);
-Status start_activation(const ArrayView& view, State& state);
+Status start_activation(const ArrayView& view, const FormatConverter* converter, State& state);
 Status pause_operation(State& state);
 // Also resets the retry limits for fetching and booting an image.
 Status resume_operation(State& state);

@@ -1,5 +1,6 @@
 #include "controller/management/upgrade/format_converter.h"
 
+#include "common/base/units.h"
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
@@ -18,6 +19,34 @@ Status check_lost_blocks(const ArrayView& view, uint32_t level) {
                     description, level);
 }
 
+// In units of cache_bytes. The enclosure's reserve and the preallocation of each half of the pool
+// take one each. The rest is for the pool's indexes, the checksums and the reserve's margin.
+constexpr uint64_t activation_cache_multiple = 4;
+
+// Checks the enclosure before the level rises to `level`.
+Status check_enclosure(const ArrayView& view, uint32_t level) {
+  const auto adds_feature = [&](Feature feature) {
+    return has_feature(level, feature) && !has_feature(view.config->format_level(), feature);
+  };
+  if (adds_feature(Feature::enclosure_counters) && view.enclosure.protocol_version == 1) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the enclosure runs release 1.2.0 or older, which cannot protect format level {}: install "
+        "the new package on its machine, and restart dyad-enclosure",
+        level);
+  }
+  const FileSystemSpace& space = view.enclosure.space;
+  const uint64_t required_bytes = activation_cache_multiple * view.config->cache_bytes();
+  if (adds_feature(Feature::journal_pool) && space.total_bytes != 0 &&
+      space.free_bytes < required_bytes) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "format level {} needs {} on the drives' file system, for the journal pool "
+                      "and the reserve, but {} is free",
+                      level, format_size(required_bytes), format_size(space.free_bytes));
+  }
+  return {};
+}
+
 class FirmwareConverter final : public FormatConverter {
  public:
   bool is_ready_for_level(const ArrayView& view, uint32_t level) const override {
@@ -26,6 +55,7 @@ class FirmwareConverter final : public FormatConverter {
 
   Status convert_config(const ArrayView& view, wire::ArrayConfig& config,
                         uint32_t level) const override {
+    RETURN_IF_ERROR(check_enclosure(view, level));
     RETURN_IF_ERROR(check_lost_blocks(view, level));
     RETURN_IF_ERROR(convert_volumes_to_level(config, view.drive_bytes, level));
     return convert_config_to_level(config, level);

@@ -182,7 +182,11 @@ Status FakeArray::start_rollback(const RollOptions& options) {
   });
 }
 
-Status FakeArray::start_activation() { return run_command(upgrade::start_activation); }
+Status FakeArray::start_activation() {
+  return run_command([this](const ArrayView& view, State& state) {
+    return upgrade::start_activation(view, this, state);
+  });
+}
 
 Status FakeArray::pause_operation() {
   return run_command(
