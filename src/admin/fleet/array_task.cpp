@@ -125,6 +125,11 @@ bool ArrayTask::is_recovery_expected(Time now) const {
          now - wait_start_time_ < std::min(grace_period, options_->array_timeout);
 }
 
+bool ArrayTask::is_answer_expected(Time now) const {
+  return state_ == ArrayState::done && has_query_failed() &&
+         now - wait_start_time_ < std::min(unreachable_timeout, options_->array_timeout);
+}
+
 void ArrayTask::admit_to_wave(uint32_t wave, Time now) {
   record_ = make_record(wave, now);
   state_ = compute_state();

@@ -40,6 +40,11 @@ class ArrayTask {
   std::optional<uint32_t> find_wave() const;
   Duration get_remaining_soak() const { return monitor_.get_remaining_soak(); }
   bool was_reversed_by_other_command() const { return was_reversed_; }
+  // Whether the latest query has failed, in any state.
+  bool has_query_failed() const { return !query_error_.ok(); }
+  // Whether an array that is `done` has stopped answering, and the timeout for that has not
+  // expired.
+  bool is_answer_expected(Time now) const;
   // Whether the rollout should not end yet, because the array may soon become pending.
   bool is_recovery_expected(Time now) const;
 

@@ -128,8 +128,10 @@ Report make_report(const Rollout& rollout, Time start_time, Time now) {
     report.outcome = "complete";
   } else if (const ArrayTask* canary = rollout.find_unready_canary()) {
     report.outcome = "incomplete";
+    const ArrayState state =
+        canary->has_query_failed() ? ArrayState::unreachable : canary->get_state();
     report.cause = fmt::format("the canary {} is {}: {}", canary->get_entry().name,
-                               get_state_name(canary->get_state()), canary->describe_state());
+                               get_state_name(state), canary->describe_state());
   } else {
     const bool is_pending = unfinished->get_state() == ArrayState::pending;
     report.outcome = "incomplete";

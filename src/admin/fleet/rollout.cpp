@@ -152,12 +152,13 @@ Duration Rollout::estimate_remaining_duration() const {
 }
 
 const ArrayTask* Rollout::find_unready_canary() const {
-  if (options_.operation != Operation::upgrade || current_wave_ > 1) {
+  if (options_.operation != Operation::upgrade) {
     return nullptr;
   }
   const auto canary = std::ranges::find_if(tasks_, [](const ArrayTask& task) {
-    return task.get_entry().is_canary && !task.get_record() &&
-           task.get_state() != ArrayState::pending && task.get_state() != ArrayState::unchanged;
+    return task.get_entry().is_canary &&
+           (task.has_query_failed() || task.get_state() == ArrayState::blocked ||
+            task.get_state() == ArrayState::failed);
   });
   return canary != tasks_.end() ? &*canary : nullptr;
 }
@@ -179,7 +180,7 @@ void Rollout::advance_wave() {
   if (2 * passed_count < member_count) {
     halt_cause_ = fmt::format("only {} of {} arrays passed wave {}", passed_count, member_count,
                               current_wave_);
-  } else {
+  } else if (find_unready_canary() == nullptr) {
     ++current_wave_;
   }
 }
@@ -221,10 +222,12 @@ bool Rollout::has_work(Time now) const {
   }
   const bool may_start = now < options_.deadline.value_or(Time::max());
   const bool awaits_canary = find_unready_canary() != nullptr;
+  const bool has_pending_array = count_arrays(ArrayState::pending) > 0;
   return std::ranges::any_of(tasks_, [&](const ArrayTask& task) {
     return is_active(task) || task.get_state() == ArrayState::checking ||
            (may_start && (!awaits_canary || task.get_entry().is_canary) &&
-            (task.get_state() == ArrayState::pending || task.is_recovery_expected(now)));
+            (task.get_state() == ArrayState::pending || task.is_recovery_expected(now) ||
+             (has_pending_array && task.is_answer_expected(now))));
   });
 }
 

@@ -4,7 +4,8 @@
 // Invariants:
 // - No array starts before every reachable array has been checked.
 // - A wave begins only when no array is running or soaking.
-// - If the inventory names canaries, an upgrade starts no other array before all of them.
+// - If the inventory names canaries, an upgrade starts no other array before all of them, nor
+//   while one of them is blocked, has timed out or does not answer.
 // - Arrays start in one order, which the inventory defines. So concurrent commands choose the same
 //   arrays, and the arrays' revisions let only one of them start each.
 #pragma once

@@ -343,6 +343,43 @@ TEST_F(RolloutTest, ChecksAgainBeforeStartAndStartsWhenObstacleIsGone) {
   EXPECT_EQ(rollout.count_arrays(ArrayState::done), 10);
 }
 
+TEST_F(RolloutTest, StartsNoOtherArrayIfOneOfTwoCanariesFailsItsSoak) {
+  for (const bool is_reachable : {false, true}) {
+    create_fleet(10);
+    inventory_[0].is_canary = inventory_[1].is_canary = true;
+    Rollout rollout(inventory_, options_);
+    run_until_upgraded(rollout, 1);
+    arrays_[1].is_reachable = is_reachable;
+    arrays_[1].snapshot.is_redundant = false;
+    run_to_end(rollout);
+    EXPECT_EQ(rollout.find_unready_canary(), &rollout.get_tasks()[1]);
+    EXPECT_EQ(count_started_once(), 2);
+  }
+}
+
+TEST_F(RolloutTest, StartsNoArrayInALaterWaveWhileACanaryIsUnreachable) {
+  inventory_[0].is_canary = true;
+  Rollout rollout(inventory_, options_);
+  run_until(rollout, [&] { return count_started_once() == 5; });
+  arrays_[0].is_reachable = false;
+  run_to_end(rollout);
+  Rollout rerun(inventory_, options_);
+  run_to_end(rerun);
+  EXPECT_EQ(count_started_once(), 5);
+}
+
+TEST_F(RolloutTest, ContinuesAfterAShortOutageOfACanaryThatHasPassed) {
+  inventory_[0].is_canary = true;
+  Rollout rollout(inventory_, options_);
+  run_until(rollout, [&] { return rollout.get_tasks()[4].get_remaining_soak() < 10s; });
+  arrays_[0].is_reachable = false;
+  run_for(rollout, 40s);
+  EXPECT_EQ(count_started_once(), 5);
+  arrays_[0].is_reachable = true;
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 10);
+}
+
 TEST_F(RolloutTest, HaltsIfCanaryStopsAnswering) {
   Rollout rollout(inventory_, options_);
   run_until_upgraded(rollout, 0);
