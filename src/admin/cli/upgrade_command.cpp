@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "admin/api_client/multipath_check.h"
 #include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
 #include "common/base/file.h"
@@ -15,6 +16,7 @@ struct RollOptions {
   std::optional<Slot> slot;
   std::string pause_step;
   bool wait = false;
+  bool assumes_multipath = false;
   Duration timeout{};
 };
 
@@ -122,16 +124,43 @@ Status finish_roll(ArraySession& session, const RollOptions& options, const Json
   return {};
 }
 
+// Returns the obstacles that the array's own firmware does not report.
+StatusOr<upgrade::Obstacles> find_client_obstacles(ArraySession& session,
+                                                   const RollOptions& options) {
+  upgrade::Obstacles obstacles;
+  // A session that has just ended is still in the partner's last report.
+  for (const Duration delay : {Duration(), Duration(500ms)}) {
+    std::this_thread::sleep_for(delay);
+    ASSIGN_OR_RETURN(const Json status, session.client.get_document("/v1/status"));
+    obstacles = api::find_multipath_obstacles(status, options.slot);
+    if (obstacles.empty() || options.assumes_multipath) {
+      return upgrade::Obstacles();
+    }
+  }
+  return obstacles;
+}
+
+StatusOr<Json> request_check(ArraySession& session, const RollOptions& options,
+                             const std::string& image) {
+  ASSIGN_OR_RETURN(Json report,
+                   session.client.send_change("POST", build_roll_path("check", options), image));
+  ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, find_client_obstacles(session, options));
+  for (const auto& [code, cause, remedy] : obstacles) {
+    report["obstacles"].push_back({{"code", code}, {"cause", cause}, {"remedy", remedy}});
+    report["ready"] = false;
+  }
+  return report;
+}
+
 Status check_upgrade(ArraySession& session, const RollOptions& options, const std::string& image) {
   constexpr Duration retry_interval = 1s;
   const TimePoint deadline = std::chrono::steady_clock::now() + options.timeout;
-  const std::string path = build_roll_path("check", options);
-  StatusOr<Json> report = session.client.send_change("POST", path, image);
+  StatusOr<Json> report = request_check(session, options, image);
   while (options.wait && report.ok() && report->at("ready") == false &&
          std::chrono::steady_clock::now() < deadline) {
     session.print_progress(format_obstacles(*report));
     std::this_thread::sleep_for(retry_interval);
-    report = session.client.send_change("POST", path, image);
+    report = request_check(session, options, image);
   }
   RETURN_IF_ERROR(session.print_result(report, [](const Json& document) {
     return fmt::format("       image: {}\n       ready: {}\n{}", format_image(document.at("image")),
@@ -145,6 +174,11 @@ Status check_upgrade(ArraySession& session, const RollOptions& options, const st
 }
 
 Status start_upgrade(ArraySession& session, const RollOptions& options, const std::string& image) {
+  ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, find_client_obstacles(session, options));
+  if (!obstacles.empty()) {
+    return make_error(StatusCode::kFailedPrecondition, "{} ({})", obstacles.front().cause,
+                      obstacles.front().remedy);
+  }
   ASSIGN_OR_RETURN(const Json reply,
                    session.client.send_change("POST", build_roll_path("start", options), image));
   return finish_roll(session, options, reply, reply.at("image"));
@@ -184,8 +218,12 @@ void set_roll_action(const Command& command, const std::string& wait_description
 void set_image_action(const Command& command, const std::string& wait_description,
                       Status (*action)(ArraySession&, const RollOptions&, const std::string&)) {
   const std::string& image_path = command.add_argument("IMAGE", "A signed firmware image");
+  const bool& assumes_multipath =
+      command.add_flag("--assume-multipath",
+                       "Every iSCSI host has a multipath layer, as firmware before 1.3.0 needs");
   set_roll_action(command, wait_description,
-                  [&, action](ArraySession& session, const RollOptions& options) {
+                  [&, action](ArraySession& session, RollOptions options) {
+                    options.assumes_multipath = assumes_multipath;
                     const auto image = read_file(image_path, image::max_image_bytes);
                     return image.ok() ? action(session, options, *image) : image.status();
                   });

@@ -70,6 +70,15 @@ std::string format_obstacles(const RolloutOptions& options, const upgrade::Obsta
   return text;
 }
 
+// Returns why the array must not start, although its own check may pass.
+std::string find_client_refusal(const RolloutOptions& options, const Snapshot& snapshot) {
+  std::string downgrade = find_downgrade(options, snapshot);
+  if (!downgrade.empty() || options.operation != Operation::upgrade || options.assumes_multipath) {
+    return downgrade;
+  }
+  return format_obstacles(options, snapshot.client_obstacles);
+}
+
 // Returns the stored record, of any operation, if it concerns the rollout's image.
 const RolloutRecord* find_stored_record(const RolloutOptions& options, const Snapshot& snapshot) {
   const bool matches =
@@ -103,8 +112,8 @@ std::string ArrayTask::describe_state() const {
   if (snapshot_->in_progress) {
     return fmt::format("{}{}, {}", prefix, snapshot_->phase, snapshot_->step);
   }
-  if (state_ == ArrayState::blocked && !find_downgrade(*options_, *snapshot_).empty()) {
-    return find_downgrade(*options_, *snapshot_);
+  if (state_ == ArrayState::blocked && !find_client_refusal(*options_, *snapshot_).empty()) {
+    return find_client_refusal(*options_, *snapshot_);
   }
   return prefix + (snapshot_->is_redundant && !has_started_ ? obstacles_ : snapshot_->cause);
 }
@@ -214,7 +223,7 @@ ArrayState ArrayTask::compute_state() const {
   if (!snapshot_ || needs_first_check()) {
     return ArrayState::checking;
   }
-  return can_start() && obstacles_.empty() && find_downgrade(*options_, *snapshot_).empty()
+  return can_start() && obstacles_.empty() && find_client_refusal(*options_, *snapshot_).empty()
              ? ArrayState::pending
              : ArrayState::blocked;
 }
@@ -270,7 +279,8 @@ void ArrayTask::handle_reply(Reply reply, Time now) {
   if (reply.snapshot.ok()) {
     handle_snapshot(*std::move(reply.snapshot));
   }
-  if (!query_error_.ok() || !can_start() || !obstacles_.empty() || !failure_.empty()) {
+  if (!query_error_.ok() || !can_start() || !obstacles_.empty() || !failure_.empty() ||
+      !find_client_refusal(*options_, *snapshot_).empty()) {
     cancel_admission();
   }
   state_ = compute_state();

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/api_client/multipath_check.h"
 #include "admin/api_client/offline_status.h"
 #include "common/base/check.h"
 #include "common/base/process_setup.h"
@@ -52,10 +53,15 @@ Status send_command(api::Client& client, const Request& request, std::string_vie
   return client.send_change("POST", path, is_start ? image : "").status();
 }
 
-StatusOr<Snapshot> query_snapshot(api::Client& client) {
+StatusOr<Snapshot> query_snapshot(api::Client& client) try {
   const auto accept_any = [](const Json&) { return true; };
   ASSIGN_OR_RETURN(const Json status, client.wait_until("/v1/status", accept_any, query_timeout));
-  return parse_snapshot(status);
+  ASSIGN_OR_RETURN(Snapshot snapshot, parse_snapshot(status));
+  snapshot.client_obstacles = api::find_multipath_obstacles(status);
+  return snapshot;
+} catch (const Json::exception& error) {
+  return make_error(StatusCode::kInternal, "the array sent unexpected host paths: {}",
+                    error.what());
 }
 
 Json describe_array(const InventoryEntry& entry, const StatusOr<Json>& status) {

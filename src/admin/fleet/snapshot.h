@@ -44,6 +44,7 @@ struct Snapshot {
   Health health;
   upgrade::Obstacles
       known_obstacles;  // Those of an upgrade that the status shows without an image.
+  upgrade::Obstacles client_obstacles;  // Those that the array's firmware does not report.
 
   std::string phase;
   bool in_progress = false;
