@@ -2,6 +2,7 @@
 #include "common/base/process_setup.h"
 
 #include "common/base/log.h"
+#include "common/format/features.h"
 #include "common/protocol/enclosure_codec.h"
 
 namespace dyad::enclosure {
@@ -214,6 +215,7 @@ StatusOr<StoredState> LmdbStore::load_state() {
                       path);
   }
   identity_ = *contents.identity;
+  format_level_ = find_format_level(contents.state.table.reservations).value_or(0);
   contents.state.enclosure_id = identity_.enclosure_id;
   contents.state.table.drive_bytes = identity_.drive_bytes;
   return std::move(contents.state);
@@ -241,8 +243,9 @@ Status LmdbStore::store_update(const StateUpdate& update) {
   const LmdbDatabase::Mutation identity{make_key(StoreRecordKind::identity),
                                         encode_struct(identity_)};
   RETURN_IF_ERROR(database_.commit_mutations(mutations, &identity));
-  // Version 2 begins with format level 3, below which the configuration has unencrypted secrets.
-  if (update.history && stored_run_id_ == 0) {
+  format_level_ = find_format_level(update.reservations).value_or(format_level_);
+  const bool are_secrets_encrypted = has_feature(format_level_, Feature::encrypted_secrets);
+  if (std::exchange(may_have_clear_secrets_, !are_secrets_encrypted) && are_secrets_encrypted) {
     if (const Status status = database_.erase_old_values(mutations); !status.ok()) {
       log_warning("old values may remain in the store: {}", get_message(status));
     }

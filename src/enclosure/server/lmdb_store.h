@@ -31,6 +31,9 @@ class LmdbStore final : public ReservationStore {
   std::map<std::string, uint32_t> record_checksums_;
   uint64_t checksum_sum_ = 0;
   uint64_t stored_run_id_ = 0;  // Of the last run in the file, or 0 at version 1.
+  uint32_t format_level_ = 0;
+  // An earlier process may have been killed between an activation's commit and its erasure.
+  bool may_have_clear_secrets_ = true;
   WorkerPool commit_worker_{1};
 };
 
