@@ -8,6 +8,8 @@ from contextlib import contextmanager
 
 import pytest
 
+from api_harness import send_request
+from firmware_images import pack_image
 from lab_harness import DYAD, run_program, wait_until
 
 HOST_NQN = "nqn.2025-01.example.dyad:storage-faults"
@@ -202,3 +204,24 @@ def test_controller_without_space_for_its_cache_joins_once_there_is_space(lab, f
             lab.wait_for_writes(500)
         lab.wait_until_balanced()
     verify_drives(lab, history)
+
+
+def test_upgrade_check_reports_the_partners_full_firmware_directory(lab, file_system, tmp_path):
+    lab.create()
+    lab.stop()
+    firmware_directory = lab.directory / "b.firmware"
+    firmware_directory.symlink_to(shutil.move(firmware_directory, file_system))
+    lab.start()
+    lab.wait_until_balanced()
+    image = pack_image(tmp_path).read_bytes()
+
+    def list_causes():
+        obstacles = send_request(lab, "a", "POST", "/v1/upgrade/check", image)[1]["obstacles"]
+        return [entry["cause"] for entry in obstacles if entry["code"] == "firmware_error"]
+
+    filler_path = file_system / "filler"
+    run_program("fallocate", "--length", shutil.disk_usage(file_system).free, filler_path)
+    (cause,) = wait_until(list_causes, "an obstacle")
+    assert cause.startswith("controller b: ")
+    filler_path.unlink()
+    wait_until(lambda: not list_causes(), "the obstacle to end")

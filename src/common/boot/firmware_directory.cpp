@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <map>
 
+#include "common/base/units.h"
 #include "common/boot/boot_policy.h"
 
 namespace dyad::supervisor {
@@ -127,6 +128,21 @@ void FirmwareDirectory::remove_image(const std::string& image_id) const {
   if (is_image_id(image_id)) {
     ::unlink(get_image_path(image_id).c_str());
   }
+}
+
+Status FirmwareDirectory::check_free_space(const std::string& image_id) const {
+  constexpr uint64_t growth_factor = 2;
+  std::error_code error;
+  const uint64_t required_bytes = growth_factor * fs::file_size(get_image_path(image_id), error);
+  const uint64_t free_bytes = error ? 0 : fs::space(path_, error).available;
+  if (error) {
+    return absl::ErrnoToStatus(error.value(), "cannot measure the space for an image in " + path_);
+  }
+  if (free_bytes < required_bytes) {
+    return make_error(StatusCode::kResourceExhausted, "an image may need {}, but {} is free in {}",
+                      format_size(required_bytes), format_size(free_bytes), path_);
+  }
+  return {};
 }
 
 std::string FirmwareDirectory::get_image_path(const std::string& image_id) const {

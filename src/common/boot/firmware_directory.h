@@ -36,6 +36,8 @@ class FirmwareDirectory {
   StatusOr<std::string> read_image(const std::string& image_id) const;
   StatusOr<std::string> read_program(const std::string& image_id) const;
   void remove_image(const std::string& image_id) const;
+  // Fails unless there is room for a successor of the stored image `image_id`.
+  Status check_free_space(const std::string& image_id) const;
 
  private:
   std::string get_image_path(const std::string& image_id) const;

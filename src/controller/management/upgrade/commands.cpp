@@ -67,6 +67,16 @@ void check_listening(const ArrayView& view, Obstacles& obstacles) {
   }
 }
 
+// The local controller has just stored the image, but its partner fetches it only after a start.
+void check_partner_storage(const ArrayView& view, Obstacles& obstacles) {
+  const Slot slot = get_partner(view.local_slot);
+  const std::string& error = get_firmware(view, slot).error();
+  if (get_controller(view, slot).online && !error.empty()) {
+    obstacles.push_back({"firmware_error", fmt::format("controller {}: {}", to_string(slot), error),
+                         "correct the error on its machine"});
+  }
+}
+
 void check_format_level(const ArrayView& view, const FormatConverter* converter,
                         const wire::FirmwareImage& image, Obstacles& obstacles) {
   const uint32_t level = view.config->format_level();
@@ -131,6 +141,7 @@ Obstacles check_upgrade(const ArrayView& view, const FormatConverter* converter,
   check_redundancy(view, obstacles);
   check_drives(view, obstacles);
   check_listening(view, obstacles);
+  check_partner_storage(view, obstacles);
   check_load(view, obstacles);
   for (const Slot restarted_slot : list_slots(slot)) {
     if (!runs_image(view, restarted_slot, image)) {

@@ -38,6 +38,7 @@ void log_state_change(const ArrayView& view, const State& previous) {
 Driver::Driver(Reactor& reactor, FirmwarePlatform& platform, ControlPlane& control_plane,
                const AgentOptions& options, const ChannelOptions& channel_options)
     : reactor_(reactor),
+      platform_(platform),
       control_plane_(control_plane),
       options_(options),
       poll_timer_(reactor.create_timer([this] { poll_view(); })),
@@ -53,6 +54,7 @@ Status Driver::get_error() const {
   Status error = boot_control_.get_error();
   error.Update(conversion_error_);
   error.Update(image_fetcher_.get_error());
+  error.Update(space_error_);
   return error;
 }
 
@@ -76,6 +78,7 @@ void Driver::poll_view() {
   if (std::exchange(listen_error_, listen_status) != listen_status && !listen_status.ok()) {
     log_warning("upgrade: cannot listen on the image port: {}", get_message(listen_status));
   }
+  space_error_ = platform_.check_free_space();
   image_fetcher_.fetch_missing_image(view);
   prepare_format_level(view);
   // In RESTART, the commit in flight may be this boot's decision not to exit.

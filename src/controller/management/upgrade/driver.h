@@ -34,6 +34,7 @@ class Driver {
   Status apply_transition(const ArrayView& view, wire::ArrayConfig& config) const;
 
   Reactor& reactor_;
+  FirmwarePlatform& platform_;
   ControlPlane& control_plane_;
   const AgentOptions& options_;
   std::unique_ptr<Timer> poll_timer_;
@@ -44,6 +45,7 @@ class Driver {
   bool committing_ = false;
   Status listen_error_;
   Status conversion_error_;
+  Status space_error_;
   uint64_t format_ready_attempt_ = 0;
 
   State polled_state_;

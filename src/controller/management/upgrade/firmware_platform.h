@@ -22,6 +22,9 @@ class FirmwarePlatform {
   // Includes the running image.
   virtual std::vector<wire::FirmwareImage> get_stored_images() const = 0;
 
+  // Fails if another image may not fit. It returns the latest measurement, and starts the next.
+  virtual Status check_free_space() { return {}; }
+
   // Verifies and durably stores an image. It may remove older images that are neither in a
   // firmware slot nor in `retained_ids`.
   virtual void store_image(std::string contents, std::vector<std::string> retained_ids,

@@ -20,6 +20,7 @@ using supervisor::FirmwareDirectory;
 
 // Besides those in a firmware slot or retained by the caller.
 constexpr size_t max_staged_image_count = 2;
+constexpr Duration space_measurement_interval = 500ms;
 
 class UnsupervisedPlatform : public LocalPlatform {
  public:
@@ -67,6 +68,9 @@ class FirmwareStore {
       : directory_(std::move(directory)), policy_(state) {}
 
   std::vector<wire::FirmwareImage> list_images() const { return directory_.list_images(); }
+  Status check_free_space() const {
+    return directory_.check_free_space(policy_.get_state().primary().id());
+  }
 
   StatusOr<wire::FirmwareImage> store_image(std::string_view contents,
                                             std::vector<std::string> retained_ids) const {
@@ -123,6 +127,19 @@ class SupervisedPlatform : public LocalPlatform {
   const wire::BootFailure& get_boot_failure() const override { return state_at_boot_.failure(); }
   std::vector<wire::FirmwareImage> get_stored_images() const override { return stored_images_; }
 
+  Status check_free_space() override {
+    if (reactor_.get_time() >= next_measurement_time_) {
+      next_measurement_time_ = TimePoint::max();
+      worker_->get_loop(0).post([this] {
+        reactor_.post([this, status = store_.check_free_space()] {
+          space_status_ = status;
+          next_measurement_time_ = reactor_.get_time() + space_measurement_interval;
+        });
+      });
+    }
+    return space_status_;
+  }
+
   void store_image(std::string contents, std::vector<std::string> retained_ids,
                    Callback<void(StatusOr<wire::FirmwareImage>)> on_done) override {
     run_on_worker(
@@ -174,6 +191,8 @@ class SupervisedPlatform : public LocalPlatform {
   wire::BootState state_at_boot_;
   FirmwareStore store_;
   std::vector<wire::FirmwareImage> stored_images_;
+  Status space_status_;
+  TimePoint next_measurement_time_ = TimePoint::min();
   // Last, so that its thread is joined before the other members are destroyed.
   std::unique_ptr<EventLoopGroup> worker_;
 };
