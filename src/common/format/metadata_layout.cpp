@@ -26,6 +26,14 @@ uint64_t get_preorder_index(MapNodeId id) {
          map_root.level - id.level;
 }
 
+uint64_t count_node_rows(const VolumeLayout& metadata_layout) {
+  uint64_t stripe_count = 0;
+  for (const Extent& extent : metadata_layout.extents) {
+    stripe_count += extent.length_bytes / stripe_unit_bytes;
+  }
+  return stripe_count * node_area.rows_per_stripe;
+}
+
 }  // namespace
 
 uint64_t get_entry_address(const VolumeLayout& layout, uint64_t page_index) {
@@ -40,6 +48,10 @@ uint64_t get_entry_address(const VolumeLayout& layout, uint64_t page_index) {
 uint64_t get_node_address(MapNodeId id, uint32_t copy_index) {
   const uint64_t sector_index = get_preorder_index(id) * map_copy_count + copy_index;
   return node_area.get_address(sector_index % drive_count, sector_index / drive_count);
+}
+
+uint64_t get_probe_address(const VolumeLayout& metadata_layout, uint32_t drive_index) {
+  return node_area.get_address(drive_index, count_node_rows(metadata_layout) - 1);
 }
 
 uint64_t get_required_metadata_bytes(uint64_t size_bytes) {

@@ -62,6 +62,10 @@ uint64_t get_entry_address(const VolumeLayout& layout, uint64_t page_index);
 // Returns the metadata address of a node's copy. The two copies are on consecutive drives.
 uint64_t get_node_address(MapNodeId id, uint32_t copy_index);
 
+// The map never reaches the last node sectors of a volume's last stripe, so their contents are
+// arbitrary. Returns the address of the one with which a drive is tested.
+uint64_t get_probe_address(const VolumeLayout& metadata_layout, uint32_t drive_index);
+
 // Returns the total length of the metadata extents, on each drive, that a volume needs.
 uint64_t get_required_metadata_bytes(uint64_t size_bytes);
 

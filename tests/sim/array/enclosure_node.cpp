@@ -121,8 +121,10 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   void apply_operation(DriveOperation& operation) {
     const DriveRange& range = operation.range;
     bool has_succeeded = true;
-    if (operation.opcode == Opcode::read) {
-      has_succeeded = is_readable(range);
+    if (range.drive_index == node_.faults_.failed_drive_index) {
+      has_succeeded = false;
+    } else if (operation.opcode == Opcode::read) {
+      has_succeeded = is_readable(range) && !has_bad_sector(range);
       node_.media_.drives.read_range(range, operation.output);
     } else if (operation.opcode == Opcode::find_data) {
       operation.zero_bytes = node_.media_.drives.count_hole_bytes(range);
@@ -132,6 +134,10 @@ class EnclosureNode::Storage final : public enclosure::Drives,
       has_succeeded = apply_write(operation, select_write_fault(range));
     }
     operation.status = has_succeeded ? DriveStatus::ok : DriveStatus::media_error;
+  }
+
+  bool has_bad_sector(const DriveRange& range) const {
+    return node_.media_.bad_range && do_ranges_overlap(*node_.media_.bad_range, range);
   }
 
   bool is_readable(const DriveRange& range) const {
@@ -165,12 +171,17 @@ class EnclosureNode::Storage final : public enclosure::Drives,
         range.drive_index != node_.faults_.exempt_drive_index) {
       return false;
     }
+    if (range.drive_index == node_.faults_.failed_drive_index) {
+      return false;
+    }
     if (!draw_status("write").ok()) {
       range.length_bytes = round_down(random_.draw_index(range.length_bytes + 1), sector_bytes);
       node_.media_.drives.write_range(range, operation.input);
       return false;
     }
-    store_data(operation, fault);
+    if (has_bad_sector(store_data(operation, fault))) {
+      node_.media_.bad_range.reset();
+    }
     return true;
   }
 

@@ -10,6 +10,12 @@
 
 namespace dyad::sim {
 
+inline bool do_ranges_overlap(const DriveRange& first, const DriveRange& second) {
+  return first.drive_index == second.drive_index &&
+         first.offset_bytes < second.offset_bytes + second.length_bytes &&
+         second.offset_bytes < first.offset_bytes + first.length_bytes;
+}
+
 struct StorageFaults {
   // The share of writes, deallocations, syncs and table commits that fail.
   uint32_t failure_percent = 0;
@@ -20,6 +26,7 @@ struct StorageFaults {
   std::optional<uint32_t> exempt_drive_index;      // except on this drive.
   Extent unreadable_extent;                        // Every read that overlaps it fails,
   std::optional<uint32_t> unreadable_drive_index;  // on only this drive if it is set.
+  std::optional<uint32_t> failed_drive_index;      // It fails every command that has a range.
 
   bool operator==(const StorageFaults&) const = default;
 };
@@ -36,6 +43,7 @@ struct WriteFault {
 struct EnclosureMedia {
   SimulatedDrives drives;
   std::array<enclosure::LabelCounters, drive_count> labels;
+  std::optional<DriveRange> bad_range;  // Reads that overlap it fail until a write does.
   enclosure::StoredState state{.table = {.drive_bytes = simulated_drive_bytes}};
 };
 

@@ -18,12 +18,6 @@ VolumeLayouts get_volume_layouts(const SimulatedArray& array, VolumeId volume_id
           .metadata = {.extents = list_extents(volume.metadata_extents())}};
 }
 
-bool do_ranges_overlap(const DriveRange& first, const DriveRange& second) {
-  return first.drive_index == second.drive_index &&
-         first.offset_bytes < second.offset_bytes + second.length_bytes &&
-         second.offset_bytes < first.offset_bytes + first.length_bytes;
-}
-
 }  // namespace
 
 HomeFaults::HomeFaults(SimulatedArray& array)
@@ -31,8 +25,9 @@ HomeFaults::HomeFaults(SimulatedArray& array)
   for (HostNode& host : array_.get_hosts()) {
     host.may_fail_read = [this](const HostIo& io) {
       const uint64_t end_index = divide_round_up(io.offset_bytes + io.length_bytes, page_bytes);
-      return allowed_losses_.lower_bound({io.volume_id, io.offset_bytes / page_bytes}) !=
-             allowed_losses_.lower_bound({io.volume_id, end_index});
+      return allows_all_losses_ ||
+             allowed_losses_.lower_bound({io.volume_id, io.offset_bytes / page_bytes}) !=
+                 allowed_losses_.lower_bound({io.volume_id, end_index});
     };
   }
 }

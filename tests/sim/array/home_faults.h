@@ -26,7 +26,11 @@ class HomeFaults {
   void allow_loss(BlockAddress block) {
     allowed_losses_.emplace(block.volume_id, block.block_index);
   }
-  void forbid_losses() { allowed_losses_.clear(); }
+  void allow_all_losses() { allows_all_losses_ = true; }
+  void forbid_losses() {
+    allowed_losses_.clear();
+    allows_all_losses_ = false;
+  }
 
   // Loses, corrupts and misdirects some of the writes of `target` for the workload's blocks.
   void start_write_faults(const Workload& workload, Target target);
@@ -47,6 +51,7 @@ class HomeFaults {
   Target target_ = Target::data;
   std::vector<Location> locations_;
   std::set<std::pair<VolumeId, uint64_t>> allowed_losses_;
+  bool allows_all_losses_ = false;
 };
 
 }  // namespace dyad::sim

@@ -168,6 +168,10 @@ class SeedRun {
       RETURN_IF_ERROR(run_enclosure_on_wrong_media(array_, workload_));
       RETURN_IF_ERROR(injector_.heal());
     }
+    // The hosts of a cluster tolerate no media error.
+    if (!cluster_ && random_.draw_percent(15)) {
+      RETURN_IF_ERROR(run_drive_outage_episode());
+    }
     if (array_.get_stored_config().format_level() >= 3 && random_.draw_percent(40)) {
       RETURN_IF_ERROR(run_home_fault_episode());
     }
@@ -226,6 +230,36 @@ class SeedRun {
     }
     workload_.start_burst(16);
     return array_.run_for(random_.draw_duration(4us, 8ms));
+  }
+
+  // A drive fails all commands, perhaps flaps, and returns intact. No read may fail afterwards.
+  Status run_drive_outage_episode() {
+    HomeFaults faults(array_);
+    faults.allow_all_losses();
+    const auto [volume_id, volume] = random_.choose_element(workload_.get_volumes());
+    const uint32_t data_drive_index =
+        faults.locate_page({volume_id, volume.unused_bytes / page_bytes}).drive_index;
+    const auto drive_index =
+        random_.choose_value<uint32_t>({data_drive_index, (data_drive_index + 1) % drive_count,
+                                        random_.draw_between(0, drive_count - 1)});
+    std::optional<uint32_t>& failed_drive_index =
+        array_.get_enclosure().get_storage_faults().failed_drive_index;
+    workload_.start();
+    workload_.start_burst(60);
+    RETURN_IF_ERROR(array_.run_for(random_.draw_duration(500us, 50ms)));
+    array_.get_simulation().record_fault("fail drive {}", drive_index);
+    failed_drive_index = drive_index;
+    RETURN_IF_ERROR(array_.run_for(200ms));
+    workload_.stop();
+    RETURN_IF_ERROR(array_.run_for(random_.choose_value({1s, 3s, 7s})));
+    for (uint32_t count = random_.choose_value({0U, 200U}); count > 0; --count) {
+      failed_drive_index = count % 2 == 0 ? std::nullopt : std::optional(drive_index);
+      RETURN_IF_ERROR(array_.run_for(random_.draw_duration(50us, 5ms)));
+    }
+    RETURN_IF_ERROR(injector_.heal());
+    RETURN_IF_ERROR(workload_.read_all_volumes());  // The reads of the outage end meanwhile.
+    faults.forbid_losses();
+    return workload_.read_all_volumes();
   }
 
   Status run_home_fault_episode() {

@@ -1,94 +1,9 @@
 // Destage beside slow discards, and the checksums and allocation map of format level 3.
-#include "controller/control_plane/lost_blocks.h"
 #include "lab/history/sector_data.h"
-#include "sim/array/home_faults.h"
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/home_scenario.h"
 
 namespace dyad::sim {
 namespace {
-
-constexpr Duration test_scrub_interval = 5s;
-constexpr BlockAddress tested_block{.volume_id = 1, .block_index = 5};
-constexpr BlockAddress neighbor_block{.volume_id = 1, .block_index = 6};
-
-ArrayOptions make_home_options(uint32_t format_level, VolumeOptions first_volume = {}) {
-  ArrayOptions options{.volumes = {first_volume, {}, {}}, .cache_bytes = 4 * mib, .shard_count = 1};
-  options.initial_version = format_level == 3 ? level_3_version : factory_version;
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.tuning.drive_scrub_interval = test_scrub_interval;
-  }
-  return options;
-}
-
-// A scenario whose workload has stopped.
-struct HomeScenario : Scenario {
-  explicit HomeScenario(ArrayOptions options = make_home_options(3))
-      : Scenario(std::move(options)) {
-    EXPECT_OK(workload.stop_and_verify());
-  }
-
-  ArrayView get_owner_view() {
-    return array.get_controller(array.get_owner(1)).get_control_plane()->get_view();
-  }
-
-  Status wait_until_destaged() {
-    RETURN_IF_ERROR(array.run_for(200ms));  // The reports lag.
-    return array.poll_until(
-        [&] {
-          return std::ranges::all_of(get_owner_view().controllers, [](const ControllerView& view) {
-            return view.report.dirty_bytes() == 0;
-          });
-        },
-        10s);
-  }
-
-  Status write_home(BlockAddress block) {
-    RETURN_IF_ERROR(array.write_block(block).status());
-    return wait_until_destaged();
-  }
-
-  StatusOr<history::WriteId> run_sector_io(OperationType type, uint32_t sector) {
-    return array.run_io({type, tested_block.volume_id,
-                         tested_block.block_index * page_bytes + sector * sector_bytes,
-                         sector_bytes});
-  }
-
-  // A new epoch reads all metadata from the drives.
-  Status change_owner() {
-    return run_command(administrator.move_volume(1, get_partner(array.get_owner(1))));
-  }
-
-  Status run_command(const CommandResult& command) {
-    RETURN_IF_ERROR(administrator.wait_for_result(command));
-    return array.wait_until_settled();
-  }
-
-  Status activate_level_3() {
-    RETURN_IF_ERROR(run_command(administrator.start_upgrade(level_3_version)));
-    return run_command(administrator.start_activation());
-  }
-
-  Status wait_for_loss_report(const std::string& expected_text) {
-    return array.poll_until([&] { return describe_lost_blocks(get_owner_view()) == expected_text; },
-                            3 * test_scrub_interval);
-  }
-
-  void corrupt_block(BlockAddress block) {
-    faults.corrupt_range(faults.locate_page(block));
-    faults.allow_loss(block);
-  }
-
-  bool is_deallocated(BlockAddress block) const {
-    return faults.read_range(faults.locate_page(block)) == std::vector<std::byte>(page_bytes);
-  }
-
-  HomeFaults faults{array};
-};
-
-std::string describe_loss(BlockAddress block) {
-  return fmt::format("1 block(s) of 4 KiB are lost, such as the one at offset {} of volume 'vol1'",
-                     block.block_index * page_bytes);
-}
 
 TEST(Destage, SlowDiscardAtLevel2DoesNotDelayAnotherVolumesCheckpoint) {
   HomeScenario scenario(make_home_options(2, {.size_bytes = mib}));
@@ -232,26 +147,6 @@ TEST_F(HomeStoreTest, SectorWriteRestoresOnlyItsOwnSectorOfACorruptBlock) {
   }
 }
 
-TEST_F(HomeStoreTest, SectorWriteLosesAnUnreadableBlockOnlyIfTheErrorLasts) {
-  for (const Duration fault_duration : {2s, 6s}) {
-    ASSERT_OK(write_home(tested_block));
-    const history::WriteId old_id = array.read_block(tested_block).value();
-    const DriveRange range = faults.locate_page(tested_block);
-    StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
-    storage_faults.unreadable_extent = {range.offset_bytes, range.length_bytes};
-    storage_faults.unreadable_drive_index = range.drive_index;
-    faults.allow_loss(tested_block);
-    const history::WriteId new_id = run_sector_io(OperationType::write, 3).value();
-    ASSERT_OK(array.run_for(fault_duration));
-    array.heal();
-    ASSERT_OK(wait_until_destaged());
-
-    EXPECT_EQ(run_sector_io(OperationType::read, 3).value(), new_id);
-    EXPECT_EQ(run_sector_io(OperationType::read, 4).value(),
-              fault_duration == 2s ? old_id : lost_contents);
-  }
-}
-
 TEST_F(HomeStoreTest, EitherCopyOfAMapNodeIsRepairedFromTheOther) {
   ASSERT_OK(write_home(tested_block));
   for (const uint32_t copy_index : {0, 1}) {
@@ -335,6 +230,44 @@ TEST(HomeMigration, RollbackWaitsForALostBlockThatOnlyAnEarlierOwnerFound) {
   ASSERT_OK(scenario.array.write_block(tested_block));
   ASSERT_OK(scenario.array.wait_until_settled());
   EXPECT_EQ(scenario.array.get_stored_config().format_level(), 2);
+}
+
+TEST(HomeMigration, RollbackWaitsForEveryLostBlockThatOneReadFound) {
+  ArrayOptions options = make_home_options(2, {.size_bytes = mib});
+  options.transfer_limit_bytes = 512 * kib;
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.drive_scrub_interval = 1h;
+  }
+  HomeScenario scenario(options);
+  ASSERT_OK(scenario.activate_level_3());
+  constexpr BlockAddress distant_block{.volume_id = 1, .block_index = 100};
+  for (const BlockAddress block : {tested_block, distant_block}) {
+    ASSERT_OK(scenario.write_home(block));
+    scenario.corrupt_block(block);
+  }
+  ASSERT_EQ(scenario.array.run_io({OperationType::read, 1, 0, 512 * kib}).value(), lost_contents);
+  ASSERT_OK(scenario.wait_until_destaged());
+  ASSERT_OK(scenario.change_owner());
+  ASSERT_OK(scenario.wait_for_loss_report(""));
+
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+  EXPECT_OK(scenario.array.poll_until(
+      [&] { return describe_lost_blocks(scenario.get_owner_view()).starts_with("2 block(s)"); },
+      5s));
+}
+
+TEST(HomeMigration, WriteOfAShortLastBlockEndsItsLoss) {
+  constexpr uint64_t last_offset = tested_block.block_index * page_bytes;
+  HomeScenario scenario(make_home_options(2, {.size_bytes = last_offset + sector_bytes}));
+  ASSERT_OK(scenario.activate_level_3());
+  ASSERT_OK(scenario.run_sector_io(OperationType::write, 0));
+  ASSERT_OK(scenario.wait_until_destaged());
+  scenario.corrupt_block(tested_block);
+  ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
+
+  ASSERT_OK(scenario.run_sector_io(OperationType::write, 0));
+  ASSERT_OK(scenario.wait_for_loss_report(""));
+  EXPECT_OK(scenario.run_command(scenario.administrator.start_rollback()));
 }
 
 TEST(HomeMigration, RollbackUnderLoadResumesAfterAFaultAndCanBeFollowedByAnActivation) {

@@ -7,8 +7,6 @@ namespace {
 
 constexpr Duration max_deallocation_delay = 20ms;
 constexpr Duration partner_repair_timeout = 2s;
-// A sector that a drive fails to read for this long is lost, so that the checkpoint can pass it.
-constexpr uint32_t max_read_attempt_count = 2s / drive_retry_delay;
 
 // Returns whether `condition` has held for `duration`. `start_time` keeps the state between calls.
 bool has_held_for(bool condition, Duration duration, TimePoint now,
@@ -36,6 +34,17 @@ VolumeDestager::VolumeDestager(DestageScheduler& scheduler, HomeStore& home, Vol
 }
 
 VolumeDestager::~VolumeDestager() { scheduler_.remove_volume(*this); }
+
+const CachedRecord* VolumeDestager::find_unreadable_record() const {
+  if (unreadable_page_index_) {
+    for (const CachedRecord* record : log_.find_latest_records(*unreadable_page_index_)) {
+      if (record != nullptr) {
+        return record;
+      }
+    }
+  }
+  return writer_.find_unreadable_record();
+}
 
 void VolumeDestager::check_invariants() const {
   DCHECK_LE(log_.get_checkpoint_lsn(), durable_lsn_);
@@ -110,19 +119,26 @@ void VolumeDestager::continue_checkpoint() {
   }
   if (closed_batch_ != nullptr && !commit_runner_.is_running() &&
       writer_.get_completed_lsn() >= closed_batch_lsn_) {
-    commit_runner_.start_task(
-        home_.get_context(),
-        closed_batch_->commit(write_loss_count_, drive_error_count_ >= max_read_attempt_count),
-        [this](DriveStatus status) {
-          durable_lsn_ = status == DriveStatus::ok ? closed_batch_lsn_ : durable_lsn_;
-          closed_batch_.reset();
-          handle_progress(status);
-        });
+    commit_runner_.start_task(home_.get_context(), closed_batch_->commit(write_loss_count_),
+                              [this](DriveStatus status) { finish_commit(status); });
   }
   if (durable_lsn_ > log_.get_checkpoint_lsn() && !checkpoint_runner_.is_running()) {
     checkpoint_runner_.start_task(home_.get_context(), persist_checkpoint(durable_lsn_),
                                   [this](DriveStatus status) { handle_progress(status); });
   }
+}
+
+void VolumeDestager::finish_commit(DriveStatus status) {
+  const std::optional<uint64_t> page_index = closed_batch_->get_unreadable_page();
+  if (std::exchange(unreadable_page_index_, page_index) != page_index && page_index) {
+    log_error(
+        "volume {}: destage waits until the block at offset_bytes={} length_bytes={} is readable, "
+        "overwritten or discarded",
+        log_.get_volume_id(), *page_index * page_bytes, page_bytes);
+  }
+  durable_lsn_ = status == DriveStatus::ok ? closed_batch_lsn_ : durable_lsn_;
+  closed_batch_.reset();
+  handle_progress(status);
 }
 
 Task<DriveStatus> VolumeDestager::persist_checkpoint(Lsn lsn) {

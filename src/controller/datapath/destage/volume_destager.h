@@ -27,7 +27,8 @@ class VolumeDestager {
   bool is_stalled() const { return drive_error_count_ > 0 || find_unreadable_record() != nullptr; }
   // Returns whether the checkpoint waits for a slow deallocation.
   bool is_delayed() const { return is_delayed_; }
-  const CachedRecord* find_unreadable_record() const { return writer_.find_unreadable_record(); }
+  // Returns a record that stalls the checkpoint until a host overwrites its page, or null.
+  const CachedRecord* find_unreadable_record() const;
 
   void check_invariants() const;
 
@@ -46,6 +47,7 @@ class VolumeDestager {
 
   void close_batch();
   void continue_checkpoint();
+  void finish_commit(DriveStatus status);
   Task<DriveStatus> persist_checkpoint(Lsn lsn);
   void handle_progress(DriveStatus status);
   // Returns false while a restart waits for commands to complete.
@@ -73,7 +75,8 @@ class VolumeDestager {
   uint64_t write_loss_count_;
   bool has_metadata_;
   bool needs_restart_ = false;
-  uint32_t drive_error_count_ = 0;  // Failed attempts since the last checkpoint.
+  uint32_t drive_error_count_ = 0;                 // Failed attempts since the last checkpoint.
+  std::optional<uint64_t> unreadable_page_index_;  // Of the last commit.
   TimePoint retry_time_ = TimePoint::min();
 
   // As of the last tick.

@@ -53,7 +53,13 @@ void HomeBatch::add_whole_page(uint64_t page_index, uint32_t page_crc) {
 PartialPage& HomeBatch::add_partial_page(uint64_t page_index) {
   DCHECK(!has_partial_page(page_index) && !home_.is_locked({page_index, page_index + 1}));
   ++context_.partial_page_count;
-  return partial_pages_[page_index];
+  PartialPage& page = partial_pages_[page_index];
+  // No host can write the sectors past the volume's end, so they must never be lost.
+  const uint64_t used_bytes = home_.get_target().size_bytes - page_index * page_bytes;
+  if (used_bytes < page_bytes) {
+    page.covered_sectors = all_sectors & ~make_sector_mask(0, used_bytes / sector_bytes);
+  }
+  return page;
 }
 
 void HomeBatch::add_discard(PageRange pages) {
@@ -61,8 +67,7 @@ void HomeBatch::add_discard(PageRange pages) {
   discards_.push_back(pages);
 }
 
-Task<DriveStatus> HomeBatch::commit(uint64_t write_loss_count, bool replaces_unreadable_sectors) {
-  replaces_unreadable_sectors_ = replaces_unreadable_sectors;
+Task<DriveStatus> HomeBatch::commit(uint64_t write_loss_count) {
   if (!discards_.empty()) {
     AWAIT_OR_RETURN(store_discards());
   }
@@ -111,11 +116,7 @@ Task<DriveStatus> HomeBatch::write_partial_pages() {
     for (; next != slice_end; ++next) {
       const uint64_t page_index = next->first;
       const PartialPage& page = next->second;
-      home_.note_change({page_index, page_index + 1});
-      visit_sector_runs(page.covered_sectors, [&](size_t offset, size_t length_bytes) {
-        commands.write(page_index * page_bytes + offset, {&page.data[offset], length_bytes},
-                       Durability::volatile_cache);
-      });
+      write_covered_sectors(commands, page_index);
       entries_.push_back(
           {page_index, checksums.make_entry(page_index, page.data, 0, page.lost_sectors)});
     }
@@ -130,17 +131,18 @@ Task<DriveStatus> HomeBatch::merge_home_sectors(std::span<const uint64_t> page_i
   HomePages home_pages(home_, page_indices);
   AWAIT_OR_RETURN(home_pages.read_pages());
 
+  if (std::ranges::any_of(home_pages.get_pages(), &HomePages::Page::is_unreadable)) {
+    for (const HomePages::Page& stored : home_pages.get_pages()) {
+      AWAIT_OR_RETURN(clear_bad_sectors(stored));
+    }
+    co_return DriveStatus::media_error;
+  }
+
   std::vector<EntryUpdate> intents;
   for (const HomePages::Page& stored : home_pages.get_pages()) {
-    if ((stored.is_data_unreadable || stored.is_entry_unreadable) &&
-        !replaces_unreadable_sectors_) {
-      co_return DriveStatus::media_error;
-    }
     PartialPage& page = partial_pages_.at(stored.index);
     const PageVerdict& verdict = stored.verdict;
-    // Unreadable data is declared lost only by the final entry, once its drive has taken a write.
-    // So a drive that is merely absent loses nothing.
-    if (has_entry(stored.state) && !stored.is_data_unreadable) {
+    if (has_entry(stored.state)) {
       const SectorMask unverified_sectors =
           (verdict.unverified_sectors | page.covered_sectors) & ~verdict.lost_sectors;
       intents.push_back(
@@ -154,7 +156,45 @@ Task<DriveStatus> HomeBatch::merge_home_sectors(std::span<const uint64_t> page_i
     page.lost_sectors |= verdict.lost_sectors & ~page.covered_sectors;
     page.covered_sectors |= merged_sectors;
   }
-  co_return co_await metadata.store_entries(intents, replaces_unreadable_sectors_);
+  co_return co_await metadata.store_entries(intents);
+}
+
+// Lets the next attempt read the page, if its table sector is bad or its records cover its bad
+// sectors. Any other unreadable sector may still return, so the records wait for it.
+Task<DriveStatus> HomeBatch::clear_bad_sectors(const HomePages::Page& stored) {
+  PageMetadata& metadata = home_.get_metadata();
+  if (stored.is_entry_unreadable) {
+    co_await metadata.get_io().clear_bad_table_sector(metadata.get_entry_address(stored.index));
+  }
+  if (!stored.is_data_unreadable) {
+    co_return DriveStatus::ok;
+  }
+  const PartialPage& page = partial_pages_.at(stored.index);
+  const StoredBlock block{StoredBlock::data, stored.index * page_bytes};
+  CommandGroup commands(context_, context_.background_drives, home_.get_target());
+  visit_sector_runs(all_sectors & ~page.covered_sectors, [&](size_t offset, size_t length_bytes) {
+    commands.read(block.offset_bytes + offset, stored.data.subspan(offset, length_bytes));
+  });
+  const DriveStatus status = co_await commands.wait_for_commands();
+  if (status == DriveStatus::media_error) {
+    unreadable_page_index_ = stored.index;
+  }
+  BadSectorDetector& bad_sectors = metadata.get_io().get_bad_sectors();
+  if (status != DriveStatus::ok || !bad_sectors.confirm_bad_block(block)) {
+    co_return status;
+  }
+  bad_sectors.forget_block(block);
+  write_covered_sectors(commands, stored.index);
+  co_return co_await commands.wait_for_commands();
+}
+
+void HomeBatch::write_covered_sectors(CommandGroup& commands, uint64_t page_index) {
+  const PartialPage& page = partial_pages_.at(page_index);
+  home_.note_change({page_index, page_index + 1});
+  visit_sector_runs(page.covered_sectors, [&](size_t offset, size_t length_bytes) {
+    commands.write(page_index * page_bytes + offset, {&page.data[offset], length_bytes},
+                   Durability::volatile_cache);
+  });
 }
 
 Task<DriveStatus> HomeBatch::write_through(Bytes data) {
@@ -182,11 +222,11 @@ Task<DriveStatus> HomeBatch::store_write_through_intents(PageRange pages) {
       }
     }
   }
-  co_return co_await metadata.store_entries(intents, /*replaces_unreadable_sectors=*/false);
+  co_return co_await metadata.store_entries(intents);
 }
 
 Task<DriveStatus> HomeBatch::store_final_entries() {
-  AWAIT_OR_RETURN(home_.get_metadata().store_checksums(entries_, replaces_unreadable_sectors_));
+  AWAIT_OR_RETURN(home_.get_metadata().store_checksums(entries_));
   for (const EntryUpdate& update : entries_) {
     home_.get_lost_pages().update_page(update.page_index, update.entry.lost_sectors != 0);
   }

@@ -36,9 +36,10 @@ class HomeBatch {
   void add_discard(PageRange pages);
 
   // Call it once the caller's commands have completed. It fails if the connection's write loss
-  // count is no longer `write_loss_count`. With `replaces_unreadable_sectors`, sectors that the
-  // drives cannot read become lost, instead of failing the commit.
-  Task<DriveStatus> commit(uint64_t write_loss_count, bool replaces_unreadable_sectors);
+  // count is no longer `write_loss_count`.
+  Task<DriveStatus> commit(uint64_t write_loss_count);
+  // Returns the partial page that has failed the commit because its other sectors are unreadable.
+  std::optional<uint64_t> get_unreadable_page() const { return unreadable_page_index_; }
   // Instead of commit, for whole consecutive pages that have no record. It writes `data` to them.
   Task<DriveStatus> write_through(Bytes data);
 
@@ -46,13 +47,15 @@ class HomeBatch {
   Task<DriveStatus> store_discards();
   Task<DriveStatus> write_partial_pages();
   Task<DriveStatus> merge_home_sectors(std::span<const uint64_t> page_indices);
+  Task<DriveStatus> clear_bad_sectors(const HomePages::Page& stored);
+  void write_covered_sectors(CommandGroup& commands, uint64_t page_index);
   Task<DriveStatus> store_write_through_intents(PageRange pages);
   Task<DriveStatus> store_final_entries();
 
   HomeStore& home_;
   HomeContext& context_;
   const PageState discard_state_;
-  bool replaces_unreadable_sectors_ = false;
+  std::optional<uint64_t> unreadable_page_index_;
   std::vector<EntryUpdate> entries_;
   std::map<uint64_t, PartialPage> partial_pages_;
   std::vector<PageRange> discards_;

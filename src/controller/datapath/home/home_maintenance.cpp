@@ -34,9 +34,10 @@ void HomeMaintenance::reclaim_pages(PageRange pages) {
   schedule_step();
 }
 
-void HomeMaintenance::report_lost_page(uint64_t page_index) {
-  if (home_.get_lost_pages().add_pages({page_index, page_index + 1}) && !suspect_page_index_) {
-    suspect_page_index_ = page_index;
+void HomeMaintenance::report_lost_page(uint64_t page_index, PageState state) {
+  home_.get_lost_pages().add_pages({page_index, page_index + 1});
+  if (state == PageState::checksummed &&
+      suspect_groups_.insert(round_down(page_index, HomePages::max_page_count)).second) {
     schedule_step();
   }
 }
@@ -52,6 +53,10 @@ void HomeMaintenance::start_step() {
     return;
   }
   const TimePoint now = home_.get_context().reactor.get_time();
+  if (!suspect_groups_.empty() && now >= suspect_retry_time_) {
+    start_task(update_suspect_group());
+    return;
+  }
   if (now < home_.get_context().nearly_full_time + maintenance_retry_delay &&
       now < step_end_time_ + nearly_full_step_interval && !is_rolling_back_) {
     timer_->start(maintenance_retry_delay);
@@ -59,17 +64,15 @@ void HomeMaintenance::start_step() {
   }
   const Duration scrub_delay = scrubber_.get_next_step_time() - now;
   is_reclaimer_turn_ = !is_reclaimer_turn_ && !reclaimer_.is_idle();
-  if (const auto page_index = std::exchange(suspect_page_index_, std::nullopt)) {
-    start_task(scrubber_.update_pages(
-        home_.get_pages().intersect({*page_index, *page_index + HomePages::max_page_count})));
-  } else if (!is_rolling_back_ && !is_reclaimer_turn_ && scrub_delay <= Duration()) {
+  if (!is_rolling_back_ && !is_reclaimer_turn_ && scrub_delay <= Duration()) {
     start_task(scrubber_.run_step());
   } else if (!reclaimer_.is_idle()) {
     start_task(reclaimer_.run_step());
   } else if (is_rolling_back_) {
     start_rollback_step();
   } else {
-    timer_->start(scrub_delay);
+    timer_->start(suspect_groups_.empty() ? scrub_delay
+                                          : std::min(scrub_delay, suspect_retry_time_ - now));
   }
 }
 
@@ -77,7 +80,10 @@ void HomeMaintenance::start_rollback_step() {
   if (const auto page_index = home_.get_lost_pages().find_first_page()) {
     // Format level 2 would serve the lost sectors, so the rollback waits until they are written.
     needs_rollback_pass_ = true;
-    suspect_page_index_ = page_index;
+    suspect_groups_.insert(round_down(*page_index, HomePages::max_page_count));
+  }
+  needs_rollback_pass_ |= home_.get_lost_pages().take_overflow_flag();
+  if (!suspect_groups_.empty()) {
     timer_->start(maintenance_retry_delay);
   } else if (std::exchange(needs_rollback_pass_, false)) {
     reclaim_pages(home_.get_pages());
@@ -93,11 +99,28 @@ void HomeMaintenance::start_task(Task<DriveStatus> task) {
   });
 }
 
+Task<DriveStatus> HomeMaintenance::update_suspect_group() {
+  const auto next = suspect_groups_.lower_bound(next_suspect_index_);
+  const uint64_t first_index = next != suspect_groups_.end() ? *next : *suspect_groups_.begin();
+  suspect_groups_.erase(first_index);
+  next_suspect_index_ = first_index + HomePages::max_page_count;
+  const PageRange pages = home_.get_pages().intersect({first_index, next_suspect_index_});
+  const DriveStatus status = co_await scrubber_.update_pages(pages);
+  const LostPages& lost_pages = home_.get_lost_pages();
+  if (status != DriveStatus::ok &&
+      (lost_pages.overlaps(pages) || lost_pages.get_count() == LostPages::max_page_count)) {
+    suspect_groups_.insert(first_index);
+    // The next step is then another kind of work.
+    suspect_retry_time_ = home_.get_context().reactor.get_time() + 2 * maintenance_retry_delay;
+  }
+  co_return status;
+}
+
 // A map that says `unverified` everywhere stays right under writes without metadata. So any owner
 // may use it again, until the recovery record disables it.
 Task<DriveStatus> HomeMaintenance::retire_map() {
   if (!is_rolling_back_ || needs_rollback_pass_ || !reclaimer_.is_idle() ||
-      home_.get_lost_pages().get_count() > 0) {
+      !suspect_groups_.empty() || home_.get_lost_pages().get_count() > 0) {
     co_return DriveStatus::ok;
   }
   const std::array changes{StateRun{map_root.get_pages(), PageState::unverified}};

@@ -14,7 +14,7 @@ class HomeMaintenance {
   void follow_format();
   void reclaim_pages(PageRange pages);
   // Reports the loss that a read has found, and has it recorded in the map.
-  void report_lost_page(uint64_t page_index);
+  void report_lost_page(uint64_t page_index, PageState state);
 
   void check_invariants() const;
 
@@ -23,12 +23,16 @@ class HomeMaintenance {
   void start_step();
   void start_rollback_step();
   void start_task(Task<DriveStatus> task);
+  Task<DriveStatus> update_suspect_group();
   Task<DriveStatus> retire_map();
 
   HomeStore& home_;
   HomeReclaimer reclaimer_;
   HomeScrubber scrubber_;
-  std::optional<uint64_t> suspect_page_index_;
+  // The first indices of the aligned groups of pages whose loss the map may not have yet.
+  std::set<uint64_t> suspect_groups_;
+  uint64_t next_suspect_index_ = 0;  // The groups take turns, since one may keep failing.
+  TimePoint suspect_retry_time_ = TimePoint::min();
   TimePoint step_end_time_ = TimePoint::min();
   bool is_reclaimer_turn_ = false;
   bool is_rolling_back_ = false;

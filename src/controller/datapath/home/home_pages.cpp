@@ -34,13 +34,13 @@ Task<DriveStatus> HomePages::read_pages() {
   for (Page& page : pages_) {
     const SectorPin table = has_entry(page.state) ? std::move(*next_table++) : SectorPin();
     page.is_entry_unreadable = table && table->is_unreadable();
-    if (page.is_data_unreadable || page.is_entry_unreadable) {
-      page.verdict = {.lost_sectors = all_sectors};
-    } else if (table && table->state != SectorState::ready) {
-      co_return table->status;
-    } else {
-      page.verdict = metadata.verify_page(page.index, page.state, table, page.data);
+    if (page.is_unreadable()) {
+      continue;
     }
+    if (table && table->state != SectorState::ready) {
+      co_return table->status;
+    }
+    page.verdict = metadata.verify_page(page.index, page.state, table, page.data);
   }
   co_return DriveStatus::ok;
 }

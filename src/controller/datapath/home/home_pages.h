@@ -15,9 +15,11 @@ class HomePages {
     MutableBytes data;
     PageState state = PageState::unknown;
     PageVerdict verdict;
-    // A drive failed the read, and all sectors count as lost.
+    // A drive failed the read, so there is no verdict.
     bool is_data_unreadable = false;
     bool is_entry_unreadable = false;
+
+    bool is_unreadable() const { return is_data_unreadable || is_entry_unreadable; }
   };
 
   // `page_indices` are ascending.

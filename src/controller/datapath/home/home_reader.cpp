@@ -171,7 +171,7 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
       return ReadOutcome::raced;
     }
     if ((verdict.lost_sectors & requested_sectors) != 0) {
-      home_.get_maintenance().report_lost_page(page_index);
+      home_.get_maintenance().report_lost_page(page_index, state);
       outcome = ReadOutcome::lost;
     }
   }

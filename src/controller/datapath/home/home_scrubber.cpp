@@ -21,7 +21,24 @@ std::vector<uint64_t> list_page_indices(PageRange pages) {
 
 bool needs_update(const HomePages::Page& page) {
   return page.verdict.unverified_sectors != 0 || page.verdict.lost_sectors != 0 ||
-         page.state == PageState::damaged;
+         page.state == PageState::damaged || page.is_unreadable();
+}
+
+// Appends what brings the metadata of a readable page up to date.
+void plan_page_update(const HomePages::Page& page, const PageChecksums& checksums,
+                      std::vector<EntryUpdate>& entries, std::vector<StateRun>& changes) {
+  const PageRange range{page.index, page.index + 1};
+  const SectorMask lost_sectors = page.verdict.lost_sectors;
+  if (page.state == PageState::unverified && find_pattern(page.data) == 0U) {
+    append_run(changes, {range, PageState::zero});
+    return;
+  }
+  if (page.verdict.unverified_sectors != 0) {
+    entries.push_back({page.index, checksums.make_entry(page.index, page.data, 0, lost_sectors)});
+  }
+  if (page.verdict.unverified_sectors != 0 || has_entry(page.state)) {
+    append_run(changes, {range, lost_sectors != 0 ? PageState::damaged : PageState::checksummed});
+  }
 }
 
 }  // namespace
@@ -36,10 +53,21 @@ HomeScrubber::HomeScrubber(HomeStore& home, HomeReclaimer& reclaimer)
                       context_.options.scrub_interval / scrub_start_divisor) {}
 
 Task<DriveStatus> HomeScrubber::run_step() {
+  const BadSectorDetector& bad_sectors = home_.get_metadata().get_io().get_bad_sectors();
+  if (is_repeating_step_ && bad_sectors.is_testing()) {
+    next_step_time_ = context_.reactor.get_time() + scrub_retry_delay;
+    co_return DriveStatus::ok;
+  }
   if (!reserve_bandwidth()) {
     co_return DriveStatus::ok;
   }
+  const uint64_t first_page_index = next_page_index_;
   const DriveStatus status = co_await scrub_next_run();
+  is_repeating_step_ = !is_repeating_step_ && status == DriveStatus::media_error;
+  if (is_repeating_step_) {
+    next_page_index_ = first_page_index;
+    co_return status;
+  }
   has_failed_step_ |= status != DriveStatus::ok;
   if (next_page_index_ >= home_.get_pages().end) {
     finish_pass();
@@ -135,6 +163,7 @@ Task<DriveStatus> HomeScrubber::mark_hole_as_zero(PageRange& pages) {
     co_return DriveStatus::ok;
   }
   pages = runs.front().pages;
+  home_.get_lost_pages().remove_pages(pages);
   const std::array changes{StateRun{pages, PageState::zero}};
   co_return co_await home_.get_metadata().store_states(changes);
 }
@@ -165,28 +194,38 @@ Task<DriveStatus> HomeScrubber::update_locked_pages(PageRange pages) {
 
   std::vector<EntryUpdate> entries;
   std::vector<StateRun> changes;
+  DriveStatus status = DriveStatus::ok;
   for (const HomePages::Page& page : home_pages.get_pages()) {
-    // The home of a page that has a record may be torn, or not yet flushed.
-    if (home_.get_log().may_overlap(page.index)) {
-      continue;
-    }
     const PageRange range{page.index, page.index + 1};
     const SectorMask lost_sectors = page.verdict.lost_sectors;
-    home_.get_lost_pages().update_page(page.index, lost_sectors != 0);
-    if (page.state == PageState::unverified && lost_sectors == 0 && find_pattern(page.data) == 0U) {
-      append_run(changes, {range, PageState::zero});
-      continue;
-    }
-    if (page.verdict.unverified_sectors != 0) {
-      entries.push_back({page.index, metadata.get_checksums().make_entry(page.index, page.data, 0,
-                                                                         lost_sectors)});
-    }
-    if (page.verdict.unverified_sectors != 0 || has_entry(page.state)) {
-      append_run(changes, {range, lost_sectors != 0 ? PageState::damaged : PageState::checksummed});
+    if (home_.get_log().may_overlap(page.index)) {
+      // Its home may be torn, or not yet flushed. So only a loss that a read has found counts.
+      if (lost_sectors != 0 && has_entry(page.state) && home_.get_lost_pages().overlaps(range)) {
+        append_run(changes, {range, PageState::damaged});
+      }
+    } else if (!page.is_unreadable()) {
+      home_.get_lost_pages().update_page(page.index, lost_sectors != 0);
+      plan_page_update(page, metadata.get_checksums(), entries, changes);
+    } else if (!report_bad_page(page)) {
+      status = DriveStatus::media_error;
     }
   }
-  AWAIT_OR_RETURN(metadata.store_entries(entries, /*replaces_unreadable_sectors=*/false));
-  co_return co_await metadata.store_states(changes);
+  AWAIT_OR_RETURN(metadata.store_entries(entries));
+  AWAIT_OR_RETURN(metadata.store_states(changes));
+  co_return status;
+}
+
+// Returns false if the page may be unreadable only because its drive has an outage.
+bool HomeScrubber::report_bad_page(const HomePages::Page& page) {
+  PageMetadata& metadata = home_.get_metadata();
+  const uint64_t table_address = round_down(metadata.get_entry_address(page.index), sector_bytes);
+  const bool is_bad = metadata.get_io().get_bad_sectors().confirm_bad_block(
+      page.is_data_unreadable ? StoredBlock{StoredBlock::data, page.index * page_bytes}
+                              : StoredBlock{StoredBlock::metadata, table_address});
+  if (is_bad) {
+    home_.get_lost_pages().add_pages({page.index, page.index + 1});
+  }
+  return is_bad;
 }
 
 }  // namespace dyad

@@ -13,7 +13,8 @@ class HomeScrubber {
 
   TimePoint get_next_step_time() const { return next_step_time_; }
   Task<DriveStatus> run_step();
-  // Verifies at most HomePages::max_page_count pages, and brings their metadata up to date.
+  // Verifies at most HomePages::max_page_count pages, and brings their metadata up to date. It
+  // fails if one of them is unreadable.
   Task<DriveStatus> update_pages(PageRange pages) {
     return home_.run_locked(pages, update_locked_pages(pages));
   }
@@ -26,12 +27,14 @@ class HomeScrubber {
   Task<DriveStatus> build_checksums(PageRange run);
   Task<DriveStatus> mark_hole_as_zero(PageRange& pages);
   Task<DriveStatus> update_locked_pages(PageRange pages);
+  bool report_bad_page(const HomePages::Page& page);
 
   HomeStore& home_;
   HomeContext& context_;
   HomeReclaimer& reclaimer_;
   uint64_t next_page_index_;
   TimePoint next_step_time_;
+  bool is_repeating_step_ = false;  // It has failed, and awaits the verdict on its sectors.
   bool is_first_pass_ = true;
   bool is_building_checksums_ = false;
   bool has_built_checksums_ = false;  // In this pass.

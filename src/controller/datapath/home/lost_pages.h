@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <utility>
 
 #include "common/format/metadata_layout.h"
 
@@ -32,6 +33,9 @@ class LostPages {
   void remove_pages(PageRange pages);
   void update_page(uint64_t page_index, bool is_lost);
 
+  // Returns whether a lost page has not fitted the list since the last call.
+  bool take_overflow_flag() { return std::exchange(has_overflowed_, false); }
+
   size_t get_count() const { return page_indices_.size(); }
   std::optional<uint64_t> find_first_page() const;
   bool overlaps(PageRange pages) const;
@@ -40,6 +44,7 @@ class LostPages {
  private:
   const VolumeId volume_id_;
   std::set<uint64_t> page_indices_;
+  bool has_overflowed_ = false;
 };
 
 }  // namespace dyad

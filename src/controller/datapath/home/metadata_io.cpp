@@ -30,11 +30,12 @@ bool needs_write(const MetadataSector& sector) {
 MetadataIo::MetadataIo(HomeContext& context, const DriveTarget& target, uint32_t checksum_seed,
                        MetadataObserver& observer)
     : context_(context),
-      target_(target),
+      target_{.volume_id = target.volume_id, .epoch = target.epoch},
       port_(context.foreground_drives, target_, *this),
       checksum_seed_(checksum_seed),
       observer_(observer),
-      owner_id_(context.cache.allocate_owner_id()) {}
+      owner_id_(context.cache.allocate_owner_id()),
+      bad_sectors_(context, target, target_) {}
 
 MetadataIo::~MetadataIo() {
   context_.busy_sector_count -= busy_sectors_.size();
@@ -67,10 +68,20 @@ SectorPin MetadataIo::load_sector(uint64_t address, std::optional<MapNodeId> nod
   return sector;
 }
 
-SectorPin MetadataIo::replace_table_sector(uint64_t entry_address) {
-  const uint64_t address = round_down(entry_address, sector_bytes);
-  MetadataSector* cached = context_.cache.find_sector({owner_id_, address});
-  return cached != nullptr ? SectorPin(context_.cache, *cached) : create_sector(address);
+Task<> MetadataIo::clear_bad_table_sector(uint64_t entry_address) {
+  const StoredBlock block{StoredBlock::metadata, round_down(entry_address, sector_bytes)};
+  if (!bad_sectors_.confirm_bad_block(block)) {
+    co_return;
+  }
+  if (MetadataSector* cached = context_.cache.find_sector({owner_id_, block.offset_bytes})) {
+    if (cached->state != SectorState::loading) {
+      co_return;
+    }
+    context_.cache.drop_sector(*cached);
+  }
+  bad_sectors_.forget_block(block);
+  const SectorPin sector = create_sector(block.offset_bytes);
+  co_await store_sectors({&sector, 1});
 }
 
 SectorPin MetadataIo::create_node(MapNodeId id, PageState state) {
@@ -234,7 +245,10 @@ void MetadataIo::end_commands(MetadataSector& sector) {
   const bool was_reading = std::exchange(sector.is_reading, false);
   const bool is_outcome_known =
       sector.status == DriveStatus::ok || sector.status == DriveStatus::media_error;
-  if (was_reading && sector.node_id && is_outcome_known) {
+  if (was_reading && !sector.is_indexed) {
+    sector.status = DriveStatus::disconnected;  // A new image has replaced it.
+    fail_sector(sector, SectorState::failed);
+  } else if (was_reading && sector.node_id && is_outcome_known) {
     finish_node_read(sector);
   } else if (sector.status == DriveStatus::ok) {
     sector.state = SectorState::ready;
@@ -252,14 +266,10 @@ void MetadataIo::end_commands(MetadataSector& sector) {
 
 void MetadataIo::finish_node_read(MetadataSector& sector) {
   const MapNodeId id = *sector.node_id;
-  if (!sector.is_indexed) {
-    sector.status = DriveStatus::disconnected;  // create_node has replaced it.
-    fail_sector(sector, SectorState::failed);
-  } else if (sector.current_copies == all_copies) {
+  if (sector.current_copies == all_copies) {
     sector.state = SectorState::ready;
   } else if (sector.current_copies != 0) {
-    sector.status = DriveStatus::ok;
-    write_node_copies(sector);
+    repair_node(sector);
   } else if (sector.status != DriveStatus::ok) {
     fail_sector(sector, SectorState::failed);  // The unreadable copy may still be good.
   } else {
@@ -273,6 +283,20 @@ void MetadataIo::finish_node_read(MetadataSector& sector) {
                                                 : PageState::unknown);
     sector.state = SectorState::ready;
   }
+}
+
+// One copy is valid. If the other is unreadable, it may be the newer one.
+void MetadataIo::repair_node(MetadataSector& sector) {
+  const StoredBlock other_copy{
+      StoredBlock::metadata,
+      get_node_address(*sector.node_id, std::countr_one(sector.current_copies))};
+  if (sector.status != DriveStatus::ok && !bad_sectors_.confirm_bad_block(other_copy)) {
+    fail_sector(sector, SectorState::unrepaired);
+    return;
+  }
+  bad_sectors_.forget_block(other_copy);
+  sector.status = DriveStatus::ok;
+  write_node_copies(sector);
 }
 
 }  // namespace dyad

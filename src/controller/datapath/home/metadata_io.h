@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/datapath/home/drive_task.h"
+#include "controller/datapath/home/bad_sector_detector.h"
 
 namespace dyad {
 
@@ -20,6 +20,7 @@ class MetadataObserver {
 // - A sector has one read or one FUA write in flight. A change in the meantime is written next.
 // - A node is `ready` only once both copies on the drives equal its image.
 // - A sector whose command fails is dropped, so that its next user reads the drives again.
+// - A sector that a drive fails to read is overwritten only once it is known to be bad.
 class MetadataIo : private DriveCompletionHandler {
  public:
   MetadataIo(HomeContext& context, const DriveTarget& target, uint32_t checksum_seed,
@@ -27,20 +28,22 @@ class MetadataIo : private DriveCompletionHandler {
   ~MetadataIo() override;
 
   void set_extents(const std::vector<Extent>& extents) { target_.layout.extents = extents; }
-  bool is_idle() const { return busy_sectors_.empty(); }
+  bool is_idle() const { return busy_sectors_.empty() && !bad_sectors_.is_testing(); }
+  BadSectorDetector& get_bad_sectors() { return bad_sectors_; }
   void drop_sectors() { owner_id_ = context_.cache.allocate_owner_id(); }
 
   // These two start a read if the sector is not cached.
   SectorPin load_table_sector(uint64_t entry_address);
   SectorPin load_node(MapNodeId id);
-  // As load_table_sector, but a sector that is not cached gets entries that match no page.
-  SectorPin replace_table_sector(uint64_t entry_address);
   SectorPin create_node(MapNodeId id, PageState state);
 
   // Both return the combined status of `sectors`.
   Task<DriveStatus> wait_for_loads(std::span<const SectorPin> sectors);
   // Makes the present images durable. Adjacent table sectors share one command.
   Task<DriveStatus> store_sectors(std::span<const SectorPin> sectors);
+  // Call it after a read of the table sector has failed. If the sector is bad, it is overwritten
+  // with entries that match no page, so that the caller's next attempt can read it.
+  Task<> clear_bad_table_sector(uint64_t entry_address);
 
   void check_invariants() const;
 
@@ -58,6 +61,7 @@ class MetadataIo : private DriveCompletionHandler {
   void receive_copy(MetadataSector& sector, uint32_t copy_index, Bytes data) const;
   void end_commands(MetadataSector& sector);
   void finish_node_read(MetadataSector& sector);
+  void repair_node(MetadataSector& sector);
 
   HomeContext& context_;
   DriveTarget target_;  // Its layout has the metadata extents.
@@ -66,6 +70,7 @@ class MetadataIo : private DriveCompletionHandler {
   MetadataObserver& observer_;
   uint64_t owner_id_;
   IntrusiveList<MetadataSector, std::identity> busy_sectors_;  // Each is pinned.
+  BadSectorDetector bad_sectors_;
 };
 
 }  // namespace dyad

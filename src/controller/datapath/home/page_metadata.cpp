@@ -154,22 +154,20 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
   co_return DriveStatus::ok;
 }
 
-Task<DriveStatus> PageMetadata::store_entries(std::span<EntryUpdate> updates,
-                                              bool replaces_unreadable_sectors) {
+Task<DriveStatus> PageMetadata::store_entries(std::span<EntryUpdate> updates) {
   for (EntryUpdate& update : updates) {
     update.entry_address = get_entry_address(update.page_index);
   }
   co_await sort_updates(updates, &EntryUpdate::entry_address);
   while (!updates.empty()) {
     co_await context_.wait_until([this] { return can_start_slice(); });
-    AWAIT_OR_RETURN(store_entry_slice(updates, replaces_unreadable_sectors));
+    AWAIT_OR_RETURN(store_entry_slice(updates));
   }
   co_return DriveStatus::ok;
 }
 
 // Stores a prefix of `updates`, and removes it from them.
-Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& updates,
-                                                  bool replaces_unreadable_sectors) {
+Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& updates) {
   const auto is_in_sector = [](const EntryUpdate& update, const SectorPin& sector) {
     return update.entry_address < sector->key.address + sector_bytes;
   };
@@ -183,15 +181,14 @@ Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& update
       sectors.push_back(io_.load_table_sector(updates[count].entry_address));
     }
   }
-  if (co_await io_.wait_for_loads(sectors) == DriveStatus::media_error &&
-      replaces_unreadable_sectors) {
-    for (SectorPin& sector : sectors) {
+  if (const DriveStatus status = co_await io_.wait_for_loads(sectors); status != DriveStatus::ok) {
+    for (const SectorPin& sector : sectors) {
       if (sector->is_unreadable()) {
-        sector = io_.replace_table_sector(sector->key.address);
+        co_await io_.clear_bad_table_sector(sector->key.address);
       }
     }
+    co_return status;
   }
-  AWAIT_OR_RETURN(io_.wait_for_loads(sectors));
 
   charge_work(record_visit_cost * static_cast<int64_t>(count));
   for (const SectorPin& sector : sectors) {
@@ -206,9 +203,8 @@ Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& update
   co_return co_await io_.store_sectors(sectors);
 }
 
-Task<DriveStatus> PageMetadata::store_checksums(std::span<EntryUpdate> updates,
-                                                bool replaces_unreadable_sectors) {
-  AWAIT_OR_RETURN(store_entries(updates, replaces_unreadable_sectors));
+Task<DriveStatus> PageMetadata::store_checksums(std::span<EntryUpdate> updates) {
+  AWAIT_OR_RETURN(store_entries(updates));
   co_await sort_updates(updates, &EntryUpdate::page_index);
   std::vector<StateRun> changes;
   for (const EntryUpdate& update : updates) {

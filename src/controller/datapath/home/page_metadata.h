@@ -66,17 +66,15 @@ class PageMetadata {
   // `changes` are disjoint and ascending.
   Task<DriveStatus> store_states(std::span<const StateRun> changes);
   // These two reorder `updates`, which has each page at most once.
-  Task<DriveStatus> store_entries(std::span<EntryUpdate> updates, bool replaces_unreadable_sectors);
+  Task<DriveStatus> store_entries(std::span<EntryUpdate> updates);
   // Stores the entries of pages whose data is durable, and then the states that put them in force.
-  Task<DriveStatus> store_checksums(std::span<EntryUpdate> updates,
-                                    bool replaces_unreadable_sectors);
+  Task<DriveStatus> store_checksums(std::span<EntryUpdate> updates);
 
   void check_invariants() const { io_.check_invariants(); }
 
  private:
   Task<> sort_updates(std::span<EntryUpdate> updates, uint64_t EntryUpdate::* key);
-  Task<DriveStatus> store_entry_slice(std::span<EntryUpdate>& updates,
-                                      bool replaces_unreadable_sectors);
+  Task<DriveStatus> store_entry_slice(std::span<EntryUpdate>& updates);
   Task<DriveStatus> update_map(std::span<const StateRun> changes);
 
   HomeContext& context_;
