@@ -66,6 +66,12 @@ void HomeFaults::corrupt_range(const DriveRange& range) {
   array_.get_enclosure().get_media().drives.corrupt_range(range, random_);
 }
 
+void HomeFaults::overwrite_range(const DriveRange& range, Bytes data) {
+  SimulatedDrives& drives = array_.get_enclosure().get_media().drives;
+  drives.write_range(range, data);
+  drives.sync_range(range);
+}
+
 void HomeFaults::start_write_faults(const Workload& workload, Target target) {
   target_ = target;
   locations_.clear();

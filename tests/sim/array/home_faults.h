@@ -22,6 +22,7 @@ class HomeFaults {
   DriveRange locate_node(BlockAddress block, uint32_t level, uint32_t copy_index) const;
   std::vector<std::byte> read_range(const DriveRange& range) const;
   void corrupt_range(const DriveRange& range);
+  void overwrite_range(const DriveRange& range, Bytes data);
 
   void allow_loss(BlockAddress block) {
     allowed_losses_.emplace(block.volume_id, block.block_index);

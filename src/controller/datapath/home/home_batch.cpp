@@ -88,6 +88,7 @@ Task<DriveStatus> HomeBatch::store_discards() {
   for (const PageRange pages : discards_) {
     append_run(changes, {pages, discard_state_});
   }
+  changes = split_root_slot_changes(changes);
   const DriveStatus status = co_await home_.get_metadata().store_states(changes);
   // After a failure, some of the states may have been stored.
   for (const StateRun& change : changes) {

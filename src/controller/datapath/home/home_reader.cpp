@@ -160,11 +160,18 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
       chunk.is_partial()
           ? make_sector_mask(skipped_bytes / sector_bytes, chunk.destination.size() / sector_bytes)
           : all_sectors;
+  const bool may_be_stale = chunk.path.may_be_stale();
   ReadOutcome outcome = ReadOutcome::ok;
   for (uint64_t page_index = chunk.pages.first; page_index < chunk.pages.end; ++page_index) {
     const MutableBytes page =
         chunk.get_buffer().subspan((page_index - chunk.pages.first) * page_bytes, page_bytes);
     const PageState state = chunk.path.get_state(page_index);
+    // The newer copy of a node may list a write, so the drive's data must confirm the zeros.
+    if (may_be_stale && reads_as_zeros(state) &&
+        find_pattern(chunk.is_partial() ? page.subspan(skipped_bytes, chunk.destination.size())
+                                        : page) != 0U) {
+      return chunk.is_raced ? ReadOutcome::raced : ReadOutcome::lost;
+    }
     const PageVerdict verdict = metadata.verify_page(page_index, state, chunk.table, page);
     if (chunk.is_raced &&
         ((verdict.lost_sectors | verdict.unverified_sectors) & requested_sectors) != 0) {

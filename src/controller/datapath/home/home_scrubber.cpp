@@ -77,6 +77,7 @@ Task<DriveStatus> HomeScrubber::run_step() {
 
 void HomeScrubber::finish_pass() {
   next_page_index_ = 0;
+  scrubbed_leaf_index_.reset();
   if (std::exchange(is_first_pass_, false)) {
     return;
   }
@@ -129,6 +130,14 @@ Task<DriveStatus> HomeScrubber::scrub_next_run() {
         remaining.intersect({run.pages.first, run.pages.first + HomePages::max_page_count});
     next_page_index_ = pages.end;
     AWAIT_OR_RETURN(verify_pages(pages));
+  }
+  co_return co_await scrub_map(run.pages.first);
+}
+
+Task<DriveStatus> HomeScrubber::scrub_map(uint64_t page_index) {
+  if (scrubbed_leaf_index_ != page_index / map_fanout) {
+    AWAIT_OR_RETURN(home_.get_metadata().scrub_path(page_index));
+    scrubbed_leaf_index_ = page_index / map_fanout;
   }
   co_return DriveStatus::ok;
 }

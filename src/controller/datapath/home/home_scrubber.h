@@ -23,6 +23,7 @@ class HomeScrubber {
   bool reserve_bandwidth();
   void finish_pass();
   Task<DriveStatus> scrub_next_run();
+  Task<DriveStatus> scrub_map(uint64_t page_index);
   Task<DriveStatus> verify_pages(PageRange pages);
   Task<DriveStatus> build_checksums(PageRange run);
   Task<DriveStatus> mark_hole_as_zero(PageRange& pages);
@@ -34,6 +35,7 @@ class HomeScrubber {
   HomeReclaimer& reclaimer_;
   uint64_t next_page_index_;
   TimePoint next_step_time_;
+  std::optional<uint64_t> scrubbed_leaf_index_;  // The last one of this pass.
   bool is_repeating_step_ = false;  // It has failed, and awaits the verdict on its sectors.
   bool is_first_pass_ = true;
   bool is_building_checksums_ = false;

@@ -68,4 +68,17 @@ bool MapUpdate::apply_visit(const Visit& visit) const {
   return has_changed;
 }
 
+std::vector<StateRun> split_root_slot_changes(std::span<const StateRun> changes) {
+  const uint64_t max_page_count = map_root.get_slot_pages(0).size() / 2;
+  std::vector<StateRun> parts;
+  for (const StateRun& change : changes) {
+    for (uint64_t first = change.pages.first; first < change.pages.end;
+         first = parts.back().pages.end) {
+      parts.push_back(
+          {change.pages.intersect({first, round_up(first + 1, max_page_count)}), change.state});
+    }
+  }
+  return parts;
+}
+
 }  // namespace dyad

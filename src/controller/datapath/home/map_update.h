@@ -37,4 +37,8 @@ class MapUpdate {
   std::array<std::vector<Visit>, map_level_count> visits_;
 };
 
+// A change that covered a slot of the root would leave its child stale, and a destroyed root is
+// rebuilt from its children.
+std::vector<StateRun> split_root_slot_changes(std::span<const StateRun> changes);
+
 }  // namespace dyad

@@ -47,6 +47,7 @@ struct MetadataSector {
   uint32_t command_count = 0;
   uint32_t current_copies = 0;  // Bit i is set if copy i was read and equals the image.
   bool has_blank_copy = false;
+  bool has_unreadable_copy = false;
   bool is_reading = false;
 
   union {

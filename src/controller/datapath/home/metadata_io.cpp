@@ -30,6 +30,7 @@ bool needs_write(const MetadataSector& sector) {
 MetadataIo::MetadataIo(HomeContext& context, const DriveTarget& target, uint32_t checksum_seed,
                        MetadataObserver& observer)
     : context_(context),
+      data_target_(target),
       target_{.volume_id = target.volume_id, .epoch = target.epoch},
       port_(context.foreground_drives, target_, *this),
       checksum_seed_(checksum_seed),
@@ -84,12 +85,15 @@ Task<> MetadataIo::clear_bad_table_sector(uint64_t entry_address) {
   co_await store_sectors({&sector, 1});
 }
 
-SectorPin MetadataIo::create_node(MapNodeId id, PageState state) {
-  const uint64_t address = get_node_address(id, 0);
-  if (MetadataSector* obsolete = context_.cache.find_sector({owner_id_, address})) {
+void MetadataIo::drop_node(MapNodeId id) {
+  if (MetadataSector* obsolete = context_.cache.find_sector({owner_id_, get_node_address(id, 0)})) {
     context_.cache.drop_sector(*SectorPin(context_.cache, *obsolete));
   }
-  SectorPin sector = create_sector(address);
+}
+
+SectorPin MetadataIo::create_node(MapNodeId id, PageState state) {
+  drop_node(id);
+  SectorPin sector = create_sector(get_node_address(id, 0));
   sector->node_id = id;
   sector->image.node = {};
   sector->image.node.reset_states(state);
@@ -122,6 +126,30 @@ Task<DriveStatus> MetadataIo::store_sectors(std::span<const SectorPin> sectors) 
     });
   }
   co_return combine_sector_statuses(sectors);
+}
+
+Task<DriveStatus> MetadataIo::scrub_node(const SectorPin& node) {
+  CommandGroup commands(context_, context_.foreground_drives, target_);
+  for (uint32_t copy_index = 0; copy_index < map_copy_count; ++copy_index) {
+    const StoredBlock block{StoredBlock::metadata, get_node_address(*node->node_id, copy_index)};
+    const uint64_t stored_version = node->stored_version;
+    std::array<std::byte, sector_bytes> copy{};
+    commands.read(block.offset_bytes, copy);
+    const DriveStatus status = co_await commands.wait_for_commands();
+    if (!node->is_indexed || node->version != stored_version) {
+      break;  // An update has written both copies meanwhile.
+    }
+    if (status == DriveStatus::ok && std::ranges::equal(copy, view_struct(node->image.node))) {
+      continue;
+    }
+    if (status != DriveStatus::ok &&
+        (status != DriveStatus::media_error || !bad_sectors_.confirm_bad_block(block))) {
+      co_return status;
+    }
+    bad_sectors_.forget_block(block);
+    co_return co_await store_sectors({&node, 1});
+  }
+  co_return DriveStatus::ok;
 }
 
 void MetadataIo::check_invariants() const {
@@ -272,17 +300,52 @@ void MetadataIo::finish_node_read(MetadataSector& sector) {
     repair_node(sector);
   } else if (sector.status != DriveStatus::ok) {
     fail_sector(sector, SectorState::failed);  // The unreadable copy may still be good.
+  } else if (id.is_root() && sector.has_blank_copy) {
+    root_runner_.start_task(context_, rebuild_root({context_.cache, sector}),
+                            [this](DriveStatus /*status*/) {
+                              context_.wake_tasks();
+                              observer_.on_sector_loaded();
+                            });
   } else {
-    const bool is_unwritten = id.is_root() && sector.has_blank_copy;
-    if (!is_unwritten) {
+    if (!root_runner_.is_running() || !sector.has_blank_copy) {
       log_error("volume {}: both copies of map node level={} index={} are corrupt",
                 target_.volume_id, id.level, id.index);
     }
     sector.image.node = {};
-    sector.image.node.reset_states(is_unwritten ? observer_.get_initial_state()
-                                                : PageState::unknown);
+    sector.image.node.reset_states(PageState::unknown);
     sector.state = SectorState::ready;
   }
+}
+
+// A blank root has never been written, or has been destroyed. Its children tell which: each is
+// written before the root, and also when its states become uniform.
+Task<DriveStatus> MetadataIo::rebuild_root(SectorPin root) {
+  const uint32_t last_slot = map_root.get_slot((data_target_.size_bytes - 1) / page_bytes);
+  std::vector<SectorPin> children;
+  for (uint32_t slot = 0; slot <= last_slot; ++slot) {
+    drop_node(map_root.get_child(slot));  // A failed update may have left an unwritten image.
+    children.push_back(load_node(map_root.get_child(slot)));
+  }
+  co_await wait_for_loads(children);
+
+  root->image.node = {};
+  root->image.node.reset_states(observer_.get_initial_state());
+  for (uint32_t slot = 0; slot <= last_slot; ++slot) {
+    const MetadataSector& child = *children[slot];
+    if (child.status != DriveStatus::ok && child.status != DriveStatus::media_error) {
+      root->status = child.status;
+    } else if (child.current_copies != 0 || !child.has_blank_copy) {
+      root->image.node.set_state(slot, PageState::mixed);
+      root->status = combine_statuses(
+          root->status, child.state == SectorState::failed ? child.status : DriveStatus::ok);
+    }
+  }
+  if (root->status == DriveStatus::ok) {
+    root->state = SectorState::ready;
+  } else {
+    fail_sector(*root, SectorState::failed);
+  }
+  co_return root->status;
 }
 
 // One copy is valid. If the other is unreadable, it may be the newer one.
@@ -291,6 +354,7 @@ void MetadataIo::repair_node(MetadataSector& sector) {
       StoredBlock::metadata,
       get_node_address(*sector.node_id, std::countr_one(sector.current_copies))};
   if (sector.status != DriveStatus::ok && !bad_sectors_.confirm_bad_block(other_copy)) {
+    sector.has_unreadable_copy = true;
     fail_sector(sector, SectorState::unrepaired);
     return;
   }

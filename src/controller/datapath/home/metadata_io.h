@@ -7,7 +7,7 @@ namespace dyad {
 class MetadataObserver {
  public:
   virtual ~MetadataObserver() = default;
-  // Returns the state of every page while the map's root has never been written.
+  // Returns the state of every page for which no node has ever been written.
   virtual PageState get_initial_state() const = 0;
   // A sector has left the state `loading`.
   virtual void on_sector_loaded() = 0;
@@ -28,7 +28,9 @@ class MetadataIo : private DriveCompletionHandler {
   ~MetadataIo() override;
 
   void set_extents(const std::vector<Extent>& extents) { target_.layout.extents = extents; }
-  bool is_idle() const { return busy_sectors_.empty() && !bad_sectors_.is_testing(); }
+  bool is_idle() const {
+    return busy_sectors_.empty() && !bad_sectors_.is_testing() && !root_runner_.is_running();
+  }
   BadSectorDetector& get_bad_sectors() { return bad_sectors_; }
   void drop_sectors() { owner_id_ = context_.cache.allocate_owner_id(); }
 
@@ -44,12 +46,15 @@ class MetadataIo : private DriveCompletionHandler {
   // Call it after a read of the table sector has failed. If the sector is bad, it is overwritten
   // with entries that match no page, so that the caller's next attempt can read it.
   Task<> clear_bad_table_sector(uint64_t entry_address);
+  // Reads both copies of a loaded node, and stores it again if one is wrong or bad.
+  Task<DriveStatus> scrub_node(const SectorPin& node);
 
   void check_invariants() const;
 
  private:
   SectorPin load_sector(uint64_t address, std::optional<MapNodeId> node_id);
   SectorPin create_sector(uint64_t address);
+  void drop_node(MapNodeId id);
   void write_sectors(std::span<const SectorPin> sectors);
   void write_table_sectors(std::span<const SectorPin> sectors);
   void write_node_copies(MetadataSector& sector);
@@ -62,8 +67,10 @@ class MetadataIo : private DriveCompletionHandler {
   void end_commands(MetadataSector& sector);
   void finish_node_read(MetadataSector& sector);
   void repair_node(MetadataSector& sector);
+  Task<DriveStatus> rebuild_root(SectorPin root);
 
   HomeContext& context_;
+  const DriveTarget& data_target_;
   DriveTarget target_;  // Its layout has the metadata extents.
   DrivePort port_;
   const uint32_t checksum_seed_;
@@ -71,6 +78,7 @@ class MetadataIo : private DriveCompletionHandler {
   uint64_t owner_id_;
   IntrusiveList<MetadataSector, std::identity> busy_sectors_;  // Each is pinned.
   BadSectorDetector bad_sectors_;
+  TaskRunner root_runner_;  // Of rebuild_root.
 };
 
 }  // namespace dyad

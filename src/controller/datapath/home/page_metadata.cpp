@@ -53,6 +53,11 @@ SectorState MapPath::walk_to_page(MetadataIo& io, uint64_t page_index) {
   }
 }
 
+bool MapPath::may_be_stale() const {
+  return std::ranges::any_of(std::span(nodes_).subspan(last_id_.level),
+                             [](const SectorPin& node) { return node->has_unreadable_copy; });
+}
+
 StateRun MapPath::get_run(uint64_t page_index) const {
   const uint32_t end_slot = get_node().find_run_end(last_id_.get_slot(page_index));
   return {{page_index, last_id_.get_slot_pages(end_slot).first}, get_state(page_index)};
@@ -104,6 +109,22 @@ Task<DriveStatus> PageMetadata::load_runs(PageRange pages, std::vector<StateRun>
     pages.first = run.pages.end;
   }
   co_return DriveStatus::ok;
+}
+
+Task<DriveStatus> PageMetadata::scrub_path(uint64_t page_index) {
+  DriveStatus status = DriveStatus::ok;
+  for (MapNodeId id = map_root;; id = id.get_child(id.get_slot(page_index))) {
+    const SectorPin node = io_.load_node(id);
+    AWAIT_OR_RETURN(io_.wait_for_loads({&node, 1}));
+    if (is_unwritten_root(*node) && node->image.node.summarize_states() != PageState::mixed) {
+      co_return DriveStatus::ok;
+    }
+    status = combine_statuses(status, co_await io_.scrub_node(node));
+    if (!node->is_indexed ||
+        node->image.node.get_state(id.get_slot(page_index)) != PageState::mixed) {
+      co_return status;
+    }
+  }
 }
 
 Task<DriveStatus> PageMetadata::store_states(std::span<const StateRun> changes) {

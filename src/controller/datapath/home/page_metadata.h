@@ -13,6 +13,8 @@ class MapPath {
   SectorState walk_to_page(MetadataIo& io, uint64_t page_index);
   // Returns why the last walk ended as `unrepaired` or `failed`, and otherwise `ok`.
   DriveStatus get_status() const { return status_; }
+  // Returns whether a node on the last walk has an unreadable copy, which may be newer.
+  bool may_be_stale() const;
   const MetadataSector& get_last_sector() const { return *nodes_[last_id_.level]; }
 
   // These two need a walk to a page of the same leaf that returned `ready` or `unrepaired`.
@@ -63,6 +65,8 @@ class PageMetadata {
   // Replaces `runs` by the states of a prefix of `pages`, which is not empty unless `pages` is.
   Task<DriveStatus> load_runs(PageRange pages, std::vector<StateRun>& runs,
                               size_t max_run_count = 128);
+  // Repairs the stored copies of the nodes on the path to a page.
+  Task<DriveStatus> scrub_path(uint64_t page_index);
   // `changes` are disjoint and ascending.
   Task<DriveStatus> store_states(std::span<const StateRun> changes);
   // These two reorder `updates`, which has each page at most once.

@@ -265,5 +265,20 @@ TEST(MetadataCacheEviction, DroppedSectorKeepsItsImageWhileItIsPinned) {
   EXPECT_NE(&cache.insert_sector({}), &*dropped);
 }
 
+TEST(MapUpdate, SplitDiscardOfAWholeRootSlotVisitsItsChild) {
+  const std::vector<StateRun> changes = split_root_slot_changes(
+      std::array{StateRun{map_root.get_slot_pages(1), PageState::discarded}});
+  MapNode root{};
+  root.reset_states(PageState::mixed);
+  MapUpdate update(changes);
+  update.get_visits(map_root.level).front().node = &root;
+  update.plan_children(map_root.level);
+
+  ASSERT_EQ(update.get_visits(map_root.level - 1).size(), 1);
+  EXPECT_EQ(update.get_visits(map_root.level - 1).front().id, map_root.get_child(1));
+  EXPECT_EQ((PageRange{changes.front().pages.first, changes.back().pages.end}),
+            map_root.get_slot_pages(1));
+}
+
 }  // namespace
 }  // namespace dyad

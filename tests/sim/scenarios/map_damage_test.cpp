@@ -1,0 +1,71 @@
+// Stale and destroyed copies of the allocation map's nodes cause no wrong data.
+#include "sim/scenarios/home_scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+class StaleMapCopyTest : public testing::Test, protected HomeScenario {
+ protected:
+  // The first copy of the leaf misses the update that lists the write of tested_block.
+  void SetUp() override {
+    ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
+    ASSERT_OK(write_home(neighbor_block));
+    const std::vector<std::byte> stale_node = faults.read_range(stale_range);
+    write_id = array.write_block(tested_block).value();
+    ASSERT_OK(wait_until_destaged());
+    faults.overwrite_range(stale_range, stale_node);
+  }
+
+  const DriveRange stale_range = faults.locate_node(tested_block, 0, 0);
+  const DriveRange current_range = faults.locate_node(tested_block, 0, 1);
+  history::WriteId write_id{};
+};
+
+TEST_F(StaleMapCopyTest, IsNeitherTrustedNorCopiedWhileTheOtherIsUnreadable) {
+  StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
+  storage_faults.unreadable_extent = {current_range.offset_bytes, current_range.length_bytes};
+  storage_faults.unreadable_drive_index = current_range.drive_index;
+  ASSERT_OK(
+      administrator.wait_for_result(administrator.move_volume(1, get_partner(array.get_owner(1)))));
+  faults.allow_loss(tested_block);
+  ASSERT_OK(array.run_for(200ms));
+  EXPECT_EQ(array.read_block(tested_block).value(), lost_contents);
+
+  array.heal();
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+}
+
+TEST_F(StaleMapCopyTest, IsRepairedByTheScrub) {
+  EXPECT_OK(array.poll_until(
+      [&] { return faults.read_range(stale_range) == faults.read_range(current_range); },
+      3 * test_scrub_interval));
+  ASSERT_OK(change_owner());
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+}
+
+TEST(ZeroedMapRoot, KeepsDiscardsAndChecksums) {
+  HomeScenario scenario;
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.write_block(neighbor_block));
+  ASSERT_OK(scenario.write_home(tested_block));
+  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 1h;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
+  ASSERT_OK(scenario.wait_until_destaged());
+
+  scenario.a.kill();
+  scenario.b.kill();
+  array.get_enclosure().kill();
+  for (const uint32_t copy_index : {0, 1}) {
+    scenario.faults.overwrite_range(
+        scenario.faults.locate_node(tested_block, map_root.level, copy_index),
+        std::vector<std::byte>(sector_bytes));
+  }
+  scenario.corrupt_block(neighbor_block);
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  EXPECT_EQ(array.read_block(tested_block).value(), history::zero_contents);
+  EXPECT_EQ(array.read_block(neighbor_block).value(), lost_contents);
+}
+
+}  // namespace
+}  // namespace dyad::sim
