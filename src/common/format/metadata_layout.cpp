@@ -54,6 +54,10 @@ uint64_t get_probe_address(const VolumeLayout& metadata_layout, uint32_t drive_i
   return node_area.get_address(drive_index, count_node_rows(metadata_layout) - 1);
 }
 
+uint64_t get_write_list_address(const VolumeLayout& metadata_layout, uint32_t drive_index) {
+  return get_probe_address(metadata_layout, drive_index) - write_list_bytes;
+}
+
 uint64_t get_required_metadata_bytes(uint64_t size_bytes) {
   // The home area need not begin at a stripe unit.
   const uint64_t unit_count = divide_round_up(size_bytes, stripe_unit_bytes) + 1;

@@ -17,6 +17,7 @@ constexpr uint32_t map_level_count = 4;
 constexpr uint32_t map_fanout_bits = 10;
 constexpr uint32_t map_fanout = 1U << map_fanout_bits;
 constexpr uint32_t map_copy_count = 2;
+constexpr uint32_t write_list_bytes = 6 * sector_bytes;
 
 // The pages from `first` up to but excluding `end`.
 struct PageRange {
@@ -65,6 +66,8 @@ uint64_t get_node_address(MapNodeId id, uint32_t copy_index);
 // The map never reaches the last node sectors of a volume's last stripe, so their contents are
 // arbitrary. Returns the address of the one with which a drive is tested.
 uint64_t get_probe_address(const VolumeLayout& metadata_layout, uint32_t drive_index);
+// Returns the address of the write_list_bytes before that one.
+uint64_t get_write_list_address(const VolumeLayout& metadata_layout, uint32_t drive_index);
 
 // Returns the total length of the metadata extents, on each drive, that a volume needs.
 uint64_t get_required_metadata_bytes(uint64_t size_bytes);

@@ -43,7 +43,11 @@ HomeFormat make_home_format(const wire::ArrayConfig& config, const VolumeState& 
           .predates_map = volume.config->predates_map(),
           .has_map = volume.record.has_home_map,
           .should_have_map = !volume.config->metadata_extents().empty() &&
-                             has_feature(get_usable_format_level(config), Feature::page_checksums)};
+                             has_feature(get_usable_format_level(config), Feature::page_checksums),
+          .unjournaled_lsn =
+              volume.record.has_journal() ? volume.record.journal_start_lsn - 1 : UINT64_MAX,
+          // No cache has the ID 0.
+          .has_dropped_records = volume.record.excludes_cache(0, volume.get_checkpoint_lsn())};
 }
 
 Uuid to_uuid(const std::string& bytes) {

@@ -14,7 +14,10 @@ class LogCursor {
     log_.cursors_.push_back(this);
     seek(lsn);
   }
-  LogCursor(const LogCursor&) = delete;
+  explicit LogCursor(const LogCursor& other) : log_(other.log_) {
+    log_.cursors_.push_back(this);
+    move_to(other.previous_, other.preceding_count_);
+  }
   LogCursor& operator=(const LogCursor&) = delete;
   ~LogCursor() { std::erase(log_.cursors_, this); }
 

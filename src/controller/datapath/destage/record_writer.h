@@ -18,6 +18,7 @@ class RecordWriter : private DriveCompletionHandler {
                Callback<void(DriveStatus)> on_progress);
   ~RecordWriter() override;
 
+  const LogCursor& get_cursor() const { return cursor_; }
   Lsn get_submitted_lsn() const { return submitted_lsn_; }
   // The commands of the records up to this LSN have completed, with any status.
   Lsn get_completed_lsn() const { return completed_lsn_; }

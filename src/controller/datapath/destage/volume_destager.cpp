@@ -35,6 +35,11 @@ VolumeDestager::VolumeDestager(DestageScheduler& scheduler, HomeStore& home, Vol
 
 VolumeDestager::~VolumeDestager() { scheduler_.remove_volume(*this); }
 
+bool VolumeDestager::is_stalled() const {
+  return drive_error_count_ > 0 || find_unreadable_record() != nullptr ||
+         (home_.has_metadata() && home_.get_write_lists().has_replay_failed());
+}
+
 const CachedRecord* VolumeDestager::find_unreadable_record() const {
   if (unreadable_page_index_) {
     for (const CachedRecord* record : log_.find_latest_records(*unreadable_page_index_)) {
@@ -89,19 +94,31 @@ bool VolumeDestager::submit_records() {
   if (!has_metadata_) {
     return writer_.start_step(log_.get_commit_lsn());
   }
-  if (open_batch_ == nullptr) {
-    if (writer_.get_submitted_lsn() == log_.get_commit_lsn()) {
-      return false;
-    }
-    open_batch_ = std::make_unique<HomeBatch>(home_);
-    open_batch_limit_lsn_ = log_.get_commit_lsn();
-    open_batch_time_ = home_.get_context().reactor.get_time();
-    writer_.set_batch(open_batch_.get());
+  if (open_batch_ == nullptr && !open_batch()) {
+    return false;
   }
   const bool is_step_full = !open_batch_->is_full() && writer_.start_step(open_batch_limit_lsn_);
   should_close_batch_ |= !is_step_full;
   continue_checkpoint();
   return is_step_full;
+}
+
+bool VolumeDestager::open_batch() {
+  const Lsn submitted_lsn = writer_.get_submitted_lsn();
+  if (submitted_lsn == log_.get_commit_lsn()) {
+    return false;
+  }
+  WriteLists& lists = home_.get_write_lists();
+  open_batch_limit_lsn_ = lists.get_writable_lsn(submitted_lsn);
+  if (open_batch_limit_lsn_ == submitted_lsn) {
+    lists.start_listing(writer_.get_cursor(), durable_lsn_,
+                        [this](DriveStatus status) { handle_progress(status); });
+    return false;
+  }
+  open_batch_ = std::make_unique<HomeBatch>(home_);
+  open_batch_time_ = home_.get_context().reactor.get_time();
+  writer_.set_batch(open_batch_.get());
+  return true;
 }
 
 void VolumeDestager::close_batch() {

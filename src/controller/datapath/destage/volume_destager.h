@@ -8,6 +8,7 @@
 #pragma once
 
 #include "controller/datapath/destage/record_writer.h"
+#include "controller/datapath/home/write_lists.h"
 
 namespace dyad {
 
@@ -24,7 +25,7 @@ class VolumeDestager {
   // A corrupt record counts as lost only once an attached partner has had time to repair it.
   void set_partner_attached(bool is_attached) { is_partner_attached_ = is_attached; }
   // Returns whether a drive error or an unreadable record keeps the checkpoint from advancing.
-  bool is_stalled() const { return drive_error_count_ > 0 || find_unreadable_record() != nullptr; }
+  bool is_stalled() const;
   // Returns whether the checkpoint waits for a slow deallocation.
   bool is_delayed() const { return is_delayed_; }
   // Returns a record that stalls the checkpoint until a host overwrites its page, or null.
@@ -45,6 +46,8 @@ class VolumeDestager {
   // Returns whether it submitted a full step of records.
   bool submit_records();
 
+  // Returns false if no record may be written yet.
+  bool open_batch();
   void close_batch();
   void continue_checkpoint();
   void finish_commit(DriveStatus status);
@@ -61,7 +64,7 @@ class VolumeDestager {
   CommandGroup checkpoint_commands_;
 
   std::unique_ptr<HomeBatch> open_batch_;
-  Lsn open_batch_limit_lsn_ = 0;  // commit_lsn when it was opened.
+  Lsn open_batch_limit_lsn_ = 0;  // The last LSN that was writable when it was opened.
   TimePoint open_batch_time_;
   bool should_close_batch_ = false;
   std::unique_ptr<HomeBatch> closed_batch_;

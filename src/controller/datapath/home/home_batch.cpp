@@ -72,6 +72,7 @@ Task<DriveStatus> HomeBatch::commit(uint64_t write_loss_count) {
     AWAIT_OR_RETURN(store_discards());
   }
   if (has_partial_pages()) {
+    AWAIT_OR_RETURN(store_covered_page_intents());
     AWAIT_OR_RETURN(write_partial_pages());
   }
   CommandGroup commands(context_, context_.background_drives, home_.get_target());
@@ -98,6 +99,24 @@ Task<DriveStatus> HomeBatch::store_discards() {
     }
   }
   co_return status;
+}
+
+// A page that several records cover needs an intent entry only if a recovery can drop them.
+Task<DriveStatus> HomeBatch::store_covered_page_intents() {
+  if (home_.get_format().unjournaled_lsn <= home_.get_log().get_checkpoint_lsn()) {
+    co_return DriveStatus::ok;
+  }
+  PageMetadata& metadata = home_.get_metadata();
+  std::vector<EntryUpdate> intents;
+  for (const auto& [index, page] : partial_pages_) {
+    if (page.covered_sectors == all_sectors &&
+        !home_.get_lost_pages().overlaps({index, index + 1})) {
+      intents.push_back(
+          {index, metadata.get_checksums().make_entry(index, {}, all_sectors & ~page.lost_sectors,
+                                                      page.lost_sectors)});
+    }
+  }
+  co_return co_await metadata.store_entries(intents);
 }
 
 Task<DriveStatus> HomeBatch::write_partial_pages() {

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "controller/datapath/home/write_lists.h"
 
 namespace dyad {
 namespace {
@@ -53,6 +54,10 @@ void HomeMaintenance::start_step() {
     return;
   }
   const TimePoint now = home_.get_context().reactor.get_time();
+  if (home_.get_write_lists().needs_replay()) {
+    start_task(home_.get_write_lists().replay_lists());
+    return;
+  }
   if (!suspect_groups_.empty() && now >= suspect_retry_time_) {
     start_task(update_suspect_group());
     return;
@@ -125,7 +130,8 @@ Task<DriveStatus> HomeMaintenance::retire_map() {
   }
   const std::array changes{StateRun{map_root.get_pages(), PageState::unverified}};
   AWAIT_OR_RETURN(home_.get_metadata().store_states(changes));
-  co_await home_.get_context().wait_until([&] { return home_.get_metadata().get_io().is_idle(); });
+  co_await home_.get_context().wait_until(
+      [&] { return home_.get_metadata().get_io().is_idle() && home_.get_write_lists().is_idle(); });
   home_.retire_map();
   log_info("volume {}: its home extents are ready for format level 2",
            home_.get_target().volume_id);

@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 
 #include "controller/datapath/home/home_maintenance.h"
+#include "controller/datapath/home/write_lists.h"
 
 namespace dyad {
 namespace {
@@ -178,6 +179,9 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
       return ReadOutcome::raced;
     }
     if ((verdict.lost_sectors & requested_sectors) != 0) {
+      if (home_.get_write_lists().needs_replay()) {
+        return ReadOutcome::unavailable;
+      }
       home_.get_maintenance().report_lost_page(page_index, state);
       outcome = ReadOutcome::lost;
     }

@@ -3,6 +3,7 @@
 #include "controller/datapath/home/home_batch.h"
 #include "controller/datapath/home/home_maintenance.h"
 #include "controller/datapath/home/home_reader.h"
+#include "controller/datapath/home/write_lists.h"
 
 namespace dyad {
 
@@ -23,6 +24,7 @@ void HomeStore::update_format() {
   if (format_.has_map && !metadata_) {
     MetadataObserver& observer = *this;
     metadata_.emplace(context_, target_, format_.checksum_seed, observer);
+    write_lists_ = std::make_unique<WriteLists>(*this);
     maintenance_ = std::make_unique<HomeMaintenance>(*this);
   }
   if (format_.has_map) {

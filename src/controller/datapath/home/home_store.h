@@ -18,6 +18,7 @@ namespace dyad {
 class HomeBatch;
 class HomeMaintenance;
 class HomeReader;
+class WriteLists;
 
 class HomeStore final : private MetadataObserver {
  public:
@@ -40,6 +41,7 @@ class HomeStore final : private MetadataObserver {
   PageRange get_pages() const { return {0, divide_round_up(target_.size_bytes, page_bytes)}; }
   PageMetadata& get_metadata() { return *metadata_; }
   HomeMaintenance& get_maintenance() { return *maintenance_; }
+  WriteLists& get_write_lists() { return *write_lists_; }
   LostPages& get_lost_pages() { return lost_pages_; }
   const LostPages& get_lost_pages() const { return lost_pages_; }
 
@@ -75,8 +77,9 @@ class HomeStore final : private MetadataObserver {
   std::vector<const HomeBatch*> batches_;
   uint32_t plain_command_count_ = 0;  // Of write-throughs that began without metadata.
   bool has_write_ended_ = false;      // Since run_locked last looked.
-  // Both exist from the first use of metadata on.
+  // These exist from the first use of metadata on.
   std::optional<PageMetadata> metadata_;
+  std::unique_ptr<WriteLists> write_lists_;
   std::unique_ptr<HomeMaintenance> maintenance_;
 };
 

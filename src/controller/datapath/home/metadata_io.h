@@ -27,6 +27,7 @@ class MetadataIo : private DriveCompletionHandler {
              MetadataObserver& observer);
   ~MetadataIo() override;
 
+  const DriveTarget& get_target() const { return target_; }
   void set_extents(const std::vector<Extent>& extents) { target_.layout.extents = extents; }
   bool is_idle() const {
     return busy_sectors_.empty() && !bad_sectors_.is_testing() && !root_runner_.is_running();

@@ -280,5 +280,17 @@ TEST(MapUpdate, SplitDiscardOfAWholeRootSlotVisitsItsChild) {
             map_root.get_slot_pages(1));
 }
 
+TEST(MetadataLayout, MapEndsBeforeTheWriteListsAndProbes) {
+  for (uint64_t size_bytes = mib; size_bytes <= max_volume_bytes;
+       size_bytes += std::max<uint64_t>(mib, size_bytes / 4096)) {
+    const VolumeLayout layout{.extents = {{0, get_required_metadata_bytes(size_bytes)}}};
+    const uint64_t last_address =
+        get_node_address({.level = 0, .index = size_bytes / page_bytes / map_fanout}, 1);
+    ASSERT_LT(last_address, get_write_list_address(
+                                layout, layout.map_prefix(last_address, sector_bytes).drive_index))
+        << "size_bytes=" << size_bytes;
+  }
+}
+
 }  // namespace
 }  // namespace dyad

@@ -1,0 +1,61 @@
+// What an interrupted write of the home extents leaves, if no record repeats it.
+#include "common/format/record.h"
+#include "sim/scenarios/home_scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+class InterruptedHomeWriteTest : public testing::Test, protected HomeScenario {
+ protected:
+  // Returns in the event that changes tested_block on its drive.
+  Status wait_for_home_write() {
+    const DriveRange range = faults.locate_page(tested_block);
+    const std::vector<std::byte> old_data = faults.read_range(range);
+    return array.wait_until([&] { return faults.read_range(range) != old_data; }, 5s);
+  }
+
+  Status recover_without_caches() {
+    a.replace_with_spare(make_image(level_3_version));
+    b.replace_with_spare(make_image(level_3_version));
+    b.start();
+    RETURN_IF_ERROR(array.run_for(2s));
+    administrator.submit_edit("accept data loss", [this](wire::ArrayConfig& config) {
+      const ArrayView view = b.get_control_plane()->get_view();
+      wire::DataLossConsent& consent = *config.mutable_volumes(0)->mutable_data_loss_consent();
+      consent.set_epoch(view.volumes.at(1).epoch);
+      consent.set_cache_id(view.controllers[1].report.cache_id());
+      return Status();
+    });
+    return array.wait_for_message("recovered=1");
+  }
+};
+
+TEST_F(InterruptedHomeWriteTest, RecoveryAdoptsWrittenBlocksAndNoCorruptOnes) {
+  ASSERT_OK(array.write_block(neighbor_block));
+  ASSERT_OK(write_home(tested_block));
+  const history::WriteId write_id = array.write_block(tested_block).value();
+  ASSERT_OK(array.write_block(neighbor_block));
+  ASSERT_OK(wait_for_home_write());
+  corrupt_block(neighbor_block);
+  faults.allow_loss(tested_block);
+
+  ASSERT_OK(recover_without_caches());
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+  EXPECT_EQ(array.read_block(neighbor_block).value(), lost_contents);
+}
+
+TEST_F(InterruptedHomeWriteTest, RecoveryKeepsABlockThatSectorWritesCovered) {
+  ASSERT_OK(write_home(tested_block));
+  history::WriteId write_id{};
+  for (uint32_t sector = 0; sector < sectors_per_page; ++sector) {
+    write_id = run_sector_io(OperationType::write, sector).value();
+  }
+  ASSERT_OK(wait_for_home_write());
+  faults.allow_loss(tested_block);
+
+  ASSERT_OK(recover_without_caches());
+  EXPECT_EQ(run_sector_io(OperationType::read, sectors_per_page - 1).value(), write_id);
+}
+
+}  // namespace
+}  // namespace dyad::sim
