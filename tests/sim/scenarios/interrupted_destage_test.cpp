@@ -57,5 +57,20 @@ TEST_F(InterruptedHomeWriteTest, RecoveryKeepsABlockThatSectorWritesCovered) {
   EXPECT_EQ(run_sector_io(OperationType::read, sectors_per_page - 1).value(), write_id);
 }
 
+TEST(LargeSoloWrite, GetsARecordWhileDestageIsNotUrgent) {
+  ArrayOptions options = make_home_options(3, {.size_bytes = mib});
+  options.transfer_limit_bytes = 64 * kib;
+  options.journal_record_capacity = 2048;
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.write_home(tested_block));
+  scenario.b.kill();
+  ASSERT_OK(array.wait_for_message("evicted="));
+  const Lsn checkpoint_lsn = array.get_reservation(1).marker;
+
+  ASSERT_OK(array.run_io({OperationType::write, 1, 0, 64 * kib}));
+  EXPECT_OK(array.wait_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }));
+}
+
 }  // namespace
 }  // namespace dyad::sim
