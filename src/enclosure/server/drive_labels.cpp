@@ -29,12 +29,17 @@ Status verify_counters(const StoredState& state, const Drives& drives) {
   return {};
 }
 
-DriveLabels::DriveLabels(Reactor& reactor, Drives& drives, DriveScheduler& scheduler)
+DriveLabels::DriveLabels(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
+                         uint64_t store_commit_count)
     : reactor_(reactor), drives_(drives), scheduler_(scheduler) {
+  // A label of version 1 has forgotten its count, but the store counts its commits at each version.
+  constexpr uint64_t max_advances_per_commit = 1 << 20;
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
     Label& label = labels_[drive_index];
     label.durable = label.next = drives.get_initial_counters(drive_index);
-    label.max_change_count = label.durable.change_count;
+    label.max_change_count = label.durable.change_count > 0
+                                 ? label.durable.change_count
+                                 : store_commit_count * max_advances_per_commit;
     commit_count_ = std::max(commit_count_, label.durable.commit_count);
   }
 }

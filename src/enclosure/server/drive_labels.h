@@ -12,7 +12,8 @@ Status verify_counters(const StoredState& state, const Drives& drives);
 // file proves that its own file is old. Callbacks may run inside the call.
 class DriveLabels {
  public:
-  DriveLabels(Reactor& reactor, Drives& drives, DriveScheduler& scheduler);
+  DriveLabels(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
+              uint64_t store_commit_count);
 
   // Returns the counts that the labels have durably reached.
   std::array<uint64_t, drive_count> get_change_counts() const;

@@ -21,7 +21,7 @@ StateCommitter::StateCommitter(Reactor& reactor, ReservationStore& store, Drives
       state_(std::move(state)),
       cache_registry_(state_.caches),
       is_history_required_(state_.history || requires_history(state_.table.reservations)),
-      labels_(reactor, drives, scheduler),
+      labels_(reactor, drives, scheduler, get_position(state_).commit_count),
       start_call_(reactor.create_deferred_call([this] { start_commit(); })),
       retry_timer_(reactor.create_timer([this] { submit_update(); })),
       refresh_timer_(reactor.create_timer([this] { refresh_counters(); })) {}

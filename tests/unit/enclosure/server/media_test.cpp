@@ -185,6 +185,21 @@ TEST_F(Media, RefuseADriveThatLacksACheckpointUntilTheLossIsAccepted) {
   EXPECT_OK(try_start_enclosure());
 }
 
+TEST_F(Media, RefuseADriveFromBeforeARollbackAndASecondActivation) {
+  ASSERT_OK(set_format_level(3));
+  for (uint64_t marker = 1; marker <= 10; ++marker) {
+    write_checkpoint(marker);
+  }
+  const std::string old_label = read_label();
+  ASSERT_OK(set_format_level(2));
+  restart_enclosure();
+  ASSERT_OK(set_format_level(3));
+  write_checkpoint(11);
+  stop_enclosure();
+  write_label(old_label);
+  EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
+}
+
 TEST_F(Media, RefuseACorruptLabel) {
   ASSERT_OK(set_format_level(3));
   write_checkpoint(1);
