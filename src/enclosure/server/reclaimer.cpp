@@ -26,6 +26,9 @@ Reclaimer::Reclaimer(Reactor& reactor, Drives& drives, Callback<void()> on_progr
 void Reclaimer::add_dirty_extents(const ExtentSet& extents) {
   if (!extents.empty()) {
     dirty_extents_.add_all(extents);
+    for (ExtentSet& drive_extents : dirty_drive_extents_) {
+      drive_extents.add_all(extents);
+    }
     start_timer_->start(Duration::zero());
   }
 }
@@ -44,21 +47,23 @@ void Reclaimer::start_pass() {
     return;
   }
   const bool is_urgent = !urgent_extents_.empty();
-  pass_ = Pass{.extents = is_urgent ? urgent_extents_ : dirty_extents_,
-               .is_urgent = is_urgent,
-               .initial_failure_count = count_sync_failures()};
-  for (const Extent& extent : pass_->extents.get_extents()) {
-    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+  pass_ = Pass{.extents = is_urgent ? urgent_extents_ : dirty_extents_, .is_urgent = is_urgent};
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    for (const Extent& extent :
+         pass_->extents.get_intersection(dirty_drive_extents_[drive_index]).get_extents()) {
       pass_->remaining_ranges.push_back({drive_index, extent.offset_bytes, extent.length_bytes});
+      pass_->failure_counts[drive_index] = drives_.get_sync_failure_count(drive_index);
     }
   }
   continue_pass();
 }
 
 void Reclaimer::continue_pass() {
-  if (pass_->remaining_ranges.empty()) {
-    pass_->pending_sync_count = drive_count;
-    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+  if (pass_->failure_counts.empty()) {
+    finish_pass();
+  } else if (pass_->remaining_ranges.empty()) {
+    pass_->pending_sync_count = static_cast<uint32_t>(pass_->failure_counts.size());
+    for (const auto& [drive_index, failure_count] : pass_->failure_counts) {
       drives_.sync(drive_index, reactor_, [this] { finish_sync(); });
     }
   } else if (!pass_->is_urgent && !urgent_extents_.empty()) {
@@ -73,8 +78,13 @@ void Reclaimer::continue_pass() {
 
 void Reclaimer::finish_deallocation() {
   if (deallocation_.status != DriveStatus::ok) {
-    finish_pass(make_error(StatusCode::kDataLoss, "{} failed a deallocation",
-                           drives_.get_name(deallocation_.range.drive_index)));
+    const uint32_t drive_index = deallocation_.range.drive_index;
+    pass_->error = make_error(StatusCode::kDataLoss, "{} failed a deallocation",
+                              drives_.get_name(drive_index));
+    pass_->failure_counts.erase(drive_index);
+    std::erase_if(pass_->remaining_ranges,
+                  [&](const DriveRange& range) { return range.drive_index == drive_index; });
+    continue_pass();
     return;
   }
   DriveRange& range = pass_->remaining_ranges.back();
@@ -88,31 +98,29 @@ void Reclaimer::finish_deallocation() {
 
 void Reclaimer::finish_sync() {
   if (--pass_->pending_sync_count == 0) {
-    finish_pass(count_sync_failures() == pass_->initial_failure_count
-                    ? Status()
-                    : make_error(StatusCode::kDataLoss, "a drive sync failed"));
+    finish_pass();
   }
 }
 
-void Reclaimer::finish_pass(const Status& status) {
-  const ExtentSet extents = std::exchange(pass_, std::nullopt)->extents;
-  last_error_ = status;
-  if (!status.ok()) {
+void Reclaimer::finish_pass() {
+  const Pass pass = *std::exchange(pass_, std::nullopt);
+  last_error_ = pass.error;
+  for (const auto& [drive_index, failure_count] : pass.failure_counts) {
+    if (drives_.get_sync_failure_count(drive_index) == failure_count) {
+      dirty_drive_extents_[drive_index].remove_all(pass.extents);
+    } else {
+      last_error_ = make_error(StatusCode::kDataLoss, "a drive sync failed");
+    }
+  }
+  // After a failure too, so that the other drives get to the remaining extents.
+  urgent_extents_.remove_all(pass.extents);
+  if (!last_error_.ok()) {
     start_timer_->start(retry_delay);
     return;
   }
-  dirty_extents_.remove_all(extents);
-  urgent_extents_.remove_all(extents);
+  dirty_extents_.remove_all(pass.extents);
   start_pass();
   on_progress_();
-}
-
-uint64_t Reclaimer::count_sync_failures() const {
-  uint64_t failure_count = 0;
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    failure_count += drives_.get_sync_failure_count(drive_index);
-  }
-  return failure_count;
 }
 
 void Reclaimer::check_invariants() const {

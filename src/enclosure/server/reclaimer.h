@@ -31,16 +31,18 @@ class Reclaimer {
   void continue_pass();
   void finish_deallocation();
   void finish_sync();
-  void finish_pass(const Status& status);
-  uint64_t count_sync_failures() const;
+  void finish_pass();
 
   void check_invariants() const;
 
   // Deallocates a snapshot of the dirty or urgent extents, one step at a time, then syncs.
+  // A drive that fails stops no other.
   struct Pass {
     ExtentSet extents;
     bool is_urgent;
-    uint64_t initial_failure_count;
+    // The initial sync failure count of each drive that has work and has not failed.
+    std::map<uint32_t, uint64_t> failure_counts;
+    Status error;
     std::vector<DriveRange> remaining_ranges;
     uint32_t pending_sync_count;
   };
@@ -54,7 +56,8 @@ class Reclaimer {
   Callback<void()> on_progress_;
   ExtentSet unverified_extents_;
   ExtentSet dirty_extents_;
-  ExtentSet urgent_extents_;  // A subset of dirty_extents_.
+  ExtentSet urgent_extents_;                                // A subset of dirty_extents_.
+  std::array<ExtentSet, drive_count> dirty_drive_extents_;  // Their union is dirty_extents_.
   std::optional<Pass> pass_;
   Deallocation deallocation_;
   Status last_error_;

@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "common/link/channel.h"
 #include "unit/enclosure/server/enclosure_fixture.h"
@@ -139,6 +141,30 @@ TEST_F(Reservations, GrantAReleasedExtentOnlyOnceItIsDurablyZero) {
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
     EXPECT_EQ(client.read_data(3, get_page_range(2, 9, drive_index)), make_page(0));
   }
+}
+
+TEST_F(Reservations, ZeroTheHealthyDrivesWhileOneHasFailed) {
+  auto client = connect_drives(Slot::a, 1);
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    client.wait_for_status(client.submit_write(2, get_page_range(2, 0, drive_index), 'x'));
+  }
+  const auto is_zero = [&](uint32_t drive_index) {
+    char value = 'x';
+    return ::pread(open_file(get_drive_path(directory_.get_path(), drive_index), O_RDONLY)->get(),
+                   &value, 1, static_cast<off_t>(get_page_range(2).offset_bytes)) == 1 &&
+           value == 0;
+  };
+  constexpr uint32_t failed_drive_index = 12;
+  const std::string failed_path = get_drive_path(directory_.get_path(), failed_drive_index);
+  ASSERT_EQ(::truncate(failed_path.c_str(), test_drive_bytes + page_bytes - 1), 0);
+  ASSERT_OK(commit_transaction({}, {2}));
+  wait_until([&] { return is_zero(0) && is_zero(drive_count - 1); });
+  const ReservationTransaction grant{2, {{3, make_reservation(2, 1, Slot::a)}}};
+  EXPECT_FALSE(wait_for_reply(start_transaction(*tool_, grant)).ok());
+
+  ASSERT_EQ(::truncate(failed_path.c_str(), test_drive_bytes + page_bytes), 0);
+  ASSERT_OK(commit_transaction(grant.updates));
+  EXPECT_TRUE(is_zero(failed_drive_index));
 }
 
 TEST_F(Reservations, LetATakeoverOvertakeAGrantThatWaitsForZeroing) {
