@@ -14,6 +14,8 @@ namespace dyad::enclosure {
 namespace {
 
 constexpr const char* reserve_file_name = "reserve";
+// Destage of one block can also allocate a block of the checksum table and two of the map.
+constexpr uint64_t full_reserve_multiple = 4;
 
 }  // namespace
 
@@ -51,6 +53,9 @@ FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint n
               reserve_bytes + 2 * min_free_bytes);
     is_exhausted_ = true;
     release_time_ = now + release_delay;
+  } else if (const uint64_t full_bytes = full_reserve_multiple * reserve_bytes;
+             allocated_bytes_ < full_bytes && free_bytes + allocated_bytes_ >= 2 * full_bytes) {
+    allocate_file(full_bytes);
   }
   return {.free_bytes = free_bytes,
           .total_bytes = statistics.f_blocks * statistics.f_frsize,
@@ -61,7 +66,7 @@ void SpaceReserve::allocate_file(uint64_t reserve_bytes) {
   file_.reset(::openat(directory_.get(), reserve_file_name, O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (::fallocate(file_.get(), 0, 0, static_cast<off_t>(reserve_bytes)) == 0) {
     allocated_bytes_ = reserve_bytes;
-  } else {
+  } else if (allocated_bytes_ == 0) {
     // With enough free space, the file system or a quota does not allow a reserve.
     file_.reset();
     ::unlinkat(directory_.get(), reserve_file_name, 0);

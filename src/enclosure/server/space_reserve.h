@@ -20,6 +20,8 @@ class SpaceReserve {
   explicit SpaceReserve(FileDescriptor directory);
 
   // Measures the free space, and allocates, frees or removes the reserve as that requires.
+  // It begins with `reserve_bytes`, and grows to cover metadata if that takes at most half the
+  // space.
   FileSystemSpace update_reserve(uint64_t reserve_bytes, TimePoint now);
 
  private:
