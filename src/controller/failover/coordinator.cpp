@@ -243,6 +243,7 @@ bool Coordinator::assign_volumes() {
   auto assignments = make_assignments(store_.get_state(), observe(), revocations_, may_hand_over);
   feed_.note_assignments(store_.get_state(), observe(), assignments);
   shards_->apply_assignments(std::move(assignments));
+  shards_->assign_journal_pool(make_pool_assignment(store_.get_state(), observe()));
   return true;
 }
 

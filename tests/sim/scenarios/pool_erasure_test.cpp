@@ -1,5 +1,6 @@
 // A deleted volume's data leaves the journal pool.
 #include "lab/history/sector_data.h"
+#include "sim/scenarios/request_loop.h"
 #include "sim/scenarios/scenario.h"
 
 namespace dyad::sim {
@@ -50,6 +51,58 @@ INSTANTIATE_TEST_SUITE_P(, PoolErasure,
                          testing::Values(ErasureInterruption::none,
                                          ErasureInterruption::before_deletion,
                                          ErasureInterruption::after_deletion));
+
+class SoloPoolErasure : public testing::Test, protected IdleScenario {
+ protected:
+  // Volume 2 is alone on its shard.
+  SoloPoolErasure()
+      : IdleScenario(
+            {.volumes = {{}, {}, {}}, .shard_count = 2, .initial_version = level_3_version}) {}
+
+  Status write_marker(VolumeId volume_id) {
+    ASSIGN_OR_RETURN(const history::WriteId write_id, array.write_block({volume_id, 0}));
+    history::generate_sectors({volume_id, 0}, write_id, marker);
+    return {};
+  }
+
+  bool is_marker_stored() {
+    return array.get_enclosure().get_media().drives.contains_sector(marker);
+  }
+
+  Status delete_volume(VolumeId volume_id) {
+    EXPECT_TRUE(is_marker_stored());
+    EXPECT_TRUE(workload.remove_volume(volume_id));
+    return administrator.wait_for_result(administrator.delete_volume(volume_id));
+  }
+
+  std::array<std::byte, sector_bytes> marker{};
+};
+
+TEST_F(SoloPoolErasure, IncludesAShardThatBootsWithNoVolume) {
+  b.kill();
+  ASSERT_OK(write_marker(2));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  a.kill();
+  ASSERT_OK(array.wait_for_message("recovered="));
+  ASSERT_OK(delete_volume(2));
+
+  a.start();
+  EXPECT_OK(array.poll_until([&] { return !is_marker_stored(); }, 5s));
+}
+
+TEST_F(SoloPoolErasure, DoesNotWaitForABusyVolumeOfThePartner) {
+  a.kill();
+  ASSERT_OK(array.write_block({1, 7}));
+  RequestLoop writes(array, 0, {.type = OperationType::write, .length_bytes = sector_bytes}, 1,
+                     500ms);
+  ASSERT_OK(write_marker(3));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+
+  ASSERT_OK(delete_volume(3));
+  EXPECT_OK(array.poll_until([&] { return !is_marker_stored(); }, 5s));
+}
 
 }  // namespace
 }  // namespace dyad::sim

@@ -23,6 +23,14 @@ class JournalPool : private PoolScanHandler {
   // Returns whether new records must wait for a checkpoint.
   bool is_full() const { return has_scanned_ && writer_.is_out_of_space(); }
 
+  void set_preallocates(bool is_enabled) { allocator_.set_preallocates(is_enabled); }
+  // The volume's records up to this LSN may share a segment of either half with deleted data.
+  void set_erasure_lsn(VolumeId volume_id, Lsn lsn) { erasure_lsns_[volume_id] = lsn; }
+  Lsn get_erasure_lsn(VolumeId volume_id) const {
+    const auto entry = erasure_lsns_.find(volume_id);
+    return entry != erasure_lsns_.end() ? entry->second : 0;
+  }
+
   // Passes the volume's entries to `reader`, from a scan that starts after this call. One scan
   // serves all readers that wait.
   void request_scan(VolumeId volume_id, PoolReader& reader);
@@ -53,6 +61,7 @@ class JournalPool : private PoolScanHandler {
   std::map<VolumeId, PoolReader*> scanning_readers_;
   bool has_unreadable_segment_ = false;  // In the present scan.
   bool has_scanned_ = false;
+  std::map<VolumeId, Lsn> erasure_lsns_;
   TimePoint rescan_time_ = TimePoint::min();
 };
 

@@ -222,6 +222,12 @@ void SegmentAllocator::add_free_segment(Segment& segment, bool should_use_first)
   schedule_preallocation();
 }
 
+void SegmentAllocator::set_preallocates(bool is_enabled) {
+  if (std::exchange(preallocates_, is_enabled) != is_enabled) {
+    schedule_preallocation();
+  }
+}
+
 void SegmentAllocator::schedule_preallocation() {
   if (preallocation_.segment == nullptr && !preallocation_timer_->is_pending()) {
     preallocation_timer_->start(drive_retry_delay);
@@ -231,7 +237,7 @@ void SegmentAllocator::schedule_preallocation() {
 void SegmentAllocator::preallocate_next_part() {
   if (preallocation_.segment == nullptr) {
     auto entry = std::ranges::find(free_, true, &Segment::needs_erasure);
-    if (entry == free_.end() &&
+    if (entry == free_.end() && preallocates_ &&
         std::cmp_less(std::ranges::count(segments_, true, &Segment::is_preallocated),
                       get_working_count())) {
       entry = std::ranges::find(free_, false, &Segment::is_preallocated);

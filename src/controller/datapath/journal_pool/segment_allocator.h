@@ -29,6 +29,8 @@ class SegmentAllocator : private DriveCompletionHandler {
   void add_volume(VolumeId volume_id) { volume_ids_.insert(volume_id); }
   bool is_next_segment_erased() const { return !ready_.empty() && !ready_.back()->needs_erasure; }
 
+  // While it is disabled, segments are written only to erase them.
+  void set_preallocates(bool is_enabled);
   // Starts to open free segments, until enough are ready.
   void poll();
   // Frees the closed segments that are dead, and finds the urgent ones. Returns whether it should
@@ -85,6 +87,7 @@ class SegmentAllocator : private DriveCompletionHandler {
   size_t unscanned_count_;
   size_t opening_count_ = 0;
   size_t active_count_ = 0;
+  bool preallocates_ = false;
   uint64_t header_sequence_ = 0;
   uint64_t drive_error_count_ = 0;
   TimePoint retry_time_ = TimePoint::min();

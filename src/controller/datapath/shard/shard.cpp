@@ -66,7 +66,12 @@ void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
       remove_volume(std::move(volume));
     }
   }
-  std::erase(volumes_, nullptr);
+  if (std::erase(volumes_, nullptr) > 0 && journal_pool_ != nullptr) {
+    for (const auto& volume : volumes_) {
+      journal_pool_->set_erasure_lsn(volume->get_log().get_volume_id(),
+                                     volume->get_log().get_last_lsn());
+    }
+  }
   // The pool outlives the volumes' sinks and readers. A shard with no volume keeps its pool.
   const bool has_pool =
       assignments.empty() ? journal_pool_ != nullptr : assignments.front().journal_pool != nullptr;
@@ -79,11 +84,30 @@ void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
     volume->announced_milestone = Milestone::none;
     volume->apply_assignment(std::move(assignment));
   }
-  if (!has_pool) {
-    context_.journal_pool = nullptr;
-    journal_pool_.reset();
+  if (has_pool) {
+    journal_pool_->set_preallocates(!volumes_.empty());
+  } else {
+    close_journal_pool();
   }
   scrub_records();
+}
+
+// The segments of a shard with no volume may still have to be erased.
+void Shard::assign_journal_pool(const PoolAssignment* assignment) {
+  if (!volumes_.empty()) {
+    return;
+  }
+  if (assignment != nullptr) {
+    open_journal_pool(*assignment);
+    poll_call_->schedule();
+  } else {
+    close_journal_pool();
+  }
+}
+
+void Shard::close_journal_pool() {
+  context_.journal_pool = nullptr;
+  journal_pool_.reset();
 }
 
 void Shard::open_journal_pool(const PoolAssignment& assignment) {

@@ -30,6 +30,7 @@ class Shard : private MirrorLinkHandler {
                    const std::vector<VolumeAssignment>& assignments);
   // Volumes that are not in `assignments` have been deleted.
   void apply_assignments(std::vector<VolumeAssignment> assignments);
+  void assign_journal_pool(const PoolAssignment* assignment);
   ShardReport make_report();
 
   void open_link(DetachedChannel channel, SessionId session_id, LinkGauge& gauge);
@@ -47,6 +48,7 @@ class Shard : private MirrorLinkHandler {
   void remove_volume(std::unique_ptr<Volume> volume);
   Volume* find_volume(VolumeId volume_id) const;
   void open_journal_pool(const PoolAssignment& assignment);
+  void close_journal_pool();
   void activate_volume(Volume& volume);
   void route_request(IoRequest& request);
 

@@ -105,6 +105,12 @@ void ShardSet::apply_assignments(std::vector<VolumeAssignment> assignments) {
   });
 }
 
+void ShardSet::assign_journal_pool(std::shared_ptr<const PoolAssignment> assignment) {
+  run_on_shards([this, assignment = std::move(assignment)](uint32_t shard_index) {
+    shards_[shard_index]->assign_journal_pool(assignment.get());
+  });
+}
+
 void ShardSet::collect_report(Callback<void(ShardReport)> on_collected) {
   auto parts = std::make_shared<std::vector<ShardReport>>(options_.shard_count);
   const auto report_part = [this, parts](uint32_t shard_index) {

@@ -32,6 +32,8 @@ class ShardSet : public VolumeService {
   // Starts the shards, with the records that the cache file holds. `assignments` ascend by ID.
   Task<> recover_cache(std::vector<VolumeAssignment> assignments);
   void apply_assignments(std::vector<VolumeAssignment> assignments);
+  // Gives the pool, or null, to the shards that have no volume and so no assignment.
+  void assign_journal_pool(std::shared_ptr<const PoolAssignment> assignment);
   // The report shows the effect of every earlier call. Its volumes are in no particular order.
   void collect_report(Callback<void(ShardReport)> on_collected);
   // Reads the state of the probes without waiting for any shard, and starts the next ones.

@@ -79,7 +79,9 @@ Lsn VolumeJournal::get_urgent_lsn() const {
   const Lsn oldest_segment_lsn =
       pool != nullptr ? pool->get_allocator().get_urgent_lsn(log_.get_volume_id()) : 0;
   if (!record.has_journal()) {
-    return oldest_segment_lsn;
+    // The partner cannot erase a segment that has records of this volume's earlier epochs.
+    const Lsn erasure_lsn = pool != nullptr ? pool->get_erasure_lsn(log_.get_volume_id()) : 0;
+    return std::max(oldest_segment_lsn, std::min(erasure_lsn, assignment_.get_inherited_lsn()));
   }
   // Inherited records can be in the other half, whose holder cannot destage them.
   const Lsn inherited_lsn = record.uses_journal_pool ? assignment_.get_inherited_lsn() : 0;
