@@ -27,15 +27,18 @@ inline void abandon_damaged_journal(VolumeState& volume, CacheId cache_id, Lsn l
   volume.record.cache_ids = {cache_id, cache_id};
 }
 
-// Edits the recovery record to say that `cache_id` holds everything that the drives lack.
+// Edits the recovery record to say that `cache_id` holds everything that the drives lack. The mode
+// becomes `solo`, so the takeover replays the journal and continues its LSNs.
 inline void abandon_lost_records(VolumeState& volume, CacheId cache_id) {
   // A mirrored log's length is unknown. The new log starts above any LSN that it can have reached,
   // so that the next checkpoint releases the old records if a lost cache file reappears.
   constexpr Lsn lsn_gap = Lsn{1} << 48;
   if (volume.record.mode == VolumeMode::mirrored) {
-    volume.record.mode = VolumeMode::solo;
-    volume.record.journal_start_lsn = volume.get_checkpoint_lsn() + lsn_gap;
+    // The checkpoint may not have passed the gap of an earlier recovery.
+    volume.record.journal_start_lsn =
+        std::max(volume.get_checkpoint_lsn(), volume.record.journal_start_lsn - 1) + lsn_gap;
   }
+  volume.record.mode = VolumeMode::solo;
   volume.record.cache_ids = {cache_id, cache_id};
 }
 
