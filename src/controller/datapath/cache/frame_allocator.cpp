@@ -45,7 +45,35 @@ void FrameAllocator::replenish_mirror_reserve() {
   mirror_reserve_ += std::min(deficit, is_exhausted_ ? (freed_count + 1) / 2 : freed_count);
 }
 
+void FrameAllocator::donate_frame_if_due(size_t stored_record_count) {
+  if (!pool_.has_waiting_replay() || get_available_count() == 0 ||
+      free_count_ + stored_record_count <= budget_.get_floor()) {
+    return;
+  }
+  is_donation_due_ = !is_donation_due_;
+  if (is_donation_due_) {
+    pool_.push_donated_frame(pop_frame(skip_prefetched_frames()));
+  }
+}
+
+bool FrameAllocator::acquire_replay_frame() {
+  if (CachedRecord* frame = pool_.pop_donated_frame()) {
+    push_frame(*frame);
+    return true;
+  }
+  return ensure_available(get_available_count() + 1);
+}
+
+void FrameAllocator::collect_unused_donations() {
+  while (CachedRecord* frame = pool_.has_waiting_replay() ? nullptr : pool_.pop_donated_frame()) {
+    release(*frame);
+  }
+}
+
 void FrameAllocator::set_exhausted(bool is_exhausted) {
+  if (is_exhausted) {
+    collect_unused_donations();  // A donation can race with the end of the replay's wait.
+  }
   is_exhausted_ = is_exhausted;
   local_share_ = is_exhausted ? std::min(get_available_count(), budget_.write_frame_count) : 0;
   DEBUG_ONLY(check_invariants());

@@ -53,7 +53,17 @@ class FrameAllocator {
   // While local writes wait for space, they keep half of the frames freed since the last call.
   void replenish_mirror_reserve();
 
-  bool is_exhausted() const { return is_exhausted_; }
+  // Call it after a checkpoint has released a frame. It gives every second one to a waiting replay,
+  // as long as the shard's free frames and its `stored_record_count` cover its floor.
+  void donate_frame_if_due(size_t stored_record_count);
+  // Makes one more frame available, a donated one or one from the pool. Returns false if there is
+  // none.
+  bool acquire_replay_frame();
+  // Takes the donated frames that no replay waits for any more.
+  void collect_unused_donations();
+
+  // Returns whether local writes or a journal replay wait for frames.
+  bool is_exhausted() const { return is_exhausted_ || pool_.has_waiting_replay(); }
   // Records whether local writes are left waiting for space.
   void set_exhausted(bool is_exhausted);
 
@@ -71,6 +81,7 @@ class FrameAllocator {
   size_t mirror_reserve_ = 0;
   size_t local_share_ = 0;
   bool is_exhausted_ = false;
+  bool is_donation_due_ = false;
 };
 
 }  // namespace dyad

@@ -9,7 +9,7 @@ FramePool::FramePool(size_t frame_count)
 
 void FramePool::push_batch(CachedRecord& first, size_t frame_count) {
   free_count_.fetch_add(frame_count, std::memory_order_relaxed);
-  push_on_stack(first);
+  push_on_stack(first, push_stack_index_.load());
   DEBUG_ONLY(check_invariants());
 }
 
@@ -24,9 +24,9 @@ CachedRecord* FramePool::pop_batch(size_t frame_count) {
   return nullptr;
 }
 
-void FramePool::push_on_stack(CachedRecord& first) {
+void FramePool::push_on_stack(CachedRecord& first, uint32_t stack_index) {
   const FrameIndex frame = get_frame(first);
-  std::atomic<Top>& stack = tops_[push_stack_index_.load()];
+  std::atomic<Top>& stack = tops_[stack_index];
   Top top = stack.load();
   do {
     next_batches_[frame].store(top.frame, std::memory_order_relaxed);

@@ -39,6 +39,7 @@ struct ShardCache {
   Prefetcher prefetcher{file, pool, index};
   CleanupQueue cleanup;
   uint64_t released_record_count = 0;  // By checkpoints, since the boot.
+  size_t stored_record_count = 0;      // Without the journal-only records.
   const size_t shared_frame_count;
   const size_t write_floor_frame_count;  // What all shards keep for their largest write.
   const uint32_t shard_count;

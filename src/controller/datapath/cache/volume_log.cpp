@@ -30,6 +30,7 @@ void VolumeLog::adopt_stored_records(std::span<CachedRecord* const> stored_recor
   }
 
   is_backfilling_ = true;
+  cache_.stored_record_count += stored_records.size();
   store_record_count(static_cast<uint32_t>(stored_records.size()), false);
   for (auto remaining = stored_records; !remaining.empty(); remaining = remaining.subspan(1)) {
     if (constexpr size_t distance = 8; remaining.size() > 2 * distance) {
@@ -147,6 +148,7 @@ void VolumeLog::restore_data(CachedRecord& record, Bytes data) {
   corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
   record.data_state = DataState::present;
   if (!std::exchange(record.is_stored, true)) {
+    ++cache_.stored_record_count;
     store_record_count(entry_.record_count, true);
     cache_.file.store_descriptor(frame, record.descriptor);
     store_record_count(entry_.record_count + 1, false);
@@ -158,6 +160,7 @@ void VolumeLog::free_record(CachedRecord& record) {
   charge_work(record_visit_cost);
   if (record.is_stored) {
     corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
+    --cache_.stored_record_count;
     store_record_count(entry_.record_count - 1, true);
     cache_.file.clear_descriptor(cache_.pool.get_frame(record));
     store_record_count(entry_.record_count, false);

@@ -96,6 +96,7 @@ void VolumeLog::release_first_record() {
   }
   free_record(*records_.front());
   ++cache_.released_record_count;
+  cache_.frames.donate_frame_if_due(cache_.stored_record_count);
 }
 
 void VolumeLog::free_last_invalidated_record() {

@@ -15,10 +15,12 @@ constexpr size_t max_load_count = 32;
 }  // namespace
 
 JournalReplay::JournalReplay(VolumeLog& log, JournalReader& reader, const RecoveryRecord& record,
-                             DamagePolicy damage_policy, Callback<bool()> make_frame_available)
+                             DamagePolicy damage_policy, SpacePolicy space_policy,
+                             Callback<bool()> make_frame_available)
     : log_(log),
       reader_(reader),
       damage_policy_(damage_policy),
+      space_policy_(space_policy),
       make_frame_available_(std::move(make_frame_available)),
       // An eligible cache holds every live record below journal_start_lsn.
       end_lsn_(std::max(log.get_complete_lsn(), record.journal_start_lsn - 1)) {
@@ -41,10 +43,14 @@ JournalReplay::State JournalReplay::poll() {
   if (slice_cost_ >= max_slice_cost || loading_lsns_.size() < load_count) {
     return State::runnable;
   }
-  return is_end_found_ && loading_lsns_.empty() ? finish() : State::waiting;
+  return is_end_found_ && loading_lsns_.empty() && !is_waiting_for_frame() ? finish()
+                                                                           : State::waiting;
 }
 
 bool JournalReplay::take_step() {
+  if (is_waiting_for_frame()) {
+    return insert_deferred_record();
+  }
   if (found_records_.empty()) {
     return find_next_record();
   }
@@ -54,18 +60,28 @@ bool JournalReplay::take_step() {
     return find_next_record();
   }
   const bool needs_data = !is_committed || damage_policy_ == DamagePolicy::skip;
-  if (log_.has_obsolete_records() && (needs_data || !make_frame_available_())) {
+  if (log_.has_obsolete_records() &&
+      (needs_data || space_policy_ == SpacePolicy::wait || !make_frame_available_())) {
     slice_cost_ = max_slice_cost;  // The record may need a frame that a discard is about to free.
     return false;
   }
   if (!needs_data) {
-    commit_record(descriptor);
+    add_record(descriptor, std::nullopt);
   } else if (loading_lsns_.size() < max_load_count) {
     load_record(descriptor);
   } else {
     return false;
   }
   found_records_.pop_front();
+  return true;
+}
+
+bool JournalReplay::insert_deferred_record() {
+  const auto& [descriptor, data] = deferred_records_.front();
+  if (!insert_record(descriptor, data ? std::optional(view_bytes(*data)) : std::nullopt)) {
+    return false;
+  }
+  deferred_records_.pop_front();
   return true;
 }
 
@@ -94,8 +110,14 @@ bool JournalReplay::find_next_record() {
   return true;
 }
 
+void JournalReplay::add_record(const RecordDescriptor& descriptor, std::optional<Bytes> data) {
+  if (!insert_record(descriptor, data)) {
+    deferred_records_.push_back(
+        {descriptor, data ? std::optional<std::string>(view_text(*data)) : std::nullopt});
+  }
+}
+
 void JournalReplay::commit_record(const RecordDescriptor& descriptor) {
-  insert_record(descriptor, std::nullopt);
   if (descriptor.lsn > log_.get_commit_lsn() && !has_lacked_frame_ && log_.is_backfilling()) {
     // The log has no gap left, so complete_lsn may advance. A later replay starts above it.
     log_.end_backfill();
@@ -122,7 +144,7 @@ void JournalReplay::receive_data(const RecordDescriptor& descriptor, Finding fin
     return;
   }
   if (finding == Finding::intact) {
-    insert_record(descriptor, data);
+    add_record(descriptor, data);
   } else if (!reader_.get_evidence().is_damaged(descriptor.lsn, finding)) {
     log_info("volume {}: unacknowledged journal record lsn={} is torn", descriptor.volume_id,
              descriptor.lsn);
@@ -132,20 +154,25 @@ void JournalReplay::receive_data(const RecordDescriptor& descriptor, Finding fin
     if (damage_policy_ == DamagePolicy::skip) {
       // The record fails its checksum in the cache, so a read of its sectors gets a media error.
       static constexpr std::array<std::byte, page_bytes> zeros{};
-      insert_record(descriptor, Bytes(zeros).first(descriptor.get_payload_bytes()));
+      add_record(descriptor, Bytes(zeros).first(descriptor.get_payload_bytes()));
     }
   }
 }
 
-// A record that does not fit is left for the next replay: later ones may free space, or supersede
-// it.
-void JournalReplay::insert_record(const RecordDescriptor& descriptor, std::optional<Bytes> data) {
+// An omitted record is left for the next replay: later ones may free space, or supersede it.
+bool JournalReplay::insert_record(const RecordDescriptor& descriptor, std::optional<Bytes> data) {
   if (log_.find_record(descriptor.lsn) != nullptr || make_frame_available_()) {
     log_.insert(descriptor, data);
+  } else if (space_policy_ == SpacePolicy::wait) {
+    return false;
   } else {
     has_lacked_frame_ = true;
     log_.begin_backfill();
   }
+  if (!data) {
+    commit_record(descriptor);
+  }
+  return true;
 }
 
 void JournalReplay::note_damage(Lsn lsn) {

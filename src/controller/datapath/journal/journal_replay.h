@@ -23,8 +23,13 @@ class JournalReplay {
     skip,
   };
 
+  enum class SpacePolicy : uint8_t {
+    omit,  // Leave out the records that do not fit, and end with `cache_full`.
+    wait,
+  };
+
   enum class State : uint8_t {
-    waiting,   // For the reader.
+    waiting,   // For the reader or a frame.
     runnable,  // The slice has ended, and the next may follow at once.
     complete,
     damaged,
@@ -33,11 +38,14 @@ class JournalReplay {
 
   // `make_frame_available` returns false if the cache is full.
   JournalReplay(VolumeLog& log, JournalReader& reader, const RecoveryRecord& record,
-                DamagePolicy damage_policy, Callback<bool()> make_frame_available);
+                DamagePolicy damage_policy, SpacePolicy space_policy,
+                Callback<bool()> make_frame_available);
   ~JournalReplay() { reader_.on_data = nullptr; }
 
   // Does one bounded slice of the work.
   State poll();
+
+  bool is_waiting_for_frame() const { return !deferred_records_.empty(); }
 
   // Returns the first LSN that was found damaged, or 0.
   Lsn get_damaged_lsn() const { return damaged_lsn_; }
@@ -46,13 +54,22 @@ class JournalReplay {
   void check_invariants() const;
 
  private:
-  // These two return false if they must wait for the reader, or if nothing is left to do.
+  struct DeferredRecord {
+    RecordDescriptor descriptor;
+    std::optional<std::string> data;
+  };
+
+  // These three return false if they must wait, or if nothing is left to do.
   bool take_step();
+  bool insert_deferred_record();
   bool find_next_record();
+  // Inserts or defers the record. One without `data` is then committed.
+  void add_record(const RecordDescriptor& descriptor, std::optional<Bytes> data);
   void commit_record(const RecordDescriptor& descriptor);
   void load_record(const RecordDescriptor& descriptor);
   void receive_data(const RecordDescriptor& descriptor, Finding finding, Bytes data);
-  void insert_record(const RecordDescriptor& descriptor, std::optional<Bytes> data);
+  // Returns false if the record must wait for a frame.
+  bool insert_record(const RecordDescriptor& descriptor, std::optional<Bytes> data);
   void note_damage(Lsn lsn);
   State finish();
   bool has_failed() const { return damaged_lsn_ != 0 && damage_policy_ == DamagePolicy::fail; }
@@ -60,11 +77,13 @@ class JournalReplay {
   VolumeLog& log_;
   JournalReader& reader_;
   const DamagePolicy damage_policy_;
+  const SpacePolicy space_policy_;
   Callback<bool()> make_frame_available_;
   Lsn end_lsn_;  // The last LSN of the log, as far as is known.
   bool is_end_found_ = false;
   std::deque<RecordDescriptor> found_records_;  // Neither inserted nor being loaded, in LSN order.
   std::set<Lsn> loading_lsns_;
+  std::deque<DeferredRecord> deferred_records_;  // They wait for frames, and all steps for them.
   bool has_lacked_frame_ = false;
   Lsn damaged_lsn_ = 0;
   uint64_t damaged_record_count_ = 0;

@@ -6,8 +6,10 @@
 namespace dyad {
 namespace {
 
-// How often a replay waits for other volumes' destage to free cache space.
-constexpr uint32_t max_cache_full_count = 100;
+// After this many replays have found the cache full, the next one asks for priority and waits.
+constexpr uint32_t max_cache_full_count = 2;
+// It fails if the other volumes' destage frees no frame for this long.
+constexpr Duration frame_timeout = 2s;
 
 }  // namespace
 
@@ -71,14 +73,18 @@ void VolumeTakeover::replay_journal() {
     return;
   }
   if (replay_ == nullptr) {
-    using enum JournalReplay::DamagePolicy;
-    replay_ = std::make_unique<JournalReplay>(log_, journal_->get_reader(), assignment_.record,
-                                              skips_damaged_records_ ? skip : fail,
-                                              [this] { return make_frame_available(); });
+    start_replay();
   }
   switch (replay_->poll()) {
     case JournalReplay::State::waiting:
-      return;
+      has_timed_out_ =
+          replay_->is_waiting_for_frame() &&
+          frame_source_.get_shortage_duration(shard_.reactor.get_time()) >= frame_timeout;
+      if (!has_timed_out_) {
+        return;
+      }
+      postpone_replay();
+      break;
     case JournalReplay::State::runnable:
       slice_timer_->start({});
       return;
@@ -95,6 +101,22 @@ void VolumeTakeover::replay_journal() {
       break;
   }
   replay_.reset();
+  frame_source_.release_priority();
+}
+
+void VolumeTakeover::start_replay() {
+  using enum JournalReplay::DamagePolicy;
+  using enum JournalReplay::SpacePolicy;
+  if (cache_full_count_ >= max_cache_full_count) {
+    frame_source_.request_priority();
+  }
+  // Two replays that kept their frames while they waited could deadlock.
+  replay_ = std::make_unique<JournalReplay>(
+      log_, journal_->get_reader(), assignment_.record, skips_damaged_records_ ? skip : fail,
+      frame_source_.has_priority() ? wait : omit, [this] {
+        return frame_source_.make_frame_available(shard_.link == nullptr,
+                                                  shard_.reactor.get_time());
+      });
 }
 
 void VolumeTakeover::complete_replay() {
@@ -125,18 +147,11 @@ bool VolumeTakeover::finish_discard() {
     return false;
   }
   discard_lsn_.reset();
-  if (++cache_full_count_ > max_cache_full_count) {
+  ++cache_full_count_;
+  if (has_timed_out_) {
     fail_recovery("the cache has no space for the journal's records");
   }
   return milestone_ == Milestone::none;
-}
-
-bool VolumeTakeover::make_frame_available() {
-  FrameAllocator& frames = shard_.cache.frames;
-  if (!frames.ensure_available(1) && shard_.link == nullptr && frames.get_mirror_reserve() > 0) {
-    frames.draw_from_mirror_reserve();
-  }
-  return frames.ensure_available(1);
 }
 
 void VolumeTakeover::start_journal() {

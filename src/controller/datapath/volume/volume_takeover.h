@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/datapath/cache/replay_frame_source.h"
 #include "controller/datapath/volume/shard_context.h"
 #include "controller/datapath/volume/volume_journal.h"
 
@@ -40,11 +41,11 @@ class VolumeTakeover {
  private:
   bool was_partner() const;
   void replay_journal();
+  void start_replay();
   void complete_replay();
   void postpone_replay();
   // Frees a slice of the records above discard_lsn_. Returns whether the next replay may begin.
   bool finish_discard();
-  bool make_frame_available();
   void start_journal();
   void fail_recovery(std::string_view cause);
 
@@ -54,11 +55,13 @@ class VolumeTakeover {
   const bool skips_damaged_records_;
   std::unique_ptr<Timer> slice_timer_;
   std::unique_ptr<VolumeJournal> journal_;
+  ReplayFrameSource frame_source_{shard_.cache};
   std::unique_ptr<JournalReplay> replay_;
   Milestone milestone_ = Milestone::none;
   Lsn damaged_lsn_ = 0;
   TimePoint retry_time_ = TimePoint::min();
   uint32_t cache_full_count_ = 0;
+  bool has_timed_out_ = false;  // In the wait for a frame.
   std::optional<Lsn> discard_lsn_;
 };
 
