@@ -18,6 +18,8 @@ struct alignas(64) CachedRecord {
   CachedRecord* next_in_bucket;
   DataState data_state;
   bool is_stored;  // The descriptor is in the cache file.
+  // A drive failed the last read of the journal's copy, which may therefore be intact.
+  bool has_journal_read_error;
 };
 
 }  // namespace dyad

@@ -259,7 +259,7 @@ void RecordWriter::advance_cursor() {
 }
 
 bool RecordWriter::is_abandoned(const CachedRecord& record) const {
-  return record.data_state == DataState::unreadable && record.is_stored &&
+  return record.data_state == DataState::unreadable && !record.has_journal_read_error &&
          abandons_corrupt_records_ && home_.has_metadata();
 }
 

@@ -28,8 +28,11 @@ class RingWriter final : public JournalSink, private DriveCompletionHandler {
     return !retry_time_ && port_.can_start_request() &&
            log_.get_last_lsn() - durable_lsn_ < max_pending_record_count;
   }
-  bool has_space(Lsn last_lsn, bool /*is_checkpoint_stalled*/) const override {
-    return last_lsn < get_limit_lsn();
+  // A stalled volume leaves a quarter of its ring to the writes that can end the stall.
+  bool has_space(Lsn last_lsn, bool is_checkpoint_stalled) const override {
+    const uint64_t reserved_count =
+        is_checkpoint_stalled ? port_.get_layout().journal_record_capacity / 4 : 0;
+    return last_lsn + reserved_count < get_limit_lsn();
   }
   bool poll() override;
   void write_commit_mark() override;

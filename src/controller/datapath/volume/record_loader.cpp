@@ -62,6 +62,20 @@ bool RecordLoader::poll() {
   return background_ || !loads_.empty();
 }
 
+bool RecordLoader::has_failed_load() const {
+  // The first request to the partner counts as a failure before it is answered.
+  return std::ranges::any_of(loads_,
+                             [](const auto& entry) { return entry.second.failure_count > 1; });
+}
+
+bool RecordLoader::is_loading_range(uint64_t offset_bytes, uint64_t length_bytes) const {
+  return std::ranges::any_of(loads_, [&](const auto& entry) {
+    const RecordDescriptor& descriptor = entry.second.descriptor;
+    return descriptor.get_volume_offset() < offset_bytes + length_bytes &&
+           offset_bytes < descriptor.get_volume_offset() + descriptor.get_data_bytes();
+  });
+}
+
 void RecordLoader::start_attempt(Load& load, CachedRecord& record) {
   const Lsn lsn = load.descriptor.lsn;
   if (load.failure_count >= max_failure_count && record.data_state != DataState::unreadable) {
@@ -69,6 +83,7 @@ void RecordLoader::start_attempt(Load& load, CachedRecord& record) {
     record.data_state = DataState::unreadable;
   }
   if (!journal_.contains_record(lsn)) {
+    record.has_journal_read_error = false;
     ask_partner(load);
     return;
   }
@@ -107,6 +122,9 @@ void RecordLoader::receive_journal_data(const RecordDescriptor& descriptor, Find
     return;
   }
   entry->second.is_reading_journal = false;
+  if (CachedRecord* record = log_.find_record(descriptor)) {
+    record->has_journal_read_error = finding == Finding::corrupt;
+  }
   if (finding == Finding::intact) {
     restore_record(descriptor, data);
   } else {

@@ -17,6 +17,10 @@ class RecordLoader {
 
   // Returns whether any load is outstanding.
   bool poll();
+  // Returns whether no copy has supplied some record so far, which may stall the checkpoint.
+  bool has_failed_load() const;
+  // Returns whether a record that is being loaded has a sector in the range.
+  bool is_loading_range(uint64_t offset_bytes, uint64_t length_bytes) const;
   // Stores `data` if the log has this record without its data.
   void restore_record(const RecordDescriptor& descriptor, Bytes data);
 
