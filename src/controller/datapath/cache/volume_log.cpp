@@ -30,6 +30,7 @@ void VolumeLog::adopt_stored_records(std::span<CachedRecord* const> stored_recor
   }
 
   is_backfilling_ = true;
+  has_unverified_end_ = true;
   cache_.stored_record_count += stored_records.size();
   store_record_count(static_cast<uint32_t>(stored_records.size()), false);
   for (auto remaining = stored_records; !remaining.empty(); remaining = remaining.subspan(1)) {
@@ -183,6 +184,7 @@ void VolumeLog::free_record(CachedRecord& record) {
 
 void VolumeLog::end_backfill() {
   is_backfilling_ = false;
+  has_unverified_end_ = false;
   last_inserted_ = nullptr;
   store_complete_lsn(commit_lsn_);
 }

@@ -54,6 +54,9 @@ class VolumeLog {
   // Returns whether the cache file holds every live committed record.
   bool is_complete() const { return !is_backfilling_ && records_.size() == entry_.record_count; }
   bool has_contiguous_tail() const;
+  // Returns whether only the cache file, which may be a recent copy, shows where the log ends. A
+  // replay or a mirror session ends that.
+  bool has_unverified_end() const { return has_unverified_end_; }
 
   // Adds a record above all others. The caller has made a frame available.
   void append(const RecordDescriptor& descriptor, Bytes data);
@@ -185,6 +188,7 @@ class VolumeLog {
   Lsn last_suspect_lsn_ = 0;
   uint32_t corrupt_record_count_ = 0;
   bool is_backfilling_ = false;
+  bool has_unverified_end_ = false;
   bool is_deleted_ = false;
   ZeroRangeMap zero_ranges_;  // Committed ones only.
 };

@@ -47,9 +47,10 @@ class JournalEvidence {
   Lsn get_commit_lsn() const { return commit_lsn_; }
   bool is_committed(Lsn lsn) const { return lsn <= commit_lsn_; }
 
-  // `finding` is `absent` or `corrupt`. False means torn, once all evidence has been added.
+  // `finding` is `absent` or `corrupt`. False means torn, once all evidence has been added. Outside
+  // `solo`, the replay only verifies a cache that was in sync, so an unreadable tail is no damage.
   bool is_damaged(Lsn lsn, Finding finding) const {
-    return is_committed(lsn) || finding == Finding::corrupt;
+    return is_committed(lsn) || (finding == Finding::corrupt && !record_.has_partner());
   }
 
  private:

@@ -19,7 +19,10 @@ VolumeTakeover::VolumeTakeover(ShardContext& shard, VolumeLog& log,
     : shard_(shard),
       log_(log),
       assignment_(assignment),
-      skips_damaged_records_(assignment.may_skip_damaged_records),
+      needs_replay_(!assignment.record.has_partner() ||
+                    (assignment.record.has_journal() && log.has_unverified_end())),
+      skips_damaged_records_(!assignment.record.has_partner() &&
+                             assignment.may_skip_damaged_records),
       slice_timer_(shard.reactor.create_timer(on_progress)),
       journal_(std::make_unique<VolumeJournal>(shard, log, assignment, on_progress)) {}
 
@@ -27,10 +30,10 @@ VolumeTakeover::~VolumeTakeover() = default;
 
 bool VolumeTakeover::poll() {
   if (milestone_ == Milestone::none && !journal_->is_active()) {
-    if (assignment_.record.has_partner()) {
-      start_journal();
-    } else {
+    if (needs_replay_) {
       replay_journal();
+    } else {
+      start_journal();
     }
   }
   if (milestone_ == Milestone::none && journal_->is_active()) {
@@ -155,7 +158,7 @@ bool VolumeTakeover::finish_discard() {
 }
 
 void VolumeTakeover::start_journal() {
-  if ((assignment_.record.has_partner() && !log_.is_complete()) || !log_.has_contiguous_tail()) {
+  if ((!needs_replay_ && !log_.is_complete()) || !log_.has_contiguous_tail()) {
     fail_recovery(fmt::format("the cache lacks records up to last_lsn={}", log_.get_last_lsn()));
     return;
   }

@@ -14,6 +14,7 @@ class JournalReplay;
 // From `mirrored` and `journaled` the cache already holds the whole log, so the time does not
 // depend on dirty bytes. In `mirrored` the old owner's partner journals nothing, because the owner
 // stored each record before it sent it. In `journaled` that copy would not survive a power loss.
+// After a boot, a takeover from `journaled` also replays whatever the cache file lacks.
 //
 // If the journal rejects them, the epoch begins with those records uncommitted. The owner then
 // serves once it has committed them.
@@ -52,6 +53,7 @@ class VolumeTakeover {
   ShardContext& shard_;
   VolumeLog& log_;
   const VolumeAssignment& assignment_;
+  const bool needs_replay_;
   const bool skips_damaged_records_;
   std::unique_ptr<Timer> slice_timer_;
   std::unique_ptr<VolumeJournal> journal_;
