@@ -1,4 +1,5 @@
 // A damaged journal record is not the end of the log, in a ring and in the pool.
+#include "controller/datapath/journal/ring_format.h"
 #include "sim/array/journal_media.h"
 #include "sim/scenarios/scenario.h"
 
@@ -162,7 +163,14 @@ TEST_P(JournalDamage, CacheWithAVoidCommittedRecordIsResynchronized) {
   ASSERT_OK(write_records());
   scenario_.a.cut_power();
   array_.get_enclosure().cut_power();
-  zero_sectors(record_count, {JournalSector::data});
+  zero_sectors(record_count, {JournalSector::data, JournalSector::index_entry});
+  const VolumeLayout ring{.journal_record_capacity = array_.get_options().journal_record_capacity,
+                          .extents = array_.get_reservation(1).extents};
+  const Lsn mark_position = get_commit_mark_position(record_count, ring.journal_record_capacity);
+  const uint64_t mark_address =
+      ring.get_descriptor_address(round_down(mark_position, descriptors_per_sector));
+  damage_sector(array_, {.range = ring.map_prefix(mark_address, sector_bytes)},
+                SectorDamage::zeros);
   array_.get_enclosure().start();
   scenario_.b.start();
   ASSERT_OK(array_.wait_for_message("is torn"));
@@ -176,10 +184,14 @@ TEST_P(JournalDamage, CacheWithAVoidCommittedRecordIsResynchronized) {
 
 TEST_P(JournalDamage, KilledReplayOfDiscardsKeepsItsProgress) {
   constexpr Lsn discard_count = 300;
+  // Concurrent discards share index blocks, so the pool does not fill and cause a checkpoint.
+  HostNode& host = array_.get_hosts().front();
   for (uint64_t index = 0; index < discard_count; ++index) {
-    ASSERT_OK(array_.run_io({OperationType::deallocate, 1, 2 * index * page_bytes}).status());
+    host.submit_io({OperationType::deallocate, 1, 2 * index * page_bytes}, [](history::WriteId) {});
   }
+  ASSERT_OK(array_.wait_until([&] { return host.is_idle(); }));
   scenario_.a.kill();
+  ASSERT_EQ(array_.get_reservation(1).marker, 0);
   scenario_.b.start();
   ASSERT_OK(array_.wait_for_message("fenced=1"));
   scenario_.b.get_cache().get_store_countdown().arm(2 * discard_count, [&] { scenario_.b.kill(); });

@@ -5,7 +5,7 @@
 namespace dyad {
 
 // Makes one volume's uncommitted records durable on the drives, in LSN order. A sink starts above
-// the log's commit_lsn, and no record may be committed before the sink has made it durable.
+// the log's commit_lsn, and no record may be committed before the sink has marked it.
 class JournalSink {
  public:
   // The most records that a ready sink has yet to make durable.
@@ -14,6 +14,9 @@ class JournalSink {
   virtual ~JournalSink() = default;
 
   virtual Lsn get_durable_lsn() const = 0;
+  // Returns the LSN up to which a durable commit mark states that the records are durable. Damage
+  // to them cannot look torn.
+  virtual Lsn get_marked_lsn() const = 0;
   // Returns whether a drive has failed a write, or the next record waits for journal space.
   virtual bool has_been_rejected() const = 0;
   virtual bool is_connected() const = 0;
@@ -24,9 +27,10 @@ class JournalSink {
   // Returns whether little is left of journal space that volumes share. Destage is then freeing it.
   virtual bool is_shared_space_low() const { return false; }
 
-  // Submits new records. Returns whether some are left for a later call.
+  // Submits new records. Returns whether some are left for a later call, or are unmarked.
   virtual bool poll() = 0;
-  // Starts to write a commit mark, if a committed record has none. Call it every 10 ms.
+  // Starts to write a commit mark, if a durable record has none. Call it after each poll, and every
+  // 10 ms.
   virtual void write_commit_mark() = 0;
 
   virtual void check_invariants() const = 0;

@@ -2,6 +2,7 @@
 // position is that record's descriptor, a commit mark, or stale.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "common/format/volume_layout.h"
@@ -12,11 +13,12 @@ namespace dyad {
 constexpr uint32_t descriptors_per_sector = sector_bytes / descriptor_bytes;
 using DescriptorSector = std::array<RecordDescriptor, descriptors_per_sector>;
 
-// Returns the position of a commit mark for a log that ends at `last_lsn`. It is in the next page,
-// so that one damaged block cannot destroy a record and its mark. It is last in its sector, so the
-// first descriptor of that sector erases it.
-constexpr Lsn get_commit_mark_position(Lsn last_lsn) {
-  return round_up(last_lsn + 1, journal_capacity_granularity) + descriptors_per_sector - 1;
+// Returns the position of a commit mark for a log that ends at `last_lsn`. It is far enough ahead
+// that a later mark is durable before a descriptor erases it, and that one damaged block cannot
+// destroy a record and its mark. RingSpace trims no position within a quarter of the `capacity`.
+constexpr Lsn get_commit_mark_position(Lsn last_lsn, uint64_t capacity) {
+  return round_up(last_lsn + std::min<uint64_t>(capacity / 4, 1024), journal_capacity_granularity) -
+         1;
 }
 
 }  // namespace dyad

@@ -52,7 +52,7 @@ bool RingWriter::poll() {
          submitted_batch_count_ - durable_batch_count_ < batches_.size()) {
     submit_batch();
   }
-  return submitted_.get_next() != nullptr;
+  return submitted_.get_next() != nullptr || marked_lsn_ < durable_lsn_ || retry_time_;
 }
 
 void RingWriter::receive_first_sector(DriveStatus status, Bytes data) {
@@ -71,27 +71,54 @@ void RingWriter::receive_first_sector(DriveStatus status, Bytes data) {
   }
 }
 
-// While records are pending, their descriptors state the commit_lsn.
 void RingWriter::write_commit_mark() {
-  const Lsn commit_lsn = log_.get_commit_lsn();
-  const Lsn position = get_commit_mark_position(log_.get_last_lsn());
-  if (commit_lsn <= std::max({marked_lsn_, journal_start_lsn_ - 1, log_.get_checkpoint_lsn()}) ||
-      durable_lsn_ < log_.get_last_lsn() || is_writing_mark_ || position >= get_limit_lsn() ||
-      !port_.can_submit(1)) {
+  if (submitted_mark_lsn_ ||
+      (marked_lsn_ == durable_lsn_ &&
+       (!needs_initial_mark_ ||
+        durable_lsn_ < std::max(journal_start_lsn_, log_.get_checkpoint_lsn() + 1))) ||
+      retry_time_ || !port_.can_submit(1)) {
+    return;
+  }
+  const VolumeLayout& layout = port_.get_layout();
+  const Lsn position =
+      std::min(get_commit_mark_position(log_.get_last_lsn(), layout.journal_record_capacity),
+               get_limit_lsn() - 1);
+  const Lsn sector_lsn = round_down(position, descriptors_per_sector);
+  if (sector_lsn <= log_.get_last_lsn()) {
+    // Inherited records fill the ring, and only their checkpoint can free a sector.
+    marked_lsn_ = durable_lsn_;
     return;
   }
   DescriptorSector sector{};
   sector.back() =
-      make_commit_mark(log_.get_volume_id(), port_.get_target().epoch, position, commit_lsn);
-  const Lsn sector_lsn = round_down(position, descriptors_per_sector);
-  port_.write(port_.get_layout().get_descriptor_address(sector_lsn), view_struct(sector),
+      make_commit_mark(log_.get_volume_id(), port_.get_target().epoch, position, durable_lsn_);
+  port_.write(layout.get_descriptor_address(sector_lsn), view_struct(sector),
               Durability::force_unit_access, commit_mark_tag);
-  marked_lsn_ = commit_lsn;
-  is_writing_mark_ = true;
+  submitted_mark_lsn_ = durable_lsn_;
+}
+
+void RingWriter::complete_commit_mark(DriveStatus status) {
+  const Lsn lsn = *std::exchange(submitted_mark_lsn_, std::nullopt);
+  if (status == DriveStatus::ok) {
+    marked_lsn_ = lsn;
+    needs_initial_mark_ = false;
+  } else {
+    note_failure(status);
+  }
+}
+
+void RingWriter::note_failure(DriveStatus status) {
+  if (status == DriveStatus::media_error &&
+      std::exchange(failed_lsn_, marked_lsn_ + 1) <= marked_lsn_) {
+    log_error("volume {}: cannot journal lsn={}: writes wait for the drive", log_.get_volume_id(),
+              failed_lsn_);
+  }
+  retry_time_ = port_.get_time() + drive_retry_delay;
 }
 
 void RingWriter::check_invariants() const {
   DCHECK_LE(log_.get_commit_lsn(), durable_lsn_);
+  DCHECK_LE(marked_lsn_, durable_lsn_);
   DCHECK_LE(durable_lsn_, log_.get_last_lsn());
   DCHECK_LE(submitted_batch_count_ - durable_batch_count_, batches_.size());
 }
@@ -140,11 +167,8 @@ Lsn RingWriter::submit_adjacent_records(uint64_t batch_sequence, uint32_t& comma
 
 void RingWriter::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
   if (tag == commit_mark_tag) {
-    is_writing_mark_ = false;
-    marked_lsn_ = status == DriveStatus::ok ? marked_lsn_ : 0;
-    return;
-  }
-  if (tag == first_sector_tag) {
+    complete_commit_mark(status);
+  } else if (tag == first_sector_tag) {
     receive_first_sector(status, data);
   } else {
     complete_batch_command(tag, status);
@@ -156,18 +180,12 @@ void RingWriter::complete_batch_command(uint64_t batch_sequence, DriveStatus sta
   if (status == DriveStatus::ok) {
     --get_batch(batch_sequence).command_count;
   } else {
-    if (status == DriveStatus::media_error &&
-        std::exchange(failed_lsn_, durable_lsn_ + 1) <= durable_lsn_) {
-      log_error("volume {}: cannot journal lsn={}: writes wait for the drive", log_.get_volume_id(),
-                failed_lsn_);
-    }
+    note_failure(status);
     port_.cancel_completions();
-    is_writing_mark_ = false;  // Its completion is cancelled too.
-    marked_lsn_ = 0;
+    submitted_mark_lsn_.reset();  // Its completion is cancelled too.
     submitted_.seek(durable_lsn_);
     submitted_sector_ = durable_sector_;
     submitted_batch_count_ = durable_batch_count_;
-    retry_time_ = port_.get_time() + drive_retry_delay;
   }
   while (durable_batch_count_ < submitted_batch_count_ &&
          get_batch(durable_batch_count_).command_count == 0) {

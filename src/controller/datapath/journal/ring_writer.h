@@ -20,18 +20,21 @@ class RingWriter final : public JournalSink, private DriveCompletionHandler {
              Lsn journal_start_lsn, Callback<void()> on_progress);
 
   Lsn get_durable_lsn() const override { return durable_lsn_; }
+  Lsn get_marked_lsn() const override { return marked_lsn_; }
   bool has_been_rejected() const override {
     return failed_lsn_ != 0 || durable_lsn_ + 1 >= get_limit_lsn();
   }
   bool is_connected() const override { return port_.can_submit(1); }
   bool is_ready() const override {
     return !retry_time_ && port_.can_start_request() &&
-           log_.get_last_lsn() - durable_lsn_ < max_pending_record_count;
+           log_.get_last_lsn() - marked_lsn_ < max_pending_record_count;
   }
-  // A stalled volume leaves a quarter of its ring to the writes that can end the stall.
+  // A stalled volume leaves a quarter of its ring to the writes that can end the stall. The last
+  // sector is for the commit mark.
   bool has_space(Lsn last_lsn, bool is_checkpoint_stalled) const override {
-    const uint64_t reserved_count =
-        is_checkpoint_stalled ? port_.get_layout().journal_record_capacity / 4 : 0;
+    const uint64_t reserved_count = is_checkpoint_stalled
+                                        ? port_.get_layout().journal_record_capacity / 4
+                                        : descriptors_per_sector;
     return last_lsn + reserved_count < get_limit_lsn();
   }
   bool poll() override;
@@ -54,6 +57,8 @@ class RingWriter final : public JournalSink, private DriveCompletionHandler {
 
   Lsn get_limit_lsn() const { return space_.get_limit_lsn(journal_start_lsn_); }
   void receive_first_sector(DriveStatus status, Bytes data);
+  void complete_commit_mark(DriveStatus status);
+  void note_failure(DriveStatus status);
   void submit_batch();
   Lsn submit_adjacent_records(uint64_t batch_sequence, uint32_t& command_count);
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
@@ -69,8 +74,10 @@ class RingWriter final : public JournalSink, private DriveCompletionHandler {
   LogCursor durable_;
   Lsn durable_lsn_;
   Lsn failed_lsn_ = 0;  // The last one that was logged.
-  Lsn marked_lsn_ = 0;  // What the last commit mark states, unless its write failed.
-  bool is_writing_mark_ = false;
+  Lsn marked_lsn_ = durable_lsn_;
+  // Until the first mark is written: an earlier release may have left its last records unmarked.
+  bool needs_initial_mark_ = true;
+  std::optional<Lsn> submitted_mark_lsn_;
   FirstSector first_sector_ = FirstSector::known;
   DescriptorSector submitted_sector_{};
   DescriptorSector durable_sector_{};

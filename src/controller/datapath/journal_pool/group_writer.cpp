@@ -18,7 +18,8 @@ GroupWriter::GroupWriter(DriveQueue& queue, const PoolAssignment& pool, SegmentA
     : layout_(pool.layout),
       port_(queue, pool.get_own_half(), *this),
       allocator_(allocator),
-      index_writer_(queue, pool, allocator.get_segments()) {}
+      index_writer_(queue, pool, allocator.get_segments(),
+                    std::bind_front(&GroupWriter::complete_index_write, this)) {}
 
 void GroupWriter::enqueue_source(GroupSource& source) {
   if (!source.is_queued && source.submitted.get_next() != nullptr) {
@@ -34,16 +35,36 @@ void GroupWriter::remove_source(GroupSource& source) {
   for (uint64_t sequence = ended_group_count_; sequence < submitted_group_count_; ++sequence) {
     std::ranges::replace(get_group(sequence).sources, &source, nullptr);
   }
+  for (Segment& segment : allocator_.get_segments()) {
+    for (IndexEntry& entry : segment.unindexed_entries) {
+      entry.source = entry.source == &source ? nullptr : entry.source;
+    }
+  }
 }
 
-bool GroupWriter::add_commit_mark(VolumeId volume_id, Epoch epoch, Lsn commit_lsn) {
+void GroupWriter::add_commit_mark(GroupSource& source, Epoch epoch) {
   if (!prepare_active_segment()) {
-    return false;
+    return;
   }
+  const VolumeId volume_id = source.log.get_volume_id();
+  const Lsn lsn = source.durable_lsn;
   active_->unindexed_entries.push_back(
-      {make_commit_mark(volume_id, epoch, commit_lsn + 1, commit_lsn)});
-  active_->add_lsn(volume_id, epoch, commit_lsn);
-  return true;
+      {.descriptor = make_commit_mark(volume_id, epoch, lsn + 1, lsn),
+       .source = &source,
+       .marked_lsn = lsn});
+  active_->add_lsn(volume_id, epoch, lsn);
+  source.is_commit_mark_due = false;
+  is_index_write_due_ = true;
+}
+
+void GroupWriter::write_indexes() {
+  if (!std::exchange(is_index_write_due_, false)) {
+    return;
+  }
+  if (active_ != nullptr && !index_writer_.has_space(*active_, 0)) {
+    close_active_segment();
+  }
+  index_writer_.write_indexes(/*repeats_failed_writes=*/false);
 }
 
 void GroupWriter::poll() {
@@ -63,7 +84,7 @@ bool GroupWriter::tick() {
                              (active_->needs_erasure && allocator_.is_next_segment_erased()))) {
     close_active_segment();
   }
-  return index_writer_.write_indexes() || is_retrying();
+  return index_writer_.write_indexes(/*repeats_failed_writes=*/true) || is_retrying();
 }
 
 bool GroupWriter::prepare_active_segment() {
@@ -157,7 +178,8 @@ void GroupWriter::count_group(const Group& group) {
   uint32_t data_offset = group.offset + sector_bytes;
   for (uint32_t index = 0; index < group.header.record_count; ++index) {
     const RecordDescriptor& descriptor = group.header.descriptors[index];
-    segment.unindexed_entries.push_back({descriptor, data_offset});
+    segment.unindexed_entries.push_back(
+        {descriptor, data_offset, group.sources[index], descriptor.lsn});
     segment.add_lsn(descriptor.volume_id, descriptor.epoch, descriptor.lsn);
     data_offset += descriptor.get_payload_bytes();
     if (GroupSource* source = group.sources[index]) {
@@ -169,6 +191,7 @@ void GroupWriter::count_group(const Group& group) {
   segment.appends.uncounted_record_count -= group.header.record_count;
   uncounted_bytes_ -= group.length_bytes;
   is_failing_ = false;
+  is_index_write_due_ = true;
 }
 
 void GroupWriter::abandon_uncounted_groups() {
@@ -187,6 +210,29 @@ void GroupWriter::abandon_uncounted_groups() {
     close_active_segment();
   }
   retry_time_ = port_.get_time() + drive_retry_delay;
+}
+
+// Commits must not wait for a failed drive, so the marks that it rejects go to another segment.
+void GroupWriter::complete_index_write(Segment& segment, std::span<IndexEntry> entries,
+                                       DriveStatus status) {
+  is_index_write_due_ = true;
+  if (status == DriveStatus::media_error && &segment == active_) {
+    close_active_segment();
+  }
+  for (IndexEntry& entry : entries) {
+    GroupSource* source = entry.source;
+    if (source == nullptr || entry.marked_lsn <= source->marked_lsn) {
+      continue;
+    }
+    if (status == DriveStatus::ok) {
+      source->marked_lsn = entry.marked_lsn;
+    } else if (status == DriveStatus::media_error) {
+      ++drive_error_count_;
+      source->is_commit_mark_due = true;
+      entry.source = nullptr;
+    }
+    source->on_progress();
+  }
 }
 
 void GroupWriter::check_invariants() const {

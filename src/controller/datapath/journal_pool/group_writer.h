@@ -17,6 +17,9 @@ struct GroupSource {
   VolumeLog& log;
   LogCursor submitted;
   Lsn durable_lsn;
+  Lsn marked_lsn = durable_lsn;
+  // The index entries of some durable records are missing, so they need an explicit commit mark.
+  bool is_commit_mark_due = false;
   Callback<void()> on_progress;
   // The queue of sources that have records to submit.
   bool is_queued = false;
@@ -35,11 +38,13 @@ class GroupWriter : private DriveCompletionHandler {
   // Sources take turns, each with at most one group.
   void enqueue_source(GroupSource& source);
   void remove_source(GroupSource& source);
-  // Adds an index entry which states `commit_lsn`. Returns false if no segment can take it now.
-  bool add_commit_mark(VolumeId volume_id, Epoch epoch, Lsn commit_lsn);
+  // Adds an index entry which states the source's durable_lsn, unless no segment can take it now.
+  void add_commit_mark(GroupSource& source, Epoch epoch);
+  // Appends the new entries to the indexes.
+  void write_indexes();
 
   void poll();
-  // Appends to the indexes. Returns whether it should be called again.
+  // Seals indexes and repeats their failed writes. Returns whether it should be called again.
   bool tick();
 
   const DrivePort& get_port() const { return port_; }
@@ -69,6 +74,7 @@ class GroupWriter : private DriveCompletionHandler {
   void on_drive_completion(uint64_t sequence, DriveStatus status, Bytes data) override;
   void count_group(const Group& group);
   void abandon_uncounted_groups();
+  void complete_index_write(Segment& segment, std::span<IndexEntry> entries, DriveStatus status);
 
   const JournalPoolLayout layout_;
   DrivePort port_;
@@ -82,6 +88,7 @@ class GroupWriter : private DriveCompletionHandler {
   uint64_t uncounted_bytes_ = 0;
   uint64_t drive_error_count_ = 0;
   bool is_failing_ = false;  // No group has counted since the last drive error.
+  bool is_index_write_due_ = false;
   std::optional<TimePoint> retry_time_;
 };
 

@@ -16,7 +16,7 @@ bool IndexWriter::has_space(const Segment& segment, size_t entry_count) const {
          index_bytes_;
 }
 
-bool IndexWriter::write_indexes() {
+bool IndexWriter::write_indexes(bool repeats_failed_writes) {
   bool has_work = false;
   for (Segment& segment : segments_) {
     const Segment::Appends& appends = segment.appends;
@@ -27,6 +27,7 @@ bool IndexWriter::write_indexes() {
     has_work = true;
     const bool is_final = is_closed && appends.uncounted_record_count == 0;
     if (appends.submitted_block_count == 0 && port_.can_submit(1) &&
+        (repeats_failed_writes || !appends.has_index_write_failed) &&
         (is_final || has_space(segment, 0))) {
       write_index(segment);
     }
@@ -66,8 +67,10 @@ void IndexWriter::write_index(Segment& segment) {
 void IndexWriter::on_drive_completion(uint64_t segment_index, DriveStatus status, Bytes /*data*/) {
   Segment& segment = segments_[segment_index];
   Segment::Appends& appends = segment.appends;
+  std::vector<IndexEntry>& entries = segment.unindexed_entries;
+  appends.has_index_write_failed = status != DriveStatus::ok;
+  on_write_(segment, std::span(entries).first(appends.submitted_entry_count), status);
   if (status == DriveStatus::ok) {
-    std::vector<IndexEntry>& entries = segment.unindexed_entries;
     entries.erase(entries.begin(), entries.begin() + appends.submitted_entry_count);
     appends.index_offset += appends.submitted_block_count * sector_bytes;
     appends.needs_seal = !appends.is_seal_submitted;

@@ -10,15 +10,20 @@ namespace dyad {
 // freed.
 class IndexWriter : private DriveCompletionHandler {
  public:
-  IndexWriter(DriveQueue& queue, const PoolAssignment& pool, std::span<Segment> segments)
+  using OnWrite = Callback<void(Segment&, std::span<IndexEntry>, DriveStatus)>;
+
+  // `on_write` gets the entries and the result of each write.
+  IndexWriter(DriveQueue& queue, const PoolAssignment& pool, std::span<Segment> segments,
+              OnWrite on_write)
       : port_(queue, pool.get_own_half(), *this),
         index_bytes_(pool.layout.get_index_bytes()),
-        segments_(segments) {}
+        segments_(segments),
+        on_write_(std::move(on_write)) {}
 
   // Returns whether the index can take `entry_count` more entries, and still be sealed.
   bool has_space(const Segment& segment, size_t entry_count) const;
   // Starts the writes that are due. Returns whether any is due or in flight.
-  bool write_indexes();
+  bool write_indexes(bool repeats_failed_writes);
 
  private:
   void write_index(Segment& segment);
@@ -27,6 +32,7 @@ class IndexWriter : private DriveCompletionHandler {
   DrivePort port_;
   const uint32_t index_bytes_;
   const std::span<Segment> segments_;
+  OnWrite on_write_;
 };
 
 }  // namespace dyad

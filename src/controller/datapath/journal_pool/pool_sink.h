@@ -16,12 +16,15 @@ class PoolSink final : public JournalSink {
         writer_(pool.get_writer()),
         source_(log, std::move(on_progress)),
         epoch_(epoch),
-        initial_error_count_(writer_.get_drive_error_count()),
-        is_commit_mark_due_(log.get_commit_lsn() >=
-                            std::max(journal_start_lsn, log.get_checkpoint_lsn() + 1)) {}
+        initial_error_count_(writer_.get_drive_error_count()) {
+    // An earlier release may have ended before it indexed its last records.
+    source_.is_commit_mark_due =
+        log.get_commit_lsn() >= std::max(journal_start_lsn, log.get_checkpoint_lsn() + 1);
+  }
   ~PoolSink() override { writer_.remove_source(source_); }
 
   Lsn get_durable_lsn() const override { return source_.durable_lsn; }
+  Lsn get_marked_lsn() const override { return source_.marked_lsn; }
   bool has_been_rejected() const override {
     return writer_.get_drive_error_count() > initial_error_count_ || pool_.is_full();
   }
@@ -41,15 +44,14 @@ class PoolSink final : public JournalSink {
 
   bool poll() override {
     writer_.enqueue_source(source_);
-    return source_.is_queued;
+    return source_.is_queued || source_.marked_lsn < source_.durable_lsn;
   }
 
-  // The index marks this sink's own records. The previous owner may have ended before it indexed
-  // its last ones, so they need one explicit mark.
   void write_commit_mark() override {
-    is_commit_mark_due_ =
-        is_commit_mark_due_ &&
-        !writer_.add_commit_mark(source_.log.get_volume_id(), epoch_, source_.log.get_commit_lsn());
+    if (source_.is_commit_mark_due) {
+      writer_.add_commit_mark(source_, epoch_);
+    }
+    writer_.write_indexes();
   }
 
   void check_invariants() const override {
@@ -63,7 +65,6 @@ class PoolSink final : public JournalSink {
   GroupSource source_;
   const Epoch epoch_;
   const uint64_t initial_error_count_;
-  bool is_commit_mark_due_;
 };
 
 }  // namespace dyad

@@ -19,9 +19,14 @@ struct LsnRange {
 // Returns whether a replay may need a part of the range. Once false, it stays false.
 using LivenessTest = Callback<bool(const LsnRange&)>;
 
+struct GroupSource;
+
 struct IndexEntry {
   RecordDescriptor descriptor{};
   uint32_t data_offset = 0;
+  // The source that waits for the entry, if any, and the LSN that the entry marks.
+  GroupSource* source = nullptr;
+  Lsn marked_lsn = 0;
 };
 
 // One of a shard's segments in its own half. Each state is followed by the next, and `freeing` by
@@ -51,6 +56,7 @@ struct Segment {
     uint32_t submitted_entry_count = 0;
     bool is_seal_submitted = false;
     bool needs_seal = false;
+    bool has_index_write_failed = false;  // The last one.
   } appends;
   std::vector<IndexEntry> unindexed_entries;
 

@@ -60,7 +60,12 @@ JournalReader& VolumeJournal::get_reader() {
 bool VolumeJournal::poll() {
   DEBUG_ONLY(check_invariants());
   const bool has_reads = reader_ != nullptr && reader_->poll();
-  return (sink_ != nullptr && sink_->poll()) || has_reads;
+  if (sink_ == nullptr) {
+    return has_reads;
+  }
+  const bool has_writes = sink_->poll();
+  sink_->write_commit_mark();
+  return has_writes || has_reads;
 }
 
 bool VolumeJournal::tick(bool may_trim) {

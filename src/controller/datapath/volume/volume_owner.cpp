@@ -32,7 +32,7 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
         }
       }) {
   // Without a takeover's journal, the mode's sinks hold the records of earlier epochs.
-  log_.commit_through(journal_->is_active() ? journal_->get_sink().get_durable_lsn()
+  log_.commit_through(journal_->is_active() ? journal_->get_sink().get_marked_lsn()
                                             : assignment.get_inherited_lsn());
   update_mode();
 }
@@ -266,7 +266,7 @@ bool VolumeOwner::reserve_cache_space(size_t record_count) {
 
 void VolumeOwner::commit_writes() {
   Lsn commit_lsn =
-      journal_->is_active() ? journal_->get_sink().get_durable_lsn() : log_.get_last_lsn();
+      journal_->is_active() ? journal_->get_sink().get_marked_lsn() : log_.get_last_lsn();
   if (is_partner_required()) {
     commit_lsn = std::min(commit_lsn, sender_ ? sender_->get_acknowledged_lsn() : 0);
   }

@@ -38,7 +38,7 @@ bool VolumeTakeover::poll() {
   }
   if (milestone_ == Milestone::none && journal_->is_active()) {
     journal_->poll();
-    if (journal_->get_sink().get_durable_lsn() == log_.get_last_lsn()) {
+    if (journal_->get_sink().get_marked_lsn() == log_.get_last_lsn()) {
       milestone_ = Milestone::recovered;
     } else if (journal_->get_sink().has_been_rejected()) {
       log_warning("volume {}: the takeover leaves records uncommitted", log_.get_volume_id());
