@@ -1,4 +1,5 @@
 // An acknowledged record has its commit mark, so damage to it never looks torn.
+#include "common/format/journal_pool_layout.h"
 #include "sim/scenarios/slow_destage_scenario.h"
 
 namespace dyad::sim {
@@ -30,6 +31,27 @@ TEST_P(JournalTail, DamagedRecordKeepsItsLsnIfItsOwnerDiesAtTheAcknowledgement) 
   scenario.a.start();
   ASSERT_OK(array.wait_until_settled());
   scenario.expect_contents({}, contents);
+}
+
+// Every fourth drive holds segments of the first shard in the half of controller a.
+TEST(JournalTailOfPool, UnreadableDriveWithNoLiveRecordKeepsNoVolumeOffline) {
+  for (uint32_t drive_index = 0; drive_index < drive_count; drive_index += 4) {
+    SCOPED_TRACE(drive_index);
+    ArrayOptions options =
+        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+    options.enclosure.write_bytes_per_second = 0;
+    SlowDestageScenario scenario(options);
+    SimulatedArray& array = scenario.array;
+    ASSERT_OK(array.write_block({}));
+    ASSERT_OK(array.wait_until([&] { return array.get_reservation(1).marker == 1; }));
+    scenario.cut_power_of_controllers();
+    StorageFaults& faults = array.get_enclosure().get_storage_faults();
+    faults.unreadable_extent = array.get_reservation(get_pool_half_id(Slot::a)).extents[0];
+    faults.unreadable_drive_index = drive_index;
+
+    scenario.b.start();
+    ASSERT_OK(array.write_block({}));
+  }
 }
 
 }  // namespace

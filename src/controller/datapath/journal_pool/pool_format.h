@@ -16,6 +16,9 @@ namespace dyad {
 
 struct SegmentHeader {
   static constexpr uint32_t max_volume_count = 119;
+  // As the volume_count of a segment in use, which no release reads as a count: no record of the
+  // segment is committed before an index lists or marks it.
+  static constexpr uint32_t indexed_commits_flag = UINT32_MAX;
 
   uint32_t checksum = 0;
   uint32_t is_preallocated = 0;  // The whole segment and its index have been written once.

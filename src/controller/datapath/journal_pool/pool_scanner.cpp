@@ -110,6 +110,8 @@ void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
   if (!is_readable || !data.empty() || scan.offset == layout_.get_index_bytes()) {
     // The index may end inside a group, so continue at the chunk with that group's header.
     scan.step = Step::groups;
+    scan.has_read_commit_marks =
+        is_readable && scan.header->volume_count == SegmentHeader::indexed_commits_flag;
     scan.offset =
         static_cast<uint32_t>(round_down(scan.last_data_offset - 1, layout_.get_chunk_bytes()));
   }
@@ -117,7 +119,9 @@ void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
 
 void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
   if (data.empty()) {
-    scan.header.reset();
+    if (!scan.has_read_commit_marks) {
+      scan.header.reset();
+    }
     end_scan(scan);
     return;
   }

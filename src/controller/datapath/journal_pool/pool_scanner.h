@@ -54,6 +54,8 @@ class PoolScanner : private DriveCompletionHandler {
     Step step = Step::idle;
     SegmentId segment;
     bool is_submitted = false;
+    // A replay has evidence of each committed record, even if the groups are unreadable.
+    bool has_read_commit_marks = false;
     // The newer valid header. A sector of zeros is valid, and older than any other.
     std::optional<SegmentHeader> header;
     uint32_t offset = 0;                       // Of the next read, in the index or the segment.

@@ -180,8 +180,10 @@ void SegmentAllocator::write_headers(Segment& segment, Segment::State state) {
                        .half_epoch = port_.get_target().epoch,
                        .sequence = ++header_sequence_,
                        .nonce = segment.nonce};
-  if (segment.needs_erasure ||
-      (segment.has_host_data && volume_ids_.size() > header.volume_ids.size())) {
+  if (state == Segment::State::opening) {
+    header.volume_count = SegmentHeader::indexed_commits_flag;
+  } else if (segment.needs_erasure ||
+             (segment.has_host_data && volume_ids_.size() > header.volume_ids.size())) {
     header.volume_count = SegmentHeader::max_volume_count + 1;
   } else if (segment.has_host_data) {
     header.volume_count = static_cast<uint32_t>(volume_ids_.size());
