@@ -236,7 +236,11 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
   if (journal_->is_active() && !journal_->get_sink().is_ready()) {
     return false;
   }
-  if (journal_->is_active() && !journal_->get_sink().has_space(last_lsn, destager_.is_stalled())) {
+  // A discard, or a write over a record that lacks its data, may end the stall.
+  const bool prolongs_stall = (destager_.is_stalled() || loader_.has_failed_load()) &&
+                              get_class(request) != RequestClass::zero &&
+                              !loader_.is_loading_range(request.offset_bytes, request.length_bytes);
+  if (journal_->is_active() && !journal_->get_sink().has_space(last_lsn, prolongs_stall)) {
     shard_.conditions.report_condition(ConditionLog::journal_full, request.volume_id,
                                        shard_.reactor.get_time());
     return false;
@@ -253,10 +257,7 @@ bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
     return false;
   }
   // Overwriting an unreadable record is what lets the checkpoint pass it.
-  const CachedRecord* unreadable = destager_.find_unreadable_record();
-  return unreadable == nullptr ||
-         request.offset_bytes / page_bytes > unreadable->descriptor.page_index ||
-         unreadable->descriptor.get_volume_offset() >= request.offset_bytes + request.length_bytes;
+  return !loader_.is_loading_range(request.offset_bytes, request.length_bytes);
 }
 
 bool VolumeOwner::reserve_cache_space(size_t record_count) {
