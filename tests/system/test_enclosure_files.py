@@ -110,6 +110,14 @@ def small_disk(lab, tmp_path):
     run_program("umount", "--lazy", directory)
 
 
+def test_journal_pool_is_not_preallocated_in_a_file_system_that_it_would_fill(lab, small_disk):
+    lab.create(**ARRAY_OPTIONS, cache_size="44MiB", drive_dir=small_disk)
+    command, history = lab.write_job("write", "rw=write bs=4k rate_iops=200")
+    run_program(*command, HOST_FLAG, timeout=60)
+    assert not has_warning(lab.get_status(), "drive_space_exhausted")
+    verify_data(lab, history)
+
+
 def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
     sizes = {"volumes": 2, "volume_size": "128MiB", "cache_size": "16MiB"}
     lab.create(**ARRAY_OPTIONS | sizes, drive_dir=small_disk)

@@ -1,7 +1,14 @@
 #include "controller/datapath/drive_io/drive_port.h"
 #include "common/base/check.h"
+#include "enclosure/client/enclosure_witness.h"
 
 namespace dyad {
+
+bool DrivePort::has_free_space(uint64_t required_bytes) const {
+  const auto& witness = queue_.access_.witness;
+  const FileSystemSpace space = witness ? witness->get_status().space : FileSystemSpace();
+  return space.total_bytes == 0 || (!space.is_exhausted && space.free_bytes >= required_bytes);
+}
 
 void DrivePort::read(uint64_t address, uint64_t length_bytes, uint64_t tag) {
   queue_.client_->read(register_command({.tag = tag, .transfer_bytes = length_bytes}),

@@ -29,6 +29,8 @@ class DrivePort {
   const DriveTarget& get_target() const { return target_; }
   const VolumeLayout& get_layout() const { return target_.layout; }
   TimePoint get_time() const { return queue_.reactor_.get_time(); }
+  // Returns false if the drives are files, and their file system had less free space when measured.
+  bool has_free_space(uint64_t required_bytes) const;
   bool can_submit(size_t command_count) const {
     return queue_.client_->get_free_command_count() >= command_count;
   }

@@ -230,6 +230,15 @@ void SegmentAllocator::set_preallocates(bool is_enabled) {
   }
 }
 
+// A full file system stops all writes, and preallocation only makes them faster. Every shard of
+// both halves needs about as much as this one, and a margin must remain.
+bool SegmentAllocator::has_space_to_preallocate(size_t segment_count) const {
+  const size_t margin_count = get_working_count() / 8;
+  return port_.has_free_space(all_slots.size() * layout_.shard_count *
+                              (segment_count + margin_count) *
+                              (layout_.segment_bytes + layout_.get_index_bytes()));
+}
+
 void SegmentAllocator::schedule_preallocation() {
   if (preallocation_.segment == nullptr && !preallocation_timer_->is_pending()) {
     preallocation_timer_->start(drive_retry_delay);
@@ -239,9 +248,13 @@ void SegmentAllocator::schedule_preallocation() {
 void SegmentAllocator::preallocate_next_part() {
   if (preallocation_.segment == nullptr) {
     auto entry = std::ranges::find(free_, true, &Segment::needs_erasure);
-    if (entry == free_.end() && preallocates_ &&
-        std::cmp_less(std::ranges::count(segments_, true, &Segment::is_preallocated),
-                      get_working_count())) {
+    const size_t missing_count = subtract_saturating(
+        get_working_count(), std::ranges::count(segments_, true, &Segment::is_preallocated));
+    if (entry == free_.end() && preallocates_ && missing_count > 0) {
+      if (!has_space_to_preallocate(missing_count)) {
+        preallocation_timer_->start(preallocation_retry_delay);
+        return;
+      }
       entry = std::ranges::find(free_, false, &Segment::is_preallocated);
     }
     if (entry == free_.end() || free_.size() <= get_ready_target(layout_)) {

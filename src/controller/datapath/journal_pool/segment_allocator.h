@@ -68,6 +68,7 @@ class SegmentAllocator : private DriveCompletionHandler {
   void adopt_volumes(Segment& segment, const SegmentHeader& header);
   void mark_segments_for_erasure();
   bool is_preallocation_paced() const { return !closed_.empty(); }
+  bool has_space_to_preallocate(size_t segment_count) const;
   void schedule_preallocation();
   void mark_urgent_segments();
   void replace_unallocated_ready_segment();
