@@ -163,6 +163,7 @@ class ConfigValidator {
     for (const wire::HostConfig& host : config_.hosts()) {
       RETURN_IF_ERROR(add_context("host " + host.name(), add_host(host)));
     }
+    RETURN_IF_ERROR(validate_lun_histories(config_));
     RETURN_IF_ERROR(add_context("journal_pool", validate_journal_pool(config_, drive_bytes_)));
     return check_extents_disjoint(config_);
   }

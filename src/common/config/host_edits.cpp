@@ -173,6 +173,7 @@ Status remove_host(wire::ArrayConfig& config, std::string_view name) {
   for (const HostProtocol protocol : {HostProtocol::nvme, HostProtocol::iscsi}) {
     unregister_initiator(config, config.hosts(index).id(), protocol);
   }
+  replace_iscsi_initiator(config, *config.mutable_hosts(index), "");
   config.mutable_hosts()->DeleteSubrange(index, 1);
   return {};
 }
@@ -189,12 +190,9 @@ Status set_host_iqn(wire::ArrayConfig& config, std::string_view name, const std:
   }
   if (!is_same_iqn(host.iqn(), iqn)) {
     unregister_initiator(config, host.id(), HostProtocol::iscsi);
+    replace_iscsi_initiator(config, host, iqn);
   }
-  const bool keeps_luns = !host.iqn().empty() && !iqn.empty();
   host.set_iqn(iqn);
-  if (!keeps_luns) {
-    assign_luns(config, {}, host);
-  }
   return iqn.empty() ? set_host_chap(config, name, {}, {}) : Status();
 }
 
@@ -259,14 +257,17 @@ Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
   ASSIGN_OR_RETURN(const std::set<VolumeId> removed_ids, find_volume_ids(config, volumes.names));
   wire::HostConfig& host = *config.mutable_hosts(index);
   std::set<VolumeId> kept_ids;
+  std::vector<const wire::VolumeConfig*> removed_volumes;
   for (const wire::VolumeConfig& volume : config.volumes()) {
-    if (is_volume_mapped(host, volume.id()) && !volumes.all && !removed_ids.contains(volume.id())) {
+    if (volumes.all || removed_ids.contains(volume.id())) {
+      removed_volumes.push_back(&volume);
+    } else if (is_volume_mapped(host, volume.id())) {
       kept_ids.insert(volume.id());
     }
   }
+  release_luns(config, host, removed_volumes);
   host.mutable_volume_ids()->Assign(kept_ids.begin(), kept_ids.end());
   host.set_maps_all_volumes(false);
-  release_unmapped_luns(config, host);
   return {};
 }
 

@@ -1,10 +1,12 @@
 #include "common/config/luns.h"
 
+#include <algorithm>
 #include <bitset>
 
 #include "common/base/limits.h"
 #include "common/config/feature_use.h"
 #include "common/config/host_edits.h"
+#include "common/config/names.h"
 #include "common/format/features.h"
 
 namespace dyad {
@@ -12,23 +14,149 @@ namespace {
 
 using LunSet = std::bitset<max_volume_count>;
 
-// A host that missed an unmap could take a new volume at the same LUN for the old one. So the
-// search continues after its previous result.
-uint32_t allocate_lun(uint32_t default_lun, const LunSet& used_luns, wire::HostConfig& host) {
-  if (default_lun < portable_lun_count && !used_luns[default_lun]) {
-    return default_lun;
+// A LUN that one of this many latest changes has released is less safe than one above 255.
+constexpr uint64_t recent_release_count = 64;
+constexpr int max_lun_history_count = 2 * max_host_count;
+
+const wire::LunHistory& get_lun_history(const wire::ArrayConfig& config, const std::string& iqn) {
+  for (const wire::LunHistory& history : config.lun_histories()) {
+    if (is_same_iqn(history.iqn(), iqn)) {
+      return history;
+    }
+  }
+  return wire::LunHistory::default_instance();
+}
+
+wire::LunHistory& find_or_add_lun_history(wire::ArrayConfig& config, const std::string& iqn) {
+  auto& histories = *config.mutable_lun_histories();
+  for (wire::LunHistory& history : histories) {
+    if (is_same_iqn(history.iqn(), iqn)) {
+      return history;
+    }
+  }
+  const auto lacks_host = [&](const wire::LunHistory& history) {
+    return std::ranges::none_of(config.hosts(), [&](const wire::HostConfig& host) {
+      return is_same_iqn(host.iqn(), history.iqn());
+    });
+  };
+  if (histories.size() >= max_lun_history_count) {
+    histories.erase(std::find_if(histories.begin(), std::prev(histories.end()), lacks_host));
+  }
+  wire::LunHistory& history = *histories.Add();
+  history.set_iqn(iqn);
+  return history;
+}
+
+uint64_t get_last_release_sequence(const wire::LunHistory& history) {
+  return history.released_luns().empty() ? 0 : history.released_luns().rbegin()->sequence();
+}
+
+bool is_recent_release(const wire::ReleasedLun& release, uint64_t last_sequence) {
+  return last_sequence - release.sequence() < recent_release_count;
+}
+
+// To bound the size of `history`, it keeps a LUN above 255 only while its release is recent.
+void record_lun_releases(const std::map<uint32_t, VolumeId>& volume_ids_by_lun,
+                         wire::LunHistory& history) {
+  const uint64_t sequence = get_last_release_sequence(history) + 1;
+  for (const wire::ReleasedLun& release : std::exchange(*history.mutable_released_luns(), {})) {
+    if (!volume_ids_by_lun.contains(release.lun()) &&
+        (release.lun() < portable_lun_count || is_recent_release(release, sequence))) {
+      *history.add_released_luns() = release;
+    }
+  }
+  for (const auto& [lun, volume_id] : volume_ids_by_lun) {
+    wire::ReleasedLun& release = *history.add_released_luns();
+    release.set_lun(lun);
+    release.set_volume_id(volume_id);
+    release.set_sequence(sequence);
+  }
+}
+
+// Returns the LUNs at which the initiator may still expect a volume other than `volume_id`.
+LunSet list_reserved_luns(const wire::LunHistory& history, VolumeId volume_id) {
+  LunSet luns;
+  for (const wire::ReleasedLun& release : history.released_luns()) {
+    luns[release.lun()] = release.volume_id() != volume_id;
+  }
+  return luns;
+}
+
+// Returns the last LUN of each volume of `host` that has one reserved at the initiator `iqn`.
+std::map<VolumeId, uint32_t> list_former_luns(const wire::ArrayConfig& config,
+                                              const wire::HostConfig& host,
+                                              const std::string& iqn) {
+  const std::map<VolumeId, uint32_t> mapped_luns = list_luns(config, host);
+  std::map<VolumeId, uint32_t> luns;
+  if (!has_feature(get_usable_format_level(config), Feature::mapping_luns)) {
+    return luns;
+  }
+  for (const wire::ReleasedLun& release : get_lun_history(config, iqn).released_luns()) {
+    if (mapped_luns.contains(release.volume_id())) {
+      luns[release.volume_id()] = release.lun();
+    }
+  }
+  return luns;
+}
+
+std::optional<uint32_t> find_oldest_released_lun(
+    const wire::LunHistory& history, const LunSet& used_luns,
+    absl::FunctionRef<bool(const wire::ReleasedLun&)> is_suitable) {
+  for (const wire::ReleasedLun& release : history.released_luns()) {
+    if (!used_luns[release.lun()] && is_suitable(release)) {
+      return release.lun();
+    }
+  }
+  return std::nullopt;
+}
+
+// Prefers the default LUN, then one that the volume had before, then one that is not reserved, and
+// then the one that was released first.
+std::optional<uint32_t> allocate_portable_lun(const wire::VolumeConfig& volume,
+                                              const LunSet& used_luns,
+                                              const wire::LunHistory& history,
+                                              wire::HostConfig& host) {
+  const LunSet excluded_luns = used_luns | list_reserved_luns(history, volume.id());
+  if (const uint32_t lun = get_default_lun(volume);
+      lun < portable_lun_count && !excluded_luns[lun]) {
+    return lun;
+  }
+  const auto is_own = [&](const wire::ReleasedLun& release) {
+    return release.lun() < portable_lun_count && release.volume_id() == volume.id();
+  };
+  if (const auto lun = find_oldest_released_lun(history, used_luns, is_own)) {
+    return lun;
   }
   for (uint32_t step = 0; step < portable_lun_count; ++step) {
-    if (const uint32_t lun = (host.next_lun() + step) % portable_lun_count; !used_luns[lun]) {
+    if (const uint32_t lun = (host.next_lun() + step) % portable_lun_count; !excluded_luns[lun]) {
       host.set_next_lun(lun + 1);
       return lun;
     }
   }
-  uint32_t lun = default_lun;
-  while (used_luns[lun]) {
-    lun = (lun + 1) % max_volume_count;
+  return find_oldest_released_lun(history, used_luns, [&](const wire::ReleasedLun& release) {
+    return release.lun() < portable_lun_count &&
+           !is_recent_release(release, get_last_release_sequence(history));
+  });
+}
+
+uint32_t allocate_lun(const wire::VolumeConfig& volume, const LunSet& used_luns,
+                      const wire::LunHistory& history, wire::HostConfig& host) {
+  if (const auto lun = allocate_portable_lun(volume, used_luns, history, host)) {
+    return *lun;
   }
-  return lun;
+  const LunSet excluded_luns = used_luns | list_reserved_luns(history, volume.id());
+  for (uint32_t step = 0; step < max_volume_count; ++step) {
+    if (const uint32_t lun = (get_default_lun(volume) + step) % max_volume_count;
+        !excluded_luns[lun]) {
+      return lun;
+    }
+  }
+  // There are as many LUNs as volumes, so one of the released LUNs is unused.
+  const auto& releases = history.released_luns();
+  const auto is_unused = [&](const wire::ReleasedLun& release) {
+    return !used_luns[release.lun()];
+  };
+  return std::find_if(releases.begin(), releases.end(), is_unused)->lun();
 }
 
 }  // namespace
@@ -60,12 +188,13 @@ void assign_luns(const wire::ArrayConfig& config, const std::map<VolumeId, uint3
     used_luns.set(lun);
   }
   const bool can_allocate = has_feature(get_usable_format_level(config), Feature::mapping_luns);
+  const wire::LunHistory& history = get_lun_history(config, host.iqn());
   for (const wire::VolumeConfig& volume : config.volumes()) {
     uint32_t lun = get_default_lun(volume);
     if (const auto previous = previous_luns.find(volume.id()); previous != previous_luns.end()) {
       lun = previous->second;
     } else if (can_allocate && is_volume_mapped(host, volume.id())) {
-      lun = allocate_lun(lun, used_luns, host);
+      lun = allocate_lun(volume, used_luns, history, host);
       used_luns.set(lun);
     }
     if (lun != get_default_lun(volume)) {
@@ -76,10 +205,56 @@ void assign_luns(const wire::ArrayConfig& config, const std::map<VolumeId, uint3
   }
 }
 
-void release_unmapped_luns(const wire::ArrayConfig& config, wire::HostConfig& host) {
-  if (!host.luns().empty()) {
-    assign_luns(config, list_luns(config, host), host);
+bool may_need_other_lun(const wire::ArrayConfig& config, const wire::HostConfig& host,
+                        const wire::VolumeConfig& volume) {
+  const uint32_t lun = get_default_lun(volume);
+  return !host.iqn().empty() &&
+         (!host.luns().empty() || lun >= portable_lun_count ||
+          list_reserved_luns(get_lun_history(config, host.iqn()), volume.id())[lun]);
+}
+
+void release_luns(wire::ArrayConfig& config, wire::HostConfig& host,
+                  const std::vector<const wire::VolumeConfig*>& volumes) {
+  std::map<uint32_t, VolumeId> volume_ids_by_lun;
+  for (const wire::VolumeConfig* volume : volumes) {
+    const auto assignment =
+        std::find_if(host.luns().begin(), host.luns().end(),
+                     [&](const auto& candidate) { return candidate.volume_id() == volume->id(); });
+    if (assignment != host.luns().end()) {
+      volume_ids_by_lun[assignment->lun()] = volume->id();
+      host.mutable_luns()->erase(assignment);
+    } else if (is_volume_mapped(host, volume->id())) {
+      volume_ids_by_lun[get_default_lun(*volume)] = volume->id();
+    }
   }
+  if (!host.iqn().empty() && !volume_ids_by_lun.empty()) {
+    record_lun_releases(volume_ids_by_lun, find_or_add_lun_history(config, host.iqn()));
+  }
+}
+
+void replace_iscsi_initiator(wire::ArrayConfig& config, wire::HostConfig& host,
+                             const std::string& iqn) {
+  auto kept_luns =
+      host.iqn().empty() ? list_former_luns(config, host, iqn) : list_luns(config, host);
+  release_luns(config, host, {config.volumes().pointer_begin(), config.volumes().pointer_end()});
+  host.set_iqn(iqn);
+  const wire::LunHistory& history = get_lun_history(config, iqn);
+  std::erase_if(kept_luns, [&](const auto& entry) {
+    return list_reserved_luns(history, entry.first).test(entry.second);
+  });
+  assign_luns(config, kept_luns, host);
+}
+
+Status validate_lun_histories(const wire::ArrayConfig& config) {
+  for (const wire::LunHistory& history : config.lun_histories()) {
+    for (const wire::ReleasedLun& release : history.released_luns()) {
+      if (release.lun() >= max_volume_count) {
+        return make_input_error("released lun={} of iqn={} is out of range", release.lun(),
+                                history.iqn());
+      }
+    }
+  }
+  return {};
 }
 
 Status validate_luns(const wire::ArrayConfig& config, const wire::HostConfig& host) {

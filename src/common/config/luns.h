@@ -2,10 +2,15 @@
 // mapping to a host with an IQN gets another one if the default is taken or above 255, which some
 // hosts cannot address.
 //
-// Invariant: a mapping's LUN never changes while its host has an IQN.
+// A SCSI command names only a LUN, and a host keeps its device and its queued writes after an
+// unmap. So a released LUN is reserved for its volume, and another one gets it only as a last
+// resort.
+//
+// Invariant: a mapping's LUN never changes while its host keeps its IQN.
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "common/config/array_config.h"
 
@@ -30,9 +35,20 @@ std::map<VolumeId, uint32_t> list_luns(const wire::ArrayConfig& config,
 void assign_luns(const wire::ArrayConfig& config, const std::map<VolumeId, uint32_t>& previous_luns,
                  wire::HostConfig& host);
 
-// Forgets the LUNs of volumes that `host` no longer maps.
-void release_unmapped_luns(const wire::ArrayConfig& config, wire::HostConfig& host);
+// Returns false if assign_luns would certainly give the new `volume` its default LUN.
+bool may_need_other_lun(const wire::ArrayConfig& config, const wire::HostConfig& host,
+                        const wire::VolumeConfig& volume);
 
+// Call it before `host` loses `volumes`. It ignores those that the host does not map.
+void release_luns(wire::ArrayConfig& config, wire::HostConfig& host,
+                  const std::vector<const wire::VolumeConfig*>& volumes);
+
+// Gives `host` the IQN of another initiator, or none. Its mappings keep the LUNs that are not
+// reserved for other volumes of that initiator.
+void replace_iscsi_initiator(wire::ArrayConfig& config, wire::HostConfig& host,
+                             const std::string& iqn);
+
+Status validate_lun_histories(const wire::ArrayConfig& config);
 Status validate_luns(const wire::ArrayConfig& config, const wire::HostConfig& host);
 
 }  // namespace dyad

@@ -163,8 +163,7 @@ Status check_new_volume(const wire::ArrayConfig& config, const VolumeSpec& spec)
 void assign_luns_of_last_volume(wire::ArrayConfig& config) {
   const wire::VolumeConfig& volume = *config.volumes().rbegin();
   for (wire::HostConfig& host : *config.mutable_hosts()) {
-    const bool gets_default = host.luns().empty() && get_default_lun(volume) < portable_lun_count;
-    if (host.maps_all_volumes() && !host.iqn().empty() && !gets_default) {
+    if (host.maps_all_volumes() && may_need_other_lun(config, host, volume)) {
       std::map<VolumeId, uint32_t> previous_luns = list_luns(config, host);
       previous_luns.erase(volume.id());
       assign_luns(config, previous_luns, host);
@@ -355,23 +354,22 @@ Status clear_volume_reservations(wire::ArrayConfig& config, std::string_view nam
 Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool force) {
   ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
   const wire::VolumeConfig& volume = config.volumes(index);
-  for (wire::HostConfig& host : *config.mutable_hosts()) {
-    const auto mapping = std::find(host.volume_ids().begin(), host.volume_ids().end(), volume.id());
-    if (mapping == host.volume_ids().end()) {
-      continue;
-    }
-    if (!force) {
+  for (const wire::HostConfig& host : config.hosts()) {
+    if (!force && !host.maps_all_volumes() && is_volume_mapped(host, volume.id())) {
       return make_error(StatusCode::kFailedPrecondition,
                         "volume '{}' is mapped to host '{}': unmap it first, or use --force", name,
                         host.name());
     }
-    host.mutable_volume_ids()->erase(mapping);
+  }
+  for (wire::HostConfig& host : *config.mutable_hosts()) {
+    release_luns(config, host, {&volume});
+    const auto mapping = std::find(host.volume_ids().begin(), host.volume_ids().end(), volume.id());
+    if (mapping != host.volume_ids().end()) {
+      host.mutable_volume_ids()->erase(mapping);
+    }
   }
   config.add_released_nsids(volume.nsid());
   config.mutable_volumes()->DeleteSubrange(index, 1);
-  for (wire::HostConfig& host : *config.mutable_hosts()) {
-    release_unmapped_luns(config, host);
-  }
   return {};
 }
 

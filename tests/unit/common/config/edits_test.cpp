@@ -94,6 +94,83 @@ TEST_F(ConfigEdits, HostThatMapsAllVolumesStaysBelowLun256AfterManyCreations) {
   }
 }
 
+// Host "db" has vol1 at LUN 0 and vol2 at LUN 1.
+class ReleasedLuns : public ConfigEdits {
+ protected:
+  void SetUp() override {
+    config_.set_format_level(3);
+    add_volumes(258);
+    ASSERT_OK(add_host(
+        config_, {.name = "db", .nqn = host_nqn, .iqn = host_iqn, .volumes = {{"vol1", "vol2"}}}));
+  }
+  void TearDown() override { EXPECT_OK(validate_array_config(config_, drive_bytes_)); }
+
+  // Returns the LUN of the mapping.
+  uint32_t map_volume(const std::string& name) {
+    EXPECT_OK(map_volumes(config_, "db", {.names = {name}}));
+    return list_luns(config_, config_.hosts(0)).at(get_volume(name).id());
+  }
+};
+
+TEST_F(ReleasedLuns, ReturnOnlyToTheUnmappedVolume) {
+  ASSERT_OK(unmap_volumes(config_, "db", {.names = {"vol1"}}));
+  EXPECT_EQ(map_volume("vol257"), 2);
+  ASSERT_OK(unmap_volumes(config_, "db", {.names = {"vol257"}}));
+  EXPECT_EQ(map_volume("vol3"), 3);
+  EXPECT_EQ(map_volume("vol1"), 0);
+  EXPECT_EQ(map_volume("vol257"), 2);
+}
+
+TEST_F(ReleasedLuns, StayReservedAfterADeletion) {
+  ASSERT_OK(delete_volume(config_, "vol1", /*force=*/true));
+  EXPECT_EQ(map_volume("vol257"), 2);
+}
+
+TEST_F(ReleasedLuns, OutliveTheHostEntry) {
+  ASSERT_OK(remove_host(config_, "db"));
+  ASSERT_OK(add_host(config_, {.name = "db", .iqn = "iqn.2024-01.com.example:DB1"}));
+  EXPECT_EQ(map_volume("vol257"), 2);
+}
+
+TEST_F(ReleasedLuns, FollowTheIqn) {
+  ASSERT_OK(set_host_iqn(config_, "db", "iqn.2024-01.com.example:other"));
+  ASSERT_OK(unmap_volumes(config_, "db", {.names = {"vol1"}}));
+  ASSERT_OK(map_volume_at_lun(config_, "db", "vol257", 0));
+  ASSERT_OK(set_host_iqn(config_, "db", host_iqn));
+  EXPECT_GT(map_volume("vol257"), 1);
+  EXPECT_EQ(map_volume("vol2"), 1);
+}
+
+TEST_F(ReleasedLuns, AreRestoredWithAClearedIqn) {
+  ASSERT_EQ(map_volume("vol258"), 2);
+  ASSERT_EQ(map_volume("vol257"), 3);
+  ASSERT_OK(map_volume_at_lun(config_, "db", "vol5", 9));
+  ASSERT_OK(set_host_iqn(config_, "db", ""));
+  ASSERT_OK(set_host_iqn(config_, "db", host_iqn));
+  EXPECT_EQ(map_volume("vol5"), 9);
+  EXPECT_EQ(map_volume("vol258"), 2);
+  EXPECT_EQ(map_volume("vol257"), 3);
+}
+
+TEST_F(ReleasedLuns, AreNotReusedAtOnceIfNoOtherIsBelow256) {
+  for (uint32_t number = 3; number <= portable_lun_count; ++number) {
+    map_volume(fmt::format("vol{}", number));
+  }
+  ASSERT_OK(unmap_volumes(config_, "db", {.all = true}));
+  EXPECT_EQ(map_volume("vol258"), 257);
+}
+
+TEST_F(ConfigEdits, NewVolumeAvoidsAReleasedLunThatIsItsDefault) {
+  config_.set_format_level(3);
+  add_volumes(1);
+  ASSERT_OK(add_host(config_, {.name = "db", .iqn = host_iqn}));
+  ASSERT_OK(map_volume_at_lun(config_, "db", "vol1", 1));
+  ASSERT_OK(map_volumes(config_, "db", {.all = true}));
+  ASSERT_OK(delete_volume(config_, "vol1", /*force=*/false));
+  ASSERT_OK(add_volume("vol2"));
+  EXPECT_NE(list_luns(config_, config_.hosts(0)).at(2), 1);
+}
+
 TEST_F(ConfigEdits, IqnBelongsToOneHostInAnyCase) {
   ASSERT_OK(add_host(config_, {.name = "db", .iqn = host_iqn}));
   EXPECT_ERROR(add_host(config_, {.name = "other", .iqn = "iqn.2024-01.com.example:DB1"}),
