@@ -12,14 +12,16 @@ Controller::Controller(ControllerOptions options)
     : options_(std::move(options)), boot_id_(options_.control_reactor->generate_id()) {
   coordinator_ = std::make_unique<Coordinator>(
       *options_.control_reactor,
-      CoordinatorOptions{.shard_options = get_shard_options(),
-                         .initial_lsn = options_.initial_lsn,
-                         .has_battery = options_.has_battery,
-                         .get_firmware_report = [this] { return options_.get_firmware_report(); },
-                         .is_machine_congested = options_.is_machine_congested,
-                         .on_progress = std::move(options_.on_progress),
-                         .on_exit = [this](Status cause) { options_.on_exit(std::move(cause)); },
-                         .failover_observer = options_.failover_observer});
+      CoordinatorOptions{
+          .shard_options = get_shard_options(),
+          .initial_lsn = options_.initial_lsn,
+          .has_battery =
+              [this] { return options_.has_battery && options_.cache_medium->can_use_battery(); },
+          .get_firmware_report = [this] { return options_.get_firmware_report(); },
+          .is_machine_congested = options_.is_machine_congested,
+          .on_progress = std::move(options_.on_progress),
+          .on_exit = [this](Status cause) { options_.on_exit(std::move(cause)); },
+          .failover_observer = options_.failover_observer});
   coordinator_->add_observer([this] { remove_quarantined_files_if_redundant(); });
   boot_.start();
 }

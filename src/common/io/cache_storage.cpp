@@ -12,6 +12,7 @@
 #include "common/base/file_tree.h"
 #include "common/base/log.h"
 #include "common/base/time.h"
+#include "common/base/units.h"
 
 namespace dyad {
 namespace {
@@ -83,7 +84,9 @@ void remove_cache_file(const std::string& path) {
   }
 }
 
-bool CacheStorage::is_live() const { return !find_live_path(path_).empty(); }
+bool CacheStorage::is_live() const { return !get_live_path().empty(); }
+
+std::string CacheStorage::get_live_path() const { return find_live_path(path_); }
 
 // A mapping keeps its file open, so a lock on the cache itself would outlive the process. A
 // predecessor that has just been killed may hold the lock for a moment.
@@ -123,7 +126,7 @@ StatusOr<std::unique_ptr<MappedFile>> CacheStorage::create_cache(
   ASSIGN_OR_RETURN(auto file, build_new_file(size_bytes, prefix, is_live, stop_token));
   RETURN_IF_ERROR(quarantine_cache());
   RETURN_IF_ERROR(publish_new_file());
-  RETURN_IF_ERROR(is_live ? prepare_live_cache(size_bytes) : sync_parent_directory(path_));
+  RETURN_IF_ERROR(sync_parent_directory(path_));
   return file;
 }
 
@@ -190,15 +193,49 @@ StatusOr<std::unique_ptr<MappedFile>> CacheStorage::load_cache(
   return file;
 }
 
-Status CacheStorage::prepare_live_cache(uint64_t size_bytes) const {
-  RETURN_IF_ERROR(sync_parent_directory(path_));
-  const StatusOr<FileDescriptor> reserve =
-      open_file(get_reserve_path(), O_WRONLY | O_CREAT | O_NOFOLLOW);
-  if (!reserve.ok() || ::fallocate(reserve->get(), 0, 0, static_cast<off_t>(size_bytes)) != 0) {
-    log_warning("{}", get_message(make_errno_error("cannot reserve space to save " + path_)));
-    remove_cache_file(get_reserve_path());
+Status CacheStorage::prepare_live_cache() const { return sync_parent_directory(path_); }
+
+Status CacheStorage::reserve_space(uint64_t size_bytes) const {
+  const std::string reserve_path = get_reserve_path();
+  uint64_t reserved_bytes = 0;
+  if (struct stat metadata{};
+      ::lstat(reserve_path.c_str(), &metadata) == 0 && S_ISREG(metadata.st_mode)) {
+    reserved_bytes = metadata.st_blocks * S_BLKSIZE;
   }
-  return {};
+  if (reserved_bytes >= size_bytes) {
+    return {};
+  }
+  // A failing fallocate would fill the file system for a moment, at each attempt.
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(get_directory(path_), error).available;
+  if (!error && free_bytes < size_bytes - reserved_bytes) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "no space for {}: it needs {}, and its file system has {} free", reserve_path,
+                      format_size(size_bytes), format_size(free_bytes));
+  }
+  ASSIGN_OR_RETURN(const FileDescriptor reserve,
+                   open_file(reserve_path, O_WRONLY | O_CREAT | O_NOFOLLOW));
+  Status status;
+  if (::fallocate(reserve.get(), 0, 0, static_cast<off_t>(size_bytes)) != 0) {
+    status = make_errno_error("cannot allocate space for " + reserve_path);
+    remove_cache_file(reserve_path);
+  }
+  return status;
+}
+
+Status CacheStorage::restore_directory() const {
+  const std::string directory = get_directory(path_);
+  if (::mkdir(directory.c_str(), S_IRWXU) != 0) {
+    return errno == EEXIST ? Status() : make_errno_error("cannot create " + directory);
+  }
+  return sync_parent_directory(directory);
+}
+
+Status CacheStorage::restore_live_link(const std::string& live_path) const {
+  RETURN_IF_ERROR(quarantine_cache());
+  return ::symlink(live_path.c_str(), path_.c_str()) == 0
+             ? Status()
+             : make_errno_error("cannot create " + path_);
 }
 
 Status CacheStorage::save_cache(Bytes contents) const {
@@ -230,6 +267,12 @@ Status CacheStorage::restore_cache(Bytes contents) const {
   RETURN_IF_ERROR(quarantine_cache());
   RETURN_IF_ERROR(publish_new_file());
   return sync_parent_directory(path_);
+}
+
+bool CacheStorage::is_temporary_file(const std::string& path) const {
+  std::error_code error;
+  return std::filesystem::equivalent(path, get_new_path(), error) ||
+         std::filesystem::equivalent(path, get_reserve_path(), error);
 }
 
 Status CacheStorage::quarantine_cache() const {

@@ -22,6 +22,8 @@ class CacheStorage {
 
   const std::string& get_path() const { return path_; }
   bool is_live() const;
+  // Returns an empty string unless the cache is live.
+  std::string get_live_path() const;
 
   // Fails with kUnavailable if another process keeps the lock for a second.
   StatusOr<FileDescriptor> acquire_lock() const;
@@ -37,12 +39,21 @@ class CacheStorage {
   // Replaces the cache by a live one with `contents`. Call prepare_live_cache before it changes.
   StatusOr<std::unique_ptr<MappedFile>> load_cache(Bytes contents,
                                                    const std::stop_token& stop_token) const;
-  // Makes the removal of the saved copy durable, and reserves disk space for the next.
-  Status prepare_live_cache(uint64_t size_bytes) const;
+  // Makes the removal of the saved copy durable.
+  Status prepare_live_cache() const;
+  // Reserves the disk space for save_cache, unless it is reserved already.
+  Status reserve_space(uint64_t size_bytes) const;
+  // Creates the cache's directory, if it has been removed and its parent has not.
+  Status restore_directory() const;
+  // Links the cache's path to `live_path` again, and quarantines a file that has displaced the
+  // link.
+  Status restore_live_link(const std::string& live_path) const;
   // Durably replaces the cache by a regular file with `contents`.
   Status save_cache(Bytes contents) const;
   // As save_cache, but it quarantines the cache that it replaces.
   Status restore_cache(Bytes contents) const;
+  // Returns whether `path` leads to a file that restore_cache and a boot remove.
+  bool is_temporary_file(const std::string& path) const;
 
   // Renames the cache, if there is one, so that no boot uses it.
   Status quarantine_cache() const;

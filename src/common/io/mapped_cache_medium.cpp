@@ -16,6 +16,7 @@ namespace dyad {
 namespace {
 
 constexpr Duration watch_interval = 100ms;
+constexpr int watch_count_per_reservation = 10;
 
 using FileResult = StatusOr<std::unique_ptr<MappedFile>>;
 
@@ -109,12 +110,18 @@ class Medium final : public MappedCacheMedium {
   bool has_retained_stores(uint64_t retention_id) const override {
     return retention_id == boot_hash_;
   }
+  bool can_use_battery() const override { return can_use_battery_; }
   Status sync() override { return file_ ? file_->sync() : Status(); }
 
   Status save_cache() override {
     mapping_thread_ = {};
     if (file_->is_displaced_from(storage_.get_path())) {
-      return storage_.restore_cache(file_->get_bytes());
+      RETURN_IF_ERROR(storage_.restore_directory());
+      if (live_path_.empty() || file_->is_displaced_from(live_path_)) {
+        return storage_.restore_cache(file_->get_bytes());
+      }
+      // The save then removes the live cache or, if it fails, leaves it for the next boot.
+      RETURN_IF_ERROR(storage_.restore_live_link(live_path_));
     }
     return storage_.is_live() ? storage_.save_cache(file_->get_bytes()) : Status();
   }
@@ -128,7 +135,12 @@ class Medium final : public MappedCacheMedium {
     mapping_thread_ = {};  // It may still be watching the old file.
     mapping_thread_ = std::jthread(
         [this, map_file = std::move(map_file)](const std::stop_token& stop_token) mutable {
-          post([this, file = map_file(stop_token)]() mutable { adopt_file(std::move(file)); });
+          FileResult file = map_file(stop_token);
+          if (file.ok()) {
+            live_path_ = storage_.get_live_path();
+            update_battery_use(prepare_save(**file));
+          }
+          post([this, file = std::move(file)]() mutable { adopt_file(std::move(file)); });
         });
   }
 
@@ -178,7 +190,7 @@ class Medium final : public MappedCacheMedium {
       file = *std::move(live_file);
       log_info("loaded the cache into shared memory");
     }
-    RETURN_IF_ERROR(storage_.prepare_live_cache(file->get_bytes().size()));
+    RETURN_IF_ERROR(storage_.prepare_live_cache());
     return file;
   }
 
@@ -190,7 +202,25 @@ class Medium final : public MappedCacheMedium {
     return storage_.open_cache();
   }
 
-  static void report_missing_live_cache(const Status& cause) {
+  Status prepare_save(const MappedFile& file) const {
+    return live_path_.empty() ? Status() : storage_.reserve_space(file.get_bytes().size());
+  }
+
+  // A battery only gives an orderly stop the time to save the cache.
+  void update_battery_use(const Status& save_readiness) {
+    if (std::exchange(can_save_, save_readiness.ok()) != save_readiness.ok()) {
+      if (can_save_) {
+        log_info("a stop can save the cache again");
+      } else {
+        log_warning("a stop cannot save the cache, so a declared battery is ignored: {}",
+                    get_message(save_readiness));
+      }
+    }
+    can_use_battery_ = can_save_ && !(lacks_live_cache_ && prefers_live_cache_);
+  }
+
+  void report_missing_live_cache(const Status& cause) {
+    lacks_live_cache_ = true;
     log_warning("the cache stays on its disk, where it is slow and a power loss destroys it: {}",
                 get_message(cause));
   }
@@ -198,10 +228,17 @@ class Medium final : public MappedCacheMedium {
   void watch_file(const MappedFile& file, const std::stop_token& stop_token) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
+    uint64_t watch_count = 0;
     for (std::condition_variable_any timer; !stop_token.stop_requested();
          timer.wait_for(lock, stop_token, watch_interval, [] { return false; })) {
       file.restore_file_size();  // The next boot would quarantine a short file.
-      if (file.is_displaced_from(storage_.get_path())) {
+      if (!file.is_displaced_from(storage_.get_path())) {
+        if (++watch_count % watch_count_per_reservation == 0) {
+          update_battery_use(prepare_save(file));
+        }
+      } else if (const Status status = storage_.restore_directory(); !status.ok()) {
+        update_battery_use(status);  // A stop would lose the cache, so the controller continues.
+      } else {
         log_error("another program has removed or replaced {}", storage_.get_path());
         post([this] { on_displaced(); });
         return;
@@ -216,6 +253,11 @@ class Medium final : public MappedCacheMedium {
   const bool is_battery_backed_;
   const bool is_directory_in_memory_;
   std::atomic<bool> prefers_live_cache_ = false;
+  std::atomic<bool> can_use_battery_ = true;
+  // These three belong to mapping_thread_ while it runs.
+  std::string live_path_;
+  bool can_save_ = true;
+  bool lacks_live_cache_ = false;
   const std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
   std::unique_ptr<MappedFile> file_;
   MappingCallback on_mapped_;

@@ -10,7 +10,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <filesystem>
 #include <thread>
 #include <vector>
 
@@ -238,8 +237,7 @@ Status MappedFile::sync() const {
 bool MappedFile::is_displaced_from(const std::string& path) const {
   struct stat named{};
   if (::stat(path.c_str(), &named) != 0) {
-    return errno == ENOENT &&
-           ::access(std::filesystem::path(path).parent_path().c_str(), F_OK) == 0;
+    return errno == ENOENT;
   }
   struct stat mapped{};
   return ::fstat(file_.get(), &mapped) == 0 &&

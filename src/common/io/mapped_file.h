@@ -32,7 +32,7 @@ class MappedFile {
   Status sync() const;
 
   bool is_in_memory() const { return is_on_tmpfs(file_); }
-  // Returns whether `path` is absent from its directory, or leads to another file.
+  // Returns whether `path` is absent, or leads to another file.
   bool is_displaced_from(const std::string& path) const;
   // Extends the file to the size of the mapping, if another program has truncated it.
   void restore_file_size() const { recovery_.restore_file_size(); }

@@ -16,6 +16,7 @@ class CacheMonitor {
       : file_(std::move(file)), on_exit_(std::move(on_exit)) {}
 
   CacheId get_cache_id() const { return file_.get_identity().cache_id; }
+  bool accepts_writes() const { return file_.get_header().accepts_writes(); }
 
   // Call it once in each `interval`.
   void tick(Duration interval);

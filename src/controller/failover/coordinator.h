@@ -25,7 +25,7 @@ namespace dyad {
 struct CoordinatorOptions {
   ShardOptions shard_options;
   Lsn initial_lsn = 0;
-  bool has_battery = false;
+  std::function<bool()> has_battery;
   Callback<wire::FirmwareReport() const> get_firmware_report;
   std::function<bool()> is_machine_congested;
   Callback<void()> on_progress;

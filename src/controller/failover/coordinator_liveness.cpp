@@ -197,7 +197,7 @@ void Coordinator::refresh_checkpoints_if_awaited() {
 // A partner whose report has not arrived counts as having no battery.
 bool Coordinator::do_both_have_batteries() const {
   const MirrorSession* session = get_session();
-  if (!options_.has_battery || session == nullptr) {
+  if (!options_.has_battery() || session == nullptr) {
     return false;
   }
   const wire::ControllerReport& report = session->get_partner_report() != nullptr
@@ -231,7 +231,8 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_boot_id(options_.shard_options.access.boot_id);
   *report.mutable_firmware() = options_.get_firmware_report();
   report.set_serving(is_listening_);
-  report.set_lacks_battery(!options_.has_battery);
+  report.set_lacks_battery(!options_.has_battery());
+  report.set_awaits_store_commit(cache_monitor_ && !cache_monitor_->accepts_writes());
   report.set_assigned_generation(assigned_generation_);
   report.set_applied_generation(applied_generation_);
   for (const HostPath& path :

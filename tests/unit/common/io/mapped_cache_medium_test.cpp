@@ -203,6 +203,8 @@ TEST_F(LiveCacheTest, SavedCopySurvivesOnlyTheRebootBeforeItsLoad) {
 
 TEST_F(LiveCacheTest, FailedSaveKeepsTheLiveCacheForARetry) {
   ASSERT_OK(create_file(4, "live"));
+  restart_with_live_cache();  // A cache that is in use would reserve its space again.
+  ASSERT_OK(medium_->open());
   const std::string reserve_path = path_ + ".reserve";
   ASSERT_OK(remove_tree(reserve_path));
   ASSERT_OK(create_directories(reserve_path));
@@ -214,6 +216,38 @@ TEST_F(LiveCacheTest, FailedSaveKeepsTheLiveCacheForARetry) {
   ASSERT_OK(medium_->save_cache());
   reboot_machine();
   EXPECT_EQ(view_text(medium_->open().value()), "live");
+}
+
+TEST_F(LiveCacheTest, UsesTheBatteryOnlyWithSpaceForTheSave) {
+  ASSERT_OK(create_file(4, "live"));
+  EXPECT_TRUE(medium_->can_use_battery());
+  restart_with_live_cache();
+  const std::string reserve_path = path_ + ".reserve";
+  ASSERT_OK(remove_tree(reserve_path));
+  ASSERT_OK(create_directories(reserve_path));
+  ASSERT_OK(use_existing_file());
+  EXPECT_FALSE(medium_->can_use_battery());
+
+  ASSERT_OK(remove_tree(reserve_path));
+  ASSERT_OK(run_until(*loop_, [&] { return medium_->can_use_battery(); }));
+  EXPECT_TRUE(path_exists(reserve_path));
+}
+
+TEST_F(LiveCacheTest, IsSavedAndRemovedAfterTheLossOfItsLinkOrDirectory) {
+  for (const std::string& removed_path : {path_, directory_.get_path()}) {
+    restart_with_live_cache();
+    bool is_displaced = false;
+    medium_->on_displaced = [&] { is_displaced = true; };
+    ASSERT_OK(create_file(4, "live"));
+    const std::string live_path = read_symlink(path_);
+    const TemporaryDirectory destination;
+    ASSERT_EQ(::rename(removed_path.c_str(), destination.get_path("removed").c_str()), 0);
+    ASSERT_OK(run_until(*loop_, [&] { return is_displaced; }));
+
+    ASSERT_OK(medium_->save_cache());
+    EXPECT_EQ(read_file(path_, kib).value(), "live");
+    EXPECT_FALSE(path_exists(live_path));
+  }
 }
 
 TEST_F(LiveCacheTest, ReturnsToItsDirectoryAtALowerFormatLevel) {
