@@ -361,7 +361,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [iqn], properties: {iqn: {type: string}}}
+            schema: {type: object, required: [iqn], properties: {iqn: {type: string}, force: {type: boolean}}}
             example: {iqn: "iqn.2025-01.com.example:db1"}
       responses: *host_responses
   /v1/hosts/{host}/chap:
@@ -661,7 +661,10 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [listen], properties: {listen: *strings, advertised: *strings}}
+            schema:
+              type: object
+              required: [listen]
+              properties: {listen: *strings, advertised: *strings, force: {type: boolean}}
             example: {listen: []}
       responses: *controller_responses
   /v1/controllers/{controller}/drain:
@@ -690,7 +693,9 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A random value. A retry with the same key and contents is not applied again.
+      description: >-
+        A random value. A retry with the same key and contents is not applied again. If a later
+        change has deleted the volume or host, the reply has only `name` and `deleted`.
       schema: {type: string}
 
   responses:

@@ -40,6 +40,26 @@ def test_connected_host_loses_a_volume_only_with_force(lab):
     lab.run_command("host", "remove", "host1")
 
 
+def test_retry_succeeds_after_the_deletion_of_its_object(lab):
+    lab.create()
+    for path, fields, action, action_fields in [
+        ("/v1/volumes", {"size_bytes": 4096}, "resize", {"size_bytes": 8192}),
+        ("/v1/hosts", {"iqn": HOST_IQN}, "map", {"all_volumes": True}),
+    ]:
+        changes = [
+            (path, {"name": "temporary", **fields}),
+            (f"{path}/temporary/{action}", action_fields),
+        ]
+        headers = {"Idempotency-Key": "key"}
+        for change in changes:
+            assert send_request(lab, "a", "POST", *change, headers)[0] == 200
+        deletion_reply = send_request(lab, "a", "DELETE", f"{path}/temporary")
+        assert deletion_reply[0] == 200
+        for change in changes:
+            assert send_request(lab, "b", "POST", *change, headers) == deletion_reply
+        assert send_request(lab, "b", "POST", *changes[1])[0] == 404
+
+
 @pytest.mark.parametrize("image", [CURRENT_IMAGE, PREVIOUS_IMAGE], ids=lambda image: image.stem)
 def test_load_generator_removes_its_temporary_host(lab, image):
     lab.create(firmware=image)

@@ -79,6 +79,11 @@ std::string format_size_member(const Json& document, const char* key) {
   return value.is_null() ? "unknown" : format_size(value.get<uint64_t>());
 }
 
+std::string format_later_deletion(const Json& document) {
+  return fmt::format("The change was applied, and a later one has deleted {}.\n",
+                     format_member(document, "name"));
+}
+
 StatusOr<Json> explain_timeout(StatusOr<Json> result, std::string_view pending_state) {
   if (absl::IsDeadlineExceeded(result.status())) {
     return make_error(StatusCode::kDeadlineExceeded, "{}; {}: see 'dyad status'",

@@ -36,6 +36,8 @@ void set_array_action(const Command& command, std::function<Status(ArraySession&
 // Return a member of `document` as text. Null is empty, and an array is joined with commas.
 std::string format_member(const Json& document, const char* key);
 std::string format_size_member(const Json& document, const char* key);
+// For the reply to a change, if it has the member "deleted" instead of the changed object.
+std::string format_later_deletion(const Json& document);
 
 // Adds `pending_state`, such as "the drain continues", to an error of Client::wait_until.
 StatusOr<Json> explain_timeout(StatusOr<Json> result, std::string_view pending_state);

@@ -105,6 +105,8 @@ void add_iscsi_portals_command(const Command& parent) {
   const auto& advertised =
       command.add_list("--advertise", "Each portal's address for hosts, if it differs; repeatable");
   const bool& has_none = command.add_flag("--none", "Remove all its iSCSI portals");
+  const bool& force =
+      command.add_flag("--force", "Even if a removed portal has a host's last path");
   set_array_action(command, [&](ArraySession& session) -> Status {
     ASSIGN_OR_RETURN(const Slot slot, parse_slot(slot_name));
     if (listen.empty() != has_none) {
@@ -112,7 +114,8 @@ void add_iscsi_portals_command(const Command& parent) {
     }
     const Json body{{"listen", listen}, {"advertised", advertised.empty() ? listen : advertised}};
     return session.print_result(
-        session.post_change(get_controller_path(slot) + "/iscsi-portals", body),
+        session.send_forcible_change("POST", get_controller_path(slot) + "/iscsi-portals", force,
+                                     body),
         [&](const Json& controller) {
           return fmt::format("iSCSI portals of controller {}: {}\n", to_string(slot),
                              format_member(controller, "iscsi_portals"));

@@ -36,7 +36,9 @@ std::string format_hosts(const Json& hosts) {
   return format_table(table);
 }
 
-std::string format_host(const Json& host) { return format_hosts(Json::array({host})); }
+std::string format_host(const Json& host) {
+  return host.contains("deleted") ? format_later_deletion(host) : format_hosts(Json::array({host}));
+}
 
 void add_add_command(const Command& parent) {
   const Command command = parent.add_subcommand("add", "Add a host, with no volumes mapped");
@@ -55,23 +57,30 @@ Status list_hosts(ArraySession& session) {
 }
 
 Status change_host(ArraySession& session, const std::string& name, const std::string& action,
-                   const Json& body) {
+                   const Json& body, bool force = false) {
   ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
-  return session.print_result(session.post_change(path + "/" + action, body), format_host);
+  return session.print_result(
+      session.send_forcible_change("POST", path + "/" + action, force, body), format_host);
+}
+
+const bool& add_force_flag(const Command& command) {
+  return command.add_flag("--force", "Even if the host is connected, so that its I/O fails");
 }
 
 void add_iqn_commands(const Command& parent) {
   const Command set = parent.add_subcommand("set-iqn", "Set or replace a host's iSCSI name");
   const std::string& name = set.add_argument("HOST", "The host");
   const std::string& iqn = set.add_argument("IQN", "From /etc/iscsi/initiatorname.iscsi");
+  const bool& force = add_force_flag(set);
   set_array_action(set, [&](ArraySession& session) {
-    return change_host(session, name, "iqn", {{"iqn", iqn}});
+    return change_host(session, name, "iqn", {{"iqn", iqn}}, force);
   });
 
   const Command clear = parent.add_subcommand("clear-iqn", "End a host's access through iSCSI");
   const std::string& cleared_name = clear.add_argument("HOST", "The host, which must have an NQN");
+  const bool& force_clear = add_force_flag(clear);
   set_array_action(clear, [&](ArraySession& session) {
-    return change_host(session, cleared_name, "iqn", {{"iqn", ""}});
+    return change_host(session, cleared_name, "iqn", {{"iqn", ""}}, force_clear);
   });
 }
 
@@ -168,10 +177,6 @@ std::function<Json()> add_volume_selection(const Command& command) {
   return [&] { return Json{{"volumes", volumes}, {"all_volumes", all}}; };
 }
 
-const bool& add_force_flag(const Command& command) {
-  return command.add_flag("--force", "Even if the host is connected, so that its I/O fails");
-}
-
 void add_map_command(const Command& parent) {
   const Command command = parent.add_subcommand("map", "Give a host access to volumes");
   const std::string& name = command.add_argument("HOST", "The host");
@@ -194,9 +199,7 @@ void add_unmap_command(const Command& parent) {
   const auto get_fields = add_volume_selection(command);
   const bool& force = add_force_flag(command);
   set_array_action(command, [&, get_fields](ArraySession& session) -> Status {
-    ASSIGN_OR_RETURN(const std::string path, get_host_path(name));
-    return session.print_result(
-        session.send_forcible_change("POST", path + "/unmap", force, get_fields()), format_host);
+    return change_host(session, name, "unmap", get_fields(), force);
   });
 }
 

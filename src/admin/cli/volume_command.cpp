@@ -39,7 +39,10 @@ std::string format_volumes(const Json& volumes) {
   return format_table(table);
 }
 
-std::string format_volume(const Json& volume) { return format_volumes(Json::array({volume})); }
+std::string format_volume(const Json& volume) {
+  return volume.contains("deleted") ? format_later_deletion(volume)
+                                    : format_volumes(Json::array({volume}));
+}
 
 bool is_served(const Json& volume) { return volume.at("served") == true; }
 
@@ -47,13 +50,16 @@ bool is_moved(const Json& volume) {
   return is_served(volume) && volume.at("owner") == volume.at("preferred_owner");
 }
 
-// Waits until `is_done` holds for the volume at `path`, and prints the volume.
-Status wait_for_volume(ArraySession& session, const std::string& path,
+// Waits until `is_done` holds for the changed volume, or it is deleted, and prints it.
+Status wait_for_volume(ArraySession& session, const std::string& name,
                        bool (*is_done)(const Json&)) {
-  return session.print_result(
-      explain_timeout(session.client.wait_until(path, is_done, serve_timeout),
-                      "the change is stored, but has not taken effect yet"),
-      format_volume);
+  ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+  StatusOr<Json> volume = explain_timeout(session.client.wait_until(path, is_done, serve_timeout),
+                                          "the change is stored, but has not taken effect yet");
+  if (absl::IsNotFound(volume.status())) {
+    volume = Json{{"name", name}, {"deleted", true}};
+  }
+  return session.print_result(volume, format_volume);
 }
 
 void add_create_command(const Command& parent) {
@@ -69,7 +75,7 @@ void add_create_command(const Command& parent) {
     ASSIGN_OR_RETURN(body["size_bytes"], parse_size(size));
     ASSIGN_OR_RETURN(body["block_bytes"], parse_size(block_size));
     RETURN_IF_ERROR(session.post_change("/v1/volumes", body).status());
-    return wait_for_volume(session, path, is_served);
+    return wait_for_volume(session, name, is_served);
   });
 }
 
@@ -86,7 +92,7 @@ void add_resize_command(const Command& parent) {
     ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
     ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(size));
     RETURN_IF_ERROR(session.post_change(path + "/resize", {{"size_bytes", size_bytes}}).status());
-    return wait_for_volume(session, path, is_served);
+    return wait_for_volume(session, name, is_served);
   });
 }
 
@@ -97,7 +103,7 @@ void add_move_command(const Command& parent) {
   set_array_action(command, [&](ArraySession& session) -> Status {
     ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
     RETURN_IF_ERROR(session.post_change(path + "/move", {{"owner", owner}}).status());
-    return wait_for_volume(session, path, is_moved);
+    return wait_for_volume(session, name, is_moved);
   });
 }
 
@@ -134,6 +140,9 @@ void add_limit_command(const Command& parent) {
 }
 
 std::string format_reservations(const Json& reservations) {
+  if (reservations.contains("deleted")) {
+    return format_later_deletion(reservations);
+  }
   TextTable table{{"HOST", "PROTOCOL", "KEY", "HOLDER"}};
   for (const Json& entry : reservations.at("registrations")) {
     table.push_back({format_member(entry, "host"), format_member(entry, "protocol"),

@@ -241,7 +241,7 @@ def test_registration_does_not_pass_to_the_next_iqn_of_its_host_entry(lab, statu
     renamed_iqn, read_keys = "iqn.2025-01.example:renamed", struct.pack(">B6xHx", 0x5E, 512)
     for key, iqn in enumerate([HOST_IQN, OTHER_HOST_IQN], start=1):
         assert change_reservation(log_in(status, "a", iqn), REGISTER, 0, key) == GOOD
-    lab.run_command("host", "set-iqn", "host1", renamed_iqn)
+    lab.run_command("host", "set-iqn", "host1", renamed_iqn, "--force")
     assert log_in(status, "a", renamed_iqn).read_data(0, read_keys, 512)[8:] == (2).to_bytes(8)
 
 

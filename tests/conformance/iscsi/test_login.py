@@ -88,7 +88,7 @@ def test_session_ends_on_reinstatement_and_on_a_new_iqn(lab, status):
     with pytest.raises(ConnectionError):
         replaced_session.finish_command()
     assert session.execute(0, TEST_UNIT_READY)[0] == GOOD
-    lab.run_command("host", "set-iqn", "host1", "iqn.2025-01.example:renamed")
+    lab.run_command("host", "set-iqn", "host1", "iqn.2025-01.example:renamed", "--force")
     with pytest.raises(ConnectionError):
         session.execute(0, TEST_UNIT_READY)
 

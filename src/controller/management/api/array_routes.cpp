@@ -43,7 +43,8 @@ StatusOr<Json> handle_get_controller(RequestContext& context, const std::string&
 
 StatusOr<Json> handle_set_iscsi_portals(RequestContext& context, const std::string& name) {
   using Addresses = std::vector<std::string>;
-  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"listen", "advertised"}));
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"listen", "advertised", "force"}));
   ASSIGN_OR_RETURN(const Slot slot, parse_slot(name));
   ASSIGN_OR_RETURN(const Addresses listen, fields.get_value<Addresses>("listen"));
   ASSIGN_OR_RETURN(const Addresses advertised, fields.get_value<Addresses>("advertised", listen));
@@ -56,9 +57,8 @@ StatusOr<Json> handle_set_iscsi_portals(RequestContext& context, const std::stri
     ASSIGN_OR_RETURN(ports[index].listen, parse_endpoint(listen[index]));
     ASSIGN_OR_RETURN(ports[index].advertised, parse_endpoint(advertised[index]));
   }
-  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
-    return set_iscsi_ports(config, slot, ports);
-  }));
+  RETURN_IF_ERROR(context.revoke_access(
+      fields, [=](wire::ArrayConfig& config) { return set_iscsi_ports(config, slot, ports); }));
   return handle_get_controller(context, name);
 }
 

@@ -31,19 +31,6 @@ Json describe_portals(const google::protobuf::RepeatedPtrField<wire::PortConfig>
   return portals;
 }
 
-const wire::PortConfig* find_port(const wire::ArrayConfig& config, Slot serving_slot,
-                                  const wire::HostPath& path) {
-  const bool is_adopted = path.port_index() >= first_adopted_port_index;
-  const wire::SlotConfig& slot =
-      get_slot_config(config, is_adopted ? get_partner(serving_slot) : serving_slot);
-  const uint32_t index = path.port_index() - (is_adopted ? first_adopted_port_index : 0);
-  if (path.is_iscsi()) {
-    return find_iscsi_port(slot, index);
-  }
-  return std::cmp_less(index, slot.nvme_ports_size()) ? &slot.nvme_ports(static_cast<int>(index))
-                                                      : nullptr;
-}
-
 Json describe_portal_takeover(const wire::PortalReport& portals) {
   const bool is_known = portals.state() != wire::PortalReport::STARTING;
   const auto& addresses = portals.adopted_addresses();
@@ -186,23 +173,22 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
   for (const CacheId cache_id : volume_view.required_cache_ids) {
     required_cache_ids.push_back(format_id(cache_id));
   }
-  return {
-      {"name", volume.name()},
-      {"id", volume.id()},
-      {"nsid", volume.nsid()},
-      {"lun", get_host_visible_lun(get_default_lun(volume))},
-      {"uuid", format_uuid(volume.uuid())},
-      {"size_bytes", volume.size_bytes()},
-      {"used_bytes", used_bytes ? Json(*used_bytes) : Json()},
-      {"block_bytes", volume.block_bytes()},
-      {"max_iops", volume.max_operations_per_second()},
-      {"max_bytes_per_second", volume.max_bytes_per_second()},
-      {"owner", describe_slot(volume_view.owner)},
-      {"preferred_owner", to_string(to_slot(volume.preferred_slot()))},
-      {"epoch", volume_view.epoch},
-      {"state", to_string(view.enclosure_reachable ? volume_view.state : RedundancyState::offline)},
-      {"served", is_volume_served(view, volume.id())},
-      {"required_cache_ids", std::move(required_cache_ids)}};
+  return {{"name", volume.name()},
+          {"id", volume.id()},
+          {"nsid", volume.nsid()},
+          {"lun", get_host_visible_lun(get_default_lun(volume))},
+          {"uuid", format_uuid(volume.uuid())},
+          {"size_bytes", volume.size_bytes()},
+          {"used_bytes", used_bytes ? Json(*used_bytes) : Json()},
+          {"block_bytes", volume.block_bytes()},
+          {"max_iops", volume.max_operations_per_second()},
+          {"max_bytes_per_second", volume.max_bytes_per_second()},
+          {"owner", describe_slot(volume_view.owner)},
+          {"preferred_owner", to_string(to_slot(volume.preferred_slot()))},
+          {"epoch", volume_view.epoch},
+          {"state", to_string(can_serve_io(view) ? volume_view.state : RedundancyState::offline)},
+          {"served", is_volume_served(view, volume.id())},
+          {"required_cache_ids", std::move(required_cache_ids)}};
 }
 
 Json describe_volumes(const ArrayView& view) {

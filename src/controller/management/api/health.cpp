@@ -6,9 +6,11 @@
 #include "common/base/limits.h"
 #include "common/config/array_config.h"
 #include "common/config/feature_use.h"
-#include "common/config/host_edits.h"
+#include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
+#include "controller/control_plane/shutdown.h"
+#include "controller/frontend/common/front_end.h"
 
 namespace dyad::api {
 namespace {
@@ -89,8 +91,13 @@ std::optional<Diagnosis> diagnose_controller(const ArrayView& view, Slot slot) {
 
 }  // namespace
 
+bool can_serve_io(const ArrayView& view) {
+  return view.enclosure_reachable &&
+         !is_shutting_down(*view.config, get_live_report(view, view.local_slot).boot_id());
+}
+
 RedundancyState get_array_state(const ArrayView& view) {
-  return view.enclosure_reachable ? view.state : RedundancyState::offline;
+  return can_serve_io(view) ? view.state : RedundancyState::offline;
 }
 
 Diagnosis diagnose_array(const ArrayView& view) {
@@ -104,6 +111,10 @@ Diagnosis diagnose_array(const ArrayView& view) {
     return {fmt::format("Controller {} cannot reach the enclosure, so this report may be outdated.",
                         to_string(view.local_slot)),
             "Check the enclosure and its network links. I/O resumes by itself."};
+  }
+  if (get_shutdown_phase(view) != ShutdownPhase::none) {
+    return {"The array is shutting down, so all host I/O waits.",
+            "Run 'dyad shutdown' to finish, or 'dyad shutdown --cancel' to resume I/O."};
   }
   if (view.state == RedundancyState::redundant) {
     return {};
@@ -140,6 +151,19 @@ std::string_view get_power_loss_protection(const ArrayView& view) {
 const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot) {
   const ControllerView& controller = view.controllers[to_index(slot)];
   return controller.online ? controller.report : wire::ControllerReport::default_instance();
+}
+
+const wire::PortConfig* find_port(const wire::ArrayConfig& config, Slot serving_slot,
+                                  const wire::HostPath& path) {
+  const bool is_adopted = path.port_index() >= first_adopted_port_index;
+  const wire::SlotConfig& slot =
+      get_slot_config(config, is_adopted ? get_partner(serving_slot) : serving_slot);
+  const uint32_t index = path.port_index() - (is_adopted ? first_adopted_port_index : 0);
+  if (path.is_iscsi()) {
+    return find_iscsi_port(slot, index);
+  }
+  return std::cmp_less(index, slot.nvme_ports_size()) ? &slot.nvme_ports(static_cast<int>(index))
+                                                      : nullptr;
 }
 
 size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id) {
@@ -195,7 +219,7 @@ size_t count_volumes_without_cache(const ArrayView& view) {
 
 bool is_volume_served(const ArrayView& view, VolumeId volume_id) {
   const VolumeView& volume = get_volume_view(view, volume_id);
-  return view.enclosure_reachable && volume.owner && !is_offline(volume) &&
+  return can_serve_io(view) && volume.owner && !is_offline(volume) &&
          has_applied_generation(view, *volume.owner) &&
          (!view.mirror_connected || has_applied_generation(view, get_partner(*volume.owner)));
 }
@@ -241,29 +265,6 @@ Status check_no_dependent_hosts(const ArrayView& view, Slot slot) {
                     "cannot drain controller {}: it has the last path of {} host(s), such as '{}'; "
                     "connect them to controller {}, or use --force",
                     to_string(slot), names.size(), names.front(), to_string(get_partner(slot)));
-}
-
-Status check_connected_hosts_keep_access(const ArrayView& view,
-                                         const wire::ArrayConfig& next_config) {
-  for (const wire::HostConfig& host : view.config->hosts()) {
-    const wire::HostConfig& next_host =
-        *find_host(next_config, host.name()).value_or(&wire::HostConfig::default_instance());
-    if (next_host.maps_all_volumes() == host.maps_all_volumes() &&
-        std::ranges::equal(next_host.volume_ids(), host.volume_ids())) {
-      continue;
-    }
-    const auto& volumes = view.config->volumes();
-    const auto lost_volume = std::find_if(volumes.begin(), volumes.end(), [&](const auto& volume) {
-      return is_volume_mapped(host, volume.id()) && !is_volume_mapped(next_host, volume.id());
-    });
-    if (lost_volume != volumes.end() && is_host_connected(view, host.id())) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "host '{}' is connected and may be using volume '{}': disconnect it first, "
-                        "or use --force",
-                        host.name(), lost_volume->name());
-    }
-  }
-  return {};
 }
 
 bool is_safe_to_remove(const ArrayView& view, Slot slot) {

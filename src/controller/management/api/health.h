@@ -13,7 +13,9 @@ struct Diagnosis {
   std::string remedy;
 };
 
-// Without the enclosure, I/O waits, so the array is offline whatever the modes of its volumes.
+// Without the enclosure or in a shutdown, all I/O waits.
+bool can_serve_io(const ArrayView& view);
+// An array that cannot serve I/O is offline, whatever the modes of its volumes.
 RedundancyState get_array_state(const ArrayView& view);
 Diagnosis diagnose_array(const ArrayView& view);
 // Returns what keeps acknowledged writes through a power loss of all machines: "battery", "journal"
@@ -22,6 +24,9 @@ std::string_view get_power_loss_protection(const ArrayView& view);
 
 // Returns an empty report for an offline controller, whose last one does not describe the present.
 const wire::ControllerReport& get_live_report(const ArrayView& view, Slot slot);
+// Returns the port of a path that `serving_slot` reports, or null if `config` lacks it.
+const wire::PortConfig* find_port(const wire::ArrayConfig& config, Slot serving_slot,
+                                  const wire::HostPath& path);
 size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id);
 bool is_host_connected(const ArrayView& view, HostId host_id);
 // Returns the names of the hosts whose NVMe paths, or whose iSCSI paths, all lead to `slot`.
@@ -44,10 +49,6 @@ Status check_move_target(const ArrayView& view, Slot slot);
 Status check_drain(const ArrayView& view, Slot slot);
 // Fails if a new drain of `slot` would take a host's last path.
 Status check_no_dependent_hosts(const ArrayView& view, Slot slot);
-
-// Fails if `next_config` takes a volume from a host that has a live path.
-Status check_connected_hosts_keep_access(const ArrayView& view,
-                                         const wire::ArrayConfig& next_config);
 
 // The drain has completed: pulling the controller would leave no data with a single copy.
 bool is_safe_to_remove(const ArrayView& view, Slot slot);

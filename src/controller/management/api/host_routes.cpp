@@ -2,7 +2,6 @@
 
 #include "common/config/host_edits.h"
 #include "controller/management/api/documents.h"
-#include "controller/management/api/health.h"
 #include "controller/management/api/routes.h"
 
 namespace dyad::api {
@@ -19,8 +18,11 @@ StatusOr<Json> handle_list_hosts(RequestContext& context, const std::string&) {
 
 StatusOr<Json> handle_get_host(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
-  ASSIGN_OR_RETURN(const wire::HostConfig* host, find_host(*view.config, name));
-  return describe_host(view, *host);
+  const StatusOr<const wire::HostConfig*> host = find_host(*view.config, name);
+  if (!host.ok()) {
+    return context.describe_missing_object(name, host.status());
+  }
+  return describe_host(view, **host);
 }
 
 StatusOr<VolumeSelection> get_volume_selection(const RequestFields& fields) {
@@ -52,16 +54,6 @@ StatusOr<VolumeSelection> get_required_selection(const RequestFields& fields) {
   return selection;
 }
 
-// Applies `edit_config`. Without the field "force", it must not affect a connected host.
-Status revoke_access(RequestContext& context, const RequestFields& fields,
-                     const std::function<Status(wire::ArrayConfig&)>& edit_config) {
-  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
-  return context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
-    RETURN_IF_ERROR(edit_config(config));
-    return force ? Status() : check_connected_hosts_keep_access(view, config);
-  });
-}
-
 StatusOr<Json> handle_map_volumes(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields,
                    context.read_fields({"volumes", "all_volumes", "lun"}));
@@ -82,18 +74,16 @@ StatusOr<Json> handle_unmap_volumes(RequestContext& context, const std::string& 
   ASSIGN_OR_RETURN(const RequestFields fields,
                    context.read_fields({"volumes", "all_volumes", "force"}));
   ASSIGN_OR_RETURN(const VolumeSelection selection, get_required_selection(fields));
-  RETURN_IF_ERROR(revoke_access(context, fields, [=](wire::ArrayConfig& config) {
-    return unmap_volumes(config, name, selection);
-  }));
+  RETURN_IF_ERROR(context.revoke_access(
+      fields, [=](wire::ArrayConfig& config) { return unmap_volumes(config, name, selection); }));
   return handle_get_host(context, name);
 }
 
 StatusOr<Json> handle_set_iqn(RequestContext& context, const std::string& name) {
-  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"iqn"}));
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"iqn", "force"}));
   ASSIGN_OR_RETURN(const std::string iqn, fields.get_value<std::string>("iqn"));
-  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
-    return set_host_iqn(config, name, iqn);
-  }));
+  RETURN_IF_ERROR(context.revoke_access(
+      fields, [=](wire::ArrayConfig& config) { return set_host_iqn(config, name, iqn); }));
   return handle_get_host(context, name);
 }
 
@@ -138,8 +128,8 @@ StatusOr<Json> handle_set_dhchap(RequestContext& context, const std::string& nam
 
 StatusOr<Json> handle_remove_host(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
-  RETURN_IF_ERROR(revoke_access(
-      context, fields, [name](wire::ArrayConfig& config) { return remove_host(config, name); }));
+  RETURN_IF_ERROR(context.revoke_access(
+      fields, [name](wire::ArrayConfig& config) { return remove_host(config, name); }));
   return Json{{"name", name}, {"deleted", true}};
 }
 

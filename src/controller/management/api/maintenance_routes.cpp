@@ -139,7 +139,6 @@ StatusOr<Json> handle_recover_volume(RequestContext& context, const std::string&
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"accept_data_loss"}));
   ASSIGN_OR_RETURN(const bool accepts_loss, fields.get_value<bool>("accept_data_loss", false));
   ASSIGN_OR_RETURN(const ArrayView offline_view, context.get_view());
-  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(*offline_view.config, name));
   RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
     for (wire::VolumeConfig& candidate : *config.mutable_volumes()) {
       if (candidate.name() == name) {
@@ -148,7 +147,11 @@ StatusOr<Json> handle_recover_volume(RequestContext& context, const std::string&
     }
     return find_volume(config, name).status();
   }));
-  return Json{{"name", name}, {"possible_loss", describe_possible_loss(offline_view, *volume)}};
+  const StatusOr<const wire::VolumeConfig*> volume = find_volume(*offline_view.config, name);
+  if (!volume.ok()) {
+    return context.describe_missing_object(name, volume.status());
+  }
+  return Json{{"name", name}, {"possible_loss", describe_possible_loss(offline_view, **volume)}};
 }
 
 constexpr auto maintenance_routes = std::to_array<Route>({

@@ -2,11 +2,14 @@
 
 #include <absl/strings/escaping.h>
 
+#include <nlohmann/json.hpp>
+
 #include "common/config/access_edits.h"
 #include "common/config/array_config.h"
 #include "common/config/credentials.h"
 #include "controller/management/api/access_control.h"
 #include "controller/management/api/health.h"
+#include "controller/management/api/host_guard.h"
 
 namespace dyad::api {
 namespace {
@@ -112,13 +115,33 @@ Status RequestContext::update_config(ConfigMutation mutation) {
   audit_entry.set_client_address(request_.peer.host);
   audit_entry.set_request(describe_request());
   const TimePoint deadline = request_.get_deadline();
-  return services_.bridge.run_operation<Status>(
+  Status status = services_.bridge.run_operation<Status>(
       deadline, [control_plane = services_.control_plane,
                  mutation = guard_mutation(std::move(mutation), compute_request_id(), deadline,
                                            token_.sha256(), std::move(audit_entry))](
                     Callback<void(Status)> on_done) mutable {
         control_plane->update_config(std::move(mutation), std::move(on_done));
       });
+  is_change_applied_ = status.ok();
+  return status;
+}
+
+Status RequestContext::revoke_access(const RequestFields& fields,
+                                     std::function<Status(wire::ArrayConfig&)> edit_config) {
+  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
+  return update_config([force, edit_config = std::move(edit_config)](const ArrayView& view,
+                                                                     wire::ArrayConfig& config) {
+    RETURN_IF_ERROR(edit_config(config));
+    return force ? Status() : check_connected_hosts_keep_access(view, config);
+  });
+}
+
+StatusOr<Json> RequestContext::describe_missing_object(const std::string& name,
+                                                       const Status& error) const {
+  if (!is_change_applied_) {
+    return error;
+  }
+  return Json{{"name", name}, {"deleted", true}};
 }
 
 // The hash covers the contents, so a different change that reuses an ID is not taken for a retry.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/protocol/management.h"
 #include "controller/control_plane/control_plane.h"
 #include "controller/management/api/control_bridge.h"
 #include "controller/management/api/https_server.h"
@@ -54,6 +55,12 @@ class RequestContext {
   // Applies `mutation`, unless an earlier request with the same ID and contents has been applied.
   // Call read_fields first. `mutation` must own what it uses: see ControlBridge::Operation.
   Status update_config(ConfigMutation mutation);
+  // As update_config. Without the field "force", `edit_config` must not affect a connected host.
+  Status revoke_access(const RequestFields& fields,
+                       std::function<Status(wire::ArrayConfig&)> edit_config);
+  // Returns the reply for the object `name`, whose lookup has failed with `error`. A change that
+  // has been applied must succeed, even if a later one has deleted its object.
+  StatusOr<Json> describe_missing_object(const std::string& name, const Status& error) const;
 
   template <typename Result>
   Result call_agent(Callback<void(upgrade::Agent&, Callback<void(Result)>)> operation) {
@@ -85,6 +92,7 @@ class RequestContext {
   std::string body_;
   std::string field_text_;
   std::optional<uint64_t> current_generation_;
+  bool is_change_applied_ = false;
 };
 
 }  // namespace dyad::api

@@ -18,8 +18,11 @@ StatusOr<Json> handle_list_volumes(RequestContext& context, const std::string&) 
 
 StatusOr<Json> handle_get_volume(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
-  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(*view.config, name));
-  return describe_volume(view, *volume);
+  const StatusOr<const wire::VolumeConfig*> volume = find_volume(*view.config, name);
+  if (!volume.ok()) {
+    return context.describe_missing_object(name, volume.status());
+  }
+  return describe_volume(view, **volume);
 }
 
 StatusOr<Json> handle_create_volume(RequestContext& context, const std::string&) {
@@ -101,8 +104,11 @@ StatusOr<Json> handle_get_reservations(RequestContext& context, const std::strin
                                   "write-exclusive-all-registrants",
                                   "exclusive-access-all-registrants"};
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
-  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(*view.config, name));
-  const HostReservations state = get_host_reservations(*volume);
+  const StatusOr<const wire::VolumeConfig*> volume = find_volume(*view.config, name);
+  if (!volume.ok()) {
+    return context.describe_missing_object(name, volume.status());
+  }
+  const HostReservations state = get_host_reservations(**volume);
   Json registrations = Json::array();
   for (const Registration& registration : state.registrations) {
     registrations.push_back(describe_registration(*view.config, registration));
@@ -120,25 +126,11 @@ StatusOr<Json> handle_clear_reservations(RequestContext& context, const std::str
   return handle_get_reservations(context, name);
 }
 
-// delete_volume itself refuses a volume that a host maps by name.
-Status check_no_host_uses_all_volumes(const ArrayView& view, const std::string& volume_name) {
-  for (const wire::HostConfig& host : view.config->hosts()) {
-    if (host.maps_all_volumes() && is_host_connected(view, host.id())) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "host '{}' is connected to volume '{}': unmap it first, or use --force",
-                        host.name(), volume_name);
-    }
-  }
-  return {};
-}
-
 StatusOr<Json> handle_delete_volume(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
   ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
-  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
-    RETURN_IF_ERROR(delete_volume(config, name, force));
-    return force ? Status() : check_no_host_uses_all_volumes(view, name);
-  }));
+  RETURN_IF_ERROR(context.revoke_access(
+      fields, [=](wire::ArrayConfig& config) { return delete_volume(config, name, force); }));
   return Json{{"name", name}, {"deleted", true}};
 }
 
