@@ -97,6 +97,55 @@ def test_restore_cache_brings_back_the_writes_of_two_lost_controllers(lab, tmp_p
     verify_data(lab, history)
 
 
+def test_restore_cache_refuses_damaged_foreign_and_temporary_files(lab, tmp_path):
+    def expect_refusal(expected_error, contents, path=tmp_path / "saved-cache"):
+        path.write_bytes(contents)
+        result = run_node_command(lab, "a", "restore-cache", path, check=False)
+        assert result.returncode != 0 and expected_error in result.stderr
+        assert path.read_bytes() == contents
+        assert not get_cache_path(lab, "a").exists()
+
+    def zero_range(start, end):
+        return saved_contents[:start] + bytes(end - start) + saved_contents[end:]
+
+    lab.create(**ARRAY_OPTIONS)
+    lab.stop()
+    foreign_contents = get_cache_path(lab, "a").read_bytes()
+    lab.stop("--remove")
+    create_dirty_array(lab)
+    lab.inject_fault("kill", "both")
+    saved_contents = get_cache_path(lab, "a").read_bytes()
+    lab.inject_fault("battery-failure", "a")
+
+    entries_offset, descriptors_offset = 4096, 20480
+    pages_offset = len(saved_contents) - (16 << 20)
+    expect_refusal("different arrays", foreign_contents)
+    expect_refusal("its entry at", zero_range(entries_offset, len(saved_contents)))
+    expect_refusal("0 records of volume 'vol1'", zero_range(descriptors_offset, pages_offset))
+    expect_refusal("its record in", zero_range(pages_offset, len(saved_contents)))
+    for suffix in (".new", ".reserve"):
+        expect_refusal("rename it", saved_contents, get_cache_path(lab, "a").with_suffix(suffix))
+    lab.inject_fault("kill", "enclosure")
+    expect_refusal("start the enclosure", foreign_contents)
+
+
+def test_writes_are_journaled_while_a_cache_cannot_be_saved(disk_lab):
+    lab = disk_lab
+    lab.create(**ARRAY_OPTIONS)
+    lab.stop()
+    reserve_path = get_cache_path(lab, "a").with_suffix(".reserve")
+    reserve_path.mkdir()
+    lab.start()
+    lab.wait_for_status(lambda status: status["power_loss_protection"] == "journal", "the journal")
+    history = lab.run_job("write", "rw=write bs=64k")
+    lab.inject_fault("battery-failure", "both")
+    lab.start()
+    verify_data(lab, history)
+
+    reserve_path.rmdir()
+    lab.wait_for_status(lambda status: status["power_loss_protection"] == "battery", "the battery")
+
+
 def test_battery_saves_the_live_cache_in_a_power_loss(disk_lab):
     lab = disk_lab
     history = create_dirty_array(lab)

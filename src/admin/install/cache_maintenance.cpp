@@ -1,5 +1,7 @@
 #include "admin/install/cache_maintenance.h"
 
+#include "admin/install/cache_verification.h"
+#include "admin/provision/enclosure_session.h"
 #include "common/config/node_config.h"
 #include "common/io/mapped_cache_medium.h"
 #include "controller/datapath/cache/cache_file.h"
@@ -36,6 +38,31 @@ Status make_unusable_error(const std::string& path, std::string_view cause) {
   return make_error(StatusCode::kDataLoss, "{} is not a usable cache file: {}", path, cause);
 }
 
+StatusOr<wire::ArrayConfig> read_array_config(const std::string& config_path) {
+  ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
+  ASSIGN_OR_RETURN(const std::string secret, read_secret_file(config.secret_file));
+  ASSIGN_OR_RETURN(EnclosureSession enclosure, EnclosureSession::open(config.enclosure, secret));
+  ASSIGN_OR_RETURN(const ReservationTable table, enclosure.read_table());
+  return decode_array_config(table);
+}
+
+// The drives identify the array. While the enclosure is down, the existing cache does.
+Status check_source_array(const CacheFile& source, const std::string& source_path,
+                          const StatusOr<wire::ArrayConfig>& config,
+                          const StatusOr<CacheFile>& existing) {
+  if (!config.ok() && !existing.ok()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "cannot check that {} belongs to this array: {}; start the enclosure first",
+                      source_path, get_message(config.status()));
+  }
+  const auto& source_uuid = source.get_identity().array_uuid;
+  if (config.ok() ? view_text(view_struct(source_uuid)) != config->uuid()
+                  : source_uuid != existing->get_identity().array_uuid) {
+    return make_input_error("{} and this controller belong to different arrays", source_path);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status sync_cache_file(const std::string& config_path) {
@@ -68,11 +95,20 @@ Status restore_cache_file(const std::string& config_path, const std::string& sou
                                "sync-cache' there and copy it again");
   }
   const CacheStorage& storage = cache.medium->get_storage();
-  if (StatusOr<CacheFile> existing = cache.open_file(); existing.ok()) {
-    if (existing->get_identity().array_uuid != source->get_identity().array_uuid) {
-      return make_input_error("{} and {} belong to different arrays", source_path,
-                              storage.get_path());
-    }
+  if (storage.is_temporary_file(source_path)) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "{} has the name of a temporary file of {}, which a boot deletes: rename it first",
+        source_path, storage.get_path());
+  }
+  const StatusOr<wire::ArrayConfig> config = read_array_config(config_path);
+  StatusOr<CacheFile> existing = cache.open_file();
+  RETURN_IF_ERROR(check_source_array(*source, source_path, config, existing));
+  if (const Status status = verify_cache_contents(*source, config.ok() ? &*config : nullptr);
+      !status.ok()) {
+    return make_unusable_error(source_path, get_message(status));
+  }
+  if (existing.ok()) {
     // The operator may yet need to restore this one instead.
     RETURN_IF_ERROR(existing->may_have_lost_pages() ? Status() : existing->sync());
   }
