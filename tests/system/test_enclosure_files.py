@@ -44,6 +44,31 @@ def test_running_controllers_refuse_blank_and_old_drives(lab, options):
     verify_data(lab, history)
 
 
+def test_accepted_old_store_reuses_no_identifier(lab):
+    def create_volume(name):
+        return lab.run_json("volume", "create", name, "--size=1MiB")
+
+    lab.create(**ARRAY_OPTIONS, no_battery=True)
+    lab.stop()
+    store_path = next(lab.directory.rglob("reservations.mdb"))
+    old_store = store_path.read_bytes()
+    lab.start()
+    forgotten_volume = create_volume("forgotten")
+    for slot in "bab":
+        forgotten_epoch = lab.run_json("volume", "move", "vol1", slot)["epoch"]
+    lab.stop()
+
+    store_path.write_bytes(old_store)
+    config_path = lab.directory / "enclosure.toml"
+    run_program(DYAD.with_name("dyad-enclosure"), "--config", config_path, "--accept-data-loss")
+    lab.inject_fault("battery-failure", "both")
+    lab.start()
+    new_volume = create_volume("new")
+    assert new_volume["id"] > forgotten_volume["id"]
+    assert new_volume["nsid"] != forgotten_volume["nsid"]
+    assert lab.get_status()["volumes"][0]["epoch"] > forgotten_epoch
+
+
 def test_old_copy_is_refused_without_a_later_transaction_or_checkpoint(lab):
     lab.create(**ARRAY_OPTIONS)
     lab.inject_fault("kill", "b")

@@ -9,12 +9,15 @@
 #include "enclosure/server/block_devices.h"
 #include "enclosure/server/drive_labels.h"
 #include "enclosure/server/file_drives.h"
+#include "enclosure/server/forgotten_identifiers.h"
 #include "enclosure/server/lmdb_store.h"
 
 namespace dyad::enclosure {
 namespace {
 
 constexpr uint64_t max_drive_bytes = 65536 * tib;
+// At file version 1, no label shows whether the store is old, or by how many transactions.
+constexpr uint64_t assumed_lost_commit_count = 1 << 16;
 
 bool is_missing(const std::string& path) {
   return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
@@ -100,6 +103,21 @@ Status end_formatting(const MediaSpec& spec) {
   return ::unlink(path.c_str()) == 0 ? sync_parent_directory(path) : Status();
 }
 
+StoreHistory adopt_label_counters(const StoredState& state, const Drives& drives, uint64_t run_id) {
+  StoreHistory history =
+      state.history.value_or(StoreHistory{.counters = {.base_generation = state.table.generation}});
+  StoreCounters& counters = history.counters;
+  counters.used_bytes = state.table.drive_bytes;
+  // The lost commits get a run of their own, so a controller that has seen them still notices.
+  history.runs.push_back({run_id, counters.commit_count + 1});
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    const LabelCounters label = drives.get_initial_counters(drive_index);
+    counters.change_counts[drive_index] = label.change_count;
+    counters.commit_count = std::max(counters.commit_count, label.commit_count);
+  }
+  return history;
+}
+
 }  // namespace
 
 Status format_drive_directory(const MediaSpec& spec) {
@@ -149,22 +167,18 @@ Status accept_old_files(const MediaSpec& spec) {
   ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
   ASSIGN_OR_RETURN(const DriveDirectory directory, open_drive_directory(spec));
   ASSIGN_OR_RETURN(const StoredState state, directory.store->load_state());
-  Status status = verify_counters(state, *directory.drives);
-  if (status.ok()) {
+  StateUpdate update;
+  uint64_t lost_commit_count = assumed_lost_commit_count;
+  if (!verify_counters(state, *directory.drives).ok()) {
+    update.history = adopt_label_counters(state, *directory.drives, loop->generate_id());
+    lost_commit_count = update.history->counters.commit_count -
+                        (state.history ? state.history->counters.commit_count : 0);
+  } else if (state.history || state.table.generation == 0) {
     log_info("no file in {} is an old copy", spec.directory);
     return {};
   }
-  StateUpdate update{.history = state.history.value_or(
-                         StoreHistory{.counters = {.base_generation = state.table.generation}})};
-  StoreCounters& counters = update.history->counters;
-  counters.used_bytes = state.table.drive_bytes;
-  // The lost commits get a run of their own, so a controller that has seen them still notices.
-  update.history->runs.push_back({loop->generate_id(), counters.commit_count + 1});
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    const LabelCounters label = directory.drives->get_initial_counters(drive_index);
-    counters.change_counts[drive_index] = label.change_count;
-    counters.commit_count = std::max(counters.commit_count, label.commit_count);
-  }
+  RETURN_IF_ERROR(skip_forgotten_identifiers(state.table, lost_commit_count, update));
+  Status status;
   directory.store->commit_update(std::make_shared<StateUpdate>(update), *loop, [&](Status result) {
     status = std::move(result);
     loop->stop();
