@@ -80,7 +80,8 @@ Health read_health(const Json& status) {
 upgrade::Obstacles read_known_obstacles(const Json& status) {
   constexpr auto codes = std::to_array<std::string_view>(
       {"destage_stalled", "drive_failed", "drive_failing", "drive_space_exhausted",
-       "drive_unresponsive", "host_paths_not_redundant", "listen_failed", "media_errors"});
+       "drive_unresponsive", "host_paths_not_redundant", "listen_failed", "media_errors",
+       "store_commit_stalled"});
   upgrade::Obstacles obstacles;
   for (const Json& warning : status.value("warnings", Json())) {
     if (std::ranges::count(codes, warning.at("code").get<std::string>()) > 0) {

@@ -37,6 +37,19 @@ void check_controller(const ArrayView& view, Slot slot, upgrade::Obstacles& warn
   }
 }
 
+void check_store_commits(const ArrayView& view, upgrade::Obstacles& warnings) {
+  const auto is_waiting = [&](Slot slot) {
+    return get_live_report(view, slot).awaits_store_commit();
+  };
+  if (view.enclosure_reachable && std::ranges::any_of(all_slots, is_waiting)) {
+    warnings.push_back(
+        {"store_commit_stalled",
+         "Host writes wait, because the enclosure does not commit to reservations.mdb.",
+         "Read the enclosure's log, and check that file and its disk. Writes resume by "
+         "themselves."});
+  }
+}
+
 void check_pathless_hosts(const ArrayView& view, upgrade::Obstacles& warnings) {
   std::vector<std::string> names;
   for (const wire::HostConfig& host : view.config->hosts()) {
@@ -136,6 +149,7 @@ upgrade::Obstacles find_warnings(const ArrayView& view) {
         {"blocks_lost", description + ".",
          "Restore the blocks that the controllers' logs list. A write clears the error."});
   }
+  check_store_commits(view, warnings);
   check_pathless_hosts(view, warnings);
   check_drive_space(view, warnings);
   check_clocks(view, warnings);

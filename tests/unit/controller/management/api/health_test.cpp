@@ -42,6 +42,25 @@ TEST(Health, ADrainCompletesOnlyWhenEveryConditionHolds) {
   }
 }
 
+TEST(Health, AnUnfinishedShutdownMakesTheArrayOffline) {
+  ArrayView view = build_view(false);
+  wire::ArrayConfig config = *view.config;
+  config.mutable_shutdown()->add_boot_ids(7);
+  view.config = std::make_shared<wire::ArrayConfig>(config);
+  EXPECT_EQ(get_array_state(view), RedundancyState::redundant);
+
+  view.controllers[0].report.set_boot_id(7);
+  EXPECT_EQ(get_array_state(view), RedundancyState::offline);
+  EXPECT_FALSE(is_volume_served(view, 1));
+  EXPECT_TRUE(diagnose_array(view).cause.starts_with("The array is shutting down"));
+}
+
+TEST(Health, WarnsWhileWritesWaitForTheStore) {
+  ArrayView view = build_view(false);
+  view.controllers[1].report.set_awaits_store_commit(true);
+  EXPECT_EQ(find_warnings(view).at(0).code, "store_commit_stalled");
+}
+
 TEST(Health, RefusesToDrainTheOnlyControllerThatCanServe) {
   ArrayView view = build_view(false);
   EXPECT_OK(check_drain(view, Slot::a));
