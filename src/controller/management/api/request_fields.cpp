@@ -30,28 +30,29 @@ std::optional<RequestFields::Value> convert_value(const Json& value) {
   return std::nullopt;
 }
 
+Status check_field_known(const std::string& name, FieldNames known_names) {
+  return std::ranges::count(known_names, name) > 0 ? Status()
+                                                   : make_input_error("unknown field '{}'", name);
+}
+
 }  // namespace
 
 StatusOr<RequestFields> RequestFields::parse(
     const std::multimap<std::string, std::string>& parameters, const std::string& body,
     FieldNames known_names) {
   RequestFields fields;
-  RETURN_IF_ERROR(body.empty() ? Status() : fields.add_members(body));
+  RETURN_IF_ERROR(body.empty() ? Status() : fields.add_members(body, known_names));
   for (const auto& [name, text] : parameters) {
+    RETURN_IF_ERROR(check_field_known(name, known_names));
     const Value value = text == "true" || text == "false" ? Value(text == "true") : Value(text);
     if (!fields.values_.emplace(name, value).second) {
       return make_input_error("duplicate field '{}'", name);
     }
   }
-  for (const auto& [name, value] : fields.values_) {
-    if (std::ranges::count(known_names, name) == 0) {
-      return make_input_error("unknown field '{}'", name);
-    }
-  }
   return fields;
 }
 
-Status RequestFields::add_members(const std::string& body) {
+Status RequestFields::add_members(const std::string& body, FieldNames known_names) {
   if (std::ranges::count(body, '[') + std::ranges::count(body, '{') > max_bracket_count) {
     return make_input_error("the request body has more than {} brackets", max_bracket_count);
   }
@@ -60,6 +61,7 @@ Status RequestFields::add_members(const std::string& body) {
     return make_input_error("the request body is not a valid JSON object");
   }
   for (const auto& [name, member] : document.items()) {
+    RETURN_IF_ERROR(check_field_known(name, known_names));
     if (std::optional<Value> value = convert_value(member)) {
       values_.emplace(name, *std::move(value));
     } else if (!member.is_null()) {

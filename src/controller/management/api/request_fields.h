@@ -46,7 +46,7 @@ class RequestFields {
 
  private:
   static std::string_view describe_type(const Value& value);
-  Status add_members(const std::string& body);
+  Status add_members(const std::string& body, FieldNames known_names);
 
   std::map<std::string, Value> values_;
 };

@@ -133,6 +133,7 @@ TEST_F(ManagementApi, NamesTheCauseOfABadRequestAndChangesNothing) {
       {"{", "not a valid JSON object"},
       {"", "missing required field 'name'"},
       {R"({"name": "v", "size": 1})", "unknown field 'size'"},
+      {R"({"name": "v", "size_bytes": 1, "ownr": null})", "unknown field 'ownr'"},
       {R"({"name": "v", "size_bytes": "1"})", "'size_bytes' must be an unsigned integer"},
       {R"({"name": "v", "size_bytes": -1})", "'size_bytes' is not"},
       {R"({"name": "v", "size_bytes": 1, "block_bytes": 4294967808})", "invalid block size"},
