@@ -8,7 +8,15 @@ from pathlib import Path
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, DYAD, LEVEL_1_IMAGE, SOURCE_DIRECTORY, Lab, run_program
+from lab_harness import (
+    BUILD_DIRECTORY,
+    DYAD,
+    LEVEL_1_IMAGE,
+    SOURCE_DIRECTORY,
+    Lab,
+    run_program,
+    wait_until,
+)
 from package.machine import CONTROLLER_UNIT, ENCLOSURE_UNIT, Machine, MachineUnavailableError
 from upgrade_harness import needs_level_1_image
 
@@ -159,6 +167,12 @@ def test_initialization_never_overwrites_data_and_can_be_repeated(array):
     assert "already controller a" in get_error(
         array.machines["a"].run_program(*install_command, check=False)
     )
+    enclosure = array.machines["enclosure"]
+    enclosure.run_program("sh", "-ec", "mv /srv/drives /srv/unmounted; mkdir /srv/drives")
+    assert "mount its file system" in get_error(
+        run_program(DYAD, "init", array.file, "--timeout=0s", check=False)
+    )
+    enclosure.run_program("sh", "-ec", "rmdir /srv/drives; mv /srv/unmounted /srv/drives")
     array.machines["b"].run_program(*install_command)
     config_path = array.machines["b"].get_path("/etc/dyad/controller.toml")
     config_path.write_text(config_path.read_text().replace('"125ms"', '"300ms"'))
@@ -263,6 +277,69 @@ def test_machine_of_another_array_receives_no_secret(array):
         "b to lose its links",
     )
     assert not status["mirror_connected"]
+
+
+def test_failed_rotation_neither_prevents_a_boot_nor_admits_a_skipped_controller(array):
+    array.initialize()
+    enclosure, skipped_machine = array.machines["enclosure"], array.machines["b"]
+    enclosure.run_program("sh", "-ec", "chmod 600 /etc/dyad/secret; chown dyad /etc/dyad/secret")
+    skipped_machine.run_program("systemctl", "stop", CONTROLLER_UNIT)
+    # The files of a rotation that failed after its staging. The enclosure cannot read its own.
+    staged_secret = "secret-of-an-unfinished-rotation"
+    staged_path = array.directory / "secret.next"
+    for path in (staged_path, enclosure.get_path("/etc/dyad/secret.next")):
+        path.touch(0o600)
+        path.write_text(staged_secret)
+    skipped_machine.run_program("dyad", "node", "stage-secret", staged_path)
+    for verb in ("stop", "start"):
+        enclosure.run_program("systemctl", verb, ENCLOSURE_UNIT)
+    array.wait_for_state("solo")
+
+    run_program(DYAD, "secret", "rotate", array.file, "--skip=b")
+    secret = (array.directory / "secret").read_text()
+    assert secret != staged_secret
+    skipped_machine.get_path("/etc/dyad/secret").write_text(secret)
+    skipped_machine.run_program("systemctl", "start", CONTROLLER_UNIT)
+    array.wait_until_balanced()
+    run_program(DYAD, "secret", "rotate", array.file)
+
+
+def test_repeated_enrollment_rotates_the_secret_after_a_timeout(array):
+    array.initialize()
+    secret = (array.directory / "secret").read_text()
+    array.machines["b"].run_program("systemctl", "stop", CONTROLLER_UNIT)
+    array.wait_for_status(lambda status: not status["controllers"][1]["online"], "b to stop")
+    array.write_array_file(manual_nodes=["b"])
+    enroll_command = [DYAD, "enroll", array.file, "b"]
+    assert "timed out" in get_error(run_program(*enroll_command, "--timeout=0s", check=False))
+    array.machines["b"].run_program("dyad", "node", "install", array.directory / "b.bundle")
+    array.wait_until_balanced()
+
+    assert "still has the array secret" in array.run_command("status").stdout
+
+    array.write_array_file()
+    run_program(*enroll_command)
+    assert "array secret" not in array.run_command("status").stdout
+    assert (array.directory / "secret").read_text() != secret
+
+
+def test_firmware_is_reinstalled_beside_a_spare_that_cannot_read_the_format_level(array):
+    array.initialize()
+    array.run_command("shutdown")
+    script = f"""systemctl stop {CONTROLLER_UNIT}
+        rm -r /var/lib/dyad/firmware/*
+        setpriv --reuid dyad --regid dyad --clear-groups dyad-supervisor \\
+            --config /etc/dyad/controller.toml --install /usr/lib/dyad/firmware/previous.img
+        systemctl start {CONTROLLER_UNIT}"""
+    array.machines["a"].run_program("systemctl", "stop", CONTROLLER_UNIT)
+    array.machines["b"].run_program("sh", "-ec", script)
+    wait_until(
+        lambda: "its certificate" in array.run_command("status", check=False).stderr,
+        "the spare's certificate",
+    )
+    array.machines["a"].run_program("rm", "-r", "/var/lib/dyad/firmware")
+    run_program(DYAD, "enroll", array.file, "a", "--timeout=60s")
+    array.wait_until_balanced()
 
 
 def test_erased_controllers_hold_nothing_and_can_be_enrolled_one_at_a_time(array):

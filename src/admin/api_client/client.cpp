@@ -51,16 +51,17 @@ StatusOr<Json> decode_reply(const HttpReply& reply) {
 }
 
 // Returns the first answer that is not 503, or any answer, or else an error that names each
-// failure.
+// failure. That error is transient if either failure is: a spare with old firmware has an untrusted
+// certificate until its partner is back.
 StatusOr<HttpReply> choose_fallback(const std::vector<StatusOr<HttpReply>>& results) {
-  StatusCode code = StatusCode::kUnavailable;
+  StatusCode code = results.empty() ? StatusCode::kUnavailable : results.front().status().code();
   std::string causes;
   for (const StatusOr<HttpReply>& result : results) {
     if (result.ok()) {
       const bool is_last_better = result->http_status == 503 && results.back().ok();
       return is_last_better ? results.back() : result;
     }
-    code = is_transient(result.status()) ? code : result.status().code();
+    code = is_transient(result.status()) ? StatusCode::kUnavailable : code;
     causes += fmt::format("{}{}", causes.empty() ? "" : "; ", get_message(result.status()));
   }
   return make_error(code, "cannot reach the array: {}", causes);
@@ -148,6 +149,8 @@ StatusOr<Json> Client::get_document(const std::string& path) {
   ASSIGN_OR_RETURN(const HttpReply reply, query_controllers(path));
   return decode_reply(reply);
 }
+
+bool Client::is_any_controller_answering() { return send_hedged_query("/v1/ping").ok(); }
 
 StatusOr<HttpReply> Client::get_current_reply(const std::string& path) {
   ASSIGN_OR_RETURN(HttpReply reply, query_controllers(path));

@@ -33,6 +33,8 @@ class Client {
   // Queries a path such as "/v1/status". It returns an answer that is not current if there is no
   // other, and fails with kUnavailable if there is none.
   StatusOr<Json> get_document(const std::string& path);
+  // An answer with an error counts too.
+  bool is_any_controller_answering();
 
   // Polls `path`, through controller restarts, until `is_done` returns true or an error for a
   // current answer. Fails with kDeadlineExceeded after `timeout`.

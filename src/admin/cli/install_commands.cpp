@@ -59,8 +59,9 @@ bool has_joined(const Json& status, Slot slot) {
 
 StatusOr<Json> wait_for_controllers(ArraySession& session, Duration timeout,
                                     absl::FunctionRef<StatusOr<bool>(const Json&)> is_done) {
-  return explain_timeout(session.client.wait_until("/v1/status", is_done, timeout),
-                         "read 'journalctl -u dyad-controller' on the controllers");
+  return explain_timeout(
+      session.client.wait_until("/v1/status", is_done, timeout),
+      "read 'journalctl -u dyad-controller' on the controllers, and repeat the command");
 }
 
 Status print_state(ArraySession& session, const StatusOr<Json>& status) {
@@ -111,25 +112,34 @@ Status rotate_after_enrollment(const ArrayFile& file, const Json& partner) {
                                   get_message(status));
 }
 
-Status enroll_controller(ArraySession& session, const ArrayFile& file, Slot slot, Duration timeout,
-                         bool keeps_secret) {
+// It installs nothing if an earlier, unfinished enrollment has started the controller.
+Status install_replacement(ArraySession& session, const ArrayFile& file, Slot slot) {
   // If neither controller answers, both may be in need of a replacement.
   const StatusOr<Json> controller =
       session.client.get_document(fmt::format("/v1/controllers/{}", to_string(slot)));
-  if (!absl::IsUnavailable(controller.status())) {
-    RETURN_IF_ERROR(controller.status());
-    if (controller->at("serving") == true) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "controller {0} is online: run 'dyad controller drain {0}' and stop its "
-                        "machine first",
-                        to_string(slot));
-    }
+  RETURN_IF_ERROR(absl::IsUnavailable(controller.status()) ? Status() : controller.status());
+  if (!controller.ok() || controller->at("serving") == false) {
+    return install::start_enrollment(file, slot);
   }
-  RETURN_IF_ERROR(install::start_enrollment(file, slot));
+  if (!install::is_rotation_pending(file.directory, slot)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "controller {0} is online: run 'dyad controller drain {0}' and stop its "
+                      "machine first",
+                      to_string(slot));
+  }
+  fmt::print(stderr, "{}: it is online; continuing its unfinished enrollment\n", to_string(slot));
+  return {};
+}
+
+Status enroll_controller(ArraySession& session, const ArrayFile& file, Slot slot, Duration timeout,
+                         bool keeps_secret) {
+  RETURN_IF_ERROR(install_replacement(session, file, slot));
   const auto is_done = [slot](const Json& status) { return has_joined(status, slot); };
   ASSIGN_OR_RETURN(const Json status, wait_for_controllers(session, timeout, is_done));
   install::finish_enrollment(file, slot);
-  if (!keeps_secret) {
+  if (keeps_secret) {
+    install::clear_pending_rotation(file, slot);
+  } else {
     RETURN_IF_ERROR(
         rotate_after_enrollment(file, status.at("controllers").at(to_index(get_partner(slot)))));
   }

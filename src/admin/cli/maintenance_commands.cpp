@@ -30,7 +30,7 @@ Status shut_down_array(ArraySession& session, bool force, Duration timeout) {
   const auto has_exited = [&]() -> StatusOr<bool> {
     const StatusOr<Json> shutdown = session.client.get_document("/v1/shutdown");
     RETURN_IF_ERROR(shutdown.ok() ? is_destaged(*shutdown).status() : Status());
-    return absl::IsUnavailable(shutdown.status());
+    return absl::IsUnavailable(shutdown.status()) && !session.client.is_any_controller_answering();
   };
   RETURN_IF_ERROR(wait_until("the last controller to exit", effect_timeout, has_exited, 100ms));
   return session.print_result(destaged, [](const Json&) {

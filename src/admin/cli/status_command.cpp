@@ -1,10 +1,12 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "admin/api_client/offline_status.h"
 #include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
+#include "admin/install/array_setup.h"
 #include "common/base/text_table.h"
 
 namespace dyad::cli {
@@ -164,10 +166,26 @@ std::string format_status(const Json& status) {
          format_controllers(status.at("controllers"));
 }
 
+// The array cannot know this. An installation has its certificate beside its array file.
+void add_rotation_warning(const Profile& profile, Json& status) {
+  const std::string directory = std::filesystem::absolute(profile.certificate_file).parent_path();
+  for (const Slot slot : all_slots) {
+    if (install::is_rotation_pending(directory, slot)) {
+      status["warnings"].push_back(
+          {{"code", "secret_not_rotated"},
+           {"cause",
+            fmt::format("The machine that controller {} replaced still has the array secret.",
+                        to_string(slot))},
+           {"remedy", "Run 'dyad secret rotate', or the manual steps of access.md."}});
+    }
+  }
+}
+
 Status print_status(ArraySession& session) {
   StatusOr<Json> document = session.client.get_document("/v1/status");
   if (document.ok()) {
     api::diagnose_unreadable_format(*document);
+    add_rotation_warning(session.client.get_profile(), *document);
   } else if (absl::IsUnavailable(document.status())) {
     RETURN_IF_ERROR(session.print_result(
         api::describe_unreachable_array(session.client.get_profile(), document.status()),

@@ -168,6 +168,30 @@ std::vector<std::string> build_commit_arguments(const NodeSpec& node,
   return arguments;
 }
 
+Status distribute_next_secret(const std::string& secret_path, const std::vector<NodeSpec>& nodes,
+                              const std::vector<Slot>& skipped_slots) {
+  const std::string staged_path = get_staged_secret_path(secret_path);
+  ASSIGN_OR_RETURN(const std::string secret, load_or_generate_secret(staged_path));
+  for (const NodeSpec& node : nodes) {
+    RETURN_IF_ERROR(run_node_command(node, {"stage-secret"}, secret));
+  }
+  for (const NodeSpec& node : nodes) {
+    RETURN_IF_ERROR(run_node_command(node, build_commit_arguments(node, skipped_slots), secret));
+  }
+  return rename_file(staged_path, secret_path);
+}
+
+// The file holds the hash of the secret that the replaced machine has.
+std::string get_enrollment_path(const std::string& directory, Slot slot) {
+  return fmt::format("{}/{}.enrollment", directory, to_string(slot));
+}
+
+StatusOr<std::string> hash_current_secret(const std::string& directory) {
+  ASSIGN_OR_RETURN(const std::string secret,
+                   read_secret_file(fmt::format("{}/{}", directory, secret_file_name)));
+  return absl::BytesToHexString(hash_token(secret));
+}
+
 }  // namespace
 
 Status start_initialization(const ArrayFile& file) {
@@ -199,7 +223,18 @@ Status start_enrollment(const ArrayFile& file, Slot slot) {
                       to_string(slot));
   }
   RETURN_IF_ERROR(image::load_trusted_keys(file.trusted_key_files).status());
+  ASSIGN_OR_RETURN(const std::string secret_hash, hash_current_secret(file.directory));
+  RETURN_IF_ERROR(write_file_atomically(get_enrollment_path(file.directory, slot), secret_hash));
   return deliver_bundle(file, file.get_controller(slot), /*initial_config=*/"");
+}
+
+bool is_rotation_pending(const std::string& directory, Slot slot) {
+  const StatusOr<std::string> secret_hash = read_file(get_enrollment_path(directory, slot), kib);
+  return secret_hash.ok() && secret_hash == hash_current_secret(directory);
+}
+
+void clear_pending_rotation(const ArrayFile& file, Slot slot) {
+  ::unlink(get_enrollment_path(file.directory, slot).c_str());
 }
 
 void finish_enrollment(const ArrayFile& file, Slot slot) {
@@ -219,15 +254,14 @@ Status rotate_secret(const ArrayFile& file, const std::vector<Slot>& skipped_slo
     RETURN_IF_ERROR(check_membership(file, node, /*may_be_blank=*/false));
   }
   const std::string secret_path = file.get_path(secret_file_name);
-  const std::string staged_path = get_staged_secret_path(secret_path);
-  ASSIGN_OR_RETURN(const std::string secret, load_or_generate_secret(staged_path));
-  for (const NodeSpec& node : nodes) {
-    RETURN_IF_ERROR(run_node_command(node, {"stage-secret"}, secret));
+  // Some nodes may require the secret of an unfinished rotation, but a skipped one may have it too.
+  if (!skipped_slots.empty() && file_exists(get_staged_secret_path(secret_path))) {
+    RETURN_IF_ERROR(distribute_next_secret(secret_path, nodes, skipped_slots));
   }
-  for (const NodeSpec& node : nodes) {
-    RETURN_IF_ERROR(run_node_command(node, build_commit_arguments(node, skipped_slots), secret));
+  RETURN_IF_ERROR(distribute_next_secret(secret_path, nodes, skipped_slots));
+  for (const Slot slot : all_slots) {
+    clear_pending_rotation(file, slot);
   }
-  RETURN_IF_ERROR(rename_file(staged_path, secret_path));
   fmt::print(stderr, "The array secret is rotated. Back up {}.\n", secret_path);
   return {};
 }

@@ -16,6 +16,10 @@ void finish_initialization(const ArrayFile& file);
 // Installs a controller of an existing array.
 Status start_enrollment(const ArrayFile& file, Slot slot);
 void finish_enrollment(const ArrayFile& file, Slot slot);
+// Returns whether the secret in the array file's `directory` is still the one that it was at the
+// last start_enrollment of `slot`.
+bool is_rotation_pending(const std::string& directory, Slot slot);
+void clear_pending_rotation(const ArrayFile& file, Slot slot);
 
 // Stages a new array secret on all nodes, and then commits it on each. It continues a rotation that
 // was interrupted. The controllers in `skipped_slots` lose access. Every other node needs a remote

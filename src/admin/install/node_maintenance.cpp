@@ -5,6 +5,7 @@
 
 #include "admin/install/node_setup.h"
 #include "admin/provision/enclosure_session.h"
+#include "admin/provision/secret_files.h"
 #include "common/base/file.h"
 #include "common/base/polling.h"
 #include "common/config/access_edits.h"
@@ -22,14 +23,22 @@ namespace {
 constexpr Duration staging_timeout = 5s;
 constexpr Duration probe_interval = 200ms;
 
-// Writes `secret` with the mode of the node's secret file, so that the service can read it.
+// Writes `secret` with the owner and mode of the node's secret file, so that the service can read
+// it.
 Status write_secret(const LocalNode& node, const std::string& path, const std::string& secret) {
   struct stat attributes{};
   if (::stat(node.secret_path.c_str(), &attributes) != 0) {
     return make_errno_error("cannot stat " + node.secret_path);
   }
   ::umask(S_IRWXO);
-  return write_file_atomically(path, secret, attributes.st_mode & ACCESSPERMS);
+  const std::string temporary_path = path + ".tmp";
+  RETURN_IF_ERROR(write_file_atomically(temporary_path, secret, attributes.st_mode & ACCESSPERMS));
+  if (::lchown(temporary_path.c_str(), attributes.st_uid, attributes.st_gid) != 0) {
+    Status error = make_errno_error("cannot change the owner of " + temporary_path);
+    ::unlink(temporary_path.c_str());
+    return error;
+  }
+  return rename_file(temporary_path, path);
 }
 
 // Succeeds if the controller whose image port is `address` completes a handshake with `secret`.
@@ -114,12 +123,14 @@ Status replace_data_key(const LocalNode& node, const std::string& old_secret,
       });
 }
 
+StatusOr<bool> is_refused_by_enclosure(const LocalNode& node, const std::string& secret) {
+  ASSIGN_OR_RETURN(EnclosureSession enclosure,
+                   EnclosureSession::open(node.enclosure_address, secret));
+  return absl::IsUnauthenticated(enclosure.read_table().status());
+}
+
 Status wait_until_refused(const LocalNode& node, const std::string& secret) {
-  const auto is_refused = [&]() -> StatusOr<bool> {
-    ASSIGN_OR_RETURN(EnclosureSession enclosure,
-                     EnclosureSession::open(node.enclosure_address, secret));
-    return absl::IsUnauthenticated(enclosure.read_table().status());
-  };
+  const auto is_refused = [&] { return is_refused_by_enclosure(node, secret); };
   return wait_until("the enclosure to refuse the old secret", staging_timeout, is_refused,
                     probe_interval);
 }
@@ -142,7 +153,10 @@ StatusOr<LocalNode> load_local_node(const std::string& config_path) {
 
 Status stage_secret(const LocalNode& node, const std::string& new_secret) {
   const std::string staged_path = get_staged_secret_path(node.secret_path);
-  if (read_secret_file(staged_path).value_or(new_secret) != new_secret) {
+  // No node commits a secret that the enclosure refuses. A skipped controller keeps such a one.
+  const std::string staged_secret = read_secret_file(staged_path).value_or(new_secret);
+  if (staged_secret != new_secret &&
+      !is_refused_by_enclosure(node, staged_secret).value_or(false)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "{} holds another staged secret, which other nodes may already require: "
                       "finish that rotation first",

@@ -140,6 +140,19 @@ Status format_drives(const NodeBundle& bundle) {
                       "dyad-enclosure", "--config", enclosure_config_path, "--format"});
 }
 
+// The service's drop-in file is written after the formatting. So if it exists, a directory without
+// a store is unmounted or has lost its files.
+Status check_drives_mounted(const std::string& drive_directory) {
+  if (fs::exists("/etc/systemd/system/dyad-enclosure.service.d/mounts.conf") &&
+      !fs::exists(fs::path(drive_directory) / "reservations.mdb")) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "drive_directory={} was formatted, but has no reservations.mdb: mount its "
+                      "file system, or start over as install.md describes",
+                      drive_directory);
+  }
+  return {};
+}
+
 Status install_enclosure(const NodeBundle& bundle) {
   RETURN_IF_ERROR(check_persistent("drive_directory", bundle.data_directory));
   ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
@@ -151,6 +164,7 @@ Status install_enclosure(const NodeBundle& bundle) {
       return make_error(StatusCode::kAlreadyExists, "{} has drive_directory={} and drive_size={}",
                         enclosure_config_path, existing->drive_directory, existing->drive_size);
     }
+    RETURN_IF_ERROR(check_drives_mounted(existing->drive_directory));
   } else if (has_files(bundle.data_directory)) {
     return make_error(StatusCode::kAlreadyExists,
                       "drive_directory={} holds data, which initialization never overwrites",

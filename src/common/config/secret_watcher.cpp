@@ -49,7 +49,12 @@ void reload_until_stopped(const std::stop_token& stop_token, const std::string& 
 
 StatusOr<ArraySecret> load_array_secret(const std::string& secret_path) {
   ArraySecret secret;
-  RETURN_IF_ERROR(reload_secret(secret_path, secret).status());
+  // A rotation commits only what every node has proved, so none requires an invalid staged file.
+  if (const Status status = reload_secret(secret_path, secret).status(); !status.ok()) {
+    ASSIGN_OR_RETURN(const std::string value, read_secret_file(secret_path));
+    log_error("ignoring the staged array secret: {}", get_message(status));
+    secret.replace_values({value});
+  }
   return secret;
 }
 
