@@ -5,7 +5,6 @@
 #include <set>
 #include "common/base/limits.h"
 #include "common/config/array_config.h"
-#include "common/config/feature_use.h"
 #include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
@@ -140,8 +139,7 @@ std::string_view get_power_loss_protection(const ArrayView& view) {
   if (std::ranges::none_of(all_slots, lacks_battery)) {
     return "battery";
   }
-  const bool is_journaled =
-      has_feature(get_usable_format_level(*view.config), Feature::journaled_mode);
+  const bool is_journaled = has_feature(view.config->format_level(), Feature::journaled_mode);
   const auto needs_cache = [](const VolumeView& volume) {
     return volume.required_record_count != 0U;
   };
