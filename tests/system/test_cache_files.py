@@ -27,6 +27,13 @@ def create_dirty_array(lab, **options):
     return lab.run_job("write", "rw=write bs=64k")
 
 
+def write_before_destage(lab):
+    """Creates an array with dirty data. It is faster than create_dirty_array."""
+    lab.create(**ARRAY_OPTIONS)
+    run_program(DYAD, "lab", "drive-rate", lab.directory, "100KB")
+    lab.run_job("write", "rw=write bs=64k")
+
+
 def verify_data(lab, history):
     run_program(DYAD, "lab", "drive-rate", lab.directory, "1GB")
     run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
@@ -67,6 +74,18 @@ def test_only_cache_survives_its_deletion_under_the_controller(lab):
     get_cache_path(lab, "a").unlink()
     wait_for_new_boot(lab, status)
     verify_data(lab, history)
+
+
+def test_records_on_a_drained_spare_are_no_second_copy(lab):
+    write_before_destage(lab)
+    lab.inject_fault("kill", "b")
+    lab.wait_for_state("solo")
+    lab.expect_failure("timed out", "controller", "drain", "b", "--timeout=0s")
+    lab.inject_fault("replace", "b")
+    owner = lab.wait_for_status(
+        lambda status: status["controllers"][0]["resync_sent_bytes"] > 0, "the resync"
+    )["controllers"][0]
+    assert owner["single_copy_bytes"] == owner["unjournaled_bytes"] > 0
 
 
 def test_controller_rejoins_with_an_empty_cache_file(lab):
@@ -112,13 +131,15 @@ def test_restore_cache_refuses_damaged_foreign_and_temporary_files(lab, tmp_path
     lab.stop()
     foreign_contents = get_cache_path(lab, "a").read_bytes()
     lab.stop("--remove")
-    create_dirty_array(lab)
+    write_before_destage(lab)
     lab.inject_fault("kill", "both")
     saved_contents = get_cache_path(lab, "a").read_bytes()
     lab.inject_fault("battery-failure", "a")
 
     entries_offset, descriptors_offset = 4096, 20480
-    pages_offset = len(saved_contents) - (16 << 20)
+    page_bytes, descriptor_bytes = 4096, 32
+    frame_count = (len(saved_contents) - descriptors_offset) // (page_bytes + descriptor_bytes)
+    pages_offset = len(saved_contents) - frame_count * page_bytes
     expect_refusal("different arrays", foreign_contents)
     expect_refusal("its entry at", zero_range(entries_offset, len(saved_contents)))
     expect_refusal("0 records of volume 'vol1'", zero_range(descriptors_offset, pages_offset))

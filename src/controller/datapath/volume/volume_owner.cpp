@@ -349,8 +349,9 @@ Milestone VolumeOwner::get_milestone() const {
 
 CacheStatistics VolumeOwner::get_statistics() const {
   const size_t unjournaled_count = journal_->count_unjournaled_records();
+  // A joiner's records are no second copy before the cutover lists its cache (safety rule 6).
   const size_t single_copy_count =
-      is_partner_attached() ? sender_->count_unsent_records(unjournaled_count) : unjournaled_count;
+      is_partner_attached() && get_mode() != VolumeMode::solo ? 0 : unjournaled_count;
   const size_t unsent_count =
       is_partner_attached() ? sender_->count_unsent_records(log_.get_record_count()) : 0;
   return {.dirty_bytes = log_.get_record_count() * page_bytes,
