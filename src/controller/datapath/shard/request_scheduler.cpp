@@ -76,7 +76,7 @@ RequestClassMask RequestScheduler::forward_request(Volume& volume, RequestClass 
     return make_class_mask(request_class);
   }
   round_.started_bytes += get_cost_bytes(request);
-  forwarder_.forward_request(queue.take_first(request_class));
+  forwarder_.forward_request(queue.take_first(request_class), volume.get_assignment());
   return 0;
 }
 

@@ -89,6 +89,7 @@ void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
   } else {
     close_journal_pool();
   }
+  resolve_interrupted_requests();
   scrub_records();
 }
 
@@ -170,6 +171,8 @@ void Shard::open_link(DetachedChannel channel, SessionId session_id, LinkGauge& 
   MirrorLinkHandler& handler = *this;
   context_.link = std::make_unique<MirrorLink>(context_.reactor, std::move(channel), session_id,
                                                context_.cache.frames, gauge, *poll_call_, handler);
+  forward_server_.begin_session();
+  forwarder_.query_outcomes();
   poll_call_->schedule();
 }
 
@@ -186,6 +189,9 @@ void Shard::close_link() {
   repair_requests_.clear();
   forwarder_.abandon_requests();
   forward_server_.abort_requests();
+  if (forwarder_.has_interrupted_requests()) {
+    start_tick_timer();
+  }
   while (!context_.unconfirmed_reads.empty()) {
     route_request(context_.unconfirmed_reads.pop_front());
   }
@@ -234,6 +240,20 @@ void Shard::route_request(IoRequest& request) {
   }
 }
 
+void Shard::resolve_interrupted_requests() {
+  if (!forwarder_.has_interrupted_requests()) {
+    return;
+  }
+  forwarder_.resolve_requests([this](OutstandingForward& forward) -> std::optional<IoStatus> {
+    Volume* volume = find_volume(forward.request->volume_id);
+    if (volume == nullptr || (is_isolated_ && !forward.request->has_no_other_path)) {
+      return IoStatus::busy;
+    }
+    return forward.resolve_status(volume->get_assignment(), volume->get_log().get_commit_lsn(),
+                                  context_.reactor.get_time());
+  });
+}
+
 void Shard::activate_volume(Volume& volume) {
   if (!std::exchange(volume.is_active, true)) {
     active_volumes_.push_back(&volume);
@@ -252,6 +272,7 @@ void Shard::poll() {
   prefetch_reads();
   poll_active_volumes();
   polled_volumes_.clear();
+  resolve_interrupted_requests();
   if (journal_pool_ != nullptr) {
     journal_pool_->poll();
   }
@@ -347,7 +368,7 @@ void Shard::tick() {
   const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
   poll();
   if (is_trimming || is_pool_busy || is_dirty || has_demand || !active_volumes_.empty() ||
-      !context_.cache.frames.is_mirror_reserve_full()) {
+      !context_.cache.frames.is_mirror_reserve_full() || forwarder_.has_interrupted_requests()) {
     start_tick_timer();
   }
 }

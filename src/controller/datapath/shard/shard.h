@@ -51,6 +51,7 @@ class Shard : private MirrorLinkHandler {
   void close_journal_pool();
   void activate_volume(Volume& volume);
   void route_request(IoRequest& request);
+  void resolve_interrupted_requests();
 
   void poll();
   void check_invariants() const;

@@ -37,6 +37,10 @@ Status Shard::on_mirror_message(MirrorMessage type, Bytes body) {
     case MirrorMessage::forward_request:
     case MirrorMessage::forward_reply:
       return receive_forwarded(type, body);
+    case MirrorMessage::forward_start:
+      return forwarder_.receive_start(body);
+    case MirrorMessage::forward_query:
+      return forward_server_.receive_query(body);
     default:
       return make_input_error("unknown mirror message type {}", static_cast<int>(type));
   }

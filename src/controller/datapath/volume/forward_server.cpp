@@ -7,6 +7,10 @@
 namespace dyad {
 namespace {
 
+constexpr uint32_t partner_index_count =
+    max_forwarded_request_count + extra_reservation_request_count;
+constexpr size_t max_remembered_session_count = 16;
+
 bool has_valid_range(const ForwardRequest& message, uint32_t transfer_limit_bytes) {
   const uint64_t offset_bytes = message.offset_bytes;
   const uint64_t length_bytes = message.length_bytes;
@@ -27,13 +31,26 @@ bool has_valid_range(const ForwardRequest& message, uint32_t transfer_limit_byte
 
 }  // namespace
 
+void ForwardServer::begin_session() {
+  if (session_ids_.size() == max_remembered_session_count) {
+    session_ids_.pop_front();
+  }
+  session_ids_.push_back(shard_.link->get_session_id());
+}
+
 StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   const auto message = take_struct<ForwardRequest>(body);
   const auto port_id = shard_.link->supports_shared_access() ? take_struct<uint64_t>(body) : 0;
   const auto access_generation =
       shard_.link->supports_revocation() ? take_struct<uint64_t>(body) : unknown_access_generation;
-  if (!message || !port_id || !access_generation) {
+  const auto request_id =
+      shard_.link->supports_outcome_tracking() ? take_struct<uint64_t>(body) : 0;
+  if (!message || !port_id || !access_generation || !request_id) {
     return make_input_error("forward_request is truncated");
+  }
+  if (*request_id != 0 && message->request_index >= partner_index_count) {
+    return make_input_error("forward_request has request_index={}, expected less than {}",
+                            message->request_index, partner_index_count);
   }
   RETURN_IF_ERROR(validate_request(*message, body));
 
@@ -41,7 +58,6 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   ForwardedRequest& request = requests_[local_index];
   request.server = this;
   request.local_index = local_index;
-  request.partner_index = message->request_index;
   const Duration remaining(
       std::min<uint64_t>(message->keep_alive_remaining_ns, max_hold_duration.count()));
   request.session_deadline.store(shard_.reactor.get_time() + remaining, std::memory_order_relaxed);
@@ -67,9 +83,69 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
     forwarded.server->send_reply(forwarded);
   };
 
+  expect_reply(request, message->request_index);
+  if (*request_id != 0) {
+    track_outcome(request, message->request_index, *request_id);
+  }
+  return &request;
+}
+
+void ForwardServer::expect_reply(ForwardedRequest& request, uint32_t partner_index) {
+  request.partner_index = partner_index;
   ++outstanding_count_;
   outstanding_bytes_ += get_transfer_bytes(request);
-  return &request;
+}
+
+void ForwardServer::track_outcome(ForwardedRequest& request, uint32_t partner_index,
+                                  uint64_t request_id) {
+  outcomes_.resize(partner_index_count);
+  TrackedOutcome& outcome = outcomes_[partner_index];
+  if (outcome.pending_request != nullptr) {
+    outcome.pending_request->outcome_index.reset();
+  }
+  outcome = {.session_id = shard_.link->get_session_id(),
+             .request_id = request_id,
+             .pending_request = &request};
+  request.outcome_index = partner_index;
+}
+
+Status ForwardServer::receive_query(Bytes body) {
+  const auto query = take_struct<ForwardQuery>(body);
+  if (!query || query->request_index >= partner_index_count) {
+    return make_input_error("forward_query is truncated, or has an invalid request_index");
+  }
+  outcomes_.resize(partner_index_count);
+  const auto partner_index = static_cast<uint32_t>(query->request_index);
+  const TrackedOutcome& outcome = outcomes_[partner_index];
+  IoStatus status = outcome.status;
+  if (outcome.session_id != query->session_id || outcome.request_id != query->request_id) {
+    // The request has not arrived, unless it was sent to an earlier boot.
+    status = std::ranges::count(session_ids_, query->session_id) > 0 ? IoStatus::aborted
+                                                                     : IoStatus::busy;
+  } else if (outcome.pending_request != nullptr) {
+    if (outcome.pending_request->partner_index) {
+      return make_input_error("forward_query repeats request_index={}", partner_index);
+    }
+    expect_reply(*outcome.pending_request, partner_index);
+    return {};
+  }
+  shard_.link->send(
+      MirrorMessage::forward_reply,
+      ForwardReply{.request_index = partner_index, .status = static_cast<uint32_t>(status)},
+      status == IoStatus::miscompare ? view_struct(outcome.miscompare_offset) : Bytes());
+  return {};
+}
+
+void ForwardServer::announce_start(IoRequest& request, Lsn first_lsn, Lsn last_lsn,
+                                   bool is_last_slice) {
+  const auto& forwarded = static_cast<ForwardedRequest&>(request);
+  if (forwarded.outcome_index && forwarded.partner_index) {
+    forwarded.server->shard_.link->send(MirrorMessage::forward_start,
+                                        ForwardStart{.request_index = *forwarded.partner_index,
+                                                     .is_last_slice = is_last_slice,
+                                                     .first_lsn = first_lsn,
+                                                     .last_lsn = last_lsn});
+  }
 }
 
 Status ForwardServer::validate_request(const ForwardRequest& message, Bytes data) const {
@@ -90,6 +166,14 @@ Status ForwardServer::validate_request(const ForwardRequest& message, Bytes data
 }
 
 void ForwardServer::send_reply(ForwardedRequest& request) {
+  if (const auto outcome_index = std::exchange(request.outcome_index, std::nullopt)) {
+    TrackedOutcome& outcome = outcomes_[*outcome_index];
+    outcome.pending_request = nullptr;
+    // The challenge is not kept, so the next submission gets a new one.
+    outcome.status =
+        request.status == IoStatus::proof_required ? IoStatus::aborted : request.status;
+    outcome.miscompare_offset = request.miscompare_offset;
+  }
   if (const auto partner_index = std::exchange(request.partner_index, std::nullopt)) {
     const ClockStamp& challenge = request.challenge.stamp;
     const ForwardReply reply{.request_index = *partner_index,

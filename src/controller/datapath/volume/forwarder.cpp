@@ -18,6 +18,17 @@ uint64_t get_bulk_bytes(const IoRequest& request) {
   return contains_class(bulk_classes, get_class(request)) ? get_cost_bytes(request) : 0;
 }
 
+// Before mirror protocol 3, an owner also answers `busy` for a write that expired in its queue. If
+// the volume is mirrored, it interrupts a write that has started only after the session has ended.
+IoStatus decode_status(const ForwardReply& reply, const OutstandingForward& forward,
+                       const MirrorLink& link) {
+  const auto status = static_cast<IoStatus>(reply.status);
+  const bool has_expired_in_queue = status == IoStatus::busy && !link.supports_revocation() &&
+                                    forward.is_mirrored &&
+                                    !is_reservation_operation(forward.request->operation);
+  return has_expired_in_queue ? IoStatus::aborted : status;
+}
+
 }  // namespace
 
 bool Forwarder::can_forward(const IoRequest& request) const {
@@ -35,7 +46,7 @@ bool Forwarder::exceeds_bulk_window(const IoRequest& request) const {
           requests_.get_used_count() >= max_forwarded_request_count * 3 / 4);
 }
 
-void Forwarder::forward_request(IoRequest& request) {
+void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assignment) {
   const TimePoint now = shard_.reactor.get_time();
   const TimePoint deadline = request.deadline->load(std::memory_order_acquire);
   if (now >= deadline) {
@@ -48,7 +59,16 @@ void Forwarder::forward_request(IoRequest& request) {
     return;
   }
   const uint32_t request_index = requests_.allocate();
-  requests_[request_index] = &request;
+  const bool is_tracked = request.awaits_outcome && shard_.link->supports_outcome_tracking();
+  const uint64_t request_id = is_tracked ? ++last_request_id_ : 0;
+  const SessionId session_id = shard_.link->get_session_id();
+  requests_[request_index] = {.request = &request,
+                              .session_id = session_id,
+                              .request_id = request_id,
+                              .epoch = assignment.target.epoch,
+                              .is_mirrored = assignment.is_established() &&
+                                             assignment.record.has_partner() &&
+                                             assignment.record.session_id == session_id};
   outstanding_bytes_ += get_transfer_bytes(request);
   outstanding_bulk_bytes_ += get_bulk_bytes(request);
 
@@ -67,9 +87,12 @@ void Forwarder::forward_request(IoRequest& request) {
       .proof = {.boot_id = proof.boot_id, .time_ns = proof.time.time_since_epoch().count()}};
   const Bytes payload(request.data, get_input_bytes(request.operation, request.length_bytes));
   const ExtendedForwardRequest extended{message, request.initiator_port_id};
-  if (shard_.link->supports_revocation()) {
-    shard_.link->send(MirrorMessage::forward_request,
-                      RevocableForwardRequest{extended, request.access_generation}, payload);
+  const RevocableForwardRequest revocable{extended, request.access_generation};
+  if (shard_.link->supports_outcome_tracking()) {
+    shard_.link->send(MirrorMessage::forward_request, TrackedForwardRequest{revocable, request_id},
+                      payload);
+  } else if (shard_.link->supports_revocation()) {
+    shard_.link->send(MirrorMessage::forward_request, revocable, payload);
   } else if (is_extended) {
     shard_.link->send(MirrorMessage::forward_request, extended, payload);
   } else {
@@ -77,16 +100,29 @@ void Forwarder::forward_request(IoRequest& request) {
   }
 }
 
+Status Forwarder::receive_start(Bytes body) {
+  const auto start = take_struct<ForwardStart>(body);
+  if (!start || start->request_index >= requests_.size() ||
+      requests_[start->request_index].request == nullptr) {
+    return make_input_error("forward_start is truncated, or has an unknown request_index");
+  }
+  OutstandingForward& forward = requests_[start->request_index];
+  forward.first_lsn = forward.first_lsn != 0 ? forward.first_lsn : start->first_lsn;
+  forward.last_lsn = start->is_last_slice != 0 ? start->last_lsn : 0;
+  return {};
+}
+
 StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
   const auto reply = take_struct<ForwardReply>(body);
   if (!reply || reply->request_index >= requests_.size() ||
-      requests_[reply->request_index] == nullptr ||
+      requests_[reply->request_index].request == nullptr ||
       reply->status > static_cast<uint32_t>(IoStatus::max)) {
     return make_input_error(
         "forward_reply is truncated, or has an unknown request_index or status");
   }
-  IoRequest& request = *requests_[reply->request_index];
-  const auto status = static_cast<IoStatus>(reply->status);
+  const OutstandingForward& forward = requests_[reply->request_index];
+  IoRequest& request = *forward.request;
+  const IoStatus status = decode_status(*reply, forward, *shard_.link);
   if (status == IoStatus::miscompare) {
     request.miscompare_offset = take_struct<uint32_t>(body).value_or(0);
   }
@@ -105,13 +141,14 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
   request.challenge = {.slot = get_partner(shard_.options.access.slot),
                        .stamp = {.boot_id = reply->challenge.boot_id,
                                  .time = TimePoint(Duration(reply->challenge.time_ns))}};
-  request.progress.is_partly_written |=
-      status == IoStatus::busy && get_class(request) == RequestClass::large_write;
   if (is_retried(status)) {
     // The retry also has to pass this controller's queue.
     shard_.seniority.remember_request(request, status);
   }
-  if (status == IoStatus::aborted && try_extend_hold(request, shard_.reactor.get_time())) {
+  // The front end delays the next attempt of a request that the owner has aborted at once.
+  const TimePoint now = shard_.reactor.get_time();
+  if (status == IoStatus::aborted && is_about_to_expire(request, now) &&
+      try_extend_hold(request, now)) {
     return &request;
   }
   complete_request(request, status);
@@ -119,15 +156,39 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
 }
 
 void Forwarder::abandon_requests() {
+  resolve_requests([now = shard_.reactor.get_time()](OutstandingForward& forward) {
+    forward.interruption_time = forward.interruption_time.value_or(now);
+    return forward.request_id == 0 ? std::optional(IoStatus::busy) : std::nullopt;
+  });
+}
+
+void Forwarder::resolve_requests(
+    absl::FunctionRef<std::optional<IoStatus>(OutstandingForward&)> resolve_status) {
   for (uint32_t request_index = 0; request_index < requests_.size(); ++request_index) {
-    if (requests_[request_index] != nullptr) {
-      complete_request(remove_request(request_index), IoStatus::busy);
+    OutstandingForward& forward = requests_[request_index];
+    if (const auto status = forward.request != nullptr ? resolve_status(forward) : std::nullopt) {
+      complete_request(remove_request(request_index), *status);
+    }
+  }
+}
+
+void Forwarder::query_outcomes() {
+  if (!shard_.link->supports_outcome_tracking()) {
+    resolve_requests([](OutstandingForward&) { return IoStatus::busy; });
+  }
+  for (uint32_t request_index = 0; request_index < requests_.size(); ++request_index) {
+    if (OutstandingForward& forward = requests_[request_index]; forward.request != nullptr) {
+      forward.is_mirrored = false;
+      shard_.link->send(MirrorMessage::forward_query,
+                        ForwardQuery{.request_index = request_index,
+                                     .session_id = forward.session_id,
+                                     .request_id = forward.request_id});
     }
   }
 }
 
 IoRequest& Forwarder::remove_request(uint32_t request_index) {
-  IoRequest& request = *std::exchange(requests_[request_index], nullptr);
+  IoRequest& request = *std::exchange(requests_[request_index].request, nullptr);
   requests_.release(request_index);
   outstanding_bytes_ -= get_transfer_bytes(request);
   outstanding_bulk_bytes_ -= get_bulk_bytes(request);

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "common/base/index_table.h"
+#include "controller/datapath/volume/outstanding_forward.h"
 #include "controller/datapath/volume/shard_context.h"
 
 namespace dyad {
 
 // The most requests and bytes that one shard has outstanding at its partner.
 constexpr uint32_t max_forwarded_request_count = 1024;
+constexpr uint32_t extra_reservation_request_count = 32;
 constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
   return uint64_t{2} * options.transfer_limit_bytes;
 }
@@ -17,13 +21,17 @@ constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
 inline bool fits_forwarding_window(const ShardContext& shard, IoOperation operation,
                                    size_t request_count, uint64_t byte_count) {
   const uint32_t extra_count =
-      is_reservation_operation(operation) && shard.link->supports_revocation() ? 32 : 0;
+      is_reservation_operation(operation) && shard.link->supports_revocation()
+          ? extra_reservation_request_count
+          : 0;
   return request_count <= max_forwarded_request_count + extra_count &&
          byte_count <= get_max_forwarded_bytes(shard.options) +
                            uint64_t{extra_count} * max_encoded_reservations_bytes;
 }
 
 // Sends the requests that arrive on a non-preferred path to the volume's owner.
+//
+// Invariant: while the shard has a link, the owner owes a reply for every outstanding request.
 class Forwarder {
  public:
   explicit Forwarder(ShardContext& shard) : shard_(shard) {}
@@ -31,15 +39,23 @@ class Forwarder {
   bool can_forward(const IoRequest& request) const;
   // Returns whether a bulk request would take the part of the window that is kept for small ones.
   bool exceeds_bulk_window(const IoRequest& request) const;
-  void forward_request(IoRequest& request);
+  void forward_request(IoRequest& request, const VolumeAssignment& assignment);
+  Status receive_start(Bytes body);
 
   // Completes the request. If the partner did not execute it because it no longer owns the volume
   // or because it throttles it, this may return the request instead, to be routed again.
   StatusOr<IoRequest*> receive_reply(Bytes body);
 
-  // Answers the outstanding requests with `busy`. Repeating a write here could make it take effect
-  // twice without its host's knowledge.
+  // Call it when the link has closed. A request whose outcome is not tracked gets `busy`.
   void abandon_requests();
+  bool has_interrupted_requests() const {
+    return shard_.link == nullptr && requests_.get_used_count() > 0;
+  }
+  // Completes each interrupted request for which `resolve_status` returns a status.
+  void resolve_requests(
+      absl::FunctionRef<std::optional<IoStatus>(OutstandingForward&)> resolve_status);
+  // Call it when a link has opened. Asks the owner for the replies to the interrupted requests.
+  void query_outcomes();
 
   void check_invariants() const;
 
@@ -47,7 +63,8 @@ class Forwarder {
   IoRequest& remove_request(uint32_t request_index);
 
   ShardContext& shard_;
-  IndexTable<IoRequest*> requests_;
+  IndexTable<OutstandingForward> requests_;
+  uint64_t last_request_id_ = 0;
   uint64_t outstanding_bytes_ = 0;
   uint64_t outstanding_bulk_bytes_ = 0;
 };

@@ -9,6 +9,8 @@ namespace {
 
 // Any other drive tag is a request.
 constexpr uint64_t change_tag = 0;
+// How long writes stay held for the retry of a change that has expired or needs a liveness proof.
+constexpr Duration drain_retention = max_hold_duration;
 
 InitiatorId get_initiator(const IoRequest& request) {
   return {.host_id = request.host_id, .port_id = request.initiator_port_id};
@@ -61,7 +63,7 @@ bool SharedAccess::check_read(IoRequest& request) {
 std::optional<Admission> SharedAccess::check_write(RequestList& queued_writes) {
   DEBUG_ONLY(check_invariants());
   IoRequest& request = *queued_writes.front();
-  if (change_ || is_draining_) {
+  if (change_ || shard_.reactor.get_time() < drain_end_time_) {
     return Admission::blocked;
   }
   std::optional<IoStatus> status = IoStatus::ok;
@@ -74,17 +76,21 @@ std::optional<Admission> SharedAccess::check_write(RequestList& queued_writes) {
     return Admission::blocked;
   }
   if (*status != IoStatus::ok) {
-    answer_after_confirmation(take_write(queued_writes), *status);
+    // A comparison whose read has failed has written nothing.
+    answer_after_confirmation(take_write(queued_writes),
+                              *status == IoStatus::busy ? IoStatus::aborted : *status);
     return Admission::dequeued;
   }
   return std::nullopt;
 }
 
-void SharedAccess::abandon_requests() {
+void SharedAccess::abandon_requests(AbandonScope scope) {
   port_.cancel_completions();
-  complete_requests(unconfirmed_, IoStatus::busy);
-  if (change_ && change_->request != nullptr) {
-    complete_request(*std::exchange(change_->request, nullptr), IoStatus::busy);
+  complete_requests(unconfirmed_, IoStatus::aborted);
+  if (change_ && change_->request != nullptr &&
+      (!change_->is_being_stored || should_abandon(*change_->request, scope))) {
+    complete_request(*std::exchange(change_->request, nullptr),
+                     change_->is_being_stored ? IoStatus::busy : IoStatus::aborted);
   }
   if (change_ && !change_->is_being_stored) {
     change_.reset();
@@ -105,9 +111,11 @@ bool SharedAccess::execute_command(RequestList& commands) {
     return true;
   }
   if (log_.get_commit_lsn() < log_.get_last_lsn() || !write_through_requests_.empty() ||
-      !port_.can_start_request()) {
+      !port_.can_submit(1)) {
+    drain_end_time_ = shard_.reactor.get_time() + drain_retention;
     return false;
   }
+  drain_end_time_ = TimePoint::min();
   change_ = Change{.request = &take_write(commands),
                    .proposal = {.volume_id = request.volume_id,
                                 .epoch = port_.get_target().epoch,
@@ -145,8 +153,9 @@ void SharedAccess::finish_change(IoStatus status) {
 }
 
 void SharedAccess::answer_after_confirmation(IoRequest& request, IoStatus status) {
-  if (!port_.can_start_request()) {
-    complete_request(request, IoStatus::busy);
+  // One confirmation for each volume passes the reads that fill the drive queue.
+  if (unconfirmed_.empty() ? !port_.can_submit(1) : !port_.can_start_request()) {
+    complete_request(request, IoStatus::aborted);
     return;
   }
   request.status = status;
@@ -157,12 +166,12 @@ void SharedAccess::answer_after_confirmation(IoRequest& request, IoStatus status
 void SharedAccess::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
   if (tag != change_tag) {
     IoRequest& request = unconfirmed_.erase(from_drive_tag(tag));
-    complete_request(request, status == DriveStatus::ok ? request.status : IoStatus::busy);
+    complete_request(request, status == DriveStatus::ok ? request.status : IoStatus::aborted);
     on_progress_();
   } else if (status == DriveStatus::ok) {
     store_change();
   } else {
-    finish_change(IoStatus::busy);
+    finish_change(IoStatus::aborted);
   }
 }
 

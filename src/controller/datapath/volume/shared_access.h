@@ -15,6 +15,14 @@
 
 namespace dyad {
 
+// Which started writes and reservation changes an owner gives up. The others outlast an isolation,
+// so that their hosts learn their outcome.
+enum class AbandonScope : uint8_t { all, retryable_elsewhere };
+
+inline bool should_abandon(const IoRequest& request, AbandonScope scope) {
+  return scope == AbandonScope::all || !request.has_no_other_path;
+}
+
 class SharedAccess : private DriveCompletionHandler {
  public:
   SharedAccess(ShardContext& shard, VolumeLog& log, HomeStore& home,
@@ -25,15 +33,14 @@ class SharedAccess : private DriveCompletionHandler {
   bool check_read(IoRequest& request);
   // Returns nullopt if the first of `queued_writes` may start.
   std::optional<Admission> check_write(RequestList& queued_writes);
-  // Starts or answers the first reservation command. Returns false if it must wait.
+  // Starts or answers the first reservation command. Returns false if it must wait. New writes are
+  // held while a change waits for the started ones. They get one turn after each change, so that a
+  // stream of commands cannot starve them.
   bool execute_command(RequestList& commands);
-  // Holds new writes for a command that waits for the started ones. Writes get one turn after each
-  // change, so that a stream of commands cannot starve them.
-  void set_command_waiting(bool is_waiting) { is_draining_ = is_waiting && !change_; }
   void note_started_write() { comparator_.discard_snapshot(); }
 
   bool is_idle() const { return !change_ && unconfirmed_.empty(); }
-  void abandon_requests();
+  void abandon_requests(AbandonScope scope);
 
   void check_invariants() const;
 
@@ -59,7 +66,7 @@ class SharedAccess : private DriveCompletionHandler {
   Comparator comparator_;
   RequestList unconfirmed_;
   std::optional<Change> change_;
-  bool is_draining_ = false;
+  TimePoint drain_end_time_ = TimePoint::min();
   // A change's outcome may arrive after the epoch has ended.
   const std::shared_ptr<SharedAccess*> self_ = std::make_shared<SharedAccess*>(this);
 };

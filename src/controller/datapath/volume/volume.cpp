@@ -51,7 +51,7 @@ void Volume::apply_assignment(VolumeAssignment assignment) {
 
 void Volume::end_role() {
   if (owner_ != nullptr) {
-    owner_->abandon_requests();
+    owner_->abandon_requests(AbandonScope::all);
   }
   if (queue_.has_started_write()) {
     complete_request(queue_.take_first(RequestClass::large_write), IoStatus::busy);
@@ -117,7 +117,7 @@ void Volume::abandon_requests(IoStatus status) {
   complete_requests(offered_writes_, status);
   complete_requests(queued_reservation_commands_, status);
   if (owner_ != nullptr) {
-    owner_->abandon_requests();
+    owner_->abandon_requests(AbandonScope::retryable_elsewhere);
   }
 }
 
@@ -183,7 +183,7 @@ void Volume::route_to_partner(RequestList& requests, Forwarder& forwarder) {
     if (!may_forward(*requests.front())) {
       complete_request(requests.pop_front(), IoStatus::path_unavailable);
     } else if (forwarder.can_forward(*requests.front())) {
-      forwarder.forward_request(requests.pop_front());
+      forwarder.forward_request(requests.pop_front(), assignment_);
     } else {
       return;
     }

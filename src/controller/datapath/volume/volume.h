@@ -22,12 +22,14 @@ class Volume {
   RequestQueue& get_queue() { return queue_; }
   // Only the owner applies limits, so that a request waits for them in one queue.
   VolumeLimiter* get_limiter() { return limiter_ && owner_ != nullptr ? &*limiter_ : nullptr; }
+  const VolumeAssignment& get_assignment() const { return assignment_; }
   Epoch get_epoch() const { return assignment_.target.epoch; }
 
   void apply_assignment(VolumeAssignment assignment);
   // An attach for a later epoch announces a handover, and waits for its assignment.
   void receive_attach(const VolumeLsn& attach) { attach_ = attach; }
   void detach_link();
+  // Answers the queued requests with `status`, and interrupts the owner's.
   void abandon_requests(IoStatus status);
   // Ends the role of a deleted volume. The object must live until its log has no records.
   void begin_deletion();

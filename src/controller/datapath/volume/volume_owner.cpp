@@ -1,5 +1,6 @@
 #include "controller/datapath/volume/volume_owner.h"
 
+#include "controller/datapath/volume/forward_server.h"
 #include "controller/datapath/volume/record_builder.h"
 
 namespace dyad {
@@ -146,6 +147,10 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
   }
   append_records(log_, assignment_.target.epoch, request, end_position,
                  assignment_.policy.allows_pattern_records());
+  if (request.progress.is_from_partner) {
+    ForwardServer::announce_start(request, log_.get_last_lsn() + 1 - record_count,
+                                  log_.get_last_lsn(), end_position == request.length_bytes);
+  }
   if (sender_) {
     sender_->poll();  // Spends the credits before another volume counts them.
   }
@@ -171,9 +176,6 @@ void VolumeOwner::execute_reservation_commands(RequestList& commands) {
     } else if (!get_shared_access().execute_command(commands)) {
       break;
     }
-  }
-  if (shared_access_ != nullptr) {
-    shared_access_->set_command_waiting(!commands.empty());
   }
 }
 
@@ -311,16 +313,21 @@ bool VolumeOwner::tick(bool may_trim) {
   return journal_->tick(may_trim);
 }
 
-void VolumeOwner::abandon_requests() {
+void VolumeOwner::abandon_requests(AbandonScope scope) {
   for (const BulkSlice& slice : uncommitted_slices_) {
     slice.window->end_request(slice.byte_count);
   }
   uncommitted_slices_.clear();
-  complete_requests(uncommitted_writes_, IoStatus::busy);
+  for (IoRequest* next = uncommitted_writes_.front(); next != nullptr;) {
+    IoRequest& request = *std::exchange(next, next->progress.next);
+    if (should_abandon(request, scope)) {
+      complete_request(uncommitted_writes_.erase(request), IoStatus::busy);
+    }
+  }
   write_through_.abandon_requests();
   reads_.abandon_requests();
   if (shared_access_ != nullptr) {
-    shared_access_->abandon_requests();
+    shared_access_->abandon_requests(scope);
   }
 }
 

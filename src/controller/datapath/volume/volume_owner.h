@@ -59,8 +59,8 @@ class VolumeOwner {
   bool poll();
   // Periodic work. If `may_trim`, it returns whether a deallocation of the journal is under way.
   bool tick(bool may_trim);
-  // Answers every started request with `busy`. A write's records stay in the log.
-  void abandon_requests();
+  // Answers the started requests with `busy`. A write's records stay in the log.
+  void abandon_requests(AbandonScope scope);
 
   Milestone get_milestone() const;
   bool needs_home_map() const { return home_.needs_map(); }

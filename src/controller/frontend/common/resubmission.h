@@ -8,12 +8,6 @@
 
 namespace dyad {
 
-// For a request that failed with a transient `status`. If this returns true, a front end may submit
-// it again only if its operation is idempotent.
-constexpr bool may_have_executed(IoStatus status) {
-  return status != IoStatus::aborted && status != IoStatus::path_unavailable;
-}
-
 // Passes each request to `resubmit` after a short delay.
 class ResubmissionQueue {
  public:

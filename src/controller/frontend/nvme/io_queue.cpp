@@ -194,6 +194,9 @@ void IoQueue::submit_range(Request& request, IoOperation operation, uint64_t off
   request.association_id = association_->id;
   request.deadline = operation == IoOperation::read ? association_->deadline.get_atomic()
                                                     : association_->deadline.get_write_atomic();
+  // The host's retry of any other operation has the same result as the first attempt.
+  request.awaits_outcome =
+      request.allows_long_hold && operation > IoOperation::zero && can_change_state(request);
   request.origin = &context_.reactor;
   request.on_complete = [](IoRequest& completed) {
     auto& own_request = static_cast<Request&>(completed);
@@ -217,6 +220,7 @@ void IoQueue::handle_volume_completion(Request& request) {
     return;
   }
   association_->note_traffic(context_.reactor.get_time());  // Linux counts completions as traffic.
+  request.effect.record_completion(request);
   if (request.status != IoStatus::ok) {
     handle_failure(request);
     return;
@@ -260,10 +264,10 @@ void IoQueue::hold_for_proof(Request& request) {
 // Linux without native multipath fails an I/O after five path errors, and SPDK's library at the
 // first. So their commands are held, unless the partner may offer a better path.
 bool IoQueue::should_resubmit(const Request& request, TimePoint now) const {
-  // A write that took effect twice in one command could undo another host's later write.
   const bool is_repeatable =
-      !may_have_executed(request.status) ||
-      (request.status == IoStatus::busy && request.operation == IoOperation::read);
+      request.effect.allows_resubmission() &&
+      (request.status == IoStatus::aborted || request.status == IoStatus::path_unavailable ||
+       request.status == IoStatus::busy);
   return request.allows_long_hold && is_repeatable && now < get_long_hold_end_time(request) &&
          !association_->deadline.has_passed(now) &&
          (!is_inaccessible(request) || view_.get_catalog().is_last_controller);
@@ -287,6 +291,9 @@ bool IoQueue::is_inaccessible(const Request& request) const {
 // layer that disagrees with the catalog, since one of the two is about to change. In particular a
 // host told "inaccessible" reads the ANA log, which must say the same.
 CommandStatus IoQueue::translate_status(const Request& request) const {
+  if (request.effect.may_have_changed_state() && request.status != IoStatus::media_error) {
+    return CommandStatus::internal_path_error;
+  }
   switch (request.status) {
     case IoStatus::media_error:
       return request.operation == IoOperation::write || request.operation == IoOperation::zero

@@ -339,6 +339,7 @@ Request& Queue::create_request(const Command& command, uint64_t access_generatio
   request.account = &account;
   request.start_time = receive_time_;
   request.transfer_wait = {};
+  request.effect = {};
   request.allows_long_hold = association_->allows_long_hold();
   if (data_bytes > 0) {
     request.buffer = context_.buffers.acquire(data_bytes);

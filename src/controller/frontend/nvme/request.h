@@ -2,6 +2,7 @@
 
 #include "common/nvme_wire/nvme.h"
 #include "controller/frontend/common/buffer_pool.h"
+#include "controller/frontend/common/command_effect.h"
 #include "controller/frontend/common/io_request.h"
 #include "controller/frontend/common/memory_budget.h"
 #include "controller/frontend/nvme/target_limits.h"
@@ -22,6 +23,7 @@ struct Request : IoRequest {
   uint32_t received_bytes = 0;
   bool has_digest_error = false;
 
+  CommandEffect effect;
   uint32_t block_bytes = 0;
   uint32_t next_range_index = 0;  // Of Dataset Management.
 };

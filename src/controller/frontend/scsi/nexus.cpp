@@ -70,9 +70,6 @@ Outcome plan_parameters(Task& task) {
 // with the catalog, since one of the two is about to change.
 std::optional<Outcome> translate_failure(const Task& task) {
   switch (task.status) {
-    case IoStatus::media_error:
-      return task.operation == IoOperation::read ? outcomes::unrecovered_read_error
-                                                 : outcomes::write_error;
     case IoStatus::miscompare:
       return outcomes::miscompare;
     case IoStatus::reservation_conflict:
@@ -321,14 +318,15 @@ void Nexus::submit_task(Task& task) {
   } else if (task.plan.is_rejected) {
     confirm_catalog(task);
   } else if (find_task_volume(task) == nullptr) {
-    try_defer_rejection(task, outcomes::lun_not_supported);
-    confirm_catalog(task);
+    refuse_task(task, outcomes::lun_not_supported);
   } else if (!is_idempotent(task.command.type) &&
              non_idempotent_request_count_ == max_non_idempotent_request_count) {
     delay_task(task);
   } else {
     non_idempotent_request_count_ += is_idempotent(task.command.type) ? 0 : 1;
     task.proof = proof_tracker_.get_proof();
+    task.awaits_outcome = can_change_state(task);
+    task.has_no_other_path = !uses_alua_;
     if (task.command.type == CommandType::reset) {  // Another reset does not abort it.
       task.access_generation = options_.catalog_source->get_access_generation();
     }
@@ -338,6 +336,7 @@ void Nexus::submit_task(Task& task) {
 
 void Nexus::handle_volume_completion(Task& task) {
   non_idempotent_request_count_ -= is_idempotent(task.command.type) ? 0 : 1;
+  task.plan.effect.record_completion(task);
   if (task.plan.is_aborted || state_.deadline.has_ended()) {
     transport_.complete_task(task, outcomes::busy);
   } else if (task.status == IoStatus::ok) {
@@ -351,10 +350,12 @@ void Nexus::handle_volume_completion(Task& task) {
     complete_or_submit(task, outcome);
   } else if (task.status == IoStatus::proof_required) {
     proof_tracker_.hold_write(task, reactor_.get_time() + ProofTracker::proof_timeout);
+  } else if (task.status == IoStatus::media_error) {
+    transport_.complete_task(task, task.operation == IoOperation::read
+                                       ? outcomes::unrecovered_read_error
+                                       : outcomes::write_error);
   } else if (const auto failure = translate_failure(task)) {
-    // The failure claims that nothing changed, but an earlier submission may have taken effect.
-    const bool is_uncertain = task.plan.is_resubmitted && task.status != IoStatus::media_error;
-    transport_.complete_task(task, is_uncertain ? outcomes::busy : *failure);
+    refuse_task(task, *failure);
   } else {
     handle_transient_failure(task);
   }
@@ -366,15 +367,23 @@ void Nexus::handle_transient_failure(Task& task) {
   const Outcome path_error = volume != nullptr && volume->path_state == PathState::inaccessible
                                  ? check_access_state(*volume)
                                  : outcomes::good;
-  if (!is_idempotent(task.command.type) && may_have_executed(task.status)) {
-    transport_.complete_task(task, aborted_command);
+  if (!task.plan.effect.allows_resubmission()) {
+    transport_.complete_task(task,
+                             is_idempotent(task.command.type) ? outcomes::busy : aborted_command);
   } else if (!path_error.is_good()) {
-    transport_.complete_task(task, path_error);
-  } else if (task.progress.is_partly_written) {
-    transport_.complete_task(task, outcomes::busy);
+    refuse_task(task, path_error);
   } else {
-    task.plan.is_resubmitted = is_idempotent(task.command.type);
     delay_task(task);
+  }
+}
+
+void Nexus::refuse_task(Task& task, const Outcome& refusal) {
+  if (task.plan.effect.may_have_changed_state()) {
+    transport_.complete_task(task, outcomes::busy);
+  } else if (try_defer_rejection(task, refusal)) {
+    confirm_catalog(task);
+  } else {
+    transport_.complete_task(task, refusal);
   }
 }
 

@@ -95,6 +95,8 @@ class Nexus final : private ProofTracker::Handler {
   void submit_task(Task& task);
   void handle_volume_completion(Task& task);
   void handle_transient_failure(Task& task);
+  // `refusal` says that the command had no effect. If it may have had one, it gets BUSY instead.
+  void refuse_task(Task& task, const Outcome& refusal);
   Outcome check_access_state(const CatalogVolume& volume) const;
   void delay_task(Task& task);
   void extend_hold(Task& task, TimePoint now);

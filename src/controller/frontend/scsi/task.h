@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/frontend/common/buffer_pool.h"
+#include "controller/frontend/common/command_effect.h"
 #include "controller/frontend/common/host_view.h"
 #include "controller/frontend/common/io_request.h"
 #include "controller/frontend/scsi/command.h"
@@ -28,7 +29,7 @@ struct Task : IoRequest {
     uint32_t next_descriptor_index = 0;
     uint32_t block_bytes = 0;
     bool is_target_reset = false;
-    bool is_resubmitted = false;
+    CommandEffect effect;
     bool is_rejected = false;
     bool is_aborted = false;  // The transport sets it to prevent further submissions.
 

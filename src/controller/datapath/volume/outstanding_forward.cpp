@@ -1,0 +1,40 @@
+#include "controller/datapath/volume/outstanding_forward.h"
+
+namespace dyad {
+namespace {
+
+// How long a request waits for the next session while its host could retry on another path.
+constexpr Duration session_wait_timeout = 500ms;
+// How long it waits while a retry would wait as well. Linux times out after 30 s.
+constexpr Duration outcome_wait_timeout = 20s;
+
+}  // namespace
+
+std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignment& assignment,
+                                                           Lsn commit_lsn, TimePoint now) {
+  const bool is_owner = assignment.role == VolumeRole::owner;
+  const bool is_successor = is_owner && assignment.target.epoch == epoch + 1;
+  if (is_successor && assignment.is_established()) {
+    // The takeover has voided the records above this LSN (safety rule 7).
+    const Lsn inherited_lsn = assignment.get_inherited_lsn();
+    if (last_lsn == 0 || last_lsn > inherited_lsn) {
+      const bool has_no_effect = is_mirrored && !is_reservation_operation(request->operation) &&
+                                 (first_lsn == 0 || first_lsn > inherited_lsn);
+      return has_no_effect ? IoStatus::aborted : IoStatus::busy;
+    }
+    if (last_lsn <= commit_lsn) {
+      return assignment.policy.revocations.get_write_status(*request);
+    }
+  } else if (is_successor || assignment.target.epoch == epoch) {
+    is_mirrored &= assignment.record.has_partner();
+  } else if (is_owner) {
+    return IoStatus::busy;
+  } else {
+    is_mirrored = false;
+  }
+  const bool would_retry_wait = is_mirrored || is_successor || request->has_no_other_path;
+  const Duration timeout = would_retry_wait ? outcome_wait_timeout : session_wait_timeout;
+  return now - interruption_time.value() < timeout ? std::nullopt : std::optional(IoStatus::busy);
+}
+
+}  // namespace dyad

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/datapath/volume/assignment.h"
+#include "controller/frontend/common/io_request.h"
+
+namespace dyad {
+
+// A forwarded request, with what this controller needs to find its outcome if no reply arrives.
+struct OutstandingForward {
+  IoRequest* request = nullptr;
+  SessionId session_id = 0;
+  uint64_t request_id = 0;  // See TrackedForwardRequest.
+  Epoch epoch = 0;          // Of the owner that it was sent to.
+  // The owner could commit only records that this controller has received.
+  bool is_mirrored = false;
+  // From ForwardStart. 0: no slice, or not the last one, is known to have records.
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
+  std::optional<TimePoint> interruption_time;  // When its session ended.
+
+  // Returns the status of an interrupted request, or nullopt if it should wait for a takeover or
+  // for the next session. It must be called with every assignment that follows the interruption.
+  std::optional<IoStatus> resolve_status(const VolumeAssignment& assignment, Lsn commit_lsn,
+                                         TimePoint now);
+};
+
+}  // namespace dyad

@@ -1,0 +1,42 @@
+// Decides, for both host protocols, what may follow a command that has changed state (safety rule
+// 16). If one of its requests took effect twice, it could undo another host's later write.
+#pragma once
+
+#include "common/reservations/commands.h"
+#include "controller/frontend/common/io_request.h"
+
+namespace dyad {
+
+// Returns whether executing `request` can change data, a registration or a reservation.
+inline bool can_change_state(const IoRequest& request) {
+  if (request.operation != IoOperation::change_reservations) {
+    return request.operation != IoOperation::read &&
+           request.operation != IoOperation::report_reservations;
+  }
+  Bytes input(request.data, request.length_bytes);
+  return take_struct<ReservationCommand>(input).value().action < ReservationAction::reset;
+}
+
+// What the volume requests of one command have done so far.
+class CommandEffect {
+ public:
+  // Call it for each request that the volume layer returns.
+  void record_completion(const IoRequest& request) {
+    if ((request.status == IoStatus::ok || request.status == IoStatus::busy) &&
+        can_change_state(request)) {
+      state_ = request.status == IoStatus::ok ? State::applied : State::interrupted;
+    }
+  }
+
+  // Returns whether the command must not get a status that says that it had no effect.
+  bool may_have_changed_state() const { return state_ != State::none; }
+  // Returns false if only the host may repeat the request that has just failed.
+  bool allows_resubmission() const { return state_ != State::interrupted; }
+
+ private:
+  enum class State : uint8_t { none, applied, interrupted };
+
+  State state_ = State::none;
+};
+
+}  // namespace dyad
