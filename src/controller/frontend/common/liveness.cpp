@@ -107,22 +107,27 @@ void ProofTracker::send_unanswered_challenges() {
 
 void ProofTracker::release_writes(TimePoint now) {
   next_expiry_time_ = TimePoint::max();
-  size_t kept_count = 0;
-  for (const HeldWrite& write : held_writes_) {
-    if (write.expiry_time <= now) {
-      handler_.reject_write(*write.request);
-    } else if (is_answered(write.request->challenge, proof_)) {
-      handler_.resubmit_write(*write.request);
+  std::vector<HeldWrite> released_writes;
+  for (const HeldWrite& write : std::exchange(held_writes_, {})) {
+    if (write.expiry_time <= now || is_answered(write.request->challenge, proof_)) {
+      released_writes.push_back(write);
     } else {
       next_expiry_time_ = std::min(next_expiry_time_, write.expiry_time);
-      held_writes_[kept_count++] = write;
+      held_writes_.push_back(write);
     }
   }
-  held_writes_.resize(kept_count);
   if (held_writes_.empty()) {
     expiry_timer_->cancel();
   } else {
     expiry_timer_->start(next_expiry_time_ - now);
+  }
+  // The handler may call hold_write, so it runs only after held_writes_ is consistent.
+  for (const HeldWrite& write : released_writes) {
+    if (write.expiry_time <= now) {
+      handler_.reject_write(*write.request);
+    } else {
+      handler_.resubmit_write(*write.request);
+    }
   }
   DEBUG_ONLY(check_invariants());
 }
