@@ -70,6 +70,7 @@ size_t Session::on_receive(Bytes input) {
   receive_time_ = context_.reactor.get_time();
   stalled_check_count_ = 0;
   const size_t consumed_bytes = Connection::on_receive(input);
+  arrivals_.finish_input(consumed_bytes < input.size(), /*is_paused=*/false);
   if (is_open()) {
     release_sent_output();
     if (stream_->get_unsent_bytes() - output_charge_bytes_ > max_uncharged_output_bytes) {
@@ -99,6 +100,8 @@ void Session::on_drain() {
 void Session::handle_pdu(const Pdu& pdu) {
   const RequestHeader& header = pdu.header;
   const Opcode opcode = header.get_opcode();
+  const uint64_t access_generation = arrivals_.get_access_generation();
+  arrivals_.note_consumed_pdu(opcode == Opcode::scsi_command);
   if (opcode == Opcode::data_out) {
     handle_data_out(pdu);
     return;
@@ -112,7 +115,7 @@ void Session::handle_pdu(const Pdu& pdu) {
   }
   const bool is_normal = !state_->login.is_discovery;
   if (opcode == Opcode::scsi_command && is_normal) {
-    handle_command(pdu);
+    handle_command(pdu, access_generation);
     return;
   }
   free_window_entry(header);

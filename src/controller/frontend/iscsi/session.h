@@ -9,6 +9,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "controller/frontend/common/arrival_tracker.h"
 #include "controller/frontend/common/transfer_shares.h"
 #include "controller/frontend/iscsi/connection.h"
 
@@ -73,7 +74,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   Task& create_task(const RequestHeader& header);
   void leave_phase(Task& task);
   void set_phase(Task& task, Phase phase);
-  void handle_command(const Pdu& pdu);
+  void handle_command(const Pdu& pdu, uint64_t access_generation);
   void start_task(Task& task, Bytes immediate_data);
   void start_waiting_tasks();
   void start_transfer(Task& task);
@@ -102,6 +103,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   uint32_t max_cmd_sn_;
   uint32_t transfer_tag_count_ = 0;
   TimePoint receive_time_;
+  ArrivalTracker arrivals_{context_.reactor, *context_.options.catalog_source, max_queue_depth};
   std::string unsent_text_;
 
   scsi::Nexus nexus_;

@@ -59,8 +59,9 @@ void Session::set_phase(Task& task, Phase phase) {
   get_tasks(phase).push_back(task);
 }
 
-void Session::handle_command(const Pdu& pdu) {
+void Session::handle_command(const Pdu& pdu, uint64_t access_generation) {
   Task& task = create_task(pdu.header);
+  task.access_generation = access_generation;
   task.command.cdb = pdu.header.tail;
   task.offered_bytes = get_expected_bytes(pdu.header, flag_write);
   if (const scsi::Outcome outcome = nexus_.prepare_task(task); !outcome.is_good()) {

@@ -202,6 +202,8 @@ size_t Queue::on_receive(Bytes input) {
     }
     consumed_bytes += step_bytes;
   }
+  arrivals_.finish_input(consumed_bytes < input.size() || receiver_.is_inside_pdu(),
+                         capsule_account_.is_waiting());
   update_backpressure();
   return consumed_bytes;
 }
@@ -223,8 +225,13 @@ void Queue::on_drain() {
 
 size_t Queue::handle_pdu(const PduLayout& layout, Bytes input) {
   if (layout.common.type == PduType::command) {
-    return receive_command(layout, input) ? layout.common.plen : 0;
+    if (!receive_command(layout, input)) {
+      return 0;
+    }
+    arrivals_.note_consumed_pdu(/*is_command=*/true);
+    return layout.common.plen;
   }
+  arrivals_.note_consumed_pdu(/*is_command=*/false);
   if (layout.common.type != PduType::h2c_data) {
     terminate_on_unexpected_pdu(layout, input);
   } else if (const auto error = receiver_.begin_pdu(layout, input)) {
@@ -282,8 +289,7 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
     enqueue_transfer(command);
   } else {
     Request& request =
-        create_request(command, context_.options.catalog_source->get_access_generation(),
-                       data_bytes, capsule_account_);
+        create_request(command, arrivals_.get_access_generation(), data_bytes, capsule_account_);
     if (data_bytes > 0) {
       std::memcpy(request.buffer.data(), &layout.get_data(input)[command.sgl.address], data_bytes);
     }
@@ -313,6 +319,7 @@ bool Queue::try_charge_backlog(size_t byte_count) {
 
 size_t Queue::receive_host_data(Bytes input) {
   is_stalled_ = false;
+  arrivals_.note_consumed_pdu(/*is_command=*/false);
   const auto [consumed_bytes, request] = receiver_.receive_data(input);
   if (request != nullptr && request->has_digest_error) {
     complete_request(*request, {.status = report_digest_error(request->command)});
@@ -349,7 +356,7 @@ Request& Queue::create_request(const Command& command, uint64_t access_generatio
 }
 
 void Queue::enqueue_transfer(const Command& command) {
-  const uint64_t access_generation = context_.options.catalog_source->get_access_generation();
+  const uint64_t access_generation = arrivals_.get_access_generation();
   if (const CommandStatus status =
           is_authentication_command(command) ? CommandStatus::success : check_transfer(command);
       status != CommandStatus::success) {

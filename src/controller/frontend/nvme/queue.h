@@ -10,6 +10,7 @@
 // - The queue is destroyed only after every request that it passed to execute_request is complete.
 #pragma once
 
+#include "controller/frontend/common/arrival_tracker.h"
 #include "controller/frontend/common/transfer_shares.h"
 #include "controller/frontend/nvme/authenticator.h"
 #include "controller/frontend/nvme/connection.h"
@@ -97,6 +98,7 @@ class Queue : public Connection {
   const bool has_flow_control_;
   uint16_t sqhd_ = 1;  // Connect was the first entry.
   TimePoint receive_time_;
+  ArrivalTracker arrivals_{context_.reactor, *context_.options.catalog_source, max_queue_depth};
   uint32_t request_count_ = 0;
   bool has_left_association_ = false;
 

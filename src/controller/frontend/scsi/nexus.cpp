@@ -126,7 +126,6 @@ Outcome Nexus::prepare_task(Task& task) {
 
 Outcome Nexus::plan_task(Task& task) {
   task.plan = {};
-  task.access_generation = options_.catalog_source->get_access_generation();
   if (const Outcome outcome = decode_command(task.command); !outcome.is_good()) {
     return outcome;
   }

@@ -12,7 +12,7 @@ class Nexus;
 
 // One command, from its arrival to its status.
 struct Task : IoRequest {
-  // The transport sets these before Nexus::prepare_task.
+  // The transport sets these, and access_generation, before Nexus::prepare_task.
   uint32_t lun = 0;
   Command command;
   uint32_t offered_bytes = 0;  // The size of the initiator's Data-Out buffer.
