@@ -75,6 +75,8 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void leave_phase(Task& task);
   void set_phase(Task& task, Phase phase);
   void handle_command(const Pdu& pdu, uint64_t access_generation);
+  // Returns false if the session has no room for the task.
+  bool try_charge_task(const Task& task, uint32_t charge_bytes);
   void start_task(Task& task, Bytes immediate_data);
   void start_waiting_tasks();
   void start_transfer(Task& task);

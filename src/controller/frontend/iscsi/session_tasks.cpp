@@ -71,14 +71,28 @@ void Session::handle_command(const Pdu& pdu, uint64_t access_generation) {
   start_task(task, pdu.data.first(std::min<size_t>(pdu.data.size(), task.plan.data_out_bytes)));
 }
 
+bool Session::try_charge_task(const Task& task, uint32_t charge_bytes) {
+  const bool is_immediate_command =
+      task.transfer.header.is_immediate() && task.command.type != scsi::CommandType::reset;
+  if (task_count_ >
+      (is_immediate_command ? max_task_count_for_immediate_command : max_task_count)) {
+    return false;
+  }
+  if (command_account_.try_charge(charge_bytes)) {
+    return true;
+  }
+  command_account_.cancel_wait();
+  return scsi::is_fencing_command(task.command.type) &&
+         command_account_.try_charge_reserve(charge_bytes, /*may_exceed_total=*/true);
+}
+
 void Session::start_task(Task& task, Bytes immediate_data) {
   const auto immediate_bytes = static_cast<uint32_t>(immediate_data.size());
   // A fencing command must not wait for the memory of the writes that it is to stop.
   const bool is_fencing = scsi::is_fencing_command(task.command.type);
   const uint32_t charge_bytes = task_overhead_bytes + get_capacity_bytes(immediate_bytes) +
                                 (is_fencing ? compute_transfer_charge(task) : 0);
-  if (!command_account_.try_charge(charge_bytes)) {
-    command_account_.cancel_wait();
+  if (!try_charge_task(task, charge_bytes)) {
     complete_task(task, task_count_ > 1 ? scsi::outcomes::task_set_full : scsi::outcomes::busy);
     return;
   }

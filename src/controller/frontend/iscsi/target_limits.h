@@ -7,6 +7,10 @@
 namespace dyad::iscsi {
 
 constexpr uint32_t max_queue_depth = 256;
+// The command window limits neither immediate commands nor resets. Each is refused if the session
+// would have more tasks than this, which bounds the work of an abort.
+constexpr size_t max_task_count_for_immediate_command = size_t{2} * max_queue_depth;
+constexpr size_t max_task_count = size_t{4} * max_queue_depth;
 constexpr uint32_t max_segment_bytes = 64 * kib;      // MaxRecvDataSegmentLength.
 constexpr uint32_t max_first_burst_bytes = 16 * kib;  // FirstBurstLength.
 constexpr uint32_t max_login_segment_bytes = 8 * kib;
