@@ -10,8 +10,33 @@ namespace {
 // How long after a change of association or a suspect write a host's writes are recorded
 // individually.
 constexpr Duration history_duration = 1s;
+// It exceeds the time for which a front end holds a write for a proof.
+constexpr Duration suspect_retention = 6s;
+// For each host. Conditional requests have as many again. A further suspect gets an entry at one of
+// its later challenges.
+constexpr size_t max_suspect_count = 256;
 
 }  // namespace
+
+GhostWriteGuard::Write GhostWriteGuard::Write::from_request(const IoRequest& request,
+                                                            TimePoint time) {
+  return {.time = time,
+          .association_id = request.association_id,
+          .volume_id = request.volume_id,
+          .start_offset = request.offset_bytes,
+          .end_offset = request.offset_bytes + request.length_bytes};
+}
+
+bool GhostWriteGuard::Write::matches_request(const IoRequest& request) const {
+  return association_id == request.association_id && volume_id == request.volume_id &&
+         start_offset == request.offset_bytes && end_offset == start_offset + request.length_bytes;
+}
+
+bool GhostWriteGuard::Write::conflicts_with(const IoRequest& request) const {
+  return association_id != request.association_id && volume_id == request.volume_id &&
+         start_offset < request.offset_bytes + request.length_bytes &&
+         request.offset_bytes < end_offset;
+}
 
 GhostVerdict GhostWriteGuard::check_write(const IoRequest& request, TimePoint proof_time,
                                           TimePoint ownership_time) const {
@@ -27,8 +52,35 @@ GhostVerdict GhostWriteGuard::check_write(const IoRequest& request, TimePoint pr
   if ((is_same_association ? host.last_other_write_time : host.last_write_time) < proof_time) {
     return GhostVerdict::safe;
   }
-  return host.last_unrecorded_write_time >= proof_time ? GhostVerdict::suspect
-                                                       : search_history(host, request, proof_time);
+  if (host.last_unrecorded_write_time < proof_time) {
+    return search_history(host, request, proof_time);
+  }
+  const Suspect* suspect = find_answered_suspect(host, request, proof_time);
+  return suspect != nullptr && suspect->last_conflict_time < proof_time
+             ? GhostVerdict::safe_but_proof_is_old
+             : GhostVerdict::suspect;
+}
+
+const GhostWriteGuard::Suspect* GhostWriteGuard::find_answered_suspect(const HostWrites& host,
+                                                                       const IoRequest& request,
+                                                                       TimePoint proof_time) {
+  const auto suspect = std::ranges::find_if(host.suspects, [&](const Suspect& candidate) {
+    return candidate.write.matches_request(request) && candidate.write.time <= proof_time;
+  });
+  return suspect != host.suspects.end() ? &*suspect : nullptr;
+}
+
+bool GhostWriteGuard::has_answered_challenge(const IoRequest& request, TimePoint proof_time) const {
+  const auto entry = hosts_.find(request.host_id);
+  return entry != hosts_.end() &&
+         find_answered_suspect(entry->second, request, proof_time) != nullptr;
+}
+
+void GhostWriteGuard::forget_suspect(const IoRequest& request) {
+  if (const auto entry = hosts_.find(request.host_id); entry != hosts_.end()) {
+    std::erase_if(entry->second.suspects,
+                  [&](const Suspect& suspect) { return suspect.write.matches_request(request); });
+  }
 }
 
 GhostVerdict GhostWriteGuard::search_history(const HostWrites& host, const IoRequest& request,
@@ -39,29 +91,45 @@ GhostVerdict GhostWriteGuard::search_history(const HostWrites& host, const IoReq
     if (write.time < proof_time) {
       break;
     }
-    if (write.association_id != request.association_id && write.volume_id == request.volume_id &&
-        write.start_offset < request.offset_bytes + request.length_bytes &&
-        request.offset_bytes < write.end_offset) {
+    if (write.conflicts_with(request)) {
       return GhostVerdict::suspect;
     }
   }
   return age > history_capacity / 4 ? GhostVerdict::safe_but_proof_is_old : GhostVerdict::safe;
 }
 
-void GhostWriteGuard::record_suspect(const IoRequest& request, TimePoint now) {
-  if (const auto entry = hosts_.find(request.host_id); entry != hosts_.end()) {
-    entry->second.last_suspect_time = now;
-  }
-}
-
-void GhostWriteGuard::record_write(const IoRequest& request, TimePoint now) {
+GhostWriteGuard::HostWrites& GhostWriteGuard::get_host(HostId host_id, TimePoint now) {
   // Removed hosts leave their entries behind. Forgetting all costs each association one proof.
   if (hosts_.size() > size_t{2} * max_host_count) {
     hosts_.clear();
     reset_time_ = now;
   }
-  HostWrites& host = hosts_[request.host_id];
   DEBUG_ONLY(check_invariants());
+  return hosts_[host_id];
+}
+
+void GhostWriteGuard::record_suspect(const IoRequest& request, TimePoint now) {
+  HostWrites& host = get_host(request.host_id, now);
+  host.last_suspect_time = now;
+  const auto suspect = std::ranges::find_if(host.suspects, [&](const Suspect& candidate) {
+    return candidate.write.matches_request(request);
+  });
+  if (suspect != host.suspects.end()) {
+    suspect->expiry_time = now + suspect_retention;
+  } else if (host.suspects.size() < max_suspect_count * (is_conditional(request) ? 2 : 1)) {
+    host.suspects.push_back(
+        {.write = Write::from_request(request, now), .expiry_time = now + suspect_retention});
+  }
+}
+
+void GhostWriteGuard::record_write(const IoRequest& request, TimePoint now) {
+  HostWrites& host = get_host(request.host_id, now);
+  std::erase_if(host.suspects, [&](const Suspect& suspect) { return now >= suspect.expiry_time; });
+  for (Suspect& suspect : host.suspects) {
+    if (suspect.write.conflicts_with(request)) {
+      suspect.last_conflict_time = now;
+    }
+  }
   if (std::exchange(host.last_association_id, request.association_id) != request.association_id) {
     host.last_other_write_time = host.last_write_time;
   }
@@ -75,11 +143,7 @@ void GhostWriteGuard::record_write(const IoRequest& request, TimePoint now) {
   }
   Write& write = (*host.history)[host.recorded_count++ % history_capacity];
   host.last_unrecorded_write_time = std::max(host.last_unrecorded_write_time, write.time);
-  write = {.time = now,
-           .association_id = request.association_id,
-           .volume_id = request.volume_id,
-           .start_offset = request.offset_bytes,
-           .end_offset = request.offset_bytes + request.length_bytes};
+  write = Write::from_request(request, now);
 }
 
 void GhostWriteGuard::check_invariants() const {

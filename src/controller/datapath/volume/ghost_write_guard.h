@@ -6,7 +6,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "controller/frontend/common/io_request.h"
+#include <vector>
+
+#include "controller/frontend/common/command_effect.h"
 
 namespace dyad {
 
@@ -22,9 +24,13 @@ class GhostWriteGuard {
   GhostVerdict check_write(const IoRequest& request, TimePoint proof_time,
                            TimePoint ownership_time) const;
   void record_write(const IoRequest& request, TimePoint now);
-  // Starts the host's history. Without one, any write through another association during the
-  // proof's round trip would make `request` suspect again.
+  // Watches the range of `request`, so that only an overlapping write during the proof's round trip
+  // makes it suspect again. It also starts the host's history.
   void record_suspect(const IoRequest& request, TimePoint now);
+  // Returns whether `request` was suspect, and the proof answers its first challenge.
+  bool has_answered_challenge(const IoRequest& request, TimePoint proof_time) const;
+  // Call it when `request` needs no further check.
+  void forget_suspect(const IoRequest& request);
 
   // Precedes every proof_time.
   static constexpr TimePoint never = TimePoint::min();
@@ -42,6 +48,17 @@ class GhostWriteGuard {
     VolumeId volume_id = 0;
     uint64_t start_offset = 0;
     uint64_t end_offset = 0;
+
+    static Write from_request(const IoRequest& request, TimePoint time);
+    bool matches_request(const IoRequest& request) const;
+    // Returns whether `request` overlaps it and comes through another association.
+    bool conflicts_with(const IoRequest& request) const;
+  };
+
+  struct Suspect {
+    Write write;  // With the time of its first challenge.
+    TimePoint expiry_time;
+    TimePoint last_conflict_time = never;
   };
 
   // A host that uses one association at a time needs no history.
@@ -53,8 +70,12 @@ class GhostWriteGuard {
     TimePoint last_suspect_time = never;
     std::unique_ptr<std::array<Write, history_capacity>> history;
     size_t recorded_count = 0;
+    std::vector<Suspect> suspects;
   };
 
+  HostWrites& get_host(HostId host_id, TimePoint now);
+  static const Suspect* find_answered_suspect(const HostWrites& host, const IoRequest& request,
+                                              TimePoint proof_time);
   static GhostVerdict search_history(const HostWrites& host, const IoRequest& request,
                                      TimePoint proof_time);
 

@@ -31,6 +31,9 @@ struct ShardContext {
                             cache.shared_frame_count + cache.write_floor_frame_count,
                             cache.write_floor_frame_count};
   GhostWriteGuard ghost_write_guard;
+  // It records reads and reports instead: a host that has found that a conditional request had no
+  // effect relies on that.
+  GhostWriteGuard read_guard;
   RetrySeniority seniority;
   ConditionLog conditions;
   std::unique_ptr<MirrorLink> link;

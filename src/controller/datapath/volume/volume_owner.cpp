@@ -92,6 +92,15 @@ bool VolumeOwner::can_add_records() const {
          (!is_partner_required() || is_partner_attached());
 }
 
+void VolumeOwner::start_read(IoRequest& request) {
+  shard_.read_guard.record_write(request, shard_.reactor.get_time());
+  if (assignment_.policy.revocations.is_revoked(request)) {
+    complete_request(request, IoStatus::revoked);
+  } else if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
+    reads_.start_read(request);
+  }
+}
+
 Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   IoRequest& request = *queued_writes_.front();
   const TimePoint now = shard_.reactor.get_time();
@@ -131,6 +140,9 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   }
   if (is_first_slice) {
     shard_.ghost_write_guard.record_write(request, now);
+  }
+  if (admission == Admission::started) {
+    shard_.ghost_write_guard.forget_suspect(request);
   }
   return admission;
 }
@@ -195,8 +207,7 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
   const TimePoint proof_time = proof.boot_id == identity.boot_id
                                    ? std::max(proof.time, GhostWriteGuard::no_proof)
                                    : GhostWriteGuard::no_proof;
-  const GhostVerdict verdict =
-      shard_.ghost_write_guard.check_write(request, proof_time, ownership_time_);
+  const GhostVerdict verdict = check_ghost(request, proof_time);
   if (verdict != GhostVerdict::safe) {
     request.challenge = {.slot = identity.slot,
                          .stamp = {.boot_id = identity.boot_id, .time = now}};
@@ -207,6 +218,17 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
   shard_.ghost_write_guard.record_suspect(request, now);
   shard_.conditions.report_condition(ConditionLog::ghost_suspected, request.volume_id, now);
   return IoStatus::proof_required;
+}
+
+// Reads cost a conditional request only one proof, so that a polling reader cannot starve it.
+GhostVerdict VolumeOwner::check_ghost(const IoRequest& request, TimePoint proof_time) const {
+  if (is_conditional(request) &&
+      !shard_.ghost_write_guard.has_answered_challenge(request, proof_time) &&
+      shard_.read_guard.check_write(request, proof_time, ownership_time_) ==
+          GhostVerdict::suspect) {
+    return GhostVerdict::suspect;
+  }
+  return shard_.ghost_write_guard.check_write(request, proof_time, ownership_time_);
 }
 
 bool VolumeOwner::can_write_through(const IoRequest& request) const {

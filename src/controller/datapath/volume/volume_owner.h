@@ -41,13 +41,7 @@ class VolumeOwner {
   }
   // Returns whether the volume cannot destage, and `request` would not change that.
   bool is_stalled_for(const IoRequest& request) const;
-  void start_read(IoRequest& request) {
-    if (assignment_.policy.revocations.is_revoked(request)) {
-      complete_request(request, IoStatus::revoked);
-    } else if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
-      reads_.start_read(request);
-    }
-  }
+  void start_read(IoRequest& request);
   void resume_queued_reads() { reads_.resume_queued_reads(); }
   // Tries to start the first queued write, or its next slice. It stays queued until its last one.
   Admission admit_write(const WriteGrant& grant);
@@ -79,6 +73,7 @@ class VolumeOwner {
   }
   SharedAccess& get_shared_access();
   IoStatus check_origin(IoRequest& request, TimePoint now) const;
+  GhostVerdict check_ghost(const IoRequest& request, TimePoint proof_time) const;
   Admission append_slice(IoRequest& request, const WriteGrant& grant, TimePoint now);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;

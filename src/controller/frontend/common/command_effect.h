@@ -17,6 +17,12 @@ inline bool can_change_state(const IoRequest& request) {
   return take_struct<ReservationCommand>(input).value().action < ReservationAction::reset;
 }
 
+// Returns whether the effect of `request` depends on the state that it finds. A host does not
+// simply retry such a request after a path error, but first reads that state.
+inline bool is_conditional(const IoRequest& request) {
+  return request.operation > IoOperation::zero && can_change_state(request);
+}
+
 // What the volume requests of one command have done so far.
 class CommandEffect {
  public:

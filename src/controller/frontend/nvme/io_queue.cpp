@@ -194,9 +194,7 @@ void IoQueue::submit_range(Request& request, IoOperation operation, uint64_t off
   request.association_id = association_->id;
   request.deadline = operation == IoOperation::read ? association_->deadline.get_atomic()
                                                     : association_->deadline.get_write_atomic();
-  // The host's retry of any other operation has the same result as the first attempt.
-  request.awaits_outcome =
-      request.allows_long_hold && operation > IoOperation::zero && can_change_state(request);
+  request.awaits_outcome = request.allows_long_hold && is_conditional(request);
   request.origin = &context_.reactor;
   request.on_complete = [](IoRequest& completed) {
     auto& own_request = static_cast<Request&>(completed);
@@ -206,7 +204,7 @@ void IoQueue::submit_range(Request& request, IoOperation operation, uint64_t off
 }
 
 void IoQueue::submit_to_volume(IoRequest& request) {
-  request.can_prove_liveness = association_->can_prove_liveness;
+  request.can_prove_liveness = association_->accepts_challenges();
   request.proof = proof_tracker_.get_proof();
   request.status = IoStatus::ok;
   request.challenge = {};
@@ -254,6 +252,10 @@ void IoQueue::handle_failure(Request& request) {
 }
 
 void IoQueue::hold_for_proof(Request& request) {
+  if (association_->is_event_setup_pending()) {
+    proof_tracker_.hold_write(request, get_long_hold_end_time(request));
+    return;
+  }
   const TimePoint expiry_time =
       request.allows_long_hold ? std::min(context_.reactor.get_time() + max_proof_hold_duration,
                                           get_long_hold_end_time(request))
