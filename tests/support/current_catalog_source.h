@@ -7,11 +7,12 @@ namespace dyad {
 // For a target without a coordinator: the catalog that the test gives it is always current.
 class CurrentCatalogSource final : public CatalogSource {
  public:
-  static CatalogSource* get_instance() {
+  static CurrentCatalogSource* get_instance() {
     static CurrentCatalogSource instance;
     return &instance;
   }
 
+  void advance_generation() { set_access_generation(get_access_generation() + 1); }
   void confirm_config(Callback<void(Status)> on_done) override { on_done({}); }
 };
 

@@ -7,5 +7,7 @@ target_link_libraries(iscsi_load PRIVATE dyad_history dyad_iscsi_initiator)
 set_target_properties(iscsi_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 add_dependencies(unit_tests iscsi_load)
 
-dyad_add_test(iscsi_sim SOURCES revocation_test.cpp scripted_hosts.cpp simulation_test.cpp
+dyad_add_test(iscsi_sim
+              SOURCES held_command_test.cpp outcome_test.cpp revocation_test.cpp scripted_hosts.cpp
+                      simulation_test.cpp
               DEPENDS dyad_iscsi_initiator dyad_sim_campaign)

@@ -167,15 +167,17 @@ void InitiatorSession::send_queued_commands() {
     }
     const int direction =
         (command.data_in.empty() ? 0 : flag_read) | (command.data_out.empty() ? 0 : flag_write);
-    send_request({.opcode_byte = to_byte(Opcode::scsi_command),
-                  .flags = static_cast<uint8_t>(flag_final | simple_task_attribute | direction),
-                  .lun = scsi::encode_lun(command.lun),
-                  .task_tag = *tag,
-                  .argument = command.data_in.size() + command.data_out.size(),
-                  .tail = command.cdb},
-                 command.data_out.first(
-                     std::min(command.data_out.size(), is_data_paused_ ? 0 : segment_bytes)));
-    ++cmd_sn_;
+    send_request(
+        {.opcode_byte = static_cast<uint8_t>(to_byte(Opcode::scsi_command) |
+                                             (command.is_immediate ? opcode_immediate : 0)),
+         .flags = static_cast<uint8_t>(flag_final | simple_task_attribute | direction),
+         .lun = scsi::encode_lun(command.lun),
+         .task_tag = *tag,
+         .argument = command.data_in.size() + command.data_out.size(),
+         .tail = command.cdb},
+        command.data_out.first(
+            std::min(command.data_out.size(), is_data_paused_ ? 0 : segment_bytes)));
+    cmd_sn_ += command.is_immediate ? 0 : 1;
   }
   queued_tags_.erase(queued_tags_.begin(), tag);
 }

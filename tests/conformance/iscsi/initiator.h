@@ -17,6 +17,7 @@ struct InitiatorCommand {
   // Gets nullopt if the session has closed. It never runs inside submit_command.
   Callback<void(std::optional<scsi::Outcome>)> on_complete;
   uint8_t management_function = 0;  // If it is not 0, it replaces the SCSI command.
+  bool is_immediate = false;
 };
 
 // Returns a 16-byte CDB.

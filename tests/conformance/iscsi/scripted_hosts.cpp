@@ -98,10 +98,11 @@ ScriptedIscsiHost::ScriptedIscsiHost(SimulatedArray& array, const std::string& i
 }
 
 void ScriptedIscsiHost::maintain_sessions() {
-  for (iscsi::InitiatorSession& session : sessions_) {
+  for (const Slot slot : all_slots) {
+    iscsi::InitiatorSession& session = sessions_[to_index(slot)];
     if (session.is_logged_in()) {
       session.send_nop_out();
-    } else {
+    } else if (!is_path_removed_[to_index(slot)]) {
       session.close();
       session.start_login();
     }
@@ -154,6 +155,11 @@ void ScriptedIscsiHost::close_session(Slot slot) {
   reactor_.post([this, slot] { sessions_[to_index(slot)].close(); });
 }
 
+void ScriptedIscsiHost::remove_path(Slot slot) {
+  is_path_removed_[to_index(slot)] = true;
+  close_session(slot);
+}
+
 const Exchange& ScriptedIscsiHost::change_reservation(Slot slot, uint8_t action, uint64_t key,
                                                       uint64_t argument_key) {
   const std::array<scsi::BigEndian<8>, 3> parameters{key, argument_key, 0};
@@ -173,6 +179,7 @@ const Exchange& ScriptedIscsiHost::submit_command(Slot slot, iscsi::InitiatorCom
   command.lun = lun_;
   command.on_complete = [&exchange](std::optional<scsi::Outcome> outcome) {
     exchange.state = classify_outcome(outcome);
+    exchange.outcome = outcome;
   };
   reactor_.post([&session = sessions_[to_index(slot)], &exchange,
                  &stored_command = commands_.emplace_back(std::move(command))] {

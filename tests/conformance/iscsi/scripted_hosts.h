@@ -14,6 +14,7 @@ struct Exchange {
 
   State state = State::pending;
   std::vector<std::byte> data;
+  std::optional<scsi::Outcome> outcome;  // iSCSI only.
 };
 
 // It addresses one volume, which has 512-byte blocks. An Exchange lives as long as its host.
@@ -72,18 +73,21 @@ class ScriptedIscsiHost final : public ScriptedHost {
   const Exchange& read_block(Slot slot, uint64_t block_index);
   const Exchange& preempt_key(Slot slot, uint64_t key, uint64_t victim_key);
   const Exchange& send_management_function(Slot slot, uint8_t function);
+  const Exchange& submit_command(Slot slot, iscsi::InitiatorCommand command,
+                                 size_t data_in_bytes = 0);
   void close_session(Slot slot);
+  // Closes the session, which then logs in again only for a command.
+  void remove_path(Slot slot);
   Process& get_process() { return process_; }
 
  private:
   const Exchange& change_reservation(Slot slot, uint8_t action, uint64_t key,
                                      uint64_t argument_key);
   void maintain_sessions();
-  const Exchange& submit_command(Slot slot, iscsi::InitiatorCommand command,
-                                 size_t data_in_bytes = 0);
 
   const uint32_t lun_;
   std::deque<iscsi::InitiatorCommand> commands_;
+  std::array<bool, 2> is_path_removed_{};  // By slot.
   Process process_;
   Reactor& reactor_ = process_.get_reactor(0);
   std::deque<iscsi::InitiatorSession> sessions_;  // By slot.

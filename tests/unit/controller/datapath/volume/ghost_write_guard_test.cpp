@@ -52,6 +52,25 @@ TEST(GhostWriteGuard, OneProofSufficesWhileAnotherAssociationWritesOtherBlocks) 
   EXPECT_EQ(guard.check_write(retry, proof_time, GhostWriteGuard::never), GhostVerdict::suspect);
 }
 
+TEST(GhostWriteGuard, OnlyAnOverlapVoidsAProofThatOutlastsTheHistory) {
+  GhostWriteGuard guard;
+  const IoRequest disjoint_write = make_write(1, 11, 5000);
+  const IoRequest overlapped_write = make_write(1, 11, 3);
+  const TimePoint proof_time = start_time + 2ms;
+  guard.record_write(make_write(1, 10, 1), start_time + 1ms);
+  guard.record_suspect(disjoint_write, proof_time);
+  guard.record_suspect(overlapped_write, proof_time);
+  for (int page_index = 0; page_index < 2000; ++page_index) {
+    guard.record_write(make_write(1, 10, page_index), proof_time + page_index * 1ms);
+  }
+  EXPECT_NE(guard.check_write(disjoint_write, proof_time, GhostWriteGuard::never),
+            GhostVerdict::suspect);
+  EXPECT_EQ(guard.check_write(disjoint_write, start_time, GhostWriteGuard::never),
+            GhostVerdict::suspect);
+  EXPECT_EQ(guard.check_write(overlapped_write, proof_time, GhostWriteGuard::never),
+            GhostVerdict::suspect);
+}
+
 TEST(GhostWriteGuard, SuspectsEveryOverlapAndFewOtherWritesOfARoundRobinHost) {
   constexpr int write_count = 100'000;
   std::mt19937 random(1);

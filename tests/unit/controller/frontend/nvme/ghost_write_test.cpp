@@ -151,6 +151,38 @@ TEST_F(NvmeGhostWrite, FirstEventRequestIsNotAProof) {
   EXPECT_FALSE(has_response(host_.io));
 }
 
+TEST_F(NvmeGhostWrite, SuspectWriteOfAnAssociationAbandonedBeforeItsEventsIsNeverExecuted) {
+  TestHost host(target_.get_port(), {.kato_ms = 5000});
+  demand_proof(10s);
+  submit_write(host.io);
+  host.admin.execute_command(make_command(AdminOpcode::keep_alive));
+  target_.advance_time(6s);
+  EXPECT_FALSE(host.io.receive_pdu());
+  EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
+}
+
+TEST_F(NvmeGhostWrite, SuspectWriteWaitsForTheEventsOfANewAssociation) {
+  TestHost host(target_.get_port(), {.kato_ms = 5000});
+  demand_proof(10s);
+  submit_write(host.io);
+  EXPECT_EQ(host.request_event(), Events{event_liveness_probe});
+  host.request_event();
+  EXPECT_EQ(host.io.receive_response().get_status(), CommandStatus::success);
+}
+
+TEST_F(NvmeGhostWrite, HostWithoutEventsWaitsOnlyForItsFirstTwoKeepAlives) {
+  TestHost host(target_.get_port(), {.kato_ms = 10'000});
+  demand_proof(10s);
+  submit_write(host.io);
+  for (int count = 0; count < 2; ++count) {
+    target_.advance_time(9s);
+    host.admin.execute_command(make_command(AdminOpcode::keep_alive));
+  }
+  EXPECT_EQ(host.io.receive_response().get_status(), CommandStatus::success);
+  demand_proof(60s);
+  EXPECT_EQ(host.write_data(1, 0, ByteVector(512)), CommandStatus::success);
+}
+
 TEST_F(NvmeGhostWrite, BackgroundProofServesAQueueThatConnectsLater) {
   host_.request_event();
   demand_proof(10s, IoStatus::ok);

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "controller/frontend/nvme/target_limits.h"
+#include "support/current_catalog_source.h"
 #include "unit/controller/frontend/nvme/test_host.h"
 
 namespace dyad::nvme {
@@ -63,6 +64,17 @@ TEST_F(NvmeIo, DeallocateAndWriteZeroesClearOnlyTheirRanges) {
     std::fill_n(&expected[block * 512], 512, std::byte{0});
   }
   EXPECT_EQ(host_.read_data(1, 0, 8192), expected);
+}
+
+TEST_F(NvmeIo, PartlyDoneDeallocateGetsNoReservationConflict) {
+  target_.volumes.set_interceptor([](IoRequest& request) {
+    request.status = request.offset_bytes == 0 ? IoStatus::ok : IoStatus::reservation_conflict;
+    return true;
+  });
+  const DatasetRange refused_range{.block_count = 1, .first_block = 5};
+  EXPECT_EQ(deallocate_ranges({{.block_count = 1}, refused_range}),
+            CommandStatus::internal_path_error);
+  EXPECT_EQ(deallocate_ranges({refused_range}), CommandStatus::reservation_conflict);
 }
 
 TEST_F(NvmeIo, FlushesAndInvalidCommandsNeverReachTheVolume) {
@@ -146,6 +158,59 @@ TEST_F(NvmeIo, CapsuleWritesBeyondTheMemoryBudgetWaitAndComplete) {
   for (uint32_t index = 0; index < max_queue_depth; ++index) {
     ASSERT_EQ(host_.io.receive_response().get_status(), CommandStatus::success);
   }
+}
+
+TEST_F(NvmeIo, CommandsBehindPausedInputKeepTheGenerationOfTheirArrival) {
+  constexpr uint16_t admitted_count = divide_round_up(2 * mib, 16 * kib + request_overhead_bytes);
+  constexpr uint16_t command_count = admitted_count + 2;
+  CurrentCatalogSource& source = *CurrentCatalogSource::get_instance();
+  const uint64_t old_generation = source.get_access_generation();
+  target_.volumes.set_interceptor([](IoRequest&) { return false; });
+  send_repeatedly(host_.io, make_io_command(IoOpcode::write, 1, 0, 16 * kib), admitted_count,
+                  ByteVector(16 * kib));
+  target_.volumes.wait_for_submit_count(admitted_count);
+  // The target reads these at once. Its answer to the first, which needs no memory, shows that.
+  ByteVector commands;
+  for (const Command& command : {make_io_command(IoOpcode::read, 1, 0, max_transfer_bytes + 512),
+                                 make_io_command(IoOpcode::write_zeroes, 1, 0, 512),
+                                 make_io_command(IoOpcode::write_zeroes, 1, 512, 512)}) {
+    std::ranges::copy(host_.io.encode_command(command), std::back_inserter(commands));
+  }
+  host_.io.send_bytes(commands);
+  ASSERT_EQ(host_.io.receive_response().get_status(), CommandStatus::invalid_field);
+  ASSERT_EQ(target_.volumes.get_submit_count(), admitted_count);
+
+  source.advance_generation();
+  target_.volumes.resume_requests([old_generation](IoRequest& request) {
+    request.status = request.access_generation == old_generation ? IoStatus::revoked : IoStatus::ok;
+    return true;
+  });
+  for (uint32_t index = 0; index < command_count; ++index) {
+    ASSERT_EQ(host_.io.receive_response().get_status(),
+              index < admitted_count ? CommandStatus::success : CommandStatus::internal_path_error);
+  }
+  target_.advance_time(1s);
+  EXPECT_EQ(host_.write_data(1, 0, ByteVector(512)), CommandStatus::success);
+}
+
+TEST_F(NvmeIo, CommandWithLateCapsuleDataKeepsTheGenerationOfItsHeader) {
+  CurrentCatalogSource& source = *CurrentCatalogSource::get_instance();
+  target_.volumes.set_interceptor([old_generation =
+                                       source.get_access_generation()](IoRequest& request) {
+    request.status = request.access_generation == old_generation ? IoStatus::revoked : IoStatus::ok;
+    return true;
+  });
+  ByteVector commands = host_.io.encode_command(make_command(IoOpcode::flush, 1));
+  std::ranges::copy(
+      host_.io.encode_command(make_io_command(IoOpcode::write, 1, 0, 512), ByteVector(512)),
+      std::back_inserter(commands));
+  host_.io.send_bytes(Bytes(commands).first(commands.size() - 1));
+  ASSERT_EQ(host_.io.receive_response().get_status(), CommandStatus::success);
+
+  source.advance_generation();
+  host_.io.send_bytes(Bytes(commands).last(1));
+  EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::internal_path_error);
+  EXPECT_EQ(host_.write_data(1, 0, ByteVector(512)), CommandStatus::success);
 }
 
 TEST_F(NvmeIo, HostThatNeverReadsHoldsOnlyItsOwnBudget) {

@@ -59,9 +59,9 @@ std::vector<IoRequest*> MemoryVolumes::get_kept_requests() {
   return kept_requests_;
 }
 
-void MemoryVolumes::resume_requests() {
+void MemoryVolumes::resume_requests(Interceptor next_interceptor) {
   const std::lock_guard lock(mutex_);
-  interceptor_ = nullptr;
+  interceptor_ = std::move(next_interceptor);
   for (IoRequest* request : std::exchange(kept_requests_, {})) {
     execute_request(*request);
   }

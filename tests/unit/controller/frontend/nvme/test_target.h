@@ -32,8 +32,8 @@ class MemoryVolumes final : public VolumeService {
   size_t get_submit_count();
   void wait_for_submit_count(size_t count);
   std::vector<IoRequest*> get_kept_requests();
-  // Removes the interceptor, and executes the requests that it kept.
-  void resume_requests();
+  // Replaces the interceptor, and executes the requests that it kept.
+  void resume_requests(Interceptor next_interceptor = nullptr);
 
  private:
   void execute_request(IoRequest& request);

@@ -1,0 +1,95 @@
+// Commands that wait for a liveness proof, for started writes or for their data.
+#include "conformance/iscsi/iscsi_scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+class HeldCommand : public testing::Test, protected IscsiScenario {
+ protected:
+  HeldCommand() : IscsiScenario(make_options(/*has_battery=*/false)) {}
+};
+
+TEST_F(HeldCommand, IsNotDroppedIfItsReleaseHoldsItAgain) {
+  constexpr uint32_t command_count = 16;
+  const std::vector<std::byte> zeros(size_t{command_count} * sector_bytes);
+  const auto write_through_other_path = [&] {
+    const Exchange& write = host.submit_command(
+        Slot::b, {.cdb = iscsi::make_block_cdb(0x8A, 0, command_count), .data_out = zeros});
+    ASSERT_EQ(wait_for_state(write), State::succeeded);
+  };
+  // Two proofs of 3 s each outlast max_task_hold_duration.
+  array.impair_link(Link::hosts_a, {.delay = 3s}, {});
+  write_through_other_path();
+  std::array<const Exchange*, command_count> commands{};
+  for (uint32_t index = 0; index < command_count; ++index) {
+    commands[index] = &compare_and_write(host, Slot::a, index, zero_value, first_value);
+  }
+  ASSERT_OK(array.run_for(1s));
+  write_through_other_path();
+  for (const Exchange* command : commands) {
+    ASSERT_NE(wait_for_state(*command, 30s), State::pending);
+  }
+}
+
+TEST_F(HeldCommand, DelayedCompareAndWriteHasNoEffectAfterItsHostHasReadTheBlock) {
+  host.set_data_paused(Slot::a, true);
+  compare_and_write(host, Slot::a, 0, zero_value, first_value);
+  ASSERT_EQ(wait_for_state(host.probe_path(Slot::a)), State::succeeded);
+  array.impair_link(Link::hosts_a, {.delay = 10s}, {});
+  ASSERT_EQ(read_value(host, Slot::b), zero_value);
+  host.set_data_paused(Slot::a, false);
+  ASSERT_OK(array.run_for(1s));
+  EXPECT_EQ(read_value(host, Slot::b), zero_value);
+}
+
+TEST_F(HeldCommand, DelayedPreemptHasNoEffectAfterItsHostHasReadTheKeys) {
+  const auto read_keys = [&]() -> auto& {
+    return host.submit_command(Slot::b, {.cdb = {0x5E, 0, 0, 0, 0, 0, 0, 0, 24}}, 24);
+  };
+  ASSERT_EQ(wait_for_state(host.register_key(Slot::a, 1)), State::succeeded);
+  ASSERT_EQ(wait_for_state(other_host.register_key(Slot::a, 2)), State::succeeded);
+  host.set_data_paused(Slot::a, true);
+  host.preempt_key(Slot::a, 1, 2);
+  ASSERT_EQ(wait_for_state(host.probe_path(Slot::a)), State::succeeded);
+  array.impair_link(Link::hosts_a, {.delay = 10s}, {});
+  const Exchange& report = run_command(read_keys);
+  ASSERT_EQ(report.state, State::succeeded);
+  host.set_data_paused(Slot::a, false);
+  ASSERT_OK(array.run_for(1s));
+  EXPECT_EQ(run_command(read_keys).data, report.data);
+}
+
+TEST_F(HeldCommand, PreemptWaitsOnlyForTheSlowWritesThatHaveStarted) {
+  ASSERT_EQ(wait_for_state(host.register_key(Slot::a, 1)), State::succeeded);
+  ASSERT_EQ(wait_for_state(other_host.register_key(Slot::b, 2)), State::succeeded);
+  array.get_enclosure().get_storage_faults().extra_write_delay = 300ms;
+  const Exchange* preempt = nullptr;
+  for (uint64_t block_index = 0; block_index < 80; ++block_index) {
+    host.write_block(Slot::a, block_index, first_value);
+    ASSERT_OK(array.run_for(50ms));
+    if (block_index == 30) {
+      preempt = &other_host.preempt_key(Slot::b, 2, 1);
+    }
+  }
+  EXPECT_EQ(preempt->state, State::succeeded);
+}
+
+TEST_F(HeldCommand, ImmediateCommandsAreLimitedAndLeaveRoomForOthers) {
+  constexpr uint8_t logical_unit_reset = 5;
+  const std::vector data(sector_bytes, first_value);
+  host.set_data_paused(Slot::a, true);
+  std::array<const Exchange*, 2000> writes{};
+  for (const Exchange*& write : writes) {
+    write = &host.submit_command(
+        Slot::a,
+        {.cdb = iscsi::make_block_cdb(0x8A, 0, 1), .data_out = data, .is_immediate = true});
+  }
+  EXPECT_EQ(read_value(host, Slot::a), zero_value);
+  EXPECT_EQ(std::ranges::count(writes, State::pending, &Exchange::state), 512);
+  EXPECT_EQ(writes.back()->outcome, scsi::outcomes::task_set_full);
+  EXPECT_EQ(wait_for_state(host.send_management_function(Slot::a, logical_unit_reset)),
+            State::succeeded);
+}
+
+}  // namespace
+}  // namespace dyad::sim

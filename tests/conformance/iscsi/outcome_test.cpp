@@ -1,0 +1,179 @@
+// Safety rule 16: a command takes effect at most once, and its status agrees with its effect.
+#include "conformance/iscsi/iscsi_scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+class CommandOutcome : public testing::Test, protected IscsiScenario {
+ protected:
+  static constexpr uint64_t holder_key = 7;
+
+  using IscsiScenario::IscsiScenario;
+
+  void register_holder() {
+    ASSERT_EQ(wait_for_state(other_host.register_key(Slot::a, holder_key)), State::succeeded);
+  }
+
+  const Exchange& reserve_write_exclusive() {
+    const std::array<scsi::BigEndian<8>, 3> parameters{holder_key, 0, 0};
+    return other_host.submit_command(Slot::a,
+                                     {.cdb = {0x5F, 1, 1, 0, 0, 0, 0, 0, sizeof(parameters)},
+                                      .data_out = view_struct(parameters)});
+  }
+};
+
+TEST_F(CommandOutcome, ForwardedWriteWhoseReplyIsLostTakesEffectOnce) {
+  ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
+  array.impair_link(Link::mirror, {.delay = 2s}, {});
+  const Exchange& write = host.write_block(Slot::b, 0, first_value);
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(read_value(other_host, Slot::a), first_value);
+  ASSERT_EQ(write_value(other_host, Slot::a, second_value), State::succeeded);
+
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  EXPECT_EQ(wait_for_state(write), State::succeeded);
+  EXPECT_EQ(read_value(other_host, Slot::a), second_value);
+}
+
+TEST_F(CommandOutcome, NextSessionDeliversTheResultsOfForwardedComparisons) {
+  ASSERT_EQ(write_value(host, Slot::b, first_value), State::succeeded);
+  array.impair_link(Link::mirror, {.delay = 2s}, {});
+  const Exchange& mismatched = compare_and_write(host, Slot::b, 0, zero_value, second_value);
+  const Exchange& matched = compare_and_write(host, Slot::b, 0, first_value, zero_value);
+  ASSERT_OK(array.run_for(20ms));
+  array.cut_link(Link::mirror);
+  const Exchange& undelivered = compare_and_write(host, Slot::b, 1, zero_value, first_value);
+  ASSERT_OK(array.run_for(1s));
+
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  EXPECT_EQ(wait_for_state(undelivered), State::succeeded);
+  EXPECT_EQ(matched.state, State::succeeded);
+  EXPECT_EQ(mismatched.outcome, scsi::outcomes::miscompare);
+}
+
+TEST_F(CommandOutcome, WriteIsNotRepeatedOnceItsOwnerHasForgottenIt) {
+  ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
+  array.impair_link(Link::mirror, {.delay = 2s}, {});
+  const Exchange& write = host.write_block(Slot::b, 0, first_value);
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(write_value(other_host, Slot::a, second_value), State::succeeded);
+  a.kill();
+  wait_for_state(write);
+  EXPECT_EQ(write.outcome, scsi::outcomes::busy);
+  EXPECT_EQ(read_value(other_host, Slot::b), second_value);
+}
+
+TEST_F(CommandOutcome, WriteThatStartedBeforeAnUnmapIsNotRefused) {
+  array.impair_link(Link::mirror, {.delay = 40ms}, {});
+  const Exchange& write = host.write_block(Slot::a, 0, first_value);
+  ASSERT_OK(array.run_for(5ms));
+  administrator.select_controller(Slot::a);
+  ASSERT_OK(administrator.wait_for_result(administrator.submit_edit(
+      "unmap",
+      [](wire::ArrayConfig& config) { return unmap_volumes(config, "host0", {.all = true}); })));
+  EXPECT_EQ(wait_for_state(write), State::retryable);
+  EXPECT_EQ(read_value(other_host, Slot::a), first_value);
+}
+
+TEST_F(CommandOutcome, PartlyDoneUnmapGetsNoReservationConflict) {
+  constexpr uint32_t descriptor_count = 100;
+  register_holder();
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  array.impair_link(Link::mirror, {.delay = 1ms}, {});
+  std::vector<scsi::BigEndian<4>> list{(16 * descriptor_count + 6) << 16 | 16 * descriptor_count,
+                                       0};
+  for (uint32_t block_index = 0; block_index < descriptor_count; ++block_index) {
+    list.insert(list.end(), {0, block_index, 1, 0});
+  }
+  const Bytes data = std::as_bytes(std::span(list));
+  const Exchange& unmap = host.submit_command(
+      Slot::a, {.cdb = {0x42, 0, 0, 0, 0, 0, 0, static_cast<uint8_t>(data.size() >> 8),
+                        static_cast<uint8_t>(data.size())},
+                .data_out = data});
+  ASSERT_OK(array.run_for(20ms));
+  ASSERT_EQ(wait_for_state(reserve_write_exclusive()), State::succeeded);
+  EXPECT_EQ(wait_for_state(unmap), State::retryable);
+  EXPECT_EQ(read_value(other_host, Slot::a), zero_value);
+}
+
+TEST_F(CommandOutcome, RepeatedReserveWaitsForTheEnclosure) {
+  register_holder();
+  ASSERT_EQ(wait_for_state(reserve_write_exclusive()), State::succeeded);
+  array.get_enclosure().kill();
+  const Exchange& reserve = reserve_write_exclusive();
+  ASSERT_OK(array.run_for(3s));
+  array.get_enclosure().start();
+  EXPECT_EQ(wait_for_state(reserve), State::succeeded);
+}
+
+TEST_F(CommandOutcome, StartedCompareAndWriteOutlastsTheIsolationOfTheLastController) {
+  b.kill();
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  array.cut_link(Link::enclosure_a);
+  const Exchange& command = compare_and_write(host, Slot::a, 0, first_value, second_value);
+  ASSERT_OK(array.wait_for_message("isolation began"));
+  array.get_network().restore_all_links();
+  EXPECT_EQ(wait_for_state(command, 5s), State::succeeded);
+  EXPECT_EQ(read_value(host, Slot::a), second_value);
+}
+
+// At format level 2, a read of unwritten blocks also reaches the drives.
+class CommandOutcomeAtLevel2 : public CommandOutcome {
+ protected:
+  CommandOutcomeAtLevel2()
+      : CommandOutcome({.volumes = std::vector<VolumeOptions>(1), .max_initial_format_level = 2}) {}
+};
+
+TEST_F(CommandOutcomeAtLevel2, RepeatedReservePassesReadsThatFillTheDriveQueue) {
+  constexpr uint32_t block_count = 32;
+  register_holder();
+  ASSERT_EQ(wait_for_state(reserve_write_exclusive()), State::succeeded);
+  array.impair_link(Link::enclosure_a, {.delay = 10ms}, {});
+  for (int index = 0; index < 200; ++index) {
+    host.submit_command(Slot::a, {.cdb = iscsi::make_block_cdb(0x88, 0, block_count)},
+                        size_t{block_count} * sector_bytes);
+  }
+  ASSERT_OK(array.run_for(25ms));
+  EXPECT_EQ(wait_for_state(reserve_write_exclusive(), 100ms), State::succeeded);
+}
+
+// The parameters are whether the caches have batteries, and the step at which the owner is killed.
+class OwnerCrash : public testing::TestWithParam<std::tuple<bool, int>>, protected IscsiScenario {
+ protected:
+  OwnerCrash() : IscsiScenario(make_options(std::get<0>(GetParam()))) {}
+
+  void SetUp() override {
+    ASSERT_EQ(write_value(host, Slot::b, first_value), State::succeeded);
+    array.impair_link(Link::mirror, {.delay = 2ms}, {.delay = 2ms});
+  }
+
+  void kill_owner() {
+    ASSERT_OK(array.run_for(std::get<1>(GetParam()) * 1ms));
+    a.kill();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Steps, OwnerCrash,
+                         testing::Combine(testing::Bool(), testing::Range(0, 9)));
+
+TEST_P(OwnerCrash, ForwardedCompareAndWriteSucceeds) {
+  const Exchange& command = compare_and_write(host, Slot::b, 0, first_value, second_value);
+  kill_owner();
+  EXPECT_EQ(wait_for_state(command), State::succeeded);
+  EXPECT_EQ(read_value(host, Slot::b), second_value);
+}
+
+TEST_P(OwnerCrash, ForwardedCompareAndWriteLosesToAnIdenticalOne) {
+  compare_and_write(other_host, Slot::a, 0, first_value, second_value);
+  ASSERT_OK(array.run_for(1ms));
+  const Exchange& command = compare_and_write(host, Slot::b, 0, first_value, second_value);
+  ASSERT_OK(array.run_for(2ms));  // Controller b now has the record of the first command.
+  kill_owner();
+  wait_for_state(command);
+  EXPECT_EQ(command.outcome, scsi::outcomes::miscompare);
+}
+
+}  // namespace
+}  // namespace dyad::sim
