@@ -16,7 +16,8 @@ class FaultyController {
       : input_(input), fixture_(fixture), is_owner_(shard_role == VolumeRole::partner) {
     fixture.assignment.policy.format_level = 1 + input.take_index(2);
     peer_.max_mirror_protocol =
-        input.choose_value({revocation_mirror_protocol, shared_access_mirror_protocol});
+        input.choose_value({revocation_mirror_protocol, shared_access_mirror_protocol,
+                            outcome_tracking_mirror_protocol});
     fixture.open_link(peer_, shard_role);
     exchange_messages(round_trip_duration);
     is_resyncing_ = is_owner_ && fixture.assignment.record.mode == VolumeMode::solo;
@@ -33,8 +34,8 @@ class FaultyController {
     } else if (action < 5) {
       fixture_.submit_request(generate_request(input_), 'h');
     } else if (!is_owner_) {
-      send_message(
-          input_.choose_value({MirrorMessage::forward_request, MirrorMessage::repair_reply}));
+      send_message(input_.choose_value({MirrorMessage::forward_request, MirrorMessage::repair_reply,
+                                        MirrorMessage::forward_query}));
     } else if (sent_record_count_ >= shard_progress_.granted_record_count || action == 5) {
       send_message(
           input_.choose_value({MirrorMessage::log_position, MirrorMessage::repair_request}));
@@ -100,6 +101,12 @@ class FaultyController {
         return generate_forward_request();
       case MirrorMessage::forward_reply:
         return generate_forward_reply();
+      case MirrorMessage::forward_start:
+        return encode_message(input_.mutate_struct(
+            ForwardStart{last_request_.request_index, 1, last_lsn_, last_lsn_}));
+      case MirrorMessage::forward_query:
+        return encode_message(input_.mutate_struct(
+            ForwardQuery{.session_id = fixture_.assignment.session_id, .request_id = 1}));
       default:
         return encode_message(VolumeLsn{test_volume_id,
                                         input_.mutate_number(fixture_.assignment.target.epoch),
@@ -147,6 +154,10 @@ class FaultyController {
         .proof = {shard_boot_id,
                   input_.mutate_number(get_time_ns() - input_.take_index(2) * 5'000'000L)}};
     const ExtendedForwardRequest extended{message, input_.take_index(2)};
+    if (peer_.max_mirror_protocol >= outcome_tracking_mirror_protocol) {
+      const TrackedForwardRequest tracked{{extended}, input_.take_index(3)};
+      return encode_message(tracked, generate_payload(request));
+    }
     return peer_.max_mirror_protocol >= revocation_mirror_protocol
                ? encode_message(RevocableForwardRequest{extended}, generate_payload(request))
                : encode_message(extended, generate_payload(request));
