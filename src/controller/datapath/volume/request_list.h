@@ -98,10 +98,14 @@ inline bool try_extend_hold(IoRequest& request, TimePoint now) {
   return true;
 }
 
+inline bool do_ranges_overlap(const IoRequest& first, const IoRequest& second) {
+  return first.offset_bytes < second.offset_bytes + second.length_bytes &&
+         second.offset_bytes < first.offset_bytes + first.length_bytes;
+}
+
 inline bool overlaps_any(const RequestList& requests, const IoRequest& request) {
   for (const IoRequest* other = requests.front(); other != nullptr; other = other->progress.next) {
-    if (other->offset_bytes < request.offset_bytes + request.length_bytes &&
-        request.offset_bytes < other->offset_bytes + other->length_bytes) {
+    if (do_ranges_overlap(*other, request)) {
       return true;
     }
   }

@@ -80,6 +80,7 @@ void RequestQueue::restore_first(IoRequest& request) {
 
 void RequestQueue::count_request(const IoRequest& request) {
   waiting_classes_ |= make_class_mask(get_class(request));
+  partly_written_count_ += request.progress.is_partly_written ? 1 : 0;
   get_lane(request).byte_count += get_cost_bytes(request);
   if (contains_class(small_write_classes, get_class(request))) {
     get_host(request).small_write_bytes += get_cost_bytes(request);
@@ -89,6 +90,7 @@ void RequestQueue::count_request(const IoRequest& request) {
 IoRequest& RequestQueue::remove_request(IoRequest& request) {
   Lane& lane = get_lane(request);
   lane.requests.erase(request);
+  partly_written_count_ -= request.progress.is_partly_written ? 1 : 0;
   lane.byte_count -= get_cost_bytes(request);
   if (lane.requests.empty()) {
     waiting_classes_ &= ~make_class_mask(get_class(request));
@@ -124,6 +126,21 @@ void RequestQueue::abandon_requests(IoStatus status) {
   for (const Lane& lane : lanes_) {
     while (!lane.requests.empty()) {
       complete_request(remove_request(*lane.requests.front()), status);
+    }
+  }
+}
+
+void RequestQueue::interrupt_overtaken_writes(const IoRequest& started_write) {
+  if (partly_written_count_ == 0) {
+    return;
+  }
+  for (const Lane& lane : lanes_) {
+    for (IoRequest* next = lane.requests.front(); next != nullptr;) {
+      IoRequest& request = *std::exchange(next, next->progress.next);
+      if (request.progress.is_partly_written && do_ranges_overlap(request, started_write)) {
+        seniority_.remember_request(request);
+        complete_request(remove_request(request), IoStatus::busy);
+      }
     }
   }
 }

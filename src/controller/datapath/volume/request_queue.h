@@ -51,6 +51,9 @@ class RequestQueue {
   // throttled request stays if its host allows that.
   void expire_requests(TimePoint now);
   void abandon_requests(IoStatus status);
+  // Answers `busy` for each failed write-through that `started_write` overlaps. Its record would
+  // repeat sectors that it has written, and so undo `started_write` (safety rule 16).
+  void interrupt_overtaken_writes(const IoRequest& started_write);
 
   void check_invariants() const;
 
@@ -74,6 +77,7 @@ class RequestQueue {
   IoRequest& remove_request(IoRequest& request);
 
   RetrySeniority& seniority_;
+  uint32_t partly_written_count_ = 0;
   RequestClassMask waiting_classes_ = 0;
   TimePoint next_expiry_scan_time_ = TimePoint::min();
   std::array<Lane, request_class_count> lanes_;

@@ -210,6 +210,9 @@ RequestClassMask Volume::get_startable_classes() const {
 Admission Volume::offer_write(IoRequest& request, const WriteGrant& grant) {
   offered_writes_.insert_after(nullptr, request);
   const Admission admission = owner_->admit_write(grant);
+  if (admission == Admission::started || admission == Admission::started_slice) {
+    queue_.interrupt_overtaken_writes(request);
+  }
   requeue_offered_writes();
   return admission;
 }
