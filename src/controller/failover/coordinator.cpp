@@ -287,6 +287,7 @@ void Coordinator::publish_catalog(Callback<void()> on_applied) {
   Catalog catalog = make_catalog(store_.get_state(), observe(), is_isolated_);
   catalog.is_restart_pending = is_restart_pending();
   catalog.dependent_host_ids = dependent_host_ids_ = list_dependent_hosts();
+  catalog.needs_current_paths = observe().is_partner_drained;
   catalog.is_last_controller = is_isolated_ && is_last_controller();
   front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
                              std::move(on_applied));

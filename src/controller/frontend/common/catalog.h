@@ -74,6 +74,8 @@ struct Catalog {
   std::set<HostId> dependent_host_ids;
   // This controller is isolated, and its partner was down before that, so no better path is known.
   bool is_last_controller = false;
+  // A decision depends on which sessions still work, so silent ones must be detected promptly.
+  bool needs_current_paths = false;
   uint32_t format_level = format_levels.max;
   // These three are empty if the format level lacks iSCSI. The keys are port indexes.
   std::string iqn;

@@ -55,11 +55,16 @@ Session::Session(WorkerContext& context, SessionRequest& request,
       liveness_timer_(context.reactor.create_timer([this] { check_liveness(); })),
       stall_timer_(context.reactor.create_timer([this] { check_stall(); })) {
   write_pdu(*stream_, {}, view_struct(request.response.header), view_bytes(request.response.text));
-  liveness_timer_->start(ping_interval);
+  liveness_timer_->start(get_ping_interval());
 }
 
 // On this message, open-iscsi scans for new LUNs. It also reaches a host that has none yet.
 void Session::update_catalog() {
+  const bool needs_current_paths = context_.catalog->catalog->needs_current_paths;
+  if (!std::exchange(needs_current_paths_, needs_current_paths) && needs_current_paths &&
+      is_open()) {
+    liveness_timer_->start(get_ping_interval());
+  }
   if (nexus_.update_catalog(context_.catalog) && !state_->login.is_discovery) {
     const SenseSegment segment{.sense = scsi::make_sense_data(scsi::outcomes::luns_changed)};
     send_status({.opcode = Opcode::async_message}, view_struct(segment));
@@ -228,6 +233,7 @@ void Session::request_ping() {
   if (ping_ || is_ping_deferred()) {
     return;
   }
+  ping_request_time_ = context_.reactor.get_time();
   if (get_tasks(Phase::awaiting_data).empty()) {
     send_ping();
   } else {
@@ -244,6 +250,16 @@ void Session::send_ping() {
   }
 }
 
+Duration Session::get_ping_interval() const {
+  return needs_current_paths_ && !state_->login.is_discovery ? prompt_ping_interval : ping_interval;
+}
+
+bool Session::is_silent(TimePoint now) const {
+  return (ping_ && now - ping_->send_time >= ping_interval) ||
+         (needs_current_paths_ && (ping_ || is_ping_deferred()) &&
+          now - std::max(ping_request_time_, receive_time_) >= prompt_silence_timeout);
+}
+
 void Session::check_liveness() {
   const TimePoint now = context_.reactor.get_time();
   const Task* oldest_transfer = get_tasks(Phase::awaiting_data).front();
@@ -253,11 +269,11 @@ void Session::check_liveness() {
                      to_milliseconds(response_timeout)));
     return;
   }
-  state_->is_silent = ping_ && now - ping_->send_time >= ping_interval;
-  if (now - receive_time_ >= ping_interval || stream_->get_unsent_bytes() > 0) {
+  state_->is_silent = is_silent(now);
+  if (now - receive_time_ >= get_ping_interval() || stream_->get_unsent_bytes() > 0) {
     request_ping();
   }
-  liveness_timer_->start(ping_interval);
+  liveness_timer_->start(get_ping_interval());
 }
 
 void Session::start_stall_timer() {

@@ -63,6 +63,8 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void request_ping();
   bool is_ping_deferred() const { return deferred_ping_timer_->is_pending(); }
   void send_ping();
+  Duration get_ping_interval() const;
+  bool is_silent(TimePoint now) const;
   void check_liveness();
   void start_stall_timer();
   void check_stall();
@@ -122,6 +124,8 @@ class Session final : public Connection, private scsi::Nexus::Transport {
 
   LivenessProver prover_;
   std::optional<Ping> ping_;
+  TimePoint ping_request_time_;
+  bool needs_current_paths_ = context_.catalog->catalog->needs_current_paths;
   std::unique_ptr<Timer> deferred_ping_timer_;
   std::unique_ptr<Timer> liveness_timer_;
   std::unique_ptr<Timer> stall_timer_;

@@ -64,7 +64,8 @@ class Target final : public FrontEnd, private Router {
              .port_index = session->port_index,
              .is_iscsi = true,
              .is_unconfirmed = session->is_silent || now < session->confirmation_time.load(),
-             .has_recent_io = now < session->last_io_time.load() + recent_io_duration});
+             .has_recent_io = now < session->last_io_time.load() + recent_io_duration,
+             .is_silent = session->is_silent});
       }
     }
     return paths;

@@ -27,6 +27,11 @@ constexpr Duration login_timeout = 15s;
 constexpr Duration login_confirmation_timeout = 1s;
 // A session that is idle or has unsent output gets a NOP-In this often.
 constexpr Duration ping_interval = 5s;
+// With Catalog::needs_current_paths: that interval, and the time without input after which a
+// session with an unanswered NOP-In counts as silent. A host with Dyad's settings has given it up
+// by then.
+constexpr Duration prompt_ping_interval = 250ms;
+constexpr Duration prompt_silence_timeout = 1500ms;
 // How long a NOP-In waits for the data of outstanding R2Ts.
 constexpr Duration max_ping_deferral = 2s;
 // A session is closed if it leaves a NOP-In or an R2T unanswered for this long.

@@ -25,7 +25,7 @@ struct SessionState : scsi::NexusState {
   uint32_t port_index = 0;
   size_t worker_index = 0;
 
-  std::atomic<bool> is_silent = false;  // A NOP-In has been unanswered for ping_interval.
+  std::atomic<bool> is_silent = false;  // A NOP-In is overdue.
 };
 
 // A connection that moves between reactors with its last login request unanswered.
