@@ -7,6 +7,21 @@ namespace {
 class HeldCommand : public testing::Test, protected IscsiScenario {
  protected:
   HeldCommand() : IscsiScenario(make_options(/*has_battery=*/false)) {}
+
+  // Sends the command while `host` keeps writing and commits outlast max_hold_duration.
+  State run_beside_slow_writes(Command command) {
+    array.get_enclosure().get_storage_faults().extra_write_delay = 300ms;
+    const auto write_blocks = [this](uint64_t block_count) {
+      for (uint64_t index = 0; index < block_count; ++index) {
+        host.write_block(Slot::a, 64 + index, first_value);
+        EXPECT_OK(array.run_for(50ms));
+      }
+    };
+    write_blocks(10);
+    const Exchange& exchange = command();
+    write_blocks(50);
+    return exchange.state;
+  }
 };
 
 TEST_F(HeldCommand, IsNotDroppedIfItsReleaseHoldsItAgain) {
@@ -62,16 +77,17 @@ TEST_F(HeldCommand, DelayedPreemptHasNoEffectAfterItsHostHasReadTheKeys) {
 TEST_F(HeldCommand, PreemptWaitsOnlyForTheSlowWritesThatHaveStarted) {
   ASSERT_EQ(wait_for_state(host.register_key(Slot::a, 1)), State::succeeded);
   ASSERT_EQ(wait_for_state(other_host.register_key(Slot::b, 2)), State::succeeded);
-  array.get_enclosure().get_storage_faults().extra_write_delay = 300ms;
-  const Exchange* preempt = nullptr;
-  for (uint64_t block_index = 0; block_index < 80; ++block_index) {
-    host.write_block(Slot::a, block_index, first_value);
-    ASSERT_OK(array.run_for(50ms));
-    if (block_index == 30) {
-      preempt = &other_host.preempt_key(Slot::b, 2, 1);
-    }
-  }
-  EXPECT_EQ(preempt->state, State::succeeded);
+  EXPECT_EQ(
+      run_beside_slow_writes([&]() -> auto& { return other_host.preempt_key(Slot::b, 2, 1); }),
+      State::succeeded);
+}
+
+TEST_F(HeldCommand, CompareAndWriteWaitsOnlyForTheSlowWritesThatHaveStarted) {
+  ASSERT_EQ(write_value(other_host, Slot::a, first_value), State::succeeded);
+  EXPECT_EQ(run_beside_slow_writes([&]() -> auto& {
+              return compare_and_write(other_host, Slot::a, 0, first_value, second_value);
+            }),
+            State::succeeded);
 }
 
 TEST_F(HeldCommand, ImmediateCommandsAreLimitedAndLeaveRoomForOthers) {

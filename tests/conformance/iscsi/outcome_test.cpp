@@ -120,6 +120,35 @@ TEST_F(CommandOutcome, StartedCompareAndWriteOutlastsTheIsolationOfTheLastContro
   EXPECT_EQ(read_value(host, Slot::a), second_value);
 }
 
+TEST_F(CommandOutcome, ReadSeesACompareAndWriteWhoseConnectionClosedBeforeItsCommit) {
+  b.kill();
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  array.get_enclosure().get_storage_faults().extra_write_delay = 300ms;
+  compare_and_write(host, Slot::a, 0, first_value, second_value);
+  ASSERT_OK(array.run_for(5ms));
+  host.close_session(Slot::a);
+  EXPECT_EQ(read_value(host, Slot::a), second_value);
+}
+
+TEST_F(CommandOutcome, AbortedWriteDoesNotTakeEffectAfterALaterRead) {
+  constexpr uint8_t abort_task_set = 2;
+  b.kill();
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  array.get_enclosure().get_storage_faults().extra_write_delay = 300ms;
+  array.cut_link(Link::enclosure_a);
+  host.write_block(Slot::a, 0, second_value);
+  ASSERT_OK(array.wait_for_message("isolation began"));
+  const Exchange& abort = host.send_management_function(Slot::a, abort_task_set);
+  array.get_network().restore_all_links();
+  ASSERT_OK(array.wait_for_message("isolation ended"));
+  ASSERT_EQ(wait_for_state(abort, 5s), State::succeeded);
+  const std::byte value_after_abort = read_value(host, Slot::a);
+  ASSERT_OK(array.run_for(3s));
+  EXPECT_EQ(read_value(host, Slot::a), value_after_abort);
+}
+
 // At format level 2, a read of unwritten blocks also reaches the drives.
 class CommandOutcomeAtLevel2 : public CommandOutcome {
  protected:

@@ -1,13 +1,33 @@
 #include "controller/datapath/volume/comparator.h"
 
+#include "controller/datapath/volume/request_list.h"
+
 namespace dyad {
 
-std::optional<IoStatus> Comparator::compare_sectors(IoRequest& request) {
+bool Comparator::blocks_write(const IoRequest& request, TimePoint now) const {
+  if (now >= lock_.expiry_time) {
+    return false;
+  }
+  if (request.operation == IoOperation::compare_and_write) {
+    return request.offset_bytes != lock_.offset_bytes || request.length_bytes != lock_.length_bytes;
+  }
+  return request.offset_bytes < lock_.offset_bytes + lock_.length_bytes &&
+         lock_.offset_bytes < request.offset_bytes + request.length_bytes;
+}
+
+std::optional<IoStatus> Comparator::compare_sectors(IoRequest& request, TimePoint now) {
+  if (now >= lock_.expiry_time) {
+    lock_ = {.offset_bytes = request.offset_bytes,
+             .length_bytes = request.length_bytes,
+             .last_lsn = log_.get_last_lsn()};
+  }
+  lock_.expiry_time = now + drain_retention;
   const bool has_snapshot = snapshot_.offset_bytes == request.offset_bytes &&
                             snapshot_.length_bytes == request.length_bytes && !snapshot_.is_raced;
   if ((!has_snapshot && !take_snapshot(request)) || snapshot_.pending_read_count > 0) {
     return std::nullopt;
   }
+  lock_ = {};
   if (snapshot_.status != IoStatus::ok) {
     return std::exchange(snapshot_, {}).status;
   }
@@ -15,6 +35,12 @@ std::optional<IoStatus> Comparator::compare_sectors(IoRequest& request) {
   const auto difference = std::ranges::mismatch(expected, contents_).in1;
   request.miscompare_offset = static_cast<uint32_t>(difference - expected.begin());
   return difference == expected.end() ? IoStatus::ok : IoStatus::miscompare;
+}
+
+void Comparator::note_started_write(TimePoint now) {
+  if (now >= lock_.expiry_time) {
+    discard_snapshot();
+  }
 }
 
 void Comparator::discard_snapshot() {
@@ -26,8 +52,8 @@ void Comparator::discard_snapshot() {
 bool Comparator::take_snapshot(const IoRequest& request) {
   discard_snapshot();
   // Only committed records are readable.
-  const bool may_have_uncommitted_record = log_.get_commit_lsn() < log_.get_last_lsn() &&
-                                           log_.may_overlap(request.offset_bytes / page_bytes);
+  const bool may_have_uncommitted_record =
+      log_.get_commit_lsn() < lock_.last_lsn && log_.may_overlap(request.offset_bytes / page_bytes);
   if (may_have_uncommitted_record || !reader_.can_start_request()) {
     return false;
   }

@@ -76,7 +76,8 @@ void ReadPath::continue_read(IoRequest& request) {
 }
 
 bool ReadPath::gather_sectors(IoRequest& request) {
-  if (overlaps_any(blocking_writes_, request)) {
+  if (log_.get_commit_lsn() < request.progress.awaited_sequence ||
+      overlaps_any(blocking_writes_, request)) {
     return false;
   }
   Run run;

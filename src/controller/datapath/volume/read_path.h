@@ -18,6 +18,7 @@ class ReadPath : private DriveCompletionHandler, private HomeReadHandler {
   ReadPath(ShardContext& shard, VolumeLog& log, HomeStore& home, const VolumeAssignment& assignment,
            const RequestList& blocking_writes, Callback<void()> on_progress);
 
+  // It first waits for the commit of the LSN in request.progress.awaited_sequence.
   void start_read(IoRequest& request);
   // Continues the reads that wait for the drive queue, oldest first, while it has room.
   void resume_queued_reads();

@@ -16,6 +16,9 @@ constexpr Duration max_hold_duration = 150ms;
 // A command's waits share max_hold_duration, since their sum must stay below a host's I/O timeout.
 // A later wait, at the owner or after a liveness proof, gets at least this much.
 constexpr Duration min_hold_duration = 25ms;
+// How long other writes stay held for a request that waits for the started ones. So its retry finds
+// no new ones after it has expired or needed a liveness proof.
+constexpr Duration drain_retention = max_hold_duration;
 // The limit for a throttled request with IoRequest::allows_long_hold. Linux times out after 30 s.
 constexpr Duration max_throttled_hold_duration = 5s;
 

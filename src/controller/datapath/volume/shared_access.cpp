@@ -9,8 +9,6 @@ namespace {
 
 // Any other drive tag is a request.
 constexpr uint64_t change_tag = 0;
-// How long writes stay held for the retry of a change that has expired or needs a liveness proof.
-constexpr Duration drain_retention = max_hold_duration;
 
 InitiatorId get_initiator(const IoRequest& request) {
   return {.host_id = request.host_id, .port_id = request.initiator_port_id};
@@ -63,14 +61,15 @@ bool SharedAccess::check_read(IoRequest& request) {
 std::optional<Admission> SharedAccess::check_write(RequestList& queued_writes) {
   DEBUG_ONLY(check_invariants());
   IoRequest& request = *queued_writes.front();
-  if (change_ || shard_.reactor.get_time() < drain_end_time_) {
+  const TimePoint now = shard_.reactor.get_time();
+  if (change_ || now < drain_end_time_ || comparator_.blocks_write(request, now)) {
     return Admission::blocked;
   }
   std::optional<IoStatus> status = IoStatus::ok;
   if (!reservations_.allows_write(get_initiator(request))) {
     status = IoStatus::reservation_conflict;
   } else if (request.operation == IoOperation::compare_and_write) {
-    status = comparator_.compare_sectors(request);
+    status = comparator_.compare_sectors(request, now);
   }
   if (!status) {
     return Admission::blocked;

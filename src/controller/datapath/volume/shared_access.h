@@ -37,8 +37,9 @@ class SharedAccess : private DriveCompletionHandler {
   // held while a change waits for the started ones. They get one turn after each change, so that a
   // stream of commands cannot starve them.
   bool execute_command(RequestList& commands);
-  void note_started_write() { comparator_.discard_snapshot(); }
+  void note_started_write() { comparator_.note_started_write(shard_.reactor.get_time()); }
 
+  bool has_pending_change() const { return change_.has_value(); }
   bool is_idle() const { return !change_ && unconfirmed_.empty(); }
   void abandon_requests(AbandonScope scope);
 

@@ -200,6 +200,9 @@ RequestClassMask Volume::get_startable_classes() const {
   if (owner_ != nullptr && !shard_.cache.file.get_header().accepts_writes()) {
     classes &= read_classes;  // Safety rule 11.
   }
+  if (owner_ != nullptr && owner_->has_pending_reservation_change()) {
+    classes &= ~make_class_mask(RequestClass::reservation_report);
+  }
   if (classes == 0 || (owner_ != nullptr ? owner_->is_accepting_requests() : is_forwarding())) {
     return classes;
   }

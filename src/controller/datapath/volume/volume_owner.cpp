@@ -97,8 +97,21 @@ void VolumeOwner::start_read(IoRequest& request) {
   if (assignment_.policy.revocations.is_revoked(request)) {
     complete_request(request, IoStatus::revoked);
   } else if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
+    Lsn& awaited_lsn = request.progress.awaited_sequence = 0;
+    for (const ReadBarrier& barrier : read_barriers_) {
+      if (barrier.start_offset < request.offset_bytes + request.length_bytes &&
+          request.offset_bytes < barrier.end_offset) {
+        awaited_lsn = std::max(awaited_lsn, barrier.lsn);
+      }
+    }
     reads_.start_read(request);
   }
+}
+
+void VolumeOwner::add_read_barrier(const IoRequest& write, Lsn lsn) {
+  read_barriers_.push_back({.start_offset = write.offset_bytes,
+                            .end_offset = write.offset_bytes + write.length_bytes,
+                            .lsn = lsn});
 }
 
 Admission VolumeOwner::admit_write(const WriteGrant& grant) {
@@ -170,6 +183,9 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
     const uint64_t byte_count = end_position - request.progress.issued_bytes;
     grant.window->begin_request(byte_count);
     uncommitted_slices_.push_back({log_.get_last_lsn(), byte_count, grant.window, now});
+  }
+  if (end_position < request.length_bytes || request.operation == IoOperation::compare_and_write) {
+    add_read_barrier(request, log_.get_last_lsn());
   }
   if (end_position < request.length_bytes) {
     request.progress.issued_bytes = static_cast<uint32_t>(end_position);
@@ -296,6 +312,9 @@ void VolumeOwner::commit_writes() {
     commit_lsn = std::min(commit_lsn, sender_ ? sender_->get_acknowledged_lsn() : 0);
   }
   log_.commit_through(commit_lsn);
+  std::erase_if(read_barriers_, [this](const ReadBarrier& barrier) {
+    return barrier.lsn <= log_.get_commit_lsn();
+  });
   while (!uncommitted_slices_.empty() && uncommitted_slices_.front().last_lsn <= commit_lsn) {
     const BulkSlice& slice = uncommitted_slices_.front();
     slice.window->end_request(slice.byte_count);
@@ -343,6 +362,7 @@ void VolumeOwner::abandon_requests(AbandonScope scope) {
   for (IoRequest* next = uncommitted_writes_.front(); next != nullptr;) {
     IoRequest& request = *std::exchange(next, next->progress.next);
     if (should_abandon(request, scope)) {
+      add_read_barrier(request, request.progress.awaited_sequence);
       complete_request(uncommitted_writes_.erase(request), IoStatus::busy);
     }
   }

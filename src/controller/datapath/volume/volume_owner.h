@@ -35,6 +35,10 @@ class VolumeOwner {
   bool is_accepting_requests() const { return !assignment_.should_hand_over && can_add_records(); }
   // A handover still lets a write that has started add its other slices.
   bool can_add_records() const;
+  // A report must wait, since the host that asked for the change may have lost its connection.
+  bool has_pending_reservation_change() const {
+    return shared_access_ != nullptr && shared_access_->has_pending_change();
+  }
   bool is_journaling() const { return journal_->is_active(); }
   bool is_journal_space_low() const {
     return is_journaling() && journal_->get_sink().is_shared_space_low();
@@ -75,6 +79,7 @@ class VolumeOwner {
   IoStatus check_origin(IoRequest& request, TimePoint now) const;
   GhostVerdict check_ghost(const IoRequest& request, TimePoint proof_time) const;
   Admission append_slice(IoRequest& request, const WriteGrant& grant, TimePoint now);
+  void add_read_barrier(const IoRequest& write, Lsn lsn);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;
   bool reserve_cache_space(size_t record_count);
@@ -96,6 +101,15 @@ class VolumeOwner {
   std::deque<BulkSlice> uncommitted_slices_;
   TimePoint stall_check_end_time_ = TimePoint::min();
   RequestList uncommitted_writes_;
+  // Uncommitted records whose host may already take their command for ended: an abandoned write,
+  // the slices of an unfinished one, or a compare-and-write. A later read of the range waits for
+  // them.
+  struct ReadBarrier {
+    uint64_t start_offset = 0;
+    uint64_t end_offset = 0;
+    Lsn lsn = 0;
+  };
+  std::vector<ReadBarrier> read_barriers_;
   // The end of the log at the last revocation. No request starts until it is committed, so that
   // nobody can observe a revoked host's write take effect.
   Lsn barrier_lsn_ = 0;

@@ -10,8 +10,9 @@ namespace {
 // The udev rule in host-settings/ matches this.
 constexpr std::string_view model_name = "Dyad";
 
-// The ranges of one Dataset Management command run in sequence, so hosts are asked to send few.
-constexpr uint8_t preferred_range_count = 16;
+// The ranges of one Dataset Management command take one commit each, in sequence. So hosts are
+// asked to send each range in its own command, and those commit together.
+constexpr uint8_t preferred_range_count = 1;
 
 std::string format_serial_number(const Uuid& array_uuid) {
   std::string text;
