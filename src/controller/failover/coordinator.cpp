@@ -261,7 +261,8 @@ Task<> Coordinator::announce_state() {
       // A resync's transactions change no path.
       if (const std::tuple inputs(state.config, state.volumes.size() + state.holder_change_count,
                                   session_id);
-          std::exchange(cataloged_, inputs) != inputs) {
+          std::exchange(cataloged_, inputs) != inputs ||
+          update_redirected_hosts() != redirected_hosts_) {
         co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
       }
       advance_access_generation();
@@ -285,8 +286,7 @@ Task<> Coordinator::announce_state() {
 
 void Coordinator::publish_catalog(Callback<void()> on_applied) {
   Catalog catalog = make_catalog(store_.get_state(), observe(), is_isolated_);
-  catalog.is_restart_pending = is_restart_pending();
-  catalog.dependent_host_ids = dependent_host_ids_ = list_dependent_hosts();
+  catalog.redirected_hosts = redirected_hosts_ = update_redirected_hosts();
   catalog.needs_current_paths = observe().is_partner_drained;
   catalog.is_last_controller = is_isolated_ && is_last_controller();
   front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
@@ -298,24 +298,16 @@ bool Coordinator::is_restart_pending() const {
          get_slot_config(*store_.get_state().config, options_.shard_options.access.slot).drained();
 }
 
-// See Catalog::dependent_host_ids.
-std::set<HostId> Coordinator::list_dependent_hosts() const {
+RedirectedHosts Coordinator::update_redirected_hosts() {
   const MirrorSession* session = get_session();
-  if (!is_restart_pending() || session == nullptr || session->get_partner_report() == nullptr) {
-    return {};
-  }
-  std::set<HostId> host_ids;
-  for (const HostPath& path : front_end_->list_host_paths()) {
-    if (path.is_iscsi) {
-      host_ids.insert(path.host_id);
-    }
-  }
-  for (const wire::HostPath& path : session->get_partner_report()->host_paths()) {
-    if (path.is_iscsi()) {
-      host_ids.erase(path.host_id());
-    }
-  }
-  return host_ids;
+  return partner_paths_.update_hosts(
+      {.state = store_.get_state(),
+       .live_boot_id =
+           session != nullptr ? session->get_peer().boot_id : detector_.get_live_partner_boot_id(),
+       .session_report = session != nullptr ? session->get_partner_report() : nullptr,
+       .has_session = session != nullptr,
+       .is_isolated = is_isolated_,
+       .is_restart_pending = is_restart_pending()});
 }
 
 void Coordinator::set_restart_pending(bool is_pending) {

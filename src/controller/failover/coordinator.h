@@ -14,6 +14,7 @@
 #include "controller/failover/host_reservation_store.h"
 #include "controller/failover/notification_delay.h"
 #include "controller/failover/observer_feed.h"
+#include "controller/failover/partner_paths.h"
 #include "controller/failover/partnership.h"
 #include "controller/failover/recovery_failures.h"
 #include "controller/failover/state_store.h"
@@ -79,7 +80,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   std::set<VolumeId> list_volumes_to_fence() const;
   bool is_outside_session(BootId boot_id) const;
   bool is_restart_pending() const;
-  std::set<HostId> list_dependent_hosts() const;
+  RedirectedHosts update_redirected_hosts();
 
   // The failure detector's inputs and the reports, in coordinator_liveness.cpp.
   void tick();
@@ -139,7 +140,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
   bool is_checking_shards_ = false;
   bool is_isolated_ = false;
   bool is_restart_pending_ = false;
-  std::set<HostId> dependent_host_ids_;  // As last published.
+  PartnerPaths partner_paths_;
+  RedirectedHosts redirected_hosts_;  // As last published.
 
   std::unique_ptr<Timer> tick_timer_;
   bool is_loop_woken_ = false;

@@ -110,9 +110,6 @@ void Coordinator::check_partner() {
     }
     return;
   }
-  if (list_dependent_hosts() != dependent_host_ids_) {
-    publish_catalog([] {});
-  }
   // Until its handover is complete, a drained partner forwards the requests of hosts.
   if (observe().is_partner_drained && get_common_generation() >= state.generation) {
     const SessionPeer& peer = session->get_peer();
@@ -243,6 +240,7 @@ wire::ControllerReport Coordinator::make_report() const {
     added.set_is_iscsi(path.is_iscsi);
     added.set_is_unconfirmed(path.is_unconfirmed);
     added.set_has_recent_io(path.has_recent_io);
+    added.set_is_silent(path.is_silent);
   }
   report.set_host_path_count(report.host_paths_size());
   report.set_dirty_bytes(statistics_.dirty_bytes);

@@ -153,7 +153,8 @@ TEST_F(CommandOutcome, AbortedWriteDoesNotTakeEffectAfterALaterRead) {
 class CommandOutcomeAtLevel2 : public CommandOutcome {
  protected:
   CommandOutcomeAtLevel2()
-      : CommandOutcome({.volumes = std::vector<VolumeOptions>(1), .max_initial_format_level = 2}) {}
+      : CommandOutcome(ArrayOptions{.volumes = std::vector<VolumeOptions>(1),
+                                    .max_initial_format_level = 2}) {}
 };
 
 TEST_F(CommandOutcomeAtLevel2, RepeatedReservePassesReadsThatFillTheDriveQueue) {

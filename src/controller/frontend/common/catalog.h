@@ -61,6 +61,14 @@ struct CatalogHost {
   bool operator==(const CatalogHost&) const = default;
 };
 
+// The iSCSI hosts that an inactive access state sends to the partner.
+struct RedirectedHosts {
+  std::set<HostId> unavailable_host_ids;  // For the volumes that are inaccessible here.
+  std::set<HostId> standby_host_ids;      // While this controller is drained or about to restart.
+
+  bool operator==(const RedirectedHosts&) const = default;
+};
+
 // An immutable snapshot of what this controller presents to hosts.
 struct Catalog {
   std::string nqn;
@@ -68,10 +76,7 @@ struct Catalog {
   std::array<std::vector<Endpoint>, 2> nvme_portals;  // The advertised addresses, by slot.
   std::vector<CatalogVolume> volumes;                 // Ascending by nsid.
   std::vector<CatalogHost> hosts;
-  // This controller is drained, or about to restart with every host connected to its partner.
-  bool is_restart_pending = false;
-  // While a restart is pending, the hosts that have no iSCSI session with the partner.
-  std::set<HostId> dependent_host_ids;
+  RedirectedHosts redirected_hosts;
   // This controller is isolated, and its partner was down before that, so no better path is known.
   bool is_last_controller = false;
   // A decision depends on which sessions still work, so silent ones must be detected promptly.

@@ -30,12 +30,13 @@ AccessState compute_access_state(const Catalog& catalog, HostId host_id,
   if (volume.path_state == PathState::optimized) {
     return AccessState::optimized;
   }
-  if (volume.path_state == PathState::inaccessible) {
-    return catalog.is_last_controller ? AccessState::non_optimized : AccessState::unavailable;
+  const RedirectedHosts& redirected = catalog.redirected_hosts;
+  if (volume.path_state == PathState::inaccessible &&
+      redirected.unavailable_host_ids.contains(host_id)) {
+    return AccessState::unavailable;
   }
-  return catalog.is_restart_pending && !catalog.dependent_host_ids.contains(host_id)
-             ? AccessState::standby
-             : AccessState::non_optimized;
+  return redirected.standby_host_ids.contains(host_id) ? AccessState::standby
+                                                       : AccessState::non_optimized;
 }
 
 }  // namespace

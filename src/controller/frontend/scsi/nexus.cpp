@@ -325,7 +325,10 @@ void Nexus::submit_task(Task& task) {
     non_idempotent_request_count_ += is_idempotent(task.command.type) ? 0 : 1;
     task.proof = proof_tracker_.get_proof();
     task.awaits_outcome = can_change_state(task);
-    task.has_no_other_path = !uses_alua_;
+    task.has_no_other_path =
+        !uses_alua_ ||
+        !units_.get_view().get_catalog().redirected_hosts.unavailable_host_ids.contains(
+            task.host_id);
     if (task.command.type == CommandType::reset) {  // Another reset does not abort it.
       task.access_generation = options_.catalog_source->get_access_generation();
     }

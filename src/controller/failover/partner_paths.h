@@ -1,0 +1,32 @@
+// Tracks which iSCSI hosts the partner can serve. Only those may get NOT READY from this
+// controller, since it is an I/O error for a host with no other path.
+#pragma once
+
+#include "common/protocol/controller_report.pb.h"
+#include "controller/failover/array_state.h"
+#include "controller/frontend/common/catalog.h"
+
+namespace dyad {
+
+class PartnerPaths {
+ public:
+  struct Inputs {
+    const ArrayState& state;
+    BootId live_boot_id = 0;  // 0: the partner is down.
+    const wire::ControllerReport* session_report = nullptr;
+    bool has_session = false;
+    bool is_isolated = false;
+    bool is_restart_pending = false;
+  };
+
+  RedirectedHosts update_hosts(const Inputs& inputs);
+
+ private:
+  void adopt_report(const wire::ControllerReport& report, bool is_restart_pending);
+
+  // From the last report in a session, since the mailbox names no hosts.
+  BootId boot_id_ = 0;
+  std::set<HostId> host_ids_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,75 @@
+// NOT READY goes only to a host that the partner can serve.
+#include "conformance/iscsi/iscsi_scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+// `host` has only a path to controller b, and `other_host` has both. Both use ALUA.
+class AccessStates : public testing::TestWithParam<uint64_t>, protected IscsiScenario {
+ protected:
+  AccessStates() : IscsiScenario(make_options(/*has_battery=*/true, GetParam())) {}
+
+  void SetUp() override {
+    host.remove_path(Slot::a);
+    report_port_groups(host);
+    report_port_groups(other_host);
+    ASSERT_OK(array.run_for(3s));
+  }
+
+  void report_port_groups(ScriptedIscsiHost& sender) {
+    const Exchange& report = run_command([&]() -> auto& {
+      return sender.submit_command(Slot::b, {.cdb = {0xA3, 0x0A, 0, 0, 0, 0, 0, 0, 0, 64}}, 64);
+    });
+    ASSERT_EQ(report.state, State::succeeded);
+  }
+
+  std::optional<scsi::Outcome> write_through_b(ScriptedIscsiHost& sender) {
+    return run_command([&]() -> auto& { return sender.write_block(Slot::b, 0, first_value); })
+        .outcome;
+  }
+
+  void drain_b() {
+    ASSERT_OK(administrator.wait_for_result(administrator.drain_controller(Slot::b)));
+    ASSERT_OK(array.run_for(2s));
+    ASSERT_EQ(write_through_b(other_host), scsi::outcomes::port_in_standby);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AccessStates, testing::Range<uint64_t>(1, 5));
+
+TEST_P(AccessStates, WritesAreHeldThroughATakeover) {
+  array.cut_link(Link::mirror);
+  ASSERT_OK(array.run_for(60ms));  // The session then ends before the heartbeat stalls.
+  array.pause_controller(Slot::a);
+  const Exchange& write = other_host.write_block(Slot::b, 1, first_value);
+  EXPECT_EQ(write_through_b(host), scsi::outcomes::good);
+  EXPECT_EQ(wait_for_state(write), State::succeeded);
+}
+
+TEST_P(AccessStates, EvictedControllerRedirectsOnlyAHostWithAnotherPath) {
+  array.cut_link(Link::mirror);
+  array.cut_link(Link::enclosure_b);
+  ASSERT_OK(array.run_for(1s));
+  EXPECT_EQ(write_through_b(other_host), scsi::outcomes::port_unavailable);
+  const Exchange& write =
+      run_command([&]() -> auto& { return host.write_block(Slot::b, 0, first_value); });
+  EXPECT_EQ(write.state, State::pending);
+  array.heal();
+  EXPECT_EQ(wait_for_state(write, 10s), State::succeeded);
+}
+
+TEST_P(AccessStates, DrainedControllerServesANewSessionAtOnce) {
+  host.remove_path(Slot::b);
+  drain_b();
+  report_port_groups(host);
+  EXPECT_EQ(write_through_b(host), scsi::outcomes::good);
+}
+
+TEST_P(AccessStates, DrainedControllerServesAHostWhoseOtherSessionIsSilent) {
+  drain_b();
+  array.cut_link(Link::hosts_a);
+  ASSERT_OK(array.run_for(2500ms));
+  EXPECT_EQ(write_through_b(other_host), scsi::outcomes::good);
+}
+
+}  // namespace
+}  // namespace dyad::sim
