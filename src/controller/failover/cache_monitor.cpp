@@ -13,8 +13,11 @@ constexpr Duration max_durable_sequence_age = 2500ms;
 }  // namespace
 
 void CacheMonitor::tick(Duration interval) {
-  max_sequence_lag_ = max_durable_sequence_age / interval;
-  file_.advance_sequence();
+  max_unstored_tick_count_ = max_durable_sequence_age / interval;
+  if (unstored_tick_sequences_.size() > max_unstored_tick_count_) {
+    unstored_tick_sequences_.pop_front();
+  }
+  unstored_tick_sequences_.push_back(file_.advance_sequence());
   update_write_permission();
   DEBUG_ONLY(check_invariants());
   exit_if_invalid();
@@ -45,7 +48,9 @@ void CacheMonitor::receive_reply(const HeartbeatReply& reply) {
 }
 
 void CacheMonitor::update_write_permission() {
-  const bool accepts_writes = file_.get_sequence() - durable_sequence_ <= max_sequence_lag_;
+  std::erase_if(unstored_tick_sequences_,
+                [this](uint64_t sequence) { return sequence <= durable_sequence_; });
+  const bool accepts_writes = unstored_tick_sequences_.size() <= max_unstored_tick_count_;
   if (accepts_writes == file_.get_header().accepts_writes()) {
     return;
   }

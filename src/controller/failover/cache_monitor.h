@@ -2,6 +2,7 @@
 // is no longer the only, latest copy of its cache (safety rule 11).
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "controller/datapath/cache/cache_file.h"
@@ -38,7 +39,10 @@ class CacheMonitor {
   std::function<void(Status)> on_exit_;
   uint64_t sent_sequence_ = 0;  // 0 before the first heartbeat.
   uint64_t durable_sequence_ = file_.get_sequence();
-  uint64_t max_sequence_lag_ = ~uint64_t{0};
+  // Extra heartbeats advance the sequence too, so its age is counted in ticks. These are the
+  // sequences of the latest ticks that the enclosure has not stored.
+  std::deque<uint64_t> unstored_tick_sequences_;
+  size_t max_unstored_tick_count_ = 0;
 };
 
 }  // namespace dyad
