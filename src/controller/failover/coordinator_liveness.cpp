@@ -174,18 +174,19 @@ void Coordinator::check_shards() {
 }
 
 // Checkpoints advance without a new generation, so whatever waits for one must read the table
-// again: a full journal pool whose records the partner destages, and the report of power loss
+// again: a full journal pool whose records the partner destages, and whatever needs a volume to be
+// complete on the drives: a blank cache's takeover, a shutdown and the report of power loss
 // protection.
 void Coordinator::refresh_checkpoints_if_awaited() {
-  const auto is_unprotected = [](const auto& entry) {
+  const auto is_incomplete = [](const auto& entry) {
     const VolumeState& volume = entry.second;
-    return volume.record.mode == VolumeMode::journaled &&
+    return volume.record.has_journal() &&
            !volume.record.is_complete_on_drives(volume.get_checkpoint_lsn());
   };
   const TimePoint now = reactor_.get_time();
   if (now >= next_checkpoint_refresh_time_ && detector_.is_enclosure_reachable() &&
       (statistics_.full_journal_pool_count > 0 ||
-       std::ranges::any_of(store_.get_state().volumes, is_unprotected))) {
+       std::ranges::any_of(store_.get_state().volumes, is_incomplete))) {
     next_checkpoint_refresh_time_ = now + checkpoint_refresh_interval;
     store_.mark_stale();
   }
