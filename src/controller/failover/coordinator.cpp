@@ -137,8 +137,8 @@ Task<bool> Coordinator::reconcile() {
     if (std::get<0>(assigned_) != store_.get_state().generation) {
       co_return assign_volumes();
     }
-    if (const Transition transition = co_await plan_next_transition(); !transition.is_empty()) {
-      co_return !absl::IsInvalidArgument(co_await commit_transition(transition));
+    if (const std::optional<Status> status = co_await commit_due_transition()) {
+      co_return !absl::IsInvalidArgument(*status);
     }
     if (assign_volumes()) {
       co_return true;
@@ -152,11 +152,32 @@ Task<bool> Coordinator::reconcile() {
   auto update = shards_ != nullptr ? config_updates_.take_update() : std::nullopt;
   if (update) {
     co_await apply_config_update(std::move(*update));
+  } else if (setup_backoff_.is_retry_due() && !is_loop_woken_) {
+    co_await commit_setup();
+    co_return true;
   }
   co_return update.has_value();
 }
 
-Task<Transition> Coordinator::plan_next_transition() {
+// Returns nullopt if none is due.
+Task<std::optional<Status>> Coordinator::commit_due_transition() {
+  const Observations observations = co_await collect_observations();
+  // The claim also precedes a new array's volumes, whose journals would otherwise be rings.
+  Transition transition = plan_pool_claim(store_.get_state(), observations);
+  if (transition.is_empty() && !setup_backoff_.has_failed() && !plan_setup().is_empty()) {
+    co_await commit_setup();
+    co_return Status();
+  }
+  if (transition.is_empty()) {
+    transition = plan_failover(store_.get_state(), observations);
+  }
+  if (transition.is_empty()) {
+    co_return std::nullopt;
+  }
+  co_return co_await commit_transition(transition);
+}
+
+Task<Observations> Coordinator::collect_observations() {
   const auto report = co_await await_callback<ShardReport>(
       [&](auto on_collected) { shards_->collect_report(on_collected); });
   statistics_ = report.statistics;
@@ -169,16 +190,29 @@ Task<Transition> Coordinator::plan_next_transition() {
     record_format_level_ = std::max(record_format_level_, progress.record_format_level);
     observations.progress[progress.volume_id] = progress;
   }
+  recovery_failures_.update(store_.get_state(), report, reactor_.get_time());
+  co_return observations;
+}
+
+// See SetupBackoff.
+Transition Coordinator::plan_setup() const {
   const ArrayState& state = store_.get_state();
-  recovery_failures_.update(state, report, reactor_.get_time());
-  if (Transition transition = plan_pool_change(state, observations); !transition.is_empty()) {
-    co_return transition;
-  }
+  Transition transition = plan_pool_change(state);
   // The volumes of a newly initialized array have no reservations yet.
-  if (std::ssize(state.volumes) < state.config->volumes_size()) {
-    co_return plan_config_change(state, observations, *state.config, options_.initial_lsn);
+  if (transition.is_empty() && std::ssize(state.volumes) < state.config->volumes_size()) {
+    return plan_config_change(state, observe(), *state.config, options_.initial_lsn);
   }
-  co_return plan_failover(state, observations);
+  return transition;
+}
+
+Task<> Coordinator::commit_setup() {
+  const Transition transition = plan_setup();
+  if (transition.is_empty()) {
+    setup_backoff_.clear_failure();
+    co_return;
+  }
+  setup_backoff_.begin_attempt();
+  setup_backoff_.end_attempt(co_await commit_transition(transition));
 }
 
 Task<Status> Coordinator::commit_transition(const Transition& transition) {
@@ -234,7 +268,7 @@ void Coordinator::adopt_new_state() {
 bool Coordinator::assign_volumes() {
   const bool may_hand_over = partnership_->is_stable();
   const std::tuple inputs(store_.get_state().generation, partnership_->get_session_id(),
-                          may_hand_over, do_both_have_batteries());
+                          may_hand_over, do_both_have_batteries(), sum_unannounced_checkpoints());
   if (std::exchange(assigned_, inputs) == inputs) {
     return false;
   }
@@ -245,6 +279,15 @@ bool Coordinator::assign_volumes() {
   shards_->apply_assignments(std::move(assignments));
   shards_->assign_journal_pool(make_pool_assignment(store_.get_state(), observe()));
   return true;
+}
+
+// The shards learn the checkpoints of an owner outside the session only from their assignments.
+Lsn Coordinator::sum_unannounced_checkpoints() const {
+  Lsn sum = 0;
+  for (const auto& [volume_id, volume] : store_.get_state().volumes) {
+    sum += is_outside_session(volume.reservation.holder_boot_id) ? volume.get_checkpoint_lsn() : 0;
+  }
+  return sum;
 }
 
 // Tells hosts, the partner and observers about the state once no step is due, so that a burst of

@@ -17,6 +17,7 @@
 #include "controller/failover/partner_paths.h"
 #include "controller/failover/partnership.h"
 #include "controller/failover/recovery_failures.h"
+#include "controller/failover/setup_backoff.h"
 #include "controller/failover/state_store.h"
 #include "controller/failover/transition.h"
 #include "controller/frontend/common/front_end.h"
@@ -64,11 +65,15 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Task<> run_loop();
   void wake_loop();
   Task<bool> reconcile();
-  Task<Transition> plan_next_transition();
+  Task<std::optional<Status>> commit_due_transition();
+  Task<Observations> collect_observations();
+  Transition plan_setup() const;
+  Task<> commit_setup();
   Task<Status> commit_transition(const Transition& transition);
   Task<> apply_config_update(ConfigUpdates::Update update);
   void adopt_new_state();
   bool assign_volumes();
+  Lsn sum_unannounced_checkpoints() const;
   Task<> announce_state();
   void publish_catalog(Callback<void()> on_applied);
 
@@ -114,6 +119,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   std::vector<Callback<void()>> observers_;
   ObserverFeed feed_{options_.failover_observer};
   NotificationDelay notification_delay_{reactor_, [this] { wake_loop(); }};
+  SetupBackoff setup_backoff_{reactor_, [this] { store_.reconnect(); }};
 
   // Set by start_serving.
   std::optional<CacheMonitor> cache_monitor_;
@@ -123,7 +129,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   bool is_listening_ = false;
 
   // What the shards, the front end, the partner and the observers were last told.
-  std::tuple<uint64_t, SessionId, bool, bool> assigned_;
+  std::tuple<uint64_t, SessionId, bool, bool, Lsn> assigned_;
   std::tuple<std::shared_ptr<const wire::ArrayConfig>, uint64_t, SessionId> cataloged_;
   std::tuple<uint64_t, uint64_t, SessionId> reported_;
   std::tuple<uint64_t, uint64_t, SessionId, BootId> observed_;

@@ -43,7 +43,7 @@ void store_pool(const ArrayState& state, const wire::ArrayConfig& config, Transi
 
 }  // namespace
 
-Transition plan_pool_change(const ArrayState& state, const Observations& observations) {
+Transition plan_pool_change(const ArrayState& state) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
   const bool has_pool = state.config->has_journal_pool();
   if (!has_pool && is_pool_enabled(state)) {
@@ -59,7 +59,13 @@ Transition plan_pool_change(const ArrayState& state, const Observations& observa
     config.clear_journal_pool();
     store_pool(state, config, transition);
     transition.volume_counts[Transition::pool_removed] = 1;
-  } else if (has_pool && !state.holds_pool_half(observations.boot_id)) {
+  }
+  return transition;
+}
+
+Transition plan_pool_claim(const ArrayState& state, const Observations& observations) {
+  Transition transition{.transaction = {.expected_generation = state.generation}};
+  if (state.config->has_journal_pool() && !state.holds_pool_half(observations.boot_id)) {
     change_half_holder(state, observations.slot, observations.boot_id, transition);
     transition.volume_counts[Transition::pool_half_claimed] = 1;
   }

@@ -9,9 +9,12 @@
 
 namespace dyad {
 
-// Plans the creation of the pool, this boot's claim of its half, or the release of the pool for a
-// rollback. The result is empty if none is due, and otherwise must precede any other transition.
-Transition plan_pool_change(const ArrayState& state, const Observations& observations);
+// Plans the creation of the pool, or its release for a rollback. The result is empty if neither is
+// due.
+Transition plan_pool_change(const ArrayState& state);
+
+// Plans this boot's claim of its half. Unless the result is empty, it must precede any failover.
+Transition plan_pool_claim(const ArrayState& state, const Observations& observations);
 
 // Adds the revocation of the half that `boot_id` holds, if any.
 void revoke_pool_half(const ArrayState& state, BootId boot_id, Transition& transition);

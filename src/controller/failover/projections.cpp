@@ -140,9 +140,9 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
   });
 
   // A journal never moves from a ring to the pool, so it starts only once the pool is set up.
-  const bool should_journal = observations.session &&
-                              choose_paired_mode(state, observations) == VolumeMode::journaled &&
-                              plan_pool_change(state, observations).is_empty();
+  const bool should_journal =
+      observations.session && choose_paired_mode(state, observations) == VolumeMode::journaled &&
+      plan_pool_change(state).is_empty() && plan_pool_claim(state, observations).is_empty();
   const auto journal_pool = make_pool_assignment(state, observations);
   may_hand_over &= !state.config->has_journal_pool() ||
                    (observations.session && state.holds_pool_half(observations.session->boot_id));
