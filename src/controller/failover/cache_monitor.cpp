@@ -38,13 +38,17 @@ void CacheMonitor::receive_reply(const HeartbeatReply& reply) {
   }
   if (const Status status = check_sequence_is_newest(sent_sequence_, reply.max_cache_sequence);
       !status.ok()) {
-    file_.get_header().invalidate(get_message(status));
-    exit_if_invalid();
+    invalidate_cache(status);
     return;
   }
   durable_sequence_ = std::clamp(reply.durable_cache_sequence.value_or(sent_sequence_),
                                  durable_sequence_, sent_sequence_);
   update_write_permission();
+}
+
+void CacheMonitor::invalidate_cache(const Status& cause) {
+  file_.get_header().invalidate(get_message(cause));
+  exit_if_invalid();
 }
 
 void CacheMonitor::update_write_permission() {

@@ -24,6 +24,8 @@ class CacheMonitor {
   // Adds the cache's ID and sequence to a heartbeat. One heartbeat is outstanding at a time.
   void fill_heartbeat(Heartbeat& heartbeat);
   void receive_reply(const HeartbeatReply& reply);
+  // Ends the boot, and makes the next one quarantine the file.
+  void invalidate_cache(const Status& cause);
   // Lets the next boot refuse an enclosure whose store has not reached `position`.
   void save_store_position(const StorePosition& position) {
     file_.get_header().save_store_position(position);

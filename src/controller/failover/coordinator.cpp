@@ -32,6 +32,13 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
             wake_loop();
           },
           [this](const HeartbeatReply& reply) {
+            // The enclosure can restart between two heartbeats.
+            if (!partner_refusal_.ok() &&
+                (reply.partner.boot_id == 0 || heartbeats_.get_partner_report().serving())) {
+              options_.on_exit(absl::AbortedError("the partner no longer refuses the enclosure"));
+              return;
+            }
+            check_partner_refusal();
             if (cache_monitor_) {
               cache_monitor_->receive_reply(reply);
             }
@@ -52,6 +59,9 @@ Task<> Coordinator::load_state() {
     if (!status.ok() && std::exchange(last_failure, status) != status) {
       log_warning("waiting for the enclosure: {}", get_message(status));
     }
+  }
+  if (!has_accepted_enclosure_) {
+    co_await await_callback([&](auto resume) { resume_boot_ = resume; });
   }
   advance_access_generation();
   loop_.start();
@@ -162,6 +172,14 @@ Task<bool> Coordinator::reconcile() {
 // Returns nullopt if none is due.
 Task<std::optional<Status>> Coordinator::commit_due_transition() {
   const Observations observations = co_await collect_observations();
+  // A boot changes nothing while a partner that is reconnecting may still refuse the enclosure.
+  const auto& volumes = store_.get_state().volumes;
+  if (!observations.session && !detector_.get_protected_boot_id() && !volumes.empty() &&
+      std::ranges::none_of(volumes, [&](const auto& entry) {
+        return entry.second.is_held_by(observations.boot_id);
+      })) {
+    co_return std::nullopt;
+  }
   // The claim also precedes a new array's volumes, whose journals would otherwise be rings.
   Transition transition = plan_pool_claim(store_.get_state(), observations);
   if (transition.is_empty() && !setup_backoff_.has_failed() && !plan_setup().is_empty()) {
@@ -191,6 +209,14 @@ Task<Observations> Coordinator::collect_observations() {
     observations.progress[progress.volume_id] = progress;
   }
   recovery_failures_.update(store_.get_state(), report, reactor_.get_time());
+  if (const Status status = cache_comparison_.compare_caches(
+          store_.get_state(), observations, heartbeats_.get_partner_report(),
+          detector_.get_live_partner_boot_id() != 0, reactor_.get_time());
+      !status.ok()) {
+    cache_monitor_->invalidate_cache(status);
+    co_await std::suspend_always();
+  }
+  observations.unverified_volume_ids = cache_comparison_.list_unverified_volumes();
   co_return observations;
 }
 

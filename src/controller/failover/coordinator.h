@@ -7,6 +7,7 @@
 // lost reply or race. Each pass covers all volumes at once.
 #pragma once
 
+#include "controller/failover/cache_comparison.h"
 #include "controller/failover/cache_monitor.h"
 #include "controller/failover/config_confirmations.h"
 #include "controller/failover/config_updates.h"
@@ -17,6 +18,7 @@
 #include "controller/failover/partner_paths.h"
 #include "controller/failover/partnership.h"
 #include "controller/failover/recovery_failures.h"
+#include "controller/failover/refusal_exchange.h"
 #include "controller/failover/setup_backoff.h"
 #include "controller/failover/state_store.h"
 #include "controller/failover/transition.h"
@@ -101,6 +103,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   wire::ControllerReport make_report() const;
   void exchange_reports();
   Heartbeat make_heartbeat();
+  void check_partner_refusal();
   MirrorSession* get_session() const {
     return partnership_ ? partnership_->get_session() : nullptr;
   }
@@ -111,6 +114,11 @@ class Coordinator : public ControlPlane, public CatalogSource {
   StateStore store_;
   FailureDetector detector_{FailureTimeouts{options_.shard_options.failure_timeout}};
   HeartbeatMonitor heartbeats_;
+  RefusalExchange refusals_{reactor_, options_.shard_options.access};
+  Status partner_refusal_;  // The boot waits until this enclosure process ends.
+  bool has_accepted_enclosure_ = false;
+  Callback<void()> resume_boot_;
+  CacheComparison cache_comparison_;
   ConfigUpdates config_updates_;
   ConfigConfirmations confirmations_;
   uint64_t heartbeat_confirmation_sequence_ = 0;  // At the start of the last heartbeat.

@@ -32,7 +32,12 @@ void Coordinator::tick() {
     log_warning("the enclosure is unreachable");
     wake_loop();
   }
+  if (!partner_refusal_.ok() && !detector_.is_enclosure_reachable()) {
+    options_.on_exit(absl::AbortedError("the enclosure that the partner refused has stopped"));
+    return;
+  }
   heartbeats_.tick();
+  refusals_.post_refusal();
   expire_confirmations();
 
   if (shards_ == nullptr) {
@@ -278,13 +283,39 @@ void Coordinator::exchange_reports() {
 
 Heartbeat Coordinator::make_heartbeat() {
   heartbeat_confirmation_sequence_ = confirmations_.get_last_sequence();
-  Heartbeat heartbeat{.payload = encode_mailbox_report(make_report())};
+  wire::ControllerReport report = make_report();
+  cache_comparison_.add_evidence(report);
+  Heartbeat heartbeat{.payload = encode_mailbox_report(std::move(report))};
   if (cache_monitor_) {
-    cache_monitor_->save_store_position(
-        options_.shard_options.access.witness->get_known_position());
+    if (const StorePosition& position = refusals_.update_confirmed_position();
+        position != StorePosition()) {
+      cache_monitor_->save_store_position(position);
+    }
     cache_monitor_->fill_heartbeat(heartbeat);
   }
   return heartbeat;
+}
+
+// The witness has accepted the old copy, so only a new boot can accept the right files.
+void Coordinator::check_partner_refusal() {
+  if (!partner_refusal_.ok()) {
+    return;
+  }
+  partner_refusal_ = refusals_.check_partner_report(heartbeats_.get_partner_report());
+  if (!partner_refusal_.ok()) {
+    log_error("refusing the enclosure, as the partner does: {}", get_message(partner_refusal_));
+    if (has_accepted_enclosure_) {
+      options_.on_exit(absl::AbortedError("the partner refuses the enclosure"));
+    }
+    return;
+  }
+  has_accepted_enclosure_ = true;
+  if (resume_boot_) {
+    reactor_.post(std::exchange(resume_boot_, nullptr));
+  }
+  if (detector_.get_protected_boot_id()) {
+    refusals_.confirm_enclosure();
+  }
 }
 
 // Returns the latest generation that this controller and its partner, if in session, have applied.

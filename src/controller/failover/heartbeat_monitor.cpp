@@ -15,6 +15,13 @@ constexpr size_t padding_overhead_bytes = 4;
 std::string encode_mailbox_report(wire::ControllerReport report) {
   report.clear_host_paths();
   constexpr size_t padded_bytes = enclosure::max_heartbeat_payload_bytes - padding_overhead_bytes;
+  // Beyond some hundred volumes with dirty data, only the first ones are compared.
+  while (report.cache_evidence().volume_ids_size() > 0 && report.ByteSizeLong() > padded_bytes) {
+    wire::CacheEvidence& evidence = *report.mutable_cache_evidence();
+    const int entry_count = evidence.volume_ids_size() * 7 / 8;
+    evidence.mutable_volume_ids()->Truncate(entry_count);
+    evidence.mutable_required_lsns()->Truncate(entry_count);
+  }
   const size_t padding_bytes = padded_bytes - std::min(padded_bytes, report.ByteSizeLong());
   report.mutable_padding()->resize(padding_bytes);
   return report.SerializeAsString();

@@ -59,7 +59,7 @@ class FailoverPlanner {
   std::optional<Transition::Step> choose_step(const VolumeState& volume,
                                               const VolumeProgress& progress) const {
     if (!volume.is_held_by(self_.boot_id)) {
-      if (!should_take_over(volume)) {
+      if (!should_take_over(volume) || self_.unverified_volume_ids.contains(progress.volume_id)) {
         return std::nullopt;
       }
       if (is_eligible(volume, progress) || has_data_loss_consent(volume, self_.cache_id)) {

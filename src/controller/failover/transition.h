@@ -28,6 +28,8 @@ struct Observations {
   std::map<VolumeId, VolumeProgress> progress;
   // Volumes whose recovery has just failed here, which the partner should try first.
   std::set<VolumeId> unrecoverable_volume_ids;
+  // Volumes that wait for the CacheComparison.
+  std::set<VolumeId> unverified_volume_ids;
   // Volumes whose silent holder delays a configuration change. It loses them even if this
   // controller is not eligible to own them.
   std::set<VolumeId> volume_ids_to_fence;

@@ -25,6 +25,7 @@ Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSum
     return absl::FailedPreconditionError(status_.refusal);
   }
   Status status = check_same_store(known_, present);
+  is_store_old_ = status.ok() && !counter_status.ok();
   status.Update(counter_status);
   refused_boot_id_ = status.ok() ? 0 : boot_id;
   const bool is_new_verdict = status_.refusal != get_message(status);
@@ -49,6 +50,11 @@ Status EnclosureWitness::verify_stored_position(const StorePosition& position) c
   const std::lock_guard lock(mutex_);
   return check_position_reached(
       position, {.enclosure_id = known_.enclosure_id, .position = known_.position, .runs = runs_});
+}
+
+std::optional<BootId> EnclosureWitness::find_old_store_boot_id() const {
+  const std::lock_guard lock(mutex_);
+  return is_store_old_ ? std::optional(refused_boot_id_) : std::nullopt;
 }
 
 void EnclosureWitness::record_position(const StorePosition& position) {

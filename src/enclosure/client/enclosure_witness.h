@@ -27,6 +27,8 @@ class EnclosureWitness {
                           uint16_t protocol_version, BootId boot_id);
   // Checks the last accepted enclosure against a position that an earlier boot has stored.
   Status verify_stored_position(const StorePosition& position) const;
+  // Returns the process that was last refused, if it has an old copy of the known store.
+  std::optional<BootId> find_old_store_boot_id() const;
 
   // These take durable values of an accepted enclosure, in any order.
   void record_position(const StorePosition& position);
@@ -48,6 +50,7 @@ class EnclosureWitness {
   std::vector<StoreRun> runs_;  // Of the last accepted enclosure.
   EnclosureStatus status_;
   BootId refused_boot_id_ = 0;
+  bool is_store_old_ = false;
   alignas(64) std::atomic<bool> is_space_exhausted_ = false;
 };
 

@@ -1,0 +1,40 @@
+// Compares the two caches after both controllers have failed in `mirrored` (safety rule 11).
+//
+// A copy of a cache file from its last seconds has the sequence that the enclosure has stored. But
+// an owner stores each record before it sends it, and commits it only once the partner has stored
+// it. So each cache shows how far the other's log must reach, and posts that in its mailbox.
+#pragma once
+
+#include <set>
+
+#include "common/protocol/controller_report.pb.h"
+#include "controller/failover/transition.h"
+
+namespace dyad {
+
+class CacheComparison {
+ public:
+  // Call it before each plan. `partner` is the report in the partner's mailbox. Fails with
+  // kDataLoss if that shows this cache to be an old copy.
+  Status compare_caches(const ArrayState& state, const Observations& self,
+                        const wire::ControllerReport& partner, bool is_partner_live, TimePoint now);
+
+  // Returns the volumes whose takeover waits for the partner's evidence.
+  std::set<VolumeId> list_unverified_volumes() const;
+  void add_evidence(wire::ControllerReport& report) const;
+
+ private:
+  // A volume that an earlier boot had in `mirrored`.
+  struct InheritedVolume {
+    SessionId session_id = 0;
+    Lsn required_lsn = 0;  // Of the partner's cache, or 0 if the checkpoint implies it.
+  };
+
+  void record_inherited_volumes(const ArrayState& state, const Observations& self);
+
+  std::map<VolumeId, InheritedVolume> volumes_;  // Until a cutover lists new caches.
+  std::optional<TimePoint> start_time_;
+  bool is_waiting_ = true;
+};
+
+}  // namespace dyad

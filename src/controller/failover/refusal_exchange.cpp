@@ -1,0 +1,52 @@
+#include "controller/failover/refusal_exchange.h"
+
+#include "common/protocol/enclosure_codec.h"
+#include "enclosure/client/enclosure_witness.h"
+
+namespace dyad {
+
+void RefusalExchange::post_refusal() {
+  const std::optional<BootId> boot_id = access_.witness->find_old_store_boot_id();
+  if (!boot_id) {
+    notified_boot_id_.reset();
+    client_.reset();
+  }
+  if (boot_id == notified_boot_id_ || client_) {
+    return;
+  }
+  wire::ControllerReport report;
+  report.set_boot_id(access_.boot_id);
+  enclosure::encode_position(update_confirmed_position(),
+                             *report.mutable_required_store_position());
+  EnclosureAccess access = access_;
+  access.witness.reset();
+  client_.emplace(reactor_, access);
+  client_->exchange_heartbeat({.payload = report.SerializeAsString()},
+                              [this, boot_id](const StatusOr<HeartbeatReply>& reply) {
+                                notified_boot_id_ = reply.ok() ? boot_id : std::nullopt;
+                                client_.reset();
+                              });
+}
+
+Status RefusalExchange::check_partner_report(const wire::ControllerReport& report) const {
+  if (!report.has_required_store_position()) {
+    return {};
+  }
+  return access_.witness->verify_stored_position(
+      enclosure::decode_position(report.required_store_position()));
+}
+
+void RefusalExchange::confirm_enclosure() {
+  confirmed_run_id_ = access_.witness->get_known_position().run_id;
+}
+
+const StorePosition& RefusalExchange::update_confirmed_position() {
+  // File version 1 has no runs.
+  if (const StorePosition position = access_.witness->get_known_position();
+      position.run_id == confirmed_run_id_ || position.run_id == 0) {
+    confirmed_position_ = position;
+  }
+  return confirmed_position_;
+}
+
+}  // namespace dyad

@@ -1,0 +1,39 @@
+// Lets a controller that has missed commits refuse an old copy of the enclosure's files, because
+// its partner does (safety rule 11).
+//
+// The partner posts the position that it requires in its mailbox on the refused enclosure. That is
+// where a controller looks before it takes its partner for dead.
+#pragma once
+
+#include "common/protocol/controller_report.pb.h"
+#include "common/protocol/store_summary.h"
+#include "enclosure/client/heartbeat_client.h"
+
+namespace dyad {
+
+class RefusalExchange {
+ public:
+  RefusalExchange(Reactor& reactor, EnclosureAccess access)
+      : reactor_(reactor), access_(std::move(access)) {}
+
+  // Posts a refusal, once to each enclosure process whose store the witness has found old.
+  void post_refusal();
+  // Fails if the report in the partner's mailbox refuses the enclosure.
+  Status check_partner_report(const wire::ControllerReport& report) const;
+
+  // The partner has accepted the current enclosure process, or has had the time to refuse it.
+  void confirm_enclosure();
+  // Returns the latest position of a confirmed enclosure. One of an old copy would make this
+  // controller refuse the right files.
+  const StorePosition& update_confirmed_position();
+
+ private:
+  Reactor& reactor_;
+  const EnclosureAccess access_;
+  uint64_t confirmed_run_id_ = 0;
+  StorePosition confirmed_position_;
+  std::optional<BootId> notified_boot_id_;
+  std::optional<HeartbeatClient> client_;  // It has no witness, and lasts for one heartbeat.
+};
+
+}  // namespace dyad

@@ -1,0 +1,73 @@
+// Old copies of files that only the partner, or the journal, can show to be old.
+#include "sim/scenarios/cache_scenario.h"
+#include "sim/scenarios/slow_destage_scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+// The parameter is the seed.
+class RecentCacheCopy : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, RecentCacheCopy, testing::Range<uint64_t>(1, 7));
+
+TEST_P(RecentCacheCopy, IsQuarantinedIfThePartnerBootsWithALongerLog) {
+  CacheScenario scenario(GetParam());
+  SimulatedArray& array = scenario.array;
+  const CacheImage old_cache = scenario.a.get_cache().copy_file();
+  ASSERT_OK(scenario.write_marker({.volume_id = static_cast<VolumeId>(1 + GetParam() % 2)}));
+  array.get_enclosure().kill();
+  scenario.kill_both_controllers();
+  scenario.a.restore_cache(old_cache);
+  scenario.prevent_destage();  // A checkpoint would make the copy harmless.
+
+  array.get_enclosure().start();
+  scenario.a.start();
+  ASSERT_OK(array.run_for(200ms));
+  scenario.b.start();
+  ASSERT_OK(array.run_for(300ms));
+  array.heal();
+  EXPECT_OK(scenario.verify_and_heal());
+  EXPECT_EQ(scenario.count_messages("quarantining"), 1);
+}
+
+TEST_P(RecentCacheCopy, IsCompletedFromTheJournalWithoutBatteries) {
+  ArrayOptions options =
+      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+  options.seed = GetParam();
+  SlowDestageScenario scenario(options);
+  const auto volume_id = static_cast<VolumeId>(1 + GetParam() % 2);
+  const CacheImage old_cache = scenario.a.get_cache().copy_file();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(3, volume_id));
+  scenario.array.get_enclosure().kill();
+  scenario.b.kill();
+  scenario.a.restore_cache(old_cache);
+
+  scenario.array.get_enclosure().start();
+  scenario.a.start();
+  scenario.expect_contents({volume_id, 2}, contents);
+}
+
+TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefusesIt) {
+  for (const char* version : {factory_version, level_3_version}) {
+    IdleScenario scenario({.initial_version = version});
+    SimulatedArray& array = scenario.array;
+    EnclosureNode& enclosure = array.get_enclosure();
+    array.pause_controller(Slot::b);
+    ASSERT_OK(array.wait_for_message("recovered="));
+    ASSERT_OK(array.run_for(100ms));
+    const EnclosureMedia copy = enclosure.get_media();
+    ASSERT_OK(array.write_block({}));
+    ASSERT_OK(array.run_for(2s));
+
+    enclosure.kill();
+    enclosure.start_on_wrong_media(copy);
+    scenario.b.resume();
+    EXPECT_TRUE(absl::IsDeadlineExceeded(array.read_block({}).status()));
+    ASSERT_OK(array.run_for(1s));
+    enclosure.restore_own_media();
+    array.heal();
+    ASSERT_OK(scenario.verify_and_heal());
+  }
+}
+
+}  // namespace
+}  // namespace dyad::sim
