@@ -36,6 +36,10 @@ class HostTargets final : public FrontEnd {
     return paths;
   }
 
+  size_t count_reachable_paths() const override {
+    return nvme_->count_reachable_paths() + iscsi_->count_reachable_paths();
+  }
+
  private:
   std::unique_ptr<FrontEnd> nvme_;
   std::unique_ptr<FrontEnd> iscsi_;

@@ -12,6 +12,8 @@ namespace {
 // After a crash, the enclosure may see the partner's connection end a little later than this
 // controller does.
 constexpr uint32_t lost_session_probe_count = 20;
+// For a takeover's transactions, while a held login waits for them.
+constexpr Duration takeover_allowance = 1s;
 
 VersionRange get_readable_levels(const wire::FirmwareReport& firmware) {
   return {.min = static_cast<uint16_t>(firmware.min_format_level()),
@@ -356,8 +358,10 @@ Task<> Coordinator::announce_state() {
 void Coordinator::publish_catalog(Callback<void()> on_applied) {
   Catalog catalog = make_catalog(store_.get_state(), observe(), is_isolated_);
   catalog.redirected_hosts = redirected_hosts_ = update_redirected_hosts();
-  catalog.needs_current_paths = observe().is_partner_drained;
+  catalog.needs_current_paths = detector_.is_mirror_link_down() || observe().is_partner_drained;
   catalog.is_last_controller = is_isolated_ && is_last_controller();
+  catalog.is_mirror_link_down = is_mirror_link_down_ = detector_.is_mirror_link_down();
+  catalog.login_hold_duration = detector_.get_timeouts().yield_delay + takeover_allowance;
   front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
                              std::move(on_applied));
 }

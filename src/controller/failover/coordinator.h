@@ -93,6 +93,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void tick();
   HealthSample sample_health();
   bool can_recover_partner_volumes() const;
+  bool has_more_host_paths() const;
   void check_partner();
   void check_isolation();
   bool is_last_controller() const;
@@ -153,6 +154,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   BootId fenced_boot_id_ = 0;  // See wire::ControllerReport.
   bool is_checking_shards_ = false;
   bool is_isolated_ = false;
+  bool is_mirror_link_down_ = false;  // As last published.
   bool is_restart_pending_ = false;
   PartnerPaths partner_paths_;
   RedirectedHosts redirected_hosts_;  // As last published.

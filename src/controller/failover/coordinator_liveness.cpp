@@ -70,8 +70,8 @@ HealthSample Coordinator::sample_health() {
     return {.data_path = data_path_sample_,
             .is_machine_congested = is_machine_congested,
             .can_recover_partner_volumes = can_recover,
-            .has_more_host_paths = partner.serving() && partner.host_path_count() <
-                                                            front_end_->list_host_paths().size()};
+            .are_both_serving = is_listening_ && partner.serving(),
+            .has_more_host_paths = partner.serving() && has_more_host_paths()};
   }
   const auto needs_partner = [&peer = session->get_peer()](const auto& entry) {
     return entry.second.is_held_by(peer.boot_id) && !entry.second.is_mirrored_in(peer.session_id);
@@ -101,6 +101,13 @@ bool Coordinator::can_recover_partner_volumes() const {
   return has_volume;
 }
 
+bool Coordinator::has_more_host_paths() const {
+  const wire::ControllerReport& partner = heartbeats_.get_partner_report();
+  return partner.has_reachable_path_count()
+             ? partner.reachable_path_count() < front_end_->count_reachable_paths()
+             : partner.host_path_count() < front_end_->list_host_paths().size();
+}
+
 void Coordinator::check_partner() {
   const ArrayState& state = store_.get_state();
   const wire::ControllerReport& partner = heartbeats_.get_partner_report();
@@ -109,6 +116,9 @@ void Coordinator::check_partner() {
 
   MirrorSession* session = get_session();
   if (session == nullptr) {
+    if (detector_.is_mirror_link_down() != is_mirror_link_down_) {
+      publish_catalog([] {});
+    }
     // An update may wait for the report in the partner's mailbox.
     if (config_updates_.get_oldest_stored_generation() || detector_.get_starved_boot_id() != 0) {
       wake_loop();
@@ -249,6 +259,8 @@ wire::ControllerReport Coordinator::make_report() const {
     added.set_is_silent(path.is_silent);
   }
   report.set_host_path_count(report.host_paths_size());
+  report.set_reachable_path_count(
+      is_listening_ ? static_cast<uint32_t>(front_end_->count_reachable_paths()) : 0);
   report.set_dirty_bytes(statistics_.dirty_bytes);
   report.set_single_copy_bytes(statistics_.single_copy_bytes);
   report.set_unjournaled_bytes(statistics_.unjournaled_bytes);

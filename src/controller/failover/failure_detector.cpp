@@ -40,6 +40,9 @@ Status FailureDetector::tick(const HealthSample& sample) {
   path_deficit_duration_ = sample.has_more_host_paths && get_live_partner_boot_id() != 0
                                ? path_deficit_duration_ + elapsed
                                : Duration();
+  link_outage_duration_ = sample.are_both_serving && get_live_partner_boot_id() != 0
+                              ? link_outage_duration_ + elapsed
+                              : Duration();
   sessionless_duration_ += elapsed;
   if (starvation_sum_ >= timeouts_.stall_limit) {
     starved_boot_id_ = mailbox_.boot_id;
@@ -186,6 +189,7 @@ void FailureDetector::record_heartbeat_failure() {
 void FailureDetector::record_session_start() {
   session_ = {};
   path_deficit_duration_ = {};
+  link_outage_duration_ = {};
   starved_boot_id_ = 0;
 }
 

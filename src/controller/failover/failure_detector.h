@@ -37,6 +37,7 @@ struct HealthSample {
   bool can_replace_partner = false;
   // The partner has volumes, and this controller is eligible for each, if only by a replay.
   bool can_recover_partner_volumes = false;
+  bool are_both_serving = false;  // They listen for hosts.
   // The partner listens for hosts, and has fewer host paths than this controller.
   bool has_more_host_paths = false;
 };
@@ -68,6 +69,8 @@ class FailureDetector {
   // Outside a session: returns the partner's boot that keeps its volumes, 0 if there is none, and
   // nothing if an empty mailbox may still be filled by a partner that is reconnecting.
   std::optional<BootId> get_protected_boot_id() const;
+  // Returns whether both controllers have served for a while with no mirror session.
+  bool is_mirror_link_down() const { return link_outage_duration_ >= timeouts_.yield_delay; }
   // Returns the partner's boot that must yield because of a slow I/O thread, or 0.
   BootId get_starved_boot_id() const { return starved_boot_id_; }
   // Returns for how long the session has carried full-size messages with no recent stall, while
@@ -121,6 +124,7 @@ class FailureDetector {
   SessionHealth session_;
   Duration sessionless_duration_{};
   Duration path_deficit_duration_{};
+  Duration link_outage_duration_{};
   BootId starved_boot_id_ = 0;
 };
 

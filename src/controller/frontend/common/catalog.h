@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/base/time.h"
 #include "common/format/features.h"
 #include "common/format/versions.h"
 #include "common/io/endpoint.h"
@@ -81,6 +82,10 @@ struct Catalog {
   bool is_last_controller = false;
   // A decision depends on which sessions still work, so silent ones must be detected promptly.
   bool needs_current_paths = false;
+  // The partner runs with no mirror session, so the controller that more hosts reach takes over.
+  bool is_mirror_link_down = false;
+  // Meanwhile, how long an iSCSI login may wait for that takeover.
+  Duration login_hold_duration{};
   uint32_t format_level = format_levels.max;
   // These three are empty if the format level lacks iSCSI. The keys are port indexes.
   std::string iqn;

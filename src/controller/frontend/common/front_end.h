@@ -53,6 +53,8 @@ class FrontEnd {
   // the partner. It closes no connection.
   virtual void set_adopted_addresses(const std::set<std::string>& /*addresses*/) {}
   virtual std::vector<HostPath> list_host_paths() const = 0;
+  // See wire::ControllerReport::reachable_path_count.
+  virtual size_t count_reachable_paths() const { return list_host_paths().size(); }
 };
 
 }  // namespace dyad

@@ -2,6 +2,7 @@
 #include "controller/frontend/iscsi/target.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "common/base/check.h"
 #include "common/base/log.h"
@@ -39,6 +40,7 @@ class Target final : public FrontEnd, private Router {
     if (is_listening_) {
       update_listeners();
     }
+    release_held_logins();
   }
 
   Status listen(const std::vector<Endpoint>& endpoints) override {
@@ -71,10 +73,30 @@ class Target final : public FrontEnd, private Router {
     return paths;
   }
 
+  size_t count_reachable_paths() const override {
+    std::set<HostId> host_ids;
+    for (const auto& [id, session] : sessions_) {
+      if (!session->login.is_discovery && !session->deadline.has_ended() && !session->is_silent) {
+        host_ids.insert(session->login.host_id);
+      }
+    }
+    for (const HeldLogin& login : held_logins_) {
+      host_ids.insert(login.request->login.host_id);
+    }
+    return host_ids.size();
+  }
+
  private:
   struct Port {
     Endpoint endpoint;
     std::unique_ptr<Listener> listener;
+    bool has_reached_volume = false;
+  };
+
+  struct HeldLogin {
+    size_t worker_index = 0;
+    std::unique_ptr<SessionRequest> request;
+    TimePoint deadline;
   };
 
   std::map<uint32_t, Endpoint> list_endpoints() const {
@@ -89,7 +111,8 @@ class Target final : public FrontEnd, private Router {
   }
 
   // A port opens only once the controller reaches a volume. Until then, a host with a single path
-  // keeps reconnecting, where NOT READY would fail its I/O.
+  // keeps reconnecting, where NOT READY would fail its I/O. While the mirror link is down, it opens
+  // earlier and holds the logins, which show that hosts reach this controller.
   void update_listeners() {
     std::erase_if(ports_, [&](const auto& entry) { return !endpoints_.contains(entry.first); });
     for (const auto& [index, endpoint] : endpoints_) {
@@ -97,7 +120,12 @@ class Target final : public FrontEnd, private Router {
       if (port.endpoint != endpoint) {
         port = {.endpoint = endpoint};
       }
-      if (port.listener || reaches_no_volume(*catalog_)) {
+      port.has_reached_volume |= !reaches_no_volume(*catalog_);
+      if (!port.has_reached_volume && !catalog_->is_mirror_link_down) {
+        port.listener.reset();
+        continue;
+      }
+      if (port.listener) {
         continue;
       }
       auto listener = workers_.listen_on_port(port.endpoint, index);
@@ -131,8 +159,15 @@ class Target final : public FrontEnd, private Router {
   }
 
   void decide_login(size_t origin_index, std::unique_ptr<SessionRequest> request,
-                    const Status& confirmation) {
+                    const Status& confirmation, bool may_hold = true) {
     std::optional<LoginRefusal> refusal = check_authorization(*request, confirmation);
+    if (!refusal && must_hold(*request)) {
+      if (may_hold && held_logins_.size() < max_handshake_count) {
+        hold_login(origin_index, std::move(request));
+        return;
+      }
+      refusal = LoginRefusal{LoginStatus::service_unavailable, "this controller reaches no volume"};
+    }
     if (!refusal) {
       end_replaced_session(*request);
       refusal = check_session_limits(request->login);
@@ -152,6 +187,36 @@ class Target final : public FrontEnd, private Router {
                             [request = std::move(request), session](Worker& worker) {
                               worker.start_session(*request, session);
                             });
+  }
+
+  bool must_hold(const SessionRequest& request) const {
+    const auto port = ports_.find(request.port_index);
+    return !request.login.is_discovery && port != ports_.end() && !port->second.has_reached_volume;
+  }
+
+  void hold_login(size_t worker_index, std::unique_ptr<SessionRequest> request) {
+    if (held_logins_.empty()) {
+      hold_timer_->start(catalog_->login_hold_duration);
+    }
+    held_logins_.push_back({worker_index, std::move(request),
+                            options_.control_reactor->get_time() + catalog_->login_hold_duration});
+  }
+
+  // Answers the held logins that can proceed or have expired, after a new confirmation.
+  void release_held_logins() {
+    const TimePoint now = options_.control_reactor->get_time();
+    for (; !held_logins_.empty(); held_logins_.pop_front()) {
+      HeldLogin& first = held_logins_.front();
+      if (now < first.deadline && must_hold(*first.request)) {
+        hold_timer_->start(first.deadline - now);
+        return;
+      }
+      options_.catalog_source->confirm_config(
+          [this, login = std::move(first)](const Status& confirmation) mutable {
+            decide_login(login.worker_index, std::move(login.request), confirmation,
+                         /*may_hold=*/false);
+          });
+    }
   }
 
   // Session reinstatement: the old session's writes must not start once the new one exists.
@@ -243,6 +308,9 @@ class Target final : public FrontEnd, private Router {
   std::set<std::string> adopted_addresses_;
   std::map<uint32_t, Endpoint> endpoints_;  // By port index, with the adopted ports.
   std::map<uint32_t, Port> ports_;
+  std::deque<HeldLogin> held_logins_;  // Oldest first.
+  std::unique_ptr<Timer> hold_timer_ =
+      options_.control_reactor->create_timer([this] { release_held_logins(); });
   bool is_listening_ = false;
 };
 
