@@ -8,9 +8,8 @@ add_custom_command(
   OUTPUT firmware/current.img firmware/signing-key.pub
   COMMAND ${CMAKE_COMMAND} -E make_directory firmware keys
   COMMAND dyad-image keygen --key keys/signing-key.pem --public-key firmware/signing-key.pub
-  COMMAND ${CMAKE_STRIP} -o dyad-controller.stripped $<TARGET_FILE:dyad-controller>
   COMMAND dyad-image pack dyad-controller.stripped --key keys/signing-key.pem -o firmware/current.img
-  DEPENDS dyad-controller dyad-image
+  DEPENDS dyad-firmware dyad-image
   VERBATIM)
 add_custom_target(current_image ALL DEPENDS firmware/current.img)
 add_dependencies(programs current_image)

@@ -1,4 +1,7 @@
 // dyad-controller: the firmware, on real threads, sockets and files.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
@@ -14,6 +17,7 @@
 #include "common/base/process_setup.h"
 #include "common/base/version.h"
 #include "common/boot/exit_codes.h"
+#include "common/boot/memory_file.h"
 #include "common/config/array_config.h"
 #include "common/config/node_config.h"
 #include "common/config/secret_watcher.h"
@@ -48,6 +52,17 @@ namespace {
   }
   log_error("{}", get_message(cause));
   ::_exit(EXIT_FAILURE);
+}
+
+// The dynamic linker has mapped the libraries that dyad-firmware passed.
+void close_bundled_libraries() {
+  const absl::string_view paths = absl::NullSafeStringView(std::getenv("LD_PRELOAD"));
+  for (absl::string_view path : absl::StrSplit(paths, ':')) {
+    if (int descriptor = -1;
+        absl::ConsumePrefix(&path, bundled_library_prefix) && absl::SimpleAtoi(path, &descriptor)) {
+      ::close(descriptor);
+    }
+  }
 }
 
 ControllerOptions make_options(const ControllerConfig& config) {
@@ -147,6 +162,7 @@ void apply_format_level(const ControlPlane& control_plane, const Controller& con
 
 // Returns only if the controller cannot start.
 Status run_controller(const std::string& config_path) {
+  close_bundled_libraries();
   apply_crash_policy();
   RETURN_IF_ERROR(start_log_relay());
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));

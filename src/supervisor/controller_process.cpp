@@ -13,6 +13,7 @@
 
 #include "common/base/pointer_array.h"
 #include "common/boot/exit_codes.h"
+#include "common/boot/memory_file.h"
 
 namespace dyad::supervisor {
 namespace {
@@ -20,15 +21,10 @@ namespace {
 constexpr int exec_failure_exit_code = 126;
 
 StatusOr<FileDescriptor> create_program_file(std::string_view program) {
-  // MFD_EXEC, which vm.memfd_noexec=1 requires and kernels before 6.3 refuse.
-  constexpr unsigned executable_flag = 0x10;
-  FileDescriptor file(::memfd_create("dyad-controller", MFD_CLOEXEC | executable_flag));
+  FileDescriptor file(create_executable_memory_file("dyad-controller", MFD_CLOEXEC));
   if (!file.is_open() && errno == EACCES) {
     return make_errno_error(
         "cannot create an executable memory file (vm.memfd_noexec must be 0 or 1)");
-  }
-  if (!file.is_open()) {
-    file.reset(::memfd_create("dyad-controller", MFD_CLOEXEC));
   }
   if (!file.is_open() ||
       ::write(file.get(), program.data(), program.size()) != std::ssize(program)) {
