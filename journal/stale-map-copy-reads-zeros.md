@@ -1,0 +1,24 @@
+# A stale copy of a map node read as zeros
+
+Found by an independent model that tested the drives. After one lost write of a node and the failure of its other copy's drive, an
+acknowledged block read as zeros.
+
+## Cause
+
+The only readable copy was trusted, and was even written over the unreadable one. The scrub used cached nodes, so it never saw the stale copy.
+
+## Fix
+
+While a copy is unreadable, it is not overwritten, and zeros are served only if the block's drive has them too. The scrub compares both stored
+copies with the cached node.
+
+Failing every read below such a node was rejected: one failed drive would make whole volumes unreadable. So a copy that has missed a discard
+can still serve that data, until it is deallocated or the scrub has repaired the copy.
+
+## Test
+
+`StaleMapCopyTest`.
+
+## Cost
+
+Eight sector reads for each 4 MiB that is scrubbed. While a node's drive has failed, discarded blocks that are still allocated give media errors.

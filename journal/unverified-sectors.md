@@ -1,0 +1,28 @@
+# An interrupted write-through left blocks unverified
+
+Found in the project's documents, and reproduced by an independent model. A solo owner was killed in a write-through, and a byte that was then
+corrupted was served.
+
+## Cause
+
+A write-through has no record, so its intent entries exclude all its sectors from verification.
+
+## Fix
+
+This is a partial fix. A large solo write now gets a record unless destage is urgent, or the cache or the log has no room. In those
+states the window remains.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Both the old and the new checksum in the intent | A power loss can tear the block, and would then cause a media error |
+| No write-through at level 3 | The journal alone [cannot sustain the reference load](trade-offs.md): hosts waited 4.4 s |
+
+A complete fix needs a checksum for each sector of both versions, and so a format level.
+
+## Test
+
+`LargeSoloWrite.GetsARecordWhileDestageIsNotUrgent`.
+
+## Cost
+
+Such writes reach the drives twice. It is not measured.
