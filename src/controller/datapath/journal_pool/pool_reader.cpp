@@ -47,9 +47,10 @@ JournalReader::DescriptorLookup PoolReader::find_descriptor(Lsn lsn) {
   if (const auto record = records_.find(lsn); record != records_.end()) {
     return {.finding = Finding::intact, .descriptor = record->second.descriptor};
   }
-  // An unreadable segment may continue the log. One damaged record stands for all that it holds.
-  if (may_lack_tail_ && !evidence_->is_committed(lsn) && lsn > log_.get_last_lsn()) {
-    may_lack_tail_ = false;
+  // An unreadable segment may fill the cache's gaps, and continue the log. One damaged record
+  // stands for all that it holds above the cache's last record.
+  if (may_lack_tail_ && !evidence_->is_committed(lsn)) {
+    may_lack_tail_ = lsn <= log_.get_last_lsn();
     return {.finding = Finding::corrupt};
   }
   return {.finding = Finding::absent};

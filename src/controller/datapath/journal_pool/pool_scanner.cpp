@@ -3,6 +3,8 @@
 namespace dyad {
 namespace {
 
+// The sector after a blank header tells one that was never written from one that was destroyed.
+constexpr uint32_t header_read_bytes = 2 * sector_bytes;
 constexpr uint32_t index_read_bytes = 32 * kib;
 // One window of groups can be damaged, and a further one can be unwritten.
 constexpr uint32_t max_group_gap_bytes = 2 * PoolScanner::window_bytes;
@@ -42,9 +44,9 @@ void PoolScanner::submit_read(size_t scan_index) {
   scan.is_submitted = true;
   const SegmentLocation location(layout_, scan.segment.slot, shard_index_, scan.segment.index);
   if (scan.step == Step::segment_header) {
-    port.read(location.get_segment_address(0), sector_bytes, scan_index);
+    port.read(location.get_segment_address(0), header_read_bytes, scan_index);
   } else if (scan.step == Step::index_header) {
-    port.read(location.get_index_address(0), sector_bytes, scan_index);
+    port.read(location.get_index_address(0), header_read_bytes, scan_index);
   } else if (scan.step == Step::index) {
     const auto end_offset =
         std::min<uint64_t>(round_up(scan.offset + 1, index_read_bytes), layout_.get_index_bytes());
@@ -71,9 +73,9 @@ void PoolScanner::on_drive_completion(uint64_t scan_index, DriveStatus status, B
 
 // No group is written before both headers are durable, so either one suffices.
 void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
-  const SegmentHeader unwritten;
+  const bool is_unwritten = std::ranges::count(data, std::byte{0}) == header_read_bytes;
   const std::optional<SegmentHeader> header =
-      std::ranges::equal(data, view_struct(unwritten)) ? unwritten : parse_segment_header(data);
+      is_unwritten ? SegmentHeader() : parse_segment_header(data);
   if (header && (!scan.header || std::pair(header->half_epoch, header->sequence) >
                                      std::pair(scan.header->half_epoch, scan.header->sequence))) {
     scan.header = header;
@@ -90,30 +92,42 @@ void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
 
 void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
   const bool is_readable = !data.empty();
-  while (const auto block =
-             parse_index_block(data, scan.header->nonce, scan.offset, layout_.segment_bytes)) {
-    for (uint32_t index = 0; index < block->entry_count; ++index) {
-      const PoolEntry entry{.descriptor = block->descriptors[index],
-                            .segment = scan.segment,
-                            .data_offset = block->data_offsets[index],
-                            .is_indexed = true};
-      scan.last_data_offset = entry.is_commit_mark() ? scan.last_data_offset : entry.data_offset;
-      handler_.on_entry(entry);
+  bool has_valid_block = false;
+  for (; !data.empty(); data = data.subspan(sector_bytes), scan.offset += sector_bytes) {
+    const auto block =
+        parse_index_block(data, scan.header->nonce, scan.offset, layout_.segment_bytes);
+    if (!block) {
+      scan.has_index_gap = true;
+      continue;
     }
-    if (block->is_seal != 0) {
+    has_valid_block = true;
+    report_index_entries(scan, *block);
+    if (block->is_seal != 0 && !scan.has_index_gap) {
       end_scan(scan);
       return;
     }
-    scan.offset += sector_bytes;
-    data = data.subspan(sector_bytes);
   }
-  if (!is_readable || !data.empty() || scan.offset == layout_.get_index_bytes()) {
+  if (!has_valid_block || scan.offset == layout_.get_index_bytes()) {
     // The index may end inside a group, so continue at the chunk with that group's header.
     scan.step = Step::groups;
     scan.has_read_commit_marks =
         is_readable && scan.header->volume_count == SegmentHeader::indexed_commits_flag;
     scan.offset =
         static_cast<uint32_t>(round_down(scan.last_data_offset - 1, layout_.get_chunk_bytes()));
+  }
+}
+
+void PoolScanner::report_index_entries(SegmentScan& scan, const IndexBlock& block) {
+  for (uint32_t index = 0; index < block.entry_count; ++index) {
+    const PoolEntry entry{.descriptor = block.descriptors[index],
+                          .segment = scan.segment,
+                          .data_offset = block.data_offsets[index],
+                          .is_indexed = true};
+    // The groups are scanned from the first gap on.
+    if (!entry.is_commit_mark() && !scan.has_index_gap) {
+      scan.last_data_offset = entry.data_offset;
+    }
+    handler_.on_entry(entry);
   }
 }
 

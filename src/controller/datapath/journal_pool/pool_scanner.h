@@ -34,7 +34,7 @@ class PoolScanHandler {
 };
 
 // Finds the records of a shard's segments. For each segment it reads both headers, then the index
-// up to its seal or its first invalid block, and without a seal the groups that follow. Each read
+// up to its seal or a read with no valid block, and then the groups that it may not list. Each read
 // is small enough to be parsed in one callback, and is repeated after a lost connection.
 class PoolScanner : private DriveCompletionHandler {
  public:
@@ -56,8 +56,9 @@ class PoolScanner : private DriveCompletionHandler {
     bool is_submitted = false;
     // A replay has evidence of each committed record, even if the groups are unreadable.
     bool has_read_commit_marks = false;
-    // The newer valid header. A sector of zeros is valid, and older than any other.
+    // The newer valid header. Zeros are valid, and older than any other, unless contents follow.
     std::optional<SegmentHeader> header;
+    bool has_index_gap = false;                // An index block was invalid.
     uint32_t offset = 0;                       // Of the next read, in the index or the segment.
     uint32_t last_data_offset = sector_bytes;  // Of the last record that was found.
   };
@@ -66,6 +67,7 @@ class PoolScanner : private DriveCompletionHandler {
   void on_drive_completion(uint64_t scan_index, DriveStatus status, Bytes data) override;
   void parse_header(SegmentScan& scan, Bytes data);
   void parse_index(SegmentScan& scan, Bytes data);
+  void report_index_entries(SegmentScan& scan, const IndexBlock& block);
   void parse_groups(SegmentScan& scan, Bytes data);
   void end_scan(SegmentScan& scan);
 

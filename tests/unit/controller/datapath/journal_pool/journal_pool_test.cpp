@@ -106,8 +106,15 @@ class JournalPoolTest : public testing::Test {
     return result;
   }
 
+  void fill_sector(uint64_t address, char value) {
+    store_at_address(address, view_bytes(std::string(sector_bytes, value)));
+  }
+
   void store_bytes(uint32_t offset, Bytes bytes) {
-    const uint64_t address = first_segment.get_segment_address(offset);
+    store_at_address(first_segment.get_segment_address(offset), bytes);
+  }
+
+  void store_at_address(uint64_t address, Bytes bytes) {
     ASSERT_TRUE(fixture_.enclosure
                     .write(assignment_.halves[0].layout.map_prefix(address, bytes.size()), bytes)
                     .ok());
@@ -210,6 +217,43 @@ TEST_F(JournalPoolTest, NewOwnerMarksRecordsThatWereNeverIndexed) {
   wait_for_indexes();
   scan_pool();
   EXPECT_TRUE(reader_->get_evidence().is_committed(10));
+}
+
+TEST_F(JournalPoolTest, BlankHeadersBeforeContentsAreDamage) {
+  store_group(sector_bytes, 1);
+  fill_sector(first_segment.get_segment_address(0), 0);
+  fill_sector(first_segment.get_index_address(sector_bytes), 'x');
+  boot_pool();
+  scan_pool();
+  EXPECT_EQ(read_record(1), Finding::corrupt);
+}
+
+TEST_F(JournalPoolTest, UnreadableSegmentMayFillAGapInTheCache) {
+  fill_sector(first_segment.get_segment_address(0), 'x');
+  fill_sector(first_segment.get_index_address(0), 'x');
+  boot_pool();
+  scan_pool();
+  const fuzz::Record record = make_record(5, 0);
+  log_.begin_backfill();
+  ASSERT_TRUE(cache_.frames.ensure_available(1));
+  log_.insert(record.descriptor, view_bytes(record.data));
+  EXPECT_EQ(read_record(1), Finding::corrupt);
+}
+
+TEST_F(JournalPoolTest, DamagedIndexBlockHidesNeitherItsGroupsNorLaterBlocks) {
+  store_group(sector_bytes, 1);
+  fill_sector(first_segment.get_index_address(sector_bytes), 'x');
+  IndexBlock block{.entry_count = 1,
+                   .is_seal = 1,
+                   .data_offsets = {3 * sector_bytes + page_bytes},
+                   .descriptors = {make_record(2, 1).descriptor}};
+  constexpr uint32_t block_offset = 2 * sector_bytes;
+  update_checksum(block, stored_nonce, block_offset);
+  store_at_address(first_segment.get_index_address(block_offset), view_struct(block));
+  boot_pool();
+  scan_pool();
+  EXPECT_EQ(read_record(1), Finding::intact);
+  EXPECT_TRUE(reader_->get_evidence().is_committed(2));
 }
 
 TEST_F(JournalPoolTest, DataInTheFormOfAGroupIsNotReplayed) {
