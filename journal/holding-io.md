@@ -21,4 +21,4 @@ through a restart of the enclosure was 350 ms.
 ## Still open
 
 A multipath host without `no_path_retry queue` gets errors while a solo controller has no enclosure. Holding its I/O needs a way to learn, without the
-enclosure, that the partner has returned. COMPARE AND WRITE and PERSISTENT RESERVE OUT still get ABORTED COMMAND after 150 ms.
+enclosure, that the partner has returned.

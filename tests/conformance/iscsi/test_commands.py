@@ -111,6 +111,7 @@ def test_access_states_follow_a_move_and_a_drain(lab, status):
     lab.run_command("controller", "drain", "a")
 
     def is_in_standby():
+        sessions[1].take_attentions(0)  # A session that answers no NOP-In is not another path.
         return sessions[0].execute(0, TEST_UNIT_READY)[0] == PORT_IN_STANDBY
 
     # A drain closes the mirror session once, during which the ports are unavailable.

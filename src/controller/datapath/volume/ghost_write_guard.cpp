@@ -3,6 +3,7 @@
 #include "common/base/limits.h"
 
 #include "common/base/check.h"
+#include "controller/datapath/volume/request_list.h"
 
 namespace dyad {
 namespace {
@@ -65,7 +66,9 @@ const GhostWriteGuard::Suspect* GhostWriteGuard::find_answered_suspect(const Hos
                                                                        const IoRequest& request,
                                                                        TimePoint proof_time) {
   const auto suspect = std::ranges::find_if(host.suspects, [&](const Suspect& candidate) {
-    return candidate.write.matches_request(request) && candidate.write.time <= proof_time;
+    // A write with started slices was safe when its range began to be watched.
+    return candidate.write.matches_request(request) &&
+           (candidate.write.time <= proof_time || has_started_slices(request));
   });
   return suspect != host.suspects.end() ? &*suspect : nullptr;
 }

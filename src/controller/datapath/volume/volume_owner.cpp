@@ -156,6 +156,9 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   }
   if (admission == Admission::started) {
     shard_.ghost_write_guard.forget_suspect(request);
+  } else {
+    // The history may no longer reach back to the proof when the next slice is checked.
+    shard_.ghost_write_guard.record_suspect(request, now);
   }
   return admission;
 }

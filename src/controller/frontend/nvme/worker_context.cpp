@@ -9,6 +9,8 @@ constexpr size_t backlog_budget_bytes = 24 * mib;
 constexpr size_t io_transfer_budget_bytes = 64 * mib;
 constexpr size_t admin_transfer_budget_bytes = 8 * mib;
 constexpr size_t retained_buffer_bytes = 16 * mib;
+// For each worker.
+constexpr size_t scratch_limit_bytes = 12 * mib;
 
 MemoryLimits compute_limits(size_t budget_bytes, const FrontEndOptions& options) {
   return divide_budget(budget_bytes, options.io_reactors.size(),
@@ -30,13 +32,11 @@ WorkerContext::WorkerContext(const FrontEndOptions& target_options, Router& targ
       admin_transfer_budget(compute_limits(admin_transfer_budget_bytes, options)) {}
 
 bool WorkerContext::try_acquire_scratch(Request& request, size_t byte_count) {
-  // Large Compare commands hold less than two transfers, which leaves one for reservation commands
-  // and compare-and-write.
-  const size_t limit_bytes = size_t{max_transfer_bytes} * (byte_count <= 8 * kib ? 3 : 1);
-  if (scratch_bytes_ >= limit_bytes) {
+  const size_t charge_bytes = get_scratch_charge(request, byte_count);
+  if (charge_bytes > 0 && scratch_bytes_ >= scratch_limit_bytes) {
     return false;
   }
-  scratch_bytes_ += byte_count;
+  scratch_bytes_ += charge_bytes;
   request.scratch = buffers.acquire(byte_count);
   return true;
 }

@@ -33,7 +33,7 @@ class WorkerContext {
 
   Request& acquire_request() { return requests_.acquire(); }
   void release_request(Request& request) {
-    scratch_bytes_ -= request.scratch.size();
+    scratch_bytes_ -= get_scratch_charge(request, request.scratch.size());
     request.scratch.reset();
     requests_.release(request);
   }
@@ -63,6 +63,11 @@ class WorkerContext {
   MemoryBudget admin_transfer_budget;
 
  private:
+  // The scratch of a Compare is as long as its data, so its host's budgets already limit it.
+  static size_t get_scratch_charge(const Request& request, size_t byte_count) {
+    return byte_count == request.buffer.size() ? 0 : byte_count;
+  }
+
   RequestPool<Request> requests_;
   size_t scratch_bytes_ = 0;
   HostErrorLog error_log_{reactor, "nvme"};

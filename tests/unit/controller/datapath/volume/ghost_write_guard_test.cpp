@@ -71,6 +71,21 @@ TEST(GhostWriteGuard, OnlyAnOverlapVoidsAProofThatOutlastsTheHistory) {
             GhostVerdict::suspect);
 }
 
+TEST(GhostWriteGuard, OnlyAnOverlapStopsAWriteWhoseSlicesOutlastTheHistory) {
+  GhostWriteGuard guard;
+  IoRequest sliced_write = make_write(1, 11, 5000);
+  sliced_write.progress.issued_bytes = sector_bytes;
+  guard.record_suspect(sliced_write, start_time + 1ms);
+  for (int page_index = 0; page_index < 2000; ++page_index) {
+    guard.record_write(make_write(1, 10, page_index), start_time + 2ms);
+  }
+  EXPECT_NE(guard.check_write(sliced_write, start_time, GhostWriteGuard::never),
+            GhostVerdict::suspect);
+  guard.record_write(make_write(1, 10, 5000), start_time + 3ms);
+  EXPECT_EQ(guard.check_write(sliced_write, start_time, GhostWriteGuard::never),
+            GhostVerdict::suspect);
+}
+
 TEST(GhostWriteGuard, SuspectsEveryOverlapAndFewOtherWritesOfARoundRobinHost) {
   constexpr int write_count = 100'000;
   std::mt19937 random(1);

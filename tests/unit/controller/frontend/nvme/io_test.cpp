@@ -222,6 +222,22 @@ TEST_F(NvmeIo, CommandWithLateCapsuleDataKeepsTheGenerationOfItsHeader) {
   EXPECT_EQ(host_.write_data(1, 0, ByteVector(512)), CommandStatus::success);
 }
 
+TEST_F(NvmeIo, HeldCompareDoesNotFailThatOfAnotherHost) {
+  target_.volumes.set_interceptor([](IoRequest& request) { return request.host_id != 1; });
+  host_.io.send_command(make_io_command(IoOpcode::compare, 1, 0, max_transfer_bytes));
+  host_.io.send_bytes(
+      host_.io.encode_host_data(host_.io.receive_r2t(), 0, ByteVector(max_transfer_bytes)));
+  target_.volumes.wait_for_submit_count(1);
+
+  TestHost other_host(target_.get_port(), {.host_nqn = second_host_nqn});
+  TestQueue second_queue = other_host.connect_io_queue(2);
+  for (TestQueue* queue : {&other_host.io, &second_queue}) {  // One on each worker.
+    const Command compare = make_io_command(IoOpcode::compare, 2, 0, 16 * kib);
+    EXPECT_EQ(queue->execute_command(compare, ByteVector(16 * kib)).get_status(),
+              CommandStatus::success);
+  }
+}
+
 TEST_F(NvmeIo, HostThatNeverReadsHoldsOnlyItsOwnBudget) {
   std::vector<TestQueue> queues;
   for (uint16_t qid = 2; qid <= max_io_queue_count; ++qid) {
