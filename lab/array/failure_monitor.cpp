@@ -17,6 +17,9 @@ std::vector<std::string> FailureMonitor::read_new_failures() {
         failures.push_back(fmt::format("controller {}: {}, after: {}", to_string(log.slot),
                                        line.substr(index + failure_marker.size()),
                                        log.previous_line));
+      } else if (line.find(" restarting: retrying the boot") != std::string::npos) {
+        failures.push_back(fmt::format("controller {}: could not boot, after: {}",
+                                       to_string(log.slot), log.previous_line));
       }
       // The frames of a stack trace end with "[ADDRESS]".
       if (line.find("[0x") == std::string::npos) {

@@ -61,7 +61,8 @@ Task<StatusOr<CacheFile>> open_existing_file(CacheMedium& medium, const BootHear
   }
   const CacheIdentity& identity = file->get_identity();
   if (identity.array_uuid != expected.array_uuid) {
-    co_return make_input_error("the cache file belongs to another array");
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "the cache file belongs to another array");
   }
   if (file->may_have_lost_pages()) {
     co_return make_error(StatusCode::kDataLoss, "its machine rebooted before it was synced");

@@ -16,6 +16,7 @@
 #include "common/base/pressure_meter.h"
 #include "common/base/process_setup.h"
 #include "common/base/version.h"
+#include "common/boot/boot_policy.h"
 #include "common/boot/exit_codes.h"
 #include "common/boot/memory_file.h"
 #include "common/config/array_config.h"
@@ -52,6 +53,26 @@ namespace {
   }
   log_error("{}", get_message(cause));
   ::_exit(EXIT_FAILURE);
+}
+
+// A supervisor answers error exits with the fallback image, which may have been rolled back or may
+// lack the check that failed. An image that has booted on this machine before fails for an external
+// cause, so this waits, and converts `error` to a request for another boot of the same image.
+Status convert_to_boot_retry(const Status& error,
+                             const std::optional<wire::BootState>& boot_state) {
+  // Every release's supervisor counts repeated restarts within 1 s of the boot as a failure.
+  constexpr Duration retry_delay = 1200ms;
+  if (!boot_state || supervisor::BootPolicy(*boot_state).is_new_image()) {
+    return error;
+  }
+  log_error("{}", get_message(error));
+  std::this_thread::sleep_for(retry_delay);
+  return absl::AbortedError("retrying the boot");
+}
+
+// Whether this image cannot decode the array's state or its cache. Another image may be able to.
+bool is_decoding_error(const Status& error) {
+  return absl::IsInvalidArgument(error) || absl::IsDataLoss(error);
 }
 
 // The dynamic linker has mapped the libraries that dyad-firmware passed.
@@ -161,7 +182,8 @@ void apply_format_level(const ControlPlane& control_plane, const Controller& con
 }
 
 // Returns only if the controller cannot start.
-Status run_controller(const std::string& config_path) {
+Status run_controller(const std::string& config_path,
+                      const std::optional<wire::BootState>& boot_state) {
   close_bundled_libraries();
   apply_crash_policy();
   RETURN_IF_ERROR(start_log_relay());
@@ -210,6 +232,10 @@ Status run_controller(const std::string& config_path) {
       upgrade::LocalPlatform::open(*control_loop, {.firmware_directory = config.firmware_directory,
                                                    .trusted_key_paths = config.trusted_key_files,
                                                    .on_restart = restart_controller}));
+  const auto retry_boot = [&](const Status& error) {
+    exit_process(
+        run_with_progress([&] { return convert_to_boot_retry(error, boot_state); }, *platform));
+  };
   ListenRetrier listen_retrier(*control_loop);
   upgrade::Agent agent(
       listen_retrier, *platform,
@@ -248,7 +274,7 @@ Status run_controller(const std::string& config_path) {
   options.on_configured = [&](ControlPlane& control_plane) {
     if (const Status status = check_slot_addresses(*control_plane.get_view().config, config.slot);
         !status.ok()) {
-      exit_process(status);
+      retry_boot(status);
     }
     attached_control_plane = &control_plane;
     apply_format_level(control_plane, *controller, *medium);
@@ -304,7 +330,11 @@ Status run_controller(const std::string& config_path) {
                           : close_unused_cache(std::move(medium), *control_loop, config);
       },
       *platform);
-  exit_process(boot_failure.ok() ? close_status : boot_failure, exit_code);
+  const Status cause = boot_failure.ok() ? close_status : boot_failure;
+  if (!cause.ok() && !is_decoding_error(cause)) {
+    retry_boot(cause);
+  }
+  exit_process(cause, exit_code);
 }
 
 }  // namespace
@@ -326,5 +356,7 @@ int main(int argc, char** argv) {
     fmt::print("{}", dyad::image::describe_build());
     return EXIT_SUCCESS;
   }
-  dyad::exit_process(dyad::run_controller(config_path));
+  const auto boot_state = dyad::upgrade::peek_boot_state();
+  dyad::exit_process(
+      dyad::convert_to_boot_retry(dyad::run_controller(config_path, boot_state), boot_state));
 }

@@ -197,9 +197,10 @@ class SupervisedPlatform : public LocalPlatform {
   std::unique_ptr<EventLoopGroup> worker_;
 };
 
-StatusOr<wire::BootState> receive_boot_state(int descriptor) {
+StatusOr<wire::BootState> receive_boot_state(int descriptor, int flags = 0) {
   std::string message(supervisor::max_boot_state_bytes, '\0');
-  const ssize_t byte_count = ::recv(descriptor, message.data(), message.size(), MSG_DONTWAIT);
+  const ssize_t byte_count =
+      ::recv(descriptor, message.data(), message.size(), MSG_DONTWAIT | flags);
   if (byte_count < 0) {
     return make_errno_error("cannot receive the boot state from the supervisor");
   }
@@ -244,6 +245,16 @@ StatusOr<std::unique_ptr<LocalPlatform>> LocalPlatform::open(Reactor& control_re
   return std::make_unique<SupervisedPlatform>(
       control_reactor, std::move(options.on_restart), FileDescriptor(descriptor), std::move(state),
       FirmwareDirectory(options.firmware_directory, std::move(keys)), std::move(worker));
+}
+
+std::optional<wire::BootState> peek_boot_state() {
+  const char* variable = std::getenv(supervisor::progress_descriptor_variable);
+  int descriptor = -1;
+  if (variable == nullptr || !absl::SimpleAtoi(variable, &descriptor)) {
+    return std::nullopt;
+  }
+  StatusOr<wire::BootState> state = receive_boot_state(descriptor, MSG_PEEK);
+  return state.ok() ? std::optional(*std::move(state)) : std::nullopt;
 }
 
 }  // namespace dyad::upgrade

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "common/io/reactor.h"
 #include "controller/management/upgrade/firmware_platform.h"
@@ -26,5 +27,9 @@ class LocalPlatform : public FirmwarePlatform {
   // Resets the supervisor's watchdog. Call it from ControllerOptions::on_progress.
   virtual void report_progress(bool is_serving) = 0;
 };
+
+// Returns the state in which a supervisor started this process, if it sent a valid one. It needs no
+// configuration. Call it before LocalPlatform::open.
+std::optional<wire::BootState> peek_boot_state();
 
 }  // namespace dyad::upgrade
