@@ -11,6 +11,9 @@ namespace {
 // One kill is probably an operator's. Several during one trial suggest memory exhaustion.
 constexpr uint32_t max_trial_kill_count = 3;
 
+// A spare's fallback cannot serve the array, so its new image gets several boots.
+constexpr uint32_t max_spare_failure_count = 3;
+
 // This many consecutive restarts, each sooner than restart_loop_uptime, are a crash loop.
 constexpr uint32_t restart_loop_count = 10;
 constexpr Duration restart_loop_uptime = 1s;
@@ -26,6 +29,27 @@ Duration compute_backoff(uint32_t failure_count) {
     return {};
   }
   return min_backoff * (1U << std::min(failure_count - 2, max_backoff_doubling_count));
+}
+
+bool can_fallback_read_level(const wire::BootState& state) {
+  const uint32_t format_level = state.directive().format_level();
+  return format_level == 0 || image::can_read_level(state.fallback(), format_level);
+}
+
+bool fails_trial(const wire::BootState& state, ExitKind kind, uint32_t kill_count) {
+  return state.on_trial() && (kind == ExitKind::failure || kind == ExitKind::unloadable ||
+                              (kind == ExitKind::killed && kill_count >= max_trial_kill_count));
+}
+
+// The next boot of either image reports the failure to the array.
+void record_boot_failure(wire::BootState& state, const std::string& reason) {
+  wire::BootFailure& failure = *state.mutable_failure();
+  const bool repeated = failure.image_id() == state.primary().id() &&
+                        failure.attempt() == state.directive().attempt();
+  failure.set_failure_count(repeated ? failure.failure_count() + 1 : 1);
+  failure.set_image_id(state.primary().id());
+  failure.set_attempt(state.directive().attempt());
+  failure.set_reason(reason);
 }
 
 }  // namespace
@@ -71,39 +95,41 @@ void BootPolicy::check_invariants() const {
 
 Duration BootPolicy::record_failure(const ControllerExit& exit) {
   counts_.kills += exit.kind == ExitKind::killed ? 1 : 0;
-  counts_.consecutive_failures = exit.uptime < stable_uptime ? counts_.consecutive_failures + 1 : 1;
+  const bool was_stable = exit.uptime >= stable_uptime && !is_new_image();
+  counts_.consecutive_failures = was_stable ? 1 : counts_.consecutive_failures + 1;
   const bool is_early_crash = exit.kind == ExitKind::failure && exit.uptime < stable_uptime;
   counts_.consecutive_crashes = is_early_crash ? counts_.consecutive_crashes + 1 : 0;
   if (should_fall_back(exit.kind)) {
     fall_back(exit.reason);
     return {};
   }
+  // Only a spare fails a trial here: its fallback cannot read the format level. That image can
+  // still report the failure and fetch other firmware, if the primary does not get so far.
+  if (fails_trial(state_, exit.kind, counts_.kills)) {
+    if ((is_new_image() && counts_.consecutive_failures >= max_spare_failure_count) ||
+        counts_.consecutive_crashes >= crash_loop_count) {
+      fall_back(exit.reason);
+      return {};
+    }
+    record_boot_failure(state_, exit.reason);
+  }
   return compute_backoff(counts_.consecutive_failures);
 }
 
 bool BootPolicy::should_fall_back(ExitKind kind) const {
-  const uint32_t format_level = state_.directive().format_level();
-  if (!state_.has_fallback() ||
-      (format_level != 0 && !image::can_read_level(state_.fallback(), format_level))) {
-    return false;
-  }
-  const bool fails_trial = kind == ExitKind::failure ||
-                           (kind == ExitKind::killed && counts_.kills >= max_trial_kill_count);
-  return kind == ExitKind::unloadable || (state_.on_trial() && fails_trial) ||
-         counts_.consecutive_crashes >= crash_loop_count;
+  return state_.has_fallback() && can_fallback_read_level(state_) &&
+         (kind == ExitKind::unloadable || fails_trial(state_, kind, counts_.kills) ||
+          counts_.consecutive_crashes >= crash_loop_count);
 }
 
 void BootPolicy::fall_back(const std::string& reason) {
-  wire::BootFailure& failure = *state_.mutable_failure();
-  const bool repeated = failure.image_id() == state_.primary().id() &&
-                        failure.attempt() == state_.directive().attempt();
-  failure.set_failure_count(repeated ? failure.failure_count() + 1 : 1);
-  failure.set_image_id(state_.primary().id());
-  failure.set_attempt(state_.directive().attempt());
-  failure.set_reason(reason);
-
-  *state_.mutable_primary() = state_.fallback();
-  state_.clear_fallback();
+  record_boot_failure(state_, reason);
+  state_.mutable_primary()->Swap(state_.mutable_fallback());
+  // An image that has passed its trial stays available: the cause of its failure may be external,
+  // and the other image may be one that was rolled back.
+  if (state_.on_trial()) {
+    state_.clear_fallback();
+  }
   state_.set_on_trial(false);
   counts_ = {};
 }

@@ -3,8 +3,8 @@
 // Invariants:
 // - The running image is always the primary.
 // - The fallback replaces the primary only if the primary fails its trial, crashes in a loop or
-//   cannot be loaded, and only if the fallback can read the format level.
-// - A failed image never becomes the fallback.
+//   cannot be loaded. Outside a trial, the fallback must be able to read the format level.
+// - An image that fails its trial never becomes the fallback.
 #pragma once
 
 #include <string>

@@ -64,6 +64,46 @@ TEST_F(BootPolicyTest, NeverFallsBackToImageThatCannotReadFormatLevel) {
   EXPECT_EQ(get_primary(), "new");
 }
 
+TEST_F(BootPolicyTest, SpareFallsBackAfterThreeFailedBoots) {
+  uint64_t attempt = 0;
+  for (const Duration uptime : {0s, 60s}) {
+    start_trial(++attempt, 2);
+    for (int exit_count = 0; exit_count < 3; ++exit_count) {
+      EXPECT_EQ(get_primary(), "new");
+      policy_.record_exit({ExitKind::failure, "crashed", uptime});
+    }
+    ASSERT_EQ(get_primary(), "old");
+    EXPECT_EQ(policy_.get_state().failure().failure_count(), 3);
+  }
+}
+
+TEST_F(BootPolicyTest, ConfiguredSpareReportsEachFailureAndFallsBackOnlyInCrashLoop) {
+  start_trial(1, 2);
+  wire::BootDirective directive = policy_.get_state().directive();
+  directive.set_configured(true);
+  policy_.set_directive(directive);
+  for (uint32_t failure_count = 1; failure_count <= 18; ++failure_count) {
+    EXPECT_EQ(get_primary(), "new");
+    policy_.record_exit({ExitKind::failure, "crashed", failure_count <= 10 ? 60s : 1s});
+    EXPECT_EQ(policy_.get_state().failure().image_id(), "new");
+    EXPECT_EQ(policy_.get_state().failure().failure_count(), failure_count);
+  }
+  EXPECT_EQ(get_primary(), "old");
+}
+
+TEST_F(BootPolicyTest, ReturnsToConfirmedImageIfFallbackAlsoCrashesInLoop) {
+  start_trial();
+  wire::BootDirective directive;
+  directive.set_confirmed(true);
+  policy_.set_directive(directive);
+  for (const char* expected_primary : {"old", "new"}) {
+    for (int exit_count = 0; exit_count < 8; ++exit_count) {
+      policy_.record_exit({ExitKind::failure});
+    }
+    EXPECT_EQ(get_primary(), expected_primary);
+  }
+}
+
 TEST_F(BootPolicyTest, MachineFailureAndFencingDoNotEndTrial) {
   start_trial();
   policy_ = BootPolicy(policy_.get_state());
