@@ -135,6 +135,23 @@ Status wait_until_refused(const LocalNode& node, const std::string& secret) {
                     probe_interval);
 }
 
+// A controller with another secret may be able to decrypt the credentials, and could not decrypt
+// their replacement.
+Status wait_until_no_controller_refuses(const wire::ArrayConfig& config,
+                                        const std::string& secret) {
+  for (const Slot slot : all_slots) {
+    ASSIGN_OR_RETURN(
+        const Endpoint address,
+        parse_endpoint(get_slot_config(config, slot).image_port().advertised_address()));
+    RETURN_IF_ERROR(wait_until(
+        fmt::format("controller {} to have the same array secret as this node", to_string(slot)),
+        staging_timeout,
+        [&] { return !absl::IsUnauthenticated(probe_controller(slot, address, secret)); },
+        probe_interval));
+  }
+  return {};
+}
+
 }  // namespace
 
 StatusOr<LocalNode> load_local_node(const std::string& config_path) {
@@ -190,13 +207,15 @@ Status commit_secret(const LocalNode& node, const std::string& new_secret,
 
 Status reset_credentials(const LocalNode& node, const std::string& certificate_path) {
   ASSIGN_OR_RETURN(const std::string secret, read_secret_file(node.secret_path));
+  ASSIGN_OR_RETURN(const ArraySecret node_secrets, load_array_secret(node.secret_path));
   return edit_stored_config(
       node, secret, "reset-credentials", [&](wire::ArrayConfig& config) -> StatusOr<bool> {
-        SecretSealer sealer(secret);
+        SecretSealer sealer(node_secrets);
         if (sealer.open_secrets(config).ok()) {
           return make_error(StatusCode::kFailedPrecondition,
                             "the array's credentials are readable, so nothing was changed");
         }
+        RETURN_IF_ERROR(wait_until_no_controller_refuses(config, secret));
         ASSIGN_OR_RETURN(const Credentials credentials,
                          generate_credentials(list_management_addresses(config)));
         RETURN_IF_ERROR(
