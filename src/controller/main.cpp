@@ -198,7 +198,8 @@ Status run_controller(const std::string& config_path,
   RETURN_IF_ERROR(start_exit_guard());
   const std::jthread secret_watcher = watch_array_secret(config.secret_file, options.secret);
 
-  VolumeFailureLog failure_log(config.cache_file + ".failures");
+  VolumeFailureLog failure_log(config.cache_file + ".failures",
+                               boot_state.value_or(wire::BootState()).primary().id());
   options.quarantined_volume_ids = failure_log.get_failing_volume_ids();
 
   ASSIGN_OR_RETURN(const auto control_loop, create_event_loop(config.io_backend));

@@ -11,6 +11,7 @@
 #include <ctime>
 #include <map>
 
+#include "common/base/checksum.h"
 #include "common/base/log.h"
 #include "common/base/time.h"
 
@@ -26,7 +27,8 @@ constexpr std::array fatal_signals{SIGABRT, SIGFPE, SIGILL, SIGSEGV};
 
 struct VolumeFailure {
   int64_t unix_seconds = 0;
-  uint64_t volume_id = 0;  // 0: the entry is unused.
+  VolumeId volume_id = 0;  // 0: the entry is unused.
+  uint32_t image_id_checksum = 0;
 };
 // The whole file. Each boot owns the entry that was the oldest at its start.
 using VolumeFailures = std::array<VolumeFailure, 32>;
@@ -35,12 +37,14 @@ using VolumeFailures = std::array<VolumeFailure, 32>;
 struct {
   int descriptor = -1;
   off_t entry_offset = 0;
+  uint32_t image_id_checksum = 0;
   std::array<struct sigaction, fatal_signals.size()> previous_actions{};
 } failure_log_state;
 
 // It is async-signal-safe. A volume_id of 0 withdraws this boot's entry.
 void store_volume_failure(VolumeId volume_id) {
-  const VolumeFailure failure{volume_id != 0 ? ::time(nullptr) : 0, volume_id};
+  const VolumeFailure failure{volume_id != 0 ? ::time(nullptr) : 0, volume_id,
+                              failure_log_state.image_id_checksum};
   [[maybe_unused]] const ssize_t byte_count = ::pwrite(
       failure_log_state.descriptor, &failure, sizeof(failure), failure_log_state.entry_offset);
 }
@@ -61,13 +65,14 @@ void handle_fatal_signal(int signal_number) {
 
 std::vector<VolumeId> find_failing_volumes(const VolumeFailures& failures) {
   std::vector<VolumeId> volume_ids;
-  std::map<uint64_t, uint32_t> failure_counts;
+  std::map<VolumeId, uint32_t> failure_counts;
   for (const VolumeFailure& failure : failures) {
     if (failure.volume_id != 0 &&
+        failure.image_id_checksum == failure_log_state.image_id_checksum &&
         failure.unix_seconds > ::time(nullptr) - failure_retention_seconds &&
         failure.unix_seconds <= ::time(nullptr) &&
         ++failure_counts[failure.volume_id] == max_volume_failure_count) {
-      volume_ids.push_back(static_cast<VolumeId>(failure.volume_id));
+      volume_ids.push_back(failure.volume_id);
     }
   }
   return volume_ids;
@@ -75,7 +80,8 @@ std::vector<VolumeId> find_failing_volumes(const VolumeFailures& failures) {
 
 }  // namespace
 
-VolumeFailureLog::VolumeFailureLog(const std::string& path) {
+VolumeFailureLog::VolumeFailureLog(const std::string& path, std::string_view image_id) {
+  failure_log_state.image_id_checksum = compute_crc32c(view_bytes(image_id));
   if (auto file = open_file(path, O_RDWR | O_CREAT); file.ok()) {
     file_ = *std::move(file);
   } else {

@@ -15,8 +15,9 @@ namespace dyad {
 // At most one exists in a process, because it handles the fatal signals.
 class VolumeFailureLog {
  public:
-  // A file that cannot be used only disables the log.
-  explicit VolumeFailureLog(const std::string& path);
+  // A file that cannot be used only disables the log. Failures of other firmware than `image_id` do
+  // not count.
+  explicit VolumeFailureLog(const std::string& path, std::string_view image_id = {});
   ~VolumeFailureLog();
 
   // Returns the volumes that had three failures in the hour before this boot.

@@ -11,8 +11,8 @@
 namespace dyad {
 namespace {
 
-void crash_on_volume(const std::string& path, VolumeId volume_id) {
-  const VolumeFailureLog log(path);
+void crash_on_volume(const std::string& path, VolumeId volume_id, std::string_view image_id = {}) {
+  const VolumeFailureLog log(path, image_id);
   const VolumeScope scope(volume_id);
   std::abort();
 }
@@ -37,6 +37,16 @@ TEST(VolumeFailureLogDeathTest, NamesAVolumeAfterItsThirdCrashOrHang) {
     EXPECT_EXIT(crash_on_volume(path, volume_id), testing::KilledBySignal(SIGABRT), "");
   }
   EXPECT_THAT(VolumeFailureLog(path).get_failing_volume_ids(), testing::ElementsAre(7));
+}
+
+TEST(VolumeFailureLogDeathTest, IgnoresFailuresOfOtherImages) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/failures";
+  for (int crash_count = 0; crash_count < 3; ++crash_count) {
+    EXPECT_EXIT(crash_on_volume(path, 7, "new"), testing::KilledBySignal(SIGABRT), "");
+  }
+  EXPECT_THAT(VolumeFailureLog(path, "old").get_failing_volume_ids(), testing::IsEmpty());
+  EXPECT_THAT(VolumeFailureLog(path, "new").get_failing_volume_ids(), testing::ElementsAre(7));
 }
 
 }  // namespace
