@@ -322,6 +322,8 @@ Status run_controller(const std::string& config_path,
   control_loop->run();
 
   io_loops->stop();
+  // Freeing a large cache's index can exceed the watchdog's timeout for a serving controller.
+  platform->report_progress(/*is_serving=*/false);
   api_server.reset();
   std::optional<CacheFile> cache_file = controller->get_cache_file();
   controller.reset();  // The partner takes over while the cache is synced.
