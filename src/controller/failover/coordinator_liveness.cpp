@@ -103,9 +103,17 @@ bool Coordinator::can_recover_partner_volumes() const {
 
 bool Coordinator::has_more_host_paths() const {
   const wire::ControllerReport& partner = heartbeats_.get_partner_report();
-  return partner.has_reachable_path_count()
-             ? partner.reachable_path_count() < front_end_->count_reachable_paths()
-             : partner.host_path_count() < front_end_->list_host_paths().size();
+  const auto [path_count, partner_path_count] =
+      partner.has_reachable_path_count()
+          ? std::pair(front_end_->count_reachable_paths(), partner.reachable_path_count())
+          : std::pair(front_end_->list_host_paths().size(), partner.host_path_count());
+  // A controller that is about to be removed or restarted replaces only one that serves no host.
+  const wire::ArrayConfig& config = *store_.get_state().config;
+  const Slot slot = options_.shard_options.access.slot;
+  const bool is_leaving =
+      get_slot_config(config, slot).drained() ||
+      (config.upgrade().has_evacuated_slot() && to_slot(config.upgrade().evacuated_slot()) == slot);
+  return partner_path_count < path_count && (!is_leaving || partner_path_count == 0);
 }
 
 void Coordinator::check_partner() {
