@@ -117,6 +117,8 @@ void FailureDetector::track_stalls(const HealthSample& sample) {
   update_stall_sum(session_.link_stall_sum,
                    is_excessive(link_delay, timeouts_.tolerated_link_delay,
                                 own_thread_delay_ + partner_thread_delay_));
+  session_.link_failure_duration +=
+      session_.link_stall_sum >= timeouts_.stall_limit ? elapsed : Duration();
   update_stall_sum(session_.thread_stall_sum,
                    sample.can_replace_partner && is_mailbox_current() &&
                        is_excessive(mailbox_.thread_delay.value_or(Duration()),
@@ -152,7 +154,9 @@ Status FailureDetector::judge_session() const {
   if (session_.thread_stall_sum >= timeouts_.stall_limit) {
     return make_verdict("an I/O thread of the partner has been slow", session_.thread_stall_sum);
   }
-  if (session_.link_stall_sum >= timeouts_.stall_limit) {
+  if (session_.link_stall_sum >= timeouts_.stall_limit &&
+      (!has_partner_more_history_ ||
+       session_.link_failure_duration > 2 * timeouts_.tick_interval)) {
     return make_verdict("the mirror link has been slow", session_.link_stall_sum);
   }
   return {};
@@ -165,6 +169,8 @@ void FailureDetector::record_heartbeat_reply(const MailboxSample& mailbox, Durat
   mailbox_silence_ += elapsed;
   const bool is_same_boot = mailbox.boot_id == previous.boot_id;
   starvation_sum_ = is_same_boot ? starvation_sum_ : Duration();
+  has_partner_more_history_ = (has_partner_more_history_ && is_same_boot) ||
+                              (mailbox.reports_slow_mirror_link && !has_had_session_);
   if (mailbox.boot_id == 0 ||
       (is_same_boot && mailbox.heartbeat_count == previous.heartbeat_count)) {
     return;
@@ -188,6 +194,7 @@ void FailureDetector::record_heartbeat_failure() {
 
 void FailureDetector::record_session_start() {
   session_ = {};
+  has_had_session_ = true;
   path_deficit_duration_ = {};
   link_outage_duration_ = {};
   starved_boot_id_ = 0;

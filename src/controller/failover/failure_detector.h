@@ -23,6 +23,7 @@ struct MailboxSample {
   bool lacks_drive_connection = false;
   // The partner's DataPathSample::thread_delay. Releases before 1.3.0 do not report it.
   std::optional<Duration> thread_delay;
+  bool reports_slow_mirror_link = false;
 };
 
 // What a controller has measured during one tick.
@@ -91,6 +92,7 @@ class FailureDetector {
     Duration thread_stall_sum{};
     Duration transfer_time{};  // The part of a link delay that the bytes carried can explain.
     Duration healthy_duration{};
+    Duration link_failure_duration{};  // For how long link_stall_sum has been at its limit.
     bool is_usable = false;
   };
 
@@ -120,6 +122,11 @@ class FailureDetector {
   Duration remaining_congestion_{};
 
   Duration starvation_sum_{};  // As the session's sums. A starved partner may keep no session.
+
+  bool has_had_session_ = false;
+  // The partner has seen the mirror link fail before this boot's first session. The loser of the
+  // next race reboots and forgets its RejoinBackoff, so this verdict comes 2 ticks later.
+  bool has_partner_more_history_ = false;
 
   SessionHealth session_;
   Duration sessionless_duration_{};

@@ -91,10 +91,12 @@ MailboxSample HeartbeatMonitor::read_mailbox(const Mailbox& mailbox) {
     partner_report_.Clear();
   }
   partner_report_.clear_padding();
-  MailboxSample sample{.boot_id = mailbox.boot_id,
-                       .heartbeat_count = mailbox.heartbeat_count,
-                       .is_disconnected = mailbox.disconnected,
-                       .lacks_drive_connection = partner_report_.lacks_drive_connection()};
+  MailboxSample sample{
+      .boot_id = mailbox.boot_id,
+      .heartbeat_count = mailbox.heartbeat_count,
+      .is_disconnected = mailbox.disconnected,
+      .lacks_drive_connection = partner_report_.lacks_drive_connection(),
+      .reports_slow_mirror_link = partner_report_.failed_part() == wire::SLOW_MIRROR_LINK};
   if (const uint32_t delay_us = partner_report_.io_thread_delay_us(); delay_us != 0) {
     sample.thread_delay = std::chrono::microseconds(delay_us);
   }
