@@ -52,10 +52,11 @@ uint32_t BlockHeader::compute_header_checksum() const {
   return compute_crc32c(view_struct(*this).first(offsetof(BlockHeader, header_checksum)));
 }
 
-BlockHeader make_block_header(std::string_view body, TimePoint watermark) {
+BlockHeader make_block_header(std::string_view body, TimePoint watermark, uint32_t block_index) {
   BlockHeader header{.body_bytes = static_cast<uint32_t>(body.size()),
                      .body_checksum = compute_crc32c(view_bytes(body)),
-                     .watermark_ns = watermark.time_since_epoch().count()};
+                     .watermark_ns = watermark.time_since_epoch().count(),
+                     .block_index = block_index};
   header.header_checksum = header.compute_header_checksum();
   return header;
 }

@@ -15,13 +15,13 @@ struct BlockHeader {
   uint32_t body_bytes = 0;
   uint32_t body_checksum = 0;
   int64_t watermark_ns = 0;
-  uint32_t reserved = 0;
+  uint32_t block_index = 0;      // 0 in every block of a file from an older writer.
   uint32_t header_checksum = 0;  // It distinguishes a corrupt body_bytes from a truncated file.
 
   uint32_t compute_header_checksum() const;
 };
 
-BlockHeader make_block_header(std::string_view body, TimePoint watermark);
+BlockHeader make_block_header(std::string_view body, TimePoint watermark, uint32_t block_index);
 
 std::string encode_header(const HistoryHeader& header);
 std::optional<HistoryHeader> decode_header(std::string_view body);

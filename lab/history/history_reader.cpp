@@ -28,7 +28,7 @@ class HistoryFile final : public HistorySource {
     }
     for (BlockHeader block; file.read(reinterpret_cast<char*>(&block), sizeof(block));) {
       if (block.header_checksum != block.compute_header_checksum() ||
-          block.body_bytes > max_block_bytes) {
+          block.body_bytes > max_block_bytes || !is_next_block(block)) {
         return make_corruption_error(blocks_.size());
       }
       if (file.seekg(block.body_bytes, std::ios::cur).tellg() <= file_bytes) {
@@ -73,6 +73,11 @@ class HistoryFile final : public HistorySource {
       }
     }
     return {};
+  }
+
+  bool is_next_block(const BlockHeader& block) const {
+    return block.block_index == blocks_.size() ||
+           (block.block_index == 0 && blocks_.back().block_index == 0);
   }
 
   Status make_corruption_error(size_t block_index) const {

@@ -48,7 +48,7 @@ class HistoryWriter final : public HistorySink {
 
  private:
   void end_block() {
-    const BlockHeader header = make_block_header(body_, watermark_);
+    const BlockHeader header = make_block_header(body_, watermark_, block_count_++);
     const std::scoped_lock lock(mutex_);
     if (unwritten_.size() > max_unwritten_bytes) {
       error_ = make_error(StatusCode::kResourceExhausted, "{} is too slow for the history", path_);
@@ -80,6 +80,7 @@ class HistoryWriter final : public HistorySink {
   std::string body_;
   TimePoint previous_time_;
   TimePoint watermark_;
+  uint32_t block_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any has_output_;

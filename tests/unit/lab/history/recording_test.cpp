@@ -6,6 +6,7 @@
 
 #include "common/base/file.h"
 #include "common/base/limits.h"
+#include "lab/history/history_format.h"
 #include "lab/history/history_reader.h"
 #include "lab/history/history_writer.h"
 #include "lab/history/sector_data.h"
@@ -125,6 +126,16 @@ TEST_F(HistoryFileTest, ReturnsWhatWasRecorded) {
   EXPECT_EQ(source.get_header(), header_);
   EXPECT_EQ(source.get_watermark(), final_watermark);
   EXPECT_EQ(format_operations(source), format_operations(expected_));
+}
+
+TEST_F(HistoryFileTest, IsCorruptWithoutAnInnerBlock) {
+  const auto get_block_bytes = [&](size_t offset) {
+    Bytes remainder = view_bytes(contents_).subspan(offset);
+    return sizeof(BlockHeader) + take_struct<BlockHeader>(remainder).value().body_bytes;
+  };
+  const size_t offset = history_magic.size() + get_block_bytes(history_magic.size());
+  contents_.erase(offset, get_block_bytes(offset));
+  EXPECT_ERROR(check_contents(contents_).status(), "block 1 of the history is corrupt");
 }
 
 TEST_F(HistoryFileTest, IsCheckableWhenTruncatedAfterItsHeader) {
