@@ -1,4 +1,10 @@
-"""A boot error whose cause is outside the firmware does not change the firmware."""
+"""Neither an external boot error nor a slow stop counts as a failure of the firmware."""
+
+import fcntl
+import os
+import socket
+import subprocess
+import tomllib
 
 import pytest
 
@@ -38,3 +44,39 @@ def test_image_on_trial_outlasts_an_external_boot_error(lab, cause):
     lab.inject_fault("restart", "enclosure")
     assert get_versions(lab.wait_until_balanced()) == versions
     run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
+
+
+def test_stop_extends_the_watchdog_timeout_before_the_teardown(lab):
+    lab.create(**ARRAY_OPTIONS)
+    host, _, port = lab.get_status()["controllers"][1]["management_address"].rpartition(":")
+    lab.inject_fault("kill", "b")
+    lab.wait_for_state("solo")
+    config_path = lab.directory / "b.toml"
+    firmware_directory = (
+        lab.directory / tomllib.loads(config_path.read_text())["firmware_directory"]
+    )
+    supervisor_socket, controller_socket = socket.socketpair()
+    supervisor_socket.send((firmware_directory / "boot-state").read_bytes())
+    with subprocess.Popen(
+        [DYAD.with_name("dyad-controller"), "--config", config_path],
+        env=os.environ | {"DYAD_PROGRESS_FD": str(controller_socket.fileno())},
+        pass_fds=[controller_socket.fileno()],
+        cwd=lab.directory,
+    ) as process:
+        try:
+            lab.wait_until_balanced()
+            wait_until(
+                lambda: supervisor_socket.recv(4096, socket.MSG_PEEK).endswith(b"c"),
+                "Progress::configured",
+            )
+            connection = socket.create_connection((host, int(port)))
+            connection.send(b"\x16")  # The first byte of a TLS handshake.
+            # SIGIO ends the controller as soon as its teardown closes the connection.
+            fcntl.fcntl(connection, fcntl.F_SETOWN, process.pid)
+            fcntl.fcntl(connection, fcntl.F_SETFL, os.O_ASYNC)
+            process.terminate()
+            process.wait(timeout=60)
+            reports = supervisor_socket.recv(4096)
+        finally:
+            process.kill()
+    assert reports.endswith(b"o"), "expected Progress::opening_cache"

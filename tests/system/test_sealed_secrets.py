@@ -1,7 +1,9 @@
 """At format level 3, the drives hold the TLS key and the hosts' secrets only encrypted."""
 
 import os
+import re
 import secrets
+import shutil
 
 from conformance.iscsi.client import HOST_IQN, get_url
 from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program, wait_until
@@ -90,3 +92,31 @@ def test_array_whose_secret_was_lost_serves_after_a_reset_and_locks_out_chap_hos
     assert list_accepting_slots(lab, chap_secret) == list_accepting_slots(lab, "sealed") == []
     assert list_accepting_slots(lab, set_chap_secret(lab)) == ["a", "b"]
     run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=64k"))
+
+
+def test_reset_is_refused_during_a_rotation(lab, tmp_path):
+    def run_on_node(node, *arguments, check=True):
+        config_flag = f"--config={lab.directory}/{node}.toml"
+        return run_program(DYAD, "node", *arguments, config_flag, check=check)
+
+    lab.create(**ARRAY_OPTIONS)
+    lab.stop()
+    new_secret_path = write_secret(tmp_path / "array-secret")
+    for node in ("enclosure", "a", "b"):
+        secret_path = shutil.copy(lab.directory / "secret", lab.directory / f"{node}.secret")
+        config_path = lab.directory / f"{node}.toml"
+        setting = f"secret_file = '{secret_path}'"
+        config_path.write_text(re.sub("secret_file.*", setting, config_path.read_text()))
+        run_on_node(node, "stage-secret", new_secret_path)
+        lab.inject_fault("restart", node)
+    lab.wait_until_balanced()
+    run_on_node("b", "commit-secret", new_secret_path)
+
+    reset_arguments = ["reset-credentials", "--output", tmp_path / "certificate.pem"]
+    assert "are readable" in run_on_node("a", *reset_arguments, check=False).stderr
+    log_path = lab.directory / "b.log"
+    wait_until(lambda: "value_count=1" in log_path.read_text(), "b to drop the old secret")
+    (lab.directory / "a.secret.next").unlink()  # As on a controller that the rotation skipped.
+    result = run_on_node("a", *reset_arguments, check=False)
+    assert "controller b to have the same array secret" in result.stderr
+    assert not (tmp_path / "certificate.pem").exists()
