@@ -29,6 +29,29 @@ std::optional<Sector> parse_sector(Bytes input, const ChecksumSeed& seed) {
                                                                               : std::nullopt;
 }
 
+// A CRC is an affine bijection of any 32 consecutive input bits, so Gaussian elimination finds the
+// nonce's low half. A row has a change of those bits, and in its high half that of the checksum.
+template <WireStruct Sector>
+uint64_t solve_nonce(Bytes input, SectorType type) {
+  constexpr uint64_t high_half = uint64_t{1} << 32;
+  const Sector sector = take_struct<Sector>(input).value_or(Sector());
+  const uint32_t base_checksum = compute_sector_checksum(sector, {type, sector_bytes, high_half});
+  std::array<uint64_t, 32> rows{};
+  const auto reduce_row = [&](uint32_t checksum, uint64_t low_half) {
+    uint64_t row = uint64_t{checksum ^ base_checksum} << 32 | low_half;
+    for (const uint64_t pivot_row : rows) {
+      row = std::min(row, row ^ pivot_row);
+    }
+    return row;
+  };
+  for (size_t bit_index = 0; bit_index < rows.size(); ++bit_index) {
+    const uint64_t bit = uint64_t{1} << bit_index;
+    rows[bit_index] =
+        reduce_row(compute_sector_checksum(sector, {type, sector_bytes, high_half | bit}), bit);
+  }
+  return high_half | reduce_row(sector.checksum, 0);
+}
+
 bool is_valid_index_entry(const RecordDescriptor& descriptor, uint64_t data_offset,
                           uint32_t segment_bytes) {
   if (!descriptor.is_well_formed()) {
@@ -61,6 +84,14 @@ void update_checksum(GroupHeader& header, uint64_t nonce, uint32_t offset) {
 
 void update_checksum(IndexBlock& block, uint64_t nonce, uint32_t offset) {
   block.checksum = compute_sector_checksum(block, {SectorType::index_block, offset, nonce});
+}
+
+uint64_t derive_group_nonce(Bytes input) {
+  return solve_nonce<GroupHeader>(input, SectorType::group_header);
+}
+
+uint64_t derive_index_nonce(Bytes input) {
+  return solve_nonce<IndexBlock>(input, SectorType::index_block);
 }
 
 std::optional<SegmentHeader> parse_segment_header(Bytes input) {

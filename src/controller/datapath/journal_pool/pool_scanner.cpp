@@ -3,11 +3,17 @@
 namespace dyad {
 namespace {
 
-// The sector after a blank header tells one that was never written from one that was destroyed.
-constexpr uint32_t header_read_bytes = 2 * sector_bytes;
+// What follows a blank header tells one that was never written from one that was destroyed, even
+// together with its page.
+constexpr uint32_t header_read_bytes = 2 * page_bytes;
 constexpr uint32_t index_read_bytes = 32 * kib;
 // One window of groups can be damaged, and a further one can be unwritten.
 constexpr uint32_t max_group_gap_bytes = 2 * PoolScanner::window_bytes;
+
+bool has_nonzero_byte(Bytes data) {
+  static constexpr std::array<std::byte, header_read_bytes> zeros{};
+  return view_text(data) != view_text(Bytes(zeros).first(data.size()));
+}
 
 }  // namespace
 
@@ -73,21 +79,45 @@ void PoolScanner::on_drive_completion(uint64_t scan_index, DriveStatus status, B
 
 // No group is written before both headers are durable, so either one suffices.
 void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
-  const bool is_unwritten = std::ranges::count(data, std::byte{0}) == header_read_bytes;
-  const std::optional<SegmentHeader> header =
-      is_unwritten ? SegmentHeader() : parse_segment_header(data);
+  const std::optional<SegmentHeader> header = parse_segment_header(data);
   if (header && (!scan.header || std::pair(header->half_epoch, header->sequence) >
                                      std::pair(scan.header->half_epoch, scan.header->sequence))) {
     scan.header = header;
   }
-  if (scan.step == Step::segment_header) {
+  const bool is_index = scan.step == Step::index_header;
+  AreaStart start;
+  if (!scan.header && !data.empty()) {
+    start.is_header_blank = !has_nonzero_byte(data.first(sector_bytes));
+    if (const Bytes contents = data.subspan(sector_bytes); has_nonzero_byte(contents)) {
+      start.nonce = is_index ? derive_index_nonce(contents) : derive_group_nonce(contents);
+    }
+  }
+  if (!is_index) {
+    scan.segment_start = start;
     scan.step = Step::index_header;
-  } else if (scan.header && scan.header->nonce != 0) {
+    return;
+  }
+  if (!scan.header) {
+    scan.header = infer_header(scan.segment_start, start);
+  }
+  if (scan.header && scan.header->nonce != 0) {
     scan.step = Step::index;
     scan.offset = sector_bytes;
   } else {
     end_scan(scan);
   }
+}
+
+std::optional<SegmentHeader> PoolScanner::infer_header(const AreaStart& segment,
+                                                       const AreaStart& index) {
+  if (segment.nonce && segment.nonce == index.nonce) {
+    // If the segment was free, these are the contents of its last use, which are dead.
+    return SegmentHeader{.nonce = *segment.nonce};
+  }
+  // An erasure zeroes the index after the segment, and a power loss can tear that write.
+  const bool is_blank = index.nonce ? segment.is_header_blank && index.is_header_blank
+                                    : segment.is_header_blank || index.is_header_blank;
+  return is_blank && !segment.nonce ? std::optional(SegmentHeader()) : std::nullopt;
 }
 
 void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {

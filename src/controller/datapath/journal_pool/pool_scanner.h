@@ -50,14 +50,21 @@ class PoolScanner : private DriveCompletionHandler {
  private:
   enum class Step : uint8_t { idle, segment_header, index_header, index, groups };
 
+  // The first bytes of a segment or an index that has no valid header.
+  struct AreaStart {
+    bool is_header_blank = false;
+    std::optional<uint64_t>
+        nonce;  // Derived from the contents, unless they are blank or unreadable.
+  };
+
   struct SegmentScan {
     Step step = Step::idle;
     SegmentId segment;
     bool is_submitted = false;
     // A replay has evidence of each committed record, even if the groups are unreadable.
     bool has_read_commit_marks = false;
-    // The newer valid header. Zeros are valid, and older than any other, unless contents follow.
-    std::optional<SegmentHeader> header;
+    std::optional<SegmentHeader> header;  // The newer valid one.
+    AreaStart segment_start;
     bool has_index_gap = false;                // An index block was invalid.
     uint32_t offset = 0;                       // Of the next read, in the index or the segment.
     uint32_t last_data_offset = sector_bytes;  // Of the last record that was found.
@@ -66,6 +73,9 @@ class PoolScanner : private DriveCompletionHandler {
   void submit_read(size_t scan_index);
   void on_drive_completion(uint64_t scan_index, DriveStatus status, Bytes data) override;
   void parse_header(SegmentScan& scan, Bytes data);
+  // Stands in for two invalid headers. Returns nullopt if records may be unreadable.
+  static std::optional<SegmentHeader> infer_header(const AreaStart& segment,
+                                                   const AreaStart& index);
   void parse_index(SegmentScan& scan, Bytes data);
   void report_index_entries(SegmentScan& scan, const IndexBlock& block);
   void parse_groups(SegmentScan& scan, Bytes data);

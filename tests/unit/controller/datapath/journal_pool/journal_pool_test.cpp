@@ -256,6 +256,39 @@ TEST_F(JournalPoolTest, DamagedIndexBlockHidesNeitherItsGroupsNorLaterBlocks) {
   EXPECT_TRUE(reader_->get_evidence().is_committed(2));
 }
 
+TEST_F(JournalPoolTest, RecordsSurviveTheLossOfBothSegmentHeaders) {
+  boot_pool();
+  ASSERT_TRUE(journal_through(700));
+  wait_for_indexes();
+  for (const char value : {'\0', 'x'}) {
+    for (uint32_t index = 0; index < layout.segments_per_shard; ++index) {
+      const SegmentLocation location(layout, Slot::a, 0, index);
+      fill_sector(location.get_segment_address(0), value);
+      fill_sector(location.get_index_address(0), value);
+    }
+    scan_pool();
+    for (Lsn lsn = 1; lsn <= 700; ++lsn) {
+      ASSERT_EQ(read_record(lsn), Finding::intact) << lsn;
+    }
+  }
+}
+
+TEST_F(JournalPoolTest, BlankFirstPagesOfAUsedSegmentAndItsIndexAreDamage) {
+  store_group(sector_bytes, 1);
+  store_group(2 * sector_bytes + page_bytes, 2);
+  store_bytes(0, view_bytes(std::string(page_bytes, 0)));
+  boot_pool();
+  scan_pool();
+  EXPECT_EQ(read_record(1), Finding::corrupt);
+}
+
+TEST_F(JournalPoolTest, TornErasureOfAnIndexIsNoDamage) {
+  fill_sector(first_segment.get_index_address(sector_bytes), 'x');
+  boot_pool();
+  scan_pool();
+  EXPECT_EQ(read_record(1), Finding::absent);
+}
+
 TEST_F(JournalPoolTest, DataInTheFormOfAGroupIsNotReplayed) {
   store_group(sector_bytes, 1);
   store_group(2 * sector_bytes + page_bytes, 2, /*nonce=*/stored_nonce + 1);
