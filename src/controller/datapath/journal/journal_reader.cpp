@@ -27,6 +27,7 @@ void JournalReader::submit_read(DataRead& read) {
   } else if (copy.finding == Finding::intact && copy.port->can_submit(1) &&
              copy.port->get_time() >= read.retry_time) {
     read.is_submitted = true;
+    read.may_have_unread_mark = copy.may_have_unread_mark;
     read.retry_time = copy.port->get_time() + drive_retry_delay;
     copy.port->read(copy.address, read.descriptor.get_payload_bytes(), read.descriptor.lsn);
   }
@@ -40,7 +41,7 @@ void JournalReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes 
   } else if (status == DriveStatus::ok || status == DriveStatus::media_error) {
     ++read.copy_index;
     read.retry_time = TimePoint::min();
-    if (status == DriveStatus::media_error) {
+    if (status == DriveStatus::media_error || read.may_have_unread_mark) {
       read.failure = Finding::corrupt;
     }
   }

@@ -36,6 +36,7 @@ class JournalReader : protected DriveCompletionHandler {
     Finding finding = Finding::absent;
     DrivePort* port = nullptr;  // Its handler is this object.
     uint64_t address = 0;
+    bool may_have_unread_mark = false;  // Wrong data is then `corrupt`.
   };
 
   // A record has several copies if it was journaled again. `copy_index` counts from 0.
@@ -50,6 +51,7 @@ class JournalReader : protected DriveCompletionHandler {
     RecordDescriptor descriptor;
     size_t copy_index = 0;
     bool is_submitted = false;
+    bool may_have_unread_mark = false;  // Of the submitted copy.
     Finding failure = Finding::absent;  // The result if no further copy is intact.
     TimePoint retry_time = TimePoint::min();
   };

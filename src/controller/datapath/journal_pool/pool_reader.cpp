@@ -69,7 +69,8 @@ JournalReader::CopyLocation PoolReader::locate_copy(const RecordDescriptor& desc
                                      pool_.get_shard_index(), entry.segment.index);
       return {.finding = Finding::intact,
               .port = &ports_[to_index(entry.segment.slot)],
-              .address = location.get_segment_address(entry.data_offset)};
+              .address = location.get_segment_address(entry.data_offset),
+              .may_have_unread_mark = entry.is_index_unreadable};
     }
   }
   if (descriptor.lsn > covered_lsn_ && descriptor.lsn <= log_.get_commit_lsn()) {

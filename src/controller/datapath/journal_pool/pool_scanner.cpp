@@ -54,9 +54,8 @@ void PoolScanner::submit_read(size_t scan_index) {
   } else if (scan.step == Step::index_header) {
     port.read(location.get_index_address(0), header_read_bytes, scan_index);
   } else if (scan.step == Step::index) {
-    const auto end_offset =
-        std::min<uint64_t>(round_up(scan.offset + 1, index_read_bytes), layout_.get_index_bytes());
-    port.read(location.get_index_address(scan.offset), end_offset - scan.offset, scan_index);
+    port.read(location.get_index_address(scan.offset), get_index_read_end(scan) - scan.offset,
+              scan_index);
   } else {
     port.read(location.get_segment_address(scan.offset), layout_.get_chunk_bytes(), scan_index);
   }
@@ -121,8 +120,11 @@ std::optional<SegmentHeader> PoolScanner::infer_header(const AreaStart& segment,
 }
 
 void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
-  const bool is_readable = !data.empty();
-  bool has_valid_block = false;
+  if (data.empty()) {
+    scan.has_index_gap = true;
+    scan.is_index_unreadable = true;
+    scan.offset = get_index_read_end(scan);
+  }
   for (; !data.empty(); data = data.subspan(sector_bytes), scan.offset += sector_bytes) {
     const auto block =
         parse_index_block(data, scan.header->nonce, scan.offset, layout_.segment_bytes);
@@ -130,21 +132,24 @@ void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
       scan.has_index_gap = true;
       continue;
     }
-    has_valid_block = true;
+    scan.has_block_after_gap = scan.has_index_gap;
     report_index_entries(scan, *block);
     if (block->is_seal != 0 && !scan.has_index_gap) {
       end_scan(scan);
       return;
     }
   }
-  if (!has_valid_block || scan.offset == layout_.get_index_bytes()) {
+  if (scan.offset == layout_.get_index_bytes()) {
     // The index may end inside a group, so continue at the chunk with that group's header.
     scan.step = Step::groups;
-    scan.has_read_commit_marks =
-        is_readable && scan.header->volume_count == SegmentHeader::indexed_commits_flag;
     scan.offset =
         static_cast<uint32_t>(round_down(scan.last_data_offset - 1, layout_.get_chunk_bytes()));
   }
+}
+
+uint32_t PoolScanner::get_index_read_end(const SegmentScan& scan) const {
+  return static_cast<uint32_t>(
+      std::min<uint64_t>(round_up(scan.offset + 1, index_read_bytes), layout_.get_index_bytes()));
 }
 
 void PoolScanner::report_index_entries(SegmentScan& scan, const IndexBlock& block) {
@@ -163,7 +168,7 @@ void PoolScanner::report_index_entries(SegmentScan& scan, const IndexBlock& bloc
 
 void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
   if (data.empty()) {
-    if (!scan.has_read_commit_marks) {
+    if (!scan.has_read_commit_marks()) {
       scan.header.reset();
     }
     end_scan(scan);
@@ -176,7 +181,8 @@ void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
         scan.last_data_offset = scan.offset + length_bytes;
         handler_.on_entry({.descriptor = descriptor,
                            .segment = scan.segment,
-                           .data_offset = scan.last_data_offset});
+                           .data_offset = scan.last_data_offset,
+                           .is_index_unreadable = scan.is_index_unreadable});
         length_bytes += descriptor.get_payload_bytes();
       }
     }

@@ -16,6 +16,7 @@ struct PoolEntry {
   SegmentId segment;
   uint32_t data_offset = 0;
   bool is_indexed = false;
+  bool is_index_unreadable = false;  // So the record may have a commit mark that the scan missed.
 
   bool is_commit_mark() const { return descriptor.kind == RecordKind(); }
   // Returns the record's LSN, or the LSN that the mark states.
@@ -34,8 +35,8 @@ class PoolScanHandler {
 };
 
 // Finds the records of a shard's segments. For each segment it reads both headers, then the index
-// up to its seal or a read with no valid block, and then the groups that it may not list. Each read
-// is small enough to be parsed in one callback, and is repeated after a lost connection.
+// up to its seal or its end, and then the groups that it may not list. Each read is small enough to
+// be parsed in one callback, and is repeated after a lost connection.
 class PoolScanner : private DriveCompletionHandler {
  public:
   // The most bytes of groups that a shard may have submitted and not yet counted.
@@ -61,13 +62,19 @@ class PoolScanner : private DriveCompletionHandler {
     Step step = Step::idle;
     SegmentId segment;
     bool is_submitted = false;
-    // A replay has evidence of each committed record, even if the groups are unreadable.
-    bool has_read_commit_marks = false;
     std::optional<SegmentHeader> header;  // The newer valid one.
     AreaStart segment_start;
-    bool has_index_gap = false;                // An index block was invalid.
+    bool has_index_gap = false;                // An index block was invalid or unreadable.
+    bool has_block_after_gap = false;          // So the gap is not the end of the index.
+    bool is_index_unreadable = false;          // In whole or in part.
     uint32_t offset = 0;                       // Of the next read, in the index or the segment.
     uint32_t last_data_offset = sector_bytes;  // Of the last record that was found.
+
+    // Returns whether a replay has evidence of each committed record, even with unreadable groups.
+    bool has_read_commit_marks() const {
+      return !is_index_unreadable && !has_block_after_gap &&
+             header->volume_count == SegmentHeader::indexed_commits_flag;
+    }
   };
 
   void submit_read(size_t scan_index);
@@ -77,6 +84,7 @@ class PoolScanner : private DriveCompletionHandler {
   static std::optional<SegmentHeader> infer_header(const AreaStart& segment,
                                                    const AreaStart& index);
   void parse_index(SegmentScan& scan, Bytes data);
+  uint32_t get_index_read_end(const SegmentScan& scan) const;
   void report_index_entries(SegmentScan& scan, const IndexBlock& block);
   void parse_groups(SegmentScan& scan, Bytes data);
   void end_scan(SegmentScan& scan);

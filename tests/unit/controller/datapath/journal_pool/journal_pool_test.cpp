@@ -5,6 +5,7 @@
 
 #include "common/base/checksum.h"
 #include "controller/datapath/cache/cache_scan.h"
+#include "controller/datapath/journal/commit_mark.h"
 #include "controller/datapath/journal_pool/pool_reader.h"
 #include "controller/datapath/journal_pool/pool_sink.h"
 #include "fuzz/shard_fixture.h"
@@ -287,6 +288,17 @@ TEST_F(JournalPoolTest, TornErasureOfAnIndexIsNoDamage) {
   boot_pool();
   scan_pool();
   EXPECT_EQ(read_record(1), Finding::absent);
+}
+
+TEST_F(JournalPoolTest, CommitMarkIsFoundAfterAnIndexGapOfAnyLength) {
+  store_group(sector_bytes, 1);
+  IndexBlock block{.entry_count = 1, .descriptors = {make_commit_mark(1, first_epoch, 3, 2)}};
+  constexpr uint32_t block_offset = layout.get_index_bytes() - sector_bytes;
+  update_checksum(block, stored_nonce, block_offset);
+  store_at_address(first_segment.get_index_address(block_offset), view_struct(block));
+  boot_pool();
+  scan_pool();
+  EXPECT_TRUE(reader_->get_evidence().is_committed(2));
 }
 
 TEST_F(JournalPoolTest, DataInTheFormOfAGroupIsNotReplayed) {
