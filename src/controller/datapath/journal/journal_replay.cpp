@@ -26,7 +26,12 @@ JournalReplay::JournalReplay(VolumeLog& log, JournalReader& reader, const Recove
       end_lsn_(std::max(log.get_complete_lsn(), record.journal_start_lsn - 1)) {
   log_.begin_backfill();
   log_.commit_through(end_lsn_);
-  reader_.start_scan(end_lsn_ + 1, JournalEvidence(record, log.get_commit_lsn()));
+  JournalEvidence evidence(record, log.get_commit_lsn());
+  // An interrupted resync or load leaves records above a gap, and they state what was committed.
+  if (const CachedRecord* last_record = log_.find_record(log_.get_last_lsn())) {
+    evidence.add_descriptor(last_record->descriptor);
+  }
+  reader_.start_scan(end_lsn_ + 1, std::move(evidence));
   reader_.on_data = std::bind_front(&JournalReplay::receive_data, this);
 }
 

@@ -6,6 +6,7 @@
 #include "common/base/checksum.h"
 #include "controller/datapath/cache/cache_scan.h"
 #include "controller/datapath/journal/commit_mark.h"
+#include "controller/datapath/journal/journal_replay.h"
 #include "controller/datapath/journal_pool/pool_reader.h"
 #include "controller/datapath/journal_pool/pool_sink.h"
 #include "fuzz/shard_fixture.h"
@@ -93,6 +94,17 @@ class JournalPoolTest : public testing::Test {
     reader_.emplace(*pool_, foreground_, log_, [] {});
     reader_->start_scan(1, JournalEvidence(fixture_.assignment.record, 0));
     ASSERT_TRUE(run_until([&] { return reader_->find_descriptor(1).finding != Finding::pending; }));
+  }
+
+  JournalReplay::State run_replay(JournalReplay& replay) {
+    using enum JournalReplay::State;
+    JournalReplay::State state = waiting;
+    for (int step = 0; step < 500 && (state == waiting || state == runnable); ++step) {
+      pool_->poll();
+      fixture_.environment.run_for(fuzz::round_trip_duration);
+      state = replay.poll();
+    }
+    return state;
   }
 
   // Returns `intact` only if the record's descriptor and data are.
@@ -299,6 +311,23 @@ TEST_F(JournalPoolTest, CommitMarkIsFoundAfterAnIndexGapOfAnyLength) {
   boot_pool();
   scan_pool();
   EXPECT_TRUE(reader_->get_evidence().is_committed(2));
+}
+
+TEST_F(JournalPoolTest, CachedRecordAboveAGapShowsThatTheGapWasCommitted) {
+  boot_pool();
+  scan_pool();
+  sink_.reset();
+  const fuzz::Record record = make_record(5, 4);
+  log_.begin_backfill();
+  ASSERT_TRUE(cache_.frames.ensure_available(1));
+  log_.insert(record.descriptor, view_bytes(record.data));
+
+  JournalReplay replay(log_, *reader_, fixture_.assignment.record,
+                       JournalReplay::DamagePolicy::fail, JournalReplay::SpacePolicy::omit,
+                       [] { return false; });
+  EXPECT_EQ(run_replay(replay), JournalReplay::State::damaged);
+  EXPECT_EQ(replay.get_damaged_lsn(), 1);
+  EXPECT_EQ(log_.get_last_lsn(), 5);
 }
 
 TEST_F(JournalPoolTest, DataInTheFormOfAGroupIsNotReplayed) {
