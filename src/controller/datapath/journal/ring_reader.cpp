@@ -7,34 +7,45 @@ namespace {
 
 constexpr uint64_t descriptor_read_tag = 0;  // No record has this LSN.
 constexpr uint64_t chunk_entry_count = 2048;
-// A scan ends after this many positions with no record: the 1,024 that a RingWriter can have in
-// flight, and 96 KiB of destroyed descriptors.
+// A scan ends after this many positions with no record, if one of them has a commit mark. They
+// include the 1,024 that a RingWriter can have in flight.
 constexpr uint64_t max_gap_entry_count = 4096;
+// An unused ring has neither a record nor a mark. Its scan reaches the next drive.
+constexpr uint64_t unused_entry_count = stripe_unit_bytes / descriptor_bytes + max_gap_entry_count;
 
 }  // namespace
 
 void RingReader::start_scan(Lsn first_lsn, JournalEvidence evidence) {
   evidence_.emplace(std::move(evidence));
   entries_.clear();
-  first_entry_lsn_ = round_down(first_lsn, descriptors_per_sector);
-  last_intact_lsn_ = first_entry_lsn_;
+  scan_lsn_ = round_down(first_lsn, descriptors_per_sector);
+  last_intact_lsn_ = 0;
+  last_mark_position_ = 0;
 }
 
 JournalReader::DescriptorLookup RingReader::find_descriptor(Lsn lsn) {
-  for (; first_entry_lsn_ < lsn && !entries_.empty(); ++first_entry_lsn_) {
+  while (!entries_.empty() && entries_.front().descriptor.lsn < lsn) {
     entries_.pop_front();
   }
-  const uint64_t gap_entry_count =
-      std::min(max_gap_entry_count, port_.get_layout().journal_record_capacity);
-  if (get_scan_lsn() >= std::max(last_intact_lsn_, evidence_->get_commit_lsn()) + gap_entry_count) {
-    return entries_.empty() ? DescriptorLookup() : entries_.front();
-  }
-  if (!entries_.empty() &&
-      (entries_.front().finding != Finding::absent || evidence_->is_committed(lsn))) {
+  if (!entries_.empty() && entries_.front().descriptor.lsn == lsn) {
     return entries_.front();
+  }
+  if (scan_lsn_ >= get_scan_end_lsn() || (lsn < scan_lsn_ && evidence_->is_committed(lsn))) {
+    return {.finding = Finding::absent};
   }
   read_descriptors();
   return {.finding = Finding::pending};
+}
+
+// Descriptors overwrite each mark that the log reaches, so a remaining one is past its end. Without
+// one, a gap of any length may be damage, and the whole ring is read.
+Lsn RingReader::get_scan_end_lsn() const {
+  const uint64_t capacity = port_.get_layout().journal_record_capacity;
+  const Lsn last_lsn = std::max(last_intact_lsn_, evidence_->get_commit_lsn());
+  if (last_mark_position_ > last_lsn) {
+    return last_lsn + std::min(max_gap_entry_count, capacity);
+  }
+  return last_lsn + (last_intact_lsn_ == 0 ? std::min(unused_entry_count, capacity) : capacity);
 }
 
 JournalReader::CopyLocation RingReader::locate_copy(const RecordDescriptor& descriptor,
@@ -49,7 +60,7 @@ void RingReader::read_descriptors() {
     return;
   }
   const VolumeLayout& layout = port_.get_layout();
-  const Lsn first_lsn = get_scan_lsn();
+  const Lsn first_lsn = scan_lsn_;
   const uint64_t count_before_wrap =
       layout.journal_record_capacity - first_lsn % layout.journal_record_capacity;
   const uint64_t entry_count = first_lsn < single_sector_end_lsn_
@@ -66,7 +77,7 @@ void RingReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes dat
     return;
   }
   // The positions differ if start_scan was called during the read.
-  if (submitted_lsn_ == get_scan_lsn()) {
+  if (submitted_lsn_ == scan_lsn_) {
     add_entries(status, data);
   }
   submitted_lsn_.reset();
@@ -75,14 +86,23 @@ void RingReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes dat
 void RingReader::add_entries(DriveStatus status, Bytes data) {
   if (status == DriveStatus::ok) {
     while (const auto entry = take_struct<RecordDescriptor>(data)) {
-      entries_.push_back({.finding = classify_entry(*entry, get_scan_lsn()), .descriptor = *entry});
+      add_entry(classify_entry(*entry, scan_lsn_), *entry);
     }
   } else if (status != DriveStatus::media_error) {
     retry_time_ = port_.get_time() + drive_retry_delay;
-  } else if (get_scan_lsn() < single_sector_end_lsn_) {
-    entries_.insert(entries_.end(), descriptors_per_sector, {.finding = Finding::corrupt});
+  } else if (scan_lsn_ < single_sector_end_lsn_) {
+    for (uint32_t index = 0; index < descriptors_per_sector; ++index) {
+      add_entry(Finding::corrupt, {});
+    }
   } else {
-    single_sector_end_lsn_ = get_scan_lsn() + chunk_entry_count;
+    single_sector_end_lsn_ = scan_lsn_ + chunk_entry_count;
+  }
+}
+
+void RingReader::add_entry(Finding finding, RecordDescriptor descriptor) {
+  descriptor.lsn = scan_lsn_++;
+  if (finding != Finding::absent) {
+    entries_.push_back({.finding = finding, .descriptor = descriptor});
   }
 }
 
@@ -96,6 +116,7 @@ Finding RingReader::classify_entry(const RecordDescriptor& entry, Lsn position) 
   }
   if (is_commit_mark(entry, volume_id, position)) {
     evidence_->add_commit_mark(entry.epoch, entry.get_known_commit_lsn());
+    last_mark_position_ = position;
     return Finding::absent;
   }
   // A sector is written atomically, so a descriptor with a wrong checksum is never torn.

@@ -17,15 +17,17 @@ class RingReader final : public JournalReader {
  private:
   CopyLocation locate_copy(const RecordDescriptor& descriptor, size_t copy_index) override;
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
-  Lsn get_scan_lsn() const { return first_entry_lsn_ + entries_.size(); }
+  Lsn get_scan_end_lsn() const;
   void read_descriptors();
   void add_entries(DriveStatus status, Bytes data);
+  void add_entry(Finding finding, RecordDescriptor descriptor);
   Finding classify_entry(const RecordDescriptor& entry, Lsn position);
 
   DrivePort port_;
-  std::deque<DescriptorLookup> entries_;  // Consecutive positions, from first_entry_lsn_.
-  Lsn first_entry_lsn_ = 0;
+  std::deque<DescriptorLookup> entries_;  // Those that are not `absent`. The LSN is the position.
+  Lsn scan_lsn_ = 0;                      // The first position that has not been read.
   Lsn last_intact_lsn_ = 0;
+  Lsn last_mark_position_ = 0;
   std::optional<Lsn> submitted_lsn_;  // The first position of the descriptor read in flight.
   Lsn single_sector_end_lsn_ = 0;     // A larger read below this position had a media error.
   TimePoint retry_time_ = TimePoint::min();
