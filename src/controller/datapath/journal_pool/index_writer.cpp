@@ -38,6 +38,11 @@ bool IndexWriter::write_indexes(bool repeats_failed_writes) {
 void IndexWriter::write_index(Segment& segment) {
   Segment::Appends& appends = segment.appends;
   std::span<const IndexEntry> entries = segment.unindexed_entries;
+  if (appends.has_index_write_failed) {
+    // A power loss can leave blocks of both attempts, so each block must list the same entries.
+    entries = entries.first(appends.submitted_entry_count);
+  }
+  appends.submitted_entry_count = 0;
   const uint64_t block_count =
       std::max<uint64_t>(divide_round_up(entries.size(), IndexBlock::max_entry_count), 1);
   CHECK_LE(appends.index_offset + block_count * sector_bytes, index_bytes_);
@@ -53,14 +58,15 @@ void IndexWriter::write_index(Segment& segment) {
       block.data_offsets[block.entry_count] = entries.front().data_offset;
       entries = entries.subspan(1);
     }
+    appends.submitted_entry_count += block.entry_count;
     appends.is_seal_submitted = segment.state == Segment::State::closed &&
-                                appends.uncounted_record_count == 0 && entries.empty();
+                                appends.uncounted_record_count == 0 &&
+                                appends.submitted_entry_count == segment.unindexed_entries.size();
     block.is_seal = appends.is_seal_submitted ? 1 : 0;
     update_checksum(block, segment.nonce,
                     appends.index_offset + appends.submitted_block_count * sector_bytes);
     std::memcpy(output.data(), &block, sizeof(block));
     ++appends.submitted_block_count;
-    appends.submitted_entry_count += block.entry_count;
   }
 }
 
@@ -69,14 +75,17 @@ void IndexWriter::on_drive_completion(uint64_t segment_index, DriveStatus status
   Segment::Appends& appends = segment.appends;
   std::vector<IndexEntry>& entries = segment.unindexed_entries;
   appends.has_index_write_failed = status != DriveStatus::ok;
-  on_write_(segment, std::span(entries).first(appends.submitted_entry_count), status);
+  // A failure also holds up the entries that follow the submitted ones.
+  on_write_(segment,
+            std::span(entries).first(status == DriveStatus::ok ? appends.submitted_entry_count
+                                                               : entries.size()),
+            status);
   if (status == DriveStatus::ok) {
     entries.erase(entries.begin(), entries.begin() + appends.submitted_entry_count);
     appends.index_offset += appends.submitted_block_count * sector_bytes;
     appends.needs_seal = !appends.is_seal_submitted;
   }
   appends.submitted_block_count = 0;
-  appends.submitted_entry_count = 0;
 }
 
 }  // namespace dyad

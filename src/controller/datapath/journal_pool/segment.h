@@ -53,7 +53,7 @@ struct Segment {
     uint32_t index_offset = sector_bytes;
     uint32_t uncounted_record_count = 0;
     uint32_t submitted_block_count = 0;  // Of the index write in flight.
-    uint32_t submitted_entry_count = 0;
+    uint32_t submitted_entry_count = 0;  // Of the last index write.
     bool is_seal_submitted = false;
     bool needs_seal = false;
     bool has_index_write_failed = false;  // The last one.

@@ -330,6 +330,24 @@ TEST_F(JournalPoolTest, CachedRecordAboveAGapShowsThatTheGapWasCommitted) {
   EXPECT_EQ(log_.get_last_lsn(), 5);
 }
 
+TEST_F(JournalPoolTest, RepeatedIndexWriteListsTheSameEntries) {
+  Segment segment{.location = first_segment, .state = Segment::State::active};
+  std::vector<size_t> entry_counts;
+  ++assignment_.halves[0].epoch;  // The enclosure rejects each write.
+  IndexWriter writer(foreground_, assignment_, {&segment, 1},
+                     [&](Segment&, std::span<IndexEntry> entries, DriveStatus status) {
+                       EXPECT_NE(status, DriveStatus::ok);
+                       entry_counts.push_back(entries.size());
+                     });
+  for (Lsn lsn = 1; lsn < 100 && entry_counts.size() < 2; ++lsn) {
+    segment.unindexed_entries.push_back({.descriptor = make_record(lsn, 0).descriptor});
+    writer.write_indexes(/*repeats_failed_writes=*/true);
+    fixture_.environment.run_for(fuzz::round_trip_duration);
+  }
+  ASSERT_EQ(entry_counts.size(), 2);
+  EXPECT_EQ(entry_counts[1], entry_counts[0]);
+}
+
 TEST_F(JournalPoolTest, DataInTheFormOfAGroupIsNotReplayed) {
   store_group(sector_bytes, 1);
   store_group(2 * sector_bytes + page_bytes, 2, /*nonce=*/stored_nonce + 1);
