@@ -10,7 +10,10 @@ The reserve had `cache_size` bytes, but a block can also allocate a block of the
 ## Fix
 
 The reserve grows to four times `cache_size` once that takes at most half of the available space. Demanding that size always was rejected:
-a small file system would get no reserve, or lose most of its space to it, and writes would need four times the space to resume.
+a small file system would get no reserve, or lose most of its space to it.
+
+A first version let writes resume as soon as the small reserve fitted. The freed space itself satisfied that, so new writes used it up.
+They now wait until the released size fits again.
 
 ## Test
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/base/bytes.h"
 #include "common/base/check.h"
@@ -41,8 +42,9 @@ FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint n
     allocated_bytes_ = 0;
     is_exhausted_ = false;
   } else if (allocated_bytes_ == 0) {
-    if (free_bytes >= reserve_bytes + 2 * min_free_bytes) {
-      allocate_file(reserve_bytes);
+    const uint64_t required_bytes = std::max(reserve_bytes, is_exhausted_ ? released_bytes_ : 0);
+    if (free_bytes >= required_bytes + 2 * min_free_bytes) {
+      allocate_file(required_bytes);
     }
   } else if (is_exhausted_) {
     if (now >= release_time_) {
@@ -50,7 +52,7 @@ FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint n
     }
   } else if (free_bytes < min_free_bytes) {
     log_error("the drives' file system is full: new writes wait until {} bytes are free",
-              reserve_bytes + 2 * min_free_bytes);
+              allocated_bytes_ + 2 * min_free_bytes);
     is_exhausted_ = true;
     release_time_ = now + release_delay;
   } else if (const uint64_t full_bytes = full_reserve_multiple * reserve_bytes;
@@ -79,7 +81,7 @@ void SpaceReserve::allocate_file(uint64_t reserve_bytes) {
 
 void SpaceReserve::free_file() {
   if (::ftruncate(file_.get(), 0) == 0) {
-    allocated_bytes_ = 0;
+    released_bytes_ = std::exchange(allocated_bytes_, 0);
   }
 }
 

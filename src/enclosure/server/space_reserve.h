@@ -32,6 +32,8 @@ class SpaceReserve {
   const FileDescriptor directory_;
   FileDescriptor file_;
   uint64_t allocated_bytes_ = 0;
+  // Writes resume only once this much fits again, or they would use up what was freed for destage.
+  uint64_t released_bytes_ = 0;
   bool is_exhausted_ = false;
   TimePoint release_time_;
 };
