@@ -129,5 +129,54 @@ TEST_F(DriveOutageTest, BadCopyOfAMapNodeIsRewritten) {
   EXPECT_OK(workload.stop_and_verify());
 }
 
+// Without a battery, volume 1's destage waits for a bad block.
+class BadBlockStallTest : public testing::Test, protected HomeScenario {
+ protected:
+  static ArrayOptions make_options() {
+    ArrayOptions options = make_home_options(3, {.size_bytes = 16 * mib});
+    for (ControllerNodeOptions& controller : options.controllers) {
+      controller.battery_backed = false;
+    }
+    return options;
+  }
+
+  BadBlockStallTest() : HomeScenario(make_options()) {}
+
+  void SetUp() override {
+    ASSERT_OK(write_home(tested_block));
+    const DriveRange range = faults.locate_page(tested_block);
+    StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
+    storage_faults.unreadable_extent = {range.offset_bytes, range.length_bytes};
+    storage_faults.unreadable_drive_index = range.drive_index;
+    ASSERT_OK(run_sector_io(OperationType::write, 3));
+    ASSERT_OK(array.wait_for_message("destage waits until the block"));
+  }
+
+  // Another host submits it, so that it does not share a queue with the requests that wait.
+  StatusOr<history::WriteId> run_block_io(OperationType type, BlockAddress block) {
+    return array.run_io({type, block.volume_id, block.block_index * page_bytes}, 1);
+  }
+};
+
+TEST_F(BadBlockStallTest, DiscardAndOverwritePassTheWritesThatWait) {
+  uint64_t block_index = 100;
+  while (array.write_block({1, block_index}).ok()) {
+    ASSERT_LT(++block_index, 4000);
+  }
+  EXPECT_OK(run_block_io(OperationType::deallocate, {1, 50}));
+  const Lsn checkpoint_lsn = array.get_reservation(1).marker;
+  ASSERT_OK(run_block_io(OperationType::write, tested_block));
+  EXPECT_OK(array.wait_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }));
+}
+
+TEST_F(BadBlockStallTest, DiscardsLeaveJournalSpaceForOtherVolumes) {
+  for (uint64_t index = 100; run_block_io(OperationType::deallocate, {1, index}).ok(); ++index) {
+    for (int count = 0; count < 16; ++count) {
+      ASSERT_OK(array.run_io({OperationType::write, 3, 0, 16 * kib}));
+    }
+  }
+  EXPECT_OK(array.write_block({.volume_id = 3}));
+}
+
 }  // namespace
 }  // namespace dyad::sim

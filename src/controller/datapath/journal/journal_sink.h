@@ -26,6 +26,7 @@ class JournalSink {
   virtual bool has_space(Lsn last_lsn, bool is_checkpoint_stalled) const = 0;
   // Returns whether little is left of journal space that volumes share. Destage is then freeing it.
   virtual bool is_shared_space_low() const { return false; }
+  virtual bool is_shared_space_half_used() const { return false; }
 
   // Submits new records. Returns whether some are left for a later call, or are unmarked.
   virtual bool poll() = 0;

@@ -38,6 +38,9 @@ class PoolSink final : public JournalSink {
     return !pool_.is_full() &&
            !(is_checkpoint_stalled && pool_.get_allocator().has_excess_segments());
   }
+  bool is_shared_space_half_used() const override {
+    return pool_.get_allocator().is_over_half_full();
+  }
   bool is_shared_space_low() const override {
     return pool_.get_allocator().is_over_three_quarters_full();
   }

@@ -42,6 +42,7 @@ class SegmentAllocator : private DriveCompletionHandler {
     return closed_.size() + unscanned_count_ + active_count_ == segments_.size();
   }
   bool has_excess_segments() const { return closed_.size() > get_retained_count(); }
+  bool is_over_half_full() const { return closed_.size() > get_scanned_count() / 2; }
   bool is_over_three_quarters_full() const { return closed_.size() > get_scanned_count() * 3 / 4; }
   bool has_unscanned_segments() const { return unscanned_count_ > 0; }
   // Returns the LSN up to which the volume's checkpoint would help to free the oldest segments.

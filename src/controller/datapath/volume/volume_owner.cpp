@@ -10,6 +10,14 @@ namespace {
 // this much longer, and destages new records at once.
 constexpr Duration stall_check_duration = 500ms;
 
+// Overwriting an unreadable record or block is what lets the checkpoint pass it.
+bool overlaps_record(const IoRequest& request, const CachedRecord* record) {
+  return record != nullptr &&
+         PageRange{request.offset_bytes / page_bytes,
+                   divide_round_up(request.offset_bytes + request.length_bytes, page_bytes)}
+             .contains(record->descriptor.page_index);
+}
+
 }  // namespace
 
 VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
@@ -279,10 +287,14 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
   if (journal_->is_active() && !journal_->get_sink().is_ready()) {
     return false;
   }
-  // A discard, or a write over a record that lacks its data, may end the stall.
-  const bool prolongs_stall = (destager_.is_stalled() || loader_.has_failed_load()) &&
-                              get_class(request) != RequestClass::zero &&
-                              !loader_.is_loading_range(request.offset_bytes, request.length_bytes);
+  // Any discard may end the stall, but each keeps its segment, so they leave space for other
+  // volumes.
+  const bool prolongs_stall =
+      (destager_.is_stalled() || loader_.has_failed_load()) &&
+      (get_class(request) != RequestClass::zero ||
+       (is_journaling() && journal_->get_sink().is_shared_space_half_used())) &&
+      !loader_.is_loading_range(request.offset_bytes, request.length_bytes) &&
+      !overlaps_record(request, destager_.find_unreadable_record());
   if (journal_->is_active() && !journal_->get_sink().has_space(last_lsn, prolongs_stall)) {
     shard_.conditions.report_condition(ConditionLog::journal_full, request.volume_id,
                                        shard_.reactor.get_time());
@@ -299,8 +311,8 @@ bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
   if (!destager_.is_stalled() && !destager_.is_delayed() && !may_stall) {
     return false;
   }
-  // Overwriting an unreadable record is what lets the checkpoint pass it.
-  return !loader_.is_loading_range(request.offset_bytes, request.length_bytes);
+  return !loader_.is_loading_range(request.offset_bytes, request.length_bytes) &&
+         !overlaps_record(request, destager_.find_unreadable_record());
 }
 
 bool VolumeOwner::reserve_cache_space(size_t record_count) {
