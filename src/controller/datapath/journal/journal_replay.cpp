@@ -105,6 +105,7 @@ bool JournalReplay::find_next_record() {
   } else if (const CachedRecord* cached = log_.find_record(lsn);
              cached != nullptr && evidence.add_descriptor(cached->descriptor)) {
     found_records_.push_back(cached->descriptor);
+    last_unjournaled_lsn_ = evidence.is_damaged(lsn, finding) ? lsn : last_unjournaled_lsn_;
   } else if (evidence.is_damaged(lsn, finding)) {
     note_damage(lsn);
   } else {

@@ -47,6 +47,8 @@ class JournalReplay {
 
   bool is_waiting_for_frame() const { return !deferred_records_.empty(); }
 
+  // Returns the last LSN whose descriptor the journal has lost and the cache has, or 0.
+  Lsn get_last_unjournaled_lsn() const { return last_unjournaled_lsn_; }
   // Returns the first LSN that was found damaged, or 0.
   Lsn get_damaged_lsn() const { return damaged_lsn_; }
   uint64_t get_damaged_record_count() const { return damaged_record_count_; }
@@ -85,6 +87,7 @@ class JournalReplay {
   std::set<Lsn> loading_lsns_;
   std::deque<DeferredRecord> deferred_records_;  // They wait for frames, and all steps for them.
   bool has_lacked_frame_ = false;
+  Lsn last_unjournaled_lsn_ = 0;
   Lsn damaged_lsn_ = 0;
   uint64_t damaged_record_count_ = 0;
   uint32_t slice_cost_ = 0;

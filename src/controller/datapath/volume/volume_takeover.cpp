@@ -136,7 +136,8 @@ void VolumeTakeover::complete_replay() {
 void VolumeTakeover::postpone_replay() {
   // Later records that the cache kept take space beside those that they supersede. Without them,
   // a replay passes only through states that fitted the old owner's cache.
-  discard_lsn_ = std::max(log_.get_complete_lsn(), assignment_.record.journal_start_lsn - 1);
+  discard_lsn_ = std::max({log_.get_complete_lsn(), assignment_.record.journal_start_lsn - 1,
+                           replay_->get_last_unjournaled_lsn()});
   slice_timer_->start({});
   retry_time_ = shard_.reactor.get_time() + drive_retry_delay;
 }
