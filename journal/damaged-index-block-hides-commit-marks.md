@@ -9,12 +9,18 @@ The scan of an index ended at its first invalid block.
 
 ## Fix
 
-It ends at a read of 32 KiB that has no valid block. The groups are still scanned from the first invalid block on.
+The first fix ended it at a read of 32 KiB with no valid block, which one unreadable sector still caused. It now ends only at the index's end, or at a seal
+with no gap before it. The groups are still scanned from the first invalid block on.
 
-## Test
+An index with a gap no longer excuses unreadable groups. While an index is unreadable, wrong data in its segment counts as damaged, not torn.
 
-`DamagedIndexBlockHidesNeitherItsGroupsNorLaterBlocks`.
+Not fixed: a destroyed last group header whose index is unreadable looks like the end of the log. To wait in that case would
+let any failed drive keep volumes offline.
+
+## Tests
+
+`DamagedIndexBlockHidesNeitherItsGroupsNorLaterBlocks`, `CommitMarkIsFoundAfterAnIndexGapOfAnyLength` and `DamagedDataIsNotTornWhileItsIndexIsUnreadable`.
 
 ## Cost
 
-At most one more read for each unsealed segment.
+Up to 15 more reads of 32 KiB for each unsealed segment. If a power loss tears a write and its index's drive fails too, the volume waits for that drive.

@@ -11,6 +11,9 @@ An unreadable segment counted as damage only above the cache's last record. A re
 
 It counts at the first uncommitted LSN that the cache lacks.
 
-## Test
+A replay also takes the cache's last descriptor as evidence of what was committed. That covers the same gap where a segment or a ring
+is destroyed and not unreadable. The gap alone is no evidence, because a replay that is killed while it loads a torn tail leaves one too.
 
-`UnreadableSegmentMayFillAGapInTheCache`.
+## Tests
+
+`UnreadableSegmentMayFillAGapInTheCache` and `CachedRecordAboveAGapShowsThatTheGapWasCommitted`.
