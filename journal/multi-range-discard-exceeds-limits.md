@@ -11,14 +11,16 @@ Each range is one volume request, and waits for its commit before the next start
 
 ## Fix
 
-Identify advertises one range for each command. Linux takes that as its `max_discard_segments`, and its commands then
+Identify advertises two ranges for each command. Linux takes that as its `max_discard_segments`, and its commands then
 commit together.
 
 ## Test
 
-`DeallocateOfTheAdvertisedRangeCountTakesOneCommit`.
+`DeallocateOfTheAdvertisedRangeCountTakesTwoCommits`.
 
 ## Cost, alternatives and limits
 
 A command that has more ranges, and every UNMAP, still takes one commit for each. Submitting them together needs several
 volume requests for one command in both front ends, which is not built.
+
+The first attempt advertised one range. A review by reading found that older Linux kernels then fail merged discards.

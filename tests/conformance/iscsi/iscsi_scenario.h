@@ -17,7 +17,8 @@ class IscsiScenario : public IdleScenario {
   static constexpr std::byte first_value{0x11};
   static constexpr std::byte second_value{0x22};
 
-  explicit IscsiScenario(ArrayOptions options = make_options()) : IdleScenario(std::move(options)) {
+  IscsiScenario() : IscsiScenario(make_options()) {}
+  explicit IscsiScenario(ArrayOptions options) : IdleScenario(std::move(options)) {
     EXPECT_OK(administrator.wait_for_result(administrator.submit_edit(
         "enable iSCSI", [this](wire::ArrayConfig& config) { return enable_iscsi(config); })));
     clear_attentions();

@@ -11,8 +11,8 @@ namespace {
 constexpr std::string_view model_name = "Dyad";
 
 // The ranges of one Dataset Management command take one commit each, in sequence. So hosts are
-// asked to send each range in its own command, and those commit together.
-constexpr uint8_t preferred_range_count = 1;
+// asked to send few. With a limit of 1, older Linux kernels fail merged discards.
+constexpr uint8_t preferred_range_count = 2;
 
 std::string format_serial_number(const Uuid& array_uuid) {
   std::string text;

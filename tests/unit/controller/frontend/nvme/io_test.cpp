@@ -66,13 +66,13 @@ TEST_F(NvmeIo, DeallocateAndWriteZeroesClearOnlyTheirRanges) {
   EXPECT_EQ(host_.read_data(1, 0, 8192), expected);
 }
 
-TEST_F(NvmeIo, DeallocateOfTheAdvertisedRangeCountTakesOneCommit) {
+TEST_F(NvmeIo, DeallocateOfTheAdvertisedRangeCountTakesTwoCommits) {
   const Response limits =
       host_.admin.execute_command(make_identify(IdentifyCns::command_set_controller));
   const std::vector ranges(load_struct<NvmControllerLimits>(limits.data).dmrl,
                            DatasetRange{.block_count = 1});
   EXPECT_EQ(deallocate_ranges(ranges), CommandStatus::success);
-  EXPECT_EQ(target_.volumes.get_submit_count(), 1);
+  EXPECT_EQ(target_.volumes.get_submit_count(), 2);
 }
 
 TEST_F(NvmeIo, PartlyDoneDeallocateGetsNoReservationConflict) {
