@@ -31,7 +31,8 @@ Withdrawing the announcement whenever the conversion is blocked would also resto
 
 ## Tests
 
-The three `FormatChange.*SurvivesAPowerLoss` tests and `WithdrawnRollbackKeepsTheDataOfAVolumeCreatedDuringIt`, which were not run on
+The three `FormatChange.*SurvivesAPowerLoss` tests, `PauseAfterAnyTransactionOfARollbackRestoresTheJournal` and
+`WithdrawnRollbackKeepsTheDataOfAVolumeCreatedDuringIt`, which were not run on
 the old code. The original reproduction passes on real processes.
 
 ## Cost

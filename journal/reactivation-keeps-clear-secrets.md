@@ -18,7 +18,7 @@ store cannot record that it is due without a new format. That run erases the fre
 
 ## Tests
 
-The two cases of `SecretErasureTest`, which were not run on the old code.
+The two cases of `SecretErasureTest`, which were not run on the old code. The original reproduction passes on installed machines.
 
 ## Cost
 

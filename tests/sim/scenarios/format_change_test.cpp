@@ -199,6 +199,27 @@ TEST(FormatChange, DowngradePausedAtLowerFormatSurvivesAPowerLoss) {
   scenario.expect_write_survives_power_loss();
 }
 
+TEST(FormatChange, PauseAfterAnyTransactionOfARollbackRestoresTheJournal) {
+  for (uint64_t commit_count = 1; !HasFailure(); ++commit_count) {
+    SCOPED_TRACE(fmt::format("commit_count={}", commit_count));
+    FormatScenario scenario(/*seed=*/commit_count);
+    Administrator& administrator = scenario.administrator;
+    ASSERT_OK(scenario.complete_command(administrator.start_activation()));
+    scenario.workload.start_burst(50);
+    administrator.start_rollback();
+    scenario.run_commits(commit_count);
+    ASSERT_OK(administrator.wait_for_result(administrator.pause_upgrade()));
+    if (scenario.get_format_level() == 2) {
+      break;
+    }
+    ASSERT_OK(scenario.wait_for_power_loss_protection());
+    scenario.expect_write_survives_power_loss();
+    ASSERT_OK(scenario.complete_command(administrator.resume_upgrade()));
+    EXPECT_TRUE(scenario.do_both_run(factory_version));
+    EXPECT_OK(scenario.verify_and_heal());
+  }
+}
+
 TEST(FormatChange, BlockedRollbackSurvivesAPowerLoss) {
   FormatScenario scenario;
   ASSERT_OK(scenario.start_blocked_rollback());
