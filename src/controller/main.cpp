@@ -221,8 +221,10 @@ Status run_controller(const std::string& config_path,
   const auto has_live_cache = [&, was_live_at_boot = medium->get_storage().is_live()] {
     return controller->get_cache_file() ? medium->is_live() : was_live_at_boot;
   };
+  bool does_next_image_need_saved_cache = false;
   const auto restart_controller = [&] {
     if (has_live_cache() && !uses_live_cache(*attached_control_plane)) {
+      does_next_image_need_saved_cache = true;
       stop_orderly("a restart after the format level was lowered", restart_exit_code);
     } else {
       exit_process(absl::AbortedError("booting another image"));
@@ -334,7 +336,8 @@ Status run_controller(const std::string& config_path,
       },
       *platform);
   const Status cause = boot_failure.ok() ? close_status : boot_failure;
-  if (!cause.ok() && !is_decoding_error(cause)) {
+  // A retry exits with restart_exit_code, on which the supervisor would boot the next image.
+  if (!cause.ok() && !is_decoding_error(cause) && !does_next_image_need_saved_cache) {
     retry_boot(cause);
   }
   exit_process(cause, exit_code);
