@@ -45,10 +45,10 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
               cache_monitor_->receive_reply(reply);
             }
             record_round_trip(heartbeat_confirmation_sequence_, reply.generation);
-            // The loop would learn it only after the slow thread has answered.
+            // The loop would learn it only after several iterations of a slow thread.
             if (heartbeats_.get_partner_report().fenced_boot_id() ==
                 options_.shard_options.access.boot_id) {
-              options_.on_exit(absl::AbortedError("fenced: an I/O thread was too slow"));
+              options_.on_exit(absl::AbortedError("fenced: the partner reports its takeover"));
             }
           }),
       tick_timer_(reactor.create_timer([this] { tick(); })) {
@@ -246,13 +246,21 @@ Task<> Coordinator::commit_setup() {
 Task<Status> Coordinator::commit_transition(const Transition& transition) {
   const TimePoint start_time = reactor_.get_time();
   feed_.note_transaction_start();
+  const BootId partner_boot_id = heartbeats_.get_partner_report().boot_id();
+  const bool fences_partner =
+      std::ranges::any_of(store_.get_state().volumes, [&](const auto& entry) {
+        const auto update = transition.transaction.updates.find(entry.first);
+        return entry.second.is_held_by(partner_boot_id) &&
+               update != transition.transaction.updates.end() &&
+               update->second.holder_boot_id != partner_boot_id;
+      });
   const Status status = co_await store_.commit_transaction(transition.transaction);
   if (status.ok()) {
     if (transition.volume_counts[Transition::handed_over] > 0) {
       notification_delay_.note_handover(store_.get_state().generation);
     }
-    if (transition.volume_counts[Transition::fenced] > 0) {
-      fenced_boot_id_ = detector_.get_starved_boot_id();
+    if (fences_partner) {
+      fenced_boot_id_ = partner_boot_id;
     }
     adopt_new_state();
     log_info("generation {}: {}, stored in {:.2f} ms", store_.get_state().generation,

@@ -84,6 +84,14 @@ TEST(CoordinatorWait, DrainedControllerTakesOverOnlyFromAnOwnerWithNoHostPath) {
   EXPECT_OK(array.wait_until([&] { return scenario.are_all_volumes_on(Slot::b); }, 8s));
 }
 
+TEST(CoordinatorWait, FencedControllerWithASlowControlThreadExitsWithinThePauseLimit) {
+  IdleScenario scenario({});
+  scenario.array.get_simulation().record_fault("starve reactor 0 of a");
+  scenario.a.get_process()->get_reactor(0).set_slowdown(650ms);
+  ASSERT_OK(scenario.array.wait_for_message("recovered="));
+  EXPECT_OK(scenario.array.wait_for_message("controller a exits", 2s));
+}
+
 TEST(CoordinatorWait, ConfirmationsDoNotAgeTheStoredCacheSequence) {
   IdleScenario scenario({.enclosure = {.max_storage_delay = 400ms}});
   SimulatedArray& array = scenario.array;
