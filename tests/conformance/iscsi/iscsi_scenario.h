@@ -80,8 +80,8 @@ class IscsiScenario : public IdleScenario {
     return read.data.at(0);
   }
 
-  ScriptedIscsiHost host{array, get_iqn(0), 0};
-  ScriptedIscsiHost other_host{array, get_iqn(1), 0};
+  ScriptedIscsiHost host{array, array.get_hosts()[0].get_machine(), get_iqn(0), 0};
+  ScriptedIscsiHost other_host{array, array.get_hosts()[1].get_machine(), get_iqn(1), 0};
 
  private:
   static std::string get_iqn(int host_index) {

@@ -85,8 +85,9 @@ const Exchange& ScriptedNvmeHost::submit_command(Slot slot, size_t queue_id, nvm
   return exchange;
 }
 
-ScriptedIscsiHost::ScriptedIscsiHost(SimulatedArray& array, const std::string& iqn, uint32_t lun)
-    : lun_(lun), process_(array.get_network(), array.get_network().add_machine(iqn, 1h), {}) {
+ScriptedIscsiHost::ScriptedIscsiHost(SimulatedArray& array, Machine& machine,
+                                     const std::string& iqn, uint32_t lun)
+    : lun_(lun), process_(array.get_network(), machine, {}) {
   for (const Slot slot : all_slots) {
     const Endpoint portal{array.get_controller(slot).get_machine().address, scripted_iscsi_port};
     sessions_.emplace_back(

@@ -61,7 +61,10 @@ class ScriptedNvmeHost final : public ScriptedHost {
 
 class ScriptedIscsiHost final : public ScriptedHost {
  public:
-  ScriptedIscsiHost(SimulatedArray& array, const std::string& iqn, uint32_t lun);
+  ScriptedIscsiHost(SimulatedArray& array, const std::string& iqn, uint32_t lun)
+      : ScriptedIscsiHost(array, array.get_network().add_machine(iqn, 1h), iqn, lun) {}
+  // On the machine of one of the array's hosts, it shares the faults of that host's links.
+  ScriptedIscsiHost(SimulatedArray& array, Machine& machine, const std::string& iqn, uint32_t lun);
 
   const Exchange& write_block(Slot slot, uint64_t block_index, std::byte value) override;
   const Exchange& register_key(Slot slot, uint64_t key) override;
