@@ -91,9 +91,10 @@ class JournalPoolTest : public testing::Test {
   }
 
   void scan_pool() {
-    reader_.emplace(*pool_, foreground_, log_, [] {});
+    is_scan_complete_ = false;
+    reader_.emplace(*pool_, foreground_, log_, [this] { is_scan_complete_ = true; });
     reader_->start_scan(1, JournalEvidence(fixture_.assignment.record, 0));
-    ASSERT_TRUE(run_until([&] { return reader_->find_descriptor(1).finding != Finding::pending; }));
+    ASSERT_TRUE(run_until([&] { return is_scan_complete_; }));
   }
 
   JournalReplay::State run_replay(JournalReplay& replay) {
@@ -160,6 +161,7 @@ class JournalPoolTest : public testing::Test {
   std::optional<PoolReader> reader_;
   Lsn checkpoint_lsn_ = 0;
   bool writes_indexes_ = true;
+  bool is_scan_complete_ = false;
   uint32_t step_count_ = 0;
 };
 
@@ -337,7 +339,9 @@ TEST_F(JournalPoolTest, RepeatedIndexWriteListsTheSameEntries) {
   IndexWriter writer(foreground_, assignment_, {&segment, 1},
                      [&](Segment&, std::span<IndexEntry> entries, DriveStatus status) {
                        EXPECT_NE(status, DriveStatus::ok);
-                       entry_counts.push_back(entries.size());
+                       // The later entries wait for this index too.
+                       EXPECT_EQ(entries.size(), segment.unindexed_entries.size());
+                       entry_counts.push_back(segment.appends.submitted_entry_count);
                      });
   for (Lsn lsn = 1; lsn < 100 && entry_counts.size() < 2; ++lsn) {
     segment.unindexed_entries.push_back({.descriptor = make_record(lsn, 0).descriptor});
