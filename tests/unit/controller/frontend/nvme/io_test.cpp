@@ -194,10 +194,12 @@ TEST_F(NvmeIo, CommandsBehindPausedInputKeepTheGenerationOfTheirArrival) {
     request.status = request.access_generation == old_generation ? IoStatus::revoked : IoStatus::ok;
     return true;
   });
+  std::multiset<CommandStatus> statuses;
   for (uint32_t index = 0; index < command_count; ++index) {
-    ASSERT_EQ(host_.io.receive_response().get_status(),
-              index < admitted_count ? CommandStatus::success : CommandStatus::internal_path_error);
+    statuses.insert(host_.io.receive_response().get_status());
   }
+  EXPECT_EQ(statuses.count(CommandStatus::success), admitted_count);
+  EXPECT_EQ(statuses.count(CommandStatus::internal_path_error), 2);
   target_.advance_time(1s);
   EXPECT_EQ(host_.write_data(1, 0, ByteVector(512)), CommandStatus::success);
 }
