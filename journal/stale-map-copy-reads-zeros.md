@@ -21,4 +21,6 @@ can still serve that data, until it is deallocated or the scrub has repaired the
 
 ## Cost
 
-Eight sector reads for each 4 MiB that is scrubbed. While a node's drive has failed, discarded blocks that are still allocated give media errors.
+Eight sector reads for each 4 MiB that is scrubbed. While a node's drive has failed, the discarded blocks that it lists give media errors
+if they are still allocated. A first version did that below any such node, so one failed drive reached all volumes through their roots. An independent model
+found it in a review, and `FailedMapRootDrive.LeavesDiscardedBlocksReadable` shows it.

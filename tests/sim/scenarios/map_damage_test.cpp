@@ -43,6 +43,27 @@ TEST_F(StaleMapCopyTest, IsRepairedByTheScrub) {
   EXPECT_EQ(array.read_block(tested_block).value(), write_id);
 }
 
+TEST(FailedMapRootDrive, LeavesDiscardedBlocksReadable) {
+  HomeScenario scenario;
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.write_home(tested_block));
+  StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
+  storage_faults.extra_deallocation_delay = 1h;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
+  ASSERT_OK(scenario.wait_until_destaged());
+
+  scenario.a.kill();
+  scenario.b.kill();
+  array.get_enclosure().kill();
+  array.heal();
+  storage_faults.failed_drive_index =
+      scenario.faults.locate_node(tested_block, map_root.level, 1).drive_index;
+  scenario.faults.allow_loss(tested_block);
+  ASSERT_OK(array.poll_until([&] { return array.is_redundant(); }, 10s));
+  EXPECT_EQ(array.read_block(tested_block).value(), history::zero_contents);
+  EXPECT_FALSE(scenario.is_deallocated(tested_block));
+}
+
 TEST(ZeroedMapRoot, KeepsDiscardsAndChecksums) {
   HomeScenario scenario;
   SimulatedArray& array = scenario.array;

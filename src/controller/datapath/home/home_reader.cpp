@@ -28,6 +28,13 @@ size_t count_pages(const MapPath& path, PageRange pages, bool (*is_counted)(Page
   return count;
 }
 
+// The unreadable copy of a node may list a later write, so the drive's data must confirm the zeros.
+// A discarded page normally has data, so it is trusted if both copies of its own node agree.
+bool needs_zero_confirmation(const MapPath& path, PageState state) {
+  return state == PageState::discarded ? path.get_last_sector().has_unreadable_copy
+                                       : state == PageState::zero && path.may_be_stale();
+}
+
 uint64_t get_chunk_bytes(const VolumeLayout& layout, uint64_t offset_bytes, uint64_t length_bytes) {
   if (offset_bytes % page_bytes != 0 || length_bytes < page_bytes) {
     return std::min(length_bytes, page_bytes - offset_bytes % page_bytes);
@@ -161,14 +168,12 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
       chunk.is_partial()
           ? make_sector_mask(skipped_bytes / sector_bytes, chunk.destination.size() / sector_bytes)
           : all_sectors;
-  const bool may_be_stale = chunk.path.may_be_stale();
   ReadOutcome outcome = ReadOutcome::ok;
   for (uint64_t page_index = chunk.pages.first; page_index < chunk.pages.end; ++page_index) {
     const MutableBytes page =
         chunk.get_buffer().subspan((page_index - chunk.pages.first) * page_bytes, page_bytes);
     const PageState state = chunk.path.get_state(page_index);
-    // The newer copy of a node may list a write, so the drive's data must confirm the zeros.
-    if (may_be_stale && reads_as_zeros(state) &&
+    if (needs_zero_confirmation(chunk.path, state) &&
         find_pattern(chunk.is_partial() ? page.subspan(skipped_bytes, chunk.destination.size())
                                         : page) != 0U) {
       return chunk.is_raced ? ReadOutcome::raced : ReadOutcome::lost;

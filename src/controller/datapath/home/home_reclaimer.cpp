@@ -41,10 +41,17 @@ Task<DriveStatus> HomeReclaimer::run_step() {
   const PageState new_state =
       home_.get_format().should_have_map ? PageState::zero : PageState::unverified;
   std::vector<StateRun> runs;
-  AWAIT_OR_RETURN(home_.get_metadata().load_runs(queue_.front(), runs));
+  DriveStatus status = co_await home_.get_metadata().load_runs(queue_.front(), runs);
   PageRange pages = plan_step(runs, new_state);
-  if (!pages.empty()) {
-    AWAIT_OR_RETURN(home_.run_locked(pages, deallocate_pages(pages, new_state)));
+  if (status == DriveStatus::ok && !pages.empty()) {
+    status = co_await home_.run_locked(pages, deallocate_pages(pages, new_state));
+  }
+  if (status != DriveStatus::ok) {
+    // A range on a failed drive must not keep the others allocated.
+    queue_.push_back(queue_.front());
+    queue_.pop_front();
+    step_page_count_ = min_step_page_count;
+    co_return status;
   }
   queue_.front().first = pages.end;
   if (queue_.front().empty()) {
