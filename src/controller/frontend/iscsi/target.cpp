@@ -205,14 +205,17 @@ class Target final : public FrontEnd, private Router {
   // Answers the held logins that can proceed or have expired, after a new confirmation.
   void release_held_logins() {
     const TimePoint now = options_.control_reactor->get_time();
-    for (; !held_logins_.empty(); held_logins_.pop_front()) {
+    while (!held_logins_.empty()) {
       HeldLogin& first = held_logins_.front();
       if (now < first.deadline && must_hold(*first.request)) {
         hold_timer_->start(first.deadline - now);
         return;
       }
+      // confirm_config may call count_reachable_paths.
+      HeldLogin released = std::move(first);
+      held_logins_.pop_front();
       options_.catalog_source->confirm_config(
-          [this, login = std::move(first)](const Status& confirmation) mutable {
+          [this, login = std::move(released)](const Status& confirmation) mutable {
             decide_login(login.worker_index, std::move(login.request), confirmation,
                          /*may_hold=*/false);
           });
