@@ -7,20 +7,20 @@ advertised 16 ranges never met a 250 ms I/O timeout, and an UNMAP with 256 descr
 
 ## Cause
 
-Each range is one volume request, and waits for its commit before the next starts.
+Each range was one volume request, and waited for its commit before the next started.
 
 ## Fix
 
-Identify advertises two ranges for each command. Linux takes that as its `max_discard_segments`, and its commands then
-commit together.
+`DiscardBatch` submits 16 ranges together, for both protocols, and resubmits only those that were not executed.
 
 ## Test
 
-`DeallocateOfTheAdvertisedRangeCountTakesTwoCommits`.
+`DeallocateOfTheAdvertisedRangeCountTakesOneCommit`, `HeldDeallocateRepeatsOnlyTheRangesThatWereNotExecuted` and
+`DescriptorsOfAnUnmapShareCommits`.
 
 ## Cost, alternatives and limits
 
-A command that has more ranges, and every UNMAP, still takes one commit for each. Submitting them together needs several
-volume requests for one command in both front ends, which is not built.
+A command with several ranges takes a scratch buffer for 16 requests. One with 256 ranges takes 16 commits.
 
-The first attempt advertised one range. A review by reading found that older Linux kernels then fail merged discards.
+The first attempt only advertised one range for each NVMe command. That left UNMAP slow, and a review recalled that older
+Linux kernels fail merged discards with that limit.

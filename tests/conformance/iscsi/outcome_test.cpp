@@ -14,6 +14,20 @@ class CommandOutcome : public testing::Test, protected IscsiScenario {
     ASSERT_EQ(wait_for_state(other_host.register_key(Slot::a, holder_key)), State::succeeded);
   }
 
+  const Exchange& unmap_each_block() {
+    constexpr uint32_t descriptor_count = 250;
+    std::vector<scsi::BigEndian<4>> list{(16 * descriptor_count + 6) << 16 | 16 * descriptor_count,
+                                         0};
+    for (uint32_t block_index = 0; block_index < descriptor_count; ++block_index) {
+      list.insert(list.end(), {0, block_index, 1, 0});
+    }
+    const Bytes data = std::as_bytes(std::span(list));
+    return host.submit_command(
+        Slot::a, {.cdb = {0x42, 0, 0, 0, 0, 0, 0, static_cast<uint8_t>(data.size() >> 8),
+                          static_cast<uint8_t>(data.size())},
+                  .data_out = data});
+  }
+
   const Exchange& reserve_write_exclusive() {
     const std::array<scsi::BigEndian<8>, 3> parameters{holder_key, 0, 0};
     return other_host.submit_command(Slot::a,
@@ -78,24 +92,25 @@ TEST_F(CommandOutcome, WriteThatStartedBeforeAnUnmapIsNotRefused) {
 }
 
 TEST_F(CommandOutcome, PartlyDoneUnmapGetsNoReservationConflict) {
-  constexpr uint32_t descriptor_count = 100;
   register_holder();
   ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
   array.impair_link(Link::mirror, {.delay = 1ms}, {});
-  std::vector<scsi::BigEndian<4>> list{(16 * descriptor_count + 6) << 16 | 16 * descriptor_count,
-                                       0};
-  for (uint32_t block_index = 0; block_index < descriptor_count; ++block_index) {
-    list.insert(list.end(), {0, block_index, 1, 0});
-  }
-  const Bytes data = std::as_bytes(std::span(list));
-  const Exchange& unmap = host.submit_command(
-      Slot::a, {.cdb = {0x42, 0, 0, 0, 0, 0, 0, static_cast<uint8_t>(data.size() >> 8),
-                        static_cast<uint8_t>(data.size())},
-                .data_out = data});
-  ASSERT_OK(array.run_for(20ms));
+  const Exchange& unmap = unmap_each_block();
+  ASSERT_OK(array.run_for(3ms));
   ASSERT_EQ(wait_for_state(reserve_write_exclusive()), State::succeeded);
   EXPECT_EQ(wait_for_state(unmap), State::retryable);
   EXPECT_EQ(read_value(other_host, Slot::a), zero_value);
+}
+
+TEST_F(CommandOutcome, DescriptorsOfAnUnmapShareCommits) {
+  constexpr uint64_t last_block_index = 249;
+  ASSERT_EQ(wait_for_state(host.write_block(Slot::a, last_block_index, first_value)),
+            State::succeeded);
+  array.impair_link(Link::mirror, {.delay = 4ms}, {});
+  EXPECT_EQ(wait_for_state(unmap_each_block(), 200ms), State::succeeded);
+  const Exchange& read = host.read_block(Slot::a, last_block_index);
+  ASSERT_EQ(wait_for_state(read), State::succeeded);
+  EXPECT_EQ(read.data.at(0), zero_value);
 }
 
 TEST_F(CommandOutcome, RepeatedReserveWaitsForTheEnclosure) {

@@ -1,6 +1,7 @@
 #include "controller/frontend/nvme/identify.h"
 
 #include "common/nvme_wire/nvme_data.h"
+#include "controller/frontend/common/discard_batch.h"
 #include "controller/frontend/nvme/notices.h"
 #include "controller/frontend/nvme/target_limits.h"
 
@@ -10,9 +11,8 @@ namespace {
 // The udev rule in host-settings/ matches this.
 constexpr std::string_view model_name = "Dyad";
 
-// The ranges of one Dataset Management command take one commit each, in sequence. So hosts are
-// asked to send few. With a limit of 1, older Linux kernels fail merged discards.
-constexpr uint8_t preferred_range_count = 2;
+// Further ranges of one Dataset Management command take further commits.
+constexpr uint8_t preferred_range_count = DiscardBatch::max_range_count;
 
 std::string format_serial_number(const Uuid& array_uuid) {
   std::string text;

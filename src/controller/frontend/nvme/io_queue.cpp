@@ -1,5 +1,6 @@
 #include "controller/frontend/nvme/io_queue.h"
 
+#include "controller/frontend/common/discard_batch.h"
 #include "controller/frontend/nvme/reservation_commands.h"
 #include "controller/frontend/nvme/supported_commands.h"
 
@@ -13,6 +14,21 @@ uint32_t get_range_count(const Command& command) { return (command.cdw10 & 0xFF)
 DatasetRange get_range(const Request& request, uint32_t index) {
   Bytes bytes = request.buffer.get_bytes().subspan(index * sizeof(DatasetRange));
   return *take_struct<DatasetRange>(bytes);
+}
+
+bool has_discard_batch(const Request& request) {
+  return get_opcode(request.command) == IoOpcode::dataset_management && request.scratch.size() > 0;
+}
+
+void fill_discard_batch(Request& request, uint32_t range_index) {
+  DiscardBatch& batch = DiscardBatch::create_in(request.scratch);
+  for (; !batch.is_full() && range_index < get_range_count(request.command); ++range_index) {
+    if (const DatasetRange range = get_range(request, range_index); range.block_count > 0) {
+      batch.add_range(range.first_block * request.block_bytes,
+                      uint64_t{range.block_count} * request.block_bytes);
+    }
+  }
+  request.next_range_index = range_index;
 }
 
 CommandStatus check_block_range(const CatalogVolume& volume, uint64_t first_block,
@@ -163,6 +179,10 @@ void IoQueue::start_deallocate(Request& request, const CatalogVolume& volume) {
     }
   }
   request.next_range_index = 0;
+  // Without scratch, the ranges run in sequence.
+  if (get_range_count(request.command) > 1) {
+    context_.try_acquire_scratch(request, sizeof(DiscardBatch));
+  }
   deallocate_next_range(request);
 }
 
@@ -170,6 +190,9 @@ void IoQueue::deallocate_next_range(Request& request) {
   while (is_open() && request.next_range_index < get_range_count(request.command)) {
     const DatasetRange range = get_range(request, request.next_range_index++);
     if (range.block_count > 0) {
+      if (has_discard_batch(request)) {
+        fill_discard_batch(request, request.next_range_index - 1);
+      }
       submit_blocks(request, IoOperation::zero, range.first_block, range.block_count);
       return;
     }
@@ -209,7 +232,12 @@ void IoQueue::submit_to_volume(IoRequest& request) {
   request.status = IoStatus::ok;
   request.challenge = {};
   request.progress = {};
-  context_.options.volumes->submit(request);
+  if (auto& own_request = static_cast<Request&>(request); has_discard_batch(own_request)) {
+    DiscardBatch::get_from(own_request.scratch)
+        .submit_ranges(request, own_request.effect, *context_.options.volumes);
+  } else {
+    context_.options.volumes->submit(request);
+  }
 }
 
 void IoQueue::handle_volume_completion(Request& request) {

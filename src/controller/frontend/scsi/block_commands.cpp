@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/frontend/common/discard_batch.h"
+
 namespace dyad::scsi {
 namespace {
 
@@ -53,6 +55,9 @@ Outcome plan_unmap(Task& task) {
     return outcomes::parameter_list_length_error;
   }
   task.plan.data_out_bytes = length;
+  if (length >= unmap_header_bytes + 2 * unmap_descriptor_bytes) {
+    task.plan.scratch_bytes = sizeof(DiscardBatch);
+  }
   return outcomes::good;
 }
 
@@ -171,10 +176,24 @@ IoOperation select_operation(Task& task) {
   }
 }
 
+std::optional<Outcome> fill_discard_batch(Task& task) {
+  Task::Plan& plan = task.plan;
+  DiscardBatch& batch = DiscardBatch::create_in(task.scratch);
+  while (!batch.is_full() && plan.next_offset_bytes < plan.end_offset_bytes) {
+    batch.add_range(plan.next_offset_bytes, plan.end_offset_bytes - plan.next_offset_bytes);
+    plan.next_offset_bytes = plan.end_offset_bytes;
+    select_next_unmap_range(task);
+  }
+  return batch.is_empty() ? std::optional(outcomes::good) : std::nullopt;
+}
+
 std::optional<Outcome> set_up_next_request(Task& task) {
   Task::Plan& plan = task.plan;
   if (task.command.type == CommandType::unmap) {
     select_next_unmap_range(task);
+    if (plan.scratch_bytes > 0) {
+      return fill_discard_batch(task);
+    }
   }
   if (plan.next_offset_bytes == plan.end_offset_bytes) {
     return outcomes::good;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "controller/frontend/common/discard_batch.h"
 #include "controller/frontend/scsi/block_commands.h"
 #include "controller/frontend/scsi/reports.h"
 #include "controller/frontend/scsi/reservations.h"
@@ -332,7 +333,11 @@ void Nexus::submit_task(Task& task) {
     if (task.command.type == CommandType::reset) {  // Another reset does not abort it.
       task.access_generation = options_.catalog_source->get_access_generation();
     }
-    options_.volumes->submit(task);
+    if (task.command.type == CommandType::unmap && task.plan.scratch_bytes > 0) {
+      DiscardBatch::get_from(task.scratch).submit_ranges(task, task.plan.effect, *options_.volumes);
+    } else {
+      options_.volumes->submit(task);
+    }
   }
 }
 

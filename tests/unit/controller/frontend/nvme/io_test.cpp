@@ -66,13 +66,34 @@ TEST_F(NvmeIo, DeallocateAndWriteZeroesClearOnlyTheirRanges) {
   EXPECT_EQ(host_.read_data(1, 0, 8192), expected);
 }
 
-TEST_F(NvmeIo, DeallocateOfTheAdvertisedRangeCountTakesTwoCommits) {
+TEST_F(NvmeIo, DeallocateOfTheAdvertisedRangeCountTakesOneCommit) {
   const Response limits =
       host_.admin.execute_command(make_identify(IdentifyCns::command_set_controller));
   const std::vector ranges(load_struct<NvmControllerLimits>(limits.data).dmrl,
                            DatasetRange{.block_count = 1});
-  EXPECT_EQ(deallocate_ranges(ranges), CommandStatus::success);
-  EXPECT_EQ(target_.volumes.get_submit_count(), 2);
+  target_.volumes.set_interceptor([](IoRequest&) { return false; });
+  const std::jthread sender([&] { EXPECT_EQ(deallocate_ranges(ranges), CommandStatus::success); });
+  target_.volumes.wait_for_submit_count(ranges.size());
+  target_.volumes.resume_requests();
+}
+
+TEST_F(NvmeIo, HeldDeallocateRepeatsOnlyTheRangesThatWereNotExecuted) {
+  TestHost host(target_.get_port(), {.kato_ms = 60'000});
+  const std::vector<DatasetRange> ranges{{.block_count = 1}, {.block_count = 1, .first_block = 5}};
+  target_.volumes.set_interceptor([](IoRequest& request) {
+    request.status = request.offset_bytes == 0 ? IoStatus::ok : IoStatus::aborted;
+    return true;
+  });
+  host.io.send_command(make_command(IoOpcode::dataset_management, 1, 1, dataset_deallocate),
+                       std::as_bytes(std::span(ranges)));
+  target_.volumes.wait_for_submit_count(2);
+  target_.volumes.set_interceptor([](IoRequest& request) {
+    EXPECT_EQ(request.offset_bytes, 5 * 512);
+    return true;
+  });
+  target_.advance_time(1s);
+  EXPECT_EQ(host.io.receive_response().get_status(), CommandStatus::success);
+  EXPECT_EQ(target_.volumes.get_submit_count(), 3);
 }
 
 TEST_F(NvmeIo, PartlyDoneDeallocateGetsNoReservationConflict) {
