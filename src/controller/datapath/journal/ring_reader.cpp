@@ -10,6 +10,9 @@ constexpr uint64_t chunk_entry_count = 2048;
 // A scan ends after this many positions with no record, if one of them has a commit mark. They
 // include the 1,024 that a RingWriter can have in flight.
 constexpr uint64_t max_gap_entry_count = 4096;
+// Without a mark, a scan crosses eight drives. Earlier firmware leaves none, and reading the whole
+// ring would take too long for a takeover from it.
+constexpr uint64_t max_unmarked_gap_entry_count = 8 * stripe_unit_bytes / descriptor_bytes;
 // An unused ring has neither a record nor a mark. Its scan reaches the next drive.
 constexpr uint64_t unused_entry_count = stripe_unit_bytes / descriptor_bytes + max_gap_entry_count;
 
@@ -37,15 +40,14 @@ JournalReader::DescriptorLookup RingReader::find_descriptor(Lsn lsn) {
   return {.finding = Finding::pending};
 }
 
-// Descriptors overwrite each mark that the log reaches, so a remaining one is past its end. Without
-// one, a gap of any length may be damage, and the whole ring is read.
+// Descriptors overwrite each mark that the log reaches, so a remaining one is past its end.
 Lsn RingReader::get_scan_end_lsn() const {
-  const uint64_t capacity = port_.get_layout().journal_record_capacity;
   const Lsn last_lsn = std::max(last_intact_lsn_, evidence_->get_commit_lsn());
-  if (last_mark_position_ > last_lsn) {
-    return last_lsn + std::min(max_gap_entry_count, capacity);
+  uint64_t entry_count = max_gap_entry_count;
+  if (last_mark_position_ <= last_lsn) {
+    entry_count = last_intact_lsn_ == 0 ? unused_entry_count : max_unmarked_gap_entry_count;
   }
-  return last_lsn + (last_intact_lsn_ == 0 ? std::min(unused_entry_count, capacity) : capacity);
+  return last_lsn + std::min(entry_count, port_.get_layout().journal_record_capacity);
 }
 
 JournalReader::CopyLocation RingReader::locate_copy(const RecordDescriptor& descriptor,
