@@ -1,4 +1,4 @@
-# Packs dyad-controller into firmware/current.img. The developer key that signs it is generated once
+# Packs dyad-firmware into firmware/current.img. The developer key that signs it is generated once
 # per build directory, outside firmware/ so that a copy of the images does not include it.
 if(NOT TARGET dyad-controller)
   return()
@@ -8,7 +8,8 @@ add_custom_command(
   OUTPUT firmware/current.img firmware/signing-key.pub
   COMMAND ${CMAKE_COMMAND} -E make_directory firmware keys
   COMMAND dyad-image keygen --key keys/signing-key.pem --public-key firmware/signing-key.pub
-  COMMAND dyad-image pack dyad-controller.stripped --key keys/signing-key.pem -o firmware/current.img
+  COMMAND dyad-image pack $<TARGET_FILE:dyad-firmware> --key keys/signing-key.pem
+          -o firmware/current.img
   DEPENDS dyad-firmware dyad-image
   VERBATIM)
 add_custom_target(current_image ALL DEPENDS firmware/current.img)
