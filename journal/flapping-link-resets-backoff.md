@@ -10,4 +10,7 @@ survivor lost, the count started over.
 **Fix.** A boot whose partner reported a slow link before their first session reaches that verdict two ticks later. Sending the count in the
 report would be exact, but needs another field in it.
 
+`LowMirrorBandwidthOfAnySeverityCostsOnePause` showed the same mistake in the proof. The rebooted controller suspected nothing, and ended its
+full-size probes at once, so a link that was slow only in its direction passed. It now proves the link for 1 s while its partner reports the failure.
+
 **Cost.** 50 ms more, if only that boot sees the link as slow.

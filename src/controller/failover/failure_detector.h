@@ -79,6 +79,8 @@ class FailureDetector {
   Duration get_healthy_duration() const { return session_.healthy_duration; }
   // The same at the last tick, but allowing for the link delay that a resync itself causes.
   bool is_session_usable() const { return session_.is_usable; }
+  // Returns whether the partner has yet to prove the link again after a slow failure.
+  bool does_partner_suspect_link() const { return mailbox_.reports_slow_mirror_link; }
 
   void check_invariants() const;
 

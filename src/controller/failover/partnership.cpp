@@ -56,8 +56,12 @@ void Partnership::tick(const wire::ArrayConfig& config, bool is_partner_ready) {
     return;
   }
   session_->send_heartbeat();
+  // Only an unproven side sends full-size probes, and this one may have rebooted since the failure.
+  const Duration proof_duration = std::max(
+      backoff_.get_proof_duration(),
+      detector_.does_partner_suspect_link() ? RejoinBackoff::min_proof_duration : Duration());
   if (!is_proven_ && session_->is_open() && detector_.is_session_usable() &&
-      detector_.get_healthy_duration() >= backoff_.get_proof_duration()) {
+      detector_.get_healthy_duration() >= proof_duration) {
     is_proven_ = true;
     failed_part_ = wire::NO_FAILED_PART;
     shards_.mark_links_proven();

@@ -13,6 +13,8 @@ namespace dyad {
 // failures that hosts have waited for lengthen the proof, up to a minute.
 class RejoinBackoff {
  public:
+  static constexpr Duration min_proof_duration = 1s;
+
   void record_session_end(Duration session_duration, wire::FailedPart failed_part,
                           bool was_proven) {
     flap_count_ = session_duration < flap_duration ? flap_count_ + 1 : 0;
@@ -32,7 +34,8 @@ class RejoinBackoff {
   }
   // A session must have been healthy for this long before a commit waits for the partner.
   Duration get_proof_duration() const {
-    return is_suspect_ ? compute_delay(1s, std::max(slow_failure_count_, 1U), max_proof_duration)
+    return is_suspect_ ? compute_delay(min_proof_duration, std::max(slow_failure_count_, 1U),
+                                       max_proof_duration)
                        : Duration();
   }
   // From the start of a session to its first handover.
