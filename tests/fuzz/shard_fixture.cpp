@@ -169,11 +169,15 @@ ShardReport ShardFixture::collect_report() {
 }
 
 const ShardFixture::HostRequest& ShardFixture::execute_request(IoOperation operation, char fill) {
+  // An interrupted compare-and-write holds its range for its retry, which can expire one attempt.
+  bool has_been_aborted = false;
   for (int attempt_count = 0;; ++attempt_count) {
     CHECK(attempt_count < 100);
     submit_request({.operation = operation, .length_bytes = volume_bytes}, fill);
     CHECK(environment.run_until([&] { return requests_.back().is_complete; }));
-    if (requests_.back().status != IoStatus::busy) {
+    if (requests_.back().status == IoStatus::aborted) {
+      CHECK(!std::exchange(has_been_aborted, true));
+    } else if (requests_.back().status != IoStatus::busy) {
       return requests_.back();
     }
   }
