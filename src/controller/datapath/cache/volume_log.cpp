@@ -132,6 +132,11 @@ void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descr
 
 void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
   records_.insert_after(position, record);
+  if (record.next != nullptr) {
+    for (LogCursor* cursor : cursors_) {
+      cursor->preceding_count_ += record.descriptor.lsn < cursor->previous_lsn_ ? 1 : 0;
+    }
+  }
   if (record.descriptor.kind == RecordKind::data) {
     cache_.index.insert(record);
   } else if (record.descriptor.kind == RecordKind::pattern) {

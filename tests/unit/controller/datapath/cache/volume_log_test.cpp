@@ -329,6 +329,16 @@ TEST(LogCursor, CountsOnlyTheRecordsThatRemain) {
   EXPECT_EQ(cursor.get_next()->descriptor.lsn, 4);
 }
 
+TEST(LogCursor, CountsARecordThatIsInsertedBeforeIt) {
+  BootedCache booted;
+  booted.insert_record(make_write(2, 2));
+  booted.insert_record(make_write(4, 4));
+  const LogCursor cursor(*booted.log, 2);
+  booted.insert_record(make_write(3, 3));
+  booted.insert_record(make_write(1, 1));
+  EXPECT_EQ(cursor.get_preceding_count(), 2);
+}
+
 TEST(CacheFile, ACorruptDescriptorDamagesOnlyItsVolume) {
   BootedCache booted;
   const RecordDescriptor descriptor = make_write(1, 0);
