@@ -141,7 +141,11 @@ DataPathSample ShardSet::sample_health(SessionId session_id) {
     }
     if (!gauge.thread_probe.is_pending()) {
       gauge.thread_probe.start_probe(now);
-      get_reactor(shard_index).post([this, shard_index] { probe_shard(shard_index); });
+      // One post would wait only for the rest of the current iteration. A write waits for whole
+      // ones.
+      get_reactor(shard_index).post([this, shard_index] {
+        get_reactor(shard_index).post([this, shard_index] { probe_shard(shard_index); });
+      });
     }
   }
   sample.sent_bytes -= std::exchange(sampled_sent_bytes_, sample.sent_bytes);
