@@ -17,4 +17,5 @@ spare may by then be the only controller, and its own image cannot serve.
 could withhold the target and assign it the source first, but `UpgradeState` would need a field to tell that from the
 upgrade of one controller.
 
-**Tests.** `SpareFallsBackAfterThreeFailedBoots`, `ConfiguredSpareReportsEachFailureAndFallsBackOnlyInCrashLoop`.
+**Tests.** `test_old_spare_rolls_back_an_image_that_does_not_boot`, which is expected to fail with the previous supervisor,
+`SpareFallsBackAfterThreeFailedBoots`, `ConfiguredSpareReportsEachFailureAndFallsBackOnlyInCrashLoop`.
