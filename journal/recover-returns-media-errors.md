@@ -25,4 +25,13 @@ A page that several records cover gets an intent entry instead.
 ## Cost
 
 With batteries, one FUA write of up to 3 KiB for each 254 records, and one more round trip before each batch. Journaled records cost nothing.
-The throughput is not measured. A page that a power loss tore matches neither checksum, and stays lost.
+A page that a power loss tore matches neither checksum, and stays lost.
+
+`dyad lab benchmark --scale 0.5 --cycles 1 --events crash,drain --seed 1` ran alternately on a 32-core VM, and shows no cost. The later build also
+has the [change of write-through](unverified-sectors.md). Peak throughput is not measured.
+
+| | Before | After |
+|---|---|---|
+| Longest wait in the crash, ms | 60, 14, 12 | 14, 14, 13 |
+| Longest wait in the drain, ms | 12, 32, 6 | 8, 7, 14 |
+| CPU time, s | 994, 848, 845 | 842, 840, 841 |
