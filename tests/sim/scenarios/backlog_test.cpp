@@ -28,7 +28,7 @@ void submit_writes(HostNode& host, HostIo io, uint32_t count) {
 TEST(Backlog, PassesThePauseCheckWhileItDrainsInOrder) {
   SimulatedArray array(make_slow_options());
   HostNode& host = array.get_hosts().front();
-  submit_writes(host, large_write, 400);
+  submit_writes(host, large_write, 480);
   ASSERT_OK(array.wait_until([&] { return host.is_idle(); }, 10s));
   EXPECT_GT(array.get_max_queueing_excess(), 1s);
 }
