@@ -12,7 +12,7 @@ Each flap moved the addresses at once, which reset two paths for the host's reco
 An adoption waits until the carrier has been lost for 1 s. For longer flaps, it also waits, for up to 12 s after an earlier
 move, while an NVMe host has paths only to the partner. The same host then waited 672 ms, with no reset.
 
-The cost is 1 s more for a stock host after a lasting loss of carrier.
+The cost is 1 s more for a stock host after a lasting loss of carrier: 1,086 to 1,166 ms in five runs, against 69 to 142 ms.
 
 ## Test
 
