@@ -367,6 +367,11 @@ void Shard::tick() {
   const bool is_dirty = context_.destage.tick(now, get_cache_pressure(), is_journal_filling);
   const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
   poll();
+  if (journal_pool_ != nullptr) {
+    // Preallocation delays destage on the background connection, so it pauses while writes wait
+    // for frames. Their volumes are active, so a later tick resumes it.
+    journal_pool_->set_preallocates(!volumes_.empty() && !context_.cache.frames.is_exhausted());
+  }
   if (is_trimming || is_pool_busy || is_dirty || has_demand || !active_volumes_.empty() ||
       !context_.cache.frames.is_mirror_reserve_full() || forwarder_.has_interrupted_requests()) {
     start_tick_timer();

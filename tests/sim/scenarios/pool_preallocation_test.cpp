@@ -1,0 +1,45 @@
+// The preallocation of a new journal pool shares the drives' bandwidth with destage.
+#include "sim/scenarios/scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+// Returns how long the array needs to write 64 KiB to each volume.
+StatusOr<Duration> measure_write_burst(SimulatedArray& array) {
+  constexpr uint32_t write_bytes = 16 * kib;
+  HostNode& host = array.get_hosts().front();
+  const Duration start_time = array.get_simulation().get_time();
+  for (uint64_t offset = 0; offset < 64 * kib; offset += write_bytes) {
+    for (VolumeId volume_id = 1; volume_id <= array.get_options().volumes.size(); ++volume_id) {
+      host.submit_io({.type = OperationType::write,
+                      .volume_id = volume_id,
+                      .offset_bytes = offset,
+                      .length_bytes = write_bytes},
+                     [](history::WriteId) {});
+    }
+  }
+  RETURN_IF_ERROR(array.wait_until([&] { return host.is_idle(); }));
+  return array.get_simulation().get_time() - start_time;
+}
+
+TEST(PoolPreallocation, PausesWhileWritesWaitForCacheSpace) {
+  const ArrayOptions options{.enclosure = {.write_bytes_per_second = 2 * mib},
+                             .volumes = std::vector<VolumeOptions>(6),
+                             .cache_bytes = 64 * kib,
+                             .shard_count = 3,
+                             .initial_version = level_3_version};
+  Duration preallocated_duration{};
+  {
+    SimulatedArray array(options);
+    ASSERT_OK(array.run_for(10s));
+    ASSERT_OK_AND_ASSIGN(preallocated_duration, measure_write_burst(array));
+  }
+  SimulatedArray array(options);
+  ASSERT_OK_AND_ASSIGN(const Duration duration, measure_write_burst(array));
+  RecordProperty("duration_ms", duration / 1ms);
+  RecordProperty("preallocated_duration_ms", preallocated_duration / 1ms);
+  EXPECT_LT(duration / 1ms, 2 * preallocated_duration / 1ms);
+}
+
+}  // namespace
+}  // namespace dyad::sim
