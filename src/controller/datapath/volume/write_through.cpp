@@ -18,11 +18,13 @@ bool WriteThrough::can_start(const IoRequest& request) const {
          writer_.can_write(request.offset_bytes, request.length_bytes);
 }
 
-// An interrupted write-through leaves its pages unverified. So with metadata it is preferred only
+// An interrupted write-through leaves its pages unverified, and is answered `busy` where a record
+// outlasts the outage. So with metadata, or for a host with no other path, it is preferred only
 // while destage needs the bandwidth that it saves.
 bool WriteThrough::is_preferred(const IoRequest& request) const {
-  return !home_.has_metadata() || (request.length_bytes >= min_preferred_write_bytes &&
-                                   home_.get_context().is_destage_urgent());
+  return (!home_.has_metadata() && !request.has_no_other_path) ||
+         (request.length_bytes >= min_preferred_write_bytes &&
+          home_.get_context().is_destage_urgent());
 }
 
 void WriteThrough::start_write(IoRequest& request) {
