@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 DYAD := build/bin/dyad
 
 .PHONY: build firmware package demo benchmark fuzz lint clean
-.PHONY: test build-tests test-firmware test-asan test-tsan test-systemd
+.PHONY: test build-tests test-firmware test-known-issues test-asan test-tsan test-systemd
 .NOTPARALLEL:
 
 # Puts the programs in build/bin/.
@@ -41,6 +41,10 @@ test-firmware: build
 test: build-tests test-firmware
 	ctest --test-dir build --output-on-failure --no-tests=error --parallel $(shell nproc)
 	$(PYTHON) -m pytest $(PYTEST_FLAGS)
+
+# Runs the case of every known issue, including the slow ones. It needs root.
+test-known-issues: build-tests test-firmware
+	$(PYTHON) -m pytest -m '' tests/known_issues
 
 # Runs the unit, fuzz and simulator tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 test-asan: build-tests

@@ -9,7 +9,8 @@ from lab_harness import Lab
 def pytest_runtest_makereport():
     """With DYAD_FORBID_SKIPS set, as in CI, a skipped test fails."""
     report = (yield).get_result()
-    if report.skipped and os.environ.get("DYAD_FORBID_SKIPS"):
+    is_expected_failure = hasattr(report, "wasxfail")  # pytest reports it as skipped.
+    if report.skipped and not is_expected_failure and os.environ.get("DYAD_FORBID_SKIPS"):
         report.outcome = "failed"
         report.longrepr = f"DYAD_FORBID_SKIPS is set. {report.longrepr[2]}"
 
