@@ -18,7 +18,7 @@ held every transfer buffer for 35 s, and connections that never logged in took t
 With the four silent hosts, a 16 KiB read now waits under 1 ms. With 1,100 idle connections and 1,024 descriptors, the longest wait
 through a restart of the enclosure was 350 ms.
 
-## Still open
+## Later change
 
-A multipath host without `no_path_retry queue` gets errors while a solo controller has no enclosure. Holding its I/O needs a way to learn, without the
-enclosure, that the partner has returned.
+This left a multipath host without `no_path_retry queue` with errors while a solo controller had no enclosure. Its I/O is now held too:
+see [not-ready-without-other-path.md](not-ready-without-other-path.md).
