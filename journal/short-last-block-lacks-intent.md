@@ -1,4 +1,4 @@
-# An interrupted destage of a short last block is reported as a loss (open)
+# An interrupted destage of a short last block is reported as a loss
 
 Found by an independent model that reviewed the fixes.
 
@@ -8,6 +8,7 @@ failed, and no host read failed.
 **Cause.** From reading: sectors past the volume's end count as covered, so the page is written with no intent entry. An owner for which the same records
 do not cover the page finds a checksum mismatch in its merge.
 
-**Design, not implemented.** Always store the intent of a short last page.
+**Fix.** A short last page always gets an intent entry.
 
-**Test.** None.
+**Test.** `HasZerosAfterItsOldEndOnceTheVolumeGrows`. Its first version passed without the fix: it had batteries, and the mode `mirrored`
+already stores the intent.

@@ -5,15 +5,16 @@
 namespace dyad::sim {
 namespace {
 
-class InterruptedHomeWriteTest : public testing::Test, protected HomeScenario {
- protected:
-  // Returns in the event that changes tested_block on its drive.
-  Status wait_for_home_write() {
-    const DriveRange range = faults.locate_page(tested_block);
-    const std::vector<std::byte> old_data = faults.read_range(range);
-    return array.wait_until([&] { return faults.read_range(range) != old_data; }, 5s);
-  }
+// Returns in the event that changes tested_block on its drive.
+Status wait_for_home_write(HomeScenario& scenario) {
+  const HomeFaults& faults = scenario.faults;
+  const DriveRange range = faults.locate_page(tested_block);
+  const std::vector<std::byte> old_data = faults.read_range(range);
+  return scenario.array.wait_until([&] { return faults.read_range(range) != old_data; }, 5s);
+}
 
+class InterruptedHomeWriteTest : public testing::Test, public HomeScenario {
+ protected:
   Status recover_without_caches() {
     a.replace_with_spare(make_image(level_3_version));
     b.replace_with_spare(make_image(level_3_version));
@@ -35,7 +36,7 @@ TEST_F(InterruptedHomeWriteTest, RecoveryAdoptsWrittenBlocksAndNoCorruptOnes) {
   ASSERT_OK(write_home(tested_block));
   const history::WriteId write_id = array.write_block(tested_block).value();
   ASSERT_OK(array.write_block(neighbor_block));
-  ASSERT_OK(wait_for_home_write());
+  ASSERT_OK(wait_for_home_write(*this));
   corrupt_block(neighbor_block);
   faults.allow_loss(tested_block);
 
@@ -50,11 +51,42 @@ TEST_F(InterruptedHomeWriteTest, RecoveryKeepsABlockThatSectorWritesCovered) {
   for (uint32_t sector = 0; sector < sectors_per_page; ++sector) {
     write_id = run_sector_io(OperationType::write, sector).value();
   }
-  ASSERT_OK(wait_for_home_write());
+  ASSERT_OK(wait_for_home_write(*this));
   faults.allow_loss(tested_block);
 
   ASSERT_OK(recover_without_caches());
   EXPECT_EQ(run_sector_io(OperationType::read, sectors_per_page - 1).value(), write_id);
+}
+
+TEST(InterruptedShortLastBlock, HasZerosAfterItsOldEndOnceTheVolumeGrows) {
+  constexpr uint64_t last_offset = tested_block.block_index * page_bytes;
+  ArrayOptions options = make_home_options(3, {.size_bytes = last_offset + sector_bytes});
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.battery_backed = false;
+  }
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.run_sector_io(OperationType::write, 0));
+  ASSERT_OK(scenario.wait_until_destaged());
+  const history::WriteId write_id = scenario.run_sector_io(OperationType::write, 0).value();
+  ASSERT_OK(wait_for_home_write(scenario));
+
+  scenario.a.kill();
+  scenario.b.kill();
+  // The failed drive delays the repeated destage until after the resize.
+  array.get_enclosure().get_storage_faults().failed_drive_index =
+      scenario.faults.locate_page(tested_block).drive_index;
+  scenario.a.start();
+  scenario.b.start();
+  ASSERT_OK(array.wait_until_settled());
+  ASSERT_OK(
+      scenario.run_command(scenario.administrator.resize_volume(1, last_offset + page_bytes)));
+  array.heal();
+  ASSERT_OK(scenario.wait_until_destaged());
+
+  scenario.faults.allow_loss(tested_block);
+  EXPECT_EQ(scenario.run_sector_io(OperationType::read, 0).value(), write_id);
+  EXPECT_EQ(scenario.run_sector_io(OperationType::read, 1).value(), history::WriteId{});
 }
 
 TEST(LargeSoloWrite, GetsARecordWhileDestageIsNotUrgent) {

@@ -101,15 +101,16 @@ Task<DriveStatus> HomeBatch::store_discards() {
   co_return status;
 }
 
-// A page that several records cover needs an intent entry only if a recovery can drop them.
+// A page that several records cover needs an intent entry only if a recovery can drop them, or if a
+// resize can add sectors to it.
 Task<DriveStatus> HomeBatch::store_covered_page_intents() {
-  if (home_.get_format().unjournaled_lsn <= home_.get_log().get_checkpoint_lsn()) {
-    co_return DriveStatus::ok;
-  }
+  const bool can_drop_records =
+      home_.get_format().unjournaled_lsn > home_.get_log().get_checkpoint_lsn();
+  const uint64_t whole_page_count = home_.get_target().size_bytes / page_bytes;
   PageMetadata& metadata = home_.get_metadata();
   std::vector<EntryUpdate> intents;
   for (const auto& [index, page] : partial_pages_) {
-    if (page.covered_sectors == all_sectors &&
+    if ((can_drop_records || index == whole_page_count) && page.covered_sectors == all_sectors &&
         !home_.get_lost_pages().overlaps({index, index + 1})) {
       intents.push_back(
           {index, metadata.get_checksums().make_entry(index, {}, all_sectors & ~page.lost_sectors,
