@@ -70,7 +70,7 @@ void add_create_command(const Command& parent) {
   const std::string& owner = command.add_option(
       "--owner", "The preferred owner: a or b (default: the one with fewer volumes)");
   set_array_action(command, [&](ArraySession& session) -> Status {
-    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    RETURN_IF_ERROR(validate_name("volume", name));
     Json body{{"name", name}, {"owner", owner.empty() ? Json() : Json(owner)}};
     ASSIGN_OR_RETURN(body["size_bytes"], parse_size(size));
     ASSIGN_OR_RETURN(body["block_bytes"], parse_size(block_size));
