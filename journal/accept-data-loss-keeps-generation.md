@@ -1,4 +1,4 @@
-# `--accept-data-loss` hangs running controllers (open)
+# `--accept-data-loss` hangs running controllers
 
 Found by an independent model that reviewed the fixes.
 
@@ -7,6 +7,6 @@ Found by an independent model that reviewed the fixes.
 **Cause.** Since [accepted-old-store-reuses-volume-id.md](accepted-old-store-reuses-volume-id.md), the command advances every epoch. It keeps the table's
 generation, so a controller keeps its cached table and its old epochs.
 
-**Design, not implemented.** Advance the generation in that commit, and check that a running owner adopts an epoch that it did not grant.
+**Fix.** That commit advances the generation.
 
-**Test.** `tests/known_issues/cases/accept-data-loss-keeps-generation.sh`, an expected failure.
+**Test.** `Media.HaveANewGenerationAfterAnAcceptedLossAdvancesTheEpochs`.

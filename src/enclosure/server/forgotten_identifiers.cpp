@@ -48,6 +48,7 @@ StatusOr<std::string> skip_config_identifiers(const std::string& encoded_config,
 
 Status skip_forgotten_identifiers(const ReservationTable& table, uint64_t lost_commit_count,
                                   StateUpdate& update) {
+  update.generation = table.generation + 1;  // A running controller then reads the table again.
   for (const auto& [volume_id, stored] : table.reservations) {
     Reservation& reservation = update.reservations[volume_id] = stored;
     if (volume_id == system_volume_id) {

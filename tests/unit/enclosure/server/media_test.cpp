@@ -200,6 +200,16 @@ TEST_F(Media, RefuseADriveFromBeforeARollbackAndASecondActivation) {
   EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
 }
 
+TEST_F(Media, HaveANewGenerationAfterAnAcceptedLossAdvancesTheEpochs) {
+  const ReservationTable old_table = read_table();
+  stop_enclosure();
+  ASSERT_OK(accept_old_files(media_spec_));
+  restart_enclosure();
+  const ReservationTable table = read_table();
+  EXPECT_GT(table.reservations.at(1).epoch, old_table.reservations.at(1).epoch);
+  EXPECT_GT(table.generation, old_table.generation);
+}
+
 TEST_F(Media, RefuseACorruptLabel) {
   ASSERT_OK(set_format_level(3));
   write_checkpoint(1);
