@@ -1,4 +1,4 @@
-# A battery is trusted on a read-only file system (open)
+# A battery is trusted on a read-only file system
 
 Found by an independent model that reviewed the fixes.
 
@@ -6,6 +6,6 @@ Found by an independent model that reviewed the fixes.
 
 **Cause.** `CacheStorage::reserve_space` succeeds once the reserve file has its blocks.
 
-**Design, not implemented.** Open the reserve for writing in each check.
+**Fix.** Each check opens the reserve for writing.
 
-**Test.** `tests/known_issues/cases/read-only-cache-disk-keeps-battery.sh`, an expected failure.
+**Test.** `test_batteries_are_ignored_once_the_cache_file_system_is_read_only`.

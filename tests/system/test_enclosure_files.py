@@ -172,3 +172,10 @@ def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
         "read", f"filename=vol1 rw=read bs=128k size={fill_bytes}", HOST_FLAG
     )
     run_program(DYAD, "check", history, read_history)
+
+
+def test_batteries_are_ignored_once_the_cache_file_system_is_read_only(small_disk, lab):
+    lab.create(volumes=1, cache_size="8MiB", cache_dir=small_disk)
+    lab.wait_for_status(lambda status: status["power_loss_protection"] == "battery", "the battery")
+    run_program("mount", "-o", "remount,abort", small_disk)
+    lab.wait_for_status(lambda status: status["power_loss_protection"] == "journal", "the journal")

@@ -203,7 +203,8 @@ Status CacheStorage::reserve_space(uint64_t size_bytes) const {
     reserved_bytes = metadata.st_blocks * S_BLKSIZE;
   }
   if (reserved_bytes >= size_bytes) {
-    return {};
+    // An error can have made the file system read-only.
+    return open_file(reserve_path, O_WRONLY | O_NOFOLLOW).status();
   }
   // A failing fallocate would fill the file system for a moment, at each attempt.
   std::error_code error;
