@@ -150,6 +150,19 @@ def test_restore_cache_refuses_damaged_foreign_and_temporary_files(lab, tmp_path
     expect_refusal("start the enclosure", foreign_contents)
 
 
+def test_restore_cache_installs_a_corrupt_last_copy_on_request(lab, tmp_path):
+    write_before_destage(lab)
+    lab.inject_fault("kill", "both")
+    contents = get_cache_path(lab, "a").read_bytes()
+    lab.inject_fault("battery-failure", "a")
+    saved_path = tmp_path / "saved-cache"
+    saved_path.write_bytes(contents[: 1 << 20].ljust(len(contents), b"\0"))
+    refusal = run_node_command(lab, "a", "restore-cache", saved_path, check=False)
+    assert "--allow-corrupt" in refusal.stderr
+    run_node_command(lab, "a", "restore-cache", saved_path, "--allow-corrupt")
+    assert get_cache_path(lab, "a").exists()
+
+
 def test_writes_are_journaled_while_a_cache_cannot_be_saved(disk_lab):
     lab = disk_lab
     lab.create(**ARRAY_OPTIONS)

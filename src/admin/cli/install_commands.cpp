@@ -223,8 +223,10 @@ void add_node_cache_commands(const Command& parent) {
   const Command restore =
       parent.add_subcommand("restore-cache", "Replace a stopped controller's cache by a saved one");
   const std::string& source_path = restore.add_argument("FILE", "A cache file of this array");
+  const bool& allows_corruption = restore.add_flag(
+      "--allow-corrupt", "Accept corrupt records, which the boot then treats as lost");
   restore.set_action([&, &config_path = add_config_option(restore)](const GlobalOptions&) {
-    return install::restore_cache_file(config_path, source_path);
+    return install::restore_cache_file(config_path, source_path, allows_corruption);
   });
 }
 

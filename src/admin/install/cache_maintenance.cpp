@@ -82,7 +82,8 @@ Status sync_cache_file(const std::string& config_path) {
   return cache.medium->save_cache();
 }
 
-Status restore_cache_file(const std::string& config_path, const std::string& source_path) {
+Status restore_cache_file(const std::string& config_path, const std::string& source_path,
+                          bool allows_corruption) {
   ASSIGN_OR_RETURN(const LockedCache cache, lock_cache(config_path));
   ASSIGN_OR_RETURN(const auto mapping, MappedFile::open_read_only(source_path));
   const StatusOr<CacheFile> source = CacheFile::open(*cache.medium, mapping->get_bytes());
@@ -105,8 +106,11 @@ Status restore_cache_file(const std::string& config_path, const std::string& sou
   StatusOr<CacheFile> existing = cache.open_file();
   RETURN_IF_ERROR(check_source_array(*source, source_path, config, existing));
   if (const Status status = verify_cache_contents(*source, config.ok() ? &*config : nullptr);
-      !status.ok()) {
-    return make_unusable_error(source_path, get_message(status));
+      !status.ok() && !allows_corruption) {
+    return make_unusable_error(
+        source_path,
+        fmt::format("{}; if no intact copy exists, pass --allow-corrupt to restore the rest",
+                    get_message(status)));
   }
   if (existing.ok()) {
     // The operator may yet need to restore this one instead.

@@ -12,6 +12,7 @@ namespace dyad::install {
 Status sync_cache_file(const std::string& config_path);
 
 // Replaces the cache by a copy of the file at `source_path`, and quarantines the existing one.
-Status restore_cache_file(const std::string& config_path, const std::string& source_path);
+Status restore_cache_file(const std::string& config_path, const std::string& source_path,
+                          bool allows_corruption);
 
 }  // namespace dyad::install
