@@ -245,6 +245,14 @@ def test_hosts_run_through_a_package_upgrade_a_secret_rotation_and_a_replacement
         array.machines["b"] = create_machine()
         array.write_array_file()
         array.wait_for_status(lambda status: not status["controllers"][1]["online"], "b to fail")
+        certificate_path = array.directory / "certificate.pem"
+        certificate = certificate_path.read_text()
+        options = ["-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=other"]
+        run_program("openssl", "req", *options, "-keyout", "/dev/null", "-out", certificate_path)
+        result = run_program(DYAD, "enroll", array.file, "a", "--timeout=1s", check=False)
+        certificate_path.write_text(certificate)
+        assert "its certificate" in get_error(result)
+        assert not (array.directory / "a.enrollment").exists()
         assert "is redundant" in run_program(DYAD, "enroll", array.file, "b").stdout
         array.wait_for_writes(50)
     array.verify_data(history)

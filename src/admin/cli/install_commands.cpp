@@ -118,6 +118,13 @@ Status install_replacement(ArraySession& session, const ArrayFile& file, Slot sl
   const StatusOr<Json> controller =
       session.client.get_document(fmt::format("/v1/controllers/{}", to_string(slot)));
   RETURN_IF_ERROR(absl::IsUnavailable(controller.status()) ? Status() : controller.status());
+  if (!controller.ok() && !install::is_rotation_pending(file.directory, slot)) {
+    // An untrusted certificate does not show that this controller has stopped serving.
+    ASSIGN_OR_RETURN(auto client,
+                     api::Client::create(session.client.get_profile(), {.slot = slot}));
+    const Status status = client.get_document("/v1/ping").status();
+    RETURN_IF_ERROR(absl::IsUnavailable(status) ? Status() : status);
+  }
   if (!controller.ok() || controller->at("serving") == false) {
     return install::start_enrollment(file, slot);
   }
