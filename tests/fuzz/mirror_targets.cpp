@@ -168,6 +168,7 @@ class FaultyController {
     const uint32_t kind = input_.take_index(8);
     if (kind == 1) {
       request.operation = IoOperation::compare_and_write;
+      fixture_.has_compare_and_write = true;
       request.length_bytes = sector_bytes;
     } else if (kind == 2) {
       request = {.operation = IoOperation::change_reservations,

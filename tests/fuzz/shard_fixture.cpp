@@ -176,7 +176,7 @@ const ShardFixture::HostRequest& ShardFixture::execute_request(IoOperation opera
     submit_request({.operation = operation, .length_bytes = volume_bytes}, fill);
     CHECK(environment.run_until([&] { return requests_.back().is_complete; }));
     if (requests_.back().status == IoStatus::aborted) {
-      CHECK(!std::exchange(has_been_aborted, true));
+      CHECK(has_compare_and_write && !std::exchange(has_been_aborted, true));
     } else if (requests_.back().status != IoStatus::busy) {
       return requests_.back();
     }

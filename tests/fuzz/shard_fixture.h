@@ -53,6 +53,7 @@ class ShardFixture {
   sim::CacheDevice cache_device{environment.get_process().get_simulation(), true};
   std::unique_ptr<CacheMedium> medium = cache_device.create_medium(environment.get_process());
   VolumeAssignment assignment;
+  bool has_compare_and_write = false;  // The input has sent one.
 
  private:
   struct HostRequest : IoRequest {
