@@ -8,4 +8,5 @@ Found by an independent model that reviewed the fixes.
 
 **Fix.** Each check opens the reserve for writing.
 
-**Test.** `test_batteries_are_ignored_once_the_cache_file_system_is_read_only`.
+**Test.** `test_batteries_are_ignored_once_the_cache_file_system_is_read_only`. The script passed 7 of 8 runs. In the other, on a busy
+VM, the writes were journaled, but the array gave no status within 12 s of the reboot. That run is not diagnosed.

@@ -287,3 +287,45 @@ output of the failed runs. No pause limit or history check changed in that diff.
 | The campaign kind `revoke-access` is now `revocation` | A step has the old name | Yes. Its function and its index among the kinds are unchanged, and so are the seeds' schedules |
 
 The other edits add a test, reformat code or raise the free space that a run requires.
+
+## The first fixes after 3f144f6
+
+An independent model that wrote none of these changes read them. It did not run the tests. A fault test's limits, timing,
+workload and seed must not change, and a wrong test is replaced by one as strict.
+
+No limit, timeout or seed number changed. One check is less strict: the fuzzer's host may now retry one aborted request
+after a compare-and-write. Two fault tests have another workload, and the campaign's seeds select other faults.
+
+### Changed workloads, faults and checks
+
+| Test | Change | As strict? | Why |
+|---|---|---|---|
+| Fuzzer, `ShardFixture::execute_request` | Retries one `aborted` request | **No**, for inputs with a compare-and-write; otherwise yes | An interrupted compare-and-write now holds its range, so a request behind it can expire. That used to fail the check. A first version allowed the retry for every input, and was narrowed after this review. The data checks are unchanged |
+| `Backlog.PassesThePauseCheckWhileItDrainsInOrder` | 480 writes instead of 400 | Yes, with another workload | The assertion on the excess only shows that the backlog is long enough. More writes must pass the same pause check and 10 s timeout. The author's measurement that 400 was marginal on the old code too was not repeated |
+| `JournalDamage.KilledReplayOfDiscardsKeepsItsProgress` | Submits its 300 discards together, and asserts that none is checkpointed | Yes, with another workload | Sequential discards now cause an earlier checkpoint, which left too few to replay. The kill point and all assertions remain |
+| `JournalDamage.CacheWithAVoidCommittedRecordIsResynchronized` | Also destroys the commit mark and the index entry | Yes | It needs a record that looks torn, and relied on the missing mark, which was the bug. The assertions remain, and `JournalTail` covers damage under an intact mark |
+| `SectorWriteLosesAnUnreadableBlockOnlyIfTheErrorLasts` | Replaced by `SectorWriteWaitsForItsUnreadableBlock` | Stricter | It expected a loss after a 6 s fault. Its replacement requires the old data after 20 s |
+| Simulator campaign, `SeedRun` | A drive outage in 15% of the seeds that have no cluster | Yes, but not seed for seed | Existing episodes keep their probabilities and checks. The new draw precedes the home, journal and corruption episodes, and so shifts their random values. Read errors are allowed only inside the new episode, which ends by reading everything with none allowed |
+| Fuzzer, mirror targets | Adds protocol 4 and its messages | Yes | The checks remain. Each older protocol gets a third of the inputs instead of half. `forward_start` is sent only through a mutated type, so its coverage is low |
+| `KeepsAnAddressUntilTheArrayIsRedundant` | Replaced by `KeepsAnAddressUntilThePartnerCanServeIt` | Yes | The policy changed on purpose. It checks three states that keep the address, and the return delay to 1 ms. Adoption after a lost carrier now waits 1 s, and is in `IgnoresAShortLossOfTheCarrier` |
+| `KeepsAnAddressInIsolationUntilThePartnerIsHeard` and its fixture | Adopts through the policy; adds a clock and local readiness | Yes | The policy now has state. The assertions remain |
+| `test_addresses_return_after_every_process_of_the_holder_is_killed` | Cuts the mirror link until after the kills | Yes | Otherwise the address could return before the fault. The kills and waits remain |
+| `test_access_states_follow_a_move_and_a_drain` | The second session sends commands during the wait | Yes | It relied on a silent session counting as a path, which was the bug. The assertions remain |
+| `test_registration_does_not_pass_to_the_next_iqn_of_its_host_entry`, `test_session_ends_on_reinstatement_and_on_a_new_iqn` | `set-iqn` gets `--force` | Yes | The command now refuses a connected host. The change and the assertions remain |
+| `FailedSaveKeepsTheLiveCacheForARetry` | Reopens the cache before the fault | Yes | The watcher would now recreate the reserve during the injection. The failure and the assertions remain |
+| `test_initialization_never_overwrites_data_and_can_be_repeated`, the package's test of an upgrade, a rotation and a replacement, `NamesTheCauseOfABadRequestAndChangesNothing` | One more refusal each | Stricter | Nothing was removed |
+
+### Harnesses and fault injectors
+
+| Test | Change | As strict? | Why |
+|---|---|---|---|
+| `DYAD_FORBID_SKIPS` in conftest.py | Exempts expected failures | Yes | Open bugs need such tests. No existing test was marked, and a skip still fails |
+| Lab's `FailureMonitor` | Reports a boot retry as a failure | Yes | Those failures no longer appear as errors of the supervisor |
+| History format, reader and writer | Blocks are numbered | Stricter | The checker refuses a history with a missing inner block |
+| `EnclosureNode`, `HomeFaults` | Failed drives, bad sectors, overwrites and `allow_all_losses` | Yes | All are off by default |
+| `HomeScenario` | Moved to a header | Yes | Identical but for `inline` |
+| `JournalPoolTest` fixture | Waits for the whole scan, not its first record; new helpers | Yes | The wait's bound and the assertions remain |
+| iSCSI initiator and scripted hosts | Immediate commands, path removal, a shared machine and recorded outcomes | Yes | The defaults keep the old behavior |
+| `Administrator`, `FakeArray`, `MemoryVolumes`, `CurrentCatalogSource`, `crash_on_volume` | Follow new signatures, or gain optional parameters | Yes | No check changed |
+
+The other modified files only gain tests.
