@@ -36,8 +36,6 @@ TEST(PoolPreallocation, PausesWhileWritesWaitForCacheSpace) {
   }
   SimulatedArray array(options);
   ASSERT_OK_AND_ASSIGN(const Duration duration, measure_write_burst(array));
-  RecordProperty("duration_ms", duration / 1ms);
-  RecordProperty("preallocated_duration_ms", preallocated_duration / 1ms);
   EXPECT_LT(duration / 1ms, 2 * preallocated_duration / 1ms);
 }
 
