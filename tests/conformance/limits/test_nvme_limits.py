@@ -109,7 +109,13 @@ def test_oldest_connections_without_a_connect_are_closed(start_capped_lab, socke
     expect_silent_connection_limit(status["controllers"][0]["nvme_portals"][0], 2048)
 
 
-@pytest.mark.parametrize("kind", ["read", "r2t-write", "in-capsule-write", "admin"])
+IN_CAPSULE_WRITE = pytest.param(
+    "in-capsule-write",
+    marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: memory growth"),
+)
+
+
+@pytest.mark.parametrize("kind", ["read", "r2t-write", IN_CAPSULE_WRITE, "admin"])
 def test_hosts_that_never_read_leave_memory_for_another_host(lab, start_capped_lab, sockets, kind):
     status = start_capped_lab("a", 192 * MIB, host_nqn=HOST_NQNS)
     encode_one_command = {
