@@ -198,7 +198,9 @@ Catalog make_catalog(const ArrayState& state, const Observations& observations, 
                                .block_bytes = volume.config->block_bytes(),
                                .path_state = get_path_state(
                                    is_isolated ? VolumeRole::none : get_role(volume, observations)),
-                               .reservations = get_host_reservations(*volume.config)});
+                               .reservations = get_host_reservations(*volume.config),
+                               .is_limited = volume.config->max_operations_per_second() != 0 ||
+                                             volume.config->max_bytes_per_second() != 0});
   }
   std::ranges::sort(all_nsids);
   std::ranges::sort(catalog.volumes, {}, &CatalogVolume::nsid);

@@ -30,6 +30,7 @@ struct CatalogVolume {
   PathState path_state = PathState::inaccessible;
   // For notifications. Only the volume layer decides a conflict, since this copy may be old.
   HostReservations reservations;
+  bool is_limited = false;  // It has a limit on its IOPS or its bandwidth.
 
   bool operator==(const CatalogVolume&) const = default;
 
