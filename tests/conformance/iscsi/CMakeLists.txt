@@ -8,6 +8,6 @@ set_target_properties(iscsi_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_B
 add_dependencies(unit_tests iscsi_load)
 
 dyad_add_test(iscsi_sim
-              SOURCES access_state_test.cpp held_command_test.cpp outcome_test.cpp
-                      revocation_test.cpp scripted_hosts.cpp simulation_test.cpp
+              SOURCES access_state_test.cpp held_command_test.cpp limited_volume_test.cpp
+                      outcome_test.cpp revocation_test.cpp scripted_hosts.cpp simulation_test.cpp
               DEPENDS dyad_iscsi_initiator dyad_sim_campaign)

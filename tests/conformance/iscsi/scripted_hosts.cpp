@@ -177,7 +177,7 @@ const Exchange& ScriptedIscsiHost::submit_command(Slot slot, iscsi::InitiatorCom
   } else {
     command.data_out = exchange.data;
   }
-  command.lun = lun_;
+  command.lun = command.lun != 0 ? command.lun : lun_;
   command.on_complete = [&exchange](std::optional<scsi::Outcome> outcome) {
     exchange.state = classify_outcome(outcome);
     exchange.outcome = outcome;

@@ -176,6 +176,25 @@ TEST_P(StreamTest, BlocksTheSenderWhileInputIsPaused) {
   EXPECT_EQ(client_.drain_count, 1);
 }
 
+TEST_P(StreamTest, KeepsAtMostOneReadIfInputPausesDuringABurst) {
+  connect_peers(client_, server_);
+  server_.stream->set_input_paused(true);
+  client_.write_text(generate_data(4 * mib));
+  run_iterations(100);  // It fills the socket buffers.
+  size_t offered_bytes = 0;
+  server_.consume = [&](Bytes data) {
+    offered_bytes = data.size();
+    server_.stream->set_input_paused(true);
+    return 0;
+  };
+  for (int resume_count = 0; resume_count < 2; ++resume_count) {
+    offered_bytes = 0;
+    server_.stream->set_input_paused(false);
+    ASSERT_OK(wait_until([&] { return offered_bytes > 0; }));
+    EXPECT_LE(offered_bytes, 224 * kib);
+  }
+}
+
 TEST_P(StreamTest, ClosesTheConnectionWhenHandlerDestroysItsStream) {
   connect_peers(client_, server_);
   server_.consume = [&](Bytes data) {

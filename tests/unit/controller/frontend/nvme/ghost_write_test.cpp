@@ -250,6 +250,15 @@ TEST_F(NvmeGhostWrite, TrafficExtendsTheAssociationButOnlyAProbeExtendsItsWrites
   EXPECT_EQ(host_.read_data(1, 512, 512), ByteVector(512));
 }
 
+TEST_F(NvmeGhostWrite, KeepAliveAndNewQueueKeepTheExtensionThatTrafficMade) {
+  host_.request_event();
+  ASSERT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
+  host_.admin.execute_command(make_command(AdminOpcode::keep_alive));
+  const TestQueue queue = host_.connect_io_queue(2);
+  target_.advance_time(61s);
+  EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
+}
+
 TEST_F(NvmeGhostWrite, DelayedKeepAliveDoesNotReleaseAWriteAfterItsDeadline) {
   host_.request_event();
   const TimePoint write_deadline = get_write_deadline();
