@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/limits.h"
+#include "common/base/log.h"
 
 namespace dyad {
 namespace {
@@ -21,6 +22,14 @@ constexpr double destaged_bytes_per_bulk_byte = 2;
 // The destage budget yields to a request of this priority. Otherwise the queue of an open-loop load
 // that the drives can carry would grow for as long as data has a single copy.
 constexpr Duration overdue_priority = 100ms;
+
+// No rate delays a bulk write of this priority. It exceeds max_backlog_priority, so that a deep
+// queue alone makes no large write overdue.
+constexpr Duration max_paced_priority = 400ms;
+// A frame claim lasts this long after its write was last offered.
+constexpr Duration frame_claim_retention = 150ms;
+// The fraction of destage that small writes get during a frame claim.
+constexpr double small_share_during_claim = 0.5;
 
 // Beside small requests, one loop iteration starts this much of large ones: about 50 us of work.
 constexpr uint64_t slice_bytes = 64 * kib;
@@ -56,6 +65,11 @@ AdmissionDecision check_bucket(const TokenBucket& bucket, DelayCause cause) {
 }
 
 }  // namespace
+
+bool AdmissionRequest::is_overdue() const {
+  static const bool is_enabled = std::getenv("DYAD_OVERDUE") != nullptr;
+  return is_enabled && priority >= max_paced_priority;
+}
 
 uint64_t AdmissionPolicy::Contribution::publish(uint64_t new_value, std::atomic<uint64_t>& sum) {
   const uint64_t change = new_value - std::exchange(value, new_value);  // Modulo 2^64.
@@ -98,12 +112,26 @@ bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
   bulk_.update_share(sample.queued_bulk_write_bytes, totals_.bulk_demand_bytes);
   has_single_copy_data_ = single_copy_.publish(sample.has_single_copy_data ? 1 : 0,
                                                totals_.single_copy_shard_count) > 0;
+  const uint64_t claim_count = now < frame_claim_.expiry_time ? 1 : 0;
+  has_other_shard_claim_ =
+      claiming_.publish(claim_count, totals_.claiming_shard_count) > claim_count;
+  static const bool is_traced = std::getenv("DYAD_TRACE_ADMISSION") != nullptr;
+  if (is_traced && now.time_since_epoch() / 250ms != (now - elapsed).time_since_epoch() / 250ms) {
+    log_info(
+        "ADM free={}/{} wr={:.1f} rel={:.1f} qs={} qb={} sc={} win={} fl={} rate={:.1f} ffl={}",
+        free_frame_count_, frame_count_, written_.bytes_per_second / 1e6,
+        released_.bytes_per_second / 1e6, sample.queued_small_write_bytes / kib,
+        sample.queued_bulk_write_bytes / kib, has_single_copy_data_,
+        drive_window_.get_size_bytes() / kib, drive_window_.get_in_flight_bytes() / kib,
+        drive_window_.get_bytes_per_second() / 1e6,
+        drive_flood_window_.get_in_flight_bytes() / kib);
+  }
   if (!sample.is_journaling) {
     drive_window_.restart();  // The next takeover starts with a low rate.
     drive_flood_window_.restart();
   }
   check_invariants();
-  return small_.demand.value + bulk_.demand.value + single_copy_.value > 0;
+  return small_.demand.value + bulk_.demand.value + single_copy_.value + claiming_.value > 0;
 }
 
 void AdmissionPolicy::begin_round(uint64_t free_frame_count, TimePoint now) {
@@ -128,7 +156,8 @@ AdmissionDecision AdmissionPolicy::check_request(const AdmissionRequest& request
       return decision;
     }
   }
-  if (request.request_class == RequestClass::large_write && request.is_journal_space_low) {
+  if (request.request_class == RequestClass::large_write && request.is_journal_space_low &&
+      !request.is_overdue()) {
     return {DelayCause::journal_space, max_retry_delay};
   }
   const AdmissionDecision decision = check_window(request);
@@ -159,6 +188,9 @@ AdmissionDecision AdmissionPolicy::check_cache(const AdmissionRequest& request) 
   if (request.volume_record_count <= std::max(frame_count_ / 8192, bulk_threshold_frame_count)) {
     return {};
   }
+  if (contains_class(bulk_classes, request.request_class) && request.is_overdue()) {
+    return check_overdue_write(request);
+  }
   // If this volume stalls later, the others can still start a write of any size.
   if (request.request_class == RequestClass::large_write) {
     large_write_frame_count_ = floor_frame_count_ + count_frames(request);
@@ -166,12 +198,38 @@ AdmissionDecision AdmissionPolicy::check_cache(const AdmissionRequest& request) 
       return {DelayCause::cache_full, max_retry_delay};
     }
   }
+  return check_cache_budget(request);
+}
+
+AdmissionDecision AdmissionPolicy::check_overdue_write(const AdmissionRequest& request) {
+  const TimePoint priority_origin = now_ - request.priority;
+  if (has_frame_claim() && frame_claim_.priority_origin < priority_origin) {
+    return {DelayCause::cache_full, max_retry_delay};
+  }
+  // Small writes keep the last quarter of their band.
+  if (free_frame_count_ >= small_.band.end_frame_count / 4 + count_frames(request)) {
+    return {};
+  }
+  if (request.request_class == RequestClass::large_write) {
+    frame_claim_ = {priority_origin, now_ + frame_claim_retention};
+  }
+  return {DelayCause::cache_full, max_retry_delay};
+}
+
+AdmissionDecision AdmissionPolicy::check_cache_budget(const AdmissionRequest& request) {
   WriteBudget& budget = get_budget(request);
-  if (free_frame_count_ >= budget.band.end_frame_count) {
+  const bool yields_to_claim =
+      (has_frame_claim() || has_other_shard_claim_) && !request.is_overdue();
+  if (yields_to_claim && &budget == &bulk_) {
+    return {DelayCause::cache_full, max_retry_delay};
+  }
+  if (!yields_to_claim && free_frame_count_ >= budget.band.end_frame_count) {
     budget.bucket.cancel_debt();
     return {};
   }
-  budget.bucket.refill(budget.share * compute_cache_rate(budget.band), now_);
+  const double bytes_per_second = yields_to_claim ? small_share_during_claim * get_destage_rate()
+                                                  : compute_cache_rate(budget.band);
+  budget.bucket.refill(budget.share * bytes_per_second, now_);
   if (&budget == &bulk_ && guaranteed_bulk_bytes_ > 0) {
     return {};
   }
@@ -181,12 +239,10 @@ AdmissionDecision AdmissionPolicy::check_cache(const AdmissionRequest& request) 
   return check_bucket(budget.bucket, DelayCause::cache_budget);
 }
 
-// Frames return in large steps, so the rate follows the records written home. The releases add the
-// partner's destage, and one band per second lets the rate rise from 0.
+// One band per second lets the rate rise from 0.
 double AdmissionPolicy::compute_cache_rate(const Band& band) const {
   const uint64_t band_bytes = (band.end_frame_count - band.start_frame_count) * page_bytes;
-  const double middle_rate = std::max(written_.bytes_per_second, released_.bytes_per_second) +
-                             static_cast<double>(band_bytes);
+  const double middle_rate = get_destage_rate() + static_cast<double>(band_bytes);
   return middle_rate *
          static_cast<double>(subtract_saturating(free_frame_count_, band.start_frame_count)) /
          static_cast<double>(band.end_frame_count - free_frame_count_);
@@ -256,6 +312,10 @@ void AdmissionPolicy::charge_request(const AdmissionRequest& request, uint64_t d
                               static_cast<int64_t>(frame_bytes / small_bytes_per_guaranteed_byte),
                           page_bytes);
     return;
+  }
+  if (request.request_class == RequestClass::large_write &&
+      now_ - request.priority <= frame_claim_.priority_origin) {
+    frame_claim_ = {};
   }
   guaranteed_bulk_bytes_ =
       std::max<int64_t>(guaranteed_bulk_bytes_, 0) - static_cast<int64_t>(frame_bytes);

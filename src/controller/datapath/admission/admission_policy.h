@@ -16,6 +16,9 @@
 // - A window keeps the queues of the mirror link and of the drives short.
 // - The destage budget applies while data has a single copy, and leaves most of the drives to it.
 //
+// A bulk write whose priority has reached a limit is overdue, and no rate delays it. If a large one
+// lacks frames, it claims them: later bulk writes wait, and small writes get half of destage.
+//
 // Beside small requests, a large write starts in slices. The first needs and is charged all budgets
 // for the whole write. The others need only the window.
 //
@@ -52,6 +55,8 @@ struct AdmissionRequest {
   bool is_journal_space_low = false;  // The rest is kept for small writes.
   bool is_volume_stalled = false;     // It cannot destage, and this request would not repair it.
   VolumeLimiter* limiter = nullptr;   // Null without limits.
+
+  bool is_overdue() const;
 };
 
 enum class DelayCause : uint8_t {
@@ -140,6 +145,12 @@ class AdmissionPolicy {
     void update_share(uint64_t queued_bytes, std::atomic<uint64_t>& sum);
   };
 
+  // The overdue large write that gets frames first. The claim outlasts a retry by its host.
+  struct FrameClaim {
+    TimePoint priority_origin;  // The present time minus the write's priority.
+    TimePoint expiry_time = TimePoint::min();
+  };
+
   // It absorbs late timers.
   static constexpr Duration pacing_burst_duration = 500us;
 
@@ -148,8 +159,16 @@ class AdmissionPolicy {
     return contains_class(bulk_classes, request.request_class) ? bulk_ : small_;
   }
   AdmissionDecision check_cache(const AdmissionRequest& request);
+  AdmissionDecision check_overdue_write(const AdmissionRequest& request);
+  AdmissionDecision check_cache_budget(const AdmissionRequest& request);
   AdmissionDecision check_window(const AdmissionRequest& request);
   AdmissionDecision check_destage(const AdmissionRequest& request);
+  bool has_frame_claim() const { return now_ < frame_claim_.expiry_time; }
+  // Frames return in large steps, so this follows the records written home. The releases add the
+  // partner's destage.
+  double get_destage_rate() const {
+    return std::max(written_.bytes_per_second, released_.bytes_per_second);
+  }
   double compute_cache_rate(const Band& band) const;
 
   AdmissionTotals& totals_;
@@ -163,6 +182,9 @@ class AdmissionPolicy {
   WriteBudget small_;
   WriteBudget bulk_;
   int64_t guaranteed_bulk_bytes_ = 0;  // While it is positive, bulk writes need no cache budget.
+  FrameClaim frame_claim_;
+  Contribution claiming_;
+  bool has_other_shard_claim_ = false;
   BulkWindow read_window_;
   BulkWindow mirror_window_;
   BulkWindow drive_window_;  // Of large writes. Its size is for the whole controller.

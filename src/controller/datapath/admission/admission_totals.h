@@ -12,6 +12,7 @@ struct AdmissionTotals {
   std::atomic<uint64_t> small_demand_bytes = 0;
   std::atomic<uint64_t> bulk_demand_bytes = 0;
   std::atomic<uint64_t> single_copy_shard_count = 0;
+  std::atomic<uint64_t> claiming_shard_count = 0;  // Their overdue large writes wait for frames.
 };
 
 }  // namespace dyad
