@@ -36,6 +36,7 @@ ArrayStatus parse_status(const Json& document) {
   return {
       .state = document.at("state"),
       .is_ownership_balanced = document.at("balanced"),
+      .has_power_loss_protection = document.value("power_loss_protection", "none") != "none",
       .dirty_bytes = parse_byte_count(document.at("dirty_bytes")),
       .single_copy_bytes = parse_byte_count(document.at("single_copy_bytes")),
       .listen_error = find_listen_error(document),

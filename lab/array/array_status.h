@@ -21,6 +21,7 @@ struct ControllerStatus {
 struct ArrayStatus {
   std::string state;
   bool is_ownership_balanced = false;
+  bool has_power_loss_protection = false;
   uint64_t dirty_bytes = 0;
   uint64_t single_copy_bytes = 0;
   std::string listen_error;  // Empty if the controllers listen on all their addresses.

@@ -140,6 +140,7 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
                true);
   set.add_list("--setting", "As for 'lab up'", &Options::controller_settings);
   set.add_flag("--shared-cpus", "As for 'lab up'", &Options::has_dedicated_cpus, false);
+  set.add_flag("--no-battery", "As for 'lab up'", &Options::lacks_battery, true);
   set.add_flag("--network-namespaces", "As for 'lab up'", &Options::has_network_namespaces, true);
   set.add_flag("--linux-defaults", "As for dyad-host", &Options::uses_linux_defaults, true);
   set.add_flag("--no-fill", "Do not fill the cache before each event", &Options::fills_cache,
@@ -176,6 +177,7 @@ void add_campaign_command(const Command& parent) {
   set.add_option("--cores", "I/O threads per controller (default: 1)", &Options::core_count,
                  parse_count<max_core_count>);
   set.add_option("--io-backend", "As for 'lab up'", &Options::io_backend, parse_io_backend);
+  set.add_flag("--no-battery", "As for 'lab up'", &Options::lacks_battery, true);
   set.add_flag("--network-namespaces", "As for 'lab up'", &Options::has_network_namespaces, true);
   set_generated_scenario(command, RunKind::campaign, [=](uint64_t seed) -> StatusOr<std::string> {
     ASSIGN_OR_RETURN(const Options options, set.read_options({}));

@@ -44,7 +44,7 @@ cache_size = "{cache_megabytes}MB"
 drive_write_rate = "{drive_megabytes}MB"
 cache_dir = {data_directory}
 drive_dir = {data_directory}
-cores = {cores}
+{battery_line}cores = {cores}
 dedicated_cpus = {dedicated_cpus}
 setting = {settings}
 io_backend = {io_backend}
@@ -101,9 +101,11 @@ std::string format_firmware_key(const BenchmarkOptions& options) {
 std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const std::string& slot) {
   const auto begin_cycle = [&](std::string_view action, std::string_view name,
                                const std::string& keys = "") {
-    return options.fills_cache ? format_step("fill-cache") +
-                                     format_step(action, name, keys + ", when = \"cache-full\"")
-                               : format_step(action, name, keys);
+    // Without a battery, the journal's size limits the dirty data to less than the cache.
+    const char* condition = options.lacks_battery ? "" : ", when = \"cache-full\"";
+    return options.fills_cache
+               ? format_step("fill-cache") + format_step(action, name, keys + condition)
+               : format_step(action, name, keys);
   };
   const std::string run_action =
       fmt::format("run {:.0f}ms", to_milliseconds(options.event_duration));
@@ -195,6 +197,7 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("data_directory", format_toml_string(options.data_directory)),
       fmt::arg("cores", options.core_count), fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
       fmt::arg("settings", format_toml_strings(options.controller_settings)),
+      fmt::arg("battery_line", options.lacks_battery ? "no_battery = true\n" : ""),
       fmt::arg("network_namespaces", options.has_network_namespaces),
       fmt::arg("timer_flag", options.uses_linux_defaults ? ", \"--linux-defaults\"" : ""),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),

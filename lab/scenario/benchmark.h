@@ -28,6 +28,7 @@ struct BenchmarkOptions {
   bool fills_cache = true;
   uint32_t core_count = 1;
   bool uses_linux_defaults = false;
+  bool lacks_battery = false;
   bool has_network_namespaces = false;
   IoBackend io_backend = IoBackend::automatic;
   std::vector<std::string> controller_settings;

@@ -1,5 +1,6 @@
-// Every cycle begins and ends with a redundant array, and destroys at most one cache. So the
-// promises cover each generated sequence, and any violation is a defect.
+// Every cycle begins and ends with a redundant array, and destroys at most one cache unless the
+// journal has every write. So the promises cover each generated sequence, and any violation is a
+// defect.
 #include "lab/scenario/campaign.h"
 
 #include <algorithm>
@@ -28,7 +29,7 @@ block_size = 512
 cache_size = "64MiB"
 drive_write_rate = "200MB"
 link_faults = true
-cores = {cores}
+{battery_line}cores = {cores}
 io_backend = {io_backend}
 network_namespaces = {network_namespaces}
 
@@ -100,7 +101,7 @@ class CycleWriter {
   void add_hang() { add_absence("pause " + target_, "resume " + target_); }
   void add_enclosure_cut() { add_absence("cut enclosure-" + target_, "heal"); }
 
-  // Only the partner's battery works.
+  // Only the partner's battery works, if the array has batteries.
   void add_power_loss() {
     add_fault("battery-failure " + target_);
     add_fault("power-loss " + partner_);
@@ -173,12 +174,15 @@ class CycleWriter {
     add_step("check-access");
   }
 
-  // This order leaves the current firmware running in all other cycles.
+  // This order leaves the current firmware and format level in all other cycles.
   void add_upgrade() {
     add_step("wait balanced");
     add_fault("upgrade", ", firmware = \"previous\"");
     add_step("wait balanced");
     add_step("rollback");
+    add_step("wait balanced");
+    add_step("dyad upgrade activate");
+    add_step("wait power-loss-protected");
   }
 
   // Some pauses and cuts are shorter than the failure timeout, and some are longer.
@@ -329,6 +333,7 @@ StatusOr<std::string> generate_campaign_scenario(const CampaignOptions& options,
   return fmt::format(
       fmt::runtime(campaign_template), fmt::arg("cycles", options.cycle_count),
       fmt::arg("hosts", options.host_count), fmt::arg("cores", options.core_count),
+      fmt::arg("battery_line", options.lacks_battery ? "no_battery = true\n" : ""),
       fmt::arg("network_namespaces", options.has_network_namespaces),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
       fmt::arg("steps", CycleWriter(seed).format_cycles(kinds, options.cycle_count)));

@@ -11,6 +11,7 @@ struct CampaignOptions {
   std::vector<std::string> kind_names;  // Empty selects every kind of cycle.
   uint32_t host_count = 3;
   uint32_t core_count = 1;
+  bool lacks_battery = false;
   bool has_network_namespaces = false;
   IoBackend io_backend = IoBackend::automatic;
 };

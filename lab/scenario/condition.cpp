@@ -12,7 +12,7 @@ using lab::ControllerStatus;
 
 constexpr auto condition_names = std::to_array<std::string_view>(
     {"redundant", "resyncing", "paired", "solo", "offline", "balanced", "serving", "cache-full",
-     "cache-clean", "no-single-copy", "owns-all", "no-host-paths"});
+     "cache-clean", "no-single-copy", "power-loss-protected", "owns-all", "no-host-paths"});
 
 std::string_view get_name(ConditionKind kind) { return condition_names[static_cast<size_t>(kind)]; }
 
@@ -82,6 +82,8 @@ bool is_satisfied(const Condition& condition, const Observation& observation) {
       return status.state != get_name(ConditionKind::offline) && status.dirty_bytes == 0;
     case ConditionKind::no_single_copy:
       return status.state != get_name(ConditionKind::offline) && status.single_copy_bytes == 0;
+    case ConditionKind::power_loss_protected:
+      return status.has_power_loss_protection;
     case ConditionKind::owns_all:
       return controller.owned_volume_count == status.volume_count;
     case ConditionKind::no_host_paths:

@@ -19,6 +19,7 @@ enum class ConditionKind : uint8_t {
   cache_full,
   cache_clean,
   no_single_copy,
+  power_loss_protected,
   // These take a slot.
   owns_all,
   no_host_paths,
