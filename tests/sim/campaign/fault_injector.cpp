@@ -1,7 +1,5 @@
 #include "sim/campaign/fault_injector.h"
 
-#include "common/base/timeouts.h"
-
 namespace dyad::sim {
 
 FaultInjector::FaultInjector(SimulatedArray& array, Workload& workload)
@@ -232,23 +230,6 @@ void FaultInjector::starve_reactor() {
     simulation_.record_fault("starve reactor {} of {} for {} ms an iteration", index,
                              process->get_machine().name, slowdown / 1ms);
     process->get_reactor(index).set_slowdown(slowdown);
-    // The detector tolerates this of a solo owner, whose capacity then falls below the workload.
-    if (slowdown < FailureTimeouts().tolerated_congested_delay) {
-      simulation_.schedule_event(random_.draw_duration(1ms, 1s),
-                                 [this, index, slowdown] { end_slowdown(index, slowdown); });
-    }
-  }
-}
-
-// The process may have ended, so its reactor is found by the value of `slowdown`.
-void FaultInjector::end_slowdown(size_t reactor_index, Duration slowdown) {
-  for (Process* process :
-       {array_.get_controller(Slot::a).get_process(), array_.get_controller(Slot::b).get_process(),
-        array_.get_enclosure().get_process()}) {
-    if (process != nullptr && reactor_index < process->get_reactor_count() &&
-        process->get_reactor(reactor_index).get_slowdown() == slowdown) {
-      process->get_reactor(reactor_index).set_slowdown({});
-    }
   }
 }
 

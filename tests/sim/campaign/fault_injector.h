@@ -39,7 +39,6 @@ class FaultInjector {
   void slow_process();
   void hang_reactor();
   void starve_reactor();
-  void end_slowdown(size_t reactor_index, Duration slowdown);
   void jump_clock();
   // The network.
   void cut_link();

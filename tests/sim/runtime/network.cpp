@@ -9,6 +9,14 @@ constexpr Duration syn_retransmission_timeout = 1s;
 constexpr Duration max_retransmission_timeout = 120s;
 constexpr size_t full_size_packet_bytes = 1460;
 
+// A link with a milder impairment has not failed: its round trip is within the failure detector's
+// tolerance, and its bandwidth exceeds the workload.
+bool is_severe(const LinkImpairment& impairment) {
+  return 2 * impairment.delay >= FailureTimeouts().tolerated_link_delay ||
+         (impairment.bytes_per_second != 0 && impairment.bytes_per_second < 8 * mib) ||
+         impairment.loss_permille > 1 || impairment.drops_full_size_packets;
+}
+
 }  // namespace
 
 Connection::Connection(Network& network, Machine& client_machine, Machine& server_machine,
@@ -310,9 +318,12 @@ bool Network::is_cut(const Machine& source, const Machine& destination) const {
 }
 
 bool Network::are_connected(const Machine& first, const Machine& second) const {
-  return !is_cut(first, second) && !is_cut(second, first) &&
-         !impaired_links_.contains({&first, &second}) &&
-         !impaired_links_.contains({&second, &first});
+  const auto is_usable = [this](const Machine& source, const Machine& destination) {
+    const auto link = impaired_links_.find({&source, &destination});
+    return !is_cut(source, destination) &&
+           (link == impaired_links_.end() || !is_severe(link->second.impairment));
+  };
+  return is_usable(first, second) && is_usable(second, first);
 }
 
 }  // namespace dyad::sim

@@ -151,7 +151,7 @@ class Network {
   // Ends every impairment and every cut, of links and of single connections.
   void restore_all_links();
   bool is_cut(const Machine& source, const Machine& destination) const;
-  // Returns whether neither direction is cut or impaired.
+  // Returns whether neither direction is cut or severely impaired.
   bool are_connected(const Machine& first, const Machine& second) const;
 
  private:
