@@ -23,6 +23,11 @@ AdmissionRequest make_journaled(AdmissionRequest request) {
   return request;
 }
 
+AdmissionRequest make_overdue(AdmissionRequest request, Duration priority = 500ms) {
+  request.priority = priority;
+  return request;
+}
+
 class AdmissionPolicyTest : public testing::Test {
  protected:
   void set_free_fraction(double fraction) {
@@ -95,6 +100,49 @@ TEST_F(AdmissionPolicyTest, SmallWritesDoNotStarveLargeOnes) {
     }
   }
   EXPECT_EQ(large_count, 10);
+}
+
+TEST_F(AdmissionPolicyTest, OverdueBulkWritesPassTheFloorAndTheBudget) {
+  AdmissionPolicy policy(totals_, 16384, 1025);
+  policy.begin_round(200, now_);
+  AdmissionRequest flood_write = small_write;
+  flood_write.request_class = RequestClass::flood_write;
+  for (const AdmissionRequest& write : {large_write, flood_write}) {
+    EXPECT_EQ(policy.check_request(write).cause, DelayCause::cache_full);
+    EXPECT_EQ(policy.check_request(make_overdue(write)).cause, DelayCause::none);
+  }
+}
+
+TEST_F(AdmissionPolicyTest, OverdueLargeWriteUsesTheRestOfTheJournalPool) {
+  AdmissionRequest write = make_journaled(large_write);
+  write.is_journal_space_low = true;
+  EXPECT_EQ(get_cause(write), DelayCause::journal_space);
+  EXPECT_EQ(get_cause(make_overdue(write)), DelayCause::none);
+}
+
+TEST_F(AdmissionPolicyTest, OverdueLargeWriteKeepsItsFrameClaimUntilItsRetryStarts) {
+  set_free_fraction(0.001);
+  ASSERT_EQ(get_cause(make_overdue(large_write)), DelayCause::cache_full);
+  now_ += 100ms;
+  set_free_fraction(0.01);
+  EXPECT_EQ(get_cause(make_overdue(large_write)), DelayCause::cache_full);
+  const AdmissionRequest retry = make_overdue(large_write, 600ms);
+  ASSERT_EQ(get_cause(retry), DelayCause::none);
+  policy_.charge_request(retry);
+  EXPECT_EQ(get_cause(make_overdue(large_write)), DelayCause::none);
+}
+
+TEST_F(AdmissionPolicyTest, FrameClaimOfAnotherShardLeavesHalfOfDestageToSmallWrites) {
+  AdmissionPolicy other_shard(totals_, frame_count, floor_frame_count);
+  other_shard.begin_round(0, now_);
+  ASSERT_EQ(other_shard.check_request(make_overdue(large_write)).cause, DelayCause::cache_full);
+  EXPECT_TRUE(other_shard.tick({}, now_));
+  destage_bytes_per_second_ = 20'000'000;
+  EXPECT_NEAR(measure_rate(small_write), 10e6, 0.5e6);
+  EXPECT_EQ(get_cause(large_write), DelayCause::cache_full);
+  EXPECT_FALSE(other_shard.tick({}, now_));  // Its write has not been retried.
+  policy_.tick(sample_, now_);
+  EXPECT_EQ(get_cause(large_write), DelayCause::none);
 }
 
 TEST_F(AdmissionPolicyTest, StalledVolumeLeavesSpaceToCleanVolumesAndToItsDiscards) {
