@@ -27,10 +27,9 @@ constexpr uint16_t buffer_group_id = 0;
 constexpr uint16_t receive_buffer_count = 256;
 constexpr uint32_t receive_buffer_bytes = 32 * kib;
 
-// A multishot receive takes as many buffers as its socket can fill, which would starve the other
-// streams. So a stream that exceeds this in one iteration is polled instead, and its handler makes
-// one bounded read per iteration, until `short_read_limit` reads in a row would fit one buffer.
-constexpr size_t max_multishot_bytes = 64 * kib;
+// A receive takes one buffer. A multishot one would take the whole socket buffer before its handler
+// could pause the input. A stream that fills its buffer is polled instead, and its handler makes
+// one larger read per iteration, until `short_read_limit` reads in a row would fit one buffer.
 constexpr uint32_t short_read_limit = 16;
 
 // A PollToken's tag is an Operation, plus `cancel_flag` for a request that cancels it.
@@ -43,12 +42,7 @@ enum class RequestState : uint8_t { idle, active, cancelling };
 struct UringState {
   std::array<RequestState, standing_operations.size()> requests{};
   bool is_changed = false;
-  // Input is polled after any hangup, so that detecting a dead peer does not depend on a multishot
-  // receive reporting an end of input that arrives together with data.
-  bool has_hangup = false;
   uint32_t remaining_polled_reads = 0;
-  uint64_t receive_iteration = 0;
-  size_t iteration_bytes = 0;  // Received in receive_iteration.
 };
 
 Status check_result(int result, std::string_view operation) {
@@ -59,7 +53,7 @@ Status check_result(int result, std::string_view operation) {
   return make_errno_error(operation);
 }
 
-// The provided buffers that all multishot receives of one ring share.
+// The provided buffers that all receives of one ring share.
 class ReceiveBuffers {
  public:
   Status register_with(io_uring& ring) {
@@ -203,7 +197,7 @@ class UringPoller final : public Poller {
 
   static bool is_required(const Entry& entry, Operation operation) {
     const bool is_input_polled =
-        entry.mode != InputMode::stream || entry.has_hangup || entry.remaining_polled_reads > 0;
+        entry.mode != InputMode::stream || entry.remaining_polled_reads > 0;
     switch (operation) {
       case receive:
         return entry.interest.input && !is_input_polled;
@@ -287,7 +281,7 @@ class UringPoller final : public Poller {
     io_uring_sqe* request = allocate_request();
     const int descriptor = entry.token.descriptor;
     if (operation == receive) {
-      io_uring_prep_recv_multishot(request, descriptor, nullptr, 0, 0);
+      io_uring_prep_recv(request, descriptor, nullptr, receive_buffer_bytes, 0);
       request->flags |= IOSQE_BUFFER_SELECT;
       request->buf_group = buffer_group_id;
     } else if (operation == poll_writable) {
@@ -346,24 +340,13 @@ class UringPoller final : public Poller {
     const PollToken token = entry.token;
     if (completion.res > 0) {
       const Bytes data(buffers_.get_buffer(get_buffer_index(completion)), completion.res);
-      count_received_bytes(entry, data.size());
+      entry.remaining_polled_reads = data.size() == receive_buffer_bytes ? short_read_limit : 0;
       entry.handler->on_received(data);
     } else if (completion.res != -ENOBUFS && completion.res != -ECANCELED) {
       entry.handler->on_input_end(-completion.res);
     }
-    if ((completion.flags & IORING_CQE_F_MORE) == 0 && table_.find_entry(token) != nullptr) {
+    if (table_.find_entry(token) != nullptr) {
       entry.handler->on_receive_stopped();
-    }
-  }
-
-  void count_received_bytes(Entry& entry, size_t byte_count) {
-    if (std::exchange(entry.receive_iteration, iteration_) != iteration_) {
-      entry.iteration_bytes = 0;
-    }
-    entry.iteration_bytes += byte_count;
-    if (entry.iteration_bytes > max_multishot_bytes) {
-      entry.remaining_polled_reads = short_read_limit;
-      mark_changed(entry);
     }
   }
 
@@ -371,8 +354,6 @@ class UringPoller final : public Poller {
     if (operation == poll_input) {
       report_readable(entry);
     } else if (operation == poll_error) {
-      entry.has_hangup = true;
-      mark_changed(entry);
       if ((events & (POLLERR | POLLHUP)) != 0) {
         entry.handler->on_error();
       }
@@ -382,7 +363,7 @@ class UringPoller final : public Poller {
   }
 
   void report_readable(Entry& entry) {
-    // The handler's read must not overtake input that a multishot receive has yet to report.
+    // The handler's read must not overtake input that a receive has yet to report.
     if (entry.requests[receive] != RequestState::idle) {
       return;
     }
