@@ -28,6 +28,7 @@ from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE, run_program, wait_until
 from upgrade_harness import needs_level_1_image
 
 AUTHENTICATION_FAILURE, AUTHORIZATION_FAILURE, TARGET_NOT_FOUND = 0x201, 0x202, 0x203
+SERVICE_UNAVAILABLE = 0x301
 
 
 @pytest.fixture
@@ -176,6 +177,14 @@ def test_portals_change_online(lab, status):
         log_in(status, "a")
     lab.run_command("controller", "set-iscsi-portals", "a", get_portal(status, "a"))
     assert log_in(status, "a").read_blocks(0, 0) == bytes(512)
+
+
+def test_login_at_a_portal_that_has_left_may_be_retried(lab, status):
+    session = Session(get_portal(status, "a"))
+    names = {"InitiatorName": HOST_IQN, "TargetName": status["iqn"]}
+    session.exchange_login(SECURITY_TO_OPERATIONAL, AuthMethod="None", **names)
+    lab.run_command("controller", "set-iscsi-portals", "a", "--none")
+    assert session.exchange_login(OPERATIONAL_TO_FULL_FEATURE).login_status == SERVICE_UNAVAILABLE
 
 
 @needs_level_1_image

@@ -241,9 +241,15 @@ class Target final : public FrontEnd, private Router {
     if (!confirmation.ok()) {
       return LoginRefusal{LoginStatus::service_unavailable, std::string(get_message(confirmation))};
     }
+    // Its address may be returning to the partner, and open-iscsi retries no initiator error.
+    if (!endpoints_.contains(request.port_index)) {
+      return LoginRefusal{
+          LoginStatus::service_unavailable,
+          fmt::format("this controller no longer has port_index={}", request.port_index)};
+    }
     if (!is_authorized(login, request.port_index)) {
       return LoginRefusal{LoginStatus::authorization_failure,
-                          fmt::format("host {} or the portal has been removed", login.host_iqn)};
+                          fmt::format("host {} has been removed", login.host_iqn)};
     }
     if (!login.matches_catalog(*catalog_)) {
       return LoginRefusal{LoginStatus::service_unavailable,
