@@ -36,6 +36,15 @@ class AssociationDeadline {
     return true;
   }
 
+  // The same, but no deadline becomes earlier.
+  bool extend(TimePoint now, Duration timeout) {
+    const TimePoint extended = timeout == Duration::zero() ? TimePoint::max() : now + timeout;
+    const auto is_earlier = [&](TimePoint current) { return now < current && current < extended; };
+    replace_if(time_, extended, is_earlier);
+    replace_if(write_time_, extended, is_earlier);
+    return !has_passed(now);
+  }
+
   // Moves the association's deadline to between 1.5 and 2 times `timeout` after `now`. A host looks
   // for traffic only periodically, so its next Keep Alive can be a whole `timeout` away.
   void extend_for_traffic(TimePoint now, Duration timeout) {

@@ -127,7 +127,7 @@ std::optional<Reply> AdminQueue::execute_admin_command(const Command& command,
   }
   switch (opcode) {
     case AdminOpcode::keep_alive:
-      if (!association_->renew_deadline(context_.reactor.get_time())) {
+      if (!association_->extend_deadline(context_.reactor.get_time())) {
         close_on_deadline();
       }
       ++association_->keep_alive_count;

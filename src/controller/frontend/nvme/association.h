@@ -72,11 +72,16 @@ struct Association {
   // Returns false if another queue has it.
   bool claim_io_queue(uint16_t qid, TimePoint now) {
     last_io_queue_time = now;
-    if ((io_queue_mask.fetch_or(get_queue_bit(qid)) & get_queue_bit(qid)) != 0) {
+    const uint64_t previous_mask = io_queue_mask.fetch_or(get_queue_bit(qid));
+    if ((previous_mask & get_queue_bit(qid)) != 0) {
       return false;
     }
     keep_alive_count = 0;
-    renew_deadline(now);
+    if (previous_mask == 0) {
+      renew_deadline(now);  // It ends the longer timeout of the setup.
+    } else {
+      extend_deadline(now);
+    }
     return true;
   }
 
@@ -99,6 +104,8 @@ struct Association {
 
   // Restarts the keep-alive timer, or returns false if it has expired.
   bool renew_deadline(TimePoint now) { return deadline.renew(now, keep_alive_timeout); }
+  // The same, but it keeps what traffic has added: the host may skip its next Keep Alive for that.
+  bool extend_deadline(TimePoint now) { return deadline.extend(now, keep_alive_timeout); }
 
   // With TBKAS, any command keeps the association alive. Only probes then renew the deadline of its
   // writes, so this needs a host that can be probed.
