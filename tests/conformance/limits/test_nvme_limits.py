@@ -13,6 +13,7 @@ from conformance.audit.nvme_tcp import (
 )
 from conformance.limits.connections import (
     expect_silent_connection_limit,
+    is_open,
     open_socket,
     receive_bytes,
     send_until_blocked,
@@ -104,18 +105,28 @@ def test_queue_count_is_limited_for_each_host_and_in_total(start_capped_lab, soc
     assert Queue(sockets, status, HOST_NQNS[4]).connect_status == CONTROLLER_BUSY
 
 
+@pytest.mark.parametrize("is_discovery", [False, True])
+def test_unauthenticated_queues_cannot_lock_out_a_host(
+    lab, start_capped_lab, sockets, tmp_path, is_discovery
+):
+    status = start_capped_lab("a", 64 * MIB, host_nqn=HOST_NQNS[0])
+    secret_path = tmp_path / "host.key"
+    secret_path.touch(mode=0o600)
+    secret_path.write_text("DHHC-1:00:AgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgJvwX3v:")
+    lab.run_command("host", "set-dhchap", "host1", "--secret-file", secret_path)
+    if is_discovery:
+        status["nqn"] = "nqn.2014-08.org.nvmexpress.discovery"
+    queues = [Queue(sockets, status, HOST_NQNS[0]) for _ in range(2049)]
+    assert not any(queue.connect_status for queue in queues)
+    assert not is_open(queues[0].socket)
+
+
 def test_oldest_connections_without_a_connect_are_closed(start_capped_lab, sockets):
     status = start_capped_lab("a", 32 * MIB)
     expect_silent_connection_limit(status["controllers"][0]["nvme_portals"][0], 2048)
 
 
-IN_CAPSULE_WRITE = pytest.param(
-    "in-capsule-write",
-    marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: memory growth"),
-)
-
-
-@pytest.mark.parametrize("kind", ["read", "r2t-write", IN_CAPSULE_WRITE, "admin"])
+@pytest.mark.parametrize("kind", ["read", "r2t-write", "in-capsule-write", "admin"])
 def test_hosts_that_never_read_leave_memory_for_another_host(lab, start_capped_lab, sockets, kind):
     status = start_capped_lab("a", 192 * MIB, host_nqn=HOST_NQNS)
     encode_one_command = {

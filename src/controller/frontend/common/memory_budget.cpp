@@ -20,6 +20,15 @@ MemoryLimits divide_budget(size_t budget_bytes, size_t reactor_count, size_t gua
           .host_reserve_bytes = total_bytes / max_host_count};
 }
 
+// An ordinary charge can leave a level max_transfer_bytes above its limit.
+size_t MemoryBudget::Level::get_reserve_bytes() const {
+  return max_transfer_bytes + limit_bytes / 4;
+}
+
+bool MemoryBudget::Level::is_exhausted() const {
+  return used_bytes >= limit_bytes + std::min(reserve_used_bytes, get_reserve_bytes());
+}
+
 MemoryAccount::MemoryAccount(MemoryBudget& budget, HostId host_id, DeferredCall& on_granted)
     : budget_(budget),
       host_id_(host_id),
@@ -50,19 +59,29 @@ bool MemoryAccount::try_charge(size_t byte_count) {
   return true;
 }
 
-bool MemoryAccount::try_charge_reserve(size_t byte_count, bool may_exceed_total) {
-  // An ordinary charge can leave a level max_transfer_bytes above its limit.
+bool MemoryAccount::try_charge_reserve(size_t byte_count, bool may_exceed_total,
+                                       uint8_t* level_mask) {
   const bool has_reserve = std::ranges::all_of(levels_, [](const Level* level) {
-    return level->used_bytes < level->limit_bytes + max_transfer_bytes + level->limit_bytes / 4;
+    return level->used_bytes < level->limit_bytes + level->get_reserve_bytes();
   });
-  if (!has_reserve ||
-      (!may_exceed_total && budget_.total_.used_bytes >= budget_.total_.limit_bytes)) {
+  if (!has_reserve || (!may_exceed_total && budget_.total_.is_exhausted())) {
     return false;
   }
-  for (Level* level : levels_) {
-    level->used_bytes += byte_count;
+  for (size_t index = 0; index < levels_.size(); ++index) {
+    Level& level = *levels_[index];
+    if (level_mask != nullptr && level.is_exhausted()) {
+      *level_mask |= static_cast<uint8_t>(1U << index);
+      level.reserve_used_bytes += byte_count;
+    }
+    level.used_bytes += byte_count;
   }
   return true;
+}
+
+void MemoryAccount::end_reserve_use(size_t byte_count, uint8_t level_mask) {
+  for (size_t index = 0; index < levels_.size(); ++index) {
+    levels_[index]->reserve_used_bytes -= (level_mask >> index & 1) != 0 ? byte_count : 0;
+  }
 }
 
 void MemoryAccount::release(size_t byte_count) {
@@ -71,7 +90,7 @@ void MemoryAccount::release(size_t byte_count) {
   }
   // Outermost first, so that this connection queues behind those that already wait there.
   for (Level* level : {levels_[2], levels_[1], levels_[0]}) {
-    while (!level->waiters.empty() && level->used_bytes < level->limit_bytes) {
+    while (!level->waiters.empty() && !level->is_exhausted()) {
       level->waiters.front()->retry_charge();
     }
   }
@@ -104,7 +123,7 @@ MemoryBudget::Level* MemoryAccount::find_exhausted_level(size_t byte_count) cons
     return nullptr;
   }
   for (Level* level : levels_) {
-    if (level->used_bytes >= level->limit_bytes) {
+    if (level->is_exhausted()) {
       return level;
     }
   }

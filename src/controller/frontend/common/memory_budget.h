@@ -43,7 +43,13 @@ class MemoryBudget {
   struct Level {
     size_t limit_bytes = 0;
     size_t used_bytes = 0;
+    // The part of used_bytes that was charged while the level was exhausted. It does not count
+    // against limit_bytes, or a series of such charges would starve the waiters.
+    size_t reserve_used_bytes = 0;
     std::list<MemoryAccount*> waiters;
+
+    size_t get_reserve_bytes() const;
+    bool is_exhausted() const;
   };
   struct Host {
     Level level;
@@ -69,7 +75,10 @@ class MemoryAccount {
   [[nodiscard]] bool try_charge(size_t byte_count);
   // Charges at once or not at all, ahead of the charges that wait. Each level has a reserve beyond
   // its limit for this, but the total's needs `may_exceed_total`.
-  [[nodiscard]] bool try_charge_reserve(size_t byte_count, bool may_exceed_total);
+  // With `level_mask`, the charge delays no waiter, and end_reserve_use must precede its release.
+  [[nodiscard]] bool try_charge_reserve(size_t byte_count, bool may_exceed_total,
+                                        uint8_t* level_mask = nullptr);
+  void end_reserve_use(size_t byte_count, uint8_t level_mask);
   void release(size_t byte_count);
 
   bool is_waiting() const { return awaited_level_ != nullptr; }

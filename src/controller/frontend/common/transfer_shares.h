@@ -7,6 +7,13 @@
 
 namespace dyad {
 
+// The memory that one command needs for its transfer.
+struct TransferCharge {
+  uint32_t byte_count = 0;
+  bool is_limited = false;         // Its volume's limit can delay it.
+  uint8_t reserve_level_mask = 0;  // See MemoryAccount::try_charge_reserve.
+};
+
 // Keeps large commands, and those of a throttled volume, from delaying the others on their
 // connection. The small and the large commands of each volume have a share. While a share is not
 // used up, its next command takes the account's reserve, and passes the commands that wait.
@@ -14,14 +21,18 @@ class TransferShares {
  public:
   // Counts a new command. Returns true if it has been charged to `account`, and need not wait.
   // `unit_id` is an NSID or a LUN. Congruent ones have the same shares.
-  [[nodiscard]] bool add_command(MemoryAccount& account, uint32_t unit_id, size_t charge_bytes) {
-    uint32_t& used_bytes = get_used_bytes(unit_id, charge_bytes);
+  [[nodiscard]] bool add_command(MemoryAccount& account, uint32_t unit_id, TransferCharge& charge) {
+    uint32_t& used_bytes = get_used_bytes(unit_id, charge.byte_count);
     const bool has_share = used_bytes < share_bytes;
-    used_bytes += static_cast<uint32_t>(charge_bytes);
-    return has_share && account.try_charge_reserve(charge_bytes, charge_bytes < large_charge_bytes);
+    used_bytes += charge.byte_count;
+    return has_share &&
+           account.try_charge_reserve(charge.byte_count, charge.byte_count < large_charge_bytes,
+                                      &charge.reserve_level_mask);
   }
-  void remove_command(uint32_t unit_id, size_t charge_bytes) {
-    get_used_bytes(unit_id, charge_bytes) -= static_cast<uint32_t>(charge_bytes);
+  // Call it before the charge is released.
+  void remove_command(MemoryAccount& account, uint32_t unit_id, const TransferCharge& charge) {
+    get_used_bytes(unit_id, charge.byte_count) -= charge.byte_count;
+    account.end_reserve_use(charge.byte_count, charge.reserve_level_mask);
   }
 
  private:

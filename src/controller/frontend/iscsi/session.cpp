@@ -47,9 +47,14 @@ Session::Session(WorkerContext& context, SessionRequest& request,
       max_cmd_sn_(request.response.header.max_cmd_sn),
       receive_time_(context.reactor.get_time()),
       nexus_(context.reactor, context.options, *this, *state_, context.catalog),
-      on_memory_granted_(context.reactor.create_deferred_call([this] { start_waiting_tasks(); })),
-      command_account_(context.command_budget, request.login.host_id, *on_memory_granted_),
-      transfer_account_(context.transfer_budget, request.login.host_id, *on_memory_granted_),
+      on_memory_granted_(context.reactor.create_deferred_call([this] {
+        start_waiting_tasks(/*is_limited=*/false);
+        start_waiting_tasks(/*is_limited=*/true);
+      })),
+      command_account_(context.command_budget, context.limited_command_budget,
+                       request.login.host_id, *on_memory_granted_),
+      transfer_account_(context.transfer_budget, context.limited_transfer_budget,
+                        request.login.host_id, *on_memory_granted_),
       prover_(state_->initial_proof),
       deferred_ping_timer_(context.reactor.create_timer([this] { send_ping(); })),
       liveness_timer_(context.reactor.create_timer([this] { check_liveness(); })),
@@ -78,7 +83,8 @@ size_t Session::on_receive(Bytes input) {
   arrivals_.finish_input(consumed_bytes < input.size(), /*is_paused=*/false);
   if (is_open()) {
     release_sent_output();
-    if (stream_->get_unsent_bytes() - output_charge_bytes_ > max_uncharged_output_bytes) {
+    if (stream_->get_unsent_bytes() - transfer_account_.get_output_bytes() >
+        max_uncharged_output_bytes) {
       fail(fmt::format("unread responses exceed {} bytes", max_uncharged_output_bytes));
     }
   }
@@ -147,7 +153,7 @@ void Session::on_stop() {
   nexus_.stop();
   abort_tasks([](const Task&) { return true; });
   transfer_account_.cancel_wait();
-  transfer_account_.release(std::exchange(output_charge_bytes_, 0));
+  transfer_account_.release_sent_output(/*unsent_bytes=*/0);
 }
 
 std::string Session::describe_peer() const {
@@ -284,7 +290,8 @@ void Session::start_stall_timer() {
 
 void Session::check_stall() {
   release_sent_output();
-  const bool is_data_due = output_charge_bytes_ > 0 || !get_tasks(Phase::awaiting_data).empty();
+  const bool is_data_due =
+      transfer_account_.get_output_bytes() > 0 || !get_tasks(Phase::awaiting_data).empty();
   stalled_check_count_ = is_data_due ? stalled_check_count_ + 1 : 0;
   if (stalled_check_count_ >= max_stalled_check_count && transfer_account_.is_budget_contended()) {
     fail(fmt::format("other commands wait for buffers, and the host has moved no data for {} ms",
@@ -314,11 +321,8 @@ void Session::handle_text_request(const Pdu& pdu) {
 }
 
 void Session::release_sent_output() {
-  if (const size_t sent_bytes =
-          subtract_saturating(output_charge_bytes_, stream_->get_unsent_bytes())) {
-    output_charge_bytes_ -= sent_bytes;
+  if (transfer_account_.release_sent_output(stream_->get_unsent_bytes())) {
     stalled_check_count_ = 0;
-    transfer_account_.release(sent_bytes);
   }
 }
 

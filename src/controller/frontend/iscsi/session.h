@@ -10,6 +10,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "controller/frontend/common/arrival_tracker.h"
+#include "controller/frontend/common/split_memory_account.h"
 #include "controller/frontend/common/transfer_shares.h"
 #include "controller/frontend/iscsi/connection.h"
 
@@ -80,7 +81,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   // Returns false if the session has no room for the task.
   bool try_charge_task(const Task& task, uint32_t charge_bytes);
   void start_task(Task& task, Bytes immediate_data);
-  void start_waiting_tasks();
+  void start_waiting_tasks(bool is_limited);
   void start_transfer(Task& task);
   void acquire_buffers(Task& task);
   void request_data_or_execute(Task& task);
@@ -111,16 +112,15 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   std::string unsent_text_;
 
   scsi::Nexus nexus_;
-  std::array<TaskList, 5> tasks_;  // By phase, oldest first.
+  std::array<TaskList, 6> tasks_;  // By phase, oldest first.
   size_t task_count_ = 0;
   size_t aborted_task_count_ = 0;
   std::vector<ResponseHeader> deferred_responses_;  // They wait for the aborted tasks.
 
   std::unique_ptr<DeferredCall> on_memory_granted_;
-  MemoryAccount command_account_;
-  MemoryAccount transfer_account_;
+  SplitMemoryAccount command_account_;
+  SplitMemoryAccount transfer_account_;
   TransferShares transfer_shares_;
-  size_t output_charge_bytes_ = 0;  // The part of transfer_account_ that covers unsent data.
 
   LivenessProver prover_;
   std::optional<Ping> ping_;

@@ -18,6 +18,10 @@ uint32_t compute_transfer_charge(const Task& task) {
          task.plan.data_in_bytes / 8;  // The headers of Data-In PDUs of the smallest size.
 }
 
+Task::Phase get_memory_wait_phase(bool is_limited) {
+  return is_limited ? Task::Phase::awaiting_limited_memory : Task::Phase::awaiting_memory;
+}
+
 void set_residual(ResponseHeader& response, uint32_t expected_bytes, uint32_t actual_bytes) {
   if (actual_bytes > expected_bytes) {
     response.flags |= flag_overflow;
@@ -78,12 +82,13 @@ bool Session::try_charge_task(const Task& task, uint32_t charge_bytes) {
       (is_immediate_command ? max_task_count_for_immediate_command : max_task_count)) {
     return false;
   }
-  if (command_account_.try_charge(charge_bytes)) {
+  MemoryAccount& account = command_account_.get_account(task.transfer.share.is_limited);
+  if (account.try_charge(charge_bytes)) {
     return true;
   }
-  command_account_.cancel_wait();
+  account.cancel_wait();
   return scsi::is_fencing_command(task.command.type) &&
-         command_account_.try_charge_reserve(charge_bytes, /*may_exceed_total=*/true);
+         account.try_charge_reserve(charge_bytes, /*may_exceed_total=*/true);
 }
 
 void Session::start_task(Task& task, Bytes immediate_data) {
@@ -92,6 +97,8 @@ void Session::start_task(Task& task, Bytes immediate_data) {
   const bool is_fencing = scsi::is_fencing_command(task.command.type);
   const uint32_t charge_bytes = task_overhead_bytes + get_capacity_bytes(immediate_bytes) +
                                 (is_fencing ? compute_transfer_charge(task) : 0);
+  TransferCharge& share = task.transfer.share;
+  share.is_limited = task.plan.is_limited;
   if (!try_charge_task(task, charge_bytes)) {
     complete_task(task, task_count_ > 1 ? scsi::outcomes::task_set_full : scsi::outcomes::busy);
     return;
@@ -102,34 +109,35 @@ void Session::start_task(Task& task, Bytes immediate_data) {
     task.buffer = context_.buffers.acquire(immediate_bytes);
     std::memcpy(task.buffer.data(), immediate_data.data(), immediate_bytes);
   }
-  const uint32_t share_bytes = is_fencing ? 0 : compute_transfer_charge(task);
-  task.transfer.share_bytes = share_bytes;
-  if (share_bytes == 0) {
+  share.byte_count = is_fencing ? 0 : compute_transfer_charge(task);
+  if (share.byte_count == 0) {
     acquire_buffers(task);
     request_data_or_execute(task);
-  } else if (transfer_shares_.add_command(transfer_account_, task.lun, share_bytes)) {
+  } else if (transfer_shares_.add_command(transfer_account_.get_account(share.is_limited), task.lun,
+                                          share)) {
     start_transfer(task);
   } else {
-    set_phase(task, Phase::awaiting_memory);
-    start_waiting_tasks();
+    set_phase(task, get_memory_wait_phase(share.is_limited));
+    start_waiting_tasks(share.is_limited);
   }
 }
 
 void Session::start_transfer(Task& task) {
-  task.transfer.transfer_charge_bytes = task.transfer.share_bytes;
+  task.transfer.transfer_charge_bytes = task.transfer.share.byte_count;
   acquire_buffers(task);
   start_stall_timer();
   request_data_or_execute(task);
 }
 
-void Session::start_waiting_tasks() {
-  while (Task* task = get_tasks(Phase::awaiting_memory).front()) {
-    if (!transfer_account_.try_charge(task->transfer.share_bytes)) {
+void Session::start_waiting_tasks(bool is_limited) {
+  MemoryAccount& account = transfer_account_.get_account(is_limited);
+  while (Task* task = get_tasks(get_memory_wait_phase(is_limited)).front()) {
+    if (!account.try_charge(task->transfer.share.byte_count)) {
       return;
     }
     start_transfer(*task);
   }
-  transfer_account_.cancel_wait();  // An aborted task may have left its charge pending.
+  account.cancel_wait();  // An aborted task may have left its charge pending.
 }
 
 void Session::acquire_buffers(Task& task) {
@@ -242,7 +250,8 @@ void Session::send_task_response(Task& task, const scsi::Outcome& outcome) {
   if (const uint32_t byte_count = std::min(data_in_bytes, accepted_bytes); byte_count > 0) {
     send_data_in(response, task.buffer.get_bytes().first(byte_count));
     // The task's charge now covers the copy in the output.
-    output_charge_bytes_ += std::exchange(task.transfer.transfer_charge_bytes, 0);
+    transfer_account_.move_charge_to_output(task.transfer.share.is_limited,
+                                            std::exchange(task.transfer.transfer_charge_bytes, 0));
   } else if (outcome.status == scsi::StatusByte::check_condition) {
     const SenseSegment segment{.sense = scsi::make_sense_data(outcome, task.miscompare_offset)};
     send_status(response, view_struct(segment));
@@ -273,11 +282,13 @@ void Session::send_data_in(const ResponseHeader& response, Bytes data) {
 
 void Session::destroy_task(Task& task) {
   leave_phase(task);
-  command_account_.release(task.transfer.command_charge_bytes);
+  const TransferCharge& share = task.transfer.share;
+  command_account_.get_account(share.is_limited).release(task.transfer.command_charge_bytes);
+  MemoryAccount& account = transfer_account_.get_account(share.is_limited);
+  transfer_shares_.remove_command(account, task.lun, share);
   if (task.transfer.transfer_charge_bytes > 0) {
-    transfer_account_.release(task.transfer.transfer_charge_bytes);
+    account.release(task.transfer.transfer_charge_bytes);
   }
-  transfer_shares_.remove_command(task.lun, task.transfer.share_bytes);
   task.scratch.reset();
   context_.tasks.release(task);
   --task_count_;

@@ -4,6 +4,7 @@
 #include "controller/frontend/common/host_error_log.h"
 #include "controller/frontend/common/memory_budget.h"
 #include "controller/frontend/common/request_pool.h"
+#include "controller/frontend/common/transfer_shares.h"
 #include "controller/frontend/iscsi/login.h"
 #include "controller/frontend/iscsi/target_limits.h"
 #include "controller/frontend/scsi/nexus.h"
@@ -37,7 +38,14 @@ struct SessionRequest {
 };
 
 struct Task : scsi::Task {
-  enum class Phase : uint8_t { arrived, awaiting_memory, awaiting_ping, awaiting_data, executing };
+  enum class Phase : uint8_t {
+    arrived,
+    awaiting_memory,
+    awaiting_limited_memory,
+    awaiting_ping,
+    awaiting_data,
+    executing
+  };
 
   // The session's part, which it resets for each command.
   struct Transfer {
@@ -52,7 +60,7 @@ struct Task : scsi::Task {
     uint32_t next_data_sn = 0;
     uint32_t command_charge_bytes = 0;
     uint32_t transfer_charge_bytes = 0;
-    uint32_t share_bytes = 0;  // What the task counts in the session's TransferShares.
+    TransferCharge share;  // What the task counts in the session's TransferShares.
     Task* previous = nullptr;
     Task* next = nullptr;
   } transfer;
@@ -102,6 +110,9 @@ struct WorkerContext {
   MemoryBudget command_budget{compute_limits()};
   // Reads until their data is sent, and writes from their R2T on. Tasks wait for it.
   MemoryBudget transfer_budget{compute_limits()};
+  // The same two for the tasks that a volume's limit can delay.
+  MemoryBudget limited_command_budget{compute_limits()};
+  MemoryBudget limited_transfer_budget{compute_limits()};
 };
 
 }  // namespace dyad::iscsi

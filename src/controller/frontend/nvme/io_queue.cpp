@@ -96,6 +96,13 @@ CommandStatus IoQueue::check_transfer(const Command& command) const {
   return check_command(command, view_.get_catalog(), view_.find_volume(command.nsid));
 }
 
+bool IoQueue::is_command_limited(const Command& command) const {
+  const IoOpcode opcode = get_opcode(command);
+  const CatalogVolume* volume = view_.find_volume(command.nsid);
+  return volume != nullptr && volume->is_limited && (command.flags & command_flags_fused) == 0 &&
+         (opcode == IoOpcode::read || opcode == IoOpcode::write || opcode == IoOpcode::compare);
+}
+
 // Hosts do not retry `status`, and another path may have announced a new namespace, size or opcode.
 void IoQueue::reject_command(const Command& command, CommandStatus status) {
   confirmer_.confirm_catalog([this, cid = command.cid, nsid = command.nsid, status,

@@ -21,6 +21,7 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
 
  private:
   CommandStatus check_transfer(const Command& command) const override;
+  bool is_command_limited(const Command& command) const override;
   void reject_command(const Command& command, CommandStatus status) override;
   size_t get_rejected_command_count() const override { return confirmer_.get_waiter_count(); }
   void execute_request(Request& request) override;

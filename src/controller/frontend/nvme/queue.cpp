@@ -67,12 +67,15 @@ Queue::Queue(WorkerContext& context, ConnectRequest& request,
       last_sqhd_(request.command.sqsize),
       has_flow_control_((request.command.cattr & connect_disable_flow_control) == 0),
       on_memory_granted_(context.reactor.create_deferred_call([this] {
-        start_waiting_transfers();
+        start_waiting_transfers(/*is_limited=*/false);
+        start_waiting_transfers(/*is_limited=*/true);
         update_backpressure();
       })),
-      capsule_account_(context.capsule_budget, association_->host_id, *on_memory_granted_),
+      capsule_account_(context.capsule_budget, context.limited_capsule_budget,
+                       association_->host_id, *on_memory_granted_),
       transfer_account_(qid_ == 0 ? context.admin_transfer_budget : context.io_transfer_budget,
-                        association_->host_id, *on_memory_granted_),
+                        context.limited_transfer_budget, association_->host_id,
+                        *on_memory_granted_),
       backlog_account_(context.backlog_budget, association_->host_id, *on_memory_granted_),
       wait_timer_(context.reactor.create_timer([this] { expire_waiting_commands(); })),
       progress_timer_(context.reactor.create_timer([this] { check_transfer_progress(); })) {}
@@ -120,22 +123,25 @@ void Queue::complete_request(Request& request, const Reply& reply) {
     send_completion(cid, reply);
   }
   // The request's charge now covers the copy in the output.
-  output_charge_bytes_ += compute_charge_bytes(request.buffer.size());
+  transfer_account_.move_charge_to_output(request.transfer_charge.is_limited,
+                                          compute_charge_bytes(request.buffer.size()));
   destroy_request(request);
 }
 
 void Queue::destroy_request(Request& request) {
-  if (request.account == &transfer_account_ && !is_admin_queue()) {
-    transfer_shares_.remove_command(request.command.nsid,
-                                    compute_charge_bytes(request.command.sgl.length));
+  if (request.transfer_charge.byte_count > 0 && !is_admin_queue()) {
+    transfer_shares_.remove_command(*request.account, request.command.nsid,
+                                    request.transfer_charge);
   }
   context_.release_request(request);
   --request_count_;
 }
 
 void Queue::release_request(Request& request) {
-  request.account->release(compute_charge_bytes(request.buffer.size()));
+  MemoryAccount& account = *request.account;
+  const size_t charge_bytes = compute_charge_bytes(request.buffer.size());
   destroy_request(request);
+  account.release(charge_bytes);
   destroy_if_finished();
 }
 
@@ -158,6 +164,7 @@ void Queue::send_completion(uint16_t cid, const Reply& reply) {
 void Queue::on_stop() {
   end_association(EndMode::immediate);
   waiting_commands_.clear();
+  limited_waiting_commands_.clear();
   capsule_account_.cancel_wait();
   transfer_account_.cancel_wait();
   progress_timer_->cancel();
@@ -241,7 +248,8 @@ size_t Queue::handle_pdu(const PduLayout& layout, Bytes input) {
 }
 
 void Queue::on_stream_destroyed() {
-  transfer_account_.release(std::exchange(output_charge_bytes_, 0));
+  leave_unauthenticated_queues();
+  transfer_account_.release_sent_output(/*unsent_bytes=*/0);
   backlog_account_.release(std::exchange(backlog_charge_bytes_, 0));
   destroy_if_finished();
 }
@@ -270,12 +278,15 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
   }
   const uint32_t data_bytes = get_data_bytes(command);
   const bool needs_transfer = data_bytes > 0 && command.sgl.type == SglType::transport;
+  const bool is_limited = is_command_limited(command);
+  MemoryAccount& account = capsule_account_.get_account(is_limited);
+  capsule_account_.get_account(!is_limited).cancel_wait();  // The limit can change during a pause.
   if (status == CommandStatus::success && !needs_transfer &&
-      !capsule_account_.try_charge(compute_charge_bytes(data_bytes))) {
+      !account.try_charge(compute_charge_bytes(data_bytes))) {
     if (try_charge_backlog(input.size())) {
       return false;
     }
-    capsule_account_.cancel_wait();
+    account.cancel_wait();
     status = CommandStatus::internal_path_error;
   }
 
@@ -289,7 +300,7 @@ bool Queue::receive_command(const PduLayout& layout, Bytes input) {
     enqueue_transfer(command);
   } else {
     Request& request =
-        create_request(command, arrivals_.get_access_generation(), data_bytes, capsule_account_);
+        create_request(command, arrivals_.get_access_generation(), data_bytes, account);
     if (data_bytes > 0) {
       std::memcpy(request.buffer.data(), &layout.get_data(input)[command.sgl.address], data_bytes);
     }
@@ -344,6 +355,7 @@ Request& Queue::create_request(const Command& command, uint64_t access_generatio
   request.command = command;
   request.access_generation = access_generation;
   request.account = &account;
+  request.transfer_charge = {};
   request.start_time = receive_time_;
   request.transfer_wait = {};
   request.effect = {};
@@ -363,15 +375,17 @@ void Queue::enqueue_transfer(const Command& command) {
     reject_command(command, status);
     return;
   }
-  const WaitingCommand waiting{command, receive_time_, access_generation};
-  const size_t charge_bytes = compute_charge_bytes(command.sgl.length);
-  if ((!is_admin_queue() &&
-       transfer_shares_.add_command(transfer_account_, command.nsid, charge_bytes)) ||
-      (waiting_commands_.empty() && transfer_account_.try_charge(charge_bytes))) {
+  const bool is_limited = is_command_limited(command);
+  const auto charge_bytes = static_cast<uint32_t>(compute_charge_bytes(command.sgl.length));
+  WaitingCommand waiting{command, receive_time_, access_generation, {charge_bytes, is_limited}};
+  MemoryAccount& account = transfer_account_.get_account(is_limited);
+  WaitingCommands& commands = get_waiting_commands(is_limited);
+  if ((!is_admin_queue() && transfer_shares_.add_command(account, command.nsid, waiting.charge)) ||
+      (commands.empty() && account.try_charge(charge_bytes))) {
     start_transfer(waiting, receive_time_);
     return;
   }
-  waiting_commands_.add_command(waiting);
+  commands.add_command(waiting);
   // Admin commands wait without a timeout: Linux does not repeat a failed read of the ANA log.
   if (!wait_timer_->is_pending() && !is_admin_queue()) {
     wait_timer_->start(get_memory_wait_timeout());
@@ -383,8 +397,9 @@ void Queue::start_transfer(const WaitingCommand& waiting, TimePoint now) {
   if (!progress_timer_->is_pending()) {
     progress_timer_->start(transfer_timeout);
   }
-  Request& request =
-      create_request(command, waiting.access_generation, command.sgl.length, transfer_account_);
+  Request& request = create_request(command, waiting.access_generation, command.sgl.length,
+                                    transfer_account_.get_account(waiting.charge.is_limited));
+  request.transfer_charge = waiting.charge;
   request.start_time = now;
   request.transfer_wait = now - waiting.arrival_time;
   if (get_direction(command) == Direction::to_controller) {
@@ -394,15 +409,16 @@ void Queue::start_transfer(const WaitingCommand& waiting, TimePoint now) {
   }
 }
 
-void Queue::start_waiting_transfers() {
-  while (!waiting_commands_.empty()) {
-    if (!transfer_account_.try_charge(
-            compute_charge_bytes(waiting_commands_.get_first().command.sgl.length))) {
+void Queue::start_waiting_transfers(bool is_limited) {
+  MemoryAccount& account = transfer_account_.get_account(is_limited);
+  WaitingCommands& commands = get_waiting_commands(is_limited);
+  while (!commands.empty()) {
+    if (!account.try_charge(commands.get_first().charge.byte_count)) {
       return;
     }
-    start_transfer(waiting_commands_.take_first(), context_.reactor.get_time());
+    start_transfer(commands.take_first(), context_.reactor.get_time());
   }
-  transfer_account_.cancel_wait();
+  account.cancel_wait();
 }
 
 Duration Queue::get_memory_wait_timeout() const {
@@ -411,23 +427,27 @@ Duration Queue::get_memory_wait_timeout() const {
 
 void Queue::expire_waiting_commands() {
   const TimePoint expired_arrival_time = context_.reactor.get_time() - get_memory_wait_timeout();
-  for (const WaitingCommand& expired :
-       waiting_commands_.take_expired_commands(expired_arrival_time)) {
-    const Command& command = expired.command;
-    transfer_shares_.remove_command(command.nsid, compute_charge_bytes(command.sgl.length));
-    send_completion(command.cid, {.status = CommandStatus::internal_path_error});
+  TimePoint earliest_arrival_time = TimePoint::max();
+  for (const bool is_limited : {false, true}) {
+    WaitingCommands& commands = get_waiting_commands(is_limited);
+    for (const WaitingCommand& expired : commands.take_expired_commands(expired_arrival_time)) {
+      transfer_shares_.remove_command(transfer_account_.get_account(is_limited),
+                                      expired.command.nsid, expired.charge);
+      send_completion(expired.command.cid, {.status = CommandStatus::internal_path_error});
+    }
+    start_waiting_transfers(is_limited);
+    if (!commands.empty()) {
+      earliest_arrival_time =
+          std::min(earliest_arrival_time, commands.find_earliest_arrival_time());
+    }
   }
-  start_waiting_transfers();
-  if (!waiting_commands_.empty()) {
-    wait_timer_->start(waiting_commands_.find_earliest_arrival_time() - expired_arrival_time);
+  if (earliest_arrival_time != TimePoint::max()) {
+    wait_timer_->start(earliest_arrival_time - expired_arrival_time);
   }
 }
 
 void Queue::release_sent_output() {
-  const size_t unsent_bytes = stream_->get_unsent_bytes();
-  if (unsent_bytes < output_charge_bytes_) {
-    transfer_account_.release(output_charge_bytes_ - unsent_bytes);
-    output_charge_bytes_ = unsent_bytes;
+  if (transfer_account_.release_sent_output(stream_->get_unsent_bytes())) {
     is_stalled_ = false;
   }
 }
@@ -437,7 +457,8 @@ void Queue::update_backpressure() {
     return;
   }
   release_sent_output();
-  if (stream_->get_unsent_bytes() - output_charge_bytes_ > max_uncharged_output_bytes) {
+  if (stream_->get_unsent_bytes() - transfer_account_.get_output_bytes() >
+      max_uncharged_output_bytes) {
     fail(fmt::format("unread completions exceed max_queue_depth={}", max_queue_depth));
   } else if (capsule_account_.is_waiting()) {
     stream_->set_input_paused(true);
@@ -461,8 +482,8 @@ void Queue::check_transfer_progress() {
                      to_milliseconds(transfer_timeout)));
     return;
   }
-  is_stalled_ =
-      output_charge_bytes_ > 0 || (receiver_.has_transfers() && !capsule_account_.is_waiting());
+  is_stalled_ = transfer_account_.get_output_bytes() > 0 ||
+                (receiver_.has_transfers() && !capsule_account_.is_waiting());
   if (is_stalled_ || request_count_ > 0) {
     progress_timer_->start(transfer_timeout);
   }

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "controller/frontend/common/arrival_tracker.h"
+#include "controller/frontend/common/split_memory_account.h"
 #include "controller/frontend/common/transfer_shares.h"
 #include "controller/frontend/nvme/authenticator.h"
 #include "controller/frontend/nvme/connection.h"
@@ -31,6 +32,8 @@ class Queue : public Connection {
 
   // Decides whether a command whose data is not in its capsule may get memory and transfer data.
   virtual CommandStatus check_transfer(const Command& command) const = 0;
+  // Returns whether a volume's limit can delay the command.
+  virtual bool is_command_limited(const Command& /*command*/) const { return false; }
   // Answers a command that check_transfer has failed.
   virtual void reject_command(const Command& command, CommandStatus status) {
     send_completion(command.cid, {.status = status});
@@ -62,13 +65,18 @@ class Queue : public Connection {
 
   bool is_admin_queue() const { return qid_ == 0; }
   size_t count_commands() const {
-    return request_count_ + waiting_commands_.size() + get_rejected_command_count();
+    return request_count_ + waiting_commands_.size() + limited_waiting_commands_.size() +
+           get_rejected_command_count();
+  }
+  WaitingCommands& get_waiting_commands(bool is_limited) {
+    return is_limited ? limited_waiting_commands_ : waiting_commands_;
   }
   void end_association(EndMode mode);
   void dispatch_request(Request& request);
 
   // In queue_authentication.cpp.
   void begin_authentication();
+  void leave_unauthenticated_queues();
   Reply execute_authentication(const Command& command, MutableBytes buffer);
 
   // Returns false if the command must be offered again.
@@ -82,7 +90,7 @@ class Queue : public Connection {
 
   void enqueue_transfer(const Command& command);
   void start_transfer(const WaitingCommand& waiting, TimePoint now);
-  void start_waiting_transfers();
+  void start_waiting_transfers(bool is_limited);
   Duration get_memory_wait_timeout() const;
   void expire_waiting_commands();
   void destroy_request(Request& request);
@@ -103,16 +111,17 @@ class Queue : public Connection {
   bool has_left_association_ = false;
 
   bool awaits_authentication_ = false;
+  std::optional<std::list<Queue*>::iterator> unauthenticated_position_;
   std::unique_ptr<Authenticator> authenticator_;
   std::unique_ptr<Timer> authentication_timer_;
 
   std::unique_ptr<DeferredCall> on_memory_granted_;
-  MemoryAccount capsule_account_;
-  MemoryAccount transfer_account_;
+  SplitMemoryAccount capsule_account_;
+  SplitMemoryAccount transfer_account_;
   MemoryAccount backlog_account_;
   size_t backlog_charge_bytes_ = 0;  // Positive exactly while input is paused.
-  size_t output_charge_bytes_ = 0;   // The part of transfer_account_ that covers unsent data.
   WaitingCommands waiting_commands_;
+  WaitingCommands limited_waiting_commands_;
   TransferShares transfer_shares_;
   std::unique_ptr<Timer> wait_timer_;
 

@@ -17,8 +17,19 @@ Credentials find_credentials(const Catalog& catalog, const Association& associat
 }  // namespace
 
 void Queue::begin_authentication() {
-  if (association_->is_discovery ||
-      find_credentials(get_catalog(), *association_).host_secret.empty()) {
+  if (find_credentials(get_catalog(), *association_).host_secret.empty()) {
+    return;
+  }
+  std::list<Queue*>& queues = context_.unauthenticated_queues;
+  if (queues.size() * context_.options.io_reactors.size() >= max_unauthenticated_queue_count) {
+    Queue& oldest = *queues.front();
+    oldest.leave_unauthenticated_queues();
+    oldest.fail(
+        fmt::format("more than max_unauthenticated_queue_count={} queues have not authenticated",
+                    max_unauthenticated_queue_count));
+  }
+  unauthenticated_position_ = queues.insert(queues.end(), this);
+  if (association_->is_discovery) {
     return;
   }
   awaits_authentication_ = true;
@@ -28,6 +39,13 @@ void Queue::begin_authentication() {
     }
   });
   authentication_timer_->start(handshake_timeout);
+}
+
+void Queue::leave_unauthenticated_queues() {
+  if (unauthenticated_position_) {
+    context_.unauthenticated_queues.erase(*unauthenticated_position_);
+    unauthenticated_position_.reset();
+  }
 }
 
 Reply Queue::execute_authentication(const Command& command, MutableBytes buffer) {
@@ -51,6 +69,7 @@ Reply Queue::execute_authentication(const Command& command, MutableBytes buffer)
   if (awaits_authentication_ && authenticator_->is_authenticated()) {
     if (is_admin_queue() || association_->claim_io_queue(qid_, context_.reactor.get_time())) {
       awaits_authentication_ = false;
+      leave_unauthenticated_queues();
     } else {
       fail("another queue with this qid authenticated first");
     }

@@ -4,7 +4,7 @@
 #include "controller/frontend/common/buffer_pool.h"
 #include "controller/frontend/common/command_effect.h"
 #include "controller/frontend/common/io_request.h"
-#include "controller/frontend/common/memory_budget.h"
+#include "controller/frontend/common/transfer_shares.h"
 #include "controller/frontend/nvme/target_limits.h"
 
 namespace dyad::nvme {
@@ -18,6 +18,7 @@ struct Request : IoRequest {
   Buffer buffer;   // As long as the command's SGL.
   Buffer scratch;  // What the volume layer takes or fills, if that is not `buffer`.
   MemoryAccount* account = nullptr;
+  TransferCharge transfer_charge;  // Empty unless its data needs a transfer.
 
   // The state of an R2T transfer.
   uint32_t received_bytes = 0;

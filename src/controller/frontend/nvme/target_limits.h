@@ -15,6 +15,9 @@ constexpr int max_queue_count = 8192;
 constexpr int max_queue_count_per_host = 2048;
 // Beyond this many connections without a Connect command, each new one replaces the oldest.
 constexpr size_t max_handshake_count = 2048;
+// The same for the queues that name a host with a secret and have not authenticated, which a
+// discovery association never does.
+constexpr size_t max_unauthenticated_queue_count = max_queue_count_per_host / 2;
 
 constexpr Duration handshake_timeout = 10s;
 constexpr Duration min_setup_step_timeout = 5s;

@@ -5,6 +5,7 @@
 
 #include "common/base/time.h"
 #include "common/nvme_wire/nvme.h"
+#include "controller/frontend/common/transfer_shares.h"
 
 namespace dyad::nvme {
 
@@ -13,6 +14,7 @@ struct WaitingCommand {
   Command command;
   TimePoint arrival_time;
   uint64_t access_generation = 0;
+  TransferCharge charge;
   TimePoint first_arrival_time = arrival_time;  // Of the attempt that it repeats.
 };
 

@@ -61,6 +61,11 @@ class WorkerContext {
   MemoryBudget io_transfer_budget;
   // The same for admin queues, so that a path probe never waits behind I/O.
   MemoryBudget admin_transfer_budget;
+  // For the commands that a volume's limit can delay.
+  MemoryBudget limited_capsule_budget;
+  MemoryBudget limited_transfer_budget;
+
+  std::list<Queue*> unauthenticated_queues;  // Oldest first.
 
  private:
   // The scratch of a Compare is as long as its data, so its host's budgets already limit it.

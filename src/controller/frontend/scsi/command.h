@@ -49,6 +49,9 @@ constexpr bool reports_configuration(CommandType type) {
 constexpr bool is_fencing_command(CommandType type) {
   return type >= CommandType::reserve_in && type <= CommandType::reset;
 }
+constexpr bool is_subject_to_limits(CommandType type) {
+  return type >= CommandType::read && type <= CommandType::write_same;
+}
 constexpr bool needs_active_path(CommandType type) { return type >= CommandType::test_unit_ready; }
 constexpr bool addresses_blocks(CommandType type) { return type >= CommandType::prefetch; }
 

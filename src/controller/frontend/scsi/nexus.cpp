@@ -139,6 +139,7 @@ Outcome Nexus::plan_task(Task& task) {
     return outcomes::lun_not_supported;
   }
   task.volume_id = volume->id;
+  task.plan.is_limited = volume->is_limited && is_subject_to_limits(type);
   if (const Outcome outcome = check_path(task, *volume); !outcome.is_good()) {
     return outcome;
   }

@@ -29,6 +29,7 @@ struct Task : IoRequest {
     uint32_t next_descriptor_index = 0;
     uint32_t block_bytes = 0;
     bool is_target_reset = false;
+    bool is_limited = false;  // Its volume's limit can delay it.
     CommandEffect effect;
     bool is_rejected = false;
     bool is_aborted = false;  // The transport sets it to prevent further submissions.

@@ -81,5 +81,22 @@ TEST(MemoryBudget, GrantsInArrivalOrderWhateverTheSize) {
   EXPECT_EQ(budget.get_used_bytes(), 20);
 }
 
+TEST(MemoryBudget, ChargesThatPassAWaiterDoNotDelayIt) {
+  MemoryBudget budget(limits);
+  TestConnection connection(budget, 1);
+  ASSERT_TRUE(connection.account.try_charge(100));
+  ASSERT_FALSE(connection.account.try_charge(50));
+  uint8_t level_mask = 0;
+  ASSERT_TRUE(connection.account.try_charge_reserve(120, /*may_exceed_total=*/false, &level_mask));
+
+  connection.account.release(100);
+  EXPECT_TRUE(connection.account.try_charge(50));
+
+  connection.account.end_reserve_use(120, level_mask);
+  connection.account.release(120);
+  EXPECT_TRUE(connection.account.try_charge(50));
+  EXPECT_FALSE(connection.account.try_charge(1));
+}
+
 }  // namespace
 }  // namespace dyad
