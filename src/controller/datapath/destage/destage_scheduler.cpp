@@ -10,6 +10,10 @@ constexpr Duration idle_delay = 1s;
 // A batch frees no frame until it is committed, so batches are short while writers need frames.
 constexpr Duration max_batch_age = 100ms;
 constexpr Duration nearly_full_max_batch_age = 20ms;
+// Hosts can keep a pool over half full indefinitely, so such shards go first for only a part of
+// each period.
+constexpr Duration precedence_period = 500ms;
+constexpr Duration precedence_duration = 400ms;
 
 void publish_state(bool& state, bool new_state, std::atomic<int>& shard_count) {
   if (std::exchange(state, new_state) != new_state) {
@@ -19,7 +23,8 @@ void publish_state(bool& state, bool new_state, std::atomic<int>& shard_count) {
 
 }  // namespace
 
-bool DestageScheduler::tick(TimePoint now, CachePressure pressure, bool is_journal_filling) {
+bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
+                            JournalPressure journal_pressure) {
   bool is_urgent = false;
   for (VolumeDestager* volume : volumes_) {
     DEBUG_ONLY(volume->check_invariants());
@@ -27,8 +32,12 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure, bool is_journ
     is_urgent |= volume->is_urgent() && !volume->is_stalled() && !volume->is_delayed();
   }
   publish_state(is_urgent_, is_urgent, totals_.urgent_shard_count);
-  publish_state(is_filling_, is_urgent && is_journal_filling, totals_.filling_shard_count);
-  const bool has_turn = is_filling_ || totals_.filling_shard_count == 0;
+  publish_state(is_filling_, is_urgent && journal_pressure == JournalPressure::filling,
+                totals_.filling_shard_count);
+  publish_state(is_over_half_full_,
+                is_urgent && journal_pressure == JournalPressure::over_half_full,
+                totals_.over_half_full_shard_count);
+  const bool has_turn = may_destage_urgent_records(now);
   const bool is_nearly_full = pressure == CachePressure::nearly_full;
   const bool has_spare_bandwidth =
       totals_.urgent_shard_count == 0 || (!is_urgent && is_nearly_full);
@@ -56,6 +65,13 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure, bool is_journ
   return is_dirty;
 }
 
+bool DestageScheduler::may_destage_urgent_records(TimePoint now) const {
+  if (totals_.over_half_full_shard_count > 0) {
+    return is_over_half_full_ || now.time_since_epoch() % precedence_period >= precedence_duration;
+  }
+  return is_filling_ || totals_.filling_shard_count == 0;
+}
+
 void DestageScheduler::poll() {
   if (!std::exchange(may_submit_, false)) {
     return;
@@ -77,7 +93,7 @@ void DestageScheduler::poll() {
 }
 
 void DestageScheduler::check_invariants() const {
-  DCHECK(is_urgent_ || !is_filling_);
+  DCHECK(is_urgent_ || (!is_filling_ && !is_over_half_full_));
   DCHECK_GE(totals_.urgent_shard_count.load(), is_urgent_ ? 1 : 0);
   DCHECK_GE(totals_.filling_shard_count.load(), is_filling_ ? 1 : 0);
   DCHECK_LE(selected_.size(), volumes_.size());

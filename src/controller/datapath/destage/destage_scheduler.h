@@ -11,6 +11,12 @@ class VolumeDestager;
 
 enum class CachePressure : uint8_t { low, above_threshold, nearly_full };
 
+enum class JournalPressure : uint8_t {
+  low,
+  filling,  // Single-copy records keep the shard's pool from reusing its segments.
+  over_half_full,
+};
+
 // The home writes of all of a shard's volumes.
 struct DestageWindow {
   uint64_t record_count = 0;  // In flight.
@@ -21,6 +27,7 @@ struct DestageWindow {
 struct DestageTotals {
   std::atomic<int> urgent_shard_count = 0;
   std::atomic<int> filling_shard_count = 0;
+  std::atomic<int> over_half_full_shard_count = 0;
 };
 
 // Decides which of a shard's volumes destage, and shares the drives among them in turn. A turn is
@@ -28,7 +35,8 @@ struct DestageTotals {
 //
 // Urgent records go first, on all shards, unless their volume cannot use the drives now. Other
 // records wait, so that overwrites are absorbed, until the cache passes its threshold or their
-// volume is idle. Among the shards with urgent records, those whose journal is filling go first.
+// volume is idle. Among the shards with urgent records, those with the highest journal pressure go
+// first.
 class DestageScheduler {
  public:
   // All shards of a controller share `totals`. `poll_call` leads to a call of poll.
@@ -38,8 +46,7 @@ class DestageScheduler {
         continue_timer_(reactor.create_timer([&poll_call] { poll_call.schedule(); })) {}
 
   // Selects the volumes to destage and starts their checkpoints. Returns whether any is dirty.
-  // `is_journal_filling`: single-copy records keep the shard's pool from reusing its segments.
-  bool tick(TimePoint now, CachePressure pressure, bool is_journal_filling);
+  bool tick(TimePoint now, CachePressure pressure, JournalPressure journal_pressure);
   // Submits records while the window has room.
   void poll();
 
@@ -55,6 +62,7 @@ class DestageScheduler {
   void remove_volume(VolumeDestager& volume);
   void deselect_volume(VolumeDestager& volume) { std::erase(selected_, &volume); }
   void note_progress();
+  bool may_destage_urgent_records(TimePoint now) const;
 
   DestageTotals& totals_;
   DeferredCall& poll_call_;
@@ -66,6 +74,7 @@ class DestageScheduler {
   DestageWindow window_;
   bool is_urgent_ = false;
   bool is_filling_ = false;
+  bool is_over_half_full_ = false;
   bool may_submit_ = false;
 };
 

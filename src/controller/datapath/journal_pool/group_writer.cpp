@@ -12,6 +12,13 @@ namespace {
 constexpr uint32_t min_group_space_bytes = sector_bytes + page_bytes;
 constexpr uint32_t max_group_bytes = sector_bytes + GroupHeader::max_record_count * page_bytes;
 
+// The margin of an eighth of the index allows for small writes that larger ones make up for.
+bool is_index_fuller_than_segment(const Segment& segment, const JournalPoolLayout& layout) {
+  const uint64_t index_bytes = layout.get_index_bytes();
+  return segment.appends.index_offset >
+         index_bytes / 8 + index_bytes * segment.appends.group_offset / layout.segment_bytes;
+}
+
 }  // namespace
 
 GroupWriter::GroupWriter(DriveQueue& queue, const PoolAssignment& pool, SegmentAllocator& allocator)
@@ -59,6 +66,13 @@ void GroupWriter::add_commit_mark(GroupSource& source, Epoch epoch) {
 
 void GroupWriter::write_indexes() {
   if (!std::exchange(is_index_write_due_, false)) {
+    return;
+  }
+  // Each index write takes at least one block, so small ones fill the index while most of the
+  // segment is unused. While segments are scarce, their entries wait for more, or for the next
+  // tick.
+  if (active_ != nullptr && allocator_.is_over_half_full() &&
+      is_index_fuller_than_segment(*active_, layout_)) {
     return;
   }
   if (active_ != nullptr && !index_writer_.has_space(*active_, 0)) {

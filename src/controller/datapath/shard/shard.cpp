@@ -17,6 +17,18 @@ HomeOptions make_home_options(const ShardOptions& options) {
           .scrub_interval = tuning.drive_scrub_interval};
 }
 
+JournalPressure get_journal_pressure(const JournalPool* pool, bool has_single_copy_data) {
+  if (pool == nullptr) {
+    return JournalPressure::low;
+  }
+  const SegmentAllocator& allocator = pool->get_allocator();
+  if (allocator.is_over_half_full()) {
+    return JournalPressure::over_half_full;
+  }
+  return has_single_copy_data && allocator.has_excess_segments() ? JournalPressure::filling
+                                                                 : JournalPressure::low;
+}
+
 }  // namespace
 
 Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
@@ -362,9 +374,9 @@ void Shard::tick() {
   }
   const AdmissionSample sample = sample_volumes();
   const bool has_demand = context_.admission.tick(sample, now);
-  const bool is_journal_filling = sample.has_single_copy_data && journal_pool_ != nullptr &&
-                                  journal_pool_->get_allocator().has_excess_segments();
-  const bool is_dirty = context_.destage.tick(now, get_cache_pressure(), is_journal_filling);
+  const bool is_dirty =
+      context_.destage.tick(now, get_cache_pressure(),
+                            get_journal_pressure(journal_pool_.get(), sample.has_single_copy_data));
   const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
   poll();
   if (journal_pool_ != nullptr) {
