@@ -215,6 +215,20 @@ TEST_F(ConfigEdits, BalancesPreferredSlots) {
   EXPECT_EQ(get_volume("vol3").preferred_slot(), 1);
 }
 
+TEST_F(ConfigEdits, NewVolumeAvoidsAReleasedLunAfterARollback) {
+  config_.set_format_level(3);
+  add_volumes(1);
+  ASSERT_OK(add_host(config_, {.name = "db", .iqn = host_iqn}));
+  ASSERT_OK(map_volume_at_lun(config_, "db", "vol1", 1));
+  ASSERT_OK(unmap_volumes(config_, "db", {.all = true}));
+  ASSERT_OK(convert_config_to_level(config_, 2));
+  ASSERT_OK(convert_config_to_level(config_, 2));
+  config_.set_format_level(2);
+  ASSERT_OK(add_volume("vol2"));
+  EXPECT_EQ(get_default_lun(get_volume("vol2")), 2);
+  EXPECT_EQ(config_.released_nsids_size(), 1);
+}
+
 TEST_F(ConfigEdits, ReusesNeitherAnIdNorAnNsidWhileOthersRemain) {
   add_volumes(2);
   ASSERT_OK(delete_volume(config_, "vol2", false));

@@ -3,6 +3,7 @@
 #include "common/config/host_edits.h"
 #include "common/config/volume_edits.h"
 #include "controller/frontend/common/front_end.h"
+#include "controller/management/api/health.h"
 #include "support/status_assertions.h"
 #include "unit/controller/management/api/fake_array.h"
 
@@ -98,6 +99,20 @@ TEST_F(HostGuard, AllowsAPortalChangeThatLeavesAPath) {
   EXPECT_ERROR(check_edit(make_portal_edit(Slot::a, {})), "last iSCSI path of host 'db'");
   add_iscsi_path(Slot::b, 0);
   EXPECT_OK(check_edit(make_portal_edit(Slot::a, {})));
+}
+
+TEST_F(HostGuard, DoesNotRelyOnASilentSession) {
+  add_iscsi_path(Slot::a, 0);
+  add_iscsi_path(Slot::b, 0);
+  view_.controllers[1].report.mutable_host_paths(0)->set_is_silent(true);
+  EXPECT_ERROR(check_edit(make_portal_edit(Slot::a, {})), "last iSCSI path of host 'db'");
+  EXPECT_ERROR(check_no_dependent_hosts(view_, Slot::a), "last path of 1 host(s)");
+  EXPECT_OK(check_edit(make_portal_edit(Slot::b, {})));
+  EXPECT_OK(check_no_dependent_hosts(view_, Slot::b));
+
+  view_.controllers[0].report.mutable_host_paths(0)->set_is_silent(true);
+  EXPECT_OK(check_edit(make_portal_edit(Slot::a, {})));
+  EXPECT_OK(check_no_dependent_hosts(view_, Slot::a));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/api_client/client.h"
+#include "common/config/volume_edits.h"
 #include "common/io/event_loop.h"
 #include "common/io/tcp_socket.h"
 #include "support/status_assertions.h"
@@ -69,6 +70,42 @@ TEST_F(ManagementApi, ShowsAChangeThroughTheOtherController) {
   EXPECT_EQ(status["volumes"][0]["lun"], 0);
   EXPECT_EQ(status["hosts"][0]["paths"].size(), 2);
   EXPECT_EQ(client.get_document("/v1/hosts/db1").value()["volumes"][0], "vol1");
+}
+
+TEST_F(ManagementApi, MapsAReleasedLunToAnotherVolumeOnlyWithForce) {
+  ASSERT_OK(post_change("/v1/volumes", create_body));
+  ASSERT_OK(post_change("/v1/volumes", R"({"name": "vol2", "size_bytes": 4096})"));
+  ASSERT_OK(post_change("/v1/hosts", R"({"name": "db", "iqn": "iqn.2024-01.example:db"})"));
+  ASSERT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol1"], "lun": 7})"));
+  ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol1"], "force": true})"));
+  ASSERT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol1"], "lun": 7})"));
+  ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol1"], "force": true})"));
+  EXPECT_ERROR(post_change("/v1/hosts/db/map", R"({"volumes": ["vol2"], "lun": 7})"),
+               "host 'db' had another volume at LUN 7");
+  EXPECT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol2"], "lun": 7, "force": true})"));
+  EXPECT_OK(post_change("/v1/hosts/db/map", R"({"all_volumes": true})"));
+}
+
+TEST_F(ManagementApi, RefusesAReleasedDefaultLunAtFormatLevel2) {
+  ASSERT_OK(post_change("/v1/volumes", create_body));
+  ASSERT_OK(post_change("/v1/volumes", R"({"name": "vol2", "size_bytes": 4096})"));
+  ASSERT_OK(post_change("/v1/hosts", R"({"name": "db", "iqn": "iqn.2024-01.example:db"})"));
+  ASSERT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol1"], "lun": 1})"));
+  ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol1"], "force": true})"));
+  array_.config.set_format_level(2);
+  EXPECT_ERROR(post_change("/v1/hosts/db/map", R"({"volumes": ["vol2"]})"), "at LUN 1");
+  EXPECT_ERROR(post_change("/v1/hosts/db/map", R"({"all_volumes": true})"), "at LUN 1");
+}
+
+TEST_F(ManagementApi, ReusesARecentlyReleasedNsidOnlyWithForce) {
+  for (uint32_t index = 0; index < max_volume_count; ++index) {
+    const VolumeSpec spec{.name = fmt::format("old{}", index), .size_bytes = mib};
+    ASSERT_OK(create_volume(array_.config, tib, spec, fill_secure_random));
+  }
+  ASSERT_OK(delete_volume(array_.config, "old4", /*force=*/false));
+  ASSERT_OK(post_change("/v1/hosts", R"({"name": "db", "nqn": "nqn.2024-01.com.example:db"})"));
+  EXPECT_ERROR(post_change("/v1/volumes", create_body), "a device for NSID 5");
+  EXPECT_OK(post_change("/v1/volumes", R"({"name": "vol1", "size_bytes": 4096, "force": true})"));
 }
 
 TEST_F(ManagementApi, AppliesAChangeOnceWhenItIsRetriedOnThePartner) {
