@@ -174,6 +174,15 @@ bool is_host_connected(const ArrayView& view, HostId host_id) {
   return count_host_paths(view, Slot::a, host_id) + count_host_paths(view, Slot::b, host_id) > 0;
 }
 
+bool is_usable_path(const ArrayView& view, const wire::HostPath& path) {
+  const auto is_responsive = [&](const wire::HostPath& other) {
+    return other.host_id() == path.host_id() && other.is_iscsi() && !other.is_silent();
+  };
+  return !path.is_silent() || std::ranges::none_of(all_slots, [&](Slot slot) {
+    return std::ranges::any_of(get_live_report(view, slot).host_paths(), is_responsive);
+  });
+}
+
 std::vector<std::string> list_dependent_hosts(const ArrayView& view, Slot slot) {
   // Only the mirror session carries the partner's host paths.
   if (!view.mirror_connected) {
@@ -184,7 +193,9 @@ std::vector<std::string> list_dependent_hosts(const ArrayView& view, Slot slot) 
     initiators.emplace(path.host_id(), path.is_iscsi());
   }
   for (const wire::HostPath& path : get_live_report(view, get_partner(slot)).host_paths()) {
-    initiators.erase({path.host_id(), path.is_iscsi()});
+    if (is_usable_path(view, path)) {
+      initiators.erase({path.host_id(), path.is_iscsi()});
+    }
   }
   std::vector<std::string> names;
   for (const wire::HostConfig& host : view.config->hosts()) {

@@ -29,7 +29,9 @@ const wire::PortConfig* find_port(const wire::ArrayConfig& config, Slot serving_
                                   const wire::HostPath& path);
 size_t count_host_paths(const ArrayView& view, Slot slot, HostId host_id);
 bool is_host_connected(const ArrayView& view, HostId host_id);
-// Returns the names of the hosts whose NVMe paths, or whose iSCSI paths, all lead to `slot`.
+// Returns false for a silent iSCSI session, unless all of its host's sessions are silent.
+bool is_usable_path(const ArrayView& view, const wire::HostPath& path);
+// Returns the names of the hosts whose usable NVMe paths, or iSCSI paths, all lead to `slot`.
 std::vector<std::string> list_dependent_hosts(const ArrayView& view, Slot slot);
 uint64_t get_allocated_bytes(const wire::ArrayConfig& config);
 

@@ -104,7 +104,7 @@ Status check_host_keeps_iscsi_path(const ArrayView& view, const wire::HostConfig
       const bool keeps_path =
           keeps_iqn && std::ranges::count(removed_ports, find_port(*view.config, slot, path)) == 0;
       // Without a mirror session, a local path does not reach the partner's volumes.
-      if (keeps_path && !has_unlisted_paths(view)) {
+      if (keeps_path && is_usable_path(view, path) && !has_unlisted_paths(view)) {
         return {};
       }
       loses_path |= !keeps_path;
