@@ -14,11 +14,12 @@ namespace {
 Status run_service() {
   RETURN_IF_ERROR(start_log_relay());
   ASSIGN_OR_RETURN(const FileDescriptor signals, open_signal_descriptor({SIGTERM, SIGINT}));
+  // This fails while another service owns the nftables table.
   ASSIGN_OR_RETURN(Network network, Network::open());
-  ASSIGN_OR_RETURN(FileDescriptor listener, listen_for_controller());
+  ASSIGN_OR_RETURN(std::vector<FileDescriptor> listeners, listen_for_controller());
   ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
   AddressManager manager(*loop, std::move(network));
-  RequestServer server(*loop, std::move(listener), manager);
+  RequestServer server(*loop, std::move(listeners), manager);
   const auto signal_watch = loop->watch_readable(signals.get(), [&] { loop->stop(); });
   raise_thread_priority();
   loop->run();

@@ -4,14 +4,17 @@
 
 namespace dyad::portals {
 
-RequestServer::RequestServer(EventLoop& loop, FileDescriptor listener, AddressManager& manager)
-    : loop_(loop),
-      manager_(manager),
-      listener_(std::move(listener)),
-      listener_watch_(loop.watch_readable(listener_.get(), [this] { accept_connection(); })) {}
+RequestServer::RequestServer(EventLoop& loop, std::vector<FileDescriptor> listeners,
+                             AddressManager& manager)
+    : loop_(loop), manager_(manager), listeners_(std::move(listeners)) {
+  for (const FileDescriptor& listener : listeners_) {
+    listener_watches_.push_back(
+        loop.watch_readable(listener.get(), [this, &listener] { accept_connection(listener); }));
+  }
+}
 
-void RequestServer::accept_connection() {
-  StatusOr<FileDescriptor> connection = accept_controller(listener_);
+void RequestServer::accept_connection(const FileDescriptor& listener) {
+  StatusOr<FileDescriptor> connection = accept_controller(listener);
   if (!connection.ok() || connection_.is_open()) {
     return;
   }

@@ -8,16 +8,16 @@ namespace dyad::portals {
 // Answers the requests of one controller at a time.
 class RequestServer {
  public:
-  RequestServer(EventLoop& loop, FileDescriptor listener, AddressManager& manager);
+  RequestServer(EventLoop& loop, std::vector<FileDescriptor> listeners, AddressManager& manager);
 
  private:
-  void accept_connection();
+  void accept_connection(const FileDescriptor& listener);
   Status answer_request();
 
   EventLoop& loop_;
   AddressManager& manager_;
-  FileDescriptor listener_;
-  std::unique_ptr<DescriptorWatch> listener_watch_;
+  std::vector<FileDescriptor> listeners_;
+  std::vector<std::unique_ptr<DescriptorWatch>> listener_watches_;
   FileDescriptor connection_;
   std::unique_ptr<DescriptorWatch> connection_watch_;
 };

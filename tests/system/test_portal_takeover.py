@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -301,6 +302,26 @@ def test_status_reports_a_service_without_capabilities(lab):
         finally:
             service.terminate()
     assert list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"]
+
+
+def test_service_starts_while_another_process_has_its_abstract_name(lab):
+    create_lab(lab)
+    kill_portal_service(lab, "b")
+    wait_for_obstacle(lab, "b", "dyad-portals is not running")
+    script = (
+        "import socket, sys; holder = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET);"
+        r"holder.bind('\0dyad-portals'); print('bound', flush=True); sys.stdin.read()"
+    )
+    command = build_node_command(lab, "b", sys.executable, "-c", script)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline() == b"bound\n"
+        command = build_node_command(lab, "b", BUILD_DIRECTORY / "bin/dyad-portals")
+        with subprocess.Popen(command) as service:
+            try:
+                wait_for_adopted_addresses(lab, b=[])
+                assert run_program(*command, check=False).returncode == 1
+            finally:
+                service.terminate()
 
 
 def test_takeover_lasts_from_activation_to_rollback(lab):
