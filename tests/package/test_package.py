@@ -152,6 +152,16 @@ def test_package_works_without_the_checkout(create_machine):
     assert "dyad" not in verification.stderr
 
 
+def test_package_upgrade_starts_the_portal_service_beside_a_running_controller(create_machine):
+    machine = create_machine()
+    machine.run_program("mkdir", "-p", "/run/systemd/system")
+    for state, expected_output in [("inactive", ""), ("active", "dyad-portals.service\n")]:
+        systemctl = f"#!/bin/sh\ncase $1 in is-active) echo {state};; start) echo $2;; esac\n"
+        machine.run_program("tee", "/usr/local/bin/systemctl", input=systemctl)
+        result = machine.run_program("/var/lib/dpkg/info/dyad.postinst", "configure")
+        assert result.stdout == expected_output
+
+
 def test_initialization_never_overwrites_data_and_can_be_repeated(array):
     data_path = array.machines["enclosure"].get_path("/srv/drives/drive-00.img")
     data_path.parent.mkdir()
