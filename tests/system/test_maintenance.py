@@ -148,3 +148,8 @@ def test_connect_script_uses_a_serving_controller_and_the_host_settings(lab):
     assert f"connect-all --transport=tcp --traddr=127.0.0.1 --trsvcid={port} {options}" in script
     run_program("sh", "-n", input=script)
     lab.expect_failure("has no IQN", "host", "connect", "host1", "--iscsi")
+    secret_path = lab.directory / "host.key"
+    secret_path.write_text("DHHC-1:00:AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh+KfiaR:")
+    secret_path.chmod(0o600)
+    lab.run_command("host", "set-dhchap", "host1", "--secret-file", secret_path)
+    lab.expect_failure("needs its DH-HMAC-CHAP secret", "host", "connect", "host1")

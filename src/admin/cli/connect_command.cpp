@@ -75,9 +75,15 @@ Status print_connect_script(ArraySession& session, const std::string& name, bool
     return make_error(StatusCode::kFailedPrecondition, "host '{}' has no IQN", name);
   }
   const std::string nqn = format_member(host, "nqn");
-  ASSIGN_OR_RETURN(const std::string commands, uses_iscsi || nqn.empty()
-                                                   ? format_iscsi_commands(status)
-                                                   : format_nvme_commands(status, nqn));
+  const bool uses_nvme = !uses_iscsi && !nqn.empty();
+  if (uses_nvme && host.value("has_dhchap_host_secret", false)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "host '{}' needs its DH-HMAC-CHAP secret, which the array does not return: "
+                      "connect it as nvme-authentication.md describes",
+                      name);
+  }
+  ASSIGN_OR_RETURN(const std::string commands,
+                   uses_nvme ? format_nvme_commands(status, nqn) : format_iscsi_commands(status));
   std::string script = fmt::format(
       "#!/bin/sh\n# Run this as root on host {}, with the package dyad installed.\nset -e\n{}",
       name, commands);
