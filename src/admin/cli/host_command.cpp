@@ -182,6 +182,7 @@ void add_map_command(const Command& parent) {
   const std::string& name = command.add_argument("HOST", "The host");
   const auto get_fields = add_volume_selection(command);
   const std::string& lun_text = command.add_option("--lun", "The LUN of a single volume, 0 to 255");
+  const bool& force = command.add_flag("--force", "Even if the host had another volume at the LUN");
   set_array_action(command, [&, get_fields](ArraySession& session) -> Status {
     Json body = get_fields();
     if (uint32_t lun = 0; absl::SimpleAtoi(lun_text, &lun)) {
@@ -189,7 +190,7 @@ void add_map_command(const Command& parent) {
     } else if (!lun_text.empty()) {
       return make_input_error("invalid --lun '{}': expected 0 to 255", lun_text);
     }
-    return change_host(session, name, "map", body);
+    return change_host(session, name, "map", body, force);
   });
 }
 

@@ -69,12 +69,14 @@ void add_create_command(const Command& parent) {
   const std::string& block_size = command.add_option("--block-size", "512 or 4096", "512");
   const std::string& owner = command.add_option(
       "--owner", "The preferred owner: a or b (default: the one with fewer volumes)");
+  const bool& force = command.add_flag(
+      "--force", "Even if it gets the NSID or LUN that a volume recently released");
   set_array_action(command, [&](ArraySession& session) -> Status {
     RETURN_IF_ERROR(validate_name("volume", name));
     Json body{{"name", name}, {"owner", owner.empty() ? Json() : Json(owner)}};
     ASSIGN_OR_RETURN(body["size_bytes"], parse_size(size));
     ASSIGN_OR_RETURN(body["block_bytes"], parse_size(block_size));
-    RETURN_IF_ERROR(session.post_change("/v1/volumes", body).status());
+    RETURN_IF_ERROR(session.send_forcible_change("POST", "/v1/volumes", force, body).status());
     return wait_for_volume(session, name, is_served);
   });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/config/luns.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 #include "common/reservations/state.h"
@@ -119,6 +120,9 @@ Status convert_config_to_level(wire::ArrayConfig& config, uint32_t level) {
   if (!uses.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "format level {} lacks features that are in use: {}", level, uses);
+  }
+  if (!has_feature(level, Feature::mapping_luns)) {
+    defer_nsids_of_reserved_luns(config);
   }
   if (!has_feature(level, Feature::host_reservations)) {
     for (wire::VolumeConfig& volume : *config.mutable_volumes()) {

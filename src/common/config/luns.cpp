@@ -159,6 +159,68 @@ uint32_t allocate_lun(const wire::VolumeConfig& volume, const LunSet& used_luns,
   return std::find_if(releases.begin(), releases.end(), is_unused)->lun();
 }
 
+const wire::HostConfig& get_iscsi_host(const wire::ArrayConfig& config, const std::string& iqn) {
+  const auto host = std::find_if(
+      config.hosts().begin(), config.hosts().end(),
+      [&](const wire::HostConfig& candidate) { return is_same_iqn(candidate.iqn(), iqn); });
+  return host != config.hosts().end() ? *host : wire::HostConfig::default_instance();
+}
+
+// Excludes most hosts of `config` without listing their LUNs.
+bool may_gain_reserved_lun(const wire::ArrayConfig& config, const wire::HostConfig& previous_host,
+                           const wire::HostConfig& host) {
+  if (!host.maps_all_volumes()) {
+    return !std::equal(host.volume_ids().begin(), host.volume_ids().end(),
+                       previous_host.volume_ids().begin(), previous_host.volume_ids().end());
+  }
+  return !config.volumes().empty() &&
+         (!previous_host.maps_all_volumes() ||
+          may_need_other_lun(config, host, *config.volumes().rbegin()));
+}
+
+Status check_no_lun_reuse(const wire::ArrayConfig& before, const wire::ArrayConfig& after,
+                          const wire::LunHistory& history) {
+  const wire::HostConfig& previous_host = get_iscsi_host(before, history.iqn());
+  const wire::HostConfig& host = get_iscsi_host(after, history.iqn());
+  if (!may_gain_reserved_lun(after, previous_host, host)) {
+    return {};
+  }
+  const std::map<VolumeId, uint32_t> previous_luns = list_luns(before, previous_host);
+  std::map<uint32_t, VolumeId> new_volume_ids_by_lun;
+  for (const auto& [volume_id, lun] : list_luns(after, host)) {
+    if (!previous_luns.contains(volume_id)) {
+      new_volume_ids_by_lun[lun] = volume_id;
+    }
+  }
+  for (const wire::ReleasedLun& release : history.released_luns()) {
+    const auto mapping = new_volume_ids_by_lun.find(release.lun());
+    if (mapping != new_volume_ids_by_lun.end() && mapping->second != release.volume_id() &&
+        is_recent_release(release, get_last_release_sequence(history))) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "host '{}' had another volume at LUN {}, and its queued writes would "
+                        "overwrite the new one: remove that device on the host, then use --force",
+                        host.name(), get_host_visible_lun(release.lun()));
+    }
+  }
+  return {};
+}
+
+// NSIDs are reused in the order of their release, so the list's size is the first one's age.
+Status check_no_nsid_reuse(const wire::ArrayConfig& before, const wire::ArrayConfig& after) {
+  const auto& nsids = before.released_nsids();
+  const auto has_nqn = [](const wire::HostConfig& host) { return !host.nqn().empty(); };
+  if (after.released_nsids_size() < nsids.size() &&
+      std::cmp_less_equal(nsids.size(), recent_release_count) &&
+      std::ranges::any_of(after.hosts(), has_nqn)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "every free NSID belonged to a recently deleted volume, whose queued writes "
+                      "would overwrite the new one: check that no host has a device for NSID {}, "
+                      "then use --force",
+                      nsids[0]);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::map<VolumeId, uint32_t> list_luns(const wire::ArrayConfig& config,
@@ -243,6 +305,32 @@ void replace_iscsi_initiator(wire::ArrayConfig& config, wire::HostConfig& host,
     return list_reserved_luns(history, entry.first).test(entry.second);
   });
   assign_luns(config, kept_luns, host);
+}
+
+Status check_no_address_reuse(const wire::ArrayConfig& before, const wire::ArrayConfig& after) {
+  for (const wire::LunHistory& history : after.lun_histories()) {
+    RETURN_IF_ERROR(check_no_lun_reuse(before, after, history));
+  }
+  return check_no_nsid_reuse(before, after);
+}
+
+void defer_nsids_of_reserved_luns(wire::ArrayConfig& config) {
+  LunSet luns;
+  for (const wire::LunHistory& history : config.lun_histories()) {
+    luns |= list_reserved_luns(history, config.last_volume_id() + 1);
+  }
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    luns.reset(get_default_lun(volume));
+  }
+  auto& nsids = *config.mutable_released_nsids();
+  for (const uint32_t nsid : nsids) {
+    luns.reset(nsid - 1);
+  }
+  for (uint32_t lun = 0; lun < luns.size(); ++lun) {
+    if (luns[lun]) {
+      nsids.Add(lun + 1);
+    }
+  }
 }
 
 Status validate_lun_histories(const wire::ArrayConfig& config) {

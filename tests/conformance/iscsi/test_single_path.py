@@ -73,7 +73,8 @@ def test_remaining_portal_keeps_its_reservation(lab, status):
 
 def test_host_options_apply_to_any_spelling_of_its_name(lab, status):
     lab.run_command("host", "unmap", "host1", "--all")
-    lab.run_command("host", "map", "host1", "vol2", "--lun", "0")
+    lab.expect_failure("had another volume at LUN 0", "host", "map", "host1", "vol2", "--lun", "0")
+    lab.run_command("host", "map", "host1", "vol2", "--lun", "0", "--force")
     lab.run_command("host", "map", "host1", "vol1", "--lun", "9")
     assert lab.run_json("host", "luns", "host1") == {"vol1": 9, "vol2": 0}
     for delay, expected_seconds in [("none", "0"), ("default", "2")]:

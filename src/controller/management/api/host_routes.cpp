@@ -35,13 +35,14 @@ StatusOr<VolumeSelection> get_volume_selection(const RequestFields& fields) {
 
 StatusOr<Json> handle_add_host(RequestContext& context, const std::string&) {
   ASSIGN_OR_RETURN(const RequestFields fields,
-                   context.read_fields({"name", "nqn", "iqn", "volumes", "all_volumes"}));
+                   context.read_fields({"name", "nqn", "iqn", "volumes", "all_volumes", "force"}));
   HostSpec spec;
   ASSIGN_OR_RETURN(spec.name, fields.get_value<std::string>("name"));
   ASSIGN_OR_RETURN(spec.nqn, fields.get_value<std::string>("nqn", ""));
   ASSIGN_OR_RETURN(spec.iqn, fields.get_value<std::string>("iqn", ""));
   ASSIGN_OR_RETURN(spec.volumes, get_volume_selection(fields));
-  RETURN_IF_ERROR(context.update_config(
+  RETURN_IF_ERROR(context.update_host_access(
+      fields,
       [spec](const ArrayView&, wire::ArrayConfig& config) { return add_host(config, spec); }));
   return handle_get_host(context, spec.name);
 }
@@ -56,17 +57,18 @@ StatusOr<VolumeSelection> get_required_selection(const RequestFields& fields) {
 
 StatusOr<Json> handle_map_volumes(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields,
-                   context.read_fields({"volumes", "all_volumes", "lun"}));
+                   context.read_fields({"volumes", "all_volumes", "lun", "force"}));
   ASSIGN_OR_RETURN(const VolumeSelection selection, get_required_selection(fields));
   ASSIGN_OR_RETURN(const uint64_t lun, fields.get_value<uint64_t>("lun", 0));
   const bool has_lun = fields.contains("lun");
   if (has_lun && selection.names.size() != 1) {
     return make_input_error("--lun needs exactly one volume");
   }
-  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
-    return has_lun ? map_volume_at_lun(config, name, selection.names[0], lun)
-                   : map_volumes(config, name, selection);
-  }));
+  RETURN_IF_ERROR(
+      context.update_host_access(fields, [=](const ArrayView&, wire::ArrayConfig& config) {
+        return has_lun ? map_volume_at_lun(config, name, selection.names[0], lun)
+                       : map_volumes(config, name, selection);
+      }));
   return handle_get_host(context, name);
 }
 

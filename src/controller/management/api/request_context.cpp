@@ -7,6 +7,7 @@
 #include "common/config/access_edits.h"
 #include "common/config/array_config.h"
 #include "common/config/credentials.h"
+#include "common/config/luns.h"
 #include "controller/management/api/access_control.h"
 #include "controller/management/api/health.h"
 #include "controller/management/api/host_guard.h"
@@ -126,14 +127,25 @@ Status RequestContext::update_config(ConfigMutation mutation) {
   return status;
 }
 
+Status RequestContext::update_host_access(const RequestFields& fields, ConfigMutation mutation) {
+  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
+  if (force) {
+    return update_config(std::move(mutation));
+  }
+  return update_config(
+      [mutation = std::move(mutation)](const ArrayView& view, wire::ArrayConfig& config) mutable {
+        RETURN_IF_ERROR(mutation(view, config));
+        RETURN_IF_ERROR(check_no_address_reuse(*view.config, config));
+        return check_connected_hosts_keep_access(view, config);
+      });
+}
+
 Status RequestContext::revoke_access(const RequestFields& fields,
                                      std::function<Status(wire::ArrayConfig&)> edit_config) {
-  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
-  return update_config([force, edit_config = std::move(edit_config)](const ArrayView& view,
-                                                                     wire::ArrayConfig& config) {
-    RETURN_IF_ERROR(edit_config(config));
-    return force ? Status() : check_connected_hosts_keep_access(view, config);
-  });
+  return update_host_access(
+      fields, [edit_config = std::move(edit_config)](const ArrayView&, wire::ArrayConfig& config) {
+        return edit_config(config);
+      });
 }
 
 StatusOr<Json> RequestContext::describe_missing_object(const std::string& name,

@@ -55,7 +55,10 @@ class RequestContext {
   // Applies `mutation`, unless an earlier request with the same ID and contents has been applied.
   // Call read_fields first. `mutation` must own what it uses: see ControlBridge::Operation.
   Status update_config(ConfigMutation mutation);
-  // As update_config. Without the field "force", `edit_config` must not affect a connected host.
+  // As update_config. Without the field "force", `mutation` must neither affect a connected host,
+  // nor reuse a LUN or an NSID for which a host may have queued writes.
+  Status update_host_access(const RequestFields& fields, ConfigMutation mutation);
+  // As update_host_access.
   Status revoke_access(const RequestFields& fields,
                        std::function<Status(wire::ArrayConfig&)> edit_config);
   // Returns the reply for the object `name`, whose lookup has failed with `error`. A change that

@@ -27,7 +27,7 @@ StatusOr<Json> handle_get_volume(RequestContext& context, const std::string& nam
 
 StatusOr<Json> handle_create_volume(RequestContext& context, const std::string&) {
   ASSIGN_OR_RETURN(const RequestFields fields,
-                   context.read_fields({"name", "size_bytes", "block_bytes", "owner"}));
+                   context.read_fields({"name", "size_bytes", "block_bytes", "owner", "force"}));
   VolumeSpec spec;
   ASSIGN_OR_RETURN(spec.name, fields.get_value<std::string>("name"));
   ASSIGN_OR_RETURN(spec.size_bytes, fields.get_value<uint64_t>("size_bytes"));
@@ -36,9 +36,10 @@ StatusOr<Json> handle_create_volume(RequestContext& context, const std::string&)
                    fields.get_value<uint64_t>("block_bytes", spec.block_bytes));
   RETURN_IF_ERROR(validate_volume_size(spec.size_bytes, block_bytes));
   spec.block_bytes = static_cast<uint32_t>(block_bytes);
-  RETURN_IF_ERROR(context.update_config([spec](const ArrayView& view, wire::ArrayConfig& config) {
-    return create_volume(config, view.drive_bytes, spec, fill_secure_random);
-  }));
+  RETURN_IF_ERROR(
+      context.update_host_access(fields, [spec](const ArrayView& view, wire::ArrayConfig& config) {
+        return create_volume(config, view.drive_bytes, spec, fill_secure_random);
+      }));
   return handle_get_volume(context, spec.name);
 }
 
