@@ -175,6 +175,13 @@ TEST_F(AdmissionPolicyTest, LeavesTwoThirdsOfTheDrivesToSingleCopyDataUntilAWrit
   EXPECT_NEAR(measure_rate(write), write.byte_count * (1s / 500us), 20e6);
 }
 
+TEST_F(AdmissionPolicyTest, LeavesTwoThirdsOfTheDrivesToTheDestageOfAScarceJournalPool) {
+  const AdmissionRequest write = make_journaled(large_write);
+  sample_ = {.is_journaling = true, .is_journal_space_urgent = true};
+  policy_.find_window(write)->record_latency(page_bytes, 500us);
+  EXPECT_NEAR(measure_rate(write), 300e6, 10e6);
+}
+
 TEST_F(AdmissionPolicyTest, TakeoverStartsWithTheSmallestDriveWindow) {
   const AdmissionRequest write = make_journaled(large_write);
   BulkWindow& window = *policy_.find_window(write);

@@ -165,6 +165,17 @@ class JournalPoolTest : public testing::Test {
   uint32_t step_count_ = 0;
 };
 
+// The indexes of all segments have 512 blocks in total.
+TEST_F(JournalPoolTest, SmallCommitsShareIndexBlocksWhenSegmentsAreScarce) {
+  boot_pool();
+  for (Lsn lsn = 1; lsn <= 700; ++lsn) {
+    ASSERT_TRUE(journal_through(lsn)) << "lsn=" << lsn;
+    sink_->write_commit_mark();
+    fixture_.environment.run_for(2 * fuzz::round_trip_duration);
+  }
+  EXPECT_TRUE(run_until([&] { return sink_->get_marked_lsn() == 700; }));
+}
+
 TEST_F(JournalPoolTest, ScanFindsEveryRecordOfSealedAndUnsealedSegments) {
   boot_pool();
   ASSERT_TRUE(journal_through(700));
