@@ -20,10 +20,6 @@ ArrayOptions make_starvation_options(Redundancy redundancy) {
                        .transfer_limit_bytes = mib,
                        .journal_record_capacity = 65536};
   options.hosts.resize(3);
-  if (redundancy == Redundancy::solo) {
-    // Behind a flood of write-throughs, these drives need over 250 ms for a started large write.
-    options.hosts[1].io_timeout = 500ms;
-  }
   if (std::getenv("DYAD_TRACE_ADMISSION")) {
     options.trace_level = TraceLevel::details;
   }

@@ -67,7 +67,7 @@ AdmissionDecision check_bucket(const TokenBucket& bucket, DelayCause cause) {
 }  // namespace
 
 bool AdmissionRequest::is_overdue() const {
-  static const bool is_enabled = std::getenv("DYAD_OVERDUE") != nullptr;
+  static const bool is_enabled = std::getenv("DYAD_NO_OVERDUE") == nullptr;
   return is_enabled && priority >= max_paced_priority;
 }
 
@@ -156,7 +156,9 @@ AdmissionDecision AdmissionPolicy::check_request(const AdmissionRequest& request
       return decision;
     }
   }
-  if (request.request_class == RequestClass::large_write && request.is_journal_space_low &&
+  if (request.request_class == RequestClass::large_write &&
+      (request.is_journal_space_low ||
+       (is_journal_space_urgent_ && request.is_volume_journaling && std::getenv("DYAD_HARD"))) &&
       !request.is_overdue()) {
     return {DelayCause::journal_space, max_retry_delay};
   }

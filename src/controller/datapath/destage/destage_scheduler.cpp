@@ -32,11 +32,8 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
     is_urgent |= volume->is_urgent() && !volume->is_stalled() && !volume->is_delayed();
   }
   publish_state(is_urgent_, is_urgent, totals_.urgent_shard_count);
-  publish_state(is_filling_, is_urgent && journal_pressure == JournalPressure::filling,
-                totals_.filling_shard_count);
-  publish_state(is_over_half_full_,
-                is_urgent && journal_pressure == JournalPressure::over_half_full,
-                totals_.over_half_full_shard_count);
+  publish_journal_pressure(is_urgent && !std::getenv("DYAD_OLD_POOL") ? journal_pressure
+                                                                      : JournalPressure::low);
   const bool has_turn = may_destage_urgent_records(now);
   const bool is_nearly_full = pressure == CachePressure::nearly_full;
   const bool has_spare_bandwidth =
@@ -66,7 +63,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
 }
 
 bool DestageScheduler::may_destage_urgent_records(TimePoint now) const {
-  if (totals_.over_half_full_shard_count > 0) {
+  if (!std::getenv("DYAD_OLD_POOL") && totals_.over_half_full_shard_count > 0) {
     return is_over_half_full_ || now.time_since_epoch() % precedence_period >= precedence_duration;
   }
   return is_filling_ || totals_.filling_shard_count == 0;

@@ -374,9 +374,26 @@ void Shard::tick() {
   }
   const AdmissionSample sample = sample_volumes();
   const bool has_demand = context_.admission.tick(sample, now);
-  const bool is_dirty =
-      context_.destage.tick(now, get_cache_pressure(),
-                            get_journal_pressure(journal_pool_.get(), sample.has_single_copy_data));
+  const bool is_dirty = context_.destage.tick(
+      now, get_cache_pressure(),
+      get_journal_pressure(journal_pool_.get(), context_.link.get(), sample.has_single_copy_data));
+  thread_local TimePoint trace_time;
+  if (static const bool is_traced = std::getenv("DYAD_TRACE_ADMISSION") != nullptr;
+      is_traced && now > trace_time && journal_pool_ != nullptr) {
+    trace_time = now + 1s;
+    uint64_t count = 0, bytes = 0, owned = 0, other = 0;
+    for (const Segment& segment :
+         const_cast<SegmentAllocator&>(journal_pool_->get_allocator()).get_segments()) {
+      if (segment.state == Segment::State::closed) {
+        ++count;
+        bytes += segment.appends.group_offset;
+      }
+    }
+    for (const auto& volume : volumes_) {
+      (volume->get_owner() ? owned : other) += volume->get_log().get_record_count();
+    }
+    log_info("POOL {} {}/{}M/{}+{}M", shard_index_, count, bytes / mib, owned / 256, other / 256);
+  }
   const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
   poll();
   if (journal_pool_ != nullptr) {
