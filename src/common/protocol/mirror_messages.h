@@ -40,11 +40,17 @@ struct LinkProgress {
   uint64_t granted_record_count = 0;  // The sender has reserved cache space for this many.
   uint64_t probe_sequence = 0;
   uint64_t answered_probe_sequence = 0;
-  uint64_t needs_space =
-      0;  // 1 while the sender's writes wait, perhaps for the receiver's destage.
+  uint64_t needs_space = 0;  // The flags below.
 
   bool operator==(const LinkProgress&) const = default;
 };
+
+// The sender's writes wait for frames, perhaps for the receiver's destage.
+constexpr uint64_t cache_space_flag = 1;
+// Protocol 4 adds this flag: the sender's journal pool is over half full, and has records of the
+// receiver's volumes.
+constexpr uint64_t journal_space_flag = 2;
+constexpr uint16_t journal_space_mirror_protocol = 4;
 
 struct VolumeLsn {
   VolumeId volume_id;

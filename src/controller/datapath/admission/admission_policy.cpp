@@ -112,6 +112,7 @@ bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
   bulk_.update_share(sample.queued_bulk_write_bytes, totals_.bulk_demand_bytes);
   has_single_copy_data_ = single_copy_.publish(sample.has_single_copy_data ? 1 : 0,
                                                totals_.single_copy_shard_count) > 0;
+  is_journal_space_urgent_ = sample.is_journal_space_urgent;
   const uint64_t claim_count = now < frame_claim_.expiry_time ? 1 : 0;
   has_other_shard_claim_ =
       claiming_.publish(claim_count, totals_.claiming_shard_count) > claim_count;
@@ -278,7 +279,8 @@ AdmissionDecision AdmissionPolicy::check_window(const AdmissionRequest& request)
 }
 
 AdmissionDecision AdmissionPolicy::check_destage(const AdmissionRequest& request) {
-  if (!has_single_copy_data_ || request.priority >= overdue_priority) {
+  if ((!has_single_copy_data_ && !is_journal_space_urgent_) ||
+      request.priority >= overdue_priority) {
     destage_bucket_.cancel_debt();
   }
   destage_bucket_.refill(bulk_.share * written_.bytes_per_second / destaged_bytes_per_bulk_byte,

@@ -14,7 +14,8 @@
 //   destage in the middle of that band, and is 0 below it. The band of small writes lies below that
 //   of bulk writes, so they keep their space through a takeover and a resync.
 // - A window keeps the queues of the mirror link and of the drives short.
-// - The destage budget applies while data has a single copy, and leaves most of the drives to it.
+// - The destage budget applies while data has a single copy or a journal pool is over half full,
+//   and leaves most of the drives to destage.
 //
 // A bulk write whose priority has reached a limit is overdue, and no rate delays it. If a large one
 // lacks frames, it claims them: later bulk writes wait, and small writes get half of destage.
@@ -41,6 +42,7 @@ struct AdmissionSample {
   uint64_t queued_bulk_write_bytes = 0;
   bool has_single_copy_data = false;
   bool is_journaling = false;
+  bool is_journal_space_urgent = false;  // On any shard.
 };
 
 // A waiting request, and the state of its volume.
@@ -197,6 +199,7 @@ class AdmissionPolicy {
   RateEstimate released_;
   Contribution single_copy_;
   bool has_single_copy_data_ = false;  // On any shard.
+  bool is_journal_space_urgent_ = false;
   TimePoint tick_time_;
 };
 

@@ -13,8 +13,8 @@ enum class CachePressure : uint8_t { low, above_threshold, nearly_full };
 
 enum class JournalPressure : uint8_t {
   low,
-  filling,  // Single-copy records keep the shard's pool from reusing its segments.
-  over_half_full,
+  filling,         // Single-copy records keep the shard's pool from reusing its segments.
+  over_half_full,  // The shard's pool or its partner's, with records of the shard's volumes.
 };
 
 // The home writes of all of a shard's volumes.
@@ -50,6 +50,8 @@ class DestageScheduler {
   // Submits records while the window has room.
   void poll();
 
+  // Returns whether any shard of the controller is destaging to relieve a pool over half full.
+  bool is_journal_space_urgent() const { return totals_.over_half_full_shard_count > 0; }
   // Returns how many records the shard has written home. A later checkpoint frees their frames.
   uint64_t get_written_record_count() const { return window_.written_record_count; }
 

@@ -8,6 +8,10 @@ constexpr size_t max_unsent_bytes = 16 * size_t{max_transfer_bytes};
 // It makes a probe larger than a jumbo frame. Every release ignores it.
 constexpr std::array<std::byte, 9000> probe_padding{};
 
+void assign_flag(uint64_t& flags, uint64_t flag, bool is_set) {
+  flags = is_set ? flags | flag : flags & ~flag;
+}
+
 }  // namespace
 
 MirrorLink::MirrorLink(Reactor& reactor, DetachedChannel channel, SessionId session_id,
@@ -43,9 +47,22 @@ uint64_t MirrorLink::request_probe() {
   return local_.probe_sequence = sent_.probe_sequence + 1;
 }
 
+bool MirrorLink::does_partner_need_space() const {
+  return (remote_.needs_space & cache_space_flag) != 0;
+}
+
+bool MirrorLink::does_partner_need_journal_space() const {
+  return (remote_.needs_space & journal_space_flag) != 0;
+}
+
+void MirrorLink::set_needs_journal_space(bool needs_journal_space) {
+  assign_flag(local_.needs_space, journal_space_flag,
+              needs_journal_space && channel_->get_version() >= journal_space_mirror_protocol);
+}
+
 void MirrorLink::send_progress() {
   local_.granted_record_count = local_.received_record_count + frames_.get_mirror_reserve();
-  local_.needs_space = frames_.is_exhausted() ? 1 : 0;
+  assign_flag(local_.needs_space, cache_space_flag, frames_.is_exhausted());
   const bool is_due = std::exchange(is_progress_due_, false);
   if (is_due || local_ != sent_) {
     const bool is_padded = is_due && !is_proven_ && local_.probe_sequence != sent_.probe_sequence;

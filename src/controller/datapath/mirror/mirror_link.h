@@ -38,7 +38,10 @@ class MirrorLink : private ChannelHandler {
     return channel_->get_version() >= shared_access_mirror_protocol;
   }
 
-  bool does_partner_need_space() const { return remote_.needs_space != 0; }
+  bool does_partner_need_space() const;
+  // These two concern a journal pool over half full, which has records of the other side's volumes.
+  bool does_partner_need_journal_space() const;
+  void set_needs_journal_space(bool needs_journal_space);
   size_t get_credit_count() const { return remote_.granted_record_count - sent_record_count_; }
   // More records would only grow the send buffer, and delay the probes behind them.
   bool is_window_full() const {

@@ -17,16 +17,30 @@ HomeOptions make_home_options(const ShardOptions& options) {
           .scrub_interval = tuning.drive_scrub_interval};
 }
 
-JournalPressure get_journal_pressure(const JournalPool* pool, bool has_single_copy_data) {
+JournalPressure get_journal_pressure(const JournalPool* pool, const MirrorLink* link,
+                                     bool has_single_copy_data) {
   if (pool == nullptr) {
     return JournalPressure::low;
   }
   const SegmentAllocator& allocator = pool->get_allocator();
-  if (allocator.is_over_half_full()) {
+  if (allocator.is_over_half_full() ||
+      (link != nullptr && link->does_partner_need_journal_space())) {
     return JournalPressure::over_half_full;
   }
   return has_single_copy_data && allocator.has_excess_segments() ? JournalPressure::filling
                                                                  : JournalPressure::low;
+}
+
+// After a handover, only the new owner's destage frees the segments that the previous one wrote.
+bool needs_partner_destage(const JournalPool* pool,
+                           std::span<const std::unique_ptr<Volume>> volumes) {
+  return pool != nullptr && pool->get_allocator().is_over_half_full() &&
+         std::ranges::any_of(volumes, [&](const auto& volume) {
+           const VolumeLog& log = volume->get_log();
+           return volume->get_owner() == nullptr &&
+                  pool->get_allocator().get_urgent_lsn(log.get_volume_id()) >
+                      log.get_checkpoint_lsn();
+         });
 }
 
 }  // namespace
@@ -377,24 +391,10 @@ void Shard::tick() {
   const bool is_dirty = context_.destage.tick(
       now, get_cache_pressure(),
       get_journal_pressure(journal_pool_.get(), context_.link.get(), sample.has_single_copy_data));
-  thread_local TimePoint trace_time;
-  if (static const bool is_traced = std::getenv("DYAD_TRACE_ADMISSION") != nullptr;
-      is_traced && now > trace_time && journal_pool_ != nullptr) {
-    trace_time = now + 1s;
-    uint64_t count = 0, bytes = 0, owned = 0, other = 0;
-    for (const Segment& segment :
-         const_cast<SegmentAllocator&>(journal_pool_->get_allocator()).get_segments()) {
-      if (segment.state == Segment::State::closed) {
-        ++count;
-        bytes += segment.appends.group_offset;
-      }
-    }
-    for (const auto& volume : volumes_) {
-      (volume->get_owner() ? owned : other) += volume->get_log().get_record_count();
-    }
-    log_info("POOL {} {}/{}M/{}+{}M", shard_index_, count, bytes / mib, owned / 256, other / 256);
-  }
   const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
+  if (context_.link != nullptr) {
+    context_.link->set_needs_journal_space(needs_partner_destage(journal_pool_.get(), volumes_));
+  }
   poll();
   if (journal_pool_ != nullptr) {
     // Preallocation delays destage on the background connection, so it pauses while writes wait
@@ -409,7 +409,8 @@ void Shard::tick() {
 
 AdmissionSample Shard::sample_volumes() const {
   AdmissionSample sample{.written_record_count = context_.destage.get_written_record_count(),
-                         .released_record_count = context_.cache.released_record_count};
+                         .released_record_count = context_.cache.released_record_count,
+                         .is_journal_space_urgent = context_.destage.is_journal_space_urgent()};
   for (const auto& volume : volumes_) {
     const VolumeOwner* owner = volume->get_owner();
     if (owner == nullptr) {
