@@ -256,6 +256,26 @@ TEST(HomeMigration, RollbackWaitsForEveryLostBlockThatOneReadFound) {
       5s));
 }
 
+TEST(HomeMigration, RollbackWaitsForALostBlockWhoseOwnerDiedAfterTheRead) {
+  ArrayOptions options = make_home_options(2);
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.drive_scrub_interval = 1h;
+  }
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.activate_level_3());
+  ASSERT_OK(scenario.write_home(tested_block));
+  scenario.corrupt_block(tested_block);
+  ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
+  array.get_controller(array.get_owner(1)).kill();
+  ASSERT_OK(array.run_for(1s));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+  EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
+}
+
 TEST(HomeMigration, WriteOfAShortLastBlockEndsItsLoss) {
   constexpr uint64_t last_offset = tested_block.block_index * page_bytes;
   HomeScenario scenario(make_home_options(2, {.size_bytes = last_offset + sector_bytes}));

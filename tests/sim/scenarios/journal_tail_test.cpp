@@ -54,5 +54,32 @@ TEST(JournalTailOfPool, UnreadableDriveWithNoLiveRecordKeepsNoVolumeOffline) {
   }
 }
 
+TEST(JournalTailOfPool, RecordSurvivesOutagesOfItsIndexDriveAndThenOfItsGroupDrive) {
+  for (const uint64_t write_count : {1U, 2U}) {
+    SCOPED_TRACE(write_count);
+    SlowDestageScenario scenario(
+        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
+    SimulatedArray& array = scenario.array;
+    ASSERT_OK(array.write_block({.block_index = 9}));
+    std::map<JournalSector::Kind, uint32_t> drive_indices;
+    for (const JournalSector& sector : list_journal_sectors(array)) {
+      drive_indices[sector.kind] = sector.range.drive_index;
+    }
+    StorageFaults& faults = array.get_enclosure().get_storage_faults();
+    faults.failed_drive_index = drive_indices.at(JournalSector::index_entry);
+    ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(write_count));
+    scenario.cut_power_of_controllers();
+    ASSERT_OK(array.run_for(100ms));
+
+    faults.failed_drive_index = drive_indices.at(JournalSector::data);
+    scenario.a.start();
+    scenario.b.start();
+    ASSERT_OK(array.run_for(3s));
+    array.heal();
+    ASSERT_OK(array.wait_until_settled());
+    scenario.expect_contents({.block_index = write_count - 1}, contents);
+  }
+}
+
 }  // namespace
 }  // namespace dyad::sim

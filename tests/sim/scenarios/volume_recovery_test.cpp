@@ -69,5 +69,29 @@ TEST_P(VolumeRecovery, KeepsJournaledWritesAndLaterOnes) {
   scenario_.expect_contents(later_block, later_contents);
 }
 
+// Early builds of release 1.3.0 left this state after a recovery in the mode `journaled`.
+TEST(EarlierRecovery, WriteBelowTheStoredJournalStartSurvivesATakeover) {
+  SlowDestageScenario scenario(
+      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
+  SimulatedArray& array = scenario.array;
+  EnclosureNode& enclosure_node = array.get_enclosure();
+  enclosure_node.kill();
+  RecoveryRecord record = get_recovery_record(array, 1);
+  ASSERT_EQ(record.mode, VolumeMode::journaled);
+  record.journal_start_lsn += 1000;
+  ReservationTable& table = enclosure_node.get_media().state.table;
+  table.reservations.at(1).value = encode_recovery_record(record);
+  ++table.generation;
+  enclosure_node.start();
+  ASSERT_OK(array.run_for(1s));
+
+  scenario.b.kill();
+  ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({}));
+  scenario.a.kill();
+  scenario.b.start();
+  scenario.expect_contents({}, contents);
+}
+
 }  // namespace
 }  // namespace dyad::sim

@@ -21,5 +21,18 @@ TEST(SpaceReserve, GrowsToCoverThreeMetadataBlocksForEachDataBlock) {
   }
 }
 
+TEST(SpaceReserve, KeepsItsSizeAcrossARestartDuringAnExhaustion) {
+  constexpr uint64_t cache_bytes = mib;
+  const TemporaryDirectory directory;
+  SpaceReserve first(open_file(directory.get_path(), O_RDONLY | O_DIRECTORY).value());
+  first.update_reserve(cache_bytes, {});
+  first.update_reserve(cache_bytes, {});
+  std::filesystem::resize_file(directory.get_path("reserve"), 0);
+
+  SpaceReserve second(open_file(directory.get_path(), O_RDONLY | O_DIRECTORY).value());
+  EXPECT_FALSE(second.update_reserve(cache_bytes, {}).is_exhausted);
+  EXPECT_EQ(std::filesystem::file_size(directory.get_path("reserve")), 4 * cache_bytes);
+}
+
 }  // namespace
 }  // namespace dyad::enclosure
