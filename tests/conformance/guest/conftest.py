@@ -11,12 +11,17 @@ def cpu_count():
     return 1
 
 
+@pytest.fixture
+def has_nvme_rules():
+    return True
+
+
 @pytest.fixture(params=KERNEL_METAPACKAGES, ids="linux-{}".format)
-def guest(request, tmp_path, cpu_count):
+def guest(request, tmp_path, cpu_count, has_nvme_rules):
     """Returns a booted guest, once for each kernel series."""
     if platform.machine() != "x86_64":
         pytest.skip("the guest is built from the host's packages, which must be for amd64")
-    image = build_guest_image(request.param, tmp_path)
+    image = build_guest_image(request.param, tmp_path, has_nvme_rules)
     with Guest(image, tmp_path / "console.log", cpu_count) as booted_guest:
         yield booted_guest
         print(booted_guest.read_console_tail())  # pytest shows it if the test failed.

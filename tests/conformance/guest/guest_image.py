@@ -21,6 +21,7 @@ PACKAGES = [
     *("multipath-tools", "open-iscsi", "postgresql-15", "python3", "util-linux"),
 ]
 BOOT_MODULES = ["virtio_pci", "virtio_blk", "ext4"]
+NVME_RULES_PATH = "overlay/etc/udev/rules.d/71-dyad-nvme.rules"
 # The initramfs copies overlay/ into the root file system.
 SOURCE_BY_INITRAMFS_PATH = {
     "init": SOURCE_DIRECTORY / "initramfs-init.sh",
@@ -28,7 +29,7 @@ SOURCE_BY_INITRAMFS_PATH = {
     "overlay/etc/multipath/conf.d/dyad.conf": HOST_SETTINGS_DIRECTORY / "dyad-multipath.conf",
     "overlay/etc/udev/rules.d/71-dyad-iscsi.rules": HOST_SETTINGS_DIRECTORY / "71-dyad-iscsi.rules",
     "overlay/usr/sbin/dyad-iscsi-login": HOST_SETTINGS_DIRECTORY / "dyad-iscsi-login",
-    "overlay/etc/udev/rules.d/71-dyad-nvme.rules": HOST_SETTINGS_DIRECTORY / "71-dyad-nvme.rules",
+    NVME_RULES_PATH: HOST_SETTINGS_DIRECTORY / "71-dyad-nvme.rules",
     "overlay/lib/udev/dyad-nvme-timeout": HOST_SETTINGS_DIRECTORY / "dyad-nvme-timeout",
     "overlay/usr/sbin/dyad-nvme-monitor": HOST_SETTINGS_DIRECTORY / "dyad-nvme-monitor",
 }
@@ -41,11 +42,14 @@ class GuestImage:
     root_disk: Path
 
 
-def build_guest_image(kernel_series: str, output_directory: Path) -> GuestImage:
+def build_guest_image(
+    kernel_series: str, output_directory: Path, has_nvme_rules: bool = True
+) -> GuestImage:
     """Builds an image for a key of KERNEL_METAPACKAGES.
 
     What comes from packages is cached. The repository's files are in the initramfs, which is
-    written to output_directory.
+    written to output_directory. Without has_nvme_rules, NVMe paths keep Linux's I/O timeout. A
+    running guest cannot drop the rules reliably: udev may still apply them after a reload.
     """
     cache_key = hashlib.sha256(Path(__file__).read_bytes()).hexdigest()[:16]
     cache_entry = CACHE_DIRECTORY / f"linux-{kernel_series}" / cache_key
@@ -54,7 +58,7 @@ def build_guest_image(kernel_series: str, output_directory: Path) -> GuestImage:
         cache_entry.parent.mkdir(parents=True)
         with tempfile.TemporaryDirectory(dir=cache_entry.parent) as work_directory:
             build_cache_entry(kernel_series, Path(work_directory)).rename(cache_entry)
-    initramfs = build_initramfs(cache_entry / "initramfs", output_directory)
+    initramfs = build_initramfs(cache_entry / "initramfs", output_directory, has_nvme_rules)
     return GuestImage(cache_entry / "vmlinuz", initramfs, cache_entry / "root.ext4")
 
 
@@ -104,11 +108,13 @@ def copy_boot_modules(root: Path, kernel_release: str, output_directory: Path) -
             shutil.copy(module, output_directory / f"{index:02}-{module.name}")
 
 
-def build_initramfs(cached_files: Path, output_directory: Path) -> Path:
+def build_initramfs(cached_files: Path, output_directory: Path, has_nvme_rules: bool) -> Path:
     tree = shutil.copytree(cached_files, output_directory / "initramfs")
     for name, source in SOURCE_BY_INITRAMFS_PATH.items():
         (tree / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(source, tree / name)
+    if not has_nvme_rules:
+        (tree / NVME_RULES_PATH).unlink()
     names = "".join(f"{path.relative_to(tree)}\n" for path in sorted(tree.rglob("*")))
     archive = output_directory / "initramfs.cpio"
     run_tool("cpio", "--create", "--format=newc", "-O", archive, cwd=tree, input_text=names)

@@ -95,9 +95,7 @@ def measure_pause_ms(guest: Guest, lab: Lab, event: str, queue_depth: int) -> fl
 
 def measure_events(guest: Guest, lab: Lab, arguments: argparse.Namespace) -> None:
     guest.start_all_cpus()
-    if arguments.linux_defaults:
-        guest.run_command("rm /etc/udev/rules.d/71-dyad-nvme.rules; udevadm control --reload")
-    elif not arguments.no_monitor:
+    if not arguments.linux_defaults and not arguments.no_monitor:
         start_path_monitor(guest)
     connect_all(guest, lab, "" if arguments.linux_defaults else arguments.connect_options)
     io_timeout_ms = DEFAULT_IO_TIMEOUT_MS if arguments.linux_defaults else IO_TIMEOUT_MS
@@ -134,7 +132,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
-        image = build_guest_image(arguments.kernel, directory)
+        image = build_guest_image(arguments.kernel, directory, not arguments.linux_defaults)
         lab = Lab(directory / "lab")
         try:
             lab.create(volumes=2, host_nqn=HOST_NQN, firmware=PREVIOUS_IMAGE, link_faults=True)

@@ -33,14 +33,13 @@ def restart_controller(lab, slot):
     lab.wait_until_balanced()
 
 
-@pytest.mark.parametrize("cpu_count", [2])
+# Two databases keep the emulated CPUs too busy for the short NVMe timeouts.
+@pytest.mark.parametrize(("cpu_count", "has_nvme_rules"), [(2, False)])
 def test_fio_and_postgres_have_no_error_through_crash_swap_upgrade_and_rollback(
     guest, lab, tmp_path
 ):
     lab.create(volumes=3, volume_size="256MiB", host_iqn=HOST_IQN, host_nqn=nvme_initiator.HOST_NQN)
     lab.run_command("volume", "move", "vol2", "a")
-    # Two databases keep the emulated CPUs too busy for the short NVMe timeouts.
-    guest.run_command("rm /etc/udev/rules.d/71-dyad-nvme.rules; udevadm control --reload")
     nvme_initiator.connect_all(guest, lab, "--reconnect-delay=1 --ctrl-loss-tmo=-1")
     guest.forward_portals(list_portals(lab) + list_portals(lab, "nvme"))
     log_in_to_all_portals(guest, lab)
