@@ -43,6 +43,27 @@ void require_replay(VolumeState& volume) {
   }
 }
 
+// Early builds of release 1.3.0 recovered a `journaled` volume with LSNs below journal_start_lsn,
+// where no replay looks. Its owner lowers that value to its log's position. Returns nullopt for any
+// other volume.
+std::optional<VolumeState> repair_journal_start(const VolumeState& volume,
+                                                const VolumeProgress& progress,
+                                                const Observations& self) {
+  const RecoveryRecord& record = volume.record;
+  const Lsn next_lsn = std::max({progress.commit_lsn + 1, volume.get_checkpoint_lsn() + 1,
+                                 record.epoch_starts.back().first_lsn});
+  if (!volume.is_held_by(self.boot_id) || !volume.is_established() || progress.is_cache_damaged ||
+      !record.has_journal() || next_lsn >= record.journal_start_lsn) {
+    return std::nullopt;
+  }
+  VolumeState repaired = volume;
+  repaired.record.journal_start_lsn = next_lsn;
+  if (!record.has_partner()) {
+    repaired.record.cache_ids = {self.cache_id, 0};  // An evicted cache lacks the later records.
+  }
+  return repaired;
+}
+
 class FailoverPlanner {
  public:
   FailoverPlanner(const ArrayState& state, const Observations& observations)
@@ -250,17 +271,21 @@ VolumeMode choose_paired_mode(const ArrayState& state, const Observations& obser
 Transition plan_failover(const ArrayState& state, const Observations& observations) {
   const FailoverPlanner planner(state, observations);
   Transition transition{.transaction = {.expected_generation = state.generation}};
-  for (const auto& [volume_id, volume] : state.volumes) {
+  for (const auto& [volume_id, stored] : state.volumes) {
     const VolumeProgress& progress = observations.progress.at(volume_id);
+    const std::optional<VolumeState> repaired =
+        repair_journal_start(stored, progress, observations);
+    const VolumeState& volume = repaired ? *repaired : stored;
     if (const auto step = planner.choose_step(volume, progress)) {
       add_update(transition, volume_id, planner.apply_step(*step, volume, progress));
       ++transition.volume_counts[*step];
       if (!volume.is_held_by(observations.boot_id)) {
         revoke_pool_half(state, volume.reservation.holder_boot_id, transition);
       }
-    } else if (volume.is_record_repaired) {
+    } else if (repaired || volume.is_record_repaired) {
       add_update(transition, volume_id, volume);
-      ++transition.volume_counts[Transition::home_map_changed];
+      ++transition
+            .volume_counts[repaired ? Transition::journaling_began : Transition::home_map_changed];
     }
   }
   if (transition.volume_counts[Transition::fenced] > 0) {

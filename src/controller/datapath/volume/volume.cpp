@@ -297,8 +297,9 @@ VolumeProgress Volume::get_progress() const {
 
 bool Volume::may_replay(Epoch epoch, Lsn first_lsn, Lsn last_lsn) const {
   const RecoveryRecord& record = assignment_.record;
-  const Lsn first_live_lsn =
-      std::max({first_lsn, log_.get_checkpoint_lsn() + 1, record.journal_start_lsn});
+  // Within the established epoch, repair_journal_start can lower journal_start_lsn.
+  const Lsn start_lsn = epoch == record.get_established_epoch() ? 0 : record.journal_start_lsn;
+  const Lsn first_live_lsn = std::max({first_lsn, log_.get_checkpoint_lsn() + 1, start_lsn});
   return first_live_lsn <= last_lsn && !record.is_cut_off(epoch, first_live_lsn);
 }
 

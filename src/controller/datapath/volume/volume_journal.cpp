@@ -25,8 +25,8 @@ VolumeJournal::VolumeJournal(ShardContext& shard, VolumeLog& log,
 void VolumeJournal::start() {
   const RecoveryRecord& record = assignment_.record;
   if (sink_ == nullptr) {
-    const Lsn start_lsn =
-        record.has_journal() ? record.journal_start_lsn : log_.get_commit_lsn() + 1;
+    const Lsn start_lsn = std::min(record.has_journal() ? record.journal_start_lsn : UINT64_MAX,
+                                   log_.get_commit_lsn() + 1);
     is_in_pool_ = record.has_journal() ? record.uses_journal_pool : assignment_.should_use_pool;
     if (is_in_pool_) {
       sink_ = std::make_unique<PoolSink>(*shard_.journal_pool, log_, assignment_.target.epoch,
