@@ -36,11 +36,7 @@ class DrivePort {
   }
   // A host request that has drive commands cannot be answered `busy`. If it queued behind so many
   // that its host timed out, the retry would only lengthen the queue.
-  bool can_start_request() const {
-    constexpr size_t max_queued_command_count = 384;
-    return can_submit(DriveClient::max_command_count - max_queued_command_count) &&
-           queue_.in_flight_bytes_ < queue_.request_byte_limit_;
-  }
+  bool can_start_request() const { return queue_.can_start_request(route_index_); }
   // Changes whenever completed writes that were not yet flushed may have been lost.
   uint64_t get_write_loss_count() const { return queue_.write_loss_count_; }
 

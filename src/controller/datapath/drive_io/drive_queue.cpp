@@ -2,6 +2,12 @@
 #include "common/base/check.h"
 
 namespace dyad {
+namespace {
+
+constexpr size_t max_queued_command_count = 384;
+static_assert(2 * max_queued_command_count < DriveClient::max_command_count);
+
+}  // namespace
 
 DriveQueue::DriveQueue(Reactor& reactor, EnclosureAccess access, uint32_t shard_index,
                        DrivePriority priority, DeferredCall& on_activity)
@@ -29,6 +35,23 @@ void DriveQueue::reconnect() {
   }
 }
 
+bool DriveQueue::is_below_limits(uint32_t limit_multiple) const {
+  return client_->get_free_command_count() >=
+             DriveClient::max_command_count - limit_multiple * max_queued_command_count &&
+         in_flight_bytes_ / limit_multiple < request_byte_limit_;
+}
+
+// A port with less than an equal share may exceed the limits. The others then wait until the queue
+// is below them again, so the shares even out whichever port is polled first.
+bool DriveQueue::can_start_request(uint32_t route_index) {
+  if (is_below_limits(1)) {
+    return true;
+  }
+  const Route& route = routes_[route_index];
+  return !is_saturated() && route.command_count * busy_route_count_ < max_queued_command_count &&
+         route.in_flight_bytes * busy_route_count_ < request_byte_limit_;
+}
+
 uint32_t DriveQueue::add_route(DriveCompletionHandler& handler) {
   const uint32_t route_index = routes_.allocate();
   routes_[route_index].handler = &handler;
@@ -42,7 +65,11 @@ void DriveQueue::remove_route(uint32_t route_index) {
 
 DriveCommand DriveQueue::register_command(VolumeId volume_id, Epoch epoch, Command command) {
   const uint32_t command_index = commands_.allocate();
-  command.cancel_count = routes_[command.route_index].cancel_count;
+  Route& route = routes_[command.route_index];
+  command.cancel_count = route.cancel_count;
+  busy_route_count_ += route.command_count == 0 ? 1 : 0;
+  ++route.command_count;
+  route.in_flight_bytes += command.transfer_bytes;
   commands_[command_index] = command;
   in_flight_bytes_ += command.transfer_bytes;
   return {.volume_id = volume_id, .epoch = epoch, .handler = this, .tag = command_index};
@@ -59,7 +86,10 @@ void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status,
   if (command.is_flush && status == DriveStatus::media_error) {
     ++write_loss_count_;
   }
-  const Route route = routes_[command.route_index];
+  Route& route = routes_[command.route_index];
+  --route.command_count;
+  busy_route_count_ -= route.command_count == 0 ? 1 : 0;
+  route.in_flight_bytes -= command.transfer_bytes;
   if (route.cancel_count == command.cancel_count) {
     std::copy_n(data.data(), std::min(data.size(), command.destination.size()),
                 command.destination.data());

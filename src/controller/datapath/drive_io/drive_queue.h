@@ -22,6 +22,8 @@ class DriveQueue : private DriveCompletionHandler {
   bool can_submit() const { return client_->get_free_command_count() > 0; }
   // See DrivePort::can_start_request.
   void set_request_byte_limit(uint64_t byte_count) { request_byte_limit_ = byte_count; }
+  // Returns whether even a port with less than its share of the queue must wait.
+  bool is_saturated() const { return !is_below_limits(2); }
 
  private:
   friend class DrivePort;
@@ -29,6 +31,9 @@ class DriveQueue : private DriveCompletionHandler {
   struct Route {
     DriveCompletionHandler* handler = nullptr;
     uint64_t cancel_count = 0;
+    // These two include cancelled commands that are still in flight.
+    size_t command_count = 0;
+    uint64_t in_flight_bytes = 0;
   };
   struct Command {
     uint32_t route_index = 0;
@@ -40,6 +45,8 @@ class DriveQueue : private DriveCompletionHandler {
   };
 
   void connect();
+  bool is_below_limits(uint32_t limit_multiple) const;
+  bool can_start_request(uint32_t route_index);
   uint32_t add_route(DriveCompletionHandler& handler);
   void remove_route(uint32_t route_index);
   DriveCommand register_command(VolumeId volume_id, Epoch epoch, Command command);
@@ -55,6 +62,7 @@ class DriveQueue : private DriveCompletionHandler {
   std::optional<DriveClient> client_;
   IndexTable<Route> routes_;
   IndexTable<std::optional<Command>> commands_;
+  size_t busy_route_count_ = 0;  // Of routes with a command in flight.
   uint64_t write_loss_count_ = 0;
   uint64_t in_flight_bytes_ = 0;
   uint64_t request_byte_limit_ = UINT64_MAX;

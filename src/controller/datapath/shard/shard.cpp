@@ -371,6 +371,10 @@ void Shard::poll_active_volumes() {
     const Milestone milestone = volume->get_milestone();
     has_new_milestone |= std::exchange(volume->announced_milestone, milestone) != milestone;
   }
+  if (context_.foreground_drives.is_saturated() && !active_volumes_.empty()) {
+    // The first volume gets the room that the next completion makes, so they take turns.
+    std::ranges::rotate(active_volumes_, active_volumes_.begin() + 1);
+  }
   if (has_new_milestone) {
     events_.on_milestone();
   }

@@ -26,7 +26,7 @@ void ReadPath::start_read(IoRequest& request) {
 }
 
 void ReadPath::resume_queued_reads() {
-  while (!queued_.empty() && port_.can_start_request()) {
+  while (!queued_.empty() && reader_.can_start_request()) {
     continue_read(queued_.pop_front());
   }
 }
@@ -71,7 +71,7 @@ bool ReadPath::conflicts_with(const IoRequest& write) const {
 
 void ReadPath::continue_read(IoRequest& request) {
   if (!gather_sectors(request) || !confirm_epoch(request)) {
-    (port_.can_start_request() ? stalled_ : queued_).push_back(request);
+    (reader_.can_start_request() ? stalled_ : queued_).push_back(request);
   }
 }
 
@@ -100,7 +100,7 @@ bool ReadPath::gather_page(IoRequest& request, Run& run) {
     return true;
   }
   if (lookup.data_state == DataState::missing ||
-      (lookup.uncached_sectors != 0 && !port_.can_start_request())) {
+      (lookup.uncached_sectors != 0 && !reader_.can_start_request())) {
     return false;
   }
   for (SectorMask sectors = lookup.uncached_sectors; sectors != 0; sectors &= sectors - 1) {
