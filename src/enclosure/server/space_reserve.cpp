@@ -1,6 +1,7 @@
 #include "enclosure/server/space_reserve.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -15,8 +16,23 @@ namespace dyad::enclosure {
 namespace {
 
 constexpr const char* reserve_file_name = "reserve";
+// This file has the reserve's length and no blocks, so it outlasts the release of the reserve.
+constexpr const char* size_file_name = "reserve-size";
 // Destage of one block can also allocate a block of the checksum table and two of the map.
 constexpr uint64_t full_reserve_multiple = 4;
+
+uint64_t read_reserve_size(const FileDescriptor& directory) {
+  struct stat attributes{};
+  return ::fstatat(directory.get(), size_file_name, &attributes, 0) == 0 ? attributes.st_size : 0;
+}
+
+void store_reserve_size(const FileDescriptor& directory, uint64_t size_bytes) {
+  const FileDescriptor file(
+      ::openat(directory.get(), size_file_name, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (::ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
+    log_warning("cannot set the length of {} to {} bytes", size_file_name, size_bytes);
+  }
+}
 
 }  // namespace
 
@@ -24,6 +40,7 @@ SpaceReserve::SpaceReserve(FileDescriptor directory)
     : directory_(std::move(directory)),
       file_(::openat(directory_.get(), reserve_file_name, O_RDWR | O_CLOEXEC)),
       allocated_bytes_(std::max<off_t>(::lseek(file_.get(), 0, SEEK_END), 0)),
+      released_bytes_(read_reserve_size(directory_)),
       is_exhausted_(file_.is_open() && allocated_bytes_ == 0) {}
 
 FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint now) {
@@ -37,6 +54,7 @@ FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint n
   if (reserve_bytes == 0) {
     if (file_.is_open()) {
       ::unlinkat(directory_.get(), reserve_file_name, 0);
+      ::unlinkat(directory_.get(), size_file_name, 0);
     }
     file_.reset();
     allocated_bytes_ = 0;
@@ -68,6 +86,7 @@ void SpaceReserve::allocate_file(uint64_t reserve_bytes) {
   file_.reset(::openat(directory_.get(), reserve_file_name, O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (::fallocate(file_.get(), 0, 0, static_cast<off_t>(reserve_bytes)) == 0) {
     allocated_bytes_ = reserve_bytes;
+    store_reserve_size(directory_, reserve_bytes);
   } else if (allocated_bytes_ == 0) {
     // With enough free space, the file system or a quota does not allow a reserve.
     file_.reset();
