@@ -32,7 +32,7 @@ uint64_t get_drive_offset(const MediaIdentity& identity, uint64_t preceding_coun
   return device_area_bytes + preceding_count * (identity.drive_bytes + device_area_bytes);
 }
 
-Status check_device_blank(const Medium& device, uint64_t enclosure_id) {
+Status check_device_blank(const Medium& device, std::optional<uint64_t> enclosure_id) {
   AlignedBuffer buffer(device_area_bytes / page_bytes);
   const MutableBytes area = view_buffer(buffer, device_area_bytes);
   for (const uint64_t offset : {uint64_t{0}, get_device_bytes(device) - area.size()}) {
@@ -42,7 +42,8 @@ Status check_device_blank(const Medium& device, uint64_t enclosure_id) {
     }
     Bytes input = area;
     const DeviceSignature signature = *take_struct<DeviceSignature>(input);
-    if (offset == 0 && signature == DeviceSignature{.enclosure_id = enclosure_id}) {
+    if (offset == 0 && enclosure_id &&
+        signature == DeviceSignature{.enclosure_id = *enclosure_id}) {
       return {};
     }
     if (std::ranges::any_of(area, [](std::byte value) { return value != std::byte{0}; })) {
@@ -96,22 +97,42 @@ Status BlockDevices::check_blank(uint64_t enclosure_id) const {
 }
 
 Status BlockDevices::format(const MediaIdentity& identity) const {
+  for (size_t device_index = 0; device_index < devices_.size(); ++device_index) {
+    RETURN_IF_ERROR(format_device(device_index, identity));
+  }
+  return {};
+}
+
+Status BlockDevices::format_blank_devices(const MediaIdentity& identity) const {
+  for (size_t device_index = 0; device_index < devices_.size(); ++device_index) {
+    if (check_device_blank(*devices_[device_index], std::nullopt).ok()) {
+      RETURN_IF_ERROR(format_device(device_index, identity));
+    }
+  }
+  return {};
+}
+
+Status BlockDevices::format_device(size_t device_index, const MediaIdentity& identity) const {
+  const std::shared_ptr<Medium>& device = devices_[device_index];
+  const uint64_t end_offset = get_drive_offset(identity, get_drives_per_device());
+  if (get_device_bytes(*device) < end_offset) {
+    return make_input_error("{} has {} bytes, expected at least {}", device->path,
+                            get_device_bytes(*device), end_offset);
+  }
   const DeviceSignature signature{.enclosure_id = identity.enclosure_id};
   AlignedPage page{};
   std::memcpy(page.bytes.data(), &signature, sizeof(signature));
-  const uint64_t end_offset = get_drive_offset(identity, get_drives_per_device());
-  for (const auto& device : devices_) {
-    if (::pwrite(device->file.get(), &page, sizeof(page), 0) != sizeof(page) ||
-        ::fdatasync(device->file.get()) != 0) {
-      return make_errno_error("cannot write " + device->path);
-    }
-    log_info("zeroing {} bytes of {}", end_offset, device->path);
-    RETURN_IF_ERROR(zero_blocks(*device, device_area_bytes, end_offset - device_area_bytes));
+  if (::pwrite(device->file.get(), &page, sizeof(page), 0) != sizeof(page) ||
+      ::fdatasync(device->file.get()) != 0) {
+    return make_errno_error("cannot write " + device->path);
   }
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    RETURN_IF_ERROR(DriveFile::format(devices_[drive_index % devices_.size()],
+  log_info("zeroing {} bytes of {}", end_offset, device->path);
+  RETURN_IF_ERROR(zero_blocks(*device, device_area_bytes, end_offset - device_area_bytes));
+  for (size_t drive_index = device_index; drive_index < drive_count;
+       drive_index += devices_.size()) {
+    RETURN_IF_ERROR(DriveFile::format(device,
                                       get_drive_offset(identity, drive_index / devices_.size()),
-                                      identity, drive_index));
+                                      identity, static_cast<uint32_t>(drive_index)));
   }
   return {};
 }

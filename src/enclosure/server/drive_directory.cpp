@@ -10,6 +10,7 @@
 #include "enclosure/server/drive_labels.h"
 #include "enclosure/server/file_drives.h"
 #include "enclosure/server/forgotten_identifiers.h"
+#include "enclosure/server/forgotten_ranges.h"
 #include "enclosure/server/lmdb_store.h"
 
 namespace dyad::enclosure {
@@ -103,6 +104,42 @@ Status end_formatting(const MediaSpec& spec) {
   return ::unlink(path.c_str()) == 0 ? sync_parent_directory(path) : Status();
 }
 
+StatusOr<FileDescriptor> lock_formatted_directory(const MediaSpec& spec) {
+  if (is_missing(get_store_path(spec))) {
+    return make_error(StatusCode::kNotFound,
+                      "{} is missing: mount the file system that holds it. Only for a new array, "
+                      "run 'dyad-enclosure --format'",
+                      get_store_path(spec));
+  }
+  return lock_file(spec.directory + "/lock");
+}
+
+// Formats each drive whose file is missing, or whose device is blank.
+Status format_replacement_drives(const MediaSpec& spec, const MediaIdentity& identity) {
+  if (!spec.devices.empty()) {
+    ASSIGN_OR_RETURN(const BlockDevices devices, BlockDevices::open(spec.devices));
+    return devices.format_blank_devices(identity);
+  }
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    if (const std::string path = get_drive_path(spec.directory, drive_index); is_missing(path)) {
+      log_warning("{} is missing: replacing it with a blank drive", path);
+      RETURN_IF_ERROR(DriveFile::create(path, identity, drive_index));
+      RETURN_IF_ERROR(sync_parent_directory(path));
+    }
+  }
+  return {};
+}
+
+// Makes the drives fit the store.
+Status repair_drives(const MediaSpec& spec) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_formatted_directory(spec));
+  ASSIGN_OR_RETURN(const auto store, LmdbStore::open(get_store_path(spec)));
+  ASSIGN_OR_RETURN(const StoredState state, store->load_state());
+  RETURN_IF_ERROR(format_replacement_drives(spec, store->get_identity()));
+  ASSIGN_OR_RETURN(const auto files, open_drives(spec, store->get_identity()));
+  return clear_forgotten_ranges(state.table, files);
+}
+
 StoreHistory adopt_label_counters(const StoredState& state, const Drives& drives, uint64_t run_id) {
   StoreHistory history =
       state.history.value_or(StoreHistory{.counters = {.base_generation = state.table.generation}});
@@ -146,14 +183,8 @@ Status format_drive_directory(const MediaSpec& spec) {
 
 StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
                                               std::span<EventLoop* const> ring_loops) {
-  if (is_missing(get_store_path(spec))) {
-    return make_error(StatusCode::kNotFound,
-                      "{} is missing: mount the file system that holds it. Only for a new array, "
-                      "run 'dyad-enclosure --format'",
-                      get_store_path(spec));
-  }
   DriveDirectory directory;
-  ASSIGN_OR_RETURN(directory.lock, lock_file(spec.directory + "/lock"));
+  ASSIGN_OR_RETURN(directory.lock, lock_formatted_directory(spec));
   ASSIGN_OR_RETURN(auto store, LmdbStore::open(get_store_path(spec)));
   ASSIGN_OR_RETURN(auto files, open_drives(spec, store->get_identity()));
   RETURN_IF_ERROR(end_formatting(spec));
@@ -164,6 +195,7 @@ StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
 }
 
 Status accept_old_files(const MediaSpec& spec) {
+  RETURN_IF_ERROR(repair_drives(spec));
   ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
   ASSIGN_OR_RETURN(const DriveDirectory directory, open_drive_directory(spec));
   ASSIGN_OR_RETURN(const StoredState state, directory.store->load_state());

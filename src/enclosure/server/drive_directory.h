@@ -28,7 +28,8 @@ Status format_drive_directory(const MediaSpec& spec);
 StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
                                               std::span<EventLoop* const> ring_loops = {});
 
-// Makes the store agree with the labels, so that a server accepts an old copy of either.
+// Makes the store agree with the labels, so that a server accepts an old copy of either. It
+// first formats the drives whose files are missing or whose devices are blank.
 Status accept_old_files(const MediaSpec& spec);
 
 std::string get_drive_path(const std::string& directory_path, uint32_t drive_index);

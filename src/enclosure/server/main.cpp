@@ -102,7 +102,7 @@ int main(int argc, char** argv) {
           ->description("Create blank drives for a new array, and exit. It never overwrites data");
   auto* accept_flag =
       app.add_flag("--accept-data-loss")
-          ->description("Accept an old copy of a drive or of reservations.mdb, and exit")
+          ->description("Accept a lost drive, or an old drive or reservations.mdb, and exit")
           ->excludes(format_flag);
   app.set_version_flag("--version", std::string(dyad::get_firmware_version()));
   CLI11_PARSE(app, argc, argv);

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "controller/datapath/home/map_node.h"
+#include "common/format/map_node.h"
 
 namespace dyad {
 

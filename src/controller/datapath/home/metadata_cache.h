@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "common/base/intrusive_list.h"
+#include "common/format/checksum_table.h"
+#include "common/format/map_node.h"
 #include "common/protocol/enclosure_protocol.h"
-#include "controller/datapath/home/checksum_table.h"
-#include "controller/datapath/home/map_node.h"
 
 namespace dyad {
 

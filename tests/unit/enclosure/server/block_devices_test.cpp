@@ -92,6 +92,24 @@ TEST_P(LoopDevices, ApplyConcurrentUnalignedCommandsInOrder) {
   EXPECT_EQ(client.read_data(3, get_page_range(1, 1)), make_page(0));
 }
 
+TEST_P(LoopDevices, AreReplacedByABlankOneOnceTheLossIsAccepted) {
+  auto client = connect_drives(Slot::a, 1);
+  ASSERT_EQ(client.wait_for_status(client.submit_write(1, get_page_range(1), 'x')),
+            DriveStatus::ok);
+  stop_enclosure();
+  media_spec_.devices.pop_back();
+  while (media_spec_.devices.size() < GetParam().device_count) {
+    ASSERT_NO_FATAL_FAILURE(attach_device(open_file("/dev/loop-control", O_RDWR).value()));
+  }
+  EXPECT_ERROR(try_start_enclosure(), "has no drive label");
+  stop_enclosure();
+  ASSERT_OK(accept_old_files(media_spec_));
+  restart_enclosure();
+  client.wait_for_connection(2);
+  EXPECT_EQ(client.read_data(1, get_page_range(1)),
+            make_page(GetParam().device_count > 1 ? 'x' : '\0'));
+}
+
 TEST_P(LoopDevices, AreNotFormattedIfOneHoldsData) {
   stop_enclosure();
   EXPECT_ERROR(format_drive_directory(

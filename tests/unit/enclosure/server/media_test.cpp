@@ -185,6 +185,24 @@ TEST_F(Media, RefuseADriveThatLacksACheckpointUntilTheLossIsAccepted) {
   EXPECT_OK(try_start_enclosure());
 }
 
+TEST_F(Media, KeepTheOtherDrivesAfterTheLossOfOneIsAccepted) {
+  ASSERT_OK(set_format_level(3));
+  auto client = connect_drives(Slot::a, 1);
+  for (const uint32_t drive_index : {0U, 1U}) {
+    ASSERT_EQ(client.wait_for_status(client.submit_write(1, get_page_range(1, drive_index), 'x')),
+              DriveStatus::ok);
+  }
+  stop_enclosure();
+  ASSERT_OK(remove_tree(get_drive_path(directory_.get_path(), 1)));
+  EXPECT_ERROR(try_start_enclosure(), "drive-01.img");
+  stop_enclosure();
+  ASSERT_OK(accept_old_files(media_spec_));
+  restart_enclosure();
+  client.wait_for_connection(2);
+  EXPECT_EQ(client.read_data(1, get_page_range(1, 0)), make_page('x'));
+  EXPECT_EQ(client.read_data(1, get_page_range(1, 1)), make_page(0));
+}
+
 TEST_F(Media, RefuseADriveFromBeforeARollbackAndASecondActivation) {
   ASSERT_OK(set_format_level(3));
   for (uint64_t marker = 1; marker <= 10; ++marker) {

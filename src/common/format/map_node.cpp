@@ -1,4 +1,4 @@
-#include "controller/datapath/home/map_node.h"
+#include "common/format/map_node.h"
 
 #include "common/base/checksum.h"
 

@@ -1,4 +1,4 @@
-#include "controller/datapath/home/checksum_table.h"
+#include "common/format/checksum_table.h"
 
 #include "common/base/checksum.h"
 
