@@ -266,8 +266,10 @@ TEST(HomeMigration, RollbackWaitsForALostBlockWhoseOwnerDiedAfterTheRead) {
   ASSERT_OK(scenario.activate_level_3());
   ASSERT_OK(scenario.write_home(tested_block));
   scenario.corrupt_block(tested_block);
+  ASSERT_EQ(array.get_owner(1), Slot::a);
+  array.impair_link(Link::enclosure_a, {.delay = 5ms}, {});  // The host's link is then the faster.
   ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
-  array.get_controller(array.get_owner(1)).kill();
+  scenario.a.kill();
   ASSERT_OK(array.run_for(1s));
   array.heal();
   ASSERT_OK(array.wait_until_settled());

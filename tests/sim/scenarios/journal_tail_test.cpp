@@ -57,14 +57,18 @@ TEST(JournalTailOfPool, UnreadableDriveWithNoLiveRecordKeepsNoVolumeOffline) {
 TEST(JournalTailOfPool, RecordSurvivesOutagesOfItsIndexDriveAndThenOfItsGroupDrive) {
   for (const uint64_t write_count : {1U, 2U}) {
     SCOPED_TRACE(write_count);
-    SlowDestageScenario scenario(
-        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
+    ArrayOptions options =
+        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+    options.enclosure.write_bytes_per_second = 0;
+    SlowDestageScenario scenario(options);
     SimulatedArray& array = scenario.array;
+    ASSERT_OK(array.run_for(1s));  // Preallocation decides the order of the segments.
     ASSERT_OK(array.write_block({.block_index = 9}));
     std::map<JournalSector::Kind, uint32_t> drive_indices;
     for (const JournalSector& sector : list_journal_sectors(array)) {
       drive_indices[sector.kind] = sector.range.drive_index;
     }
+    ASSERT_OK(array.wait_until([&] { return array.get_reservation(1).marker == 1; }));
     StorageFaults& faults = array.get_enclosure().get_storage_faults();
     faults.failed_drive_index = drive_indices.at(JournalSector::index_entry);
     ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(write_count));
