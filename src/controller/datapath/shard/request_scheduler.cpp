@@ -67,7 +67,7 @@ RequestClassMask RequestScheduler::forward_request(Volume& volume, RequestClass 
     return 0;
   }
   const bool is_write = contains_class(write_classes, request_class);
-  if (forwarder_.exceeds_bulk_window(request)) {
+  if (forwarder_.needs_reserved_space(request)) {
     queue.mark_throttled(request_class, round_.time);
     return make_class_mask(request_class);
   }

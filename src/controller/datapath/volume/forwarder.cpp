@@ -5,6 +5,11 @@
 namespace dyad {
 namespace {
 
+// For this long after a request has expired at the owner, its lane fills at most half the window.
+constexpr Duration half_window_duration = 2 * max_hold_duration;
+// It exceeds a shard's tick, and a front end's delay before it submits an expired request again.
+constexpr Duration forwarding_waiter_retention = 30ms;
+
 TimePoint get_hold_deadline(const IoRequest& request, TimePoint now) {
   return std::max(request.progress.arrival_time + max_hold_duration, now + min_hold_duration);
 }
@@ -37,17 +42,80 @@ bool Forwarder::can_forward(const IoRequest& request) const {
                                 outstanding_bytes_ + get_transfer_bytes(request));
 }
 
-bool Forwarder::exceeds_bulk_window(const IoRequest& request) const {
+bool Forwarder::needs_reserved_space(const IoRequest& request) {
+  if (shard_.link == nullptr) {
+    return !leaves_reserved_space(request, nullptr);
+  }
+  const TimePoint now = shard_.reactor.get_time();
+  Waiter candidate{.lane_id = {request.volume_id, get_class(request)},
+                   .start_time = request.progress.first_arrival_time,
+                   .check_time = now,
+                   .transfer_bytes = get_transfer_bytes(request),
+                   .bulk_bytes = get_bulk_bytes(request)};
+  if (const auto entry = turn_ends_.find(candidate.lane_id); entry != turn_ends_.end()) {
+    if (now < entry->second.expiry_time + half_window_duration &&
+        !fits_forwarding_window(shard_, request.operation, 2 * (requests_.get_used_count() + 1),
+                                2 * (outstanding_bytes_ + candidate.transfer_bytes))) {
+      return true;
+    }
+    candidate.start_time = std::max(candidate.start_time, entry->second.time);
+  }
+  const bool is_behind_waiter = oldest_waiter_ && oldest_waiter_->lane_id != candidate.lane_id &&
+                                oldest_waiter_->start_time <= candidate.start_time &&
+                                now - oldest_waiter_->check_time < forwarding_waiter_retention;
+  if (is_behind_waiter) {
+    return !leaves_reserved_space(request, &*oldest_waiter_);
+  }
+  const bool is_excessive = !leaves_reserved_space(request, nullptr);
+  if (is_excessive || !can_forward(request)) {
+    oldest_waiter_ = candidate;
+  }
+  return is_excessive;
+}
+
+bool Forwarder::leaves_reserved_space(const IoRequest& request, const Waiter* waiter) const {
   const uint64_t window_bytes = get_max_forwarded_bytes(shard_.options);
   const uint64_t reserve_bytes = round_down(window_bytes / 4, bulk_threshold_bytes);
+  const uint64_t free_bulk_bytes =
+      subtract_saturating(window_bytes - reserve_bytes, outstanding_bulk_bytes_);
   const uint64_t bulk_bytes = get_bulk_bytes(request);
-  return bulk_bytes > 0 && reserve_bytes > 0 &&
-         (outstanding_bulk_bytes_ + bulk_bytes > window_bytes - reserve_bytes ||
-          requests_.get_used_count() >= max_forwarded_request_count * 3 / 4);
+  if (bulk_bytes > 0 && reserve_bytes > 0 &&
+      (bulk_bytes + (waiter != nullptr ? waiter->bulk_bytes : 0) > free_bulk_bytes ||
+       outstanding_bulk_count_ >=
+           max_forwarded_request_count * 3 / 4 - (waiter != nullptr ? 1 : 0))) {
+    return false;
+  }
+  if (waiter == nullptr || is_reservation_operation(request.operation)) {
+    return true;
+  }
+  // A bulk waiter gets the rest of its space from the bulk requests that are outstanding.
+  const uint64_t waiter_bytes = waiter->bulk_bytes > 0
+                                    ? std::min(waiter->transfer_bytes, free_bulk_bytes)
+                                    : waiter->transfer_bytes;
+  return fits_forwarding_window(shard_, request.operation, requests_.get_used_count() + 2,
+                                outstanding_bytes_ + get_transfer_bytes(request) + waiter_bytes);
+}
+
+Forwarder::TurnEnd& Forwarder::end_turn(const IoRequest& request, TimePoint now) {
+  const auto [entry, is_new] =
+      turn_ends_.try_emplace(LaneId(request.volume_id, get_class(request)));
+  entry->second.time = now;
+  if (is_new) {
+    std::erase_if(turn_ends_, [now](const auto& other) {
+      return now - other.second.time > max_throttled_hold_duration;
+    });
+  }
+  if (oldest_waiter_ && oldest_waiter_->lane_id == entry->first) {
+    oldest_waiter_.reset();
+  }
+  return entry->second;
 }
 
 void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assignment) {
   const TimePoint now = shard_.reactor.get_time();
+  if (oldest_waiter_ && oldest_waiter_->lane_id == LaneId(request.volume_id, get_class(request))) {
+    end_turn(request, now);
+  }
   const TimePoint deadline = request.deadline->load(std::memory_order_acquire);
   if (now >= deadline) {
     complete_request(request, IoStatus::aborted);
@@ -71,6 +139,7 @@ void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assi
                                              assignment.record.session_id == session_id};
   outstanding_bytes_ += get_transfer_bytes(request);
   outstanding_bulk_bytes_ += get_bulk_bytes(request);
+  outstanding_bulk_count_ += get_bulk_bytes(request) > 0 ? 1 : 0;
 
   const ClockStamp& proof = request.proof[to_index(get_partner(shard_.options.access.slot))];
   const ForwardRequest message{
@@ -147,9 +216,11 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
   }
   // The front end delays the next attempt of a request that the owner has aborted at once.
   const TimePoint now = shard_.reactor.get_time();
-  if (status == IoStatus::aborted && is_about_to_expire(request, now) &&
-      try_extend_hold(request, now)) {
-    return &request;
+  if (status == IoStatus::aborted && is_about_to_expire(request, now)) {
+    end_turn(request, now).expiry_time = now;
+    if (try_extend_hold(request, now)) {
+      return &request;
+    }
   }
   complete_request(request, status);
   return nullptr;
@@ -192,6 +263,7 @@ IoRequest& Forwarder::remove_request(uint32_t request_index) {
   requests_.release(request_index);
   outstanding_bytes_ -= get_transfer_bytes(request);
   outstanding_bulk_bytes_ -= get_bulk_bytes(request);
+  outstanding_bulk_count_ -= get_bulk_bytes(request) > 0 ? 1 : 0;
   DEBUG_ONLY(check_invariants());
   return request;
 }

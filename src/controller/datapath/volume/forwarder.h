@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
+
 #include "common/base/index_table.h"
 #include "controller/datapath/volume/outstanding_forward.h"
 #include "controller/datapath/volume/shard_context.h"
@@ -37,8 +39,10 @@ class Forwarder {
   explicit Forwarder(ShardContext& shard) : shard_(shard) {}
 
   bool can_forward(const IoRequest& request) const;
-  // Returns whether a bulk request would take the part of the window that is kept for small ones.
-  bool exceeds_bulk_window(const IoRequest& request) const;
+  // Returns whether the request would take a part of the window that is kept for others: for small
+  // requests, for those that the owner does not delay, or for the one that has waited longest.
+  // A request that does not fit may become that one.
+  bool needs_reserved_space(const IoRequest& request);
   void forward_request(IoRequest& request, const VolumeAssignment& assignment);
   Status receive_start(Bytes body);
 
@@ -60,13 +64,34 @@ class Forwarder {
   void check_invariants() const;
 
  private:
+  // One volume's requests of one class.
+  using LaneId = std::pair<VolumeId, RequestClass>;
+  // A lane's turn ends when its waiter is forwarded, or when a request has expired at the owner, as
+  // those of a limited or stalled volume do.
+  struct TurnEnd {
+    TimePoint time;
+    TimePoint expiry_time = TimePoint::min();  // Of the last such request.
+  };
+  struct Waiter {
+    LaneId lane_id;
+    TimePoint start_time;
+    TimePoint check_time;  // When its request was last seen.
+    uint64_t transfer_bytes = 0;
+    uint64_t bulk_bytes = 0;
+  };
+
+  bool leaves_reserved_space(const IoRequest& request, const Waiter* waiter) const;
+  TurnEnd& end_turn(const IoRequest& request, TimePoint now);
   IoRequest& remove_request(uint32_t request_index);
 
   ShardContext& shard_;
   IndexTable<OutstandingForward> requests_;
+  std::map<LaneId, TurnEnd> turn_ends_;
+  std::optional<Waiter> oldest_waiter_;
   uint64_t last_request_id_ = 0;
   uint64_t outstanding_bytes_ = 0;
   uint64_t outstanding_bulk_bytes_ = 0;
+  uint32_t outstanding_bulk_count_ = 0;
 };
 
 }  // namespace dyad
