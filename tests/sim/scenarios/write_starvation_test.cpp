@@ -1,6 +1,7 @@
 // Whatever keeps the cache full, each class of writes gets its turn within the pause limit.
 #include <list>
 
+#include "common/config/volume_edits.h"
 #include "sim/scenarios/request_loop.h"
 
 namespace dyad::sim {
@@ -19,6 +20,7 @@ ArrayOptions make_starvation_options(Redundancy redundancy) {
                        .shard_count = 1,
                        .transfer_limit_bytes = mib,
                        .journal_record_capacity = 65536};
+  options.initial_version = level_3_version;
   options.hosts.resize(3);
   if (std::getenv("DYAD_TRACE_ADMISSION")) {
     options.trace_level = TraceLevel::details;
@@ -63,32 +65,82 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(size_t{12}, size_t{64}),
                      testing::Values(uint32_t{64 * kib}, uint32_t{512 * kib})));
 
-// Each of four shards has a quarter of the dirty data. After the crash, one shard gets every frame
-// that destage frees, and its pool holds only three quarters of the cache.
-TEST(JournalStarvation, BusiestShardDestagesBeforeItsPoolFills) {
+// The busy volume always has another batch, and the other volume's records pin the same segments.
+TEST(DestageStarvation, BusyVolumeDoesNotKeepTheTurnOfItsShard) {
+  ArrayOptions options = make_starvation_options(Redundancy::mirrored);
+  options.volumes.assign(3, {.size_bytes = 64 * mib});
+  IdleScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.wait_until_settled());
+  RequestLoop busy{array, 0, {.type = OperationType::write, .length_bytes = 32 * kib}, 1};
+  ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker > 0; }, 5s));
+  ASSERT_OK(array.write_block({3, 0}));
+  EXPECT_OK(array.poll_until([&] { return array.get_reservation(3).marker > 0; }, 1s));
+}
+
+ArrayOptions make_journal_starvation_options() {
   ArrayOptions options = make_starvation_options(Redundancy::journaled);
-  options.volumes.assign(7, {.size_bytes = 64 * mib});
-  options.cache_bytes = 16 * mib;
-  options.shard_count = 4;
+  options.volumes.assign(17, {.size_bytes = 64 * mib});
+  options.enclosure.write_bytes_per_second = 24 * mib;
+  options.cache_bytes = 64 * mib;
+  options.shard_count = 8;
   options.transfer_limit_bytes = 64 * kib;
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.tuning.solo_write_through = false;
   }
-  IdleScenario scenario(options);
-  ASSERT_OK(scenario.array.wait_until_settled());
-  std::list<RequestLoop> loops;
-  for (const VolumeId volume_id : {1U, 3U, 5U, 7U}) {
+  return options;
+}
+
+// Each of eight shards has an eighth of a full cache, and a pool for three eighths of it. After the
+// event, one volume is written at a third of the drives' rate.
+class JournalStarvation : public testing::Test, protected IdleScenario {
+ protected:
+  // Controller a owns them, one on each shard.
+  static constexpr std::array<VolumeId, 8> dirty_volume_ids{1, 3, 5, 7, 9, 11, 13, 15};
+  static constexpr VolumeId busy_volume_id = 17;  // It has the owner and the shard of volume 1.
+
+  JournalStarvation() : IdleScenario(make_journal_starvation_options()) {}
+
+  void SetUp() override {
+    ASSERT_OK(array.run_for(8s));  // The preallocation of the pool ends.
+    for (const VolumeId volume_id : dirty_volume_ids) {
+      start_writes(volume_id);
+    }
+    ASSERT_OK(array.poll_until([&] { return get_dirty_bytes(a) > 56 * mib; }, 30s));
+    std::ranges::for_each(loops_, &RequestLoop::stop);
+  }
+
+  RequestLoop& start_writes(VolumeId volume_id, Duration think_time = {}) {
     const HostIo write{
         .type = OperationType::write, .volume_id = volume_id, .length_bytes = 32 * kib};
-    loops.emplace_back(scenario.array, 0, write, 1);
+    return loops_.emplace_back(array, 0, write, 1, think_time);
   }
-  ASSERT_OK(scenario.array.poll_until([&] { return get_dirty_bytes(scenario.a) > 15 * mib; }, 30s));
-  std::for_each(std::next(loops.begin()), loops.end(), std::mem_fn(&RequestLoop::stop));
-  scenario.a.kill();
-  ASSERT_OK(scenario.array.run_for(1s));
-  const std::vector<Duration> waits = loops.front().measure_waits(6s);
+
+  std::list<RequestLoop> loops_;
+};
+
+TEST_F(JournalStarvation, BusiestShardDestagesFirstAfterATakeover) {
+  a.kill();
+  RequestLoop& loop = start_writes(busy_volume_id, 1500us);
+  ASSERT_OK(array.run_for(1s));
+  const std::vector<Duration> waits = loop.measure_waits(4s);
   ASSERT_GE(waits.size(), 100);
-  EXPECT_LT(waits.back() / 1ms, 250);
+  EXPECT_LT(waits.back() / 1ms, 1000);
+  EXPECT_FALSE(std::ranges::any_of(array.get_simulation().get_trace(), [](const TraceEvent& event) {
+    return event.message.ends_with("a write waits for journal space");
+  }));
+}
+
+TEST_F(JournalStarvation, NewOwnerFirstFreesTheFullestPoolOfThePreviousOwner) {
+  for (const VolumeId volume_id : dirty_volume_ids) {
+    ASSERT_OK(
+        administrator.wait_for_result(administrator.submit_edit("move", [volume_id](auto& config) {
+          return move_volume(config, get_volume_name(volume_id), Slot::b);
+        })));
+  }
+  start_writes(busy_volume_id, 1500us);
+  ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker > 1600; }, 10s));
+  EXPECT_LT(array.get_reservation(3).marker, 1200);
 }
 
 }  // namespace

@@ -12,8 +12,8 @@ constexpr Duration max_batch_age = 100ms;
 constexpr Duration nearly_full_max_batch_age = 20ms;
 // Hosts can keep a pool over half full indefinitely, so such shards go first for only a part of
 // each period.
-constexpr Duration precedence_period = 500ms;
-constexpr Duration precedence_duration = 400ms;
+constexpr Duration precedence_period = 2s;
+constexpr Duration precedence_duration = 1700ms;
 
 void publish_state(bool& state, bool new_state, std::atomic<int>& shard_count) {
   if (std::exchange(state, new_state) != new_state) {
@@ -32,8 +32,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
     is_urgent |= volume->is_urgent() && !volume->is_stalled() && !volume->is_delayed();
   }
   publish_state(is_urgent_, is_urgent, totals_.urgent_shard_count);
-  publish_journal_pressure(is_urgent && !std::getenv("DYAD_OLD_POOL") ? journal_pressure
-                                                                      : JournalPressure::low);
+  publish_journal_pressure(is_urgent ? journal_pressure : JournalPressure::low);
   const bool has_turn = may_destage_urgent_records(now);
   const bool is_nearly_full = pressure == CachePressure::nearly_full;
   const bool has_spare_bandwidth =
@@ -62,11 +61,24 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
   return is_dirty;
 }
 
-bool DestageScheduler::may_destage_urgent_records(TimePoint now) const {
-  if (!std::getenv("DYAD_OLD_POOL") && totals_.over_half_full_shard_count > 0) {
-    return is_over_half_full_ || now.time_since_epoch() % precedence_period >= precedence_duration;
+void DestageScheduler::publish_journal_pressure(JournalPressure journal_pressure) {
+  const auto new_level = static_cast<size_t>(journal_pressure);
+  const auto old_level = static_cast<size_t>(std::exchange(journal_pressure_, journal_pressure));
+  for (size_t level = std::min(old_level, new_level); level < std::max(old_level, new_level);
+       ++level) {
+    totals_.pressure_shard_counts[level] += new_level > old_level ? 1 : -1;
   }
-  return is_filling_ || totals_.filling_shard_count == 0;
+}
+
+JournalPressure DestageScheduler::get_highest_journal_pressure() const {
+  return static_cast<JournalPressure>(std::ranges::count_if(
+      totals_.pressure_shard_counts, [](const std::atomic<int>& count) { return count > 0; }));
+}
+
+bool DestageScheduler::may_destage_urgent_records(TimePoint now) const {
+  return journal_pressure_ >= get_highest_journal_pressure() ||
+         (is_journal_space_urgent() &&
+          now.time_since_epoch() % precedence_period >= precedence_duration);
 }
 
 void DestageScheduler::poll() {
@@ -90,9 +102,9 @@ void DestageScheduler::poll() {
 }
 
 void DestageScheduler::check_invariants() const {
-  DCHECK(is_urgent_ || (!is_filling_ && !is_over_half_full_));
+  DCHECK(is_urgent_ || journal_pressure_ == JournalPressure::low);
   DCHECK_GE(totals_.urgent_shard_count.load(), is_urgent_ ? 1 : 0);
-  DCHECK_GE(totals_.filling_shard_count.load(), is_filling_ ? 1 : 0);
+  DCHECK(get_highest_journal_pressure() >= journal_pressure_);
   DCHECK_LE(selected_.size(), volumes_.size());
 }
 

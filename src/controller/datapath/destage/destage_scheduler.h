@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <vector>
 
@@ -15,6 +16,7 @@ enum class JournalPressure : uint8_t {
   low,
   filling,         // Single-copy records keep the shard's pool from reusing its segments.
   over_half_full,  // The shard's pool or its partner's, with records of the shard's volumes.
+  over_three_quarters_full,
 };
 
 // The home writes of all of a shard's volumes.
@@ -26,8 +28,9 @@ struct DestageWindow {
 // How many of a controller's shards are in each state.
 struct DestageTotals {
   std::atomic<int> urgent_shard_count = 0;
-  std::atomic<int> filling_shard_count = 0;
-  std::atomic<int> over_half_full_shard_count = 0;
+  // Element i counts the urgent shards whose JournalPressure is above i.
+  std::array<std::atomic<int>, static_cast<size_t>(JournalPressure::over_three_quarters_full)>
+      pressure_shard_counts{};
 };
 
 // Decides which of a shard's volumes destage, and shares the drives among them in turn. A turn is
@@ -51,7 +54,9 @@ class DestageScheduler {
   void poll();
 
   // Returns whether any shard of the controller is destaging to relieve a pool over half full.
-  bool is_journal_space_urgent() const { return totals_.over_half_full_shard_count > 0; }
+  bool is_journal_space_urgent() const {
+    return get_highest_journal_pressure() >= JournalPressure::over_half_full;
+  }
   // Returns how many records the shard has written home. A later checkpoint frees their frames.
   uint64_t get_written_record_count() const { return window_.written_record_count; }
 
@@ -64,6 +69,8 @@ class DestageScheduler {
   void remove_volume(VolumeDestager& volume);
   void deselect_volume(VolumeDestager& volume) { std::erase(selected_, &volume); }
   void note_progress();
+  void publish_journal_pressure(JournalPressure journal_pressure);
+  JournalPressure get_highest_journal_pressure() const;
   bool may_destage_urgent_records(TimePoint now) const;
 
   DestageTotals& totals_;
@@ -75,8 +82,7 @@ class DestageScheduler {
   bool is_turn_over_ = true;
   DestageWindow window_;
   bool is_urgent_ = false;
-  bool is_filling_ = false;
-  bool is_over_half_full_ = false;
+  JournalPressure journal_pressure_ = JournalPressure::low;  // It is low without urgent records.
   bool may_submit_ = false;
 };
 

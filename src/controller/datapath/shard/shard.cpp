@@ -23,6 +23,9 @@ JournalPressure get_journal_pressure(const JournalPool* pool, const MirrorLink* 
     return JournalPressure::low;
   }
   const SegmentAllocator& allocator = pool->get_allocator();
+  if (allocator.is_over_three_quarters_full()) {
+    return JournalPressure::over_three_quarters_full;
+  }
   if (allocator.is_over_half_full() ||
       (link != nullptr && link->does_partner_need_journal_space())) {
     return JournalPressure::over_half_full;

@@ -157,7 +157,7 @@ DataPathSample ShardSet::sample_health(SessionId session_id) {
 void ShardSet::check_invariants() const {
   DCHECK_GE(gauges_.size(), shards_.size());
   DCHECK_LE(destage_totals_.urgent_shard_count.load(), std::ssize(shards_));
-  DCHECK_LE(destage_totals_.filling_shard_count.load(), std::ssize(shards_));
+  DCHECK_LE(destage_totals_.pressure_shard_counts.front().load(), std::ssize(shards_));
 }
 
 void ShardSet::probe_shard(uint32_t shard_index) {
