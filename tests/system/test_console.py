@@ -199,6 +199,38 @@ def test_console_refuses_a_rollback_confirmed_for_other_firmware(lab, browser, t
     browser.wait_for_text("#command-error", "has changed the array's firmware")
     assert lab.get_status()["upgrade"]["revision"] == revision
 
+    lab.run_command("upgrade", "rollback")
+    wait_until(lambda: browser.list_texts("#command-error") == [""], "the error to be removed")
+
+
+def test_chart_has_a_gap_where_samples_are_missing(lab, browser):
+    lab.create()
+    browser.sign_in(lab, read_token(lab))
+    script = """
+        const { createCharts } = await import("/console/charts.js");
+        const createSample = (time_ms) => new Proxy({ time_ms }, { get: (s, key) => s[key] ?? 1 });
+        const [chart] = createCharts([0, 1000, 19000, 20000].map(createSample), []);
+        return chart.querySelector("path").getAttribute("d").replace(/[^ML]/g, "");
+    """
+    assert browser.driver.execute_script(script) == "MLML"
+
+
+def test_grid_marks_a_paused_upgrade_and_an_unanswered_query(lab, browser, tmp_path):
+    lab.create(firmware=CURRENT_IMAGE)
+    lab.run_command("upgrade", "start", pack_image(tmp_path), "--pause-at=restore-paths")
+    inventory_path = tmp_path / "fleet.toml"
+    inventory_path.write_text(f"[[array]]\nname = 'array0'\nprofile = '{lab.directory}'\n")
+    with run_fleet_console(inventory_path) as address:
+        browser.driver.get(address)
+        browser.wait_for_text("#attention", "The upgrade is paused.")
+        browser.wait_for_text("#versions .array.warning", "array0")
+        browser.driver.execute_script("""
+            const startTimer = setTimeout;
+            window.setTimeout = (callback, _, ...values) => startTimer(callback, 0, ...values);
+            window.fetch = () => new Promise(() => {});
+        """)
+        browser.wait_for_text("#connection-error", "still unanswered")
+
 
 def test_grid_groups_arrays_by_version_and_follows_a_takeover(make_lab, browser, tmp_path):
     labs = [make_lab(f"array{index}") for index in range(2)]

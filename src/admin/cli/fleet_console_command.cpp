@@ -22,9 +22,15 @@ constexpr Duration min_query_interval = 2s;
 
 // Returns the most severe problem of a reachable array, or an empty string.
 std::string find_problem(const Json& status) {
-  const Json warnings = status.value("warnings", Json());
-  for (const Json& text : {status.at("cause"), status.at("upgrade").at("failure"),
-                           warnings.empty() ? Json("") : warnings.front().at("cause")}) {
+  const auto get_first_cause = [](const Json& entries) {
+    return entries.empty() ? Json("") : entries.front().at("cause");
+  };
+  const Json& upgrade = status.at("upgrade");
+  const bool is_paused = upgrade.at("in_progress") == true && upgrade.at("paused") == true;
+  for (const Json& text : {status.at("cause"), upgrade.at("failure"),
+                           get_first_cause(status.value("warnings", Json())),
+                           Json(is_paused ? "The upgrade is paused." : ""),
+                           get_first_cause(upgrade.at("obstacles"))}) {
     if (text != "") {
       return text.get<std::string>();
     }

@@ -100,8 +100,14 @@ function mergeSamples(known, received) {
 }
 
 async function updateSession(target) {
-  const { client } = target;
+  const { client, commandFailure } = target;
   target.status = await client.fetchStatus();
+  // Only a status that was requested after the failure can show that it is outdated.
+  const isSameFailure = commandFailure && commandFailure === session?.commandFailure;
+  if (isSameFailure && commandFailure.revision !== target.status.upgrade.revision) {
+    target.commandFailure = null;
+    setContent("command-error");
+  }
   const [timeline, log] = await Promise.all([
     client.fetchOptionalDocument("/v1/timeline"),
     client.fetchOptionalDocument("/v1/events?limit=100"),
@@ -143,16 +149,20 @@ async function checkPartnerAccess() {
 // The command applies only to the images of `displayedUpgrade`, on which the user decided. That
 // document's own revision would be too strict, because each note and each resume changes it.
 async function sendUpgradeCommand(command, displayedUpgrade = session.status.upgrade) {
-  const { client } = session;
+  const target = session;
+  const { client } = target;
+  let { revision } = displayedUpgrade;
   setContent("command-error");
   try {
     const { upgrade } = await client.fetchStatus();
+    revision = upgrade.revision;
     if (["source", "target"].some((key) => upgrade[key]?.id !== displayedUpgrade[key]?.id)) {
       throw new Error("Another command has changed the array's firmware meanwhile.");
     }
-    const path = `/v1/upgrade/${command}?if_revision=${encodeURIComponent(upgrade.revision)}`;
+    const path = `/v1/upgrade/${command}?if_revision=${encodeURIComponent(revision)}`;
     renderUpgrade(await client.sendChange(path), false);
   } catch (error) {
+    target.commandFailure = { revision };
     const title = `The ${command} command failed:`;
     setContent("command-error", createNotice("error", title, error.message));
   }

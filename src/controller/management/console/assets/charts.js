@@ -5,6 +5,7 @@ import { formatMilliseconds, formatNumber, formatSize, formatTime } from "./form
 
 const plot = { left: 60, right: 410, top: 18, bottom: 140 };
 const minSpanMs = 30_000;
+const maxSampleIntervalMs = 2500;
 const minLabelDistance = 56;
 // Where labels would overlap, the kind that is listed first gets one.
 const markedKinds = ["takeover", "enclosure", "handover", "eviction", "resync", "boot"];
@@ -65,14 +66,16 @@ function createLabel(x, y, anchor, text) {
   return createSvgElement("text", { x, y, "text-anchor": anchor }, text);
 }
 
-// A null value leaves a gap.
+// A null value leaves a gap, and so does a period in which no controller took samples.
 function createLine({ key, className }, samples, getX, getY) {
   const commands = samples.map((sample, index) => {
     if (sample[key] === null) {
       return "";
     }
     const point = `${getX(sample.time_ms).toFixed(1)},${getY(sample[key]).toFixed(1)}`;
-    return index > 0 && samples[index - 1][key] !== null ? `L${point}` : `M${point}h0`;
+    const previous = samples[index - 1];
+    const isAdjacent = index > 0 && sample.time_ms - previous.time_ms <= maxSampleIntervalMs;
+    return isAdjacent && previous[key] !== null ? `L${point}` : `M${point}h0`;
   });
   return createSvgElement("path", { class: className, d: commands.join("") });
 }

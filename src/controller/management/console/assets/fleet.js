@@ -13,6 +13,8 @@ import { formatTime } from "./format.js";
 
 const refreshIntervalMs = 1000;
 const queryTimeoutMs = 120_000;
+// A query of a large fleet can take longer than this, and still succeed.
+const staleTimeoutMs = 10_000;
 const main = document.querySelector("main");
 
 // Returns [key, arrays] pairs in order of the key.
@@ -29,8 +31,9 @@ function createStateCounts(arrays) {
 }
 
 function createCell(array) {
+  const hasWarning = array.state === "redundant" && array.cause;
   const attributes = {
-    class: `array ${array.state}`,
+    class: `array ${hasWarning ? "warning" : array.state}`,
     title: [array.name, array.failure_domain, array.cause].filter(Boolean).join("\n"),
     ...(array.management_address && { href: `https://${array.management_address}/` }),
     target: "_blank",
@@ -86,7 +89,15 @@ async function fetchGrid() {
   return response.json();
 }
 
+function renderFailure(message) {
+  const title = "No update from 'dyad fleet console':";
+  setContent("connection-error", createNotice("error", title, message));
+  setContent("summary");
+  main.inert = true;
+}
+
 async function refresh() {
+  const staleTimer = setTimeout(renderFailure, staleTimeoutMs, "The query is still unanswered.");
   try {
     const { arrays } = await fetchGrid();
     const formatVersions = (array) => array.versions.join(" and ") || "unknown";
@@ -97,10 +108,9 @@ async function refresh() {
     setContent("connection-error");
     main.inert = false;
   } catch (error) {
-    const title = "No update from 'dyad fleet console':";
-    setContent("connection-error", createNotice("error", title, error.message));
-    setContent("summary");
-    main.inert = true;
+    renderFailure(error.message);
+  } finally {
+    clearTimeout(staleTimer);
   }
 }
 
