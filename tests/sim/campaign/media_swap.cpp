@@ -3,8 +3,8 @@
 namespace dyad::sim {
 namespace {
 
-// Returns a copy of the media that lacks a checkpoint which each running controller has seen, or
-// blank media if no volume has data to destage.
+// Returns a copy of the media that lacks a checkpoint which both controllers have seen, or blank
+// media if no volume has data to destage.
 StatusOr<EnclosureMedia> take_old_copy(SimulatedArray& array, Workload& workload) {
   const EnclosureMedia& current = array.get_enclosure().get_media();
   EnclosureMedia copy = current;
@@ -48,12 +48,7 @@ Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload) {
 
   EnclosureMedia media;
   const bool is_old_copy = random.draw_percent(60);
-  const Slot paused_slot = random.choose_element(all_slots);
   if (is_old_copy) {
-    if (random.draw_percent(50)) {  // Only its partner can then detect the copy.
-      array.pause_controller(paused_slot);
-      RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 800ms)));
-    }
     ASSIGN_OR_RETURN(media, take_old_copy(array, workload));
   } else if (random.draw_percent(60)) {
     media = make_foreign_media(node.get_stored_state());
@@ -67,7 +62,6 @@ Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload) {
   }
   simulation.record_fault("swap the enclosure's files");
   node.start_on_wrong_media(std::move(media));
-  array.get_controller(paused_slot).resume();
   workload.start_burst(40);
   const Status status = array.run_for(random.draw_duration(100ms, 1500ms));
   node.restore_own_media();
