@@ -122,6 +122,7 @@ bool VolumeDestager::open_batch() {
 }
 
 void VolumeDestager::close_batch() {
+  scheduler_.is_turn_over_ = true;
   should_close_batch_ = false;
   closed_batch_lsn_ = writer_.get_submitted_lsn();
   closed_batch_ = std::move(open_batch_);
