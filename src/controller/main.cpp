@@ -245,7 +245,8 @@ Status run_controller(const std::string& config_path,
       {.secret = options.secret,
        .get_busy_time = [&] { return io_loops->get_busy_time(); },
        .get_cache_format_level =
-           [&] { return has_live_cache() ? get_feature_level(Feature::saved_cache) : 0; }});
+           [&] { return has_live_cache() ? get_feature_level(Feature::saved_cache) : 0; },
+       .can_save_cache = [&] { return medium->can_save_cache(); }});
   const auto monitor = telemetry::Monitor::create(
       {.slot = config.slot,
        .firmware_version = agent.get_firmware_report().version(),
@@ -335,6 +336,11 @@ Status run_controller(const std::string& config_path,
                           : close_unused_cache(std::move(medium), *control_loop, config);
       },
       *platform);
+  if (exit_code == shutdown_exit_code && !close_status.ok()) {
+    // Any other exit code leads to a boot, which cancels the shutdown.
+    log_warning("the cache is not saved, but it is destaged: {}", get_message(close_status));
+    exit_process({}, exit_code);
+  }
   const Status cause = boot_failure.ok() ? close_status : boot_failure;
   // A retry exits with restart_exit_code, on which the supervisor would boot the next image.
   if (!cause.ok() && !is_decoding_error(cause) && !does_next_image_need_saved_cache) {

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program, wait_until
 from upgrade_harness import get_versions, run_verified_load, wait_for_versions
 
 ARRAY_OPTIONS = {"volumes": 1, "volume_size": "4MiB", "cache_size": "16MiB", "block_size": 512}
@@ -163,14 +163,60 @@ def test_restore_cache_installs_a_corrupt_last_copy_on_request(lab, tmp_path):
     assert get_cache_path(lab, "a").exists()
 
 
-def test_writes_are_journaled_while_a_cache_cannot_be_saved(disk_lab):
-    lab = disk_lab
+def test_restore_cache_keeps_a_newer_state_of_the_same_cache(lab, tmp_path):
+    history = create_dirty_array(lab)
+    lab.inject_fault("kill", "both")
+    saved_path = shutil.copy(get_cache_path(lab, "a"), tmp_path)
+    lab.inject_fault("restart", "a")
+    lab.wait_for_state("solo")
+    lab.inject_fault("kill", "a")
+
+    result = run_node_command(lab, "a", "restore-cache", saved_path, check=False)
+    assert result.returncode != 0 and "is an older copy" in result.stderr
+    lab.inject_fault("restart", "a")
+    lab.wait_for_state("solo")
+    verify_data(lab, history)
+
+
+def create_array_with_unsavable_cache(lab):
+    """Returns the directory whose removal lets controller a save its cache."""
     lab.create(**ARRAY_OPTIONS)
     lab.stop()
     reserve_path = get_cache_path(lab, "a").with_suffix(".reserve")
     reserve_path.mkdir()
     lab.start()
     lab.wait_for_status(lambda status: status["power_loss_protection"] == "journal", "the journal")
+    return reserve_path
+
+
+def test_rollback_is_refused_while_a_cache_cannot_be_saved(disk_lab):
+    lab = disk_lab
+    reserve_path = create_array_with_unsavable_cache(lab)
+    result = lab.run_command("upgrade", "check", PREVIOUS_IMAGE, check=False)
+    assert result.returncode != 0 and "controller a cannot save" in result.stdout + result.stderr
+    lab.expect_failure("controller a cannot save", "upgrade", "start", PREVIOUS_IMAGE)
+
+    reserve_path.rmdir()
+    lab.run_command("upgrade", "check", PREVIOUS_IMAGE, "--wait")
+
+
+def test_shutdown_stops_a_controller_that_cannot_save_its_cache(disk_lab):
+    lab = disk_lab
+    create_array_with_unsavable_cache(lab)
+    get_cache_path(lab, "a").with_suffix(".new").mkdir()
+    history = lab.run_job("write", "rw=write bs=64k")
+    lab.run_command("shutdown", "--force")
+    wait_until(lambda: not lab.list_processes("a"), "controller a's supervisor to exit")
+    assert get_cache_path(lab, "a").is_symlink()
+
+    get_cache_path(lab, "a").with_suffix(".new").rmdir()
+    lab.start()
+    verify_data(lab, history)
+
+
+def test_writes_are_journaled_while_a_cache_cannot_be_saved(disk_lab):
+    lab = disk_lab
+    reserve_path = create_array_with_unsavable_cache(lab)
     history = lab.run_job("write", "rw=write bs=64k")
     lab.inject_fault("battery-failure", "both")
     lab.start()

@@ -112,9 +112,15 @@ Status restore_cache_file(const std::string& config_path, const std::string& sou
         fmt::format("{}; if no intact copy exists, pass --allow-corrupt to restore the rest",
                     get_message(status)));
   }
-  if (existing.ok()) {
+  if (existing.ok() && !existing->may_have_lost_pages()) {
+    if (existing->get_identity().cache_id == source->get_identity().cache_id &&
+        existing->get_sequence() > source->get_sequence()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "{} is an older copy of {}, which needs no restore: start the controller",
+                        source_path, storage.get_path());
+    }
     // The operator may yet need to restore this one instead.
-    RETURN_IF_ERROR(existing->may_have_lost_pages() ? Status() : existing->sync());
+    RETURN_IF_ERROR(existing->sync());
   }
   return storage.restore_cache(mapping->get_bytes());
 }

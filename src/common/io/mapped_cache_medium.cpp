@@ -111,6 +111,7 @@ class Medium final : public MappedCacheMedium {
     return retention_id == boot_hash_;
   }
   bool can_use_battery() const override { return can_use_battery_; }
+  bool can_save_cache() const override { return can_save_; }
   Status sync() override { return file_ ? file_->sync() : Status(); }
 
   Status save_cache() override {
@@ -208,7 +209,7 @@ class Medium final : public MappedCacheMedium {
 
   // A battery only gives an orderly stop the time to save the cache.
   void update_battery_use(const Status& save_readiness) {
-    if (std::exchange(can_save_, save_readiness.ok()) != save_readiness.ok()) {
+    if (can_save_.exchange(save_readiness.ok()) != save_readiness.ok()) {
       if (can_save_) {
         log_info("a stop can save the cache again");
       } else {
@@ -254,9 +255,9 @@ class Medium final : public MappedCacheMedium {
   const bool is_directory_in_memory_;
   std::atomic<bool> prefers_live_cache_ = false;
   std::atomic<bool> can_use_battery_ = true;
-  // These three belong to mapping_thread_ while it runs.
+  std::atomic<bool> can_save_ = true;
+  // These two belong to mapping_thread_ while it runs.
   std::string live_path_;
-  bool can_save_ = true;
   bool lacks_live_cache_ = false;
   const std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
   std::unique_ptr<MappedFile> file_;

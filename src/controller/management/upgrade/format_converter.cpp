@@ -5,6 +5,7 @@
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 #include "controller/control_plane/lost_blocks.h"
+#include "controller/management/upgrade/assignment.h"
 
 namespace dyad::upgrade {
 namespace {
@@ -17,6 +18,19 @@ Status check_lost_blocks(const ArrayView& view, uint32_t level) {
   return make_error(StatusCode::kFailedPrecondition,
                     "{}; format level {} would return them as data, so overwrite or discard them",
                     description, level);
+}
+
+Status check_cache_saves(const ArrayView& view, uint32_t level) {
+  for (const Slot slot : all_slots) {
+    if (!has_feature(level, Feature::saved_cache) && get_controller(view, slot).online &&
+        get_firmware(view, slot).cannot_save_cache()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "controller {} cannot save its cache, which format level {} keeps on the "
+                        "disk: make room for it in cache_directory",
+                        to_string(slot), level);
+    }
+  }
+  return {};
 }
 
 // In units of cache_bytes. The enclosure's reserve and the preallocation of each half of the pool
@@ -57,6 +71,7 @@ class FirmwareConverter final : public FormatConverter {
                         uint32_t level) const override {
     RETURN_IF_ERROR(check_enclosure(view, level));
     RETURN_IF_ERROR(check_lost_blocks(view, level));
+    RETURN_IF_ERROR(check_cache_saves(view, level));
     RETURN_IF_ERROR(convert_volumes_to_level(config, view.drive_bytes, level));
     return convert_config_to_level(config, level);
   }
