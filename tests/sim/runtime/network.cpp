@@ -10,10 +10,13 @@ constexpr Duration max_retransmission_timeout = 120s;
 constexpr size_t full_size_packet_bytes = 1460;
 
 // A link with a milder impairment has not failed: its round trip is within the failure detector's
-// tolerance, and its bandwidth exceeds the workload.
-bool is_severe(const LinkImpairment& impairment) {
+// tolerance, and neither its rate nor its delay limits a connection to less than 4 MiB/s.
+bool is_severe(const LinkImpairment& impairment, size_t window_bytes) {
+  constexpr uint64_t min_bytes_per_second = 4 * mib;
+  const Duration window_time(window_bytes * std::nano::den / min_bytes_per_second);
   return 2 * impairment.delay >= FailureTimeouts().tolerated_link_delay ||
-         (impairment.bytes_per_second != 0 && impairment.bytes_per_second < 8 * mib) ||
+         impairment.delay > window_time ||
+         (impairment.bytes_per_second != 0 && impairment.bytes_per_second < min_bytes_per_second) ||
          impairment.loss_permille > 1 || impairment.drops_full_size_packets;
 }
 
@@ -321,7 +324,8 @@ bool Network::are_connected(const Machine& first, const Machine& second) const {
   const auto is_usable = [this](const Machine& source, const Machine& destination) {
     const auto link = impaired_links_.find({&source, &destination});
     return !is_cut(source, destination) &&
-           (link == impaired_links_.end() || !is_severe(link->second.impairment));
+           (link == impaired_links_.end() ||
+            !is_severe(link->second.impairment, options_.window_bytes));
   };
   return is_usable(first, second) && is_usable(second, first);
 }
