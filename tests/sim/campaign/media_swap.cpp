@@ -40,11 +40,16 @@ EnclosureMedia mix_media(EnclosureMedia current, EnclosureMedia copy, Random& ra
 
 }  // namespace
 
-Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload) {
+Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload,
+                                    std::optional<Slot> paused_slot) {
   Simulation& simulation = array.get_simulation();
   Random& random = simulation.get_random();
   EnclosureNode& node = array.get_enclosure();
   workload.start();
+  if (paused_slot) {
+    array.pause_controller(*paused_slot);
+    RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 800ms)));
+  }
 
   EnclosureMedia media;
   const bool is_old_copy = random.draw_percent(60);
@@ -62,6 +67,9 @@ Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload) {
   }
   simulation.record_fault("swap the enclosure's files");
   node.start_on_wrong_media(std::move(media));
+  if (paused_slot) {
+    array.get_controller(*paused_slot).resume();
+  }
   workload.start_burst(40);
   const Status status = array.run_for(random.draw_duration(100ms, 1500ms));
   node.restore_own_media();

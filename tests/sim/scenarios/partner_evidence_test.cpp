@@ -1,4 +1,7 @@
 // Old copies of files that only the partner, or the journal, can show to be old.
+#include <gtest/gtest-spi.h>
+
+#include "sim/campaign/media_swap.h"
 #include "sim/scenarios/cache_scenario.h"
 #include "sim/scenarios/slow_destage_scenario.h"
 
@@ -67,6 +70,23 @@ TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefuses
     array.heal();
     ASSERT_OK(scenario.verify_and_heal());
   }
+}
+
+Status resume_controller_on_wrong_media() {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    Scenario scenario({.seed = seed, .initial_version = level_3_version});
+    RETURN_IF_ERROR(run_enclosure_on_wrong_media(scenario.array, scenario.workload, Slot::b));
+    scenario.array.heal();
+    RETURN_IF_ERROR(scenario.verify_and_heal());
+  }
+  return {};
+}
+
+// An expected failure: journal/resumed-controller-serves-old-enclosure.md.
+TEST(KnownIssue, ResumedControllerUsesAnOldEnclosureCopyBeforeItsPartnerRefusesIt) {
+  const Status status = resume_controller_on_wrong_media();
+  const bool has_second_writer = get_message(status).starts_with("single writer");
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), has_second_writer ? "wrote after" : "wrong files");
 }
 
 }  // namespace
