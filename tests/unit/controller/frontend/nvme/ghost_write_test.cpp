@@ -211,6 +211,18 @@ TEST_F(NvmeGhostWrite, UnprovenWriteOfATunedHostIsReturnedForARetryAndNeverExecu
   EXPECT_EQ(host.read_data(1, 0, 512), ByteVector(512));
 }
 
+TEST_F(NvmeGhostWrite, LateProofDoesNotExecuteTheRejectedWriteOfAnUntunedHost) {
+  host_.request_event();
+  demand_proof(10s);
+  submit_write(host_.io);
+  target_.advance_time(ProofTracker::proof_timeout - 1s);
+  EXPECT_EQ(host_.io.receive_response().get_status(), CommandStatus::internal_path_error);
+
+  host_.request_event();
+  target_.flush_reactors();
+  EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
+}
+
 TEST_F(NvmeGhostWrite, WriteIsHeldForAHostThatPollsItsEventsSlowly) {
   host_.request_event();
   demand_proof(10s);
