@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Trigger: an NVMe host keeps 640 writes of 16 KiB outstanding on a volume that is limited to 40 IOPS.
+# Trigger: an NVMe host keeps 2,240 writes of 16 KiB outstanding on a volume that is limited to 40 IOPS.
 # Expected: its reads of another volume do not wait for that limit.
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/support.sh"
 
-start_lab --volumes 3 --volume-size 16MiB --setting 'failure_timeout="2s"'
+start_lab --volumes 3 --volume-size 64MiB --setting 'failure_timeout="2s"'
 require_balanced
 run_setup dyad volume limit vol1 --iops 40
 
@@ -12,8 +12,8 @@ timeout 100 python3 - "$host_nqn" <<'PYTHON'
 import asyncio, os, statistics, sys
 from scripted_initiators import *
 
-QUEUE_COUNT, DURATION_S, MAX_MEDIAN_WAIT_S = 8, 15, 0.5
-# With one core, a host's budget holds 497 of these writes. With eight cores, that of one connection holds 32.
+QUEUE_COUNT, DURATION_S, MAX_MEDIAN_WAIT_S = 28, 15, 0.5
+# With one core, a host's budget holds 1,986 of these writes.
 WRITE_COUNT = QUEUE_COUNT * (48 if os.environ.get("CONTROL") == "1" else 80)
 
 
