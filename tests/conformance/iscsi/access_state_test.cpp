@@ -71,5 +71,14 @@ TEST_P(AccessStates, DrainedControllerServesAHostWhoseOtherSessionIsSilent) {
   EXPECT_EQ(write_through_b(other_host), scsi::outcomes::good);
 }
 
+TEST_P(AccessStates, SessionIsReportedAsSilentTenSecondsAfterItsLastInput) {
+  ASSERT_EQ(write_through_b(host), scsi::outcomes::good);
+  array.cut_link(Link::hosts_b);
+  ASSERT_OK(array.run_for(10'500ms));
+  const ArrayView view = array.get_controller(Slot::a).get_control_plane()->get_view();
+  const auto& paths = view.controllers[to_index(Slot::b)].report.host_paths();
+  EXPECT_EQ(std::ranges::count_if(paths, &wire::HostPath::is_silent), 2);
+}
+
 }  // namespace
 }  // namespace dyad::sim
