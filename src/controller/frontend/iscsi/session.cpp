@@ -276,10 +276,11 @@ void Session::check_liveness() {
     return;
   }
   state_->is_silent = is_silent(now);
-  if (now - receive_time_ >= get_ping_interval() || stream_->get_unsent_bytes() > 0) {
+  const TimePoint ping_time = receive_time_ + get_ping_interval();
+  if (now >= ping_time || stream_->get_unsent_bytes() > 0) {
     request_ping();
   }
-  liveness_timer_->start(get_ping_interval());
+  liveness_timer_->start(now < ping_time ? ping_time - now : get_ping_interval());
 }
 
 void Session::start_stall_timer() {
