@@ -22,8 +22,9 @@ ArrayOptions make_starvation_options(Redundancy redundancy) {
                        .journal_record_capacity = 65536};
   options.initial_version = level_3_version;
   options.hosts.resize(3);
-  if (std::getenv("DYAD_TRACE_ADMISSION")) {
-    options.trace_level = TraceLevel::details;
+  if (redundancy == Redundancy::solo) {
+    // Behind a flood of write-throughs, these drives need over 250 ms for a started large write.
+    options.hosts[1].io_timeout = 500ms;
   }
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = redundancy != Redundancy::journaled;

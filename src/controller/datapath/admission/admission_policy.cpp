@@ -4,7 +4,6 @@
 
 #include "common/base/check.h"
 #include "common/base/limits.h"
-#include "common/base/log.h"
 
 namespace dyad {
 namespace {
@@ -66,10 +65,7 @@ AdmissionDecision check_bucket(const TokenBucket& bucket, DelayCause cause) {
 
 }  // namespace
 
-bool AdmissionRequest::is_overdue() const {
-  static const bool is_enabled = std::getenv("DYAD_NO_OVERDUE") == nullptr;
-  return is_enabled && priority >= max_paced_priority;
-}
+bool AdmissionRequest::is_overdue() const { return priority >= max_paced_priority; }
 
 uint64_t AdmissionPolicy::Contribution::publish(uint64_t new_value, std::atomic<uint64_t>& sum) {
   const uint64_t change = new_value - std::exchange(value, new_value);  // Modulo 2^64.
@@ -116,17 +112,6 @@ bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
   const uint64_t claim_count = now < frame_claim_.expiry_time ? 1 : 0;
   has_other_shard_claim_ =
       claiming_.publish(claim_count, totals_.claiming_shard_count) > claim_count;
-  static const bool is_traced = std::getenv("DYAD_TRACE_ADMISSION") != nullptr;
-  if (is_traced && now.time_since_epoch() / 250ms != (now - elapsed).time_since_epoch() / 250ms) {
-    log_info(
-        "ADM free={}/{} wr={:.1f} rel={:.1f} qs={} qb={} sc={} win={} fl={} rate={:.1f} ffl={}",
-        free_frame_count_, frame_count_, written_.bytes_per_second / 1e6,
-        released_.bytes_per_second / 1e6, sample.queued_small_write_bytes / kib,
-        sample.queued_bulk_write_bytes / kib, has_single_copy_data_,
-        drive_window_.get_size_bytes() / kib, drive_window_.get_in_flight_bytes() / kib,
-        drive_window_.get_bytes_per_second() / 1e6,
-        drive_flood_window_.get_in_flight_bytes() / kib);
-  }
   if (!sample.is_journaling) {
     drive_window_.restart();  // The next takeover starts with a low rate.
     drive_flood_window_.restart();
@@ -157,9 +142,7 @@ AdmissionDecision AdmissionPolicy::check_request(const AdmissionRequest& request
       return decision;
     }
   }
-  if (request.request_class == RequestClass::large_write &&
-      (request.is_journal_space_low ||
-       (is_journal_space_urgent_ && request.is_volume_journaling && std::getenv("DYAD_HARD"))) &&
+  if (request.request_class == RequestClass::large_write && request.is_journal_space_low &&
       !request.is_overdue()) {
     return {DelayCause::journal_space, max_retry_delay};
   }

@@ -112,19 +112,6 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
     return make_class_mask(selection.request_class);
   }
   const AdmissionDecision decision = shard_.admission.check_request(admission);
-  static const bool is_traced = std::getenv("DYAD_TRACE_ADMISSION") != nullptr;
-  thread_local std::array<TimePoint, request_class_count> trace_times;
-  if (TimePoint& trace_time = trace_times[request.progress.class_index];
-      is_traced && selection.priority > 350ms && round_.time > trace_time) {
-    trace_time = round_.time + 200ms;
-    log_info(
-        "ADM wait volume={} class={} priority={} cause={} started={} space={} low={} records={} "
-        "credits={}",
-        request.volume_id, static_cast<int>(selection.request_class), selection.priority / 1ms,
-        static_cast<int>(decision.cause), has_started, round_.has_cache_space,
-        admission.is_journal_space_low, admission.volume_record_count,
-        shard_.link != nullptr ? static_cast<int64_t>(shard_.link->get_credit_count()) : -1);
-  }
   if (decision.cause != DelayCause::none) {
     record_delay(volume, selection.request_class, decision);
     return make_class_mask(selection.request_class);
