@@ -22,7 +22,7 @@ Longest waits in the drain, on a busy 32-core VM:
 | Before | 6,701 ms | 14,428 ms |
 | Overdue writes | 7,286 ms | 7,060 ms |
 | Also both fixes, which were not timed separately | 216, 442 ms | 575, 714 ms |
-| Also [the later fixes](no-battery-starves-large-writes.md) | 437 ms | 729 ms |
+| Also [the later fixes](no-battery-starves-large-writes.md) | 437, 567 ms | 729, 608 ms |
 
 **Tests.** `JournalStarvation.BusiestShardDestagesFirstAfterATakeover` and `SmallCommitsShareIndexBlocksWhenSegmentsAreScarce` fail without their fix.
 

@@ -26,7 +26,7 @@ Longest waits of one run each, on a busy 32-core VM:
 | Also 1 and 2 | 310 ms | 450 ms |
 | Rejected instead of 1: only overdue large writes start | 368 ms | 899 ms |
 | Also 3 | 301 ms | 435 ms |
-| Also 4 | @N6@ |
+| Also 4 | 298 ms | 649 ms |
 
 Shards with less pressure first got 100 ms of each 500 ms. On slow drives, the windows that they submitted in it took all the
 bandwidth. They now get 300 ms of each 2 s.
