@@ -242,8 +242,6 @@ prevent_idle_destage() {
 
 # iSCSI hosts
 
-declare -A writer_pids
-
 # get_image_options SLOT LUN
 get_image_options() {
   echo "driver=iscsi,transport=tcp,portal=${iscsi_portals[$1]},target=$target_iqn,lun=$2,initiator-name=$host_iqn"
@@ -305,22 +303,6 @@ write_marker() {
 # read_marker SLOT LUN OFFSET: sets io_result.
 read_marker() {
   run_qemu_io "$1" "$2" "read -q -P 0x5a -l 256 $3 4k"
-}
-
-declare -A writer_pids
-
-# start_iscsi_writer SLOT LUN: starts a single-path qemu-io host that writes 4 KiB every 50 ms.
-start_iscsi_writer() {
-  require_programs qemu-io
-  mkfifo "writer-$1.fifo"
-  until [ -e "writer-$1.stop" ]; do
-    echo "write 0 4k"
-    sleep 0.05
-  done >"writer-$1.fifo" 2>/dev/null &
-  stdbuf -oL qemu-io -t none --image-opts "$(get_image_options "$1" "$2")" <"writer-$1.fifo" >"writer-$1.log" 2>&1 &
-  writer_pids[$1]=$!
-  wait_until 10 grep -qs 'wrote 4096' "writer-$1.log" ||
-    fail_setup "qemu-io cannot write through controller $1: $(tail -n 1 "writer-$1.log")"
 }
 
 # Initialization. The case runs in its temporary directory.
