@@ -57,6 +57,19 @@ TEST_P(AccessStates, EvictedControllerRedirectsOnlyAHostWithAnotherPath) {
   EXPECT_EQ(wait_for_state(write, 10s), State::succeeded);
 }
 
+TEST_P(AccessStates, IsolatedControllerRedirectsAHostThatReturnsToTheRestartedPartner) {
+  other_host.remove_path(Slot::a);
+  a.kill();
+  ASSERT_OK(array.run_for(1s));
+  a.start();
+  ASSERT_OK(array.wait_until_settled());
+  array.cut_link(Link::mirror);
+  array.cut_link(Link::enclosure_b);
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(write_value(other_host, Slot::a, first_value), State::succeeded);
+  EXPECT_EQ(write_through_b(other_host), scsi::outcomes::port_unavailable);
+}
+
 TEST_P(AccessStates, DrainedControllerServesANewSessionAtOnce) {
   host.remove_path(Slot::b);
   drain_b();

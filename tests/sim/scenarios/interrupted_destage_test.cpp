@@ -45,6 +45,23 @@ TEST_F(InterruptedHomeWriteTest, RecoveryAdoptsWrittenBlocksAndNoCorruptOnes) {
   EXPECT_EQ(array.read_block(neighbor_block).value(), lost_contents);
 }
 
+TEST_F(InterruptedHomeWriteTest, PartnerThatJoinsAfterTheRecoveryCancelsNoReplay) {
+  ASSERT_OK(write_home(tested_block));
+  const history::WriteId write_id = array.write_block(tested_block).value();
+  ASSERT_OK(wait_for_home_write(*this));
+  faults.allow_loss(tested_block);
+  ASSERT_OK(recover_without_caches());
+
+  // The failed drive delays the replay until after the resync.
+  array.get_enclosure().get_storage_faults().failed_drive_index =
+      faults.locate_page(tested_block).drive_index;
+  a.start();
+  ASSERT_OK(array.run_for(3s));
+  array.heal();
+  ASSERT_OK(array.poll_until([&] { return array.get_owner(1) == Slot::a; }, 10s));
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+}
+
 TEST_F(InterruptedHomeWriteTest, RecoveryKeepsABlockThatSectorWritesCovered) {
   ASSERT_OK(write_home(tested_block));
   history::WriteId write_id{};

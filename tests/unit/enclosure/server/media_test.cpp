@@ -6,6 +6,7 @@
 #include <future>
 
 #include "common/base/file_tree.h"
+#include "enclosure/server/drive_file.h"
 #include "enclosure/server/lmdb_database.h"
 #include "unit/enclosure/server/enclosure_fixture.h"
 
@@ -42,6 +43,27 @@ TEST(Formatting, ResumesAfterAFailure) {
   ASSERT_OK(remove_tree(directory.get_path("reservations.mdb.tmp")));
   ASSERT_OK(format_drive_directory(spec));
   EXPECT_OK(open_drive_directory(spec));
+}
+
+TEST(DriveOutage, EndsOnlyWhenTheCurrentLabelReturns) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path("drive.img");
+  const MediaIdentity identity{.enclosure_id = 1, .drive_bytes = mib};
+  ASSERT_OK(DriveFile::create(path, identity, 0));
+  const auto drive =
+      DriveFile::open(Medium::open(path, /*is_device=*/false).value(), 0, identity, 0).value();
+  const std::string old_label = read_bytes_at(path, mib, page_bytes);
+  LabelCounters counters;
+  counters.change_count = 1;
+  ASSERT_OK(drive->write_label(counters));
+  const std::string current_label = read_bytes_at(path, mib, page_bytes);
+
+  ASSERT_EQ(::truncate(path.c_str(), mib), 0);
+  EXPECT_ERROR(drive->write_label(counters), "has no drive label");
+  write_bytes_at(path, mib, old_label);
+  EXPECT_ERROR(drive->probe_medium(), "was overwritten");
+  write_bytes_at(path, mib, current_label);
+  EXPECT_OK(drive->probe_medium());
 }
 
 class Media : public EnclosureTest {
