@@ -76,5 +76,60 @@ TEST(JournalGap, LongGapInARingIsDamage) {
   }
 }
 
+// Restarts a solo owner, whose last descriptor sector fails reads from `outage_delay` after the
+// fence. Returns whether the replay preceded the outage. If so, the partner then replays the ring.
+StatusOr<bool> restart_with_ring_outage(Duration outage_delay, bool has_superseded_record) {
+  constexpr BlockAddress last_block{.block_index = 39};
+  SlowDestageScenario scenario(
+      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+  SimulatedArray& array = scenario.array;
+  scenario.b.kill();
+  RETURN_IF_ERROR(scenario.wait_for_mode(VolumeMode::solo));
+  ASSIGN_OR_RETURN(history::WriteId contents, scenario.write_blocks(last_block.block_index + 1));
+  if (has_superseded_record) {
+    ASSIGN_OR_RETURN(contents, array.write_block(last_block));
+  }
+  const VolumeLayout ring{.journal_record_capacity = array.get_options().journal_record_capacity,
+                          .extents = array.get_reservation(1).extents};
+  const DriveRange range = ring.map_prefix(
+      ring.get_descriptor_address(round_down(last_block.block_index, descriptors_per_sector)),
+      sector_bytes);
+  const Epoch old_epoch = array.get_reservation(1).epoch;
+  scenario.a.kill();
+  scenario.a.start();
+  RETURN_IF_ERROR(array.wait_until([&] { return array.get_reservation(1).epoch > old_epoch; }));
+  RETURN_IF_ERROR(array.run_for(outage_delay));
+  StorageFaults& faults = array.get_enclosure().get_storage_faults();
+  faults.unreadable_extent = {.offset_bytes = range.offset_bytes, .length_bytes = sector_bytes};
+  faults.unreadable_drive_index = range.drive_index;
+  RETURN_IF_ERROR(array.run_for(100ms));
+  if (get_recovery_record(array, 1).get_established_epoch() == old_epoch) {
+    return false;
+  }
+  faults = {};
+  RETURN_IF_ERROR(array.write_block({}).status());
+  scenario.a.kill();
+  scenario.b.start();
+  scenario.expect_contents(last_block, contents);
+  return true;
+}
+
+TEST(JournalGap, OutageJustAfterAReplayErasesNoDescriptor) {
+  for (const bool has_superseded_record : {false, true}) {
+    SCOPED_TRACE(has_superseded_record);
+    // The bisection ends at an outage that begins between the replay's read and the writer's.
+    Duration min_delay{};
+    Duration max_delay = 20ms;
+    while (max_delay - min_delay > 20us) {
+      const Duration delay = (min_delay + max_delay) / 2;
+      ASSERT_OK_AND_ASSIGN(const bool has_replayed,
+                           restart_with_ring_outage(delay, has_superseded_record));
+      (has_replayed ? max_delay : min_delay) = delay;
+    }
+    EXPECT_GT(min_delay, 0ms);
+    EXPECT_LT(max_delay, 20ms);
+  }
+}
+
 }  // namespace
 }  // namespace dyad::sim
