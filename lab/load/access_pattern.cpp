@@ -80,7 +80,7 @@ uint64_t AccessPattern::get_pass_bytes() const {
 }
 
 BlockRange AccessPattern::draw_range(Direction direction) {
-  Region& region = select_region();
+  Region& region = select_region(direction);
   uint64_t length_bytes = std::min<uint64_t>(draw_size(direction), region.length_bytes);
   uint64_t offset_bytes = region.positions[direction];
   if (job_->is_random) {
@@ -94,7 +94,7 @@ BlockRange AccessPattern::draw_range(Direction direction) {
   return {region.volume, region.offset_bytes + offset_bytes, static_cast<uint32_t>(length_bytes)};
 }
 
-AccessPattern::Region& AccessPattern::select_region() {
+AccessPattern::Region& AccessPattern::select_region(Direction direction) {
   if (volume_distribution_) {
     return regions_[volume_distribution_->draw_rank(random_)];
   }
@@ -104,16 +104,18 @@ AccessPattern::Region& AccessPattern::select_region() {
       region.drawn_bytes = 0;
     }
   }
-  if (drawn_count_++ % job_->operations_per_volume == 0) {
-    const bool advances = job_->volume_order == VolumeOrder::round_robin && drawn_count_ > 1;
-    region_index_ = job_->volume_order == VolumeOrder::random
-                        ? random_.draw_below(regions_.size())
-                        : (region_index_ + (advances ? 1 : 0)) % regions_.size();
+  size_t& region_index = region_indexes_[direction];
+  uint64_t& drawn_count = drawn_counts_[direction];
+  if (drawn_count++ % job_->operations_per_volume == 0) {
+    const bool advances = job_->volume_order == VolumeOrder::round_robin && drawn_count > 1;
+    region_index = job_->volume_order == VolumeOrder::random
+                       ? random_.draw_below(regions_.size())
+                       : (region_index + (advances ? 1 : 0)) % regions_.size();
   }
-  while (regions_[region_index_].drawn_bytes >= regions_[region_index_].length_bytes) {
-    region_index_ = (region_index_ + 1) % regions_.size();
+  while (regions_[region_index].drawn_bytes >= regions_[region_index].length_bytes) {
+    region_index = (region_index + 1) % regions_.size();
   }
-  return regions_[region_index_];
+  return regions_[region_index];
 }
 
 uint32_t AccessPattern::draw_size(Direction direction) {

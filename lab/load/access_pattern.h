@@ -48,7 +48,7 @@ class AccessPattern {
   AccessPattern(const JobSpec& job, PatternSeeds seeds)
       : job_(&job), seeds_(seeds), random_(seeds.sequence_seed) {}
   Status add_region(const TargetVolume& volume, uint64_t clone_index, size_t volume_count);
-  Region& select_region();
+  Region& select_region(Direction direction);
   uint32_t draw_size(Direction direction);
   uint64_t draw_random_offset(Region& region, Direction direction, uint32_t length_bytes);
 
@@ -57,9 +57,10 @@ class AccessPattern {
   FastRandom random_;
   std::vector<Region> regions_;
   std::optional<ZipfDistribution> volume_distribution_;
-  size_t region_index_ = 0;
   size_t finished_region_count_ = 0;
-  uint64_t drawn_count_ = 0;
+  // With one rotation, alternating reads and writes would each reach only half of the volumes.
+  ByDirection<size_t> region_indexes_{};
+  ByDirection<uint64_t> drawn_counts_{};
 };
 
 }  // namespace dyad::load

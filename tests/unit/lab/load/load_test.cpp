@@ -6,6 +6,7 @@
 #include "common/base/file.h"
 #include "lab/history/checker.h"
 #include "lab/history/history_reader.h"
+#include "lab/load/access_pattern.h"
 #include "lab/load/load_run.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
@@ -67,6 +68,23 @@ TEST(Distributions, ZipfFrequenciesFollowThePowerLaw) {
     const double expected = draw_count * std::pow(rank, -0.99) / total_weight;
     EXPECT_NEAR(counts[rank - 1], expected, 5 * std::sqrt(expected));
   }
+}
+
+TEST(AccessPattern, AlternatingReadsAndWritesEachReachEveryVolume) {
+  ASSERT_OK_AND_ASSIGN(const auto jobs, parse_job_file("[a]\nrw=randrw", "f"));
+  std::array<TargetVolume, 4> volumes{};
+  for (TargetVolume& volume : volumes) {
+    volume.identity.size_bytes = mib;
+    volume.identity.block_bytes = 512;
+  }
+  ASSERT_OK_AND_ASSIGN(auto pattern, AccessPattern::create(jobs[0], 0, volumes, {}));
+  std::set<std::pair<Direction, const TargetVolume*>> accesses;
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    for (const Direction direction : {read_direction, write_direction}) {
+      accesses.emplace(direction, pattern.draw_range(direction).volume);
+    }
+  }
+  EXPECT_EQ(accesses.size(), 2 * volumes.size());
 }
 
 class LoadTest : public ::testing::Test {
