@@ -41,7 +41,7 @@ class HomeStore final : private MetadataObserver {
   PageRange get_pages() const { return {0, divide_round_up(target_.size_bytes, page_bytes)}; }
   PageMetadata& get_metadata() { return *metadata_; }
   HomeMaintenance& get_maintenance() { return *maintenance_; }
-  WriteLists& get_write_lists() { return *write_lists_; }
+  WriteLists& get_write_lists() const { return *write_lists_; }
   LostPages& get_lost_pages() { return lost_pages_; }
   const LostPages& get_lost_pages() const { return lost_pages_; }
 

@@ -1,5 +1,6 @@
 #include "controller/datapath/volume/volume_owner.h"
 
+#include "controller/datapath/home/write_lists.h"
 #include "controller/datapath/volume/forward_server.h"
 #include "controller/datapath/volume/record_builder.h"
 
@@ -400,7 +401,9 @@ Milestone VolumeOwner::get_milestone() const {
     const bool is_in_sync = sender_ && sender_->is_in_sync() &&
                             write_through_.get_requests().empty() &&
                             journal_->get_sink().is_connected();
-    return is_in_sync ? Milestone::in_sync : Milestone::none;
+    // After a cutover, the recovery record no longer tells a new owner to replay the write lists.
+    const bool needs_replay = home_.has_metadata() && home_.get_write_lists().needs_replay();
+    return is_in_sync && !needs_replay ? Milestone::in_sync : Milestone::none;
   }
   if (get_mode() == VolumeMode::mirrored && journal_->is_active()) {
     return Milestone::journaling;
