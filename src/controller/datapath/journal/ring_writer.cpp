@@ -56,19 +56,31 @@ bool RingWriter::poll() {
 }
 
 void RingWriter::receive_first_sector(DriveStatus status, Bytes data) {
-  first_sector_ = FirstSector::known;
   if (status == DriveStatus::ok) {
     const size_t committed_count = (durable_lsn_ + 1) % descriptors_per_sector;
     std::memcpy(durable_sector_.data(), data.data(), committed_count * descriptor_bytes);
-    submitted_sector_ = durable_sector_;
-  } else if (status == DriveStatus::media_error) {
-    // This cache holds the records. A replay by another one will find them damaged.
-    log_error("volume {}: the journal's descriptors up to lsn={} are unreadable",
-              log_.get_volume_id(), durable_lsn_);
-  } else {
+  } else if (status != DriveStatus::media_error || !rebuild_first_sector()) {
     first_sector_ = FirstSector::unread;
-    retry_time_ = port_.get_time() + drive_retry_delay;
+    note_failure(status);
+    return;
   }
+  first_sector_ = FirstSector::known;
+  submitted_sector_ = durable_sector_;
+}
+
+// Copies the sector's live descriptors from the cache. Returns false if the cache has freed one as
+// superseded: the sector is then unknown until a read succeeds or the checkpoint passes that LSN.
+bool RingWriter::rebuild_first_sector() {
+  const Lsn sector_lsn = round_down(durable_lsn_ + 1, descriptors_per_sector);
+  for (Lsn lsn = std::max<Lsn>({sector_lsn, journal_start_lsn_, log_.get_checkpoint_lsn() + 1});
+       lsn <= durable_lsn_; ++lsn) {
+    const CachedRecord* record = log_.find_record(lsn);
+    if (record == nullptr) {
+      return false;
+    }
+    add_descriptor(durable_sector_, record->descriptor);
+  }
+  return true;
 }
 
 void RingWriter::write_commit_mark() {

@@ -57,6 +57,7 @@ class RingWriter final : public JournalSink, private DriveCompletionHandler {
 
   Lsn get_limit_lsn() const { return space_.get_limit_lsn(journal_start_lsn_); }
   void receive_first_sector(DriveStatus status, Bytes data);
+  bool rebuild_first_sector();
   void complete_commit_mark(DriveStatus status);
   void note_failure(DriveStatus status);
   void submit_batch();
