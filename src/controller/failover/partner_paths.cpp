@@ -8,6 +8,10 @@ RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
   if (inputs.session_report != nullptr) {
     adopt_report(*inputs.session_report, inputs.is_restart_pending);
   }
+  // An isolated controller cannot learn that a host has logged in at the partner again.
+  if (inputs.is_isolated && !inputs.has_session && inputs.live_boot_id != 0) {
+    return {.unavailable_host_ids = multipath_host_ids_, .standby_host_ids = {}};
+  }
   if (inputs.live_boot_id != boot_id_) {
     return {};
   }
@@ -29,6 +33,7 @@ void PartnerPaths::adopt_report(const wire::ControllerReport& report, bool is_re
                               !(is_same_boot && known_host_ids.contains(path.host_id()));
     if (path.is_iscsi() && !path.is_silent() && !is_premature) {
       host_ids_.insert(path.host_id());
+      multipath_host_ids_.insert(path.host_id());
     }
   }
 }
