@@ -323,7 +323,7 @@ Status DriveFile::write_label(const LabelCounters& counters) {
   if (!present.ok() || is_overwritten_) {
     return report_error(present.ok() ? check_usable(/*changes_drive=*/true) : present.status());
   }
-  min_change_count_ = std::min(min_change_count_, counters.change_count);
+  min_change_count_ = std::min(min_change_count_.load(), counters.change_count);
   if (Status status = store_label(counters); !status.ok()) {
     ++medium_->sync_failure_count;
     return report_error(status);
@@ -401,6 +401,12 @@ Status DriveFile::check_usable(bool changes_drive) const {
 
 // It reads the label, because a read of a hole does not reach the device.
 Status DriveFile::probe_medium() {
+  if (is_overwritten_) {
+    const StatusOr<LabelCounters> present = read_label();
+    if (present.ok() && present->change_count >= min_change_count_) {
+      is_overwritten_ = false;
+    }
+  }
   RETURN_IF_ERROR(check_usable(/*changes_drive=*/true));
   AlignedPage page;
   return read_blocks(start_offset_ + identity_.drive_bytes,

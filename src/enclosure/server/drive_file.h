@@ -38,7 +38,8 @@ struct Medium {
 //
 // While a file's size is wrong, all I/O fails. Otherwise a write past the end of a truncated file
 // would extend it, and the lost sectors would read as zeros. I/O also fails once write_label has
-// found that the drive was overwritten with an old copy or another drive.
+// found that the drive was overwritten with an old copy or another drive, until it or probe_medium
+// finds the current label.
 class DriveFile {
  public:
   // Creates a sparse file with a label. It is durable after open().
@@ -107,7 +108,8 @@ class DriveFile {
   const uint32_t drive_index_;
   const std::string name_;
   LabelCounters initial_counters_;
-  uint64_t min_change_count_ = 0;  // The label has at least this count, unless it was overwritten.
+  // The label has at least this count, unless it was overwritten.
+  std::atomic<uint64_t> min_change_count_ = 0;
   std::atomic<bool> is_overwritten_ = false;
   std::atomic<bool> is_replaced_ = false;
   std::atomic<TimePoint> next_log_time_ = TimePoint::min();
