@@ -19,6 +19,19 @@ bool is_index_fuller_than_segment(const Segment& segment, const JournalPoolLayou
          index_bytes / 8 + index_bytes * segment.appends.group_offset / layout.segment_bytes;
 }
 
+// Returns whether one drive has both the index of `segment` and records that no index lists.
+bool shares_drive_with_unindexed_records(const Segment& segment, std::span<const Segment> segments,
+                                         const VolumeLayout& layout) {
+  const auto get_drive_index = [&](uint64_t address) {
+    return layout.map_prefix(address, sector_bytes).drive_index;
+  };
+  return std::ranges::any_of(segments, [&](const Segment& other) {
+    return std::ranges::any_of(other.unindexed_entries, &IndexEntry::data_offset) &&
+           get_drive_index(other.location.get_segment_address(0)) ==
+               get_drive_index(segment.location.get_index_address(0));
+  });
+}
+
 }  // namespace
 
 GroupWriter::GroupWriter(DriveQueue& queue, const PoolAssignment& pool, SegmentAllocator& allocator)
@@ -50,7 +63,12 @@ void GroupWriter::remove_source(GroupSource& source) {
 }
 
 void GroupWriter::add_commit_mark(GroupSource& source, Epoch epoch) {
-  if (!prepare_active_segment()) {
+  // The outage of one drive must not hide both a record and its only commit mark.
+  while (prepare_active_segment() && shares_drive_with_unindexed_records(
+                                         *active_, allocator_.get_segments(), port_.get_layout())) {
+    close_active_segment();
+  }
+  if (active_ == nullptr) {
     return;
   }
   const VolumeId volume_id = source.log.get_volume_id();

@@ -101,9 +101,11 @@ void JournalPool::on_entry(const PoolEntry& entry) {
   }
 }
 
-void JournalPool::on_segment_scanned(SegmentId id, const std::optional<SegmentHeader>& header) {
+void JournalPool::on_segment_scanned(SegmentId id, const std::optional<SegmentHeader>& header,
+                                     bool has_unread_groups) {
   has_unreadable_segment_ |= !header;
-  if (Segment* segment = find_unscanned_segment(id); segment != nullptr && header) {
+  if (Segment* segment = find_unscanned_segment(id);
+      segment != nullptr && header && !has_unread_groups) {
     allocator_.adopt_segment(*segment, *header);
   }
 }

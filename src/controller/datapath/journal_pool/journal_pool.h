@@ -48,7 +48,8 @@ class JournalPool : private PoolScanHandler {
   void end_scan();
   Segment* find_unscanned_segment(SegmentId id);
   void on_entry(const PoolEntry& entry) override;
-  void on_segment_scanned(SegmentId id, const std::optional<SegmentHeader>& header) override;
+  void on_segment_scanned(SegmentId id, const std::optional<SegmentHeader>& header,
+                          bool has_unread_groups) override;
 
   Reactor& reactor_;
   DriveQueue& drives_;

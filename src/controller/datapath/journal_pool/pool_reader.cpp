@@ -53,7 +53,12 @@ JournalReader::DescriptorLookup PoolReader::find_descriptor(Lsn lsn) {
     may_lack_tail_ = lsn <= log_.get_last_lsn();
     return {.finding = Finding::corrupt};
   }
-  return {.finding = Finding::absent};
+  // The commit mark of a later record also covers this one.
+  const bool may_have_unread_mark =
+      !evidence_->is_committed(lsn) &&
+      std::any_of(records_.upper_bound(lsn), records_.end(),
+                  [](const auto& record) { return record.second.is_index_unreadable; });
+  return {.finding = may_have_unread_mark ? Finding::corrupt : Finding::absent};
 }
 
 JournalReader::CopyLocation PoolReader::locate_copy(const RecordDescriptor& descriptor,

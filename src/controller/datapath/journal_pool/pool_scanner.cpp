@@ -168,6 +168,7 @@ void PoolScanner::report_index_entries(SegmentScan& scan, const IndexBlock& bloc
 
 void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
   if (data.empty()) {
+    scan.has_unread_groups = true;
     if (!scan.has_read_commit_marks()) {
       scan.header.reset();
     }
@@ -196,7 +197,7 @@ void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
 
 void PoolScanner::end_scan(SegmentScan& scan) {
   scan.step = Step::idle;
-  handler_.on_segment_scanned(scan.segment, scan.header);
+  handler_.on_segment_scanned(scan.segment, scan.header, scan.has_unread_groups);
 }
 
 }  // namespace dyad

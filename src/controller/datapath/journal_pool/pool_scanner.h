@@ -29,9 +29,10 @@ class PoolScanHandler {
  public:
   virtual ~PoolScanHandler() = default;
   virtual void on_entry(const PoolEntry& entry) = 0;
-  // `header` is empty if the segment may hold records that could not be read.
-  virtual void on_segment_scanned(SegmentId segment,
-                                  const std::optional<SegmentHeader>& header) = 0;
+  // `header` is empty if the segment may hold records that could not be read. With
+  // `has_unread_groups`, it may still hold records whose commit marks are in another segment.
+  virtual void on_segment_scanned(SegmentId segment, const std::optional<SegmentHeader>& header,
+                                  bool has_unread_groups) = 0;
 };
 
 // Finds the records of a shard's segments. For each segment it reads both headers, then the index
@@ -67,6 +68,7 @@ class PoolScanner : private DriveCompletionHandler {
     bool has_index_gap = false;                // An index block was invalid or unreadable.
     bool has_block_after_gap = false;          // So the gap is not the end of the index.
     bool is_index_unreadable = false;          // In whole or in part.
+    bool has_unread_groups = false;            // A read of groups failed.
     uint32_t offset = 0;                       // Of the next read, in the index or the segment.
     uint32_t last_data_offset = sector_bytes;  // Of the last record that was found.
 
