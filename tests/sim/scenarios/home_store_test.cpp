@@ -267,7 +267,10 @@ TEST(HomeMigration, RollbackWaitsForALostBlockWhoseOwnerDiedAfterTheRead) {
   ASSERT_OK(scenario.write_home(tested_block));
   scenario.corrupt_block(tested_block);
   ASSERT_EQ(array.get_owner(1), Slot::a);
-  array.impair_link(Link::enclosure_a, {.delay = 5ms}, {});  // The host's link is then the faster.
+  // The first write of the map fails, so that it cannot win the race with the read's error.
+  StorageFaults& faults = array.get_enclosure().get_storage_faults();
+  faults.failing_extent = array.get_reservation(1).extents.back();
+  array.get_simulation().schedule_event(100ms, [&faults] { faults = {}; });
   ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
   scenario.a.kill();
   ASSERT_OK(array.run_for(1s));

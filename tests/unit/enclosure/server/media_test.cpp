@@ -211,7 +211,7 @@ TEST_F(Media, KeepTheOtherDrivesAfterTheLossOfOneIsAccepted) {
   ASSERT_OK(set_format_level(3));
   auto client = connect_drives(Slot::a, 1);
   for (const uint32_t drive_index : {0U, 1U}) {
-    ASSERT_EQ(client.wait_for_status(client.submit_write(1, get_page_range(1, drive_index), 'x')),
+    ASSERT_EQ(client.wait_for_status(client.submit_write(1, get_page_range(1, 0, drive_index), 'x')),
               DriveStatus::ok);
   }
   stop_enclosure();
@@ -222,7 +222,7 @@ TEST_F(Media, KeepTheOtherDrivesAfterTheLossOfOneIsAccepted) {
   restart_enclosure();
   client.wait_for_connection(2);
   EXPECT_EQ(client.read_data(1, get_page_range(1, 0)), make_page('x'));
-  EXPECT_EQ(client.read_data(1, get_page_range(1, 1)), make_page(0));
+  EXPECT_EQ(client.read_data(1, get_page_range(1, 0, 1)), make_page(0));
 }
 
 TEST_F(Media, RefuseADriveFromBeforeARollbackAndASecondActivation) {
