@@ -69,6 +69,40 @@ def test_accepted_old_store_reuses_no_identifier(lab):
     assert lab.get_status()["volumes"][0]["epoch"] > forgotten_epoch
 
 
+def test_repeated_resize_after_an_accepted_old_store_adds_zeros(lab):
+    def write_and_stop(name, job):
+        history = lab.run_job(name, job, HOST_FLAG)
+        lab.wait_for_status(lambda status: status["dirty_bytes"] == 0, "a clean cache")
+        lab.stop()
+        return history
+
+    def recover_volume():
+        # The command is refused before the controllers have booted, and once vol1 serves.
+        lab.run_command("volume", "recover", "vol1", "--accept-data-loss", check=False)
+        return (
+            lab.wait_for_status(lambda status: "state" in status, "a status")["state"]
+            == "redundant"
+        )
+
+    lab.create(**ARRAY_OPTIONS)
+    history = write_and_stop("kept", "rw=write bs=128k")
+    store_path = next(lab.directory.rglob("reservations.mdb"))
+    old_store = store_path.read_bytes()
+    lab.start()
+    lab.run_command("volume", "resize", "vol1", "--size=16MiB")
+    write_and_stop("forgotten", "rw=write bs=128k offset=2m")
+
+    store_path.write_bytes(old_store)
+    config_path = lab.directory / "enclosure.toml"
+    run_program(DYAD.with_name("dyad-enclosure"), "--config", config_path, "--accept-data-loss")
+    lab.inject_fault("battery-failure", "both")
+    for node in ("enclosure", "both"):
+        lab.inject_fault("restart", node)
+    wait_until(recover_volume, "the recovery of vol1")
+    lab.run_command("volume", "resize", "vol1", "--size=16MiB")
+    verify_data(lab, history)
+
+
 def test_old_copy_is_refused_without_a_later_transaction_or_checkpoint(lab):
     lab.create(**ARRAY_OPTIONS)
     lab.inject_fault("kill", "b")

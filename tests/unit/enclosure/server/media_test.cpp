@@ -211,8 +211,9 @@ TEST_F(Media, KeepTheOtherDrivesAfterTheLossOfOneIsAccepted) {
   ASSERT_OK(set_format_level(3));
   auto client = connect_drives(Slot::a, 1);
   for (const uint32_t drive_index : {0U, 1U}) {
-    ASSERT_EQ(client.wait_for_status(client.submit_write(1, get_page_range(1, 0, drive_index), 'x')),
-              DriveStatus::ok);
+    ASSERT_EQ(
+        client.wait_for_status(client.submit_write(1, get_page_range(1, 0, drive_index), 'x')),
+        DriveStatus::ok);
   }
   stop_enclosure();
   ASSERT_OK(remove_tree(get_drive_path(directory_.get_path(), 1)));
