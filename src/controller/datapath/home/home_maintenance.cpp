@@ -8,6 +8,9 @@ namespace dyad {
 namespace {
 
 constexpr Duration maintenance_retry_delay = 100ms;
+// A slow deallocation or a failed drive must not hold a read's error beyond the pause limit.
+constexpr Duration max_error_delay = 250ms;
+constexpr Duration error_deadline_retention = 60s;
 // A step locks pages, which delays the destage that writers wait for in a nearly full cache. So
 // steps are then this far apart.
 constexpr Duration nearly_full_step_interval = 1s;
@@ -35,12 +38,23 @@ void HomeMaintenance::reclaim_pages(PageRange pages) {
   schedule_step();
 }
 
-void HomeMaintenance::report_lost_page(uint64_t page_index, PageState state) {
+bool HomeMaintenance::report_lost_page(uint64_t page_index, PageState state) {
   home_.get_lost_pages().add_pages({page_index, page_index + 1});
-  if (state == PageState::checksummed &&
-      suspect_groups_.insert(round_down(page_index, HomePages::max_page_count)).second) {
+  if (state != PageState::checksummed) {
+    error_deadlines_.erase(page_index);
+    return true;
+  }
+  if (suspect_groups_.insert(round_down(page_index, HomePages::max_page_count)).second) {
     schedule_step();
   }
+  const TimePoint now = home_.get_context().reactor.get_time();
+  if (now > last_error_deadline_ + error_deadline_retention) {
+    error_deadlines_.clear();
+  }
+  const TimePoint deadline =
+      error_deadlines_.try_emplace(page_index, now + max_error_delay).first->second;
+  last_error_deadline_ = std::max(last_error_deadline_, deadline);
+  return now >= deadline;
 }
 
 void HomeMaintenance::schedule_step() {

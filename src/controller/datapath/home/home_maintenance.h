@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "controller/datapath/home/home_scrubber.h"
 
 namespace dyad {
@@ -13,8 +15,9 @@ class HomeMaintenance {
   // Starts or ends a rollback, as the store's format says.
   void follow_format();
   void reclaim_pages(PageRange pages);
-  // Reports the loss that a read has found, and has it recorded in the map.
-  void report_lost_page(uint64_t page_index, PageState state);
+  // Reports the loss that a read has found, and has it recorded in the map. Returns false
+  // while the read's error must wait for that, so that the next owner knows of the loss.
+  bool report_lost_page(uint64_t page_index, PageState state);
 
   void check_invariants() const;
 
@@ -31,6 +34,9 @@ class HomeMaintenance {
   HomeScrubber scrubber_;
   // The first indices of the aligned groups of pages whose loss the map may not have yet.
   std::set<uint64_t> suspect_groups_;
+  // By page index, when a read's error stops waiting for the map.
+  std::map<uint64_t, TimePoint> error_deadlines_;
+  TimePoint last_error_deadline_ = TimePoint::min();
   uint64_t next_suspect_index_ = 0;  // The groups take turns, since one may keep failing.
   TimePoint suspect_retry_time_ = TimePoint::min();
   TimePoint step_end_time_ = TimePoint::min();

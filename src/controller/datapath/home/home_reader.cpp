@@ -35,6 +35,11 @@ bool needs_zero_confirmation(const MapPath& path, PageState state) {
                                        : state == PageState::zero && path.may_be_stale();
 }
 
+// The images of the nodes have the state `damaged` before the drives do.
+PageState get_durable_state(const MapPath& path, PageState state) {
+  return state == PageState::damaged && path.has_pending_write() ? PageState::checksummed : state;
+}
+
 uint64_t get_chunk_bytes(const VolumeLayout& layout, uint64_t offset_bytes, uint64_t length_bytes) {
   if (offset_bytes % page_bytes != 0 || length_bytes < page_bytes) {
     return std::min(length_bytes, page_bytes - offset_bytes % page_bytes);
@@ -187,8 +192,9 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
       if (home_.get_write_lists().needs_replay()) {
         return ReadOutcome::unavailable;
       }
-      home_.get_maintenance().report_lost_page(page_index, state);
-      outcome = ReadOutcome::lost;
+      const bool is_final = home_.get_maintenance().report_lost_page(
+          page_index, get_durable_state(chunk.path, state));
+      outcome = is_final && outcome != ReadOutcome::raced ? ReadOutcome::lost : ReadOutcome::raced;
     }
   }
   if (chunk.is_partial()) {

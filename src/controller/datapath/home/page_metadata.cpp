@@ -58,6 +58,12 @@ bool MapPath::may_be_stale() const {
                              [](const SectorPin& node) { return node->has_unreadable_copy; });
 }
 
+bool MapPath::has_pending_write() const {
+  return std::ranges::any_of(std::span(nodes_).subspan(last_id_.level), [](const SectorPin& node) {
+    return node->stored_version < node->version;
+  });
+}
+
 StateRun MapPath::get_run(uint64_t page_index) const {
   const uint32_t end_slot = get_node().find_run_end(last_id_.get_slot(page_index));
   return {{page_index, last_id_.get_slot_pages(end_slot).first}, get_state(page_index)};

@@ -15,6 +15,7 @@ class MapPath {
   DriveStatus get_status() const { return status_; }
   // Returns whether a node on the last walk has an unreadable copy, which may be newer.
   bool may_be_stale() const;
+  bool has_pending_write() const;
   const MetadataSector& get_last_sector() const { return *nodes_[last_id_.level]; }
 
   // These two need a walk to a page of the same leaf that returned `ready` or `unrepaired`.
