@@ -10,7 +10,9 @@ RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
   }
   // An isolated controller cannot learn that a host has logged in at the partner again.
   if (inputs.is_isolated && !inputs.has_session && inputs.live_boot_id != 0) {
-    return {.unavailable_host_ids = multipath_host_ids_, .standby_host_ids = {}};
+    std::set<HostId> host_ids = host_ids_;
+    host_ids.insert(reconnecting_host_ids_.begin(), reconnecting_host_ids_.end());
+    return {.unavailable_host_ids = std::move(host_ids), .standby_host_ids = {}};
   }
   if (inputs.live_boot_id != boot_id_) {
     return {};
@@ -27,13 +29,16 @@ RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
 void PartnerPaths::adopt_report(const wire::ControllerReport& report, bool is_restart_pending) {
   const std::set<HostId> known_host_ids = std::exchange(host_ids_, {});
   const bool is_same_boot = std::exchange(boot_id_, report.boot_id()) == report.boot_id();
+  if (!is_same_boot) {
+    reconnecting_host_ids_.insert(known_host_ids.begin(), known_host_ids.end());
+  }
   for (const wire::HostPath& path : report.host_paths()) {
     // A host that relies on a drained controller keeps it until it accepts its new path.
     const bool is_premature = is_restart_pending && path.is_unconfirmed() &&
                               !(is_same_boot && known_host_ids.contains(path.host_id()));
     if (path.is_iscsi() && !path.is_silent() && !is_premature) {
       host_ids_.insert(path.host_id());
-      multipath_host_ids_.insert(path.host_id());
+      reconnecting_host_ids_.erase(path.host_id());
     }
   }
 }

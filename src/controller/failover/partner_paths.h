@@ -27,8 +27,8 @@ class PartnerPaths {
   // From the last report in a session, since the mailbox names no hosts.
   BootId boot_id_ = 0;
   std::set<HostId> host_ids_;
-  // Every host that has been in host_ids_, in any boot of the partner.
-  std::set<HostId> multipath_host_ids_;
+  // The hosts whose path ended with an earlier boot of the partner, and is not reported again yet.
+  std::set<HostId> reconnecting_host_ids_;
 };
 
 }  // namespace dyad
