@@ -133,8 +133,14 @@ wire::PortalRequest plan_portal_request(const ArrayView& view, const PortalAddre
   for (const std::string& address : addresses.private_peers) {
     request.add_private_peer_addresses(address);
   }
+  const bool has_carrier =
+      std::cmp_less(network.unreachable_addresses_size(), addresses.own.size());
   for (const std::string& address : addresses.partner) {
     request.add_partner_addresses(address);
+    // carrier_loss_delay excludes an outage of both controllers' ports, after which both serve.
+    if (auto& entry = state.entries_by_address[address]; !has_carrier && !entry.is_adopted) {
+      entry.change_time.reset();
+    }
     if (update_adoption(view, network, address, state, now)) {
       request.add_addresses_to_adopt(address);
       // The controller can listen on an address once it is added. Until then a host would be

@@ -117,6 +117,16 @@ TEST_F(TakeoverPolicyTest, IgnoresAShortLossOfTheCarrier) {
   EXPECT_TRUE(should_adopt_after(carrier_loss_delay));
 }
 
+TEST_F(TakeoverPolicyTest, IgnoresTheLossOfBothControllersCarriers) {
+  connect_partner();
+  partner_portals_.add_unreachable_addresses(partner_address);
+  network_.add_unreachable_addresses(own_address);
+  EXPECT_FALSE(should_adopt_after(60s));
+  network_.clear_unreachable_addresses();
+  EXPECT_FALSE(should_adopt_after(carrier_loss_delay - 1ms));
+  EXPECT_TRUE(should_adopt_after(1ms));
+}
+
 TEST_F(TakeoverPolicyTest, KeepsAnAddressWithoutACarrierWhenTakeoverIsTurnedOff) {
   adopt_address();
   connect_partner();
