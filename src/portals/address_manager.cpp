@@ -87,14 +87,25 @@ void AddressManager::update_network() {
   timer_->start(std::max(next_time - reactor_.get_time(), Duration()));
 }
 
-Status AddressManager::update_leases(TimePoint now) {
+std::map<IpAddress, Interface> AddressManager::select_lease_interfaces(TimePoint now) {
+  for (const IpAddress& address : request_.partner_addresses) {
+    if (const Interface* interface = find_adoption_interface(request_, table_, address)) {
+      carriers_.record_interface(*interface, now);
+    }
+  }
   std::map<IpAddress, Interface> interfaces;
   for (const IpAddress& address : request_.addresses_to_adopt) {
     const Interface* interface = find_adoption_interface(request_, table_, address);
-    if (claims_.is_controller_live(now) && interface != nullptr && interface->has_carrier) {
+    if (claims_.is_controller_live(now) && interface != nullptr &&
+        carriers_.permits_lease(interface->index, leases_.contains(address), now)) {
       interfaces[address] = *interface;
     }
   }
+  return interfaces;
+}
+
+Status AddressManager::update_leases(TimePoint now) {
+  const std::map<IpAddress, Interface> interfaces = select_lease_interfaces(now);
   std::erase_if(leases_, [&](const auto& entry) {
     const auto& [address, lease] = entry;
     if (interfaces.contains(address) && interfaces.at(address).index == lease.interface.index) {
@@ -141,7 +152,7 @@ void AddressManager::release_address(const IpAddress& address, int interface_ind
 Status AddressManager::update_filter(TimePoint now) {
   const std::set<IpAddress> previous_addresses = network_.filter.get_withheld_addresses();
   const std::set<IpAddress> addresses = claims_.list_withheld_addresses(now);
-  RETURN_IF_ERROR(network_.filter.set_withheld_addresses(addresses));
+  RETURN_IF_ERROR(network_.filter.set_withheld_addresses(addresses, now));
   for (const IpAddress& address : addresses) {
     if (!previous_addresses.contains(address)) {
       log_info("portals: withholding {}, which the partner holds", to_string(address));

@@ -4,6 +4,7 @@
 #include "common/io/reactor.h"
 #include "portals/address_claims.h"
 #include "portals/announcer.h"
+#include "portals/carrier_history.h"
 #include "portals/neighbor_filter.h"
 
 namespace dyad::portals {
@@ -49,6 +50,7 @@ class AddressManager {
 
   void read_network();
   void update_network();
+  std::map<IpAddress, Interface> select_lease_interfaces(TimePoint now);
   Status update_leases(TimePoint now);
   void release_address(const IpAddress& address, int interface_index, TimePoint now);
   Status update_filter(TimePoint now);
@@ -64,6 +66,7 @@ class AddressManager {
 
   Request request_;
   AddressClaims claims_;
+  CarrierHistory carriers_;
   std::vector<LocalAddress> table_;
   Status obstacle_;
   Status read_error_;
