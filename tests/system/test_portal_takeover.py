@@ -266,6 +266,34 @@ def test_holder_announces_the_return_to_a_machine_without_the_service(lab, has_i
     )
 
 
+def test_multipath_host_regains_its_paths_to_a_partner_without_a_mirror_link(lab):
+    create_lab(lab)
+    with run_stock_host(lab, RECONNECT_FLAG):
+        power_off_controller_a(lab)
+        lab.inject_fault("cut", "mirror")
+        lab.inject_fault("restart", "a")
+        wait_for_adopted_addresses(lab, a=[], b=[])
+        wait_for_path_counts(lab, 2, 2)
+
+
+def test_hung_service_stops_withholding_and_addresses_return_with_the_carrier(lab):
+    create_lab(lab)
+    set_carrier(lab, "a", False)
+    wait_until(lambda: is_withholding(lab, "a"), "a's machine to withhold its addresses")
+    signal_program(lab, "a", "dyad-portals", signal.SIGSTOP)
+    wait_for_obstacle(lab, "a", "does not answer")
+    # A change completes only after an exchange of reports, so b then knows of the failure.
+    lab.run_command("volume", "move", "vol2", "a")
+    url = build_iscsi_url(lab, PORTAL_ADDRESSES["a"][0])
+    expected_identity = read_port_identity(lab, url)
+
+    set_carrier(lab, "a", True)
+    wait_for_adopted_addresses(lab, b=[])
+    run_ip(lab, "hosts", "neighbor", "flush", "dev", "hosts")
+    assert read_port_identity(lab, url) == expected_identity
+    kill_portal_service(lab, "a")
+
+
 def test_service_keeps_an_adopted_address_that_the_operator_configures(lab):
     create_lab(lab, ipv6=True)
     power_off_controller_a(lab, IPV6_PORTAL_ADDRESSES)

@@ -6,6 +6,7 @@
 
 #include "common/base/log.h"
 #include "common/io/tcp_socket.h"
+#include "controller/portal_takeover/reachable_addresses.h"
 
 namespace dyad {
 namespace {
@@ -71,6 +72,7 @@ void PortalTakeover::update_addresses() {
   }
   store_readiness(view);
   exchange_mailbox_connections(view);
+  refresh_unreachable_addresses();
   wire::PortalRequest request;
   if (addresses_) {
     request = plan_portal_request(view, *addresses_, network_, adoptions_, loop_.get_time());
@@ -134,6 +136,7 @@ void PortalTakeover::exchange_mailbox_connections(const ArrayView& view) {
   if (view.mirror_connected || !partner.online) {
     mailbox_part_.Clear();
     unsent_connections_.clear();
+    adoptions_.has_own_connection = false;
     return;
   }
   const TimePoint now = loop_.get_time();
@@ -142,9 +145,28 @@ void PortalTakeover::exchange_mailbox_connections(const ArrayView& view) {
   if (now >= next_part_time_) {
     if (unsent_connections_.empty()) {
       unsent_connections_ = list_portal_connections();
+      adoptions_.has_own_connection =
+          std::ranges::any_of(unsent_connections_, [&](const PortalConnection& connection) {
+            return !served_addresses_.contains(connection.portal.host);
+          });
     }
     mailbox_part_ = take_mailbox_part(unsent_connections_);
     next_part_time_ = now + mailbox_part_interval;
+  }
+}
+
+// Without dyad-portals, the partner keeps an unreachable address until its carrier returns.
+void PortalTakeover::refresh_unreachable_addresses() {
+  if (!has_request_failed_ || network_.unreachable_addresses().empty()) {
+    return;
+  }
+  const StatusOr<AddressSet> reachable_addresses = list_reachable_addresses();
+  const AddressSet previous_addresses = to_address_set(network_.unreachable_addresses());
+  network_.clear_unreachable_addresses();
+  for (const std::string& address : previous_addresses) {
+    if (addresses_ && reachable_addresses.ok() && !reachable_addresses->contains(address)) {
+      network_.add_unreachable_addresses(address);
+    }
   }
 }
 
@@ -163,6 +185,10 @@ void PortalTakeover::serve_addresses(const ArrayView& view, const AddressSet& ad
 
 void PortalTakeover::receive_result(const StatusOr<wire::PortalReply>& result) {
   const wire::PortalReply previous = std::exchange(network_, result.value_or(wire::PortalReply()));
+  has_request_failed_ = !result.ok();
+  if (has_request_failed_) {
+    *network_.mutable_unreachable_addresses() = previous.unreachable_addresses();
+  }
   if (config_obstacle_.ok()) {
     if (!result.ok() || !network_.error().empty()) {
       set_state(wire::PortalReport::FAILED,

@@ -35,6 +35,7 @@ class PortalTakeover final : public FailoverObserver {
   void store_readiness(const ArrayView& view);
   ConnectionSet list_portal_connections();
   void exchange_mailbox_connections(const ArrayView& view);
+  void refresh_unreachable_addresses();
   void serve_addresses(const ArrayView& view, const AddressSet& addresses);
   void receive_result(const StatusOr<wire::PortalReply>& result);
   void set_state(wire::PortalReport::State state, std::string_view cause);
@@ -51,7 +52,8 @@ class PortalTakeover final : public FailoverObserver {
   // Those of config_. With an obstacle, the earlier ones stay until each has returned.
   std::optional<PortalAddresses> addresses_;
   AdoptionState adoptions_;
-  wire::PortalReply network_;  // The latest reply. Empty after a failure.
+  wire::PortalReply network_;  // The latest reply. A failure leaves only unreachable_addresses.
+  bool has_request_failed_ = false;
   wire::PortalReport::State state_ = wire::PortalReport::STARTING;
   std::string cause_;
   bool is_update_deferred_ = false;  // It waits for the outstanding reply.

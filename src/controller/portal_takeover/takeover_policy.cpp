@@ -45,7 +45,7 @@ bool is_ready(const ArrayView& view, Slot slot) {
 }
 
 bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
-                  const std::string& partner_address, bool is_adopted) {
+                  const std::string& partner_address, const AdoptionState& state) {
   // An isolated controller cannot read that it is fenced, but it hears the winner's announcements.
   if (!view.enclosure_reachable && !view.mirror_connected &&
       !network.withheld_addresses().empty()) {
@@ -53,17 +53,20 @@ bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
   }
   const ControllerView& partner = get_partner_view(view);
   const wire::PortalReport& portals = partner.report.portals();
-  const bool is_requested =
-      view.mirror_connected && contains_address(portals.unreachable_addresses(), partner_address);
-  if (!is_adopted) {
+  const bool is_requested = contains_address(portals.unreachable_addresses(), partner_address);
+  if (!state.entries_by_address.at(partner_address).is_adopted) {
     // A partner that is not ready could not withhold the address when it returns.
     return is_ready(view, Slot::a) && is_ready(view, Slot::b) && is_listening(view) &&
-           (is_requested || is_sole_survivor(view));
+           ((view.mirror_connected && is_requested) || is_sole_survivor(view));
   }
   const bool cannot_withhold =
       portals.state() == wire::PortalReport::OFF || portals.state() == wire::PortalReport::FAILED;
-  const bool has_returned =
-      partner.online && partner.report.serving() && (view.mirror_connected || cannot_withhold);
+  // Without a mirror session the partner serves no I/O, but a multipath host needs paths to it for
+  // the next takeover. Hosts that use only adopted addresses would lose all their paths.
+  const bool needs_standby_paths =
+      state.has_own_connection && portals.state() == wire::PortalReport::READY;
+  const bool has_returned = partner.online && partner.report.serving() &&
+                            (view.mirror_connected || cannot_withhold || needs_standby_paths);
   return is_requested || !has_returned;
 }
 
@@ -82,7 +85,9 @@ bool has_nvme_host_only_at_partner(const ArrayView& view) {
 TimePoint compute_move_time(const ArrayView& view, const AdoptionState& state,
                             const AdoptionState::Entry& entry, bool is_leased) {
   const TimePoint change_time = *entry.change_time;
-  if (!view.mirror_connected || !is_ready(view, get_partner(view.local_slot)) ||
+  const bool are_both_running =
+      view.mirror_connected || (view.enclosure_reachable && get_partner_view(view).online);
+  if (!are_both_running || !is_ready(view, get_partner(view.local_slot)) ||
       (entry.is_adopted && !is_leased)) {
     return change_time;
   }
@@ -102,7 +107,7 @@ TimePoint compute_move_time(const ArrayView& view, const AdoptionState& state,
 bool update_adoption(const ArrayView& view, const wire::PortalReply& network,
                      const std::string& partner_address, AdoptionState& state, TimePoint now) {
   AdoptionState::Entry& entry = state.entries_by_address[partner_address];
-  if (should_adopt(view, network, partner_address, entry.is_adopted) == entry.is_adopted) {
+  if (should_adopt(view, network, partner_address, state) == entry.is_adopted) {
     entry.change_time.reset();
     return entry.is_adopted;
   }

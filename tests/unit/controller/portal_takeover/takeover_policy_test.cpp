@@ -98,6 +98,18 @@ TEST_F(TakeoverPolicyTest, KeepsAnAddressUntilThePartnerCanServeIt) {
   EXPECT_FALSE(should_adopt_after(1ms));
 }
 
+TEST_F(TakeoverPolicyTest, ReturnsAnAddressWithoutAMirrorSessionIfHostsHaveOtherPaths) {
+  adopt_address();
+  state_.has_own_connection = true;
+  EXPECT_TRUE(should_adopt_after(60s));
+  partner_.online = true;
+  partner_portals_.add_unreachable_addresses(partner_address);
+  EXPECT_TRUE(should_adopt_after(60s));
+  partner_portals_.clear_unreachable_addresses();
+  EXPECT_TRUE(should_adopt_after(address_return_delay - 1ms));
+  EXPECT_FALSE(should_adopt_after(1ms));
+}
+
 TEST_F(TakeoverPolicyTest, AdoptsAnAddressAgainAfterTheServiceHasLostItsLease) {
   adopt_address();
   partner_.online = true;
