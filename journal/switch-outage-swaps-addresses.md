@@ -1,0 +1,12 @@
+# A switch outage swapped the controllers' addresses
+
+Found by an independent model that tested the network.
+
+**Symptom.** Both controllers' host ports lost their carrier for 1.3 s. Each then adopted the other's addresses and reset all paths.
+A host with Linux's defaults waited 11 s.
+
+**Cause.** `carrier_loss_delay` ran while the local ports had no carrier either, and the decision took effect as soon as it returned.
+
+**Fix.** The delay starts again while none of the controller's own addresses has a carrier. If only one of two switches fails, its addresses can still be swapped.
+
+**Test.** `IgnoresTheLossOfBothControllersCarriers`, which was not run on the old code.
