@@ -33,6 +33,29 @@ TEST_P(JournalTail, DamagedRecordKeepsItsLsnIfItsOwnerDiesAtTheAcknowledgement) 
   scenario.expect_contents({}, contents);
 }
 
+TEST_P(JournalTail, RecordsSurviveAnOutageBetweenTheirReplayAndTheirLoad) {
+  constexpr uint64_t write_count = 200;
+  for (const Duration outage_duration : {500ms, 6000ms}) {
+    SCOPED_TRACE(outage_duration.count());
+    SlowDestageScenario scenario(
+        SlowDestageScenario::make_options(GetParam(), /*has_batteries=*/false));
+    SimulatedArray& array = scenario.array;
+    ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(write_count));
+    scenario.cut_power_of_controllers();
+    scenario.a.start();
+    ASSERT_OK(array.wait_for_message("recovered="));
+
+    array.get_enclosure().get_storage_faults().unreadable_extent = {.length_bytes =
+                                                                        simulated_drive_bytes};
+    scenario.b.start();
+    ASSERT_OK(array.run_for(outage_duration));
+    array.heal();
+    ASSERT_OK(array.run_for(5s));
+    scenario.expect_contents({.block_index = write_count - 1}, contents);
+    EXPECT_OK(array.wait_until_settled());
+  }
+}
+
 // Every fourth drive holds segments of the first shard in the half of controller a.
 TEST(JournalTailOfPool, UnreadableDriveWithNoLiveRecordKeepsNoVolumeOffline) {
   for (uint32_t drive_index = 0; drive_index < drive_count; drive_index += 4) {
