@@ -74,12 +74,14 @@ void JournalPool::end_scan() {
   if (has_unreadable_segment_ && !has_scanned_) {
     log_error("shard {}: a segment of the journal pool is unreadable", shard_index_);
   }
+  const bool may_have_missed_records = scanner_->may_have_missed_records();
   scanner_.reset();
   has_scanned_ = true;
   rescan_time_ = reactor_.get_time() + rescan_interval;
   allocator_.reclaim_segments();
   for (const auto& [volume_id, reader] : std::exchange(scanning_readers_, {})) {
-    reader->end_scan(has_unreadable_segment_);
+    reader->end_scan(has_unreadable_segment_,
+                     may_have_missed_records ? std::optional(rescan_time_) : std::nullopt);
   }
 }
 

@@ -12,11 +12,13 @@ PoolReader::PoolReader(JournalPool& pool, DriveQueue& queue, const VolumeLog& lo
 
 void PoolReader::start_scan(Lsn /*first_lsn*/, JournalEvidence evidence) {
   evidence_.emplace(std::move(evidence));
+  records_.clear();
   request_scan();
 }
 
+// The scan only appends to records_, so the `copy_index` of each outstanding read stays valid.
 void PoolReader::request_scan() {
-  records_.clear();
+  records_.erase(records_.begin(), records_.upper_bound(log_.get_checkpoint_lsn()));
   covered_lsn_ = log_.get_commit_lsn();
   is_scanning_ = true;
   pool_.request_scan(log_.get_volume_id(), *this);
@@ -29,12 +31,23 @@ void PoolReader::add_entry(const PoolEntry& entry) {
   if (evidence_ && entry.is_indexed) {
     evidence_->add_commit_mark(entry.descriptor.epoch, entry.get_lsn());
   }
-  if (!entry.is_commit_mark() && (!evidence_ || evidence_->add_descriptor(entry.descriptor))) {
+  if (!entry.is_commit_mark() && (!evidence_ || evidence_->add_descriptor(entry.descriptor)) &&
+      !has_copy(entry)) {
     records_.emplace(entry.descriptor.lsn, entry);
   }
 }
 
-void PoolReader::end_scan(bool has_unreadable_segment) {
+bool PoolReader::has_copy(const PoolEntry& entry) const {
+  const auto [begin, end] = records_.equal_range(entry.descriptor.lsn);
+  return std::any_of(begin, end, [&](const auto& record) {
+    const PoolEntry& copy = record.second;
+    return copy.descriptor == entry.descriptor && copy.segment == entry.segment &&
+           copy.data_offset == entry.data_offset;
+  });
+}
+
+void PoolReader::end_scan(bool has_unreadable_segment, std::optional<TimePoint> rescan_time) {
+  rescan_time_ = rescan_time;
   is_scanning_ = false;
   may_lack_tail_ = has_unreadable_segment;
   on_progress_();
@@ -75,14 +88,29 @@ JournalReader::CopyLocation PoolReader::locate_copy(const RecordDescriptor& desc
       return {.finding = Finding::intact,
               .port = &ports_[to_index(entry.segment.slot)],
               .address = location.get_segment_address(entry.data_offset),
-              .may_have_unread_mark = entry.is_index_unreadable};
+              .may_have_unread_mark =
+                  entry.is_index_unreadable && descriptor.lsn > log_.get_commit_lsn()};
     }
   }
-  if (descriptor.lsn > covered_lsn_ && descriptor.lsn <= log_.get_commit_lsn()) {
-    request_scan();
-    return {.finding = Finding::pending};
+  return {.finding = find_further_copy(descriptor.lsn)};
+}
+
+Finding PoolReader::find_further_copy(Lsn lsn) {
+  if (lsn > log_.get_commit_lsn()) {
+    return Finding::absent;
   }
-  return {.finding = Finding::absent};
+  if (lsn > covered_lsn_) {
+    request_scan();
+    return Finding::pending;
+  }
+  if (!rescan_time_) {
+    return Finding::absent;
+  }
+  // The read does not wait for this scan, so that its caller can ask the partner meanwhile.
+  if (ports_[0].get_time() >= *rescan_time_) {
+    request_scan();
+  }
+  return Finding::corrupt;
 }
 
 }  // namespace dyad

@@ -83,6 +83,7 @@ void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
                                      std::pair(scan.header->half_epoch, scan.header->sequence))) {
     scan.header = header;
   }
+  scan.has_unread_header |= data.empty();
   const bool is_index = scan.step == Step::index_header;
   AreaStart start;
   if (!scan.header && !data.empty()) {
@@ -197,6 +198,7 @@ void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
 
 void PoolScanner::end_scan(SegmentScan& scan) {
   scan.step = Step::idle;
+  may_have_missed_records_ |= scan.has_unread_groups || (scan.has_unread_header && !scan.header);
   handler_.on_segment_scanned(scan.segment, scan.header, scan.has_unread_groups);
 }
 

@@ -8,6 +8,8 @@ namespace dyad {
 struct SegmentId {
   Slot slot = Slot::a;
   uint32_t index = 0;  // Among the shard's segments in that half.
+
+  bool operator==(const SegmentId&) const = default;
 };
 
 // A record or a commit mark that a scan has found. A scan may report one several times.
@@ -48,6 +50,8 @@ class PoolScanner : private DriveCompletionHandler {
 
   // Submits reads. Returns false once every segment has been scanned.
   bool poll();
+  // Returns whether a failed read may have hidden records, which a later scan can then find.
+  bool may_have_missed_records() const { return may_have_missed_records_; }
 
  private:
   enum class Step : uint8_t { idle, segment_header, index_header, index, groups };
@@ -65,6 +69,7 @@ class PoolScanner : private DriveCompletionHandler {
     bool is_submitted = false;
     std::optional<SegmentHeader> header;  // The newer valid one.
     AreaStart segment_start;
+    bool has_unread_header = false;            // A read of a header failed.
     bool has_index_gap = false;                // An index block was invalid or unreadable.
     bool has_block_after_gap = false;          // So the gap is not the end of the index.
     bool is_index_unreadable = false;          // In whole or in part.
@@ -98,6 +103,7 @@ class PoolScanner : private DriveCompletionHandler {
   std::vector<SegmentId> remaining_segments_;
   std::array<SegmentScan, 16> scans_;
   TimePoint retry_time_ = TimePoint::min();
+  bool may_have_missed_records_ = false;
 };
 
 }  // namespace dyad
