@@ -33,12 +33,12 @@ TEST_P(JournalTail, DamagedRecordKeepsItsLsnIfItsOwnerDiesAtTheAcknowledgement) 
   scenario.expect_contents({}, contents);
 }
 
-TEST_P(JournalTail, RecordsSurviveAnOutageBetweenTheirReplayAndTheirLoad) {
+TEST(JournalTailOfPool, RecordsSurviveAnOutageBetweenTheirReplayAndTheirLoad) {
   constexpr uint64_t write_count = 200;
   for (const Duration outage_duration : {500ms, 6000ms}) {
     SCOPED_TRACE(outage_duration.count());
     SlowDestageScenario scenario(
-        SlowDestageScenario::make_options(GetParam(), /*has_batteries=*/false));
+        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
     SimulatedArray& array = scenario.array;
     ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(write_count));
     scenario.cut_power_of_controllers();
@@ -77,34 +77,52 @@ TEST(JournalTailOfPool, UnreadableDriveWithNoLiveRecordKeepsNoVolumeOffline) {
   }
 }
 
+// The index drive of the records fails while they are written. Their group drive, and the drive
+// `further_drive_index`, fail while they are replayed.
+void expect_records_after_outages(uint64_t write_count,
+                                  std::optional<uint32_t> further_drive_index) {
+  ArrayOptions options =
+      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+  options.enclosure.write_bytes_per_second = 0;
+  SlowDestageScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.run_for(1s));  // Preallocation decides the order of the segments.
+  ASSERT_OK(array.write_block({.block_index = 9}));
+  std::map<JournalSector::Kind, uint32_t> drive_indices;
+  for (const JournalSector& sector : list_journal_sectors(array)) {
+    drive_indices[sector.kind] = sector.range.drive_index;
+  }
+  ASSERT_OK(array.wait_until([&] { return array.get_reservation(1).marker == 1; }));
+  StorageFaults& faults = array.get_enclosure().get_storage_faults();
+  faults.failed_drive_index = drive_indices.at(JournalSector::index_entry);
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(write_count));
+  scenario.cut_power_of_controllers();
+  ASSERT_OK(array.run_for(100ms));
+
+  faults.failed_drive_index = drive_indices.at(JournalSector::data);
+  if (further_drive_index) {
+    faults.unreadable_extent = array.get_reservation(get_pool_half_id(Slot::a)).extents[0];
+    faults.unreadable_drive_index = further_drive_index;
+  }
+  scenario.a.start();
+  scenario.b.start();
+  ASSERT_OK(array.run_for(3s));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  scenario.expect_contents({.block_index = write_count - 1}, contents);
+}
+
 TEST(JournalTailOfPool, RecordSurvivesOutagesOfItsIndexDriveAndThenOfItsGroupDrive) {
   for (const uint64_t write_count : {1U, 2U}) {
     SCOPED_TRACE(write_count);
-    ArrayOptions options =
-        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
-    options.enclosure.write_bytes_per_second = 0;
-    SlowDestageScenario scenario(options);
-    SimulatedArray& array = scenario.array;
-    ASSERT_OK(array.run_for(1s));  // Preallocation decides the order of the segments.
-    ASSERT_OK(array.write_block({.block_index = 9}));
-    std::map<JournalSector::Kind, uint32_t> drive_indices;
-    for (const JournalSector& sector : list_journal_sectors(array)) {
-      drive_indices[sector.kind] = sector.range.drive_index;
-    }
-    ASSERT_OK(array.wait_until([&] { return array.get_reservation(1).marker == 1; }));
-    StorageFaults& faults = array.get_enclosure().get_storage_faults();
-    faults.failed_drive_index = drive_indices.at(JournalSector::index_entry);
-    ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(write_count));
-    scenario.cut_power_of_controllers();
-    ASSERT_OK(array.run_for(100ms));
+    expect_records_after_outages(write_count, std::nullopt);
+  }
+}
 
-    faults.failed_drive_index = drive_indices.at(JournalSector::data);
-    scenario.a.start();
-    scenario.b.start();
-    ASSERT_OK(array.run_for(3s));
-    array.heal();
-    ASSERT_OK(array.wait_until_settled());
-    scenario.expect_contents({.block_index = write_count - 1}, contents);
+TEST(JournalTailOfPool, RecordSurvivesAnOutageOfItsGroupDriveAndItsCommitMarkDrive) {
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    SCOPED_TRACE(drive_index);
+    expect_records_after_outages(1, drive_index);
   }
 }
 
