@@ -71,6 +71,7 @@ void JournalPool::start_scan() {
 }
 
 void JournalPool::end_scan() {
+  has_unreadable_segment_ |= scanner_->may_have_missed_commits();
   if (has_unreadable_segment_ && !has_scanned_) {
     log_error("shard {}: a segment of the journal pool is unreadable", shard_index_);
   }

@@ -41,6 +41,11 @@ bool PoolScanner::poll() {
   return is_scanning;
 }
 
+bool PoolScanner::may_have_missed_commits() const {
+  return unread_group_drives_.any() && unread_index_drives_.any() &&
+         (unread_group_drives_ | unread_index_drives_).count() > 1;
+}
+
 void PoolScanner::submit_read(size_t scan_index) {
   SegmentScan& scan = scans_[scan_index];
   DrivePort& port = ports_[to_index(scan.segment.slot)];
@@ -49,16 +54,21 @@ void PoolScanner::submit_read(size_t scan_index) {
   }
   scan.is_submitted = true;
   const SegmentLocation location(layout_, scan.segment.slot, shard_index_, scan.segment.index);
-  if (scan.step == Step::segment_header) {
-    port.read(location.get_segment_address(0), header_read_bytes, scan_index);
-  } else if (scan.step == Step::index_header) {
-    port.read(location.get_index_address(0), header_read_bytes, scan_index);
-  } else if (scan.step == Step::index) {
-    port.read(location.get_index_address(scan.offset), get_index_read_end(scan) - scan.offset,
-              scan_index);
-  } else {
-    port.read(location.get_segment_address(scan.offset), layout_.get_chunk_bytes(), scan_index);
+  const bool is_index = scan.step == Step::index_header || scan.step == Step::index;
+  scan.address = is_index ? location.get_index_address(scan.offset)
+                          : location.get_segment_address(scan.offset);
+  uint32_t length_bytes = header_read_bytes;
+  if (scan.step == Step::index) {
+    length_bytes = get_index_read_end(scan) - scan.offset;
+  } else if (scan.step == Step::groups) {
+    length_bytes = layout_.get_chunk_bytes();
   }
+  port.read(scan.address, length_bytes, scan_index);
+}
+
+uint32_t PoolScanner::get_drive_index(const SegmentScan& scan) const {
+  const VolumeLayout& half = ports_[to_index(scan.segment.slot)].get_layout();
+  return half.map_prefix(scan.address, sector_bytes).drive_index;
 }
 
 // After a media error `data` is empty.
@@ -124,6 +134,7 @@ void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
   if (data.empty()) {
     scan.has_index_gap = true;
     scan.is_index_unreadable = true;
+    unread_index_drives_.set(get_drive_index(scan));
     scan.offset = get_index_read_end(scan);
   }
   for (; !data.empty(); data = data.subspan(sector_bytes), scan.offset += sector_bytes) {
@@ -170,6 +181,7 @@ void PoolScanner::report_index_entries(SegmentScan& scan, const IndexBlock& bloc
 void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
   if (data.empty()) {
     scan.has_unread_groups = true;
+    unread_group_drives_.set(get_drive_index(scan));
     if (!scan.has_read_commit_marks()) {
       scan.header.reset();
     }

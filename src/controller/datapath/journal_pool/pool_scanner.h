@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "controller/datapath/journal_pool/pool_assignment.h"
 #include "controller/datapath/journal_pool/pool_format.h"
 
@@ -52,6 +54,9 @@ class PoolScanner : private DriveCompletionHandler {
   bool poll();
   // Returns whether a failed read may have hidden records, which a later scan can then find.
   bool may_have_missed_records() const { return may_have_missed_records_; }
+  // Returns whether failed reads on two drives may have hidden both a record and its commit mark.
+  // GroupWriter never puts both on one drive.
+  bool may_have_missed_commits() const;
 
  private:
   enum class Step : uint8_t { idle, segment_header, index_header, index, groups };
@@ -67,6 +72,7 @@ class PoolScanner : private DriveCompletionHandler {
     Step step = Step::idle;
     SegmentId segment;
     bool is_submitted = false;
+    uint64_t address = 0;                 // Of the last read.
     std::optional<SegmentHeader> header;  // The newer valid one.
     AreaStart segment_start;
     bool has_unread_header = false;            // A read of a header failed.
@@ -93,6 +99,7 @@ class PoolScanner : private DriveCompletionHandler {
   void parse_index(SegmentScan& scan, Bytes data);
   uint32_t get_index_read_end(const SegmentScan& scan) const;
   void report_index_entries(SegmentScan& scan, const IndexBlock& block);
+  uint32_t get_drive_index(const SegmentScan& scan) const;  // Of its last read.
   void parse_groups(SegmentScan& scan, Bytes data);
   void end_scan(SegmentScan& scan);
 
@@ -104,6 +111,8 @@ class PoolScanner : private DriveCompletionHandler {
   std::array<SegmentScan, 16> scans_;
   TimePoint retry_time_ = TimePoint::min();
   bool may_have_missed_records_ = false;
+  std::bitset<drive_count> unread_group_drives_;
+  std::bitset<drive_count> unread_index_drives_;
 };
 
 }  // namespace dyad
