@@ -17,3 +17,5 @@ the partner had ever served. That failed `EvictedControllerRedirectsOnlyAHostWit
 
 **Still open.** Commands are held if this controller never saw the host at the partner or saw its session end, if the partner was down when the isolation began,
 or if only the mirror link is down and the partner's last report lacked the host. The controller cannot distinguish these from a host with one path.
+The original case `isolated-controller-holds-multipath-io` still fails: it kills b right after the host's first login there, apparently
+before b reports that session. With 1 s between the login and the kill, it passes.
