@@ -1,11 +1,18 @@
 # A cut mirror link prevents a takeover for the hosts
 
-Found by an independent model that tested the network. It is open, and no fix was tried.
+Found by an independent model that tested the network.
 
 **Symptom.** With portal takeover, the mirror link is down, and later hosts cannot reach the owner although its ARP packets pass.
 The partner never takes over.
 
 **Cause.** The winner of the cut adopts the addresses of the loser while that restarts, and `should_adopt` returns them only in a mirror session.
-With no address, the partner never has more host paths. `KeepsAnAddressUntilThePartnerCanServeIt` requires that behavior, so a fix must replace that test.
+With no address, the partner never has more host paths.
 
-**Test.** The case `mirror-cut-prevents-takeover-for-hosts`, an expected failure.
+**Fix.** Without a mirror session, the addresses return after the usual delay if the partner's mailbox shows it ready and a host is connected
+at one of the holder's own addresses. The cost: a host that uses only the returned addresses then has no I/O, as without portal takeover.
+
+An unconditional return was rejected, because it would end all I/O if every host uses only adopted addresses. So the bug remains while no host
+is connected at the holder's own addresses: see the case `mirror-cut-before-hosts-connect`.
+
+**Test.** `test_multipath_host_regains_its_paths_to_a_partner_without_a_mirror_link` fails without the fix.
+In the tester's script, the partner now takes over, and the longest wait is 983 ms.

@@ -1,10 +1,14 @@
 # A stopped portal service releases unreachable addresses
 
-Found by an independent model that tested the network. It is open, and no fix was tried.
+Found by an independent model that tested the network.
 
 **Symptom.** `dyad-portals` stops on a controller that has no carrier.
 The partner releases its addresses, so a single-path host has no path.
 
 **Cause.** `PortalTakeover::receive_result` clears `unreachable_addresses`, which `should_adopt` takes for a carrier.
 
-**Test.** The case `service-stop-releases-unreachable-addresses`, an expected failure.
+**Fix.** After a failed request, the controller keeps `unreachable_addresses`, and removes each one once `getifaddrs` shows its interface running.
+Keeping the list unchanged was rejected: the partner would hold the addresses after the carrier's return.
+
+**Test.** `test_hung_service_stops_withholding_and_addresses_return_with_the_carrier` fails without the fix.
+In the tester's script, the longest wait is now 20 ms.

@@ -7,6 +7,8 @@ A host with Linux's defaults waited 11 s.
 
 **Cause.** `carrier_loss_delay` ran while the local ports had no carrier either, and the decision took effect as soon as it returned.
 
-**Fix.** The delay starts again while none of the controller's own addresses has a carrier. If only one of two switches fails, its addresses can still be swapped.
+**Fix.** The delay starts again while none of the controller's own addresses has a carrier.
+For a failure of only one of two switches, `CarrierHistory` also delays a new lease until its interface has had a carrier for 1 s.
 
-**Test.** `IgnoresTheLossOfBothControllersCarriers`, which was not run on the old code.
+**Test.** `IgnoresTheLossOfBothControllersCarriers`, which was not run on the old code, and `DelaysANewLeaseAfterTheCarrierReturns`.
+In the tester's script, no path is now reset, and the longest wait is 1,852 ms.
