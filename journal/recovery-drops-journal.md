@@ -14,5 +14,4 @@ checkpoint has passed that.
 
 **Test.** `VolumeRecovery.KeepsJournaledWritesAndLaterOnes` recovers from each mode, and continues with a write and two failovers.
 
-**Not done.** A volume that the earlier firmware has already recovered keeps its low LSNs until its log passes `journal_start_lsn`.
-Lowering that value was rejected: the pool frees segments on the rule that it never decreases.
+For a volume that the earlier firmware has already recovered, see [recovered-volume-loses-later-writes.md](recovered-volume-loses-later-writes.md).

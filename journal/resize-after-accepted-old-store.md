@@ -1,4 +1,4 @@
-# A repeated resize after an accepted old store (open)
+# A repeated resize after an accepted old store
 
 ## Symptom
 
@@ -11,7 +11,19 @@ and a media error at 100 MiB, instead of zeros.
 The allocation map keeps its states beyond the old size. The enclosure zeroes the extents that the store has forgotten, but not the map or the rest of
 the last extent. Nothing clears that range when a volume grows.
 
-## Design, not implemented
+## Fix
 
-An owner would store `zero` from the volume's end on, and deallocate the rest of its last extent, before its recovery completes. The update must not
-visit map nodes that lay in forgotten metadata extents, and a resize must wait for it.
+`--accept-data-loss` clears that range itself (`forgotten_ranges.cpp`). It changes only the map nodes on the path to the last page, so it never needs a
+forgotten extent. It then excludes the tail of a short last page from its checksum, and deallocates the rest of the extents. For that, the stored forms
+of nodes and entries moved to `common/format`.
+
+The first design had an owner do it. That needs a stored flag, and each resize would have to wait for it.
+
+## Test
+
+`test_repeated_resize_after_an_accepted_old_store_adds_zeros`. No test has a short last page.
+
+## A lead that needed no change
+
+The command advances the generation by only 1. By reading, only running controllers and cache files keep a generation, and the procedure stops the former and
+blanks the latter. At file version 1, a larger step would make them accept the old store, which they now refuse.

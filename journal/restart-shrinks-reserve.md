@@ -1,4 +1,4 @@
-# An enclosure restart shrinks the reserve (open)
+# An enclosure restart shrinks the reserve
 
 Found by an independent model that reviewed the fixes.
 
@@ -6,6 +6,6 @@ Found by an independent model that reviewed the fixes.
 
 **Cause.** `SpaceReserve::released_bytes_` is only in memory, so the new process allocates `cache_size` instead of four times that.
 
-**Design, not implemented.** Keep the reserve's size in its file, by punching a hole to release it.
+**Fix.** The sparse file `reserve-size` keeps the length. Punching a hole in `reserve` was rejected: 3f144f6 would take that file for allocated.
 
-**Test.** `tests/known_issues/cases/restart-shrinks-reserve.sh`, an expected failure.
+**Test.** `SpaceReserve.KeepsItsSizeAcrossARestartDuringAnExhaustion`, which failed without the fix.

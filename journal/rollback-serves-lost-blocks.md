@@ -12,9 +12,11 @@ Only one suspect page at a time was queued for the map, and a page with a record
 Every loss that a read finds is queued, precedes all other maintenance, and is retried until the map has it. A rollback waits for that
 queue, and repeats its pass if the list of 1,024 lost pages was full.
 
-Holding the read's error until the map is written was rejected: a slow deallocation or a failed drive would hold it beyond the pause limit. So an
-owner that dies within that write still forgets the loss.
+Holding the read's error until the map is written was rejected at first: a slow deallocation or a failed drive would hold it beyond the pause limit. So an
+owner that died within that write forgot the loss. The read is now repeated until the state `damaged` is durable, for at most 250 ms. Only a longer
+delay leaves that window.
 
 ## Test
 
-`RollbackWaitsForEveryLostBlockThatOneReadFound`.
+`RollbackWaitsForEveryLostBlockThatOneReadFound` and `RollbackWaitsForALostBlockWhoseOwnerDiedAfterTheRead`. Two versions of the latter, one with
+a delayed link, passed without the fix. It fails without it now that the map's first write is rejected.
