@@ -298,7 +298,7 @@ void SimulatedArray::check_pause(HostNode& host, const HostIo& io, Duration issu
     max_queueing_excess_ = std::max(max_queueing_excess_, excess);
     return;
   }
-  // An open bug, which KnownIssue.SoloOwnerWithAMildlySlowThreadExceedsThePauseLimit shows.
+  // An open bug: see journal/failure-detector.md.
   if (options_.allows_overload && !is_redundant() &&
       std::ranges::any_of(controllers_, has_mildly_slow_thread)) {
     last_outage_time_ = now;

@@ -1,7 +1,5 @@
 // Parts that are slow, not dead. Each sweep shows that no severity is too mild to detect and too
 // severe to serve.
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/scenario.h"
 
 namespace dyad::sim {
@@ -132,30 +130,6 @@ TEST(SlowFailure, StarvedIoThreadOfAnySeverityCostsOnePause) {
     scenario.is_starving = false;
     EXPECT_OK(scenario.verify_and_heal());
   }
-}
-
-Status write_to_slow_solo_owner() {
-  for (const Duration slowdown : {60ms, 45ms, 30ms}) {
-    SlowFailureScenario scenario;
-    scenario.b.kill();
-    scenario.measure_longest_wait(200ms);
-    scenario.array.cut_link(Link::mirror);
-    scenario.b.start();
-    scenario.starve_io_thread(scenario.a, slowdown);
-    for (uint32_t index = 0; index < 4000; ++index) {
-      const uint64_t page_index = index / 4 % 32;
-      scenario.array.get_hosts().front().submit_io(
-          {OperationType::write, 1 + index % 4, page_index * page_bytes}, [](history::WriteId) {});
-      RETURN_IF_ERROR(scenario.array.run_for(2ms));
-    }
-  }
-  return {};
-}
-
-// An expected failure: journal/failure-detector.md.
-TEST(KnownIssue, SoloOwnerWithAMildlySlowThreadExceedsThePauseLimit) {
-  const Status status = write_to_slow_solo_owner();
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "pause limit of 2 s");
 }
 
 TEST(SlowFailure, NoCommitWaitsForASlowJoiner) {
