@@ -108,11 +108,14 @@ def replace_open_drive_files(array):
         array.list_hosts("stock")[0].submit_request(Request("write", volume.nsid, 0, 128))
     )
     wait_for_probes(array, "a", 1000)
-    if array.format_level == 3:  # The originals' change counts have advanced.
-        result = array.lab.inject_fault("restart", "enclosure", check=False)
-        assert ".img is an old copy" in result.stderr, result
+    # The copies are old only if a change count advanced before the enclosure noticed the renames.
+    result = array.lab.inject_fault("restart", "enclosure", check=False)
+    if result.returncode != 0:
+        assert array.format_level == 3 and ".img is an old copy" in result.stderr, result
         for path in paths:
             path.with_suffix(".original").rename(path)
+    for path in paths:
+        path.with_suffix(".original").unlink(missing_ok=True)
     array.inject_fault("restart", "enclosure")
     array.workload.access_volume("read", volume)
 

@@ -64,7 +64,11 @@ def kill_during_resync(array, victim):
         while (state := array.lab.get_status()["state"]) == "solo":
             assert time.monotonic() < deadline, "timeout after 30 s waiting for a resync"
         if state != "resyncing":
+            # Journaled writes share the rate with destage, so slow drives accumulate no backlog.
+            array.wait_for_recovery()
+            array.set_drive_rate("1GB")
             array.access_volumes("write")
+            array.set_drive_rate("8MB")
         return state == "resyncing"
 
     array.set_drive_rate("8MB")
