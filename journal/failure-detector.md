@@ -22,8 +22,8 @@ places decided failure.
 ## Not solved
 
 - A thread that is 18 ms late is tolerated. With the simulator's caches of five frames, that lowers the capacity enough to exceed the
-  pause limit. Random seeds therefore end a slowdown below 125 ms within a second, and only the directed sweep has lasting ones.
-- Seeds suspend the pause check for a controller whose link has any impairment, however mild.
+  pause limit. A solo owner is tolerated up to 125 ms: with lasting slowdowns of 24 to 78 ms, at least 4 of 20,000 seeds exceeded 2 s.
+  The seeds waive that pause. A directed test with a cut mirror link did not show the violation, so it has no expected failure.
 - One slow drive connection, and an enclosure link whose MTU falls to between 4 and 9 KB, are not detected.
 - The lab has no delay, loss or bandwidth faults. Commit e172f16 has an uncompiled draft in `journal/failure-detector-drafts/`.
   The test kernel's tc has tbf, htb and cls_bpf, but no netem.
