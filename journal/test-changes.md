@@ -329,3 +329,26 @@ after a compare-and-write. Two fault tests have another workload, and the campai
 | `Administrator`, `FakeArray`, `MemoryVolumes`, `CurrentCatalogSource`, `crash_on_volume` | Follow new signatures, or gain optional parameters | Yes | No check changed |
 
 The other modified files only gain tests.
+
+## The fixes after 48cef90
+
+An independent model that wrote none of these changes read them. It did not run the changed tests.
+
+| Test | Change | As strict? | Why |
+|---|---|---|---|
+| Simulator, `check_pause` and `starve_reactor` | Mild slowdowns no longer end within 1 s. Seeds excuse any pause while a controller has one and the array is not redundant | **No** for the check; the fault is harsher | The exemption hides an open bug and has no bound. It also applies if the slow thread is not the owner's, and restarts every request's wait. No expected failure shows the bug |
+| Audit, `replace_open_drive_files` | The enclosure may accept the copies at format level 3 | **No** | The refusal depended on a race, but the test does not check that no change count advanced. The data check remains, and media_test.cpp still requires the refusal of an old copy |
+| `limit-delays-other-volume.sh` | 2,240 writes instead of 640, on larger volumes | Yes, with another workload | The old load now passes. The case shows the remaining bug with the same limit |
+| Audit, `kill_during_resync` | A retry writes its backlog with fast drives | Yes, with another workload | The fault still requires an observed resync on slow drives |
+| `AccessPattern` | Reads and writes rotate over the volumes separately | Stricter, but not seed for seed | Alternating jobs wrote to only half of the volumes |
+| `Network::are_connected` | A mildly impaired link counts as connected | Stricter | The pause limit now applies to it |
+| `test_hosts_that_never_read_leave_memory_for_another_host` | `in-capsule-write` is no longer an expected failure | Stricter | Its bug is fixed |
+| Campaign, `upgrade-rollback` | Activates the format again after the rollback | Yes, with another workload | Later cycles run at level 3 instead of level 2. The faults and limits remain |
+| Lab's `fill-cache` | Without a battery, it has no throttle and ends after 1 s without growth | Yes with a battery | Without one, the journal limits the dirty data, and the step does not prove a full cache |
+| The guest's database test, measure_pauses.py | Boot without the NVMe rules instead of removing them | Yes | udev could still apply removed rules. The assertions remain |
+| `test_host_options_apply_to_any_spelling_of_its_name` | Expects a refusal, then passes `--force` | Stricter | The other assertions remain |
+| The tests of the console's refused rollback, the connect script and the full campaign | One more check each | Stricter | Nothing was removed |
+| `run_enclosure_on_wrong_media`, `ScriptedIscsiHost`, `create_array_with_unsavable_cache` | Optional parameters, and an extracted set-up | Yes | The defaults keep the old behavior |
+| Eleven cases of fixed bugs, and `start_iscsi_writer` | Deleted | They were expected failures | Each has a regression test, but only two of those use real processes |
+
+The other modified files only gain tests or the `--no-battery` option.
