@@ -24,6 +24,8 @@ void JournalReader::submit_read(DataRead& read) {
   const CopyLocation copy = locate_copy(read.descriptor, read.copy_index);
   if (copy.finding == Finding::absent) {
     complete_read(read.descriptor, read.failure, {});
+  } else if (copy.finding == Finding::corrupt) {
+    complete_read(read.descriptor, Finding::corrupt, {});
   } else if (copy.finding == Finding::intact && copy.port->can_submit(1) &&
              copy.port->get_time() >= read.retry_time) {
     read.is_submitted = true;
