@@ -8,6 +8,8 @@ namespace dyad::fleet {
 namespace {
 
 constexpr Duration active_poll_interval = 250ms;
+// A shorter outage of the API is no fault: a planned restart can fail one query.
+constexpr Duration min_fault_duration = 1s;
 constexpr Duration max_soak_poll_interval = 5s;  // Half of the array's measurement window.
 constexpr Duration max_backoff = 1min;
 constexpr Duration retry_delay = 1s;
@@ -273,7 +275,11 @@ void ArrayTask::handle_reply(Reply reply, Time now) {
   }
   if (query_error_.ok() != reply.snapshot.ok()) {
     wait_start_time_ = now;
-    monitor_.record_fault(now);
+    if (query_error_.ok()) {
+      outage_start_time_ = request_time_;
+    } else if (now - outage_start_time_ >= min_fault_duration) {
+      monitor_.record_fault(now);
+    }
   }
   query_error_ = reply.snapshot.status();
   if (reply.snapshot.ok()) {

@@ -85,7 +85,8 @@ class ArrayTask {
   std::optional<Snapshot> snapshot_;  // The latest one.
   std::string first_revision_;
   Status query_error_;
-  Time wait_start_time_;  // When the array became unreachable or blocked.
+  Time outage_start_time_;  // Of the first of the latest run of failed queries.
+  Time wait_start_time_;    // When the array became unreachable or blocked.
 
   std::optional<Time> check_time_;
   Duration recheck_interval_{};
