@@ -40,3 +40,8 @@ All seven are at level 3. Each completed at least 29 writes in its last second, 
   totals: 7 failed and 9 overloaded.
 - Commit marks take little bandwidth: all index writes are 3 to 5% of the bytes in the first four seeds. The effect of their
   latency is not measured.
+
+## After the starvation fixes
+
+Of seeds 1 to 20,000, three exceed a pause limit: 6490, 12233 and 13847. Five more pass only because the seeds excuse a
+[slow solo owner](weakened-tests.md). None has a wrong answer.
