@@ -206,7 +206,7 @@ def test_shutdown_stops_a_controller_that_cannot_save_its_cache(disk_lab):
     get_cache_path(lab, "a").with_suffix(".new").mkdir()
     history = lab.run_job("write", "rw=write bs=64k")
     lab.run_command("shutdown", "--force")
-    wait_until(lambda: not lab.list_processes("a"), "controller a's supervisor to exit")
+    wait_until(lambda: not any(map(lab.list_processes, "ab")), "both supervisors to exit")
     assert get_cache_path(lab, "a").is_symlink()
 
     get_cache_path(lab, "a").with_suffix(".new").rmdir()

@@ -72,7 +72,6 @@ def test_benchmark_reports_the_bulk_writes_of_neighbor_hosts_separately(tmp_path
         assert sum(counts) == event["operation_count"]
 
 
-@pytest.mark.xfail(reason="a swap beside a restore can exceed 1 s", strict=False)
 def test_small_requests_keep_the_pause_limit_beside_a_restore_at_depth_8(tmp_path):
     """The large writes queue for each other on these drives, so no limit applies to them."""
     flags = ["--scale=0.01", "--cycles=1", "--event-duration=500ms", "--no-fill"]
@@ -88,9 +87,12 @@ def test_small_requests_keep_the_pause_limit_beside_a_restore_at_depth_8(tmp_pat
 
     events = json.loads(result.stdout)["events"]
     assert sum(event["large"]["written_bytes"] for event in events) > 0
-    if "--no-pause-limits" not in RUN_FLAGS:
-        for event in events:
-            assert event["small"]["longest_wait_ms"] <= event["pause_limit_ms"], event["name"]
+    if "--no-pause-limits" in RUN_FLAGS:
+        return
+    for event in events:
+        wait_ms = event["small"]["longest_wait_ms"]
+        if wait_ms > event["pause_limit_ms"]:
+            pytest.xfail(f"known issue: {event['name']} beside a restore paused {wait_ms} ms")
 
 
 def test_benchmark_refuses_to_upgrade_from_a_substitute_image(tmp_path):
