@@ -57,8 +57,10 @@ StatusOr<Json> handle_set_iscsi_portals(RequestContext& context, const std::stri
     ASSIGN_OR_RETURN(ports[index].listen, parse_endpoint(listen[index]));
     ASSIGN_OR_RETURN(ports[index].advertised, parse_endpoint(advertised[index]));
   }
-  RETURN_IF_ERROR(context.revoke_access(
-      fields, [=](wire::ArrayConfig& config) { return set_iscsi_ports(config, slot, ports); }));
+  RETURN_IF_ERROR(
+      context.update_host_access(fields, [=](const ArrayView&, wire::ArrayConfig& config) {
+        return set_iscsi_ports(config, slot, ports);
+      }));
   return handle_get_controller(context, name);
 }
 

@@ -76,16 +76,20 @@ StatusOr<Json> handle_unmap_volumes(RequestContext& context, const std::string& 
   ASSIGN_OR_RETURN(const RequestFields fields,
                    context.read_fields({"volumes", "all_volumes", "force"}));
   ASSIGN_OR_RETURN(const VolumeSelection selection, get_required_selection(fields));
-  RETURN_IF_ERROR(context.revoke_access(
-      fields, [=](wire::ArrayConfig& config) { return unmap_volumes(config, name, selection); }));
+  RETURN_IF_ERROR(
+      context.update_host_access(fields, [=](const ArrayView&, wire::ArrayConfig& config) {
+        return unmap_volumes(config, name, selection);
+      }));
   return handle_get_host(context, name);
 }
 
 StatusOr<Json> handle_set_iqn(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"iqn", "force"}));
   ASSIGN_OR_RETURN(const std::string iqn, fields.get_value<std::string>("iqn"));
-  RETURN_IF_ERROR(context.revoke_access(
-      fields, [=](wire::ArrayConfig& config) { return set_host_iqn(config, name, iqn); }));
+  RETURN_IF_ERROR(
+      context.update_host_access(fields, [=](const ArrayView&, wire::ArrayConfig& config) {
+        return set_host_iqn(config, name, iqn);
+      }));
   return handle_get_host(context, name);
 }
 
@@ -130,8 +134,9 @@ StatusOr<Json> handle_set_dhchap(RequestContext& context, const std::string& nam
 
 StatusOr<Json> handle_remove_host(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
-  RETURN_IF_ERROR(context.revoke_access(
-      fields, [name](wire::ArrayConfig& config) { return remove_host(config, name); }));
+  RETURN_IF_ERROR(context.update_host_access(
+      fields,
+      [name](const ArrayView&, wire::ArrayConfig& config) { return remove_host(config, name); }));
   return Json{{"name", name}, {"deleted", true}};
 }
 

@@ -140,14 +140,6 @@ Status RequestContext::update_host_access(const RequestFields& fields, ConfigMut
       });
 }
 
-Status RequestContext::revoke_access(const RequestFields& fields,
-                                     std::function<Status(wire::ArrayConfig&)> edit_config) {
-  return update_host_access(
-      fields, [edit_config = std::move(edit_config)](const ArrayView&, wire::ArrayConfig& config) {
-        return edit_config(config);
-      });
-}
-
 StatusOr<Json> RequestContext::describe_missing_object(const std::string& name,
                                                        const Status& error) const {
   if (!is_change_applied_) {

@@ -58,9 +58,6 @@ class RequestContext {
   // As update_config. Without the field "force", `mutation` must neither affect a connected host,
   // nor reuse a LUN or an NSID for which a host may have queued writes.
   Status update_host_access(const RequestFields& fields, ConfigMutation mutation);
-  // As update_host_access.
-  Status revoke_access(const RequestFields& fields,
-                       std::function<Status(wire::ArrayConfig&)> edit_config);
   // Returns the reply for the object `name`, whose lookup has failed with `error`. A change that
   // has been applied must succeed, even if a later one has deleted its object.
   StatusOr<Json> describe_missing_object(const std::string& name, const Status& error) const;

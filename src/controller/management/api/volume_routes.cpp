@@ -130,8 +130,10 @@ StatusOr<Json> handle_clear_reservations(RequestContext& context, const std::str
 StatusOr<Json> handle_delete_volume(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
   ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
-  RETURN_IF_ERROR(context.revoke_access(
-      fields, [=](wire::ArrayConfig& config) { return delete_volume(config, name, force); }));
+  RETURN_IF_ERROR(
+      context.update_host_access(fields, [=](const ArrayView&, wire::ArrayConfig& config) {
+        return delete_volume(config, name, force);
+      }));
   return Json{{"name", name}, {"deleted", true}};
 }
 
