@@ -55,6 +55,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   ArrayView get_view() const override;
   void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override;
   void confirm_config(Callback<void(Status)> on_done) override;
+  void report_host_paths() override { exchange_reports(); }
   void set_restart_pending(bool is_pending) override;
   void add_observer(Callback<void()> on_change) override {
     observers_.push_back(std::move(on_change));

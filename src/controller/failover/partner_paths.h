@@ -14,6 +14,7 @@ class PartnerPaths {
     const ArrayState& state;
     BootId live_boot_id = 0;  // 0: the partner is down.
     const wire::ControllerReport* session_report = nullptr;
+    const wire::ControllerReport* mailbox_report = nullptr;  // Set while the mirror link is down.
     bool has_session = false;
     bool is_isolated = false;
     bool is_restart_pending = false;
@@ -23,8 +24,9 @@ class PartnerPaths {
 
  private:
   void adopt_report(const wire::ControllerReport& report, bool is_restart_pending);
+  void adopt_hosts(BootId boot_id, std::set<HostId> host_ids);
 
-  // From the last report in a session, since the mailbox names no hosts.
+  // From the last report that named hosts.
   BootId boot_id_ = 0;
   std::set<HostId> host_ids_;
   // The hosts whose path ended with an earlier boot of the partner, and is not reported again yet.

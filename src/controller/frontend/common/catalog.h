@@ -79,6 +79,8 @@ struct Catalog {
   std::vector<CatalogVolume> volumes;                 // Ascending by nsid.
   std::vector<CatalogHost> hosts;
   RedirectedHosts redirected_hosts;
+  // This controller reaches neither its partner nor the enclosure, or is shutting down.
+  bool is_isolated = false;
   // This controller is isolated, and its partner was down before that, so no better path is known.
   bool is_last_controller = false;
   // A decision depends on which sessions still work, so silent ones must be detected promptly.

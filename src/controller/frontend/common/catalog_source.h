@@ -18,6 +18,9 @@ class CatalogSource {
   // control reactor.
   virtual void confirm_config(Callback<void(Status)> on_done) = 0;
 
+  // Tells the partner at once which hosts have a path here. Call it on the control reactor.
+  virtual void report_host_paths() {}
+
   // Returns a generation of the reservation table whose configuration every worker has applied.
   // Any thread may call it.
   uint64_t get_access_generation() const {

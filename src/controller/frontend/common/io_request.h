@@ -91,7 +91,7 @@ struct IoRequest : Job {
   uint64_t access_generation = unknown_access_generation;
   // The association's keep-alive deadline, or TimePoint::min() once it has ended.
   const std::atomic<TimePoint>* deadline = nullptr;
-  // False if the host offers no way to begin a round trip. It is then never challenged.
+  // If false, it is never challenged. Older firmware forwards that for a host without events.
   bool can_prove_liveness = false;
   LivenessProof proof;
 
