@@ -75,7 +75,12 @@ void MemoryEnclosure::execute(enclosure::DriveOperation& operation) {
     sectors_by_address_.erase(sectors_by_address_.lower_bound(address),
                               sectors_by_address_.lower_bound(address + range.length_bytes));
     operation.zero_bytes = range.length_bytes;
-  } else if (operation.changes_drive()) {
+  } else if (operation.opcode == enclosure::Opcode::find_data) {
+    const auto sector = sectors_by_address_.lower_bound(address);
+    operation.zero_bytes = sector == sectors_by_address_.end()
+                               ? range.length_bytes
+                               : std::min(sector->first - address, range.length_bytes);
+  } else {
     CHECK(write(range, operation.input).ok());
   }
 }

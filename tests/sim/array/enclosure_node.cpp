@@ -77,6 +77,11 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     return sync_failure_counts_.at(drive_index);
   }
 
+  // The drives report their holes, as files do.
+  FileSystemSpace get_space() override {
+    return {.free_bytes = simulated_drive_bytes, .total_bytes = simulated_drive_bytes};
+  }
+
   StatusOr<enclosure::StoredState> load_state() override { return node_.media_.state; }
 
   void commit_update(std::shared_ptr<const enclosure::StateUpdate> update, Reactor& reactor,

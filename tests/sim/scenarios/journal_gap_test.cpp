@@ -1,6 +1,7 @@
 // A gap in the journal's metadata is not the end of the log.
 #include "common/format/journal_pool_layout.h"
 #include "controller/datapath/journal/ring_format.h"
+#include "controller/datapath/journal_pool/pool_format.h"
 #include "sim/scenarios/slow_destage_scenario.h"
 
 namespace dyad::sim {
@@ -57,23 +58,119 @@ void store_ring_descriptor(SimulatedArray& array, Lsn lsn) {
   array.get_enclosure().get_media().drives.write_range(range, view_struct(sector));
 }
 
-TEST(JournalGap, LongGapInARingIsDamage) {
-  for (const auto& [gap_start_lsn, gap_end_lsn] : {std::pair<Lsn, Lsn>(2, 15000), {1, 8192}}) {
-    SCOPED_TRACE(gap_end_lsn);
-    ArrayOptions options =
-        SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true);
-    options.journal_record_capacity = 16384;
-    SlowDestageScenario scenario(options);
-    scenario.b.kill();
-    ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
-    scenario.a.kill();
-    for (Lsn lsn = 1; lsn < gap_start_lsn; ++lsn) {
-      store_ring_descriptor(scenario.array, lsn);
-    }
-    store_ring_descriptor(scenario.array, gap_end_lsn);
-    ASSERT_OK_AND_ASSIGN(const Lsn damaged_lsn, boot_until_damage_report(scenario));
-    EXPECT_EQ(damaged_lsn, gap_start_lsn);
+void expect_damage_at_ring_gap(uint64_t capacity, Lsn gap_start_lsn, Lsn gap_end_lsn) {
+  SCOPED_TRACE(gap_end_lsn);
+  ArrayOptions options = SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true);
+  options.journal_record_capacity = capacity;
+  SlowDestageScenario scenario(options);
+  scenario.b.kill();
+  ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
+  scenario.a.kill();
+  for (Lsn lsn = 1; lsn < gap_start_lsn; ++lsn) {
+    store_ring_descriptor(scenario.array, lsn);
   }
+  store_ring_descriptor(scenario.array, gap_end_lsn);
+  ASSERT_OK_AND_ASSIGN(const Lsn damaged_lsn, boot_until_damage_report(scenario));
+  EXPECT_EQ(damaged_lsn, gap_start_lsn);
+}
+
+TEST(JournalGap, LongGapInARingIsDamage) {
+  expect_damage_at_ring_gap(16384, 2, 15000);
+  expect_damage_at_ring_gap(16384, 1, 8192);
+}
+
+TEST(JournalGap, GapOfAnyLengthInASparseRingIsDamage) {
+  constexpr uint64_t capacity = 1 << 20;
+  expect_damage_at_ring_gap(capacity, 1, 15000);
+  expect_damage_at_ring_gap(capacity, 2, capacity - 200);
+}
+
+// Both controllers have lost power, and one segment of the pool holds the only copy of each block.
+class SegmentDamage : public testing::Test, protected SlowDestageScenario {
+ protected:
+  static constexpr BlockAddress last_block{.block_index = 5};
+
+  SegmentDamage() : SlowDestageScenario(make_options(level_3_version, /*has_batteries=*/false)) {}
+
+  void SetUp() override {
+    ASSERT_OK_AND_ASSIGN(contents_, write_blocks(last_block.block_index + 1));
+    cut_power_of_controllers();
+    for (const JournalSector& sector : list_journal_sectors(array)) {
+      if (sector.kind == JournalSector::segment_header &&
+          sector.lsn == last_block.block_index + 1) {
+        headers_.push_back(sector.range);
+      }
+    }
+    ASSERT_EQ(headers_.size(), 2);
+  }
+
+  void zero_first_pages(DriveRange header) {
+    header.length_bytes = 2 * page_bytes;
+    array.get_enclosure().get_media().drives.write_range(
+        header, std::vector<std::byte>(header.length_bytes));
+  }
+
+  void store_free_header(const DriveRange& range) {
+    SegmentHeader header{.half_epoch = 1, .sequence = 1};
+    update_checksum(header);
+    array.get_enclosure().get_media().drives.write_range(range, view_struct(header));
+  }
+
+  void expect_last_block_after_outage(uint32_t drive_index) {
+    array.get_enclosure().get_storage_faults().failed_drive_index = drive_index;
+    b.start();
+    ASSERT_OK(array.run_for(1s));
+    array.get_enclosure().get_storage_faults() = {};
+    ASSERT_OK(array.run_for(6s));
+    expect_contents(last_block, contents_);
+  }
+
+  history::WriteId contents_{};
+  std::vector<DriveRange> headers_;  // The segment's, and the index's.
+};
+
+TEST_F(SegmentDamage, IndexFindsTheRecordsOfAZeroedSegmentStart) {
+  zero_first_pages(headers_[0]);
+  damage_sector(array, {.range = headers_[1]}, SectorDamage::zeros);
+  b.start();
+  expect_contents(last_block, contents_);
+}
+
+TEST_F(SegmentDamage, ContentsAfterTwoZeroedStartsAreDamage) {
+  zero_first_pages(headers_[0]);
+  zero_first_pages(headers_[1]);
+  EXPECT_OK(boot_until_damage_report(*this));
+}
+
+TEST_F(SegmentDamage, ZeroedSegmentStartWaitsForItsUnreadableIndex) {
+  zero_first_pages(headers_[0]);
+  expect_last_block_after_outage(headers_[1].drive_index);
+}
+
+TEST_F(SegmentDamage, LostSegmentHeaderBesideAnUnreadableIndex) {
+  store_free_header(headers_[0]);
+  expect_last_block_after_outage(headers_[1].drive_index);
+}
+
+TEST_F(SegmentDamage, LostIndexHeaderBesideAnUnreadableSegment) {
+  store_free_header(headers_[1]);
+  expect_last_block_after_outage(headers_[0].drive_index);
+}
+
+TEST_F(SegmentDamage, TwoBadHeaderSectorsBlockNoReplay) {
+  array.get_enclosure().get_media().bad_range = headers_[0];
+  StorageFaults& faults = array.get_enclosure().get_storage_faults();
+  faults.unreadable_extent = {headers_[1].offset_bytes, sector_bytes};
+  faults.unreadable_drive_index = headers_[1].drive_index;
+  b.start();
+  expect_contents(last_block, contents_);
+}
+
+TEST_F(SegmentDamage, ReadOfARecordOnAFailedDriveGetsAMediaError) {
+  array.get_enclosure().get_storage_faults().failed_drive_index = headers_[0].drive_index;
+  array.get_hosts().front().may_fail_read = [](const HostIo&) { return true; };
+  b.start();
+  expect_contents(last_block, lost_contents);
 }
 
 // Restarts a solo owner, whose last descriptor sector fails reads from `outage_delay` after the

@@ -113,6 +113,25 @@ TEST_F(AdmissionPolicyTest, OverdueBulkWritesPassTheFloorAndTheBudget) {
   }
 }
 
+TEST_F(AdmissionPolicyTest, OverdueLargeWritesRestoreAndKeepTheFloor) {
+  constexpr uint64_t small_floor_frame_count = 1025;
+  AdmissionPolicy policy(totals_, 16384, small_floor_frame_count);
+  const AdmissionRequest write = make_overdue(large_write);
+  uint64_t free_frame_count = 200;  // Small writes have taken the floor.
+  size_t started_count = 0;
+  for (int step = 0; step < 1000; ++step) {
+    free_frame_count += 16;
+    policy.begin_round(free_frame_count, now_);
+    if (policy.check_request(write).cause == DelayCause::none) {
+      policy.charge_request(write);
+      free_frame_count -= write.byte_count / page_bytes;
+      ++started_count;
+    }
+    ASSERT_GE(started_count, step / 12);
+    ASSERT_TRUE(step < 500 || free_frame_count >= small_floor_frame_count) << "step=" << step;
+  }
+}
+
 TEST_F(AdmissionPolicyTest, OverdueLargeWriteUsesTheRestOfTheJournalPool) {
   AdmissionRequest write = make_journaled(large_write);
   write.is_journal_space_low = true;
@@ -166,7 +185,7 @@ TEST_F(AdmissionPolicyTest, ShardsShareTheRateInProportionToTheirDemand) {
   EXPECT_NEAR(measure_rate(large_write), 600e6 + band_bytes, 20e6);
 }
 
-TEST_F(AdmissionPolicyTest, LeavesTwoThirdsOfTheDrivesToSingleCopyDataUntilAWriteIsOverdue) {
+TEST_F(AdmissionPolicyTest, LeavesTwoThirdsOfTheDrivesToSingleCopyDataUpToAPriority) {
   AdmissionRequest write = make_journaled(large_write);
   sample_ = {.has_single_copy_data = true, .is_journaling = true};
   policy_.find_window(write)->record_latency(page_bytes, 500us);

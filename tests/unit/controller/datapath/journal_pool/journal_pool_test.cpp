@@ -299,6 +299,35 @@ TEST_F(JournalPoolTest, RecordsSurviveTheLossOfBothSegmentHeaders) {
   }
 }
 
+TEST_F(JournalPoolTest, RecordsSurviveZeroedFirstPagesOfEverySegmentAndIndex) {
+  boot_pool();
+  ASSERT_TRUE(journal_through(700));
+  wait_for_indexes();
+  const std::string zeros(2 * page_bytes, 0);
+  for (uint32_t index = 0; index < layout.segments_per_shard; ++index) {
+    const SegmentLocation location(layout, Slot::a, 0, index);
+    store_at_address(location.get_segment_address(0), view_bytes(zeros));
+    store_at_address(location.get_index_address(0), view_bytes(zeros));
+  }
+  boot_pool();
+  scan_pool();
+  EXPECT_EQ(read_record(400), Finding::intact);
+  EXPECT_EQ(read_record(700), Finding::intact);
+  EXPECT_TRUE(reader_->get_evidence().is_committed(700));
+}
+
+TEST_F(JournalPoolTest, SegmentWithAStaleFreeHeaderIsKeptForItsLiveRecord) {
+  store_group(sector_bytes, 1);
+  SegmentHeader header{.half_epoch = 1};
+  update_checksum(header);
+  store_bytes(0, view_struct(header));
+  boot_pool();
+  scan_pool();
+  EXPECT_EQ(read_record(1), Finding::intact);
+  // The other three segments hold 1,500 records.
+  EXPECT_FALSE(journal_through(1800));
+}
+
 TEST_F(JournalPoolTest, BlankFirstPagesOfAUsedSegmentAndItsIndexAreDamage) {
   store_group(sector_bytes, 1);
   store_group(2 * sector_bytes + page_bytes, 2);
