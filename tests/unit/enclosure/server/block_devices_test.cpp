@@ -110,6 +110,23 @@ TEST_P(LoopDevices, AreReplacedByABlankOneOnceTheLossIsAccepted) {
             make_page(GetParam().device_count > 1 ? 'x' : '\0'));
 }
 
+TEST_P(LoopDevices, AreFormattedAgainAfterAnInterruptedReplacement) {
+  stop_enclosure();
+  media_spec_.devices.pop_back();
+  while (media_spec_.devices.size() < GetParam().device_count) {
+    ASSERT_NO_FATAL_FAILURE(attach_device(open_file("/dev/loop-control", O_RDWR).value()));
+  }
+  ASSERT_OK(accept_old_files(media_spec_));
+  // An interruption leaves the first signature, with is_formatting=1, and no label.
+  const int device = devices_.back().get();
+  ASSERT_EQ(::fallocate(device, FALLOC_FL_ZERO_RANGE, mib, loop_device_bytes - mib), 0);
+  EXPECT_ERROR(accept_old_files(media_spec_), "has no drive label");  // It may hold data.
+  ASSERT_EQ(::pwrite(device, "\1", 1, 16), 1);
+  ASSERT_EQ(::fdatasync(device), 0);
+  EXPECT_OK(accept_old_files(media_spec_));
+  EXPECT_OK(try_start_enclosure());
+}
+
 TEST_P(LoopDevices, AreNotFormattedIfOneHoldsData) {
   stop_enclosure();
   EXPECT_ERROR(format_drive_directory(

@@ -323,6 +323,15 @@ TEST_F(Media, WriteNothingToFilesThatAreReplacedWhileInUse) {
   EXPECT_EQ(client.wait_for_status(checkpoint), DriveStatus::ok);
 }
 
+TEST_F(Media, FailTheFirstWriteAfterADriveIsRenamedOver) {
+  auto client = connect_drives(Slot::a, 1);
+  ASSERT_OK(write_file_atomically(get_drive_path(directory_.get_path(), 0), "copy"));
+  for (const auto durability : {Durability::volatile_cache, Durability::force_unit_access}) {
+    EXPECT_EQ(client.wait_for_status(client.submit_write(1, get_page_range(1), 'x', durability)),
+              DriveStatus::media_error);
+  }
+}
+
 TEST_F(Media, AnswerATransactionOnceOneLabelRecordsIt) {
   ASSERT_OK(set_format_level(3));
   write_checkpoint(1);

@@ -34,5 +34,15 @@ TEST(SpaceReserve, KeepsItsSizeAcrossARestartDuringAnExhaustion) {
   EXPECT_EQ(std::filesystem::file_size(directory.get_path("reserve")), 4 * cache_bytes);
 }
 
+TEST(SpaceReserve, RecordsTheSizeOfAReserveFromAnEarlierRelease) {
+  constexpr uint64_t cache_bytes = mib;
+  const TemporaryDirectory directory;
+  const FileDescriptor file = open_file(directory.get_path("reserve"), O_WRONLY | O_CREAT).value();
+  std::filesystem::resize_file(directory.get_path("reserve"), 4 * cache_bytes);
+  SpaceReserve reserve(open_file(directory.get_path(), O_RDONLY | O_DIRECTORY).value());
+  reserve.update_reserve(cache_bytes, {});
+  EXPECT_EQ(std::filesystem::file_size(directory.get_path("reserve-size")), 4 * cache_bytes);
+}
+
 }  // namespace
 }  // namespace dyad::enclosure
