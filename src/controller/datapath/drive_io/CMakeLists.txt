@@ -1,1 +1,1 @@
-dyad_add_module(drive_io DEPENDS dyad_enclosure_client dyad_protocol)
+dyad_add_module(drive_io DEPENDS dyad_enclosure_client dyad_protocol TEST_DEPENDS dyad_fuzz)

@@ -1,8 +1,11 @@
 // Runs rollouts on model arrays, in simulated time.
 #include "admin/fleet/rollout.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <map>
+#include <random>
 
 #include "support/status_assertions.h"
 
@@ -28,7 +31,7 @@ struct ModelArray {
     snapshot.in_progress = true;
     snapshot.failure = "";
     snapshot.revision += "+";
-    finish_time = now + 15s;
+    finish_time = now + operation_duration;
   }
 
   Reply execute_request(const Request& request, Time now) {
@@ -60,6 +63,7 @@ struct ModelArray {
                     .running_ids = {"old", "old"}};
   upgrade::Obstacles obstacles;
   bool is_reachable = true;
+  Duration operation_duration = 15s;
   Time finish_time;
   int check_count = 0;
   int start_count = 0;
@@ -196,6 +200,41 @@ TEST_F(RolloutTest, ConcurrentCommandsStartEachArrayOnceWithinTheDomainLimit) {
   EXPECT_EQ(max_domain_count_, options_.domain_concurrency);
 }
 
+TEST_F(RolloutTest, ConcurrentCommandsWithOutdatedViewsKeepTheTotalLimit) {
+  options_.soak_duration = 0s;
+  options_.concurrency = 4;
+  for (uint32_t seed = 1; seed <= 30; ++seed) {
+    std::mt19937 generator(seed);
+    create_fleet(40);
+    for (ModelArray& array : arrays_) {
+      array.operation_duration = 1s * static_cast<int64_t>(1 + generator() % 30);
+    }
+    Rollout first(inventory_, options_);
+    Rollout second(inventory_, options_);
+    for (int count = 0; count < 5000 && !(first.has_ended() && second.has_ended()); ++count) {
+      run_tick({generator() % 2 == 0 ? &first : &second});
+    }
+    ASSERT_EQ(count_started_once(), 40);
+  }
+  EXPECT_EQ(max_running_count_, options_.concurrency);
+}
+
+TEST_F(RolloutTest, KnownIssueCommandsThatDisagreeOnAnObstacleExceedTheTotalLimit) {
+  options_.soak_duration = 0s;
+  options_.concurrency = 1;
+  arrays_[1].obstacles = {{"last_host_path", "cause", "remedy"}};
+  Rollout first(inventory_, options_);
+  run_until_upgraded(first, 0);
+  arrays_[1].obstacles.clear();
+  Rollout second(inventory_, options_);
+  run_until(second, [&] { return second.count_arrays(ArrayState::checking) == 0; });
+  for (int count = 0; count < 5; ++count) {
+    run_tick({&first});
+    run_tick({&first, &second});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_running_count_, 1), "max_running_count_");
+}
+
 TEST_F(RolloutTest, EachKindOfRegressionRollsBackItsWaveOnly) {
   const std::map<std::string, Health> regressions{
       {"paused", {.host_path_count = 8, .longest_pause_ms = 1001}},
@@ -275,6 +314,57 @@ TEST_F(RolloutTest, ArrayThatWasAlreadySlowIsNoRegression) {
   arrays_[0].snapshot.health = {.latency_p99_ms = 1000, .longest_pause_ms = 1700};
   run_to_end(rollout);
   EXPECT_EQ(rollout.count_arrays(ArrayState::done), 10);
+}
+
+TEST_F(RolloutTest, CanaryDoesNotPassWhileAFaultExcusesItsPauses) {
+  options_.soak_duration = 0s;
+  for (const bool does_pause_recur : {false, true}) {
+    create_fleet(10);
+    Rollout rollout(inventory_, options_);
+    run_until(rollout, [&] { return arrays_[0].start_count > 0; });
+    run_for(rollout, 10s);
+    arrays_[0].snapshot.health.takeover_count = 1;
+    arrays_[0].snapshot.health.longest_pause_ms = 1800;
+    run_for(rollout, 10s);
+    EXPECT_EQ(count_started_once(), 1);
+    arrays_[0].snapshot.health.longest_pause_ms = does_pause_recur ? 1700 : 5;
+    run_to_end(rollout);
+    EXPECT_EQ(rollout.count_arrays(ArrayState::done), does_pause_recur ? 0 : 10);
+  }
+}
+
+TEST_F(RolloutTest, CanaryDoesNotPassWhileThePauseOfItsBaselineHidesANewOne) {
+  options_.soak_duration = 0s;
+  options_.max_pause = 100ms;
+  arrays_[0].operation_duration = 3s;
+  arrays_[0].snapshot.health.longest_pause_ms = 300;
+  Rollout rollout(inventory_, options_);
+  run_until_upgraded(rollout, 0);
+  run_for(rollout, 5s);
+  arrays_[0].snapshot.health.longest_pause_ms = 200;
+  run_to_end(rollout);
+  EXPECT_TRUE(rollout.get_halt_cause().starts_with("array0: host I/O paused for 200.0 ms"));
+  EXPECT_EQ(count_started_once(), 1);
+}
+
+TEST_F(RolloutTest, OnlyAnApiOutageOfASecondExcusesAPause) {
+  for (const Duration outage_duration : {500ms, 1000ms}) {
+    ArrayTask task(inventory_[0], options_, 1s);
+    ModelArray array;
+    const auto execute_request = [&](RequestKind kind) {
+      task.handle_reply(array.execute_request(task.start_request(kind, now_), now_), now_);
+    };
+    execute_request(RequestKind::check);
+    task.admit_to_wave(1, now_);
+    execute_request(RequestKind::start);
+    array.is_reachable = false;
+    execute_request(RequestKind::query);
+    now_ += outage_duration;
+    array.is_reachable = true;
+    array.snapshot.health.longest_pause_ms = 1800;
+    execute_request(RequestKind::query);
+    EXPECT_EQ(task.get_state(), outage_duration < 1s ? ArrayState::regressed : ArrayState::running);
+  }
 }
 
 TEST_F(RolloutTest, CrashInEarlierWaveAlsoRollsBackWaveInProgress) {

@@ -26,6 +26,16 @@ class BootPolicyTest : public ::testing::Test {
     EXPECT_TRUE(policy_.is_new_image());
   }
 
+  void start_rollback() {
+    start_trial();
+    wire::BootDirective directive;
+    directive.set_is_rollback(true);
+    *directive.mutable_next_image() = upgrade::make_manifest("old");
+    policy_.set_directive(directive);
+    policy_.record_exit({ExitKind::restart});
+    EXPECT_EQ(get_primary(), "old");
+  }
+
   std::string get_primary() const { return policy_.get_state().primary().id(); }
 
   BootPolicy policy_{BootPolicy::make_factory_state(upgrade::make_manifest("old"))};
@@ -102,6 +112,28 @@ TEST_F(BootPolicyTest, ReturnsToConfirmedImageIfFallbackAlsoCrashesInLoop) {
     }
     EXPECT_EQ(get_primary(), expected_primary);
   }
+}
+
+TEST_F(BootPolicyTest, NeverFallsBackToARolledBackImageAfterTheTrial) {
+  start_rollback();
+  wire::BootDirective directive;
+  directive.set_confirmed(true);
+  policy_.set_directive(directive);
+  policy_ = BootPolicy(policy_.get_state());
+  for (const ExitKind kind : {ExitKind::failure, ExitKind::unloadable}) {
+    for (int exit_count = 0; exit_count < 10; ++exit_count) {
+      policy_.record_exit({kind});
+      ASSERT_EQ(get_primary(), "old");
+    }
+  }
+  start_trial(2);
+  EXPECT_EQ(policy_.get_state().rolled_back_image_id(), "");
+}
+
+TEST_F(BootPolicyTest, UndoesARollbackWhoseImageFailsItsTrial) {
+  start_rollback();
+  policy_.record_exit({ExitKind::failure});
+  EXPECT_EQ(get_primary(), "new");
 }
 
 TEST_F(BootPolicyTest, MachineFailureAndFencingDoNotEndTrial) {

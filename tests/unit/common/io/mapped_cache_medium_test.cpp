@@ -177,6 +177,11 @@ class LiveCacheTest : public MappedCacheMediumTest {
     restart_with_live_cache();
     ::unlink(read_symlink(path_).c_str());
   }
+
+  static bool is_overwritten(const FileDescriptor& file) {
+    char first_byte = 1;
+    return ::pread(file.get(), &first_byte, 1, 0) == 1 && first_byte == 0;
+  }
 };
 
 TEST_F(LiveCacheTest, SurvivesAKillButNotARebootDespiteTheBattery) {
@@ -199,6 +204,39 @@ TEST_F(LiveCacheTest, SavedCopySurvivesOnlyTheRebootBeforeItsLoad) {
   EXPECT_TRUE(medium_->is_live());
   reboot_machine();
   EXPECT_TRUE(absl::IsNotFound(medium_->open().status()));
+}
+
+TEST_F(LiveCacheTest, OverwritesTheSavedCopyAfterItsLoadAndSavesAgain) {
+  ASSERT_OK(create_file(5, "saved"));
+  ASSERT_OK(medium_->save_cache());
+  const FileDescriptor saved_file = open_file(path_, O_RDONLY).value();
+  reboot_machine();
+  ASSERT_OK(use_existing_file());
+  ASSERT_OK(run_until(*loop_, [&] { return is_overwritten(saved_file); }));
+
+  ASSERT_OK(medium_->save_cache());
+  EXPECT_EQ(read_file(path_, kib).value(), "saved");
+}
+
+TEST_F(LiveCacheTest, KeepsAHardLinkToTheSavedCopy) {
+  ASSERT_OK(create_file(5, "saved"));
+  ASSERT_OK(medium_->save_cache());
+  const std::string backup_path = directory_.get_path("backup");
+  ASSERT_EQ(::link(path_.c_str(), backup_path.c_str()), 0);
+  reboot_machine();
+  use_existing_file().value()[0] = std::byte{'S'};
+  ASSERT_OK(medium_->save_cache());
+  EXPECT_EQ(read_file(backup_path, kib).value(), "saved");
+}
+
+TEST_F(LiveCacheTest, OverwritesAQuarantinedCacheBeforeItsRemoval) {
+  ASSERT_OK(create_file(5, "saved"));
+  ASSERT_OK(medium_->save_cache());
+  const FileDescriptor saved_file = open_file(path_, O_RDONLY).value();
+  ASSERT_OK(create_file(5, "blank"));
+  medium_->remove_quarantined_files();
+  ASSERT_OK(run_until(*loop_, [&] { return find_files("cache.quarantined-*").empty(); }));
+  EXPECT_TRUE(is_overwritten(saved_file));
 }
 
 TEST_F(LiveCacheTest, FailedSaveKeepsTheLiveCacheForARetry) {

@@ -42,6 +42,17 @@ TEST(Health, ADrainCompletesOnlyWhenEveryConditionHolds) {
   }
 }
 
+TEST(Health, PowerLossProtectionEndsWithTheFirstVolumeThatIsNotJournaled) {
+  ArrayView view = build_view(false);
+  ASSERT_TRUE(has_feature(view.config->format_level(), Feature::journaled_mode));
+  view.controllers[0].report.set_lacks_battery(true);
+  view.volumes[1].required_record_count = 0;
+  view.volumes[2].required_record_count = 0;
+  EXPECT_EQ(get_power_loss_protection(view), "journal");
+  view.volumes[2].required_record_count.reset();
+  EXPECT_EQ(get_power_loss_protection(view), "none");
+}
+
 TEST(Health, AnUnfinishedShutdownMakesTheArrayOffline) {
   ArrayView view = build_view(false);
   wire::ArrayConfig config = *view.config;

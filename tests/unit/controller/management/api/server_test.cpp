@@ -72,10 +72,17 @@ TEST_F(ManagementApi, ShowsAChangeThroughTheOtherController) {
   EXPECT_EQ(client.get_document("/v1/hosts/db1").value()["volumes"][0], "vol1");
 }
 
-TEST_F(ManagementApi, MapsAReleasedLunToAnotherVolumeOnlyWithForce) {
-  ASSERT_OK(post_change("/v1/volumes", create_body));
-  ASSERT_OK(post_change("/v1/volumes", R"({"name": "vol2", "size_bytes": 4096})"));
-  ASSERT_OK(post_change("/v1/hosts", R"({"name": "db", "iqn": "iqn.2024-01.example:db"})"));
+class LunReuse : public ManagementApi {
+ protected:
+  void create_volumes_and_host() {
+    ASSERT_OK(post_change("/v1/volumes", create_body));
+    ASSERT_OK(post_change("/v1/volumes", R"({"name": "vol2", "size_bytes": 4096})"));
+    ASSERT_OK(post_change("/v1/hosts", R"({"name": "db", "iqn": "iqn.2024-01.example:db"})"));
+  }
+};
+
+TEST_F(LunReuse, MapsAReleasedLunToAnotherVolumeOnlyWithForce) {
+  create_volumes_and_host();
   ASSERT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol1"], "lun": 7})"));
   ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol1"], "force": true})"));
   ASSERT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol1"], "lun": 7})"));
@@ -86,10 +93,23 @@ TEST_F(ManagementApi, MapsAReleasedLunToAnotherVolumeOnlyWithForce) {
   EXPECT_OK(post_change("/v1/hosts/db/map", R"({"all_volumes": true})"));
 }
 
-TEST_F(ManagementApi, RefusesAReleasedDefaultLunAtFormatLevel2) {
-  ASSERT_OK(post_change("/v1/volumes", create_body));
-  ASSERT_OK(post_change("/v1/volumes", R"({"name": "vol2", "size_bytes": 4096})"));
-  ASSERT_OK(post_change("/v1/hosts", R"({"name": "db", "iqn": "iqn.2024-01.example:db"})"));
+TEST_F(LunReuse, RefusesAForcedChangeOfTheIqnThatReusesALun) {
+  create_volumes_and_host();
+  ASSERT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol1"], "lun": 1})"));
+  ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol1"], "force": true})"));
+  ASSERT_OK(post_change("/v1/hosts/db/iqn", R"({"iqn": "iqn.2024-01.example:other"})"));
+  array_.config.set_format_level(2);
+  ASSERT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol2"]})"));
+  constexpr const char* body = R"({"iqn": "iqn.2024-01.example:db", "force": true})";
+  EXPECT_ERROR(post_change("/v1/hosts/db/iqn", body), "at LUN 1");
+
+  ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol2"]})"));
+  EXPECT_OK(post_change("/v1/hosts/db/iqn", body));
+  EXPECT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol2"], "force": true})"));
+}
+
+TEST_F(LunReuse, RefusesAReleasedDefaultLunAtFormatLevel2) {
+  create_volumes_and_host();
   ASSERT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol1"], "lun": 1})"));
   ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol1"], "force": true})"));
   array_.config.set_format_level(2);
