@@ -22,6 +22,7 @@ from conformance.limits.memory_cap import KIB, MIB
 from lab_harness import wait_until
 
 HOST_NQNS = [f"nqn.2025-01.com.example:db{index}" for index in range(9)]
+DISCOVERY_NQN = "nqn.2014-08.org.nvmexpress.discovery"
 WRITE, READ, GET_LOG_PAGE, FABRICS = 0x01, 0x02, 0x02, 0x7F
 PROPERTY_SET, CONNECT = 0, 1
 C2H_TERMINATION_REQUEST = 3
@@ -105,20 +106,40 @@ def test_queue_count_is_limited_for_each_host_and_in_total(start_capped_lab, soc
     assert Queue(sockets, status, HOST_NQNS[4]).connect_status == CONTROLLER_BUSY
 
 
+def set_host_secret(lab, host_name, directory):
+    secret_path = directory / "host.key"
+    secret_path.touch(mode=0o600)
+    secret_path.write_text("DHHC-1:00:AgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgJvwX3v:")
+    lab.run_command("host", "set-dhchap", host_name, "--secret-file", secret_path)
+
+
 @pytest.mark.parametrize("is_discovery", [False, True])
 def test_unauthenticated_queues_cannot_lock_out_a_host(
     lab, start_capped_lab, sockets, tmp_path, is_discovery
 ):
     status = start_capped_lab("a", 64 * MIB, host_nqn=HOST_NQNS[0])
-    secret_path = tmp_path / "host.key"
-    secret_path.touch(mode=0o600)
-    secret_path.write_text("DHHC-1:00:AgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgJvwX3v:")
-    lab.run_command("host", "set-dhchap", "host1", "--secret-file", secret_path)
-    if is_discovery:
-        status["nqn"] = "nqn.2014-08.org.nvmexpress.discovery"
-    queues = [Queue(sockets, status, HOST_NQNS[0]) for _ in range(2049)]
+    set_host_secret(lab, "host1", tmp_path)
+    discovery_status = {**status, "nqn": DISCOVERY_NQN}
+    # These have no handshake timeout, so only a later queue can close one.
+    queues = [Queue(sockets, discovery_status, HOST_NQNS[0]) for _ in range(1024)]
+    later_status = discovery_status if is_discovery else status
+    queues += [Queue(sockets, later_status, HOST_NQNS[0]) for _ in range(1025)]
     assert not any(queue.connect_status for queue in queues)
     assert not is_open(queues[0].socket)
+
+
+def test_unauthenticated_queues_of_other_hosts_close_no_discovery_queue(
+    lab, start_capped_lab, sockets, tmp_path
+):
+    status = start_capped_lab("a", 128 * MIB, host_nqn=HOST_NQNS[:6])
+    status["nqn"] = DISCOVERY_NQN
+    for index in range(6):
+        set_host_secret(lab, f"host{index + 1}", tmp_path)
+    discovery_queue = Queue(sockets, status, HOST_NQNS[0])
+    queues = [Queue(sockets, status, nqn) for nqn in HOST_NQNS[1:6] for _ in range(850)]
+    assert not any(queue.connect_status for queue in queues)
+    assert not is_open(queues[0].socket)
+    assert is_open(discovery_queue.socket)
 
 
 def test_oldest_connections_without_a_connect_are_closed(start_capped_lab, sockets):
