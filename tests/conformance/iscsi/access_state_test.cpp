@@ -70,6 +70,36 @@ TEST_P(AccessStates, IsolatedControllerRedirectsAHostThatReturnsToTheRestartedPa
   EXPECT_EQ(write_through_b(other_host), scsi::outcomes::port_unavailable);
 }
 
+TEST_P(AccessStates, IsolatedControllerRedirectsAHostThatLoggedInJustBeforeThePartnerFailed) {
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  a.kill();
+  ASSERT_OK(array.run_for(1s));
+  a.start();
+  ASSERT_OK(array.wait_until_settled());
+  array.cut_link(Link::mirror);
+  array.cut_link(Link::enclosure_b);
+  ASSERT_OK(array.run_for(1s));
+  EXPECT_EQ(write_through_b(host), scsi::outcomes::port_unavailable);
+}
+
+TEST_P(AccessStates, IsolatedControllerEndsTheSessionOfAHostThatItNeverSawAtThePartner) {
+  array.cut_link(Link::mirror);
+  array.cut_link(Link::enclosure_b);
+  const Exchange& read = host.read_block(Slot::b, 0);
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  EXPECT_EQ(wait_for_state(read, 5s), State::disconnected);
+}
+
+TEST_P(AccessStates, HostThatLogsInAtTheOwnerWhileTheMirrorLinkIsDownIsRedirected) {
+  other_host.remove_path(Slot::b);
+  ASSERT_OK(array.run_for(1s));
+  array.cut_link(Link::mirror);
+  ASSERT_OK(array.run_for(2s));
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  EXPECT_EQ(write_through_b(host), scsi::outcomes::port_unavailable);
+}
+
 TEST_P(AccessStates, DrainedControllerServesANewSessionAtOnce) {
   host.remove_path(Slot::b);
   drain_b();

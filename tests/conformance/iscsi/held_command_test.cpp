@@ -74,6 +74,29 @@ TEST_F(HeldCommand, DelayedPreemptHasNoEffectAfterItsHostHasReadTheKeys) {
   EXPECT_EQ(run_command(read_keys).data, report.data);
 }
 
+TEST_F(HeldCommand, DelayedProofDoesNotReleaseACompareAndWriteAfterItsHostHasReadTheBlock) {
+  ASSERT_EQ(read_value(host, Slot::b), zero_value);
+  array.impair_link(Link::hosts_a, {}, {.delay = 300ms});
+  compare_and_write(host, Slot::a, 0, zero_value, first_value);
+  ASSERT_OK(array.run_for(400ms));  // The answer to the NOP-In is now in the network.
+  array.impair_link(Link::hosts_a, {.delay = 10s}, {.delay = 300ms});
+  ASSERT_EQ(read_value(host, Slot::b), zero_value);
+  ASSERT_OK(array.run_for(300ms));
+  EXPECT_EQ(read_value(host, Slot::b), zero_value);
+}
+
+TEST_F(HeldCommand, CompareAndWritePassesAPollingReaderOfItsHost) {
+  array.impair_link(Link::hosts_a, {.delay = 20ms}, {.delay = 20ms});
+  const Exchange& command = compare_and_write(host, Slot::a, 0, zero_value, first_value);
+  std::array<const Exchange*, 150> reads{};
+  for (const Exchange*& read : reads) {
+    read = &host.read_block(Slot::b, 0);
+    ASSERT_OK(array.run_for(2ms));
+  }
+  EXPECT_EQ(command.state, State::succeeded);
+  EXPECT_EQ(std::ranges::count(reads, State::succeeded, &Exchange::state), std::ssize(reads));
+}
+
 TEST_F(HeldCommand, PreemptWaitsOnlyForTheSlowWritesThatHaveStarted) {
   ASSERT_EQ(wait_for_state(host.register_key(Slot::a, 1)), State::succeeded);
   ASSERT_EQ(wait_for_state(other_host.register_key(Slot::b, 2)), State::succeeded);

@@ -185,6 +185,64 @@ TEST_F(CommandOutcomeAtLevel2, RepeatedReservePassesReadsThatFillTheDriveQueue) 
   EXPECT_EQ(wait_for_state(reserve_write_exclusive(), 100ms), State::succeeded);
 }
 
+TEST_F(CommandOutcomeAtLevel2, CompareAndWriteGetsNoReadErrorOfAnEarlierOne) {
+  array.get_enclosure().get_storage_faults().unreadable_extent = {0, simulated_drive_bytes};
+  array.impair_link(Link::enclosure_a, {.delay = 10ms}, {});
+  compare_and_write(host, Slot::a, 0, zero_value, first_value);
+  ASSERT_OK(array.run_for(2ms));
+  host.close_session(Slot::a);
+  ASSERT_OK(array.run_for(500ms));
+  array.get_enclosure().get_storage_faults() = {};
+  EXPECT_EQ(wait_for_state(compare_and_write(other_host, Slot::a, 0, zero_value, second_value)),
+            State::succeeded);
+}
+
+// The volume is larger than the cache, so a solo owner writes a burst through.
+class InterruptedWriteThrough : public CommandOutcome {
+ protected:
+  static constexpr uint32_t page_block_count = page_bytes / sector_bytes;
+
+  InterruptedWriteThrough() : CommandOutcome(ArrayOptions{.volumes = {{.size_bytes = mib}}}) {}
+
+  void SetUp() override {
+    b.kill();
+    ASSERT_OK(array.run_for(1s));
+    ASSERT_EQ(write_value(host, Slot::a, zero_value), State::succeeded);
+    array.get_enclosure().get_storage_faults().extra_write_delay = 50ms;
+    const std::vector data(page_bytes, first_value);
+    uint64_t block_index = 0;
+    for (const Exchange*& write : writes) {
+      block_index += page_block_count;
+      write = &host.submit_command(
+          Slot::a,
+          {.cdb = iscsi::make_block_cdb(0x8A, block_index, page_block_count), .data_out = data});
+    }
+    ASSERT_OK(array.run_for(20ms));
+  }
+
+  void expect_successful_writes() {
+    array.get_enclosure().get_storage_faults() = {};
+    ASSERT_OK(array.run_for(3s));
+    EXPECT_EQ(std::ranges::count(writes, State::succeeded, &Exchange::state), std::ssize(writes));
+  }
+
+  std::array<const Exchange*, 150> writes{};
+};
+
+TEST_F(InterruptedWriteThrough, SucceedsAfterAnIsolation) {
+  array.cut_link(Link::enclosure_a);
+  ASSERT_OK(array.wait_for_message("isolation began"));
+  array.get_network().restore_all_links();
+  expect_successful_writes();
+}
+
+TEST_F(InterruptedWriteThrough, SucceedsAfterARestartOfTheEnclosure) {
+  array.get_enclosure().kill();
+  ASSERT_OK(array.run_for(2s));
+  array.get_enclosure().start();
+  expect_successful_writes();
+}
+
 // The parameters are whether the caches have batteries, and the step at which the owner is killed.
 class OwnerCrash : public testing::TestWithParam<std::tuple<bool, int>>, protected IscsiScenario {
  protected:
@@ -218,6 +276,46 @@ TEST_P(OwnerCrash, ForwardedCompareAndWriteLosesToAnIdenticalOne) {
   kill_owner();
   wait_for_state(command);
   EXPECT_EQ(command.outcome, scsi::outcomes::miscompare);
+}
+
+class OwnerCrashInPreempt : public OwnerCrash {
+ protected:
+  static constexpr uint64_t host_key = 1;
+  static constexpr uint64_t other_host_key = 2;
+
+  void SetUp() override {
+    ASSERT_EQ(wait_for_state(host.register_key(Slot::b, host_key)), State::succeeded);
+    ASSERT_EQ(wait_for_state(other_host.register_key(Slot::a, other_host_key)), State::succeeded);
+    OwnerCrash::SetUp();
+  }
+
+  uint64_t read_only_key() {
+    const Exchange& report = run_command([&]() -> auto& {
+      return host.submit_command(Slot::b, {.cdb = {0x5E, 0, 0, 0, 0, 0, 0, 0, 24}}, 24);
+    });
+    EXPECT_EQ(scsi::load_field<4>(report.data, 4), sizeof(uint64_t));
+    return scsi::load_field<8>(report.data, 8);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Steps, OwnerCrashInPreempt,
+                         testing::Combine(testing::Bool(), testing::Range(0, 12)));
+
+TEST_P(OwnerCrashInPreempt, ForwardedPreemptSucceeds) {
+  const Exchange& command = host.preempt_key(Slot::b, host_key, other_host_key);
+  kill_owner();
+  EXPECT_EQ(wait_for_state(command), State::succeeded);
+  EXPECT_EQ(read_only_key(), host_key);
+}
+
+TEST_P(OwnerCrashInPreempt, ForwardedPreemptSucceedsOnlyIfItWinsTheRace) {
+  constexpr uint8_t aborted_command_key = 0xB;
+  const Exchange& command = host.preempt_key(Slot::b, host_key, other_host_key);
+  other_host.preempt_key(Slot::a, other_host_key, host_key);
+  kill_owner();
+  const bool has_succeeded = wait_for_state(command) == State::succeeded;
+  ASSERT_TRUE(command.outcome);
+  EXPECT_NE(command.outcome->sense_key, aborted_command_key);
+  EXPECT_EQ(read_only_key(), has_succeeded ? host_key : other_host_key);
 }
 
 }  // namespace

@@ -25,6 +25,12 @@ class NvmeGhostWrite : public testing::Test {
     queue.send_command(make_io_command(IoOpcode::write, 1, 0, 512), generate_data(512, 1));
   }
 
+  static CommandStatus execute_write(TestQueue& queue, uint16_t cid, uint32_t seed) {
+    Command command = make_io_command(IoOpcode::write, 1, 0, 512);
+    command.cid = cid;
+    return queue.execute_command(command, generate_data(512, seed)).get_status();
+  }
+
   // Returns once the volume layer has seen the write, and any challenge has reached the admin
   // queue.
   void submit_write(TestQueue& queue) {
@@ -151,36 +157,54 @@ TEST_F(NvmeGhostWrite, FirstEventRequestIsNotAProof) {
   EXPECT_FALSE(has_response(host_.io));
 }
 
-TEST_F(NvmeGhostWrite, SuspectWriteOfAnAssociationAbandonedBeforeItsEventsIsNeverExecuted) {
-  TestHost host(target_.get_port(), {.kato_ms = 5000});
+TEST_F(NvmeGhostWrite, SuspectWritesOfAnAbandonedAssociationWithoutEventsAreNeverExecuted) {
   demand_proof(10s);
-  submit_write(host.io);
-  host.admin.execute_command(make_command(AdminOpcode::keep_alive));
-  target_.advance_time(6s);
-  EXPECT_FALSE(host.io.receive_pdu());
+  for (const uint32_t kato_ms : {0U, 5000U, 30'000U}) {
+    TestHost host(target_.get_port(), {.kato_ms = kato_ms});
+    target_.advance_time(1s);
+    for (uint16_t cid = 1; cid <= 3; ++cid) {
+      EXPECT_EQ(execute_write(host.io, cid, /*seed=*/cid), CommandStatus::internal_path_error);
+      host.admin.execute_command(make_command(AdminOpcode::keep_alive));
+    }
+  }
   EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
 }
 
-TEST_F(NvmeGhostWrite, SuspectWriteWaitsForTheEventsOfANewAssociation) {
-  TestHost host(target_.get_port(), {.kato_ms = 5000});
+TEST_F(NvmeGhostWrite, RetryIsTheProofOfAHostWithoutEvents) {
+  target_.advance_time(1s);
   demand_proof(10s);
-  submit_write(host.io);
-  EXPECT_EQ(host.request_event(), Events{event_liveness_probe});
-  host.request_event();
-  EXPECT_EQ(host.io.receive_response().get_status(), CommandStatus::success);
+  ASSERT_EQ(execute_write(host_.io, /*cid=*/1, /*seed=*/1), CommandStatus::internal_path_error);
+  EXPECT_EQ(execute_write(host_.io, /*cid=*/2, /*seed=*/1), CommandStatus::success);
+  EXPECT_EQ(execute_write(host_.io, /*cid=*/3, /*seed=*/2), CommandStatus::success);
 }
 
-TEST_F(NvmeGhostWrite, HostWithoutEventsWaitsOnlyForItsFirstTwoKeepAlives) {
-  TestHost host(target_.get_port(), {.kato_ms = 10'000});
+TEST_F(NvmeGhostWrite, ReusedCommandIdIsTheProofOfAHostWithoutEvents) {
+  target_.advance_time(1s);
   demand_proof(10s);
-  submit_write(host.io);
-  for (int count = 0; count < 2; ++count) {
-    target_.advance_time(9s);
-    host.admin.execute_command(make_command(AdminOpcode::keep_alive));
+  ASSERT_EQ(execute_write(host_.io, /*cid=*/1, /*seed=*/1), CommandStatus::internal_path_error);
+  EXPECT_EQ(execute_write(host_.io, /*cid=*/1, /*seed=*/2), CommandStatus::success);
+}
+
+TEST_F(NvmeGhostWrite, HostWithoutEventsOrRetriesContinuesAfterAFullQueue) {
+  target_.advance_time(1s);
+  demand_proof(10s);
+  uint16_t cid = 0;
+  for (; cid < max_queue_depth; ++cid) {
+    ASSERT_EQ(execute_write(host_.io, cid, /*seed=*/cid), CommandStatus::internal_path_error);
   }
-  EXPECT_EQ(host.io.receive_response().get_status(), CommandStatus::success);
-  demand_proof(60s);
-  EXPECT_EQ(host.write_data(1, 0, ByteVector(512)), CommandStatus::success);
+  EXPECT_EQ(execute_write(host_.io, cid, /*seed=*/cid), CommandStatus::success);
+}
+
+TEST_F(NvmeGhostWrite, ConnectOfAHostWithoutEventsIsAProofForThePartner) {
+  target_.advance_time(1s);
+  target_.volumes.set_interceptor([](IoRequest& request) {
+    if (request.proof[1].time < TimePoint(98s)) {
+      request.status = IoStatus::proof_required;
+      request.challenge = {.slot = Slot::b, .stamp = {.boot_id = 5, .time = TimePoint(100s)}};
+    }
+    return true;
+  });
+  EXPECT_EQ(execute_write(host_.io, /*cid=*/1, /*seed=*/1), CommandStatus::success);
 }
 
 TEST_F(NvmeGhostWrite, BackgroundProofServesAQueueThatConnectsLater) {
