@@ -92,7 +92,7 @@ Status grow_extents(ExtentConfigs& extents, uint64_t required_bytes,
 // A new metadata extent can keep the last data extent from growing in place. So the metadata at
 // least doubles, which bounds the extents that repeated resizes add.
 Status grow_metadata_extents(wire::VolumeConfig& volume, std::vector<Extent>& free_extents) {
-  const uint64_t required_bytes = get_required_metadata_bytes(volume.size_bytes());
+  const uint64_t required_bytes = get_redundant_metadata_bytes(volume.size_bytes());
   const uint64_t present_bytes = get_extent_bytes(volume.metadata_extents());
   if (required_bytes <= present_bytes) {
     return {};
@@ -291,6 +291,32 @@ Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
   }
   *config.mutable_volumes() = std::move(volumes);
   return {};
+}
+
+std::optional<wire::ArrayConfig> allocate_table_copies(const wire::ArrayConfig& config,
+                                                       uint64_t drive_bytes) {
+  const auto lacks_copy = [](const wire::VolumeConfig& volume) {
+    return !volume.metadata_extents().empty() &&
+           get_extent_bytes(volume.metadata_extents()) <
+               get_redundant_metadata_bytes(volume.size_bytes());
+  };
+  if (!has_feature(get_usable_format_level(config), Feature::page_checksums) ||
+      std::ranges::none_of(config.volumes(), lacks_copy)) {
+    return std::nullopt;
+  }
+  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
+  std::optional<wire::ArrayConfig> result;
+  for (int index = 0; index < config.volumes_size(); ++index) {
+    if (!lacks_copy(config.volumes(index))) {
+      continue;
+    }
+    wire::VolumeConfig volume = config.volumes(index);
+    if (!grow_metadata_extents(volume, free_extents).ok()) {
+      break;
+    }
+    *(result ? *result : result.emplace(config)).mutable_volumes(index) = std::move(volume);
+  }
+  return result;
 }
 
 std::optional<wire::JournalPoolConfig> allocate_journal_pool(const wire::ArrayConfig& config,

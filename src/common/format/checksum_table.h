@@ -1,5 +1,9 @@
 // The checksum table has one entry for each page of a volume. It is never initialized: an entry is
 // meaningful only while the allocation map says so.
+//
+// The first firmware of format level 3 has no digests, no seals and no second copy. It takes their
+// bits for parts of the masks, which it covers by the checksum and otherwise ignores, and it clears
+// them in each entry that it writes.
 #pragma once
 
 #include <array>
@@ -26,12 +30,16 @@ void visit_sector_runs(SectorMask sectors, Visitor visit) {
 
 struct PageEntry {
   // The CRC32C of the page with its masked sectors zeroed, XORed with that of the volume's UUID,
-  // the page index and the masks. So an entry does not match at another address or in another
-  // volume.
+  // the page index and the other fields. So an entry does not match at another address or in
+  // another volume.
   uint32_t checksum;
-  uint16_t unverified_sectors;  // A write of them may be in progress.
-  uint16_t lost_sectors;
+  uint8_t unverified_sectors;  // A write of them may be in progress.
+  // The digest, of 15 bits and never 0, is derived from the CRC-64 of the same data.
+  uint8_t digest_low;
+  uint8_t lost_sectors;
+  uint8_t digest_high;  // On the drives, its top bit is one bit of the sector's seal.
 
+  bool has_digest() const { return (digest_low | digest_high) != 0; }
   bool operator==(const PageEntry&) const = default;
 };
 static_assert(sizeof(PageEntry) == page_entry_bytes && WireStruct<PageEntry>);
@@ -44,6 +52,16 @@ struct TableSector {
   }
 };
 
+// A stored copy has a seal: 64 bits, one in each entry, with a sequence and a CRC32C.
+using TableCopies = std::array<TableSector, table_copy_count>;
+
+constexpr uint32_t get_next_table_sequence(uint32_t sequence) { return std::max(sequence + 1, 1U); }
+
+struct TableVersion {
+  TableSector sector{};   // Without its seal.
+  uint32_t sequence = 0;  // It wraps around, and is 0 only if no copy has a valid seal.
+};
+
 // Computes and verifies the entries of one volume.
 class PageChecksums {
  public:
@@ -51,15 +69,24 @@ class PageChecksums {
   explicit PageChecksums(uint32_t seed) : seed_(seed) {}
 
   // Returns the entry, with no masked sector, of a page whose CRC32C is `page_crc`.
-  PageEntry make_entry(uint64_t page_index, uint32_t page_crc) const;
+  PageEntry make_entry(uint64_t page_index, Bytes page, uint32_t page_crc) const;
   // `page` may be empty if every sector is masked.
   PageEntry make_entry(uint64_t page_index, Bytes page, SectorMask unverified_sectors,
                        SectorMask lost_sectors) const;
   // Returns the sectors that must not be served: all of them if `page` does not match `entry`.
   SectorMask find_lost_sectors(uint64_t page_index, Bytes page, PageEntry entry) const;
 
+  // In these two, `address` is that of the sector's first copy.
+  TableSector seal_sector(uint64_t address, TableVersion version) const;
+  // Returns the newest intact copy, or else the first. An absent copy is blank. An entry of the
+  // first copy that has no digest always counts, since its writer did not update the second.
+  TableVersion merge_copies(uint64_t address, const TableCopies& copies) const;
+
  private:
-  PageEntry bind_entry(uint64_t page_index, PageEntry entry) const;
+  // Adds the digest of `page` to `entry`, and binds its checksum.
+  PageEntry complete_entry(uint64_t page_index, Bytes page, PageEntry entry) const;
+  uint64_t compute_seal(uint64_t address, const TableVersion& version) const;
+  TableVersion unseal_sector(uint64_t address, const TableSector& stored) const;
 
   uint32_t seed_;
 };

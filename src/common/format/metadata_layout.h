@@ -1,9 +1,11 @@
 // Where a volume's checksum table and allocation map live at format level 3.
 //
 // Its metadata extents form a second address space, striped like the first (volume_layout.h). Each
-// stripe unit of it has 64 sectors for map nodes, then 448 table sectors. No address depends on the
-// volume's size, so a resize only appends extents.
+// stripe unit of it has 64 sectors for map nodes, then 448 table sectors. A resize only appends
+// extents, and moves neither the map nor the table's first copy.
 #pragma once
+
+#include <optional>
 
 #include "common/format/volume_layout.h"
 
@@ -12,6 +14,8 @@ namespace dyad {
 constexpr uint32_t page_entry_bytes = 8;
 constexpr uint32_t pages_per_stripe_unit = stripe_unit_bytes / page_bytes;
 static_assert(pages_per_stripe_unit * page_entry_bytes == sector_bytes);
+
+constexpr uint32_t table_copy_count = 2;
 
 constexpr uint32_t map_level_count = 4;
 constexpr uint32_t map_fanout_bits = 10;
@@ -60,16 +64,25 @@ constexpr MapNodeId map_root{.level = map_level_count - 1};
 // fill one sector on the next drive.
 uint64_t get_entry_address(const VolumeLayout& layout, uint64_t page_index);
 
+// Returns the address of a copy of the table sector at `sector_address`. The second copy is on the
+// next drive, in the second half of the table's rows, so it is lost when the extents grow. It does
+// not exist while a volume of `size_bytes` needs that half for first copies.
+std::optional<uint64_t> get_table_copy_address(const VolumeLayout& metadata_layout,
+                                               uint64_t size_bytes, uint64_t sector_address,
+                                               uint32_t copy_index);
+
 // Returns the metadata address of a node's copy. The two copies are on consecutive drives.
 uint64_t get_node_address(MapNodeId id, uint32_t copy_index);
 
-// The map never reaches the last node sectors of a volume's last stripe, so their contents are
-// arbitrary. Returns the address of the one with which a drive is tested.
+// The map never reaches the last node sectors of a volume's last stripe, so earlier firmware
+// ignores them. Returns the address of the one with which a drive is tested.
 uint64_t get_probe_address(const VolumeLayout& metadata_layout, uint32_t drive_index);
 // Returns the address of the write_list_bytes before that one.
 uint64_t get_write_list_address(const VolumeLayout& metadata_layout, uint32_t drive_index);
 
 // Returns the total length of the metadata extents, on each drive, that a volume needs.
 uint64_t get_required_metadata_bytes(uint64_t size_bytes);
+// Returns the length that also has room for the table's second copy.
+uint64_t get_redundant_metadata_bytes(uint64_t size_bytes);
 
 }  // namespace dyad

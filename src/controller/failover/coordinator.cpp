@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "common/base/log.h"
 #include "common/config/feature_use.h"
+#include "common/config/volume_edits.h"
 #include "controller/failover/pool_transition.h"
 #include "controller/failover/projections.h"
 
@@ -229,6 +230,10 @@ Transition Coordinator::plan_setup() const {
   // The volumes of a newly initialized array have no reservations yet.
   if (transition.is_empty() && std::ssize(state.volumes) < state.config->volumes_size()) {
     return plan_config_change(state, observe(), *state.config, options_.initial_lsn);
+  }
+  if (const auto config = allocate_table_copies(*state.config, state.drive_bytes);
+      config && transition.is_empty()) {
+    return plan_config_change(state, observe(), *config, options_.initial_lsn);
   }
   return transition;
 }

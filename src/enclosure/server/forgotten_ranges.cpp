@@ -130,15 +130,38 @@ class TailEraser {
     }
     const uint64_t entry_address = get_entry_address(data_, page_index);
     const uint64_t sector_address = round_down(entry_address, sector_bytes);
-    ASSIGN_OR_RETURN(TableSector sector, read_struct<TableSector>(metadata_, sector_address));
-    PageEntry& entry = sector.get_entry(entry_address);
     const PageChecksums checksums(checksum_seed_);
+    ASSIGN_OR_RETURN(const TableCopies copies, read_table_copies(sector_address));
+    TableVersion version = checksums.merge_copies(sector_address, copies);
+    PageEntry& entry = version.sector.get_entry(entry_address);
     const SectorMask tail_sectors = all_sectors & ~make_sector_mask(0, used_bytes / sector_bytes);
     const SectorMask lost_sectors = checksums.find_lost_sectors(page_index, page, entry);
-    entry = checksums.make_entry(
-        page_index, page, (entry.unverified_sectors & all_sectors & ~lost_sectors) | tail_sectors,
-        lost_sectors & ~tail_sectors);
-    return write_metadata(sector_address, view_struct(sector));
+    entry = checksums.make_entry(page_index, page,
+                                 (entry.unverified_sectors & ~lost_sectors) | tail_sectors,
+                                 lost_sectors & ~tail_sectors);
+    version.sequence = get_next_table_sequence(version.sequence);
+    return write_table_copies(sector_address, checksums.seal_sector(sector_address, version));
+  }
+
+  StatusOr<TableCopies> read_table_copies(uint64_t sector_address) {
+    TableCopies copies{};
+    for (uint32_t index = 0; index < table_copy_count; ++index) {
+      if (const auto address =
+              get_table_copy_address(metadata_, size_bytes_, sector_address, index)) {
+        ASSIGN_OR_RETURN(copies[index], read_struct<TableSector>(metadata_, *address));
+      }
+    }
+    return copies;
+  }
+
+  Status write_table_copies(uint64_t sector_address, const TableSector& sector) {
+    for (uint32_t index = 0; index < table_copy_count; ++index) {
+      if (const auto address =
+              get_table_copy_address(metadata_, size_bytes_, sector_address, index)) {
+        RETURN_IF_ERROR(write_metadata(*address, view_struct(sector)));
+      }
+    }
+    return {};
   }
 
   Status deallocate_tail() {

@@ -8,6 +8,7 @@ namespace {
 struct VolumeLayouts {
   VolumeLayout data;
   VolumeLayout metadata;
+  uint64_t size_bytes = 0;
 };
 
 VolumeLayouts get_volume_layouts(const SimulatedArray& array, VolumeId volume_id) {
@@ -15,7 +16,8 @@ VolumeLayouts get_volume_layouts(const SimulatedArray& array, VolumeId volume_id
   const wire::VolumeConfig& volume = *find_volume(config, get_volume_name(volume_id)).value();
   return {.data = {.journal_record_capacity = volume.journal_record_capacity(),
                    .extents = list_extents(volume.extents())},
-          .metadata = {.extents = list_extents(volume.metadata_extents())}};
+          .metadata = {.extents = list_extents(volume.metadata_extents())},
+          .size_bytes = volume.size_bytes()};
 }
 
 }  // namespace
@@ -44,10 +46,12 @@ DriveRange HomeFaults::locate_page(BlockAddress block) const {
   return layout.map_prefix(layout.get_home_address(block.block_index * page_bytes), page_bytes);
 }
 
-DriveRange HomeFaults::locate_table_sector(BlockAddress block) const {
+DriveRange HomeFaults::locate_table_sector(BlockAddress block, uint32_t copy_index) const {
   const VolumeLayouts layouts = get_volume_layouts(array_, block.volume_id);
   const uint64_t entry_address = get_entry_address(layouts.data, block.block_index);
-  return layouts.metadata.map_prefix(round_down(entry_address, sector_bytes), sector_bytes);
+  const auto address = get_table_copy_address(layouts.metadata, layouts.size_bytes,
+                                              round_down(entry_address, sector_bytes), copy_index);
+  return layouts.metadata.map_prefix(address.value(), sector_bytes);
 }
 
 DriveRange HomeFaults::locate_node(BlockAddress block, uint32_t level, uint32_t copy_index) const {
@@ -85,9 +89,14 @@ void HomeFaults::start_write_faults(const Workload& workload, Target target) {
 }
 
 void HomeFaults::add_locations(BlockAddress block) {
-  if (target_ != Target::map) {
-    locations_.push_back(
-        {block, target_ == Target::data ? locate_page(block) : locate_table_sector(block)});
+  if (target_ == Target::data) {
+    locations_.push_back({block, locate_page(block)});
+    return;
+  }
+  if (target_ == Target::table) {
+    for (uint32_t copy_index = 0; copy_index < table_copy_count; ++copy_index) {
+      locations_.push_back({block, locate_table_sector(block, copy_index)});
+    }
     return;
   }
   // One copy of each node stays intact.

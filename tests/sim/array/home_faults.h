@@ -18,7 +18,7 @@ class HomeFaults {
   ~HomeFaults();
 
   DriveRange locate_page(BlockAddress block) const;
-  DriveRange locate_table_sector(BlockAddress block) const;
+  DriveRange locate_table_sector(BlockAddress block, uint32_t copy_index = 0) const;
   DriveRange locate_node(BlockAddress block, uint32_t level, uint32_t copy_index) const;
   std::vector<std::byte> read_range(const DriveRange& range) const;
   void corrupt_range(const DriveRange& range);

@@ -88,5 +88,27 @@ TEST(ZeroedMapRoot, KeepsDiscardsAndChecksums) {
   EXPECT_EQ(array.read_block(neighbor_block).value(), lost_contents);
 }
 
+TEST(ZeroedMapRoot, WithAZeroedChildRevivesNoDiscardedData) {
+  HomeScenario scenario;
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.write_home(tested_block));
+  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 1h;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
+  ASSERT_OK(scenario.wait_until_destaged());
+
+  scenario.a.kill();
+  scenario.b.kill();
+  array.get_enclosure().kill();
+  for (uint32_t index = 0; index < map_level_count * map_copy_count; ++index) {
+    scenario.faults.overwrite_range(
+        scenario.faults.locate_node(tested_block, index / map_copy_count, index % map_copy_count),
+        std::vector<std::byte>(sector_bytes));
+  }
+  scenario.faults.allow_loss(tested_block);
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  EXPECT_EQ(array.read_block(tested_block).value(), lost_contents);
+}
+
 }  // namespace
 }  // namespace dyad::sim

@@ -206,9 +206,9 @@ void RecordWriter::write_adjacent_records() {
     output = output.subspan(sectors.size());
     if (batch_ != nullptr) {
       // The table gets the checksum that was computed when the host's data arrived.
-      batch_->add_whole_page(descriptor.page_index, descriptor.kind == RecordKind::data
-                                                        ? descriptor.argument
-                                                        : compute_crc32c(sectors));
+      batch_->add_whole_page(
+          descriptor.page_index, sectors,
+          descriptor.kind == RecordKind::data ? descriptor.argument : compute_crc32c(sectors));
     }
   }
   ++step.write_count;

@@ -65,8 +65,8 @@ Task<bool> BadSectorDetector::run_round(StoredBlock block, uint32_t round_index)
   commands.read(get_probe_address(metadata_target_.layout, range.drive_index), probe);
   DriveStatus status = co_await commands.wait_for_commands();
   if (status == DriveStatus::ok && round_index == 0) {
-    // A read of a hole does not reach the device, so the probe needs data.
-    std::ranges::fill(probe, std::byte{0xff});
+    // A read of a hole does not reach the device, so the probe needs data. It may have a marker.
+    probe.back() = std::byte{0xff};
     commands.write(get_probe_address(metadata_target_.layout, range.drive_index), probe,
                    Durability::force_unit_access);
     status = co_await commands.wait_for_commands();

@@ -43,11 +43,11 @@ bool HomeBatch::overlaps(PageRange pages) const {
          });
 }
 
-void HomeBatch::add_whole_page(uint64_t page_index, uint32_t page_crc) {
+void HomeBatch::add_whole_page(uint64_t page_index, Bytes page, uint32_t page_crc) {
   DCHECK(!home_.is_locked({page_index, page_index + 1}));
   home_.note_change({page_index, page_index + 1});
   entries_.push_back(
-      {page_index, home_.get_metadata().get_checksums().make_entry(page_index, page_crc)});
+      {page_index, home_.get_metadata().get_checksums().make_entry(page_index, page, page_crc)});
 }
 
 PartialPage& HomeBatch::add_partial_page(uint64_t page_index) {

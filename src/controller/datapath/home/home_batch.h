@@ -29,8 +29,8 @@ class HomeBatch {
   bool has_partial_page(uint64_t page_index) const { return partial_pages_.contains(page_index); }
   bool overlaps(PageRange pages) const;
 
-  // The caller writes the page, whose CRC32C is `page_crc`, on the background connection.
-  void add_whole_page(uint64_t page_index, uint32_t page_crc);
+  // The caller writes `page`, whose CRC32C is `page_crc`, on the background connection.
+  void add_whole_page(uint64_t page_index, Bytes page, uint32_t page_crc);
   // The caller fills the result, and the commit writes it.
   PartialPage& add_partial_page(uint64_t page_index);
   void add_discard(PageRange pages);

@@ -192,6 +192,9 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
       if (home_.get_write_lists().needs_replay()) {
         return ReadOutcome::unavailable;
       }
+      if (has_entry(state) && chunk.table->has_unreadable_copy) {
+        return ReadOutcome::lost;  // The page may match that copy, so no loss is reported.
+      }
       const bool is_final = home_.get_maintenance().report_lost_page(
           page_index, get_durable_state(chunk.path, state));
       outcome = is_final && outcome != ReadOutcome::raced ? ReadOutcome::lost : ReadOutcome::raced;

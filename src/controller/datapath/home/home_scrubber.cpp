@@ -20,7 +20,7 @@ std::vector<uint64_t> list_page_indices(PageRange pages) {
 }
 
 bool needs_update(const HomePages::Page& page) {
-  return page.verdict.unverified_sectors != 0 || page.verdict.lost_sectors != 0 ||
+  return page.verdict.needs_entry() || page.verdict.lost_sectors != 0 ||
          page.state == PageState::damaged || page.is_unreadable();
 }
 
@@ -33,7 +33,7 @@ void plan_page_update(const HomePages::Page& page, const PageChecksums& checksum
     append_run(changes, {range, PageState::zero});
     return;
   }
-  if (page.verdict.unverified_sectors != 0) {
+  if (page.verdict.needs_entry()) {
     entries.push_back({page.index, checksums.make_entry(page.index, page.data, 0, lost_sectors)});
   }
   if (page.verdict.unverified_sectors != 0 || has_entry(page.state)) {
@@ -193,7 +193,7 @@ Task<DriveStatus> HomeScrubber::verify_pages(PageRange pages) {
   if (should_update) {
     AWAIT_OR_RETURN(update_pages(pages));
   }
-  co_return DriveStatus::ok;
+  co_return co_await home_.get_metadata().scrub_entries(pages);
 }
 
 Task<DriveStatus> HomeScrubber::update_locked_pages(PageRange pages) {

@@ -23,8 +23,8 @@ uint32_t HomeWriter::write(uint64_t offset_bytes, Bytes data, uint64_t tag) {
   }
   const auto job = jobs_.emplace(jobs_.end(), home_);
   for (size_t position = 0; position < data.size(); position += page_bytes) {
-    job->batch.add_whole_page((offset_bytes + position) / page_bytes,
-                              compute_crc32c(data.subspan(position, page_bytes)));
+    const Bytes page = data.subspan(position, page_bytes);
+    job->batch.add_whole_page((offset_bytes + position) / page_bytes, page, compute_crc32c(page));
   }
   job->runner.start_task(home_.get_context(), job->batch.write_through(data),
                          [this, job, tag](DriveStatus status) {

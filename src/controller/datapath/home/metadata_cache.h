@@ -13,14 +13,14 @@ namespace dyad {
 
 enum class SectorState : uint8_t {
   ready,
-  unrepaired,  // A node with one good copy. Reads may use it, and writes may not.
+  unrepaired,  // It has one good copy. Reads may use it, and writes may not.
   loading,
   failed,  // A command failed, so the image may differ from the drives.
 };
 
 struct SectorKey {
   uint64_t owner_id = 0;  // See MetadataCache::allocate_owner_id.
-  uint64_t address = 0;   // Of a node's first copy.
+  uint64_t address = 0;   // Of the first copy.
 
   bool operator==(const SectorKey&) const = default;
 };
@@ -45,9 +45,11 @@ struct MetadataSector {
   uint64_t sent_version = 0;
   uint64_t stored_version = 0;
   uint32_t command_count = 0;
-  uint32_t current_copies = 0;  // Bit i is set if copy i was read and equals the image.
+  uint32_t current_copies = 0;  // Bit i is set if copy i of a node was read and equals the image.
+  uint32_t unreadable_copies = 0;  // Bit i is set if the read of copy i failed.
+  uint32_t table_sequence = 0;     // See TableVersion.
   bool has_blank_copy = false;
-  bool has_unreadable_copy = false;
+  bool has_unreadable_copy = false;  // That is why it is `unrepaired`.
   bool is_reading = false;
 
   union {

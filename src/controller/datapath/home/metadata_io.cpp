@@ -7,6 +7,18 @@ namespace dyad {
 namespace {
 
 constexpr uint32_t all_copies = (1U << map_copy_count) - 1;
+static_assert(table_copy_count == map_copy_count);
+
+// The root and its first child are on drives 0 to 3.
+constexpr std::array<uint32_t, 4> marker_drive_indices{5, 11, 17, 23};
+
+// It begins a probe sector.
+struct RootMarker {
+  uint64_t magic = 0x544F'4F52'4441'5944;  // "DYADROOT"
+  uint64_t checksum_seed = 0;
+
+  bool operator==(const RootMarker&) const = default;
+};
 
 uint64_t make_sector_tag(MetadataSector& sector, uint32_t copy_index) {
   return std::bit_cast<uint64_t>(&sector) + copy_index;
@@ -34,6 +46,7 @@ MetadataIo::MetadataIo(HomeContext& context, const DriveTarget& target, uint32_t
       target_{.volume_id = target.volume_id, .epoch = target.epoch},
       port_(context.foreground_drives, target_, *this),
       checksum_seed_(checksum_seed),
+      checksums_(checksum_seed),
       observer_(observer),
       owner_id_(context.cache.allocate_owner_id()),
       bad_sectors_(context, target, target_) {}
@@ -44,6 +57,11 @@ MetadataIo::~MetadataIo() {
     context_.cache.unpin_sector(busy_sectors_.pop_front());
   }
   context_.wake_tasks();
+}
+
+void MetadataIo::drop_sectors() {
+  owner_id_ = context_.cache.allocate_owner_id();
+  marked_probe_address_.reset();
 }
 
 SectorPin MetadataIo::load_table_sector(uint64_t entry_address) {
@@ -58,30 +76,70 @@ SectorPin MetadataIo::load_sector(uint64_t address, std::optional<MapNodeId> nod
   }
   SectorPin sector(context_.cache, context_.cache.insert_sector({owner_id_, address}));
   sector->node_id = node_id;
-  const uint32_t copy_count = node_id ? map_copy_count : 1;
+  const uint32_t copy_count = count_copies(*sector);
   if (begin_commands(*sector, copy_count)) {
     sector->is_reading = true;
     for (uint32_t copy_index = 0; copy_index < copy_count; ++copy_index) {
-      port_.read(node_id ? get_node_address(*node_id, copy_index) : address, sector_bytes,
+      port_.read(get_copy_address(*sector, copy_index), sector_bytes,
                  make_sector_tag(*sector, copy_index));
     }
   }
   return sector;
 }
 
+uint32_t MetadataIo::count_copies(const MetadataSector& sector) const {
+  return sector.node_id || get_table_copy_address(target_.layout, data_target_.size_bytes,
+                                                  sector.key.address, 1)
+             ? map_copy_count
+             : 1;
+}
+
+uint64_t MetadataIo::get_copy_address(const MetadataSector& sector, uint32_t copy_index) const {
+  return sector.node_id ? get_node_address(*sector.node_id, copy_index)
+                        : get_table_copy_address(target_.layout, data_target_.size_bytes,
+                                                 sector.key.address, copy_index)
+                              .value();
+}
+
+bool MetadataIo::confirm_bad_copies(const MetadataSector& sector) {
+  bool are_bad = true;
+  for (uint32_t copy_index = 0; copy_index < count_copies(sector); ++copy_index) {
+    if ((sector.unreadable_copies >> copy_index & 1) != 0) {
+      are_bad &= bad_sectors_.confirm_bad_block(
+          {StoredBlock::metadata, get_copy_address(sector, copy_index)});
+    }
+  }
+  return are_bad;
+}
+
+void MetadataIo::forget_bad_copies(const MetadataSector& sector) {
+  for (uint32_t copy_index = 0; copy_index < count_copies(sector); ++copy_index) {
+    bad_sectors_.forget_block({StoredBlock::metadata, get_copy_address(sector, copy_index)});
+  }
+}
+
+TableSector MetadataIo::seal_table_sector(const MetadataSector& sector) const {
+  return checksums_.seal_sector(sector.key.address, {sector.image.table, sector.table_sequence});
+}
+
 Task<> MetadataIo::clear_bad_table_sector(uint64_t entry_address) {
-  const StoredBlock block{StoredBlock::metadata, round_down(entry_address, sector_bytes)};
-  if (!bad_sectors_.confirm_bad_block(block)) {
+  const uint64_t address = round_down(entry_address, sector_bytes);
+  if (!bad_sectors_.confirm_bad_block({StoredBlock::metadata, address})) {
     co_return;
   }
-  if (MetadataSector* cached = context_.cache.find_sector({owner_id_, block.offset_bytes})) {
-    if (cached->state != SectorState::loading) {
+  const SectorPin unreadable = load_table_sector(address);
+  co_await wait_for_loads({&unreadable, 1});
+  if (!unreadable->is_unreadable() || !confirm_bad_copies(*unreadable)) {
+    co_return;
+  }
+  if (MetadataSector* cached = context_.cache.find_sector({owner_id_, address})) {
+    if (!cached->is_reading) {
       co_return;
     }
     context_.cache.drop_sector(*cached);
   }
-  bad_sectors_.forget_block(block);
-  const SectorPin sector = create_sector(block.offset_bytes);
+  forget_bad_copies(*unreadable);
+  const SectorPin sector = create_sector(address);
   co_await store_sectors({&sector, 1});
 }
 
@@ -128,18 +186,21 @@ Task<DriveStatus> MetadataIo::store_sectors(std::span<const SectorPin> sectors) 
   co_return combine_sector_statuses(sectors);
 }
 
-Task<DriveStatus> MetadataIo::scrub_node(const SectorPin& node) {
+Task<DriveStatus> MetadataIo::scrub_sector(const SectorPin& sector) {
   CommandGroup commands(context_, context_.foreground_drives, target_);
-  for (uint32_t copy_index = 0; copy_index < map_copy_count; ++copy_index) {
-    const StoredBlock block{StoredBlock::metadata, get_node_address(*node->node_id, copy_index)};
-    const uint64_t stored_version = node->stored_version;
+  for (uint32_t copy_index = 0; copy_index < count_copies(*sector); ++copy_index) {
+    const StoredBlock block{StoredBlock::metadata, get_copy_address(*sector, copy_index)};
+    const uint64_t stored_version = sector->stored_version;
     std::array<std::byte, sector_bytes> copy{};
     commands.read(block.offset_bytes, copy);
     const DriveStatus status = co_await commands.wait_for_commands();
-    if (!node->is_indexed || node->version != stored_version) {
+    if (!sector->is_indexed || sector->version != stored_version) {
       break;  // An update has written both copies meanwhile.
     }
-    if (status == DriveStatus::ok && std::ranges::equal(copy, view_struct(node->image.node))) {
+    const auto expected = sector->node_id
+                              ? std::bit_cast<decltype(copy)>(sector->image.node)
+                              : std::bit_cast<decltype(copy)>(seal_table_sector(*sector));
+    if (status == DriveStatus::ok && copy == expected) {
       continue;
     }
     if (status != DriveStatus::ok &&
@@ -147,8 +208,30 @@ Task<DriveStatus> MetadataIo::scrub_node(const SectorPin& node) {
       co_return status;
     }
     bad_sectors_.forget_block(block);
-    co_return co_await store_sectors({&node, 1});
+    co_return co_await store_sectors({&sector, 1});
   }
+  co_return DriveStatus::ok;
+}
+
+Task<DriveStatus> MetadataIo::store_root_markers() {
+  const uint64_t probe_address = get_probe_address(target_.layout, 0);
+  if (marked_probe_address_ == probe_address) {
+    co_return DriveStatus::ok;
+  }
+  std::array<std::byte, sector_bytes> probe{};
+  const RootMarker marker{.checksum_seed = checksum_seed_};
+  std::ranges::copy(view_struct(marker), probe.begin());
+  CommandGroup commands(context_, context_.foreground_drives, target_);
+  for (const uint32_t drive_index : marker_drive_indices) {
+    commands.write(get_probe_address(target_.layout, drive_index), probe,
+                   Durability::force_unit_access);
+  }
+  // A drive that rejects its marker must not stall blocks that it does not store.
+  if (const DriveStatus status = co_await commands.wait_for_commands();
+      status != DriveStatus::ok && status != DriveStatus::media_error) {
+    co_return status;
+  }
+  marked_probe_address_ = probe_address;
   co_return DriveStatus::ok;
 }
 
@@ -171,8 +254,11 @@ void MetadataIo::write_sectors(std::span<const SectorPin> sectors) {
       write_node_copies(first);
       continue;
     }
+    const uint32_t last_copy_index = count_copies(first) - 1;
     while (count < sectors.size() && needs_write(*sectors[count]) &&
-           sectors[count]->key.address == first.key.address + count * sector_bytes) {
+           sectors[count]->key.address == first.key.address + count * sector_bytes &&
+           get_copy_address(*sectors[count], last_copy_index) ==
+               get_copy_address(first, last_copy_index) + count * sector_bytes) {
       ++count;
     }
     write_table_sectors(sectors.first(count));
@@ -180,19 +266,27 @@ void MetadataIo::write_sectors(std::span<const SectorPin> sectors) {
 }
 
 void MetadataIo::write_table_sectors(std::span<const SectorPin> sectors) {
+  MetadataSector& first = *sectors.front();
+  const uint32_t copy_count = count_copies(first);
   bool can_submit = true;
   for (const SectorPin& sector : sectors) {
-    can_submit = begin_commands(*sector, 1);
+    can_submit = begin_commands(*sector, copy_count);
   }
   if (!can_submit) {
     return;
   }
-  const MutableBytes output =
-      port_.begin_write(sectors.front()->key.address, sectors.size() * sector_bytes,
-                        Durability::force_unit_access, make_sector_tag(*sectors.front(), 0));
   for (size_t index = 0; index < sectors.size(); ++index) {
-    std::memcpy(&output[index * sector_bytes], &sectors[index]->image, sector_bytes);
+    sectors[index]->table_sequence = get_next_table_sequence(sectors[index]->table_sequence);
     sectors[index]->next_in_command = index + 1 < sectors.size() ? &*sectors[index + 1] : nullptr;
+  }
+  for (uint32_t copy_index = 0; copy_index < copy_count; ++copy_index) {
+    const MutableBytes output =
+        port_.begin_write(get_copy_address(first, copy_index), sectors.size() * sector_bytes,
+                          Durability::force_unit_access, make_sector_tag(first, copy_index));
+    for (size_t index = 0; index < sectors.size(); ++index) {
+      const TableSector sealed = seal_table_sector(*sectors[index]);
+      std::memcpy(&output[index * sector_bytes], &sealed, sector_bytes);
+    }
   }
 }
 
@@ -231,24 +325,41 @@ void MetadataIo::fail_sector(MetadataSector& sector, SectorState state) {
 void MetadataIo::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
   const uint32_t copy_index = tag % map_copy_count;
   auto* next = std::bit_cast<MetadataSector*>(tag - copy_index);
-  if (next->is_reading && status == DriveStatus::ok) {
-    receive_copy(*next, copy_index, data);
+  if (next->is_reading) {
+    const bool is_ok = status == DriveStatus::ok;
+    next->unreadable_copies |= is_ok ? 0 : 1U << copy_index;
+    if (!next->node_id) {
+      receive_table_copy(*next, copy_index, is_ok ? data : Bytes());
+    } else if (is_ok) {
+      receive_copy(*next, copy_index, data);
+    }
   }
   while (next != nullptr) {
     MetadataSector& sector = *next;
-    next = std::exchange(sector.next_in_command, nullptr);
+    next = sector.next_in_command;
     sector.status = combine_statuses(sector.status, status);
     if (--sector.command_count == 0) {
+      sector.next_in_command = nullptr;
       end_commands(sector);
     }
   }
 }
 
-void MetadataIo::receive_copy(MetadataSector& sector, uint32_t copy_index, Bytes data) const {
-  if (!sector.node_id) {
-    sector.image.table = *take_struct<TableSector>(data);
+// `data` is empty if the copy is unreadable. The image keeps one copy until the other arrives.
+void MetadataIo::receive_table_copy(MetadataSector& sector, uint32_t copy_index, Bytes data) const {
+  const TableSector copy = take_struct<TableSector>(data).value_or(TableSector());
+  if (sector.command_count > 1) {
+    sector.image.table = copy;
     return;
   }
+  TableCopies copies{sector.image.table, sector.image.table};
+  copies[copy_index] = copy;
+  const TableVersion merged = checksums_.merge_copies(sector.key.address, copies);
+  sector.image.table = merged.sector;
+  sector.table_sequence = merged.sequence;
+}
+
+void MetadataIo::receive_copy(MetadataSector& sector, uint32_t copy_index, Bytes data) const {
   sector.has_blank_copy |=
       std::ranges::all_of(data, [](std::byte value) { return value == std::byte{0}; });
   const MapNode node = *take_struct<MapNode>(data);
@@ -278,6 +389,8 @@ void MetadataIo::end_commands(MetadataSector& sector) {
     fail_sector(sector, SectorState::failed);
   } else if (was_reading && sector.node_id && is_outcome_known) {
     finish_node_read(sector);
+  } else if (was_reading && sector.status == DriveStatus::media_error) {
+    finish_table_read(sector);
   } else if (sector.status == DriveStatus::ok) {
     sector.state = SectorState::ready;
     sector.stored_version = sector.sent_version;
@@ -289,6 +402,22 @@ void MetadataIo::end_commands(MetadataSector& sector) {
   }
   if (was_loading && sector.state != SectorState::loading) {
     observer_.on_sector_loaded();
+  }
+}
+
+// A copy is unreadable, and may be the newer one.
+void MetadataIo::finish_table_read(MetadataSector& sector) {
+  const bool are_bad = confirm_bad_copies(sector);
+  if ((sector.unreadable_copies & 1) != 0 && sector.table_sequence == 0) {
+    fail_sector(sector, SectorState::failed);
+  } else if (!are_bad) {
+    sector.has_unreadable_copy = true;
+    fail_sector(sector, SectorState::unrepaired);
+  } else {
+    forget_bad_copies(sector);
+    sector.status = DriveStatus::ok;
+    const SectorPin pin(context_.cache, sector);
+    write_table_sectors({&pin, 1});
   }
 }
 
@@ -317,8 +446,8 @@ void MetadataIo::finish_node_read(MetadataSector& sector) {
   }
 }
 
-// A blank root has never been written, or has been destroyed. Its children tell which: each is
-// written before the root, and also when its states become uniform.
+// A blank root has never been written, or has been destroyed. Its children have its contents: each
+// is written before the root, and also when its states become uniform.
 Task<DriveStatus> MetadataIo::rebuild_root(SectorPin root) {
   const uint32_t last_slot = map_root.get_slot((data_target_.size_bytes - 1) / page_bytes);
   std::vector<SectorPin> children;
@@ -326,6 +455,8 @@ Task<DriveStatus> MetadataIo::rebuild_root(SectorPin root) {
     drop_node(map_root.get_child(slot));  // A failed update may have left an unwritten image.
     children.push_back(load_node(map_root.get_child(slot)));
   }
+  PageState childless_state = PageState::unknown;
+  root->status = co_await load_childless_state(childless_state);
   co_await wait_for_loads(children);
 
   root->image.node = {};
@@ -338,6 +469,8 @@ Task<DriveStatus> MetadataIo::rebuild_root(SectorPin root) {
       root->image.node.set_state(slot, PageState::mixed);
       root->status = combine_statuses(
           root->status, child.state == SectorState::failed ? child.status : DriveStatus::ok);
+    } else {
+      root->image.node.set_state(slot, childless_state);
     }
   }
   if (root->status == DriveStatus::ok) {
@@ -348,17 +481,33 @@ Task<DriveStatus> MetadataIo::rebuild_root(SectorPin root) {
   co_return root->status;
 }
 
+// If the root was destroyed, a blank child may have been destroyed too.
+Task<DriveStatus> MetadataIo::load_childless_state(PageState& state) {
+  std::array<std::array<std::byte, sector_bytes>, marker_drive_indices.size()> probes{};
+  CommandGroup commands(context_, context_.foreground_drives, target_);
+  for (size_t index = 0; index < probes.size(); ++index) {
+    commands.read(get_probe_address(target_.layout, marker_drive_indices[index]), probes[index]);
+  }
+  const DriveStatus status = co_await commands.wait_for_commands();
+  const bool is_marked = std::ranges::any_of(probes, [this](Bytes probe) {
+    return take_struct<RootMarker>(probe) == RootMarker{.checksum_seed = checksum_seed_};
+  });
+  if (is_marked) {
+    log_error("volume {}: both copies of the map's root are destroyed", target_.volume_id);
+  }
+  state = is_marked ? PageState::unknown : observer_.get_initial_state();
+  // A failed drive must not make a new volume unreadable.
+  co_return status == DriveStatus::media_error ? DriveStatus::ok : status;
+}
+
 // One copy is valid. If the other is unreadable, it may be the newer one.
 void MetadataIo::repair_node(MetadataSector& sector) {
-  const StoredBlock other_copy{
-      StoredBlock::metadata,
-      get_node_address(*sector.node_id, std::countr_one(sector.current_copies))};
-  if (sector.status != DriveStatus::ok && !bad_sectors_.confirm_bad_block(other_copy)) {
+  if (!confirm_bad_copies(sector)) {
     sector.has_unreadable_copy = true;
     fail_sector(sector, SectorState::unrepaired);
     return;
   }
-  bad_sectors_.forget_block(other_copy);
+  forget_bad_copies(sector);
   sector.status = DriveStatus::ok;
   write_node_copies(sector);
 }

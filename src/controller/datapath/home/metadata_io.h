@@ -19,6 +19,7 @@ class MetadataObserver {
 //
 // - A sector has one read or one FUA write in flight. A change in the meantime is written next.
 // - A node is `ready` only once both copies on the drives equal its image.
+// - A table sector is the merge of its copies, and a change is durable once both have it.
 // - A sector whose command fails is dropped, so that its next user reads the drives again.
 // - A sector that a drive fails to read is overwritten only once it is known to be bad.
 class MetadataIo : private DriveCompletionHandler {
@@ -33,7 +34,8 @@ class MetadataIo : private DriveCompletionHandler {
     return busy_sectors_.empty() && !bad_sectors_.is_testing() && !root_runner_.is_running();
   }
   BadSectorDetector& get_bad_sectors() { return bad_sectors_; }
-  void drop_sectors() { owner_id_ = context_.cache.allocate_owner_id(); }
+  const PageChecksums& get_checksums() const { return checksums_; }
+  void drop_sectors();
 
   // These two start a read if the sector is not cached.
   SectorPin load_table_sector(uint64_t entry_address);
@@ -44,16 +46,26 @@ class MetadataIo : private DriveCompletionHandler {
   Task<DriveStatus> wait_for_loads(std::span<const SectorPin> sectors);
   // Makes the present images durable. Adjacent table sectors share one command.
   Task<DriveStatus> store_sectors(std::span<const SectorPin> sectors);
-  // Call it after a read of the table sector has failed. If the sector is bad, it is overwritten
-  // with entries that match no page, so that the caller's next attempt can read it.
+  // Call it after a read of the table sector has failed. If it has no good copy and each
+  // unreadable one is bad, it is overwritten with entries that match no page, so that the caller's
+  // next attempt can read it.
   Task<> clear_bad_table_sector(uint64_t entry_address);
-  // Reads both copies of a loaded node, and stores it again if one is wrong or bad.
-  Task<DriveStatus> scrub_node(const SectorPin& node);
+  // Reads both copies of a loaded sector, and stores it again if one is wrong or bad.
+  Task<DriveStatus> scrub_sector(const SectorPin& sector);
+  // Call it once the map's root is durable. A marker in the probe sector of several other drives
+  // then shows that a blank root was destroyed. It writes them once, and after the extents grow.
+  Task<DriveStatus> store_root_markers();
 
   void check_invariants() const;
 
  private:
   SectorPin load_sector(uint64_t address, std::optional<MapNodeId> node_id);
+  uint32_t count_copies(const MetadataSector& sector) const;
+  uint64_t get_copy_address(const MetadataSector& sector, uint32_t copy_index) const;
+  // Returns whether every unreadable copy is known to be bad, and starts to test the others.
+  bool confirm_bad_copies(const MetadataSector& sector);
+  void forget_bad_copies(const MetadataSector& sector);
+  TableSector seal_table_sector(const MetadataSector& sector) const;
   SectorPin create_sector(uint64_t address);
   void drop_node(MapNodeId id);
   void write_sectors(std::span<const SectorPin> sectors);
@@ -65,18 +77,24 @@ class MetadataIo : private DriveCompletionHandler {
 
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
   void receive_copy(MetadataSector& sector, uint32_t copy_index, Bytes data) const;
+  void receive_table_copy(MetadataSector& sector, uint32_t copy_index, Bytes data) const;
   void end_commands(MetadataSector& sector);
+  void finish_table_read(MetadataSector& sector);
   void finish_node_read(MetadataSector& sector);
   void repair_node(MetadataSector& sector);
   Task<DriveStatus> rebuild_root(SectorPin root);
+  // Sets `state` to that of the pages for which a blank root has no child.
+  Task<DriveStatus> load_childless_state(PageState& state);
 
   HomeContext& context_;
   const DriveTarget& data_target_;
   DriveTarget target_;  // Its layout has the metadata extents.
   DrivePort port_;
   const uint32_t checksum_seed_;
+  const PageChecksums checksums_;
   MetadataObserver& observer_;
   uint64_t owner_id_;
+  std::optional<uint64_t> marked_probe_address_;  // Of drive 0, at the last store_root_markers.
   IntrusiveList<MetadataSector, std::identity> busy_sectors_;  // Each is pinned.
   BadSectorDetector bad_sectors_;
   TaskRunner root_runner_;  // Of rebuild_root.

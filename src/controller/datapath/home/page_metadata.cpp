@@ -74,7 +74,6 @@ PageMetadata::PageMetadata(HomeContext& context, const DriveTarget& target, uint
     : context_(context),
       target_(target),
       observer_(observer),
-      checksums_(checksum_seed),
       io_(context, target, checksum_seed, observer) {}
 
 PageVerdict PageMetadata::verify_page(uint64_t page_index, PageState state, const SectorPin& table,
@@ -91,9 +90,10 @@ PageVerdict PageMetadata::verify_page(uint64_t page_index, PageState state, cons
     return {.lost_sectors = all_sectors};
   }
   const PageEntry entry = table->image.table.get_entry(get_entry_address(page_index));
-  const SectorMask lost_sectors = checksums_.find_lost_sectors(page_index, page, entry);
-  return {.unverified_sectors = entry.unverified_sectors & all_sectors & ~lost_sectors,
-          .lost_sectors = lost_sectors};
+  const SectorMask lost_sectors = get_checksums().find_lost_sectors(page_index, page, entry);
+  return {.unverified_sectors = entry.unverified_sectors & ~lost_sectors,
+          .lost_sectors = lost_sectors,
+          .lacks_digest = !entry.has_digest() && lost_sectors != all_sectors};
 }
 
 bool PageMetadata::can_start_slice() const {
@@ -125,12 +125,27 @@ Task<DriveStatus> PageMetadata::scrub_path(uint64_t page_index) {
     if (is_unwritten_root(*node) && node->image.node.summarize_states() != PageState::mixed) {
       co_return DriveStatus::ok;
     }
-    status = combine_statuses(status, co_await io_.scrub_node(node));
+    status = combine_statuses(status, co_await io_.scrub_sector(node));
+    if (id.is_root() && status == DriveStatus::ok) {
+      status = co_await io_.store_root_markers();
+    }
     if (!node->is_indexed ||
         node->image.node.get_state(id.get_slot(page_index)) != PageState::mixed) {
       co_return status;
     }
   }
+}
+
+Task<DriveStatus> PageMetadata::scrub_entries(PageRange pages) {
+  const SectorPin first = io_.load_table_sector(get_entry_address(pages.first));
+  const SectorPin last = io_.load_table_sector(get_entry_address(pages.end - 1));
+  AWAIT_OR_RETURN(io_.wait_for_loads({&first, 1}));
+  AWAIT_OR_RETURN(io_.scrub_sector(first));
+  AWAIT_OR_RETURN(io_.wait_for_loads({&last, 1}));
+  if (last->key != first->key) {
+    AWAIT_OR_RETURN(io_.scrub_sector(last));
+  }
+  co_return DriveStatus::ok;
 }
 
 Task<DriveStatus> PageMetadata::store_states(std::span<const StateRun> changes) {
@@ -178,7 +193,7 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
     }
     AWAIT_OR_RETURN(io_.store_sectors(changed_nodes));
   }
-  co_return DriveStatus::ok;
+  co_return co_await io_.store_root_markers();
 }
 
 Task<DriveStatus> PageMetadata::store_entries(std::span<EntryUpdate> updates) {

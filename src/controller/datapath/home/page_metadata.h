@@ -36,6 +36,9 @@ class MapPath {
 struct PageVerdict {
   SectorMask unverified_sectors = 0;
   SectorMask lost_sectors = 0;
+  bool lacks_digest = false;  // The page matches an entry of earlier firmware.
+
+  bool needs_entry() const { return unverified_sectors != 0 || lacks_digest; }
 };
 
 struct EntryUpdate {
@@ -52,7 +55,7 @@ class PageMetadata {
                MetadataObserver& observer);
 
   MetadataIo& get_io() { return io_; }
-  const PageChecksums& get_checksums() const { return checksums_; }
+  const PageChecksums& get_checksums() const { return io_.get_checksums(); }
   uint64_t get_entry_address(uint64_t page_index) const {
     return dyad::get_entry_address(target_.layout, page_index);
   }
@@ -68,6 +71,8 @@ class PageMetadata {
                               size_t max_run_count = 128);
   // Repairs the stored copies of the nodes on the path to a page.
   Task<DriveStatus> scrub_path(uint64_t page_index);
+  // Repairs those of the table sectors of at most pages_per_stripe_unit pages.
+  Task<DriveStatus> scrub_entries(PageRange pages);
   // `changes` are disjoint and ascending.
   Task<DriveStatus> store_states(std::span<const StateRun> changes);
   // These two reorder `updates`, which has each page at most once.
@@ -85,7 +90,6 @@ class PageMetadata {
   HomeContext& context_;
   const DriveTarget& target_;
   MetadataObserver& observer_;
-  const PageChecksums checksums_;
   MetadataIo io_;
   bool is_updating_map_ = false;
 };

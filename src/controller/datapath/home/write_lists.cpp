@@ -158,7 +158,8 @@ Task<DriveStatus> WriteLists::adopt_pages(const std::map<uint64_t, uint32_t>& cr
                compute_crc32c(page.data) == crc) {
       // The interrupted batch may not have flushed it.
       commands.write(page.index * page_bytes, page.data, Durability::force_unit_access);
-      entries.push_back({page.index, metadata.get_checksums().make_entry(page.index, crc)});
+      entries.push_back(
+          {page.index, metadata.get_checksums().make_entry(page.index, page.data, crc)});
     }
   }
   AWAIT_OR_RETURN(commands.wait_for_commands());

@@ -56,6 +56,29 @@ TEST(MetadataLayout, TakesUnderAQuarterPercentOfALargeVolume) {
   EXPECT_LT(get_required_metadata_bytes(tib) * drive_count, tib / 400);
 }
 
+TEST(MetadataLayout, SecondTableCopiesShareNoAddressWithFirstOnesAndNoDriveWithTheirData) {
+  const VolumeLayout layout{.journal_record_capacity = 3 * journal_capacity_granularity};
+  for (const uint64_t size_bytes : {mib, 1344 * mib - stripe_unit_bytes, 1344 * mib, 7 * gib}) {
+    const uint64_t length_bytes = get_redundant_metadata_bytes(size_bytes);
+    const VolumeLayout metadata{.extents = {{0, length_bytes}}};
+    std::map<uint64_t, uint64_t> first_addresses;
+    for (uint64_t page_index = 0; page_index < size_bytes / page_bytes; page_index += 15) {
+      const uint64_t first = round_down(get_entry_address(layout, page_index), sector_bytes);
+      const uint64_t second = get_table_copy_address(metadata, size_bytes, first, 1).value();
+      ASSERT_LT(second, length_bytes * drive_count);
+      ASSERT_GE(second % stripe_unit_bytes, 64 * sector_bytes);  // Nodes precede it.
+      ASSERT_NE(get_drive_index(second), get_drive_index(first));
+      ASSERT_NE(get_drive_index(second),
+                get_drive_index(layout.get_home_address(page_index * page_bytes)));
+      ASSERT_EQ(first_addresses.emplace(first, first).first->second, first);
+      ASSERT_EQ(first_addresses.emplace(second, first).first->second, first);
+    }
+    const VolumeLayout smaller{.extents = {{0, length_bytes - stripe_unit_bytes}}};
+    EXPECT_EQ(get_table_copy_address(smaller, size_bytes, get_entry_address(layout, 0), 1),
+              std::nullopt);
+  }
+}
+
 class ChecksumTable : public testing::Test {
  protected:
   ChecksumTable() {
@@ -63,12 +86,39 @@ class ChecksumTable : public testing::Test {
     std::ranges::generate(page, [&] { return static_cast<std::byte>(random()); });
   }
 
+  // Follows the first firmware of format level 3, whose two masks have 16 bits.
+  PageEntry make_legacy_entry(uint64_t page_index, uint32_t masks = 0) const {
+    const std::array<uint64_t, 2> binding{page_index, masks};
+    return std::bit_cast<PageEntry>(
+        uint64_t{masks} << 32 |
+        (compute_crc32c(page) ^ compute_crc32c(view_struct(binding), checksum_seed)));
+  }
+
+  // Changes the page, and returns a sector in which every entry matches it.
+  TableVersion make_version(uint32_t sequence) {
+    std::memcpy(page.data(), &sequence, sizeof(sequence));
+    TableVersion version{.sequence = sequence};
+    for (size_t index = 0; index < pages_per_stripe_unit; ++index) {
+      version.sector.entries[index] = checksums.make_entry(index, page, 0, 0);
+    }
+    return version;
+  }
+
+  TableSector seal_version(const TableVersion& version) const {
+    return checksums.seal_sector(sector_address, version);
+  }
+
+  auto merge_entries(const TableSector& first, const TableSector& second) const {
+    return checksums.merge_copies(sector_address, {first, second}).sector.entries;
+  }
+
+  static constexpr uint64_t sector_address = 100 * sector_bytes;
   const PageChecksums checksums{checksum_seed};
   PageBuffer page{};
 };
 
 TEST_F(ChecksumTable, RecordsCrcGivesTheSameEntryAsItsData) {
-  const PageEntry entry = checksums.make_entry(7, compute_crc32c(page));
+  const PageEntry entry = checksums.make_entry(7, page, compute_crc32c(page));
   EXPECT_EQ(entry, checksums.make_entry(7, page, 0, 0));
   EXPECT_EQ(checksums.find_lost_sectors(7, page, entry), 0);
 }
@@ -104,6 +154,64 @@ TEST_F(ChecksumTable, EveryBitFlipInAnEntryIsDetected) {
         checksums.find_lost_sectors(7, page, std::bit_cast<PageEntry>(entry ^ uint64_t{1} << bit)),
         all_sectors);
   }
+}
+
+TEST_F(ChecksumTable, VersionsThatEndInTheirOwnCrc32cMatchOnlyTheirOwnEntries) {
+  const auto write_version = [&](uint32_t version) {
+    constexpr size_t covered_bytes = page_bytes - sizeof(uint32_t);
+    std::memcpy(page.data(), &version, sizeof(version));
+    const uint32_t crc = compute_crc32c(Bytes(page).first(covered_bytes));
+    std::memcpy(&page[covered_bytes], &crc, sizeof(crc));
+    return compute_crc32c(page);
+  };
+  const uint32_t page_crc = write_version(0);
+  const PageEntry entry = checksums.make_entry(7, page, page_crc);
+  for (uint32_t version = 1; version <= 100; ++version) {
+    ASSERT_EQ(write_version(version), page_crc);
+    ASSERT_EQ(checksums.find_lost_sectors(7, page, entry), all_sectors);
+  }
+}
+
+TEST_F(ChecksumTable, EarlierFirmwareAcceptsEverySealedEntry) {
+  const TableSector stored = seal_version(make_version(5));
+  for (size_t index = 0; index < pages_per_stripe_unit; ++index) {
+    const auto masks = static_cast<uint32_t>(std::bit_cast<uint64_t>(stored.entries[index]) >> 32);
+    EXPECT_EQ(masks & (all_sectors << 16 | all_sectors), 0);
+    EXPECT_EQ(stored.entries[index], make_legacy_entry(index, masks));
+  }
+}
+
+TEST_F(ChecksumTable, NewerCopyCountsEvenWhenTheSequenceWrapsAround) {
+  for (const uint32_t sequence : {1U, UINT32_MAX}) {
+    const TableSector older = seal_version(make_version(sequence));
+    const TableVersion newer = make_version(get_next_table_sequence(sequence));
+    EXPECT_EQ(merge_entries(older, seal_version(newer)), newer.sector.entries);
+    EXPECT_EQ(merge_entries(seal_version(newer), older), newer.sector.entries);
+  }
+}
+
+TEST_F(ChecksumTable, BlankFlippedOrMisdirectedCopyIsIgnored) {
+  const TableSector misdirected = checksums.seal_sector(0, make_version(9));
+  const TableVersion version = make_version(5);
+  const TableSector intact = seal_version(version);
+  TableSector flipped = intact;
+  flipped.entries[3].checksum ^= 1;
+  for (const TableSector& damaged : {TableSector(), flipped, misdirected}) {
+    EXPECT_EQ(merge_entries(damaged, intact), version.sector.entries);
+    EXPECT_EQ(merge_entries(intact, damaged), version.sector.entries);
+  }
+}
+
+TEST_F(ChecksumTable, EntryOfEarlierFirmwareOverridesTheSecondCopy) {
+  TableVersion version = make_version(5);
+  const TableSector second = seal_version(version);
+  TableSector first = second;
+  page.fill(std::byte{1});
+  first.entries[3] = version.sector.entries[3] = make_legacy_entry(3);
+
+  EXPECT_EQ(merge_entries(first, second), version.sector.entries);
+  EXPECT_EQ(merge_entries(first, {}), version.sector.entries);
+  EXPECT_EQ(checksums.find_lost_sectors(3, page, first.entries[3]), 0);
 }
 
 TEST(MapNodeFormat, IsValidOnlyUnchangedAndAtItsOwnAddress) {
