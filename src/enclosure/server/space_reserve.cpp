@@ -57,7 +57,7 @@ FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint n
       ::unlinkat(directory_.get(), size_file_name, 0);
     }
     file_.reset();
-    allocated_bytes_ = 0;
+    allocated_bytes_ = released_bytes_ = 0;
     is_exhausted_ = false;
   } else if (allocated_bytes_ == 0) {
     const uint64_t required_bytes = std::max(reserve_bytes, is_exhausted_ ? released_bytes_ : 0);
@@ -77,6 +77,10 @@ FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint n
              allocated_bytes_ < full_bytes && free_bytes + allocated_bytes_ >= 2 * full_bytes) {
     allocate_file(full_bytes);
   }
+  if (allocated_bytes_ > 0 && allocated_bytes_ != released_bytes_) {
+    released_bytes_ = allocated_bytes_;
+    store_reserve_size(directory_, allocated_bytes_);
+  }
   return {.free_bytes = free_bytes,
           .total_bytes = statistics.f_blocks * statistics.f_frsize,
           .is_exhausted = is_exhausted_};
@@ -86,7 +90,6 @@ void SpaceReserve::allocate_file(uint64_t reserve_bytes) {
   file_.reset(::openat(directory_.get(), reserve_file_name, O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (::fallocate(file_.get(), 0, 0, static_cast<off_t>(reserve_bytes)) == 0) {
     allocated_bytes_ = reserve_bytes;
-    store_reserve_size(directory_, reserve_bytes);
   } else if (allocated_bytes_ == 0) {
     // With enough free space, the file system or a quota does not allow a reserve.
     file_.reset();
@@ -100,7 +103,7 @@ void SpaceReserve::allocate_file(uint64_t reserve_bytes) {
 
 void SpaceReserve::free_file() {
   if (::ftruncate(file_.get(), 0) == 0) {
-    released_bytes_ = std::exchange(allocated_bytes_, 0);
+    allocated_bytes_ = 0;
   }
 }
 
