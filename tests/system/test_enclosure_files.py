@@ -24,6 +24,11 @@ def wait_for_refusal(lab, cause):
     assert status["state"] == "offline"
 
 
+def accept_data_loss(lab):
+    config_path = lab.directory / "enclosure.toml"
+    run_program(DYAD.with_name("dyad-enclosure"), "--config", config_path, "--accept-data-loss")
+
+
 def has_warning(status, code):
     return any(warning["code"] == code for warning in status["warnings"])
 
@@ -59,8 +64,7 @@ def test_accepted_old_store_reuses_no_identifier(lab):
     lab.stop()
 
     store_path.write_bytes(old_store)
-    config_path = lab.directory / "enclosure.toml"
-    run_program(DYAD.with_name("dyad-enclosure"), "--config", config_path, "--accept-data-loss")
+    accept_data_loss(lab)
     lab.inject_fault("battery-failure", "both")
     lab.start()
     new_volume = create_volume("new")
@@ -93,14 +97,51 @@ def test_repeated_resize_after_an_accepted_old_store_adds_zeros(lab):
     write_and_stop("forgotten", "rw=write bs=128k offset=2m")
 
     store_path.write_bytes(old_store)
-    config_path = lab.directory / "enclosure.toml"
-    run_program(DYAD.with_name("dyad-enclosure"), "--config", config_path, "--accept-data-loss")
+    accept_data_loss(lab)
     lab.inject_fault("battery-failure", "both")
     for node in ("enclosure", "both"):
         lab.inject_fault("restart", node)
     wait_until(recover_volume, "the recovery of vol1")
     lab.run_command("volume", "resize", "vol1", "--size=16MiB")
     verify_data(lab, history)
+
+
+def test_accepted_old_store_revives_no_volume_whose_extents_were_reused(lab):
+    lab.create(**ARRAY_OPTIONS, format_level=2)
+    lab.run_command("volume", "create", "deleted", "--size=1MiB")
+    lab.stop()
+    store_path = next(lab.directory.rglob("reservations.mdb"))
+    old_store = store_path.read_bytes()
+    lab.start()
+    lab.run_command("volume", "delete", "deleted", "--force")
+    lab.run_command("volume", "create", "successor", "--size=1MiB")
+    lab.stop()
+
+    store_path.write_bytes(old_store)
+    lab.inject_fault("battery-failure", "both")
+    result = lab.inject_fault("restart", "enclosure", check=False)
+    assert "lacks the deletion of volume_id=2" in result.stderr
+    accept_data_loss(lab)
+    for node in ("enclosure", "both"):
+        lab.inject_fault("restart", node)
+    status = lab.wait_for_status(lambda status: status.get("volumes"), "the volumes")
+    assert [volume["name"] for volume in status["volumes"]] == ["vol1"]
+
+
+@pytest.mark.parametrize("losses", [[(0, 1, 2, 3)], [(0, 1), (2, 3)]], ids=["at-once", "in-turn"])
+def test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes(lab, losses):
+    lab.create(**ARRAY_OPTIONS)
+    lab.run_job("write", "rw=write bs=128k", HOST_FLAG)
+    lab.wait_for_status(lambda status: status["dirty_bytes"] == 0, "a clean cache")
+    lab.stop()
+    for drive_indexes in losses:
+        for drive_index in drive_indexes:
+            next(lab.directory.rglob(f"drive-{drive_index:02}.img")).unlink()
+        accept_data_loss(lab)
+    lab.start()
+    command, _ = lab.write_job("read", "rw=read bs=128k")
+    assert run_program(*command, HOST_FLAG, check=False).returncode != 0
+    lab.wait_for_status(lambda status: has_warning(status, "blocks_lost"), "lost blocks")
 
 
 def test_old_copy_is_refused_without_a_later_transaction_or_checkpoint(lab):

@@ -18,9 +18,28 @@ constexpr uint64_t device_area_bytes = mib;
 struct DeviceSignature {
   std::array<char, 8> magic{'D', 'Y', 'A', 'D', 'D', 'E', 'V', '1'};
   uint64_t enclosure_id = 0;
+  uint64_t is_formatting = 0;  // While it is 1, the drives have never been used.
 
   bool operator==(const DeviceSignature&) const = default;
 };
+
+Status write_signature(const Medium& device, const DeviceSignature& signature) {
+  AlignedPage page{};
+  std::memcpy(page.bytes.data(), &signature, sizeof(signature));
+  if (::pwrite(device.file.get(), &page, sizeof(page), 0) != sizeof(page) ||
+      ::fdatasync(device.file.get()) != 0) {
+    return make_errno_error("cannot write " + device.path);
+  }
+  return {};
+}
+
+bool is_formatting_interrupted(const Medium& device, uint64_t enclosure_id) {
+  AlignedPage page{};
+  Bytes input = page.bytes;
+  return ::pread(device.file.get(), &page, sizeof(page), 0) == sizeof(page) &&
+         *take_struct<DeviceSignature>(input) ==
+             DeviceSignature{.enclosure_id = enclosure_id, .is_formatting = 1};
+}
 
 uint64_t get_device_bytes(const Medium& device) {
   return round_down(std::max<off_t>(::lseek(device.file.get(), 0, SEEK_END), 0),
@@ -42,8 +61,8 @@ Status check_device_blank(const Medium& device, std::optional<uint64_t> enclosur
     }
     Bytes input = area;
     const DeviceSignature signature = *take_struct<DeviceSignature>(input);
-    if (offset == 0 && enclosure_id &&
-        signature == DeviceSignature{.enclosure_id = *enclosure_id}) {
+    if (offset == 0 && signature.magic == DeviceSignature().magic &&
+        signature.enclosure_id == enclosure_id) {
       return {};
     }
     if (std::ranges::any_of(area, [](std::byte value) { return value != std::byte{0}; })) {
@@ -98,50 +117,55 @@ Status BlockDevices::check_blank(uint64_t enclosure_id) const {
 
 Status BlockDevices::format(const MediaIdentity& identity) const {
   for (size_t device_index = 0; device_index < devices_.size(); ++device_index) {
-    RETURN_IF_ERROR(format_device(device_index, identity));
+    RETURN_IF_ERROR(format_device(device_index, identity, {}));
   }
   return {};
 }
 
-Status BlockDevices::format_blank_devices(const MediaIdentity& identity) const {
+Status BlockDevices::format_blank_devices(const MediaIdentity& identity,
+                                          std::span<const DriveRange> invalid_sectors) const {
   for (size_t device_index = 0; device_index < devices_.size(); ++device_index) {
-    if (check_device_blank(*devices_[device_index], std::nullopt).ok()) {
-      RETURN_IF_ERROR(format_device(device_index, identity));
+    const Medium& device = *devices_[device_index];
+    if (is_formatting_interrupted(device, identity.enclosure_id) ||
+        check_device_blank(device, std::nullopt).ok()) {
+      RETURN_IF_ERROR(format_device(device_index, identity, invalid_sectors));
     }
   }
   return {};
 }
 
-Status BlockDevices::format_device(size_t device_index, const MediaIdentity& identity) const {
+Status BlockDevices::format_device(size_t device_index, const MediaIdentity& identity,
+                                   std::span<const DriveRange> invalid_sectors) const {
   const std::shared_ptr<Medium>& device = devices_[device_index];
   const uint64_t end_offset = get_drive_offset(identity, get_drives_per_device());
   if (get_device_bytes(*device) < end_offset) {
     return make_input_error("{} has {} bytes, expected at least {}", device->path,
                             get_device_bytes(*device), end_offset);
   }
-  const DeviceSignature signature{.enclosure_id = identity.enclosure_id};
-  AlignedPage page{};
-  std::memcpy(page.bytes.data(), &signature, sizeof(signature));
-  if (::pwrite(device->file.get(), &page, sizeof(page), 0) != sizeof(page) ||
-      ::fdatasync(device->file.get()) != 0) {
-    return make_errno_error("cannot write " + device->path);
-  }
+  RETURN_IF_ERROR(
+      write_signature(*device, {.enclosure_id = identity.enclosure_id, .is_formatting = 1}));
   log_info("zeroing {} bytes of {}", end_offset, device->path);
   RETURN_IF_ERROR(zero_blocks(*device, device_area_bytes, end_offset - device_area_bytes));
   for (size_t drive_index = device_index; drive_index < drive_count;
        drive_index += devices_.size()) {
-    RETURN_IF_ERROR(DriveFile::format(device,
-                                      get_drive_offset(identity, drive_index / devices_.size()),
-                                      identity, static_cast<uint32_t>(drive_index)));
+    RETURN_IF_ERROR(
+        DriveFile::format(device, get_drive_offset(identity, drive_index / devices_.size()),
+                          identity, static_cast<uint32_t>(drive_index), invalid_sectors));
   }
-  return {};
+  return write_signature(*device, {.enclosure_id = identity.enclosure_id});
 }
 
 StatusOr<std::unique_ptr<DriveFile>> BlockDevices::open_drive(const MediaIdentity& identity,
                                                               uint32_t drive_index) const {
-  return DriveFile::open(devices_[drive_index % devices_.size()],
-                         get_drive_offset(identity, drive_index / devices_.size()), identity,
-                         drive_index);
+  const std::shared_ptr<Medium>& device = devices_[drive_index % devices_.size()];
+  if (is_formatting_interrupted(*device, identity.enclosure_id)) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the formatting of {} was interrupted: repeat 'dyad-enclosure --accept-data-loss'",
+        device->path);
+  }
+  return DriveFile::open(device, get_drive_offset(identity, drive_index / devices_.size()),
+                         identity, drive_index);
 }
 
 }  // namespace dyad::enclosure

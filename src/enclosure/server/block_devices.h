@@ -19,14 +19,17 @@ class BlockDevices {
   Status check_blank(uint64_t enclosure_id) const;
   // Zeroes the drives, and writes the signatures and labels.
   Status format(const MediaIdentity& identity) const;
-  // Does that only for the devices that have no signature and are blank.
-  Status format_blank_devices(const MediaIdentity& identity) const;
+  // Does that only for the devices that are blank, or whose formatting was interrupted. See
+  // DriveFile::format for `invalid_sectors`.
+  Status format_blank_devices(const MediaIdentity& identity,
+                              std::span<const DriveRange> invalid_sectors) const;
 
   StatusOr<std::unique_ptr<DriveFile>> open_drive(const MediaIdentity& identity,
                                                   uint32_t drive_index) const;
 
  private:
-  Status format_device(size_t device_index, const MediaIdentity& identity) const;
+  Status format_device(size_t device_index, const MediaIdentity& identity,
+                       std::span<const DriveRange> invalid_sectors) const;
   uint64_t get_drives_per_device() const { return divide_round_up(drive_count, devices_.size()); }
 
   std::vector<std::shared_ptr<Medium>> devices_;

@@ -6,12 +6,16 @@
 
 #include "common/base/file_tree.h"
 #include "common/base/log.h"
+#include "common/config/volume_edits.h"
+#include "common/format/metadata_layout.h"
 #include "enclosure/server/block_devices.h"
+#include "enclosure/server/deleted_volumes.h"
 #include "enclosure/server/drive_labels.h"
 #include "enclosure/server/file_drives.h"
 #include "enclosure/server/forgotten_identifiers.h"
 #include "enclosure/server/forgotten_ranges.h"
 #include "enclosure/server/lmdb_store.h"
+#include "enclosure/server/system_volume.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -114,17 +118,49 @@ StatusOr<FileDescriptor> lock_formatted_directory(const MediaSpec& spec) {
   return lock_file(spec.directory + "/lock");
 }
 
+// Returns the sectors with the copies of each map root's children. If they and the root are blank,
+// an owner takes the map for one that was never written. So on a replacement drive they must be
+// invalid instead.
+StatusOr<std::vector<DriveRange>> list_root_child_sectors(const ReservationTable& table) {
+  ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
+  std::vector<DriveRange> sectors;
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    const VolumeLayout metadata{.extents = list_extents(volume.metadata_extents())};
+    const uint32_t last_slot = map_root.get_slot((volume.size_bytes() - 1) / page_bytes);
+    for (uint32_t slot = 0; slot <= last_slot && !metadata.extents.empty(); ++slot) {
+      for (uint32_t copy_index = 0; copy_index < map_copy_count; ++copy_index) {
+        sectors.push_back(metadata.map_prefix(
+            get_node_address(map_root.get_child(slot), copy_index), sector_bytes));
+      }
+    }
+  }
+  return sectors;
+}
+
+// The file gets its name once it is complete, so an interruption leaves it missing.
+Status create_replacement_file(const std::string& path, const MediaIdentity& identity,
+                               uint32_t drive_index, std::span<const DriveRange> invalid_sectors) {
+  const std::string temporary_path = path + ".tmp";
+  RETURN_IF_ERROR(DriveFile::create(temporary_path, identity, drive_index));
+  ASSIGN_OR_RETURN(auto medium, Medium::open(temporary_path, /*is_device=*/false));
+  RETURN_IF_ERROR(DriveFile::format(std::move(medium), 0, identity, drive_index, invalid_sectors));
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_errno_error("cannot create " + path);
+  }
+  return sync_parent_directory(path);
+}
+
 // Formats each drive whose file is missing, or whose device is blank.
-Status format_replacement_drives(const MediaSpec& spec, const MediaIdentity& identity) {
+Status format_replacement_drives(const MediaSpec& spec, const MediaIdentity& identity,
+                                 std::span<const DriveRange> invalid_sectors) {
   if (!spec.devices.empty()) {
     ASSIGN_OR_RETURN(const BlockDevices devices, BlockDevices::open(spec.devices));
-    return devices.format_blank_devices(identity);
+    return devices.format_blank_devices(identity, invalid_sectors);
   }
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
     if (const std::string path = get_drive_path(spec.directory, drive_index); is_missing(path)) {
       log_warning("{} is missing: replacing it with a blank drive", path);
-      RETURN_IF_ERROR(DriveFile::create(path, identity, drive_index));
-      RETURN_IF_ERROR(sync_parent_directory(path));
+      RETURN_IF_ERROR(create_replacement_file(path, identity, drive_index, invalid_sectors));
     }
   }
   return {};
@@ -135,7 +171,9 @@ Status repair_drives(const MediaSpec& spec) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_formatted_directory(spec));
   ASSIGN_OR_RETURN(const auto store, LmdbStore::open(get_store_path(spec)));
   ASSIGN_OR_RETURN(const StoredState state, store->load_state());
-  RETURN_IF_ERROR(format_replacement_drives(spec, store->get_identity()));
+  ASSIGN_OR_RETURN(const std::vector<DriveRange> invalid_sectors,
+                   list_root_child_sectors(state.table));
+  RETURN_IF_ERROR(format_replacement_drives(spec, store->get_identity(), invalid_sectors));
   ASSIGN_OR_RETURN(const auto files, open_drives(spec, store->get_identity()));
   return clear_forgotten_ranges(state.table, files);
 }
@@ -199,17 +237,20 @@ Status accept_old_files(const MediaSpec& spec) {
   ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
   ASSIGN_OR_RETURN(const DriveDirectory directory, open_drive_directory(spec));
   ASSIGN_OR_RETURN(const StoredState state, directory.store->load_state());
-  StateUpdate update;
+  StateUpdate update{.history = state.history};
   uint64_t lost_commit_count = assumed_lost_commit_count;
   if (!verify_counters(state, *directory.drives).ok()) {
     update.history = adopt_label_counters(state, *directory.drives, loop->generate_id());
     lost_commit_count = update.history->counters.commit_count -
                         (state.history ? state.history->counters.commit_count : 0);
-  } else if (state.history || state.table.generation == 0) {
+  } else if ((state.history || state.table.generation == 0) &&
+             verify_deletions(state.table, *directory.drives).ok()) {
     log_info("no file in {} is an old copy", spec.directory);
     return {};
   }
-  RETURN_IF_ERROR(skip_forgotten_identifiers(state.table, lost_commit_count, update));
+  ReservationTable table = state.table;
+  update.removed_volumes = apply_deletions(*directory.drives, table);
+  RETURN_IF_ERROR(skip_forgotten_identifiers(table, lost_commit_count, update));
   Status status;
   directory.store->commit_update(std::make_shared<StateUpdate>(update), *loop, [&](Status result) {
     status = std::move(result);

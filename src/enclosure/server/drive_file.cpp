@@ -35,6 +35,18 @@ struct StoredLabel {
   uint32_t checksum = 0;
 };
 
+// It follows the label's sector, and precedes a record of deleted_volumes.h. Earlier releases
+// ignore both.
+struct DeletionsHeader {
+  uint32_t length_bytes = 0;
+  uint32_t checksum = 0;  // Of the record, seeded with that of the MediaIdentity.
+};
+constexpr uint32_t deletions_area_bytes = page_bytes - sector_bytes;
+
+uint32_t compute_deletions_checksum(const MediaIdentity& identity, Bytes record) {
+  return compute_crc32c(record, compute_crc32c(view_struct(identity)));
+}
+
 StoredLabel make_label(const MediaIdentity& identity, uint32_t drive_index,
                        const LabelCounters& counters) {
   StoredLabel label{.drive_index = drive_index, .identity = identity, .counters = counters};
@@ -164,9 +176,18 @@ Status DriveFile::create(const std::string& path, const MediaIdentity& identity,
   return {};
 }
 
-Status DriveFile::format(std::shared_ptr<Medium> device, uint64_t start_offset,
-                         const MediaIdentity& identity, uint32_t drive_index) {
-  DriveFile drive(std::move(device), start_offset, identity, drive_index);
+Status DriveFile::format(std::shared_ptr<Medium> medium, uint64_t start_offset,
+                         const MediaIdentity& identity, uint32_t drive_index,
+                         std::span<const DriveRange> invalid_sectors) {
+  DriveFile drive(std::move(medium), start_offset, identity, drive_index);
+  AlignedPage ones;
+  ones.bytes.fill(std::byte{0xff});
+  for (const DriveRange& range : invalid_sectors) {
+    if (range.drive_index == drive_index) {
+      RETURN_IF_ERROR(drive.write_sectors(start_offset + range.offset_bytes,
+                                          Bytes(ones.bytes).first(sector_bytes), /*is_fua=*/false));
+    }
+  }
   RETURN_IF_ERROR(drive.store_label({}));
   return drive.sync();
 }
@@ -179,16 +200,14 @@ StatusOr<std::unique_ptr<DriveFile>> DriveFile::open(std::shared_ptr<Medium> med
       new DriveFile(std::move(medium), start_offset, identity, drive_index));
   RETURN_IF_ERROR(drive->sync());
   ASSIGN_OR_RETURN(drive->initial_counters_, drive->read_label());
+  drive->initial_deletions_ = drive->read_deletions();
   drive->min_change_count_ = drive->initial_counters_.change_count;
   return drive;
 }
 
 void DriveFile::execute(DriveOperation& operation) {
-  operation.status = DriveStatus::ok;
-  if (const Status status = run_operation(operation, start_offset_ + operation.range.offset_bytes);
-      !status.ok()) {
-    fail_operation(operation, status);
-  }
+  finish_operation(operation,
+                   run_operation(operation, start_offset_ + operation.range.offset_bytes));
 }
 
 std::optional<uint64_t> DriveFile::find_transfer_offset(const DriveOperation& operation) {
@@ -199,11 +218,19 @@ std::optional<uint64_t> DriveFile::find_transfer_offset(const DriveOperation& op
              : std::nullopt;
 }
 
-void DriveFile::fail_operation(DriveOperation& operation, const Status& error) {
-  const bool is_full = absl::IsResourceExhausted(report_error(error));
+void DriveFile::finish_operation(DriveOperation& operation, Status status) {
+  if (status.ok() && operation.changes_drive() && !medium_->is_device &&
+      medium_->entry.is_replaced()) {
+    status = make_replacement_error();
+  }
+  if (status.ok()) {
+    operation.status = DriveStatus::ok;
+    return;
+  }
+  const bool is_full = absl::IsResourceExhausted(report_error(status));
   operation.status = is_full ? DriveStatus::no_space : DriveStatus::media_error;
   // A FUA write may include a flush of the device, and then receives the error of that flush.
-  if (operation.opcode == Opcode::write_fua && !is_full && !absl::IsDataLoss(error)) {
+  if (operation.opcode == Opcode::write_fua && !is_full && !absl::IsDataLoss(status)) {
     ++medium_->sync_failure_count;
   }
 }
@@ -368,8 +395,44 @@ Status DriveFile::store_label(const LabelCounters& counters) {
   const StoredLabel label = make_label(identity_, drive_index_, counters);
   AlignedPage page{};
   std::memcpy(page.bytes.data(), &label, sizeof(label));
-  return write_blocks(start_offset_ + identity_.drive_bytes,
-                      Bytes(page.bytes).first(medium_->block_bytes), /*is_fua=*/true);
+  const std::lock_guard lock(label_page_mutex_);
+  return write_sectors(start_offset_ + identity_.drive_bytes, Bytes(page.bytes).first(sector_bytes),
+                       /*is_fua=*/true);
+}
+
+Status DriveFile::write_deletions(const std::string& record) {
+  RETURN_IF_ERROR(check_usable(/*changes_drive=*/true));
+  const DeletionsHeader header{
+      .length_bytes = static_cast<uint32_t>(record.size()),
+      .checksum = compute_deletions_checksum(identity_, view_bytes(record))};
+  const uint64_t length_bytes = round_up(sizeof(header) + record.size(), sector_bytes);
+  if (length_bytes > deletions_area_bytes) {
+    return report_error(make_input_error("{} has no room for {} bytes of deleted volume IDs", name_,
+                                         record.size()));
+  }
+  AlignedPage page{};
+  std::memcpy(page.bytes.data(), &header, sizeof(header));
+  std::memcpy(&page.bytes[sizeof(header)], record.data(), record.size());
+  const std::lock_guard lock(label_page_mutex_);
+  if (Status status = write_sectors(start_offset_ + identity_.drive_bytes + sector_bytes,
+                                    Bytes(page.bytes).first(length_bytes), /*is_fua=*/true);
+      !status.ok()) {
+    ++medium_->sync_failure_count;
+    return report_error(status);
+  }
+  return {};
+}
+
+// Returns an empty record for a blank, torn or unreadable one, which the other drives make up for.
+std::string DriveFile::read_deletions() {
+  AlignedPage page{};
+  read_blocks(start_offset_ + identity_.drive_bytes, page.bytes).IgnoreError();
+  Bytes input = Bytes(page.bytes).last(deletions_area_bytes);
+  const DeletionsHeader header = *take_struct<DeletionsHeader>(input);
+  const Bytes record = input.first(std::min<size_t>(header.length_bytes, input.size()));
+  return std::string(compute_deletions_checksum(identity_, record) == header.checksum
+                         ? view_text(record)
+                         : std::string_view());
 }
 
 void DriveFile::check_directory_entry() {
@@ -378,10 +441,13 @@ void DriveFile::check_directory_entry() {
   }
 }
 
+Status DriveFile::make_replacement_error() const {
+  return make_error(StatusCode::kDataLoss, "{} was removed or replaced while it was in use", name_);
+}
+
 Status DriveFile::check_usable(bool changes_drive) const {
   if (changes_drive && is_replaced_.load(std::memory_order_relaxed)) {
-    return make_error(StatusCode::kDataLoss, "{} was removed or replaced while it was in use",
-                      name_);
+    return make_replacement_error();
   }
   if (is_overwritten_.load(std::memory_order_relaxed)) {
     return make_error(StatusCode::kDataLoss,

@@ -45,9 +45,11 @@ class DriveFile {
   // Creates a sparse file with a label. It is durable after open().
   static Status create(const std::string& path, const MediaIdentity& identity,
                        uint32_t drive_index);
-  // Writes the label of a drive that begins at `start_offset` of a device.
-  static Status format(std::shared_ptr<Medium> device, uint64_t start_offset,
-                       const MediaIdentity& identity, uint32_t drive_index);
+  // Durably writes the label of a drive that begins at `start_offset` of a medium. It first fills
+  // this drive's sectors among `invalid_sectors` with ones.
+  static Status format(std::shared_ptr<Medium> medium, uint64_t start_offset,
+                       const MediaIdentity& identity, uint32_t drive_index,
+                       std::span<const DriveRange> invalid_sectors);
   // Checks the label, and syncs what an earlier process left in a write cache.
   static StatusOr<std::unique_ptr<DriveFile>> open(std::shared_ptr<Medium> medium,
                                                    uint64_t start_offset,
@@ -57,12 +59,14 @@ class DriveFile {
   const std::string& get_name() const { return name_; }
   const Medium& get_medium() const { return *medium_; }
   const LabelCounters& get_initial_counters() const { return initial_counters_; }
+  const std::string& get_initial_deletions() const { return initial_deletions_; }
 
   // Sets the result of `operation`. Unless the medium is in memory, its buffer is page-aligned.
   void execute(DriveOperation& operation);
-  // One thread at a time calls each of these two.
+  // One thread at a time calls each of these three.
   Status sync();
   Status write_label(const LabelCounters& counters);
+  Status write_deletions(const std::string& record);
 
   // Makes changes fail while another file has the name of this one. Reads stay right.
   void check_directory_entry();
@@ -70,8 +74,9 @@ class DriveFile {
   // Returns the medium's offset for a read or write that needs only one transfer, and that would
   // pass the checks of execute(). It does not block.
   std::optional<uint64_t> find_transfer_offset(const DriveOperation& operation);
-  // Sets the result of an operation that has failed with `error`.
-  void fail_operation(DriveOperation& operation, const Status& error);
+  // Sets the result of an operation that has ended with `status`. A change fails if the file has
+  // lost its name by now, since the next start would lack it.
+  void finish_operation(DriveOperation& operation, Status status);
 
   // Fails unless the drive accepts changes and a read of it succeeds. It counts no error.
   Status probe_medium();
@@ -99,6 +104,8 @@ class DriveFile {
 
   StatusOr<LabelCounters> read_label();
   Status store_label(const LabelCounters& counters);
+  std::string read_deletions();
+  Status make_replacement_error() const;
   Status check_usable(bool changes_drive) const;
   Status report_error(Status error);
 
@@ -108,6 +115,8 @@ class DriveFile {
   const uint32_t drive_index_;
   const std::string name_;
   LabelCounters initial_counters_;
+  std::string initial_deletions_;
+  std::mutex label_page_mutex_;  // The label and the deletions may share a block.
   // The label has at least this count, unless it was overwritten.
   std::atomic<uint64_t> min_change_count_ = 0;
   std::atomic<bool> is_overwritten_ = false;

@@ -88,24 +88,28 @@ class FileDrives final : public Drives {
 
   void write_label(uint32_t drive_index, const LabelCounters& counters, Reactor& reactor,
                    Callback<void(Status)> on_done) override {
-    auto work = [this, drive_index, counters, &reactor, on_done = std::move(on_done)]() mutable {
-      post_result(reactor, std::move(on_done), update_label(drives_[drive_index], counters));
-    };
-    if (is_sync_required_) {
-      workers_->foreground.submit_work(std::move(work));
-    } else {
-      work();
-    }
+    run_blocking_work(
+        [this, drive_index, counters, &reactor, on_done = std::move(on_done)]() mutable {
+          post_result(reactor, std::move(on_done), update_label(drives_[drive_index], counters));
+        });
+  }
+
+  std::string get_initial_deletions(uint32_t drive_index) const override {
+    return drives_[drive_index].file->get_initial_deletions();
+  }
+
+  void write_deletions(uint32_t drive_index, const std::string& record, Reactor& reactor,
+                       Callback<void(Status)> on_done) override {
+    run_blocking_work([this, drive_index, record, &reactor,
+                       on_done = std::move(on_done)]() mutable {
+      post_result(reactor, std::move(on_done), drives_[drive_index].file->write_deletions(record));
+    });
   }
 
   FileSystemSpace get_space() override {
     if (!are_on_devices() && std::chrono::steady_clock::now() >= next_measurement_time_.load()) {
       next_measurement_time_ = TimePoint::max();
-      if (is_sync_required_) {
-        workers_->foreground.submit_work([this] { poll_file_system(); });
-      } else {
-        poll_file_system();
-      }
+      run_blocking_work([this] { poll_file_system(); });
     }
     const std::lock_guard lock(space_mutex_);
     return space_;
@@ -158,6 +162,15 @@ class FileDrives final : public Drives {
     WorkerPool sync{drive_count};  // A busy drive keeps its thread.
   };
 
+  // On tmpfs, `work` does not wait for a device.
+  void run_blocking_work(Callback<void()> work) {
+    if (is_sync_required_) {
+      workers_->foreground.submit_work(std::move(work));
+    } else {
+      work();
+    }
+  }
+
   void add_ring(EventLoop& loop) {
     auto ring = TransferRing::create(loop, [this](DriveOperation& operation, int result) {
       finish_ring_transfer(operation, result);
@@ -192,14 +205,14 @@ class FileDrives final : public Drives {
     Drive& drive = drives_[operation.range.drive_index];
     --drive.ring_transfer_count;
     if (std::cmp_equal(result, operation.range.length_bytes)) {
-      operation.status = DriveStatus::ok;
+      drive.file->finish_operation(operation, {});
     } else if (result >= 0 || result == -EAGAIN || result == -EINTR || result == -ECANCELED) {
       submit_to_worker(operation);  // The transfer was short or interrupted, so it is repeated.
       return;
     } else {
       errno = -result;
-      drive.file->fail_operation(operation,
-                                 make_errno_error("cannot access " + drive.file->get_name()));
+      drive.file->finish_operation(operation,
+                                   make_errno_error("cannot access " + drive.file->get_name()));
     }
     operation.reactor->post(operation);
   }

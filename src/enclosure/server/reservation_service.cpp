@@ -13,7 +13,8 @@ ReservationService::ReservationService(Reactor& reactor, Drives& drives, StateCo
       drive_service_(drive_service),
       run_call_(reactor.create_deferred_call([this] { run_requests(); })),
       deadline_timer_(reactor.create_timer([this] { run_call_->schedule(); })),
-      reclaimer_(reactor, drives, [this] { run_call_->schedule(); }) {
+      reclaimer_(reactor, drives, [this] { run_call_->schedule(); }),
+      deletion_recorder_(reactor, drives, [this] { run_call_->schedule(); }) {
   const StoredState& state = committer.get_durable_state();
   drives_.set_reserve_bytes(find_reserve_bytes(state.table.reservations).value_or(0));
 
@@ -70,7 +71,10 @@ bool ReservationService::try_request(Request& request) {
     return true;
   }
   const bool are_extents_clean = reclaimer_.request_clean_extents(plan->granted_extents);
-  if (are_extents_clean &&
+  const bool are_deletions_recorded =
+      plan->granted_extents.empty() ||
+      deletion_recorder_.request_record(committer_.get_durable_state().table);
+  if (are_extents_clean && are_deletions_recorded &&
       committer_.prepare_transaction(*request.transaction, [this] { run_call_->schedule(); })) {
     execute_transaction(request, *std::move(plan));
     return true;
@@ -80,7 +84,8 @@ bool ReservationService::try_request(Request& request) {
   }
   if (are_extents_clean) {
     request.on_done(make_error(StatusCode::kUnavailable,
-                               "the drive labels do not have version 1 yet: retry the request"));
+                               "the drive labels do not have {} yet: retry the request",
+                               are_deletions_recorded ? "version 1" : "the deleted volume IDs"));
     return true;
   }
   const Status& error = reclaimer_.get_last_error();

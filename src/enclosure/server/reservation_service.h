@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "enclosure/server/deleted_volumes.h"
 #include "enclosure/server/drive_service.h"
 #include "enclosure/server/reclaimer.h"
 #include "enclosure/server/transaction_plan.h"
@@ -10,8 +11,9 @@ namespace dyad::enclosure {
 
 // Serializes transactions and table reads on the control reactor. A transaction has four steps:
 //
-//   1. Wait until the extents that it grants are zeroed, and the labels suit its format level.
-//      Other requests overtake it meanwhile.
+//   1. Wait until the extents that it grants are zeroed, the drives record the deletions that
+//      may have freed them, and the labels suit its format level. Other requests overtake it
+//      meanwhile.
 //   2. Commit it to the store.
 //   3. Revoke and drain the old epochs on every drive reactor.
 //   4. Publish the generation, which makes the new epochs usable, and reply.
@@ -63,6 +65,7 @@ class ReservationService {
   std::unique_ptr<DeferredCall> run_call_;
   std::unique_ptr<Timer> deadline_timer_;
   Reclaimer reclaimer_;
+  DeletionRecorder deletion_recorder_;
 };
 
 }  // namespace dyad::enclosure

@@ -93,6 +93,7 @@ class ReactorServer final : public Server {
 StatusOr<std::unique_ptr<Server>> start_server(const ServerOptions& options) {
   ASSIGN_OR_RETURN(StoredState state, options.store->load_state());
   RETURN_IF_ERROR(verify_counters(state, *options.drives));
+  RETURN_IF_ERROR(verify_deletions(state.table, *options.drives));
   auto server = std::make_unique<ReactorServer>(options, std::move(state));
   RETURN_IF_ERROR(server->listen(options));
   return server;

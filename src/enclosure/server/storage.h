@@ -62,6 +62,14 @@ class Drives {
   virtual void write_label(uint32_t drive_index, const LabelCounters& counters, Reactor& reactor,
                            Callback<void(Status)> on_done) = 0;
 
+  // These two access the opaque record of deleted_volumes.h. The first returns it as it was when
+  // the drive was opened. The second durably replaces it, with one call in flight for each drive.
+  virtual std::string get_initial_deletions(uint32_t /*drive_index*/) const { return {}; }
+  virtual void write_deletions(uint32_t /*drive_index*/, const std::string& /*record*/,
+                               Reactor& reactor, Callback<void(Status)> on_done) {
+    reactor.post([on_done = std::move(on_done)]() mutable { on_done({}); });
+  }
+
   // Returns a recent measurement without blocking, or zeros if the drives cannot run out of space.
   virtual FileSystemSpace get_space() { return {}; }
   // Sets how much space is left when get_space reports exhaustion. Only the control reactor calls

@@ -83,6 +83,15 @@ struct FaultyDrives final : Drives {
         });
   }
 
+  std::string get_initial_deletions(uint32_t drive_index) const override {
+    return files->get_initial_deletions(drive_index);
+  }
+
+  void write_deletions(uint32_t drive_index, const std::string& record, Reactor& reactor,
+                       Callback<void(Status)> on_done) override {
+    files->write_deletions(drive_index, record, reactor, std::move(on_done));
+  }
+
   FileSystemSpace get_space() override { return files->get_space(); }
   std::string get_name(uint32_t drive_index) const override { return files->get_name(drive_index); }
   uint32_t get_block_bytes() const override { return files->get_block_bytes(); }
