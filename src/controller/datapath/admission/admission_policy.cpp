@@ -20,15 +20,19 @@ constexpr uint64_t small_bytes_per_guaranteed_byte = 8;
 constexpr double destaged_bytes_per_bulk_byte = 2;
 // The destage budget yields to a request of this priority. Otherwise the queue of an open-loop load
 // that the drives can carry would grow for as long as data has a single copy.
-constexpr Duration overdue_priority = 100ms;
+constexpr Duration max_destage_paced_priority = 100ms;
 
 // No rate delays a bulk write of this priority. It exceeds max_backlog_priority, so that a deep
 // queue alone makes no large write overdue.
-constexpr Duration max_paced_priority = 400ms;
+constexpr Duration overdue_priority = 400ms;
 // A frame claim lasts this long after its write was last offered.
 constexpr Duration frame_claim_retention = 150ms;
 // The fraction of destage that small writes get during a frame claim.
 constexpr double small_share_during_claim = 0.5;
+
+// A large write that starts below the floor makes the next one wait for one more frame for each
+// this many of its own.
+constexpr uint64_t frames_per_restored_floor_frame = 4;
 
 // Beside small requests, one loop iteration starts this much of large ones: about 50 us of work.
 constexpr uint64_t slice_bytes = 64 * kib;
@@ -65,7 +69,7 @@ AdmissionDecision check_bucket(const TokenBucket& bucket, DelayCause cause) {
 
 }  // namespace
 
-bool AdmissionRequest::is_overdue() const { return priority >= max_paced_priority; }
+bool AdmissionRequest::is_overdue() const { return priority >= overdue_priority; }
 
 uint64_t AdmissionPolicy::Contribution::publish(uint64_t new_value, std::atomic<uint64_t>& sum) {
   const uint64_t change = new_value - std::exchange(value, new_value);  // Modulo 2^64.
@@ -122,6 +126,7 @@ bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
 
 void AdmissionPolicy::begin_round(uint64_t free_frame_count, TimePoint now) {
   free_frame_count_ = free_frame_count;
+  kept_floor_frame_count_ = std::min(kept_floor_frame_count_, free_frame_count);
   now_ = now;
   round_large_bytes_ = 0;
 }
@@ -193,10 +198,13 @@ AdmissionDecision AdmissionPolicy::check_overdue_write(const AdmissionRequest& r
     return {DelayCause::cache_full, max_retry_delay};
   }
   // Small writes keep the last quarter of their band.
-  if (free_frame_count_ >= small_.band.end_frame_count / 4 + count_frames(request)) {
+  const bool is_large = request.request_class == RequestClass::large_write;
+  const uint64_t min_free_count =
+      std::max(small_.band.end_frame_count / 4, is_large ? kept_floor_frame_count_ : 0);
+  if (free_frame_count_ >= min_free_count + count_frames(request)) {
     return {};
   }
-  if (request.request_class == RequestClass::large_write) {
+  if (is_large) {
     frame_claim_ = {priority_origin, now_ + frame_claim_retention};
   }
   return {DelayCause::cache_full, max_retry_delay};
@@ -263,7 +271,7 @@ AdmissionDecision AdmissionPolicy::check_window(const AdmissionRequest& request)
 
 AdmissionDecision AdmissionPolicy::check_destage(const AdmissionRequest& request) {
   if ((!has_single_copy_data_ && !is_journal_space_urgent_) ||
-      request.priority >= overdue_priority) {
+      request.priority >= max_destage_paced_priority) {
     destage_bucket_.cancel_debt();
   }
   destage_bucket_.refill(bulk_.share * written_.bytes_per_second / destaged_bytes_per_bulk_byte,
@@ -300,9 +308,13 @@ void AdmissionPolicy::charge_request(const AdmissionRequest& request, uint64_t d
                           page_bytes);
     return;
   }
-  if (request.request_class == RequestClass::large_write &&
-      now_ - request.priority <= frame_claim_.priority_origin) {
-    frame_claim_ = {};
+  if (request.request_class == RequestClass::large_write) {
+    kept_floor_frame_count_ =
+        std::min(floor_frame_count_,
+                 free_frame_count_ + count_frames(request) / frames_per_restored_floor_frame);
+    if (now_ - request.priority <= frame_claim_.priority_origin) {
+      frame_claim_ = {};
+    }
   }
   guaranteed_bulk_bytes_ =
       std::max<int64_t>(guaranteed_bulk_bytes_, 0) - static_cast<int64_t>(frame_bytes);

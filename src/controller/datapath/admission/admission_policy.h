@@ -20,6 +20,9 @@
 // A bulk write whose priority has reached a limit is overdue, and no rate delays it. If a large one
 // lacks frames, it claims them: later bulk writes wait, and small writes get half of destage.
 //
+// Large writes leave a floor of free frames to clean volumes. An overdue one does not wait for the
+// part of the floor that other writes have taken, but it takes no more of it.
+//
 // Beside small requests, a large write starts in slices. The first needs and is charged all budgets
 // for the whole write. The others need only the window.
 //
@@ -180,6 +183,7 @@ class AdmissionPolicy {
   uint64_t free_frame_count_ = 0;
   uint64_t round_large_bytes_ = 0;        // Of the large requests that this round has started.
   uint64_t large_write_frame_count_ = 0;  // The free frames that the latest large write needed.
+  uint64_t kept_floor_frame_count_ = 0;   // The part of the floor that overdue writes must leave.
 
   WriteBudget small_;
   WriteBudget bulk_;
