@@ -4,9 +4,13 @@
 
 namespace dyad {
 
-bool DrivePort::has_free_space(uint64_t required_bytes) const {
+FileSystemSpace DrivePort::get_space() const {
   const auto& witness = queue_.access_.witness;
-  const FileSystemSpace space = witness ? witness->get_status().space : FileSystemSpace();
+  return witness ? witness->get_status().space : FileSystemSpace();
+}
+
+bool DrivePort::has_free_space(uint64_t required_bytes) const {
+  const FileSystemSpace space = get_space();
   return space.total_bytes == 0 || (!space.is_exhausted && space.free_bytes >= required_bytes);
 }
 
@@ -55,16 +59,20 @@ uint32_t DrivePort::deallocate(uint64_t address, uint64_t length_bytes, uint64_t
 
 uint32_t DrivePort::find_data(uint64_t address, uint64_t tag) {
   DCHECK_EQ(address % stripe_bytes, 0U);
-  DriveRange range = get_layout().map_prefix(address, stripe_unit_bytes);
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    find_hole(address + drive_index * stripe_unit_bytes, tag);
+  }
+  return drive_count;
+}
+
+void DrivePort::find_hole(uint64_t address, uint64_t tag) {
+  DriveRange range = get_layout().map_prefix(address, sector_bytes);
   for (const Extent& extent : get_layout().extents) {
     if (range.offset_bytes - extent.offset_bytes < extent.length_bytes) {
       range.length_bytes = extent.offset_bytes + extent.length_bytes - range.offset_bytes;
     }
   }
-  for (; range.drive_index < drive_count; ++range.drive_index) {
-    queue_.client_->find_data(register_command({.tag = tag}), range);
-  }
-  return drive_count;
+  queue_.client_->find_data(register_command({.tag = tag}), range);
 }
 
 void DrivePort::flush(uint64_t tag) {

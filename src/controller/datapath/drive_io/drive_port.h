@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/format/volume_layout.h"
+#include "common/protocol/enclosure_status.h"
 #include "controller/datapath/drive_io/drive_queue.h"
 
 namespace dyad {
@@ -59,13 +60,21 @@ class DrivePort {
   // ends at the extent's end.
   uint32_t find_data(uint64_t address, uint64_t tag);
   static uint64_t count_empty_stripes(Bytes result) {
-    return take_struct<uint64_t>(result).value_or(0) / stripe_unit_bytes;
+    return count_hole_bytes(result) / stripe_unit_bytes;
   }
+  // Asks only the drive of `address` for the hole that begins there, up to the extent's end.
+  void find_hole(uint64_t address, uint64_t tag);
+  static uint64_t count_hole_bytes(Bytes result) {
+    return round_down(take_struct<uint64_t>(result).value_or(0), sector_bytes);
+  }
+  // Returns false for block devices and for enclosure protocol 1, where each hole has 0 bytes.
+  bool can_find_holes() const { return get_space().total_bytes != 0; }
   void flush(uint64_t tag);
   void confirm_epoch(uint64_t tag);
   void persist_checkpoint(Lsn checkpoint_lsn, uint64_t tag);
 
  private:
+  FileSystemSpace get_space() const;
   DriveCommand register_command(DriveQueue::Command command);
 
   DriveQueue& queue_;

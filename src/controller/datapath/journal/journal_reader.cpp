@@ -22,10 +22,9 @@ void JournalReader::submit_read(DataRead& read) {
     return;
   }
   const CopyLocation copy = locate_copy(read.descriptor, read.copy_index);
-  if (copy.finding == Finding::absent) {
-    complete_read(read.descriptor, read.failure, {});
-  } else if (copy.finding == Finding::corrupt) {
-    complete_read(read.descriptor, Finding::corrupt, {});
+  if (copy.finding == Finding::absent || copy.finding == Finding::corrupt) {
+    complete_read(read.descriptor, copy.finding == Finding::absent ? read.failure : copy.finding,
+                  {});
   } else if (copy.finding == Finding::intact && copy.port->can_submit(1) &&
              copy.port->get_time() >= read.retry_time) {
     read.is_submitted = true;

@@ -104,12 +104,11 @@ void JournalPool::on_entry(const PoolEntry& entry) {
   }
 }
 
-void JournalPool::on_segment_scanned(SegmentId id, const std::optional<SegmentHeader>& header,
-                                     bool has_unread_groups) {
-  has_unreadable_segment_ |= !header;
+void JournalPool::on_segment_scanned(SegmentId id, const SegmentScanResult& result) {
+  has_unreadable_segment_ |= !result.header;
   if (Segment* segment = find_unscanned_segment(id);
-      segment != nullptr && header && !has_unread_groups) {
-    allocator_.adopt_segment(*segment, *header);
+      segment != nullptr && result.header && !result.has_unread_groups) {
+    allocator_.adopt_segment(*segment, *result.header, result.needs_headers);
   }
 }
 

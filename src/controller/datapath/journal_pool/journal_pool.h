@@ -48,8 +48,7 @@ class JournalPool : private PoolScanHandler {
   void end_scan();
   Segment* find_unscanned_segment(SegmentId id);
   void on_entry(const PoolEntry& entry) override;
-  void on_segment_scanned(SegmentId id, const std::optional<SegmentHeader>& header,
-                          bool has_unread_groups) override;
+  void on_segment_scanned(SegmentId id, const SegmentScanResult& result) override;
 
   Reactor& reactor_;
   DriveQueue& drives_;

@@ -32,10 +32,10 @@ std::optional<Sector> parse_sector(Bytes input, const ChecksumSeed& seed) {
 // A CRC is an affine bijection of any 32 consecutive input bits, so Gaussian elimination finds the
 // nonce's low half. A row has a change of those bits, and in its high half that of the checksum.
 template <WireStruct Sector>
-uint64_t solve_nonce(Bytes input, SectorType type) {
+uint64_t solve_nonce(Bytes input, SectorType type, uint32_t offset) {
   constexpr uint64_t high_half = uint64_t{1} << 32;
   const Sector sector = take_struct<Sector>(input).value_or(Sector());
-  const uint32_t base_checksum = compute_sector_checksum(sector, {type, sector_bytes, high_half});
+  const uint32_t base_checksum = compute_sector_checksum(sector, {type, offset, high_half});
   std::array<uint64_t, 32> rows{};
   const auto reduce_row = [&](uint32_t checksum, uint64_t low_half) {
     uint64_t row = uint64_t{checksum ^ base_checksum} << 32 | low_half;
@@ -47,7 +47,7 @@ uint64_t solve_nonce(Bytes input, SectorType type) {
   for (size_t bit_index = 0; bit_index < rows.size(); ++bit_index) {
     const uint64_t bit = uint64_t{1} << bit_index;
     rows[bit_index] =
-        reduce_row(compute_sector_checksum(sector, {type, sector_bytes, high_half | bit}), bit);
+        reduce_row(compute_sector_checksum(sector, {type, offset, high_half | bit}), bit);
   }
   return high_half | reduce_row(sector.checksum, 0);
 }
@@ -86,12 +86,12 @@ void update_checksum(IndexBlock& block, uint64_t nonce, uint32_t offset) {
   block.checksum = compute_sector_checksum(block, {SectorType::index_block, offset, nonce});
 }
 
-uint64_t derive_group_nonce(Bytes input) {
-  return solve_nonce<GroupHeader>(input, SectorType::group_header);
+uint64_t derive_group_nonce(Bytes input, uint32_t offset) {
+  return solve_nonce<GroupHeader>(input, SectorType::group_header, offset);
 }
 
-uint64_t derive_index_nonce(Bytes input) {
-  return solve_nonce<IndexBlock>(input, SectorType::index_block);
+uint64_t derive_index_nonce(Bytes input, uint32_t offset) {
+  return solve_nonce<IndexBlock>(input, SectorType::index_block, offset);
 }
 
 std::optional<SegmentHeader> parse_segment_header(Bytes input) {

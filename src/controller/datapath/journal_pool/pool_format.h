@@ -68,10 +68,10 @@ void update_checksum(SegmentHeader& header);
 void update_checksum(GroupHeader& header, uint64_t nonce, uint32_t offset);
 void update_checksum(IndexBlock& block, uint64_t nonce, uint32_t offset);
 
-// `input` begins with a segment's first group, or its first index block. If that is intact, the
+// `input` begins with a group or an index block that is stored at `offset`. If that is intact, the
 // result gives the same checksums as the nonce that it was written with. It is never 0.
-uint64_t derive_group_nonce(Bytes input);
-uint64_t derive_index_nonce(Bytes input);
+uint64_t derive_group_nonce(Bytes input, uint32_t offset);
+uint64_t derive_index_nonce(Bytes input, uint32_t offset);
 
 // These three return nullopt unless `input` begins with a valid structure. For a group, `input`
 // must also be long enough for its data, which is not verified.

@@ -3,16 +3,13 @@
 namespace dyad {
 namespace {
 
-// What follows a blank header tells one that was never written from one that was destroyed, even
-// together with its page.
-constexpr uint32_t header_read_bytes = 2 * page_bytes;
 constexpr uint32_t index_read_bytes = 32 * kib;
 // One window of groups can be damaged, and a further one can be unwritten.
 constexpr uint32_t max_group_gap_bytes = 2 * PoolScanner::window_bytes;
 
 bool has_nonzero_byte(Bytes data) {
-  static constexpr std::array<std::byte, header_read_bytes> zeros{};
-  return view_text(data) != view_text(Bytes(zeros).first(data.size()));
+  return data.front() != std::byte{0} ||
+         view_text(data.first(data.size() - 1)) != view_text(data.subspan(1));
 }
 
 }  // namespace
@@ -54,14 +51,19 @@ void PoolScanner::submit_read(size_t scan_index) {
   }
   scan.is_submitted = true;
   const SegmentLocation location(layout_, scan.segment.slot, shard_index_, scan.segment.index);
-  const bool is_index = scan.step == Step::index_header || scan.step == Step::index;
+  const bool is_index =
+      scan.step == Step::index_header || scan.step == Step::index_hole || scan.step == Step::index;
   scan.address = is_index ? location.get_index_address(scan.offset)
                           : location.get_segment_address(scan.offset);
-  uint32_t length_bytes = header_read_bytes;
+  if (scan.step == Step::index_hole || scan.step == Step::segment_hole) {
+    port.find_hole(scan.address, scan_index);
+    return;
+  }
+  uint32_t length_bytes = sector_bytes;
   if (scan.step == Step::index) {
     length_bytes = get_index_read_end(scan) - scan.offset;
   } else if (scan.step == Step::groups) {
-    length_bytes = layout_.get_chunk_bytes();
+    length_bytes = layout_.get_chunk_bytes() - scan.offset % layout_.get_chunk_bytes();
   }
   port.read(scan.address, length_bytes, scan_index);
 }
@@ -77,6 +79,10 @@ void PoolScanner::on_drive_completion(uint64_t scan_index, DriveStatus status, B
   scan.is_submitted = false;
   if (status != DriveStatus::ok && status != DriveStatus::media_error) {
     retry_time_ = ports_[0].get_time() + drive_retry_delay;
+  } else if (scan.step == Step::index_hole || scan.step == Step::segment_hole) {
+    skip_hole(scan, DrivePort::count_hole_bytes(data));
+  } else if (scan.step == Step::index && scan.search) {
+    search_index(scan, data);
   } else if (scan.step == Step::index) {
     parse_index(scan, data);
   } else if (scan.step == Step::groups) {
@@ -93,41 +99,61 @@ void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
                                      std::pair(scan.header->half_epoch, scan.header->sequence))) {
     scan.header = header;
   }
-  scan.has_unread_header |= data.empty();
-  const bool is_index = scan.step == Step::index_header;
-  AreaStart start;
-  if (!scan.header && !data.empty()) {
-    start.is_header_blank = !has_nonzero_byte(data.first(sector_bytes));
-    if (const Bytes contents = data.subspan(sector_bytes); has_nonzero_byte(contents)) {
-      start.nonce = is_index ? derive_index_nonce(contents) : derive_group_nonce(contents);
-    }
-  }
-  if (!is_index) {
-    scan.segment_start = start;
+  scan.valid_header_count += header ? 1 : 0;
+  if (scan.step == Step::segment_header) {
     scan.step = Step::index_header;
-    return;
-  }
-  if (!scan.header) {
-    scan.header = infer_header(scan.segment_start, start);
-  }
-  if (scan.header && scan.header->nonce != 0) {
+  } else if (scan.header && scan.header->nonce != 0) {
+    scan.nonce = scan.header->nonce;
     scan.step = Step::index;
     scan.offset = sector_bytes;
+  } else if (scan.valid_header_count < 2) {
+    scan.search = Search();
+    scan.step = Step::index_hole;
   } else {
     end_scan(scan);
   }
 }
 
-std::optional<SegmentHeader> PoolScanner::infer_header(const AreaStart& segment,
-                                                       const AreaStart& index) {
-  if (segment.nonce && segment.nonce == index.nonce) {
-    // If the segment was free, these are the contents of its last use, which are dead.
-    return SegmentHeader{.nonce = *segment.nonce};
+// The hole begins at the start of the index or the segment.
+void PoolScanner::skip_hole(SegmentScan& scan, uint64_t hole_bytes) {
+  const bool is_index = scan.step == Step::index_hole;
+  if (hole_bytes < (is_index ? layout_.get_index_bytes() : layout_.segment_bytes)) {
+    const uint32_t unit_bytes = is_index ? sector_bytes : layout_.get_chunk_bytes();
+    scan.step = is_index ? Step::index : Step::groups;
+    scan.offset = std::max<uint32_t>(round_down(hole_bytes, unit_bytes), sector_bytes);
+    scan.last_data_offset = scan.offset;
+  } else if (is_index) {
+    scan.step = Step::segment_hole;
+  } else {
+    end_scan(scan);
   }
-  // An erasure zeroes the index after the segment, and a power loss can tear that write.
-  const bool is_blank = index.nonce ? segment.is_header_blank && index.is_header_blank
-                                    : segment.is_header_blank || index.is_header_blank;
-  return is_blank && !segment.nonce ? std::optional(SegmentHeader()) : std::nullopt;
+}
+
+// An index never holds host data, and each entry has a checksum of its own. So a block needs no
+// known nonce, but its seal may be that of an earlier use.
+void PoolScanner::search_index(SegmentScan& scan, Bytes data) {
+  Search& search = *scan.search;
+  search.has_read_contents |= !data.empty();
+  scan.is_index_unreadable |= data.empty();
+  const uint32_t end_offset = get_index_read_end(scan);
+  for (; !data.empty(); data = data.subspan(sector_bytes), scan.offset += sector_bytes) {
+    if (!has_nonzero_byte(data.first(sector_bytes))) {
+      continue;
+    }
+    search.has_index_data = true;
+    const uint64_t nonce = derive_index_nonce(data, scan.offset);
+    if (const auto block = parse_index_block(data, nonce, scan.offset, layout_.segment_bytes);
+        block && block->entry_count > 0) {
+      scan.nonce = scan.nonce != 0 ? scan.nonce : nonce;
+      search.has_first_index_block |= scan.offset == sector_bytes;
+      report_index_entries(scan, *block);
+    }
+  }
+  scan.offset = end_offset;
+  if (scan.offset == layout_.get_index_bytes()) {
+    scan.step = Step::segment_hole;
+    scan.offset = 0;
+  }
 }
 
 void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
@@ -138,8 +164,7 @@ void PoolScanner::parse_index(SegmentScan& scan, Bytes data) {
     scan.offset = get_index_read_end(scan);
   }
   for (; !data.empty(); data = data.subspan(sector_bytes), scan.offset += sector_bytes) {
-    const auto block =
-        parse_index_block(data, scan.header->nonce, scan.offset, layout_.segment_bytes);
+    const auto block = parse_index_block(data, scan.nonce, scan.offset, layout_.segment_bytes);
     if (!block) {
       scan.has_index_gap = true;
       continue;
@@ -181,18 +206,34 @@ void PoolScanner::report_index_entries(SegmentScan& scan, const IndexBlock& bloc
 void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
   if (data.empty()) {
     scan.has_unread_groups = true;
-    unread_group_drives_.set(get_drive_index(scan));
-    if (!scan.has_read_commit_marks()) {
-      scan.header.reset();
-    }
     end_scan(scan);
     return;
   }
-  while (!data.empty()) {
+  if (scan.search && has_nonzero_byte(data)) {
+    // A chunk never begins with host data.
+    const uint64_t nonce = derive_group_nonce(data, scan.offset);
+    scan.nonce = parse_group_header(data, nonce, scan.offset) ? nonce : scan.nonce;
+    scan.search->has_segment_data = true;
+    scan.search->has_unparsed_chunk |= !report_groups(scan, data);
+  } else if (scan.search) {
+    scan.search->has_read_contents = true;
+  } else {
+    report_groups(scan, data);
+  }
+  scan.offset += data.size();
+  if (scan.offset >= std::min(layout_.segment_bytes, scan.last_data_offset + max_group_gap_bytes)) {
+    end_scan(scan);
+  }
+}
+
+bool PoolScanner::report_groups(SegmentScan& scan, Bytes data) {
+  bool has_group = false;
+  for (uint32_t offset = scan.offset; scan.nonce != 0 && !data.empty();) {
     uint32_t length_bytes = sector_bytes;
-    if (const auto group = parse_group_header(data, scan.header->nonce, scan.offset)) {
+    if (const auto group = parse_group_header(data, scan.nonce, offset)) {
+      has_group = true;
       for (const RecordDescriptor& descriptor : group->get_descriptors()) {
-        scan.last_data_offset = scan.offset + length_bytes;
+        scan.last_data_offset = offset + length_bytes;
         handler_.on_entry({.descriptor = descriptor,
                            .segment = scan.segment,
                            .data_offset = scan.last_data_offset,
@@ -200,18 +241,43 @@ void PoolScanner::parse_groups(SegmentScan& scan, Bytes data) {
         length_bytes += descriptor.get_payload_bytes();
       }
     }
-    scan.offset += length_bytes;
+    offset += length_bytes;
     data = data.subspan(length_bytes);
   }
-  if (scan.offset >= std::min(layout_.segment_bytes, scan.last_data_offset + max_group_gap_bytes)) {
-    end_scan(scan);
+  return has_group;
+}
+
+SegmentScanResult PoolScanner::make_search_result(const SegmentScan& scan) {
+  const Search& search = *scan.search;
+  if (scan.has_unread_groups && scan.is_index_unreadable) {
+    return {};
   }
+  if (scan.header) {
+    return {.header = scan.header};
+  }
+  // A first index block shows that the index lists what an unparsed chunk holds.
+  if ((scan.has_unread_groups && search.has_index_data) ||
+      (search.has_unparsed_chunk && !search.has_first_index_block)) {
+    return {};
+  }
+  const uint32_t volume_count = search.has_segment_data ? SegmentHeader::max_volume_count + 1 : 0;
+  return {.header = SegmentHeader{.volume_count = volume_count},
+          .needs_headers = search.has_read_contents || search.has_segment_data};
 }
 
 void PoolScanner::end_scan(SegmentScan& scan) {
   scan.step = Step::idle;
-  may_have_missed_records_ |= scan.has_unread_groups || (scan.has_unread_header && !scan.header);
-  handler_.on_segment_scanned(scan.segment, scan.header, scan.has_unread_groups);
+  SegmentScanResult result{.header = scan.header, .has_unread_groups = scan.has_unread_groups};
+  if (scan.search) {
+    result = make_search_result(scan);
+    may_have_missed_records_ |=
+        !result.header && (scan.has_unread_groups || scan.is_index_unreadable);
+  } else if (scan.has_unread_groups) {
+    unread_group_drives_.set(get_drive_index(scan));
+    may_have_missed_records_ = true;
+    result.header = scan.has_read_commit_marks() ? scan.header : std::nullopt;
+  }
+  handler_.on_segment_scanned(scan.segment, result);
 }
 
 }  // namespace dyad

@@ -29,19 +29,30 @@ struct PoolEntry {
   }
 };
 
+struct SegmentScanResult {
+  // It is empty if the segment may hold records that could not be read. It may state that the
+  // segment is free although the scan has reported live entries.
+  std::optional<SegmentHeader> header;
+  // The segment may hold records whose commit marks are in another one.
+  bool has_unread_groups = false;
+  // Until the segment has valid headers, each scan must read its contents.
+  bool needs_headers = false;
+};
+
 class PoolScanHandler {
  public:
   virtual ~PoolScanHandler() = default;
   virtual void on_entry(const PoolEntry& entry) = 0;
-  // `header` is empty if the segment may hold records that could not be read. With
-  // `has_unread_groups`, it may still hold records whose commit marks are in another segment.
-  virtual void on_segment_scanned(SegmentId segment, const std::optional<SegmentHeader>& header,
-                                  bool has_unread_groups) = 0;
+  virtual void on_segment_scanned(SegmentId segment, const SegmentScanResult& result) = 0;
 };
 
 // Finds the records of a shard's segments. For each segment it reads both headers, then the index
 // up to its seal or its end, and then the groups that it may not list. Each read is small enough to
 // be parsed in one callback, and is repeated after a lost connection.
+//
+// Only two valid headers prove that a segment is free. If the headers give neither that proof nor a
+// nonce, the scan searches whatever is allocated, with nonces that it derives from the contents. In
+// a segment that is free, it then finds only dead records.
 class PoolScanner : private DriveCompletionHandler {
  public:
   // The most bytes of groups that a shard may have submitted and not yet counted.
@@ -59,13 +70,23 @@ class PoolScanner : private DriveCompletionHandler {
   bool may_have_missed_commits() const;
 
  private:
-  enum class Step : uint8_t { idle, segment_header, index_header, index, groups };
+  enum class Step : uint8_t {
+    idle,
+    segment_header,
+    index_header,
+    index_hole,
+    index,
+    segment_hole,
+    groups,
+  };
 
-  // The first bytes of a segment or an index that has no valid header.
-  struct AreaStart {
-    bool is_header_blank = false;
-    std::optional<uint64_t>
-        nonce;  // Derived from the contents, unless they are blank or unreadable.
+  // What a search without the nonce of a header has found.
+  struct Search {
+    bool has_read_contents = false;
+    bool has_index_data = false;  // These two refer to bytes other than 0.
+    bool has_segment_data = false;
+    bool has_first_index_block = false;
+    bool has_unparsed_chunk = false;  // It has data, but no group.
   };
 
   struct SegmentScan {
@@ -74,8 +95,9 @@ class PoolScanner : private DriveCompletionHandler {
     bool is_submitted = false;
     uint64_t address = 0;                 // Of the last read.
     std::optional<SegmentHeader> header;  // The newer valid one.
-    AreaStart segment_start;
-    bool has_unread_header = false;            // A read of a header failed.
+    uint32_t valid_header_count = 0;
+    uint64_t nonce = 0;
+    std::optional<Search> search;
     bool has_index_gap = false;                // An index block was invalid or unreadable.
     bool has_block_after_gap = false;          // So the gap is not the end of the index.
     bool is_index_unreadable = false;          // In whole or in part.
@@ -93,14 +115,16 @@ class PoolScanner : private DriveCompletionHandler {
   void submit_read(size_t scan_index);
   void on_drive_completion(uint64_t scan_index, DriveStatus status, Bytes data) override;
   void parse_header(SegmentScan& scan, Bytes data);
-  // Stands in for two invalid headers. Returns nullopt if records may be unreadable.
-  static std::optional<SegmentHeader> infer_header(const AreaStart& segment,
-                                                   const AreaStart& index);
+  void skip_hole(SegmentScan& scan, uint64_t hole_bytes);
   void parse_index(SegmentScan& scan, Bytes data);
+  void search_index(SegmentScan& scan, Bytes data);
   uint32_t get_index_read_end(const SegmentScan& scan) const;
   void report_index_entries(SegmentScan& scan, const IndexBlock& block);
   uint32_t get_drive_index(const SegmentScan& scan) const;  // Of its last read.
   void parse_groups(SegmentScan& scan, Bytes data);
+  // Returns whether `data` has any group.
+  bool report_groups(SegmentScan& scan, Bytes data);
+  static SegmentScanResult make_search_result(const SegmentScan& scan);
   void end_scan(SegmentScan& scan);
 
   const JournalPoolLayout layout_;

@@ -42,11 +42,13 @@ SegmentAllocator::SegmentAllocator(Reactor& reactor, DriveQueue& foreground_driv
   }
 }
 
-void SegmentAllocator::adopt_segment(Segment& segment, const SegmentHeader& header) {
+void SegmentAllocator::adopt_segment(Segment& segment, const SegmentHeader& header,
+                                     bool needs_headers) {
   --unscanned_count_;
   segment.is_preallocated = header.is_preallocated != 0;
-  adopt_volumes(segment, header);
-  if (header.nonce == 0) {
+  const bool is_free = header.nonce == 0 && is_dead(segment);
+  adopt_volumes(segment, header, is_free);
+  if (is_free && !needs_headers) {
     add_free_segment(segment, segment.is_preallocated);
   } else {
     segment.state = Segment::State::closed;
@@ -55,9 +57,8 @@ void SegmentAllocator::adopt_segment(Segment& segment, const SegmentHeader& head
 }
 
 // A segment that was in use may hold torn groups, whose volumes no scan reports.
-void SegmentAllocator::adopt_volumes(Segment& segment, const SegmentHeader& header) {
-  const bool is_list_complete =
-      header.nonce == 0 && header.volume_count <= SegmentHeader::max_volume_count;
+void SegmentAllocator::adopt_volumes(Segment& segment, const SegmentHeader& header, bool is_free) {
+  const bool is_list_complete = is_free && header.volume_count <= SegmentHeader::max_volume_count;
   const auto ids = std::span(header.volume_ids).first(is_list_complete ? header.volume_count : 0);
   segment.has_host_data = !is_list_complete || !ids.empty();
   if (is_list_complete && std::ranges::none_of(ids, [&](VolumeId id) { return is_deleted(id); })) {
@@ -173,14 +174,12 @@ Lsn SegmentAllocator::get_urgent_lsn(VolumeId volume_id) const {
   return entry != urgent_lsns_.end() ? entry->second : 0;
 }
 
-void SegmentAllocator::write_headers(Segment& segment, Segment::State state) {
-  segment.state = state;
-  segment.nonce = state == Segment::State::opening ? reactor_.generate_id() : 0;
+SegmentHeader SegmentAllocator::make_header(const Segment& segment) {
   SegmentHeader header{.is_preallocated = segment.is_preallocated ? 1U : 0U,
                        .half_epoch = port_.get_target().epoch,
                        .sequence = ++header_sequence_,
                        .nonce = segment.nonce};
-  if (state == Segment::State::opening) {
+  if (segment.state == Segment::State::opening) {
     header.volume_count = SegmentHeader::indexed_commits_flag;
   } else if (segment.needs_erasure ||
              (segment.has_host_data && volume_ids_.size() > header.volume_ids.size())) {
@@ -190,6 +189,13 @@ void SegmentAllocator::write_headers(Segment& segment, Segment::State state) {
     std::ranges::copy(volume_ids_, header.volume_ids.begin());
   }
   update_checksum(header);
+  return header;
+}
+
+void SegmentAllocator::write_headers(Segment& segment, Segment::State state) {
+  segment.state = state;
+  segment.nonce = state == Segment::State::opening ? reactor_.generate_id() : 0;
+  const SegmentHeader header = make_header(segment);
   segment.has_header_failed = false;
   for (const uint64_t address :
        {segment.location.get_segment_address(0), segment.location.get_index_address(0)}) {
@@ -220,6 +226,7 @@ void SegmentAllocator::complete_header_write(Segment& segment, DriveStatus statu
 
 void SegmentAllocator::add_free_segment(Segment& segment, bool should_use_first) {
   segment.state = Segment::State::free;
+  segment.nonce = 0;
   free_.insert(should_use_first ? free_.end() : free_.begin(), &segment);
   schedule_preallocation();
 }
@@ -287,9 +294,14 @@ void SegmentAllocator::preallocate_next_part() {
   const uint64_t address = offset < segment_bytes
                                ? segment.location.get_segment_address(offset)
                                : segment.location.get_index_address(offset - segment_bytes);
-  std::ranges::fill(background_port_.begin_write(address, preallocation_.submitted_bytes,
-                                                 Durability::force_unit_access, preallocation_tag),
-                    std::byte{0});
+  const MutableBytes output = background_port_.begin_write(
+      address, preallocation_.submitted_bytes, Durability::force_unit_access, preallocation_tag);
+  std::ranges::fill(output, std::byte{0});
+  if (offset % segment_bytes == 0) {
+    // Without its headers, a partly erased segment would look like a damaged one.
+    const SegmentHeader header = make_header(segment);
+    std::ranges::copy(view_struct(header), output.begin());
+  }
 }
 
 // After a lost connection the write may still land, so the segment stays out of free_ until the

@@ -19,8 +19,9 @@ class SegmentAllocator : private DriveCompletionHandler {
                    const PoolAssignment& pool, uint32_t shard_index, LivenessTest is_live);
 
   std::span<Segment> get_segments() { return segments_; }
-  // Takes an unscanned segment, once a scan has added its ranges.
-  void adopt_segment(Segment& segment, const SegmentHeader& header);
+  // Takes an unscanned segment, once a scan has added its ranges. They count even if `header`
+  // states that it is free.
+  void adopt_segment(Segment& segment, const SegmentHeader& header, bool needs_headers);
 
   // Returns a segment that is now active, or null if none is ready.
   Segment* activate_segment();
@@ -61,12 +62,13 @@ class SegmentAllocator : private DriveCompletionHandler {
   }
   // Returns how many closed segments may stay before their records become urgent.
   size_t get_retained_count() const { return get_working_count() / 2; }
+  SegmentHeader make_header(const Segment& segment);
   void write_headers(Segment& segment, Segment::State state);
   void complete_header_write(Segment& segment, DriveStatus status);
   void add_free_segment(Segment& segment, bool should_use_first);
   bool is_dead(Segment& segment);
   bool is_deleted(VolumeId volume_id);
-  void adopt_volumes(Segment& segment, const SegmentHeader& header);
+  void adopt_volumes(Segment& segment, const SegmentHeader& header, bool is_free);
   void mark_segments_for_erasure();
   bool is_preallocation_paced() const { return !closed_.empty(); }
   bool has_space_to_preallocate(size_t segment_count) const;

@@ -245,17 +245,21 @@ TEST_F(JournalPoolTest, NewOwnerMarksRecordsThatWereNeverIndexed) {
   EXPECT_TRUE(reader_->get_evidence().is_committed(10));
 }
 
-TEST_F(JournalPoolTest, BlankHeadersBeforeContentsAreDamage) {
+TEST_F(JournalPoolTest, BlankHeadersBeforeContentsAreDamageUnlessAGroupIsIntact) {
   store_group(sector_bytes, 1);
   fill_sector(first_segment.get_segment_address(0), 0);
   fill_sector(first_segment.get_index_address(sector_bytes), 'x');
   boot_pool();
+  scan_pool();
+  EXPECT_EQ(read_record(1), Finding::intact);
+  fill_sector(first_segment.get_segment_address(sector_bytes), 0);
   scan_pool();
   EXPECT_EQ(read_record(1), Finding::corrupt);
 }
 
 TEST_F(JournalPoolTest, UnreadableSegmentMayFillAGapInTheCache) {
   fill_sector(first_segment.get_segment_address(0), 'x');
+  fill_sector(first_segment.get_segment_address(sector_bytes), 'x');
   fill_sector(first_segment.get_index_address(0), 'x');
   boot_pool();
   scan_pool();
