@@ -73,8 +73,13 @@ void HealthMonitor::advance_milestone(const Snapshot& snapshot, Time now, Rollou
     path_loss_duration_ += elapsed;
     return;
   }
-  unhealthy_duration_ = {};
   path_loss_duration_ = {};
+  // The status has only the longest pause. One that a fault or the baseline excuses hides others.
+  if (options_->operation == Operation::upgrade &&
+      snapshot.health.longest_pause_ms > get_pause_limit_ms(record.baseline)) {
+    return;
+  }
+  unhealthy_duration_ = {};
   soaked_duration_ += elapsed;
   if (snapshot.health.latency_p99_ms > get_latency_limit_ms(record.baseline)) {
     high_latency_duration_ += elapsed;
