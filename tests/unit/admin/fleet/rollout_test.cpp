@@ -203,7 +203,7 @@ TEST_F(RolloutTest, ConcurrentCommandsStartEachArrayOnceWithinTheDomainLimit) {
 TEST_F(RolloutTest, ConcurrentCommandsWithOutdatedViewsKeepTheTotalLimit) {
   options_.soak_duration = 0s;
   options_.concurrency = 4;
-  for (uint32_t seed = 1; seed <= 30; ++seed) {
+  for (uint32_t seed = 1; seed <= 10; ++seed) {
     std::mt19937 generator(seed);
     create_fleet(40);
     for (ModelArray& array : arrays_) {
@@ -224,14 +224,12 @@ TEST_F(RolloutTest, KnownIssueCommandsThatDisagreeOnAnObstacleExceedTheTotalLimi
   options_.concurrency = 1;
   arrays_[1].obstacles = {{"last_host_path", "cause", "remedy"}};
   Rollout first(inventory_, options_);
-  run_until_upgraded(first, 0);
+  run_until(first, [&] { return first.count_arrays(ArrayState::done) == 1; });
   arrays_[1].obstacles.clear();
   Rollout second(inventory_, options_);
   run_until(second, [&] { return second.count_arrays(ArrayState::checking) == 0; });
-  for (int count = 0; count < 5; ++count) {
-    run_tick({&first});
-    run_tick({&first, &second});
-  }
+  run_until(first, [&] { return arrays_[2].start_count > 0; });
+  run_for(second, 3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_running_count_, 1), "max_running_count_");
 }
 

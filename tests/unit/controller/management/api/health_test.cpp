@@ -1,6 +1,7 @@
 #include "controller/management/api/health.h"
 
 #include "common/config/volume_edits.h"
+#include "common/format/features.h"
 #include "controller/management/api/warnings.h"
 #include "controller/management/upgrade/commands.h"
 #include "support/status_assertions.h"
