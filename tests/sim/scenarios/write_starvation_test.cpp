@@ -79,6 +79,26 @@ TEST(DestageStarvation, BusyVolumeDoesNotKeepTheTurnOfItsShard) {
   EXPECT_OK(array.poll_until([&] { return array.get_reservation(3).marker > 0; }, 1s));
 }
 
+// No volume is flooded, but the drives need longer than the hosts' I/O timeout for all outstanding
+// writes. A host repeats a write that times out, so each would be journaled many times.
+TEST(JournalOverload, SmallWritesToManyVolumesKeepThePauseLimit) {
+  constexpr VolumeId volume_count = 16;
+  ArrayOptions options = make_starvation_options(Redundancy::journaled);
+  options.volumes.assign(volume_count, {.size_bytes = 64 * mib});
+  options.enclosure.write_bytes_per_second = 3 * mib;
+  options.cache_bytes = 32 * mib;
+  IdleScenario scenario(options);
+  ASSERT_OK(scenario.array.wait_until_settled());
+  std::list<RequestLoop> loops;
+  for (VolumeId volume_id = 1; volume_id <= volume_count; ++volume_id) {
+    loops.emplace_back(scenario.array, volume_id % options.hosts.size(),
+                       HostIo{.type = OperationType::write, .volume_id = volume_id}, 12);
+  }
+  const std::vector<Duration> waits = loops.front().measure_waits(3s);
+  ASSERT_GE(waits.size(), 48);
+  EXPECT_LT(waits.back() / 1ms, 1000);
+}
+
 ArrayOptions make_journal_starvation_options() {
   ArrayOptions options = make_starvation_options(Redundancy::journaled);
   options.volumes.assign(17, {.size_bytes = 64 * mib});
