@@ -76,6 +76,10 @@ void ProofTracker::update_proof(const LivenessProof& proof) {
   release_writes(reactor_.get_time());
 }
 
+void ProofTracker::adopt_challenge(const LivenessChallenge& challenge) {
+  advance_stamp(proof_[to_index(challenge.slot)], challenge.stamp);
+}
+
 void ProofTracker::request_proof(const LivenessChallenge& challenge) {
   advance_stamp(unanswered_[to_index(challenge.slot)], challenge.stamp);
   send_unanswered_challenges();

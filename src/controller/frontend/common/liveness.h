@@ -60,6 +60,9 @@ class ProofTracker {
   const LivenessProof& get_proof() const { return proof_; }
   void update_proof(const LivenessProof& proof);
 
+  // Takes `challenge` as answered, for a host that offers the Handler no round trip.
+  void adopt_challenge(const LivenessChallenge& challenge);
+
   void request_proof(const LivenessChallenge& challenge);
   // Keeps `request` until the proof answers request.challenge, or rejects it at `expiry_time`.
   void hold_write(IoRequest& request, TimePoint expiry_time);

@@ -68,6 +68,9 @@ CommandStatus check_command(const Command& command, const Catalog& catalog,
 // A host's first unproven write gets a status, and only a later one ends its association.
 constexpr Duration max_proof_hold_duration = ProofTracker::proof_timeout - 1s;
 
+// Two clocks drift apart by at most this fraction: NTP slews each by up to 500 ppm.
+constexpr int clock_drift_divisor = 1000;
+
 TimePoint get_long_hold_end_time(const Request& request) {
   return request.start_time - request.transfer_wait + long_command_wait_timeout;
 }
@@ -114,6 +117,7 @@ void IoQueue::reject_command(const Command& command, CommandStatus status) {
 
 // A write is durable when it completes, so FUA has nothing to do.
 void IoQueue::execute_request(Request& request) {
+  retry_prover_.note_command(request, proof_tracker_);
   const Command& command = request.command;
   const IoOpcode opcode = get_opcode(command);
   const CatalogVolume* volume = view_.find_volume(command.nsid);
@@ -234,7 +238,7 @@ void IoQueue::submit_range(Request& request, IoOperation operation, uint64_t off
 }
 
 void IoQueue::submit_to_volume(IoRequest& request) {
-  request.can_prove_liveness = association_->accepts_challenges();
+  request.can_prove_liveness = true;
   request.proof = proof_tracker_.get_proof();
   request.status = IoStatus::ok;
   request.challenge = {};
@@ -258,7 +262,7 @@ void IoQueue::handle_volume_completion(Request& request) {
     handle_failure(request);
     return;
   }
-  if (request.challenge.stamp.boot_id != 0) {
+  if (request.challenge.stamp.boot_id != 0 && association_->can_prove_liveness) {
     proof_tracker_.request_proof(request.challenge);
   }
   if (get_opcode(request.command) == IoOpcode::dataset_management) {
@@ -287,8 +291,8 @@ void IoQueue::handle_failure(Request& request) {
 }
 
 void IoQueue::hold_for_proof(Request& request) {
-  if (association_->is_event_setup_pending()) {
-    proof_tracker_.hold_write(request, get_long_hold_end_time(request));
+  if (!association_->can_prove_liveness) {
+    seek_proof_without_events(request);
     return;
   }
   const TimePoint expiry_time =
@@ -296,6 +300,26 @@ void IoQueue::hold_for_proof(Request& request) {
                                           get_long_hold_end_time(request))
                                : request.start_time + command_wait_timeout;
   proof_tracker_.hold_write(request, expiry_time);
+}
+
+void IoQueue::seek_proof_without_events(Request& request) {
+  LivenessChallenge challenge = request.challenge;
+  const Slot local_slot = context_.options.slot;
+  const BootId boot_id = challenge.stamp.boot_id;
+  if (challenge.slot == local_slot || boot_id == 0 ||
+      request.proof[to_index(challenge.slot)].boot_id == boot_id) {
+    retry_prover_.add_refusal(request);
+    reject_write(request);
+    return;
+  }
+  // The Connect is a proof for the partner too. Its clock was then at least the challenge's stamp
+  // minus the time that has passed since.
+  const Duration age =
+      context_.reactor.get_time() - association_->initial_proof[to_index(local_slot)].time;
+  challenge.stamp.time =
+      std::max(challenge.stamp.time, TimePoint()) - age - age / clock_drift_divisor;
+  proof_tracker_.adopt_challenge(challenge);
+  submit_to_volume(request);
 }
 
 // Linux without native multipath fails an I/O after five path errors, and SPDK's library at the

@@ -6,6 +6,7 @@
 #include "controller/frontend/common/liveness.h"
 #include "controller/frontend/common/resubmission.h"
 #include "controller/frontend/nvme/queue.h"
+#include "controller/frontend/nvme/retry_prover.h"
 
 namespace dyad::nvme {
 
@@ -42,6 +43,7 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
   void submit_to_volume(IoRequest& request);
   void handle_volume_completion(Request& request);
   void hold_for_proof(Request& request);
+  void seek_proof_without_events(Request& request);
   bool should_resubmit(const Request& request, TimePoint now) const;
   void resubmit_request(Request& request);
   bool is_inaccessible(const Request& request) const;
@@ -61,6 +63,7 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
   const InitiatorId initiator_;
   HostView view_;
   ProofTracker proof_tracker_;
+  RetryProver retry_prover_;
   CatalogConfirmer confirmer_;
   ResubmissionQueue delayed_requests_;
 };

@@ -16,8 +16,9 @@ constexpr int max_queue_count_per_host = 2048;
 // Beyond this many connections without a Connect command, each new one replaces the oldest.
 constexpr size_t max_handshake_count = 2048;
 // The same for the queues that name a host with a secret and have not authenticated, which a
-// discovery association never does.
-constexpr size_t max_unauthenticated_queue_count = max_queue_count_per_host / 2;
+// discovery association never does. Beyond the total, the host with the most loses its oldest.
+constexpr size_t max_unauthenticated_queue_count = max_queue_count / 2;
+constexpr size_t max_unauthenticated_queue_count_per_host = max_queue_count_per_host / 2;
 
 constexpr Duration handshake_timeout = 10s;
 constexpr Duration min_setup_step_timeout = 5s;
@@ -30,8 +31,6 @@ constexpr Duration command_wait_timeout = 150ms;
 // I/O timeout of 30 s, and may not retry without limit. Its commands wait longer.
 constexpr Duration tuned_keep_alive_timeout = 1s;
 constexpr Duration long_command_wait_timeout = 20s;
-// Up to this keep-alive timeout, two Keep Alive commands arrive within long_command_wait_timeout.
-constexpr Duration max_keep_alive_timeout_for_event_setup = long_command_wait_timeout / 2;
 // An association ends if an admin command waits this long for the confirmation of the catalog.
 constexpr Duration admin_confirmation_timeout = 5s;
 // A connection is closed if it owes data or has unread output, and moves none for this long.
