@@ -14,21 +14,39 @@ Credentials find_credentials(const Catalog& catalog, const Association& associat
   return credentials;
 }
 
+// Returns the queue to close after one has joined `host_queues`, or null.
+Queue* find_excess_queue(const WorkerContext& context, const std::list<Queue*>& host_queues) {
+  const size_t worker_count = context.options.io_reactors.size();
+  if (host_queues.size() * worker_count > max_unauthenticated_queue_count_per_host) {
+    return host_queues.front();
+  }
+  if (context.unauthenticated_queue_count * worker_count <= max_unauthenticated_queue_count) {
+    return nullptr;
+  }
+  // Of equal lists, the new queue's is the last choice, so that it is not itself closed.
+  return std::ranges::max_element(context.unauthenticated_queues, {},
+                                  [&](const auto& entry) {
+                                    return std::pair(entry.second.size(),
+                                                     &entry.second != &host_queues);
+                                  })
+      ->second.front();
+}
+
 }  // namespace
 
 void Queue::begin_authentication() {
   if (find_credentials(get_catalog(), *association_).host_secret.empty()) {
     return;
   }
-  std::list<Queue*>& queues = context_.unauthenticated_queues;
-  if (queues.size() * context_.options.io_reactors.size() >= max_unauthenticated_queue_count) {
-    Queue& oldest = *queues.front();
-    oldest.leave_unauthenticated_queues();
-    oldest.fail(
-        fmt::format("more than max_unauthenticated_queue_count={} queues have not authenticated",
-                    max_unauthenticated_queue_count));
-  }
+  std::list<Queue*>& queues = context_.unauthenticated_queues[association_->host_id];
   unauthenticated_position_ = queues.insert(queues.end(), this);
+  ++context_.unauthenticated_queue_count;
+  if (Queue* excess_queue = find_excess_queue(context_, queues)) {
+    excess_queue->leave_unauthenticated_queues();
+    excess_queue->fail(
+        fmt::format("more than {} queues of this host, or {} of all hosts, have not authenticated",
+                    max_unauthenticated_queue_count_per_host, max_unauthenticated_queue_count));
+  }
   if (association_->is_discovery) {
     return;
   }
@@ -43,7 +61,12 @@ void Queue::begin_authentication() {
 
 void Queue::leave_unauthenticated_queues() {
   if (unauthenticated_position_) {
-    context_.unauthenticated_queues.erase(*unauthenticated_position_);
+    const auto entry = context_.unauthenticated_queues.find(association_->host_id);
+    entry->second.erase(*unauthenticated_position_);
+    if (entry->second.empty()) {
+      context_.unauthenticated_queues.erase(entry);
+    }
+    --context_.unauthenticated_queue_count;
     unauthenticated_position_.reset();
   }
 }

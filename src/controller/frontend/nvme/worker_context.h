@@ -1,5 +1,8 @@
 #pragma once
 
+#include <list>
+#include <map>
+
 #include "controller/frontend/common/front_end.h"
 #include "controller/frontend/common/host_error_log.h"
 #include "controller/frontend/common/liveness.h"
@@ -65,7 +68,8 @@ class WorkerContext {
   MemoryBudget limited_capsule_budget;
   MemoryBudget limited_transfer_budget;
 
-  std::list<Queue*> unauthenticated_queues;  // Oldest first.
+  std::map<HostId, std::list<Queue*>> unauthenticated_queues;  // Oldest first. No list is empty.
+  size_t unauthenticated_queue_count = 0;
 
  private:
   // The scratch of a Compare is as long as its data, so its host's budgets already limit it.
