@@ -17,6 +17,9 @@ bool Comparator::blocks_write(const IoRequest& request, TimePoint now) const {
 
 std::optional<IoStatus> Comparator::compare_sectors(IoRequest& request, TimePoint now) {
   if (now >= lock_.expiry_time) {
+    if (snapshot_.status != IoStatus::ok) {
+      discard_snapshot();  // The error belongs to an earlier request, and may have ended.
+    }
     lock_ = {.offset_bytes = request.offset_bytes,
              .length_bytes = request.length_bytes,
              .last_lsn = log_.get_last_lsn()};
