@@ -137,6 +137,9 @@ void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assi
                               .is_mirrored = assignment.is_established() &&
                                              assignment.record.has_partner() &&
                                              assignment.record.session_id == session_id};
+  if (request.operation == IoOperation::change_reservations) {
+    requests_[request_index].reservations = assignment.policy.reservations;
+  }
   outstanding_bytes_ += get_transfer_bytes(request);
   outstanding_bulk_bytes_ += get_bulk_bytes(request);
   outstanding_bulk_count_ += get_bulk_bytes(request) > 0 ? 1 : 0;

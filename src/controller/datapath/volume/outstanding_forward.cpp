@@ -1,5 +1,7 @@
 #include "controller/datapath/volume/outstanding_forward.h"
 
+#include "common/reservations/commands.h"
+
 namespace dyad {
 namespace {
 
@@ -8,6 +10,33 @@ constexpr Duration session_wait_timeout = 500ms;
 // How long it waits while a retry would wait as well. Linux times out after 30 s.
 constexpr Duration outcome_wait_timeout = 20s;
 
+bool always_increments_generation(ReservationAction action) {
+  return action != ReservationAction::reserve && action != ReservationAction::release &&
+         action != ReservationAction::reset;
+}
+
+// `before` is the state when `request` was sent, and `after` is the one that its owner left. Each
+// change names its initiator.
+IoStatus infer_reservation_status(const IoRequest& request, const HostReservations& before,
+                                  const HostReservations& after) {
+  if (after == before) {
+    return IoStatus::aborted;
+  }
+  const InitiatorId initiator{.host_id = request.host_id, .port_id = request.initiator_port_id};
+  Bytes input(request.data, request.length_bytes);
+  const ReservationCommand command = take_struct<ReservationCommand>(input).value();
+  HostReservations expected = before;
+  apply_reservation_command(expected, initiator, command);
+  if (after == expected) {
+    return IoStatus::ok;
+  }
+  const uint32_t foreign_increment =
+      after.last_initiator != initiator && always_increments_generation(after.last_action) ? 1 : 0;
+  const bool has_no_effect = always_increments_generation(command.action) &&
+                             after.generation - before.generation == foreign_increment;
+  return has_no_effect ? IoStatus::aborted : IoStatus::busy;
+}
+
 }  // namespace
 
 std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignment& assignment,
@@ -15,11 +44,13 @@ std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignmen
   const bool is_owner = assignment.role == VolumeRole::owner;
   const bool is_successor = is_owner && assignment.target.epoch == epoch + 1;
   if (is_successor && assignment.is_established()) {
+    if (request->operation == IoOperation::change_reservations) {
+      return infer_reservation_status(*request, reservations, assignment.policy.reservations);
+    }
     // The takeover has voided the records above this LSN (safety rule 7).
     const Lsn inherited_lsn = assignment.get_inherited_lsn();
     if (last_lsn == 0 || last_lsn > inherited_lsn) {
-      const bool has_no_effect = is_mirrored && !is_reservation_operation(request->operation) &&
-                                 (first_lsn == 0 || first_lsn > inherited_lsn);
+      const bool has_no_effect = is_mirrored && (first_lsn == 0 || first_lsn > inherited_lsn);
       return has_no_effect ? IoStatus::aborted : IoStatus::busy;
     }
     if (last_lsn <= commit_lsn) {

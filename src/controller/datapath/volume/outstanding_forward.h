@@ -18,6 +18,7 @@ struct OutstandingForward {
   // From ForwardStart. 0: no slice, or not the last one, is known to have records.
   Lsn first_lsn = 0;
   Lsn last_lsn = 0;
+  HostReservations reservations;  // For a reservation command: the state when it was sent.
   std::optional<TimePoint> interruption_time;  // When its session ended.
 
   // Returns the status of an interrupted request, or nullopt if it should wait for a takeover or
