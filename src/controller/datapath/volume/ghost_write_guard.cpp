@@ -13,6 +13,10 @@ namespace {
 constexpr Duration history_duration = 1s;
 // It exceeds the time for which a front end holds a write for a proof.
 constexpr Duration suspect_retention = 6s;
+// An exclusion ends with its suspect, or after this long if the host has abandoned it. Some hosts
+// poll for events once per second.
+constexpr Duration min_exclusion_duration = 50ms;
+constexpr Duration max_exclusion_duration = 1250ms;
 // For each host. Conditional requests have as many again. A further suspect gets an entry at one of
 // its later challenges.
 constexpr size_t max_suspect_count = 256;
@@ -73,10 +77,26 @@ const GhostWriteGuard::Suspect* GhostWriteGuard::find_answered_suspect(const Hos
   return suspect != host.suspects.end() ? &*suspect : nullptr;
 }
 
-bool GhostWriteGuard::has_answered_challenge(const IoRequest& request, TimePoint proof_time) const {
+void GhostWriteGuard::protect_next_proof(const IoRequest& request, TimePoint proof_time,
+                                         TimePoint now) {
+  for (Suspect& suspect : get_host(request.host_id, now).suspects) {
+    if (!suspect.write.matches_request(request) || proof_time < suspect.round_trip_start_time) {
+      continue;
+    }
+    const Duration round_trip_duration = now - std::exchange(suspect.round_trip_start_time, now);
+    if (suspect.last_conflict_time >= proof_time) {
+      suspect.exclusion_end_time =
+          now + std::clamp(2 * round_trip_duration, min_exclusion_duration, max_exclusion_duration);
+    }
+  }
+}
+
+bool GhostWriteGuard::is_excluded(const IoRequest& request, TimePoint now) const {
   const auto entry = hosts_.find(request.host_id);
   return entry != hosts_.end() &&
-         find_answered_suspect(entry->second, request, proof_time) != nullptr;
+         std::ranges::any_of(entry->second.suspects, [&](const Suspect& suspect) {
+           return now < suspect.exclusion_end_time && suspect.write.conflicts_with(request);
+         });
 }
 
 void GhostWriteGuard::forget_suspect(const IoRequest& request) {

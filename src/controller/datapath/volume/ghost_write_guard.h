@@ -27,8 +27,10 @@ class GhostWriteGuard {
   // Watches the range of `request`, so that only an overlapping write during the proof's round trip
   // makes it suspect again. It also starts the host's history.
   void record_suspect(const IoRequest& request, TimePoint now);
-  // Returns whether `request` was suspect, and the proof answers its first challenge.
-  bool has_answered_challenge(const IoRequest& request, TimePoint proof_time) const;
+  // Call it after record_suspect. If a conflict has voided the answer to the last challenge,
+  // conflicting requests are excluded during the next one, so that they cannot starve `request`.
+  void protect_next_proof(const IoRequest& request, TimePoint proof_time, TimePoint now);
+  bool is_excluded(const IoRequest& request, TimePoint now) const;
   // Call it when `request` needs no further check.
   void forget_suspect(const IoRequest& request);
 
@@ -59,6 +61,8 @@ class GhostWriteGuard {
     Write write;  // With the time of its first challenge.
     TimePoint expiry_time;
     TimePoint last_conflict_time = never;
+    TimePoint round_trip_start_time = write.time;
+    TimePoint exclusion_end_time = never;
   };
 
   // A host that uses one association at a time needs no history.

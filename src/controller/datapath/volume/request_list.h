@@ -83,6 +83,14 @@ inline void complete_requests(RequestList& requests, IoStatus status) {
   }
 }
 
+// Which started writes and reservation changes an owner gives up. The others outlast an isolation,
+// so that their hosts learn their outcome.
+enum class AbandonScope : uint8_t { all, retryable_elsewhere };
+
+inline bool should_abandon(const IoRequest& request, AbandonScope scope) {
+  return scope == AbandonScope::all || !request.has_no_other_path;
+}
+
 inline bool has_expired(const IoRequest& request, TimePoint now) {
   return now - request.progress.arrival_time >= max_hold_duration;
 }

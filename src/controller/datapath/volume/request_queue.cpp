@@ -11,6 +11,19 @@ constexpr Duration flood_retention = 10ms;
 constexpr RequestClassMask small_write_classes =
     make_class_mask(RequestClass::small_write, RequestClass::flood_write);
 
+// How long an interrupted write-through waits to become a record. Linux times out after 30 s.
+constexpr Duration max_outage_hold_duration = 20s;
+
+bool outlasts_outage(const IoRequest& request) {
+  return request.progress.is_partly_written && request.has_no_other_path;
+}
+
+bool is_held_through_outage(const IoRequest& request, TimePoint now) {
+  return outlasts_outage(request) &&
+         now - request.progress.arrival_time < max_outage_hold_duration &&
+         now < request.deadline->load(std::memory_order_acquire);
+}
+
 }  // namespace
 
 uint64_t RequestQueue::count_bytes(RequestClassMask classes) const {
@@ -110,7 +123,8 @@ void RequestQueue::expire_requests(TimePoint now) {
     for (IoRequest* next = lane.requests.front(); next != nullptr; ++request_count) {
       IoRequest& request = *std::exchange(next, next->progress.next);
       const bool is_throttled = now < lane.throttle_end_time;
-      if (!has_expired(request, now) || (is_throttled && try_extend_hold(request, now))) {
+      if (!has_expired(request, now) || is_held_through_outage(request, now) ||
+          (is_throttled && try_extend_hold(request, now))) {
         continue;
       }
       seniority_.remember_request(request);
@@ -124,20 +138,33 @@ void RequestQueue::expire_requests(TimePoint now) {
 
 void RequestQueue::abandon_requests(IoStatus status) {
   for (const Lane& lane : lanes_) {
-    while (!lane.requests.empty()) {
-      complete_request(remove_request(*lane.requests.front()), status);
+    for (IoRequest* next = lane.requests.front(); next != nullptr;) {
+      IoRequest& request = *std::exchange(next, next->progress.next);
+      if (!outlasts_outage(request)) {
+        complete_request(remove_request(request), status);
+      }
     }
   }
 }
 
+void RequestQueue::interrupt_partly_written_requests() {
+  interrupt_partly_written_requests([](const IoRequest&) { return true; });
+}
+
 void RequestQueue::interrupt_overtaken_writes(const IoRequest& started_write) {
+  interrupt_partly_written_requests(
+      [&](const IoRequest& request) { return do_ranges_overlap(request, started_write); });
+}
+
+void RequestQueue::interrupt_partly_written_requests(
+    absl::FunctionRef<bool(const IoRequest&)> is_selected) {
   if (partly_written_count_ == 0) {
     return;
   }
   for (const Lane& lane : lanes_) {
     for (IoRequest* next = lane.requests.front(); next != nullptr;) {
       IoRequest& request = *std::exchange(next, next->progress.next);
-      if (request.progress.is_partly_written && do_ranges_overlap(request, started_write)) {
+      if (request.progress.is_partly_written && is_selected(request)) {
         seniority_.remember_request(request);
         complete_request(remove_request(request), IoStatus::busy);
       }

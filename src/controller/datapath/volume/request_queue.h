@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 
 #include "controller/datapath/volume/retry_seniority.h"
@@ -50,7 +52,10 @@ class RequestQueue {
   // Returns the requests that have waited for max_hold_duration to their hosts for a retry. A
   // throttled request stays if its host allows that.
   void expire_requests(TimePoint now);
+  // Keeps the interrupted write-throughs of hosts that have no other path.
   void abandon_requests(IoStatus status);
+  // Answers `busy` for each failed write-through, which no other owner may repeat.
+  void interrupt_partly_written_requests();
   // Answers `busy` for each failed write-through that `started_write` overlaps. Its record would
   // repeat sectors that it has written, and so undo `started_write` (safety rule 16).
   void interrupt_overtaken_writes(const IoRequest& started_write);
@@ -75,6 +80,7 @@ class RequestQueue {
   RequestClass classify_request(const IoRequest& request);
   void count_request(const IoRequest& request);
   IoRequest& remove_request(IoRequest& request);
+  void interrupt_partly_written_requests(absl::FunctionRef<bool(const IoRequest&)> is_selected);
 
   RetrySeniority& seniority_;
   uint32_t partly_written_count_ = 0;

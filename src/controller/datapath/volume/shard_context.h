@@ -41,6 +41,14 @@ struct ShardContext {
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;
   Callback<void(ReservationChange)> store_reservations;
+
+  // Call it when `request` needs no further check for safety rule 12.
+  void forget_suspect(const IoRequest& request) {
+    ghost_write_guard.forget_suspect(request);
+    if (is_conditional(request)) {
+      read_guard.forget_suspect(request);
+    }
+  }
 };
 
 }  // namespace dyad

@@ -130,7 +130,7 @@ bool SharedAccess::execute_command(RequestList& commands) {
 // A refused command counts as a write for safety rule 12: its ghost must not succeed later.
 IoRequest& SharedAccess::take_write(RequestList& queued_writes) {
   shard_.ghost_write_guard.record_write(*queued_writes.front(), shard_.reactor.get_time());
-  shard_.ghost_write_guard.forget_suspect(*queued_writes.front());
+  shard_.forget_suspect(*queued_writes.front());
   return queued_writes.pop_front();
 }
 

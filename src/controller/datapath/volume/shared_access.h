@@ -15,14 +15,6 @@
 
 namespace dyad {
 
-// Which started writes and reservation changes an owner gives up. The others outlast an isolation,
-// so that their hosts learn their outcome.
-enum class AbandonScope : uint8_t { all, retryable_elsewhere };
-
-inline bool should_abandon(const IoRequest& request, AbandonScope scope) {
-  return scope == AbandonScope::all || !request.has_no_other_path;
-}
-
 class SharedAccess : private DriveCompletionHandler {
  public:
   SharedAccess(ShardContext& shard, VolumeLog& log, HomeStore& home,

@@ -56,14 +56,16 @@ void Volume::end_role() {
   if (queue_.has_started_write()) {
     complete_request(queue_.take_first(RequestClass::large_write), IoStatus::busy);
   }
+  requeue_offered_writes();
+  queue_.interrupt_partly_written_requests();
   owner_.reset();
   takeover_.reset();
   receiver_.reset();
 }
 
 void Volume::begin_deletion() {
-  abandon_requests(IoStatus::no_such_volume);
   end_role();
+  abandon_requests(IoStatus::no_such_volume);
   log_.release_deleted_volume();
 }
 
@@ -113,8 +115,8 @@ void Volume::detach_link() {
 }
 
 void Volume::abandon_requests(IoStatus status) {
+  requeue_offered_writes();
   queue_.abandon_requests(status);
-  complete_requests(offered_writes_, status);
   complete_requests(queued_reservation_commands_, status);
   if (owner_ != nullptr) {
     owner_->abandon_requests(AbandonScope::retryable_elsewhere);

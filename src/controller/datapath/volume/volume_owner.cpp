@@ -102,7 +102,12 @@ bool VolumeOwner::can_add_records() const {
 }
 
 void VolumeOwner::start_read(IoRequest& request) {
-  shard_.read_guard.record_write(request, shard_.reactor.get_time());
+  const TimePoint now = shard_.reactor.get_time();
+  if (shard_.read_guard.is_excluded(request, now)) {
+    complete_request(request, IoStatus::aborted);
+    return;
+  }
+  shard_.read_guard.record_write(request, now);
   if (assignment_.policy.revocations.is_revoked(request)) {
     complete_request(request, IoStatus::revoked);
   } else if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
@@ -164,7 +169,7 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
     shard_.ghost_write_guard.record_write(request, now);
   }
   if (admission == Admission::started) {
-    shard_.ghost_write_guard.forget_suspect(request);
+    shard_.forget_suspect(request);
   } else {
     // The history may no longer reach back to the proof when the next slice is checked.
     shard_.ghost_write_guard.record_suspect(request, now);
@@ -244,14 +249,16 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
     return IoStatus::ok;
   }
   shard_.ghost_write_guard.record_suspect(request, now);
+  if (is_conditional(request)) {
+    shard_.read_guard.record_suspect(request, now);
+    shard_.read_guard.protect_next_proof(request, proof_time, now);
+  }
   shard_.conditions.report_condition(ConditionLog::ghost_suspected, request.volume_id, now);
   return IoStatus::proof_required;
 }
 
-// Reads cost a conditional request only one proof, so that a polling reader cannot starve it.
 GhostVerdict VolumeOwner::check_ghost(const IoRequest& request, TimePoint proof_time) const {
   if (is_conditional(request) &&
-      !shard_.ghost_write_guard.has_answered_challenge(request, proof_time) &&
       shard_.read_guard.check_write(request, proof_time, ownership_time_) ==
           GhostVerdict::suspect) {
     return GhostVerdict::suspect;
@@ -382,7 +389,7 @@ void VolumeOwner::abandon_requests(AbandonScope scope) {
       complete_request(uncommitted_writes_.erase(request), IoStatus::busy);
     }
   }
-  write_through_.abandon_requests();
+  write_through_.abandon_requests(scope);
   reads_.abandon_requests();
   if (shared_access_ != nullptr) {
     shared_access_->abandon_requests(scope);

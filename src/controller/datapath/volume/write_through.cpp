@@ -10,6 +10,11 @@ constexpr size_t max_request_count = 64;
 // With metadata a write-through takes three FUA writes in series, and a record takes one.
 constexpr uint64_t min_preferred_write_bytes = 64 * kib;
 
+void require_record(IoRequest& request) {
+  request.progress.requires_record = true;
+  request.progress.is_partly_written = true;
+}
+
 }  // namespace
 
 bool WriteThrough::can_start(const IoRequest& request) const {
@@ -18,9 +23,9 @@ bool WriteThrough::can_start(const IoRequest& request) const {
          writer_.can_write(request.offset_bytes, request.length_bytes);
 }
 
-// An interrupted write-through leaves its pages unverified, and is answered `busy` where a record
-// outlasts the outage. So with metadata, or for a host with no other path, it is preferred only
-// while destage needs the bandwidth that it saves.
+// An interrupted write-through leaves its pages unverified, and is answered `busy` if another write
+// overtakes it. So with metadata, or for a host with no other path, it is preferred only while
+// destage needs the bandwidth that it saves.
 bool WriteThrough::is_preferred(const IoRequest& request) const {
   return (!home_.has_metadata() && !request.has_no_other_path) ||
          (request.length_bytes >= min_preferred_write_bytes &&
@@ -33,16 +38,25 @@ void WriteThrough::start_write(IoRequest& request) {
       request.offset_bytes, {request.data, request.length_bytes}, to_drive_tag(request));
 }
 
-void WriteThrough::abandon_requests() {
+void WriteThrough::abandon_requests(AbandonScope scope) {
   writer_.cancel_writes();
-  complete_requests(requests_, IoStatus::busy);
+  while (!requests_.empty()) {
+    IoRequest& request = requests_.pop_front();
+    if (should_abandon(request, scope)) {
+      complete_request(request, IoStatus::busy);
+    } else {
+      require_record(request);
+      queued_writes_.insert_after(nullptr, request);
+      on_progress_();
+    }
+  }
 }
 
 void WriteThrough::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
   IoRequest& request = from_drive_tag(tag);
-  if (status == DriveStatus::media_error) {
-    request.progress.requires_record = true;
-    request.progress.is_partly_written = true;
+  if (status == DriveStatus::media_error ||
+      (status != DriveStatus::ok && request.has_no_other_path)) {
+    require_record(request);
   } else if (status != DriveStatus::ok) {
     request.status = IoStatus::busy;
   }

@@ -10,7 +10,8 @@ namespace dyad {
 // the volume is solo, that no record above the checkpoint overlaps, and that overlapping I/O waits.
 class WriteThrough : private DriveCompletionHandler {
  public:
-  // A write that a drive fails goes back to the front of `queued_writes`, to become a record.
+  // A write goes back to the front of `queued_writes`, to become a record, if a drive fails it, or
+  // if it is interrupted and its host has no other path.
   WriteThrough(HomeStore& home, const Revocations& revocations, RequestList& queued_writes,
                Callback<void()> on_progress)
       : home_(home),
@@ -24,7 +25,7 @@ class WriteThrough : private DriveCompletionHandler {
   // Returns whether the write is cheaper this way even if the log has room for it.
   bool is_preferred(const IoRequest& request) const;
   void start_write(IoRequest& request);
-  void abandon_requests();
+  void abandon_requests(AbandonScope scope);
 
   void check_invariants() const;
 
