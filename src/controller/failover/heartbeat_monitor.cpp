@@ -1,5 +1,7 @@
 #include "controller/failover/heartbeat_monitor.h"
 
+#include <set>
+
 #include "common/base/log.h"
 #include "common/protocol/enclosure_protocol.h"
 
@@ -13,6 +15,14 @@ constexpr size_t padding_overhead_bytes = 4;
 }  // namespace
 
 std::string encode_mailbox_report(wire::ControllerReport report) {
+  std::set<uint32_t> iscsi_host_ids;
+  for (const wire::HostPath& path : report.host_paths()) {
+    if (path.is_iscsi() && !path.is_silent()) {
+      iscsi_host_ids.insert(path.host_id());
+    }
+  }
+  report.mutable_iscsi_hosts()->mutable_host_ids()->Assign(iscsi_host_ids.begin(),
+                                                           iscsi_host_ids.end());
   report.clear_host_paths();
   constexpr size_t padded_bytes = enclosure::max_heartbeat_payload_bytes - padding_overhead_bytes;
   // Beyond some hundred volumes with dirty data, only the first ones are compared.

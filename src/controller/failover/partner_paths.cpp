@@ -7,6 +7,9 @@ namespace dyad {
 RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
   if (inputs.session_report != nullptr) {
     adopt_report(*inputs.session_report, inputs.is_restart_pending);
+  } else if (inputs.mailbox_report != nullptr && inputs.mailbox_report->has_iscsi_hosts()) {
+    const auto& host_ids = inputs.mailbox_report->iscsi_hosts().host_ids();
+    adopt_hosts(inputs.mailbox_report->boot_id(), {host_ids.begin(), host_ids.end()});
   }
   // An isolated controller cannot learn that a host has logged in at the partner again.
   if (inputs.is_isolated && !inputs.has_session && inputs.live_boot_id != 0) {
@@ -27,20 +30,25 @@ RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
 }
 
 void PartnerPaths::adopt_report(const wire::ControllerReport& report, bool is_restart_pending) {
-  const std::set<HostId> known_host_ids = std::exchange(host_ids_, {});
-  const bool is_same_boot = std::exchange(boot_id_, report.boot_id()) == report.boot_id();
-  if (!is_same_boot) {
-    reconnecting_host_ids_.insert(known_host_ids.begin(), known_host_ids.end());
-  }
+  const bool is_same_boot = boot_id_ == report.boot_id();
+  std::set<HostId> host_ids;
   for (const wire::HostPath& path : report.host_paths()) {
     // A host that relies on a drained controller keeps it until it accepts its new path.
     const bool is_premature = is_restart_pending && path.is_unconfirmed() &&
-                              !(is_same_boot && known_host_ids.contains(path.host_id()));
+                              !(is_same_boot && host_ids_.contains(path.host_id()));
     if (path.is_iscsi() && !path.is_silent() && !is_premature) {
-      host_ids_.insert(path.host_id());
-      reconnecting_host_ids_.erase(path.host_id());
+      host_ids.insert(path.host_id());
     }
   }
+  adopt_hosts(report.boot_id(), std::move(host_ids));
+}
+
+void PartnerPaths::adopt_hosts(BootId boot_id, std::set<HostId> host_ids) {
+  if (std::exchange(boot_id_, boot_id) != boot_id) {
+    reconnecting_host_ids_.insert(host_ids_.begin(), host_ids_.end());
+  }
+  host_ids_ = std::move(host_ids);
+  std::erase_if(reconnecting_host_ids_, [this](HostId id) { return host_ids_.contains(id); });
 }
 
 }  // namespace dyad

@@ -58,7 +58,8 @@ Session::Session(WorkerContext& context, SessionRequest& request,
       prover_(state_->initial_proof),
       deferred_ping_timer_(context.reactor.create_timer([this] { send_ping(); })),
       liveness_timer_(context.reactor.create_timer([this] { check_liveness(); })),
-      stall_timer_(context.reactor.create_timer([this] { check_stall(); })) {
+      stall_timer_(context.reactor.create_timer([this] { check_stall(); })),
+      isolation_timer_(context.reactor.create_timer([this] { check_isolation(); })) {
   write_pdu(*stream_, {}, view_struct(request.response.header), view_bytes(request.response.text));
   liveness_timer_->start(get_ping_interval());
 }
@@ -69,6 +70,11 @@ void Session::update_catalog() {
   if (!std::exchange(needs_current_paths_, needs_current_paths) && needs_current_paths &&
       is_open()) {
     liveness_timer_->start(get_ping_interval());
+  }
+  if (!context_.catalog->catalog->is_isolated) {
+    isolation_timer_->cancel();
+  } else if (!isolation_timer_->is_pending() && is_open()) {
+    isolation_timer_->start(scsi::max_task_hold_duration);
   }
   if (nexus_.update_catalog(context_.catalog) && !state_->login.is_discovery) {
     const SenseSegment segment{.sense = scsi::make_sense_data(scsi::outcomes::luns_changed)};
@@ -150,6 +156,7 @@ void Session::on_stop() {
   deferred_ping_timer_->cancel();
   liveness_timer_->cancel();
   stall_timer_->cancel();
+  isolation_timer_->cancel();
   nexus_.stop();
   abort_tasks([](const Task&) { return true; });
   transfer_account_.cancel_wait();
@@ -299,6 +306,17 @@ void Session::check_stall() {
                      to_milliseconds(stalled_check_count_ * stall_check_interval)));
   } else if (is_data_due || task_count_ > 0) {
     start_stall_timer();
+  }
+}
+
+// The host may have logged in at the partner since the isolation began. A closed connection makes a
+// multipath host fail over, and any other host reconnect, where NOT READY would fail its I/O.
+void Session::check_isolation() {
+  if (task_count_ > 0 && nexus_.may_block_failover()) {
+    fail(fmt::format("this controller has been isolated for over {} ms, and its partner may serve",
+                     to_milliseconds(scsi::max_task_hold_duration)));
+  } else {
+    isolation_timer_->start(stall_check_interval);
   }
 }
 

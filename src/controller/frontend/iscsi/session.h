@@ -69,6 +69,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void check_liveness();
   void start_stall_timer();
   void check_stall();
+  void check_isolation();
   void handle_text_request(const Pdu& pdu);
   void release_sent_output();
   void check_invariants() const;
@@ -130,6 +131,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   std::unique_ptr<Timer> liveness_timer_;
   std::unique_ptr<Timer> stall_timer_;
   uint32_t stalled_check_count_ = 0;
+  std::unique_ptr<Timer> isolation_timer_;  // Pending while the controller is isolated.
 };
 
 }  // namespace dyad::iscsi

@@ -181,12 +181,24 @@ class Target final : public FrontEnd, private Router {
       return;
     }
     const std::shared_ptr<SessionState> session = add_session(*request);
+    // The partner must know of the host's path before either controller can fail.
+    if (count_path_sessions(request->login.host_id) == 1 && !request->login.is_discovery) {
+      options_.catalog_source->report_host_paths();
+    }
     const uint64_t tsih = 1 + login_count_++ % UINT16_MAX;
     request->response.header.lun = request->response.header.lun | tsih;
     workers_.post_to_worker(session->worker_index,
                             [request = std::move(request), session](Worker& worker) {
                               worker.start_session(*request, session);
                             });
+  }
+
+  size_t count_path_sessions(HostId host_id) const {
+    return std::ranges::count_if(sessions_, [&](const auto& entry) {
+      const SessionState& session = *entry.second;
+      return session.login.host_id == host_id && !session.login.is_discovery &&
+             !session.deadline.has_ended() && !session.is_silent;
+    });
   }
 
   bool must_hold(const SessionRequest& request) const {

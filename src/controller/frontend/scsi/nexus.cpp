@@ -313,6 +313,16 @@ void Nexus::complete_or_submit(Task& task, const std::optional<Outcome>& outcome
   }
 }
 
+bool Nexus::has_other_path() const {
+  const RedirectedHosts& redirected = units_.get_view().get_catalog().redirected_hosts;
+  return uses_alua_ && redirected.unavailable_host_ids.contains(state_.initiator.host_id);
+}
+
+bool Nexus::may_block_failover() const {
+  const Catalog& catalog = units_.get_view().get_catalog();
+  return catalog.is_isolated && !catalog.is_last_controller && uses_alua_ && !has_other_path();
+}
+
 void Nexus::submit_task(Task& task) {
   if (task.plan.is_aborted || state_.deadline.has_ended()) {
     transport_.complete_task(task, outcomes::busy);
@@ -327,10 +337,7 @@ void Nexus::submit_task(Task& task) {
     non_idempotent_request_count_ += is_idempotent(task.command.type) ? 0 : 1;
     task.proof = proof_tracker_.get_proof();
     task.awaits_outcome = can_change_state(task);
-    task.has_no_other_path =
-        !uses_alua_ ||
-        !units_.get_view().get_catalog().redirected_hosts.unavailable_host_ids.contains(
-            task.host_id);
+    task.has_no_other_path = !has_other_path();
     if (task.command.type == CommandType::reset) {  // Another reset does not abort it.
       task.access_generation = options_.catalog_source->get_access_generation();
     }

@@ -57,6 +57,10 @@ class Nexus final : private ProofTracker::Handler {
   // Completes the tasks that wait for a confirmation, so that no abort waits for one.
   void cancel_confirmations() { confirmer_.fail_waiters(); }
 
+  // Returns whether this controller is isolated, and holds the commands of an ALUA host that it
+  // does not know to have a path to the running partner.
+  bool may_block_failover() const;
+
   // Both fill task.plan. With any outcome but `good`, the task is finished.
   Outcome prepare_task(Task& task);
   void prepare_reset(Task& task, bool is_target_reset);
@@ -92,6 +96,7 @@ class Nexus final : private ProofTracker::Handler {
   Outcome fill_data_in(Task& task, const CatalogVolume* volume);
   Outcome build_parameter_data(const Task& task, const CatalogVolume* volume, ParameterData& data);
   void complete_or_submit(Task& task, const std::optional<Outcome>& outcome);
+  bool has_other_path() const;
   void submit_task(Task& task);
   void handle_volume_completion(Task& task);
   void handle_transient_failure(Task& task);
