@@ -278,6 +278,33 @@ TEST_P(OwnerCrash, ForwardedCompareAndWriteLosesToAnIdenticalOne) {
   EXPECT_EQ(command.outcome, scsi::outcomes::miscompare);
 }
 
+// The slow commit of the cutover keeps the volume solo while controller b forwards.
+class SoloOwnerCrash : public OwnerCrash {
+ protected:
+  void SetUp() override {
+    b.kill();
+    ASSERT_OK(array.run_for(1s));
+    ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+    array.get_enclosure().get_storage_faults().extra_sync_delay = 60ms;
+    b.start();
+    while (run_command([&]() -> auto& { return host.probe_path(Slot::b); }).state !=
+           State::succeeded) {
+      ASSERT_LT(array.get_simulation().get_time(), Duration(20s));
+    }
+    ASSERT_EQ(read_value(host, Slot::b), first_value);
+    array.impair_link(Link::mirror, {.delay = 2ms}, {.delay = 2ms});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Steps, SoloOwnerCrash,
+                         testing::Combine(testing::Bool(), testing::Range(0, 9)));
+
+TEST_P(SoloOwnerCrash, ForwardedCompareAndWriteSucceeds) {
+  const Exchange& command = compare_and_write(host, Slot::b, 0, first_value, second_value);
+  kill_owner();
+  EXPECT_EQ(wait_for_state(command, 5s), State::succeeded);
+  EXPECT_EQ(read_value(host, Slot::b), second_value);
+}
+
 class OwnerCrashInPreempt : public OwnerCrash {
  protected:
   static constexpr uint64_t host_key = 1;
