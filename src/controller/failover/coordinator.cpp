@@ -372,6 +372,7 @@ void Coordinator::publish_catalog(Callback<void()> on_applied) {
   Catalog catalog = make_catalog(store_.get_state(), observe(), is_isolated_);
   catalog.redirected_hosts = redirected_hosts_ = update_redirected_hosts();
   catalog.needs_current_paths = detector_.is_mirror_link_down() || observe().is_partner_drained;
+  catalog.is_isolated = is_isolated_;
   catalog.is_last_controller = is_isolated_ && is_last_controller();
   catalog.is_mirror_link_down = is_mirror_link_down_ = detector_.is_mirror_link_down();
   catalog.login_hold_duration = detector_.get_timeouts().yield_delay + takeover_allowance;
@@ -391,6 +392,8 @@ RedirectedHosts Coordinator::update_redirected_hosts() {
        .live_boot_id =
            session != nullptr ? session->get_peer().boot_id : detector_.get_live_partner_boot_id(),
        .session_report = session != nullptr ? session->get_partner_report() : nullptr,
+       .mailbox_report =
+           detector_.is_mirror_link_down() ? &heartbeats_.get_partner_report() : nullptr,
        .has_session = session != nullptr,
        .is_isolated = is_isolated_,
        .is_restart_pending = is_restart_pending()});
