@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/config/host_edits.h"
+#include "common/config/luns.h"
 #include "controller/management/api/documents.h"
 #include "controller/management/api/routes.h"
 
@@ -86,9 +87,15 @@ StatusOr<Json> handle_unmap_volumes(RequestContext& context, const std::string& 
 StatusOr<Json> handle_set_iqn(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"iqn", "force"}));
   ASSIGN_OR_RETURN(const std::string iqn, fields.get_value<std::string>("iqn"));
-  RETURN_IF_ERROR(
-      context.update_host_access(fields, [=](const ArrayView&, wire::ArrayConfig& config) {
-        return set_host_iqn(config, name, iqn);
+  RETURN_IF_ERROR(context.update_host_access(
+      fields, [=](const ArrayView& view, wire::ArrayConfig& config) -> Status {
+        RETURN_IF_ERROR(set_host_iqn(config, name, iqn));
+        // Here, "force" concerns only the sessions of the old IQN.
+        const Status status = check_no_address_reuse(*view.config, config);
+        return status.ok()
+                   ? status
+                   : make_error(status.code(), "unmap the volume, and map it after the change: {}",
+                                get_message(status));
       }));
   return handle_get_host(context, name);
 }
