@@ -352,6 +352,19 @@ def test_service_starts_while_another_process_has_its_abstract_name(lab):
                 service.terminate()
 
 
+def test_service_starts_without_a_writable_socket_directory(lab):
+    create_lab(lab)
+    kill_portal_service(lab, "b")
+    wait_for_obstacle(lab, "b", "dyad-portals is not running")
+    script = 'mount -t tmpfs -o ro tmpfs /run/dyad-portals && exec "$0"'
+    program = ["unshare", "--mount", "sh", "-c", script, BUILD_DIRECTORY / "bin/dyad-portals"]
+    with subprocess.Popen(build_node_command(lab, "b", *program)) as service:
+        try:
+            wait_for_adopted_addresses(lab, b=[])
+        finally:
+            service.terminate()
+
+
 def test_takeover_lasts_from_activation_to_rollback(lab):
     lab.create(network_namespaces=True, firmware=PREVIOUS_IMAGE)
     with run_stock_host(lab, RECONNECT_FLAG) as summary:

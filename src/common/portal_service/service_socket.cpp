@@ -5,6 +5,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 
 namespace dyad {
@@ -61,6 +62,15 @@ StatusOr<FileDescriptor> listen_on_name(std::string_view name) {
   return socket;
 }
 
+StatusOr<FileDescriptor> listen_on_socket_path() {
+  if (::mkdir(socket_directory, S_IRWXU) != 0 && errno != EEXIST) {
+    return make_errno_error(fmt::format("cannot create {}", socket_directory));
+  }
+  ASSIGN_OR_RETURN(const std::string path, get_socket_path());
+  ::unlink(path.c_str());
+  return listen_on_name(path);
+}
+
 StatusOr<FileDescriptor> connect_to_name(std::string_view name) {
   FileDescriptor socket = create_local_socket();
   if (call_with_address(::connect, socket, name) != 0) {
@@ -74,18 +84,17 @@ StatusOr<FileDescriptor> connect_to_name(std::string_view name) {
 }  // namespace
 
 StatusOr<std::vector<FileDescriptor>> listen_for_controller() {
-  if (::mkdir(socket_directory, S_IRWXU) != 0 && errno != EEXIST) {
-    return make_errno_error(fmt::format("cannot create {}", socket_directory));
-  }
-  ASSIGN_OR_RETURN(const std::string path, get_socket_path());
-  ::unlink(path.c_str());
+  std::array results{listen_on_socket_path(), listen_on_name(abstract_socket_name)};
   std::vector<FileDescriptor> listeners;
-  ASSIGN_OR_RETURN(listeners.emplace_back(), listen_on_name(path));
-  if (StatusOr<FileDescriptor> listener = listen_on_name(abstract_socket_name); listener.ok()) {
-    listeners.push_back(*std::move(listener));
-  } else {
-    fmt::print(stderr, "dyad-portals: older firmware cannot connect: {}\n",
-               get_message(listener.status()));
+  for (StatusOr<FileDescriptor>& result : results) {
+    if (result.ok()) {
+      listeners.push_back(*std::move(result));
+    } else {
+      fmt::print(stderr, "dyad-portals: {}\n", get_message(result.status()));
+    }
+  }
+  if (listeners.empty()) {
+    return absl::UnavailableError("cannot listen on either socket");
   }
   return listeners;
 }
