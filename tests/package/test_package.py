@@ -162,6 +162,14 @@ def test_package_upgrade_starts_the_portal_service_beside_a_running_controller(c
         assert result.stdout == expected_output
 
 
+def test_package_upgrade_succeeds_with_a_masked_portal_service(create_machine):
+    machine = create_machine()
+    machine.run_program("mkdir", "-p", "/run/systemd/system")
+    systemctl = "#!/bin/sh\ncase $1 in is-active) echo active;; start) echo masked; exit 1;; esac\n"
+    machine.run_program("tee", "/usr/local/bin/systemctl", input=systemctl)
+    assert machine.run_program("/var/lib/dpkg/info/dyad.postinst", "configure").stdout == "masked\n"
+
+
 def test_initialization_never_overwrites_data_and_can_be_repeated(array):
     data_path = array.machines["enclosure"].get_path("/srv/drives/drive-00.img")
     data_path.parent.mkdir()
