@@ -77,6 +77,7 @@ Duration BootPolicy::record_exit(const ControllerExit& exit) {
     return record_failure(exit);
   }
   if (directive.has_next_image() && directive.next_image().id() != state_.primary().id()) {
+    state_.set_rolled_back_image_id(directive.is_rollback() ? state_.primary().id() : "");
     start_trial(directive.next_image());
     return {};
   }
@@ -117,7 +118,9 @@ Duration BootPolicy::record_failure(const ControllerExit& exit) {
 }
 
 bool BootPolicy::should_fall_back(ExitKind kind) const {
-  return state_.has_fallback() && can_fallback_read_level(state_) &&
+  const bool is_rejected =
+      !state_.on_trial() && state_.fallback().id() == state_.rolled_back_image_id();
+  return state_.has_fallback() && !is_rejected && can_fallback_read_level(state_) &&
          (kind == ExitKind::unloadable || fails_trial(state_, kind, counts_.kills) ||
           counts_.consecutive_crashes >= crash_loop_count);
 }
@@ -125,8 +128,7 @@ bool BootPolicy::should_fall_back(ExitKind kind) const {
 void BootPolicy::fall_back(const std::string& reason) {
   record_boot_failure(state_, reason);
   state_.mutable_primary()->Swap(state_.mutable_fallback());
-  // An image that has passed its trial stays available: the cause of its failure may be external,
-  // and the other image may be one that was rolled back.
+  // An image that has passed its trial stays available: the cause of its failure may be external.
   if (state_.on_trial()) {
     state_.clear_fallback();
   }
@@ -146,6 +148,7 @@ void BootPolicy::start_trial(const wire::FirmwareImage& image) {
 void BootPolicy::clear_next_image() {
   if (state_.has_directive()) {
     state_.mutable_directive()->clear_next_image();
+    state_.mutable_directive()->clear_is_rollback();
   }
 }
 

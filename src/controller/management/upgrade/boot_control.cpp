@@ -59,6 +59,8 @@ wire::BootDirective BootControl::make_directive(const ArrayView& view,
   directive.set_confirmed(joined_ && !on_trial && !needs_restart(view, state, view.local_slot));
   if (should_restart_now(view, state)) {
     *directive.mutable_next_image() = get_required_image(view, state, view.local_slot);
+    directive.set_is_rollback(runs_image(view, view.local_slot, state.target()) &&
+                              !is_assigned(state, view.local_slot, state.target()));
   }
   return directive;
 }
