@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import contextmanager
 
 import pytest
 
@@ -169,20 +170,37 @@ def test_falsely_suspected_controller_yields_its_addresses(lab):
     assert summary["longest_wait_ms"] < MAX_WAIT_MS
 
 
+@contextmanager
+def restart_a_without_its_addresses(lab, address):
+    """b keeps them, because it has no mirror session and its only host uses that address."""
+    portal = f"[{address}]" if ":" in address else address
+    options = (
+        f"driver=iscsi,transport=tcp,portal={portal},lun=0,initiator-name={HOST_IQN},"
+        f"target={lab.get_status()['iqn']}"
+    )
+    command = build_host_command(lab, "qemu-io", "--image-opts", options, "-c", "sleep 3600000")
+    with subprocess.Popen(command) as qemu:
+        try:
+            lab.wait_for_status(lambda status: status["hosts"][0]["paths"], "the host's session")
+            lab.inject_fault("cut", "mirror")
+            lab.inject_fault("restart", "a")
+            wait_until(lambda: is_withholding(lab, "a"), "the rebooted a to withhold its addresses")
+            yield
+        finally:
+            qemu.kill()
+
+
 def test_addresses_return_after_every_process_of_the_holder_is_killed(lab):
     create_lab(lab)
     lab.run_command("controller", "drain", "a")
     lab.inject_fault("power-loss", "a")
     wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
     url = build_iscsi_url(lab, PORTAL_ADDRESSES["a"][0])
-    lab.inject_fault("cut", "mirror")  # So b keeps the addresses.
-    lab.inject_fault("restart", "a")
-    wait_until(lambda: is_withholding(lab, "a"), "the rebooted a to withhold its addresses")
-
-    # With no controller left, only the kernel and the end of b's announcements can return them.
-    signal_program(lab, "a", "dyad-supervisor", signal.SIGSTOP)
-    signal_program(lab, "a", "dyad-controller", signal.SIGKILL)
-    lab.inject_fault("kill", "b")
+    with restart_a_without_its_addresses(lab, PORTAL_ADDRESSES["a"][0]):
+        # With no controller left, only the kernel and the end of b's announcements can return them.
+        signal_program(lab, "a", "dyad-supervisor", signal.SIGSTOP)
+        signal_program(lab, "a", "dyad-controller", signal.SIGKILL)
+        lab.inject_fault("kill", "b")
     wait_until(lambda: list_node_addresses(lab, "b") == PORTAL_ADDRESSES["b"], "b's leases to end")
     wait_until(lambda: not is_withholding(lab, "a"), "a's machine to answer for its addresses")
     assert list_node_addresses(lab, "a") == PORTAL_ADDRESSES["a"]
@@ -247,19 +265,16 @@ def test_holder_announces_the_return_to_a_machine_without_the_service(lab, has_i
     create_lab(lab, **({"ipv6": True} if has_ipv6 else {}))
     addresses = IPV6_PORTAL_ADDRESSES if has_ipv6 else PORTAL_ADDRESSES
     power_off_controller_a(lab, addresses)
-    lab.inject_fault("cut", "mirror")
-    lab.inject_fault("restart", "a")
-    wait_until(lambda: is_withholding(lab, "a"), "the rebooted a to withhold its addresses")
     mac_addresses = {
         slot: run_ip(lab, slot, "-brief", "link", "show", "hosts").split()[2] for slot in "ab"
     }
     # The host does not probe an unused entry, so only an announcement changes it.
     entry = [addresses["a"][0], "dev", "hosts"]
-    run_ip(
-        lab, "hosts", "neighbor", "replace", *entry, "lladdr", mac_addresses["b"], "nud", "stale"
-    )
-    kill_portal_service(lab, "a")
-    wait_until(lambda: list_node_addresses(lab, "b") == addresses["b"], "b's leases to end")
+    stale_entry = [*entry, "lladdr", mac_addresses["b"], "nud", "stale"]
+    with restart_a_without_its_addresses(lab, addresses["a"][1]):
+        run_ip(lab, "hosts", "neighbor", "replace", *stale_entry)
+        kill_portal_service(lab, "a")
+        wait_until(lambda: list_node_addresses(lab, "b") == addresses["b"], "b's leases to end")
     wait_until(
         lambda: mac_addresses["a"] in run_ip(lab, "hosts", "neighbor", "show", *entry),
         "the host's neighbor entry to name a",

@@ -63,8 +63,10 @@ bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
       portals.state() == wire::PortalReport::OFF || portals.state() == wire::PortalReport::FAILED;
   // Without a mirror session the partner serves no I/O, but a multipath host needs paths to it for
   // the next takeover. Hosts that use only adopted addresses would lose all their paths.
-  const bool needs_standby_paths =
-      state.has_own_connection && portals.state() == wire::PortalReport::READY;
+  const bool is_reached_by_host =
+      view.controllers[to_index(view.local_slot)].report.reachable_path_count() > 0;
+  const bool needs_standby_paths = (state.has_own_connection || !is_reached_by_host) &&
+                                   portals.state() == wire::PortalReport::READY;
   const bool has_returned = partner.online && partner.report.serving() &&
                             (view.mirror_connected || cannot_withhold || needs_standby_paths);
   return is_requested || !has_returned;
@@ -143,6 +145,7 @@ wire::PortalRequest plan_portal_request(const ArrayView& view, const PortalAddre
   for (const std::string& address : addresses.partner) {
     request.add_partner_addresses(address);
     // carrier_loss_delay excludes an outage of both controllers' ports, after which both serve.
+    // CarrierHistory does so too, but an older package's dyad-portals lacks it.
     if (auto& entry = state.entries_by_address[address]; !has_carrier && !entry.is_adopted) {
       entry.change_time.reset();
     }

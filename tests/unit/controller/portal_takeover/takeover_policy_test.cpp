@@ -15,6 +15,7 @@ class TakeoverPolicyTest : public testing::Test {
     config_->add_slots();
     config_->add_slots();
     local_report_.set_serving(true);
+    local_report_.set_reachable_path_count(1);
     local_report_.mutable_portals()->set_state(wire::PortalReport::READY);
     partner_.report.set_serving(true);
     partner_portals_.set_state(wire::PortalReport::READY);
@@ -106,6 +107,15 @@ TEST_F(TakeoverPolicyTest, ReturnsAnAddressWithoutAMirrorSessionIfHostsHaveOther
   partner_portals_.add_unreachable_addresses(partner_address);
   EXPECT_TRUE(should_adopt_after(60s));
   partner_portals_.clear_unreachable_addresses();
+  EXPECT_TRUE(should_adopt_after(address_return_delay - 1ms));
+  EXPECT_FALSE(should_adopt_after(1ms));
+}
+
+TEST_F(TakeoverPolicyTest, ReturnsAnAddressWithoutAMirrorSessionIfNoHostReachesTheHolder) {
+  adopt_address();
+  local_report_.set_reachable_path_count(0);
+  EXPECT_TRUE(should_adopt_after(60s));
+  partner_.online = true;
   EXPECT_TRUE(should_adopt_after(address_return_delay - 1ms));
   EXPECT_FALSE(should_adopt_after(1ms));
 }
