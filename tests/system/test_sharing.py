@@ -345,7 +345,7 @@ def test_limits_and_resync_priority_are_stored_and_enforced(lab):
         ("controller resync-priority urgent", "expected low, normal or high"),
     ]:
         result = lab.run_command(*arguments.split(), check=False)
-        assert result.returncode == 1
+        assert result.returncode == 2
         assert message in result.stderr
 
 

@@ -113,10 +113,11 @@ int run_command_line(int argc, const char* const* argv, void (*add_commands)(con
   if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
     status.Update(absl::InternalError("cannot write to standard output"));
   }
-  if (!status.ok()) {
-    fmt::print(stderr, "dyad: {}\n", get_message(status));
+  if (status.ok()) {
+    return 0;
   }
-  return status.ok() ? 0 : failure_exit_code;
+  fmt::print(stderr, "dyad: {}\n", get_message(status));
+  return absl::IsInvalidArgument(status) ? usage_exit_code : failure_exit_code;
 }
 
 }  // namespace dyad::cli

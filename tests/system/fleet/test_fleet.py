@@ -45,16 +45,16 @@ def test_dry_run_check_and_refused_upgrades_start_no_array(fleet, tmp_path):
     assert [wave["arrays"] for wave in plan["waves"]] == [["array1"], ["array2", "array3"]]
     assert plan["estimated_seconds"] == 2 * (15 + 600)
     assert "3 pending" in fleet.run_command("check", CURRENT_IMAGE).stdout
-    for arguments, cause in [
-        (["upgrade", make_untrusted_image(tmp_path)], "untrusted"),
-        (["upgrade", CURRENT_IMAGE, "--deadline=2020-01-31T05:30"], "the deadline passed"),
-        (["upgrade", CURRENT_IMAGE, "--deadline=05:30"], "--deadline: expected"),
-        (["upgrade", CURRENT_IMAGE, "--report=missing/report"], "missing/report"),
-        (["upgrade", CURRENT_IMAGE, "--only=array9"], "no array 'array9'"),
-        (["rollback"], "has an upgrade to roll back"),
+    for arguments, cause, exit_code in [
+        (["upgrade", make_untrusted_image(tmp_path)], "untrusted", 2),
+        (["upgrade", CURRENT_IMAGE, "--deadline=2020-01-31T05:30"], "the deadline passed", 1),
+        (["upgrade", CURRENT_IMAGE, "--deadline=05:30"], "--deadline: expected", 2),
+        (["upgrade", CURRENT_IMAGE, "--report=missing/report"], "missing/report", 1),
+        (["upgrade", CURRENT_IMAGE, "--only=array9"], "no array 'array9'", 2),
+        (["rollback"], "has an upgrade to roll back", 1),
     ]:
         result = fleet.run_command(*arguments, check=False)
-        assert result.returncode == 1
+        assert result.returncode == exit_code
         assert cause in result.stderr
     assert list_phases(fleet) == ["none"] * 3
 
