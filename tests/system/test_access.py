@@ -3,6 +3,8 @@
 import shutil
 import uuid
 
+import pytest
+
 from api_harness import read_token, send_request
 from lab_harness import (
     CURRENT_IMAGE,
@@ -145,6 +147,22 @@ def test_links_reconnect_in_every_step_of_a_secret_rotation(lab):
     run_program(DYAD, "check", history)
     old_secret_result = run_step("commit-secret", "a", lab.directory / "secret", check=False)
     assert "different array secret" in old_secret_result.stderr
+
+
+def test_secret_rotation_overwrites_the_files_that_it_frees(lab):
+    lab.create()
+    if run_program("stat", "--file-system", "--format=%T", lab.directory).stdout == "tmpfs\n":
+        pytest.skip("the lab's directory is not on a disk")
+    new_path = lab.directory / "new-secret"
+    new_path.touch(0o600)
+    new_path.write_text(uuid.uuid4().hex)
+    config_flag = f"--config={lab.directory}/a.toml"
+    run_program(DYAD, "node", "stage-secret", new_path, config_flag)
+    secret_path, staged_path = lab.directory / "secret", lab.directory / "secret.next"
+    with secret_path.open("rb") as secret_file, staged_path.open("rb") as staged_file:
+        run_program(DYAD, "node", "commit-secret", new_path, config_flag)
+        assert set(secret_file.read()) == set(staged_file.read()) == {0}
+    assert secret_path.read_text() == new_path.read_text()
 
 
 def test_change_retried_across_a_takeover_is_applied_and_audited_once(lab):

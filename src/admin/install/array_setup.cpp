@@ -210,9 +210,9 @@ Status start_initialization(const ArrayFile& file) {
 
 void finish_initialization(const ArrayFile& file) {
   for (const NodeSpec& node : file.nodes) {
-    ::unlink(get_bundle_path(file, node).c_str());
+    remove_secret_file(get_bundle_path(file, node)).IgnoreError();
   }
-  ::unlink(file.get_path(initial_config_file_name).c_str());
+  remove_secret_file(file.get_path(initial_config_file_name)).IgnoreError();
 }
 
 Status start_enrollment(const ArrayFile& file, Slot slot) {
@@ -238,7 +238,7 @@ void clear_pending_rotation(const ArrayFile& file, Slot slot) {
 }
 
 void finish_enrollment(const ArrayFile& file, Slot slot) {
-  ::unlink(get_bundle_path(file, file.get_controller(slot)).c_str());
+  remove_secret_file(get_bundle_path(file, file.get_controller(slot))).IgnoreError();
 }
 
 Status rotate_secret(const ArrayFile& file, const std::vector<Slot>& skipped_slots) {

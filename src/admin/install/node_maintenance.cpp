@@ -196,11 +196,7 @@ Status commit_secret(const LocalNode& node, const std::string& new_secret,
   const std::string old_secret = read_secret_file(node.secret_path).value_or(new_secret);
   RETURN_IF_ERROR(replace_data_key(node, old_secret, new_secret));
   RETURN_IF_ERROR(write_secret(node, node.secret_path, new_secret));
-  const std::string staged_path = get_staged_secret_path(node.secret_path);
-  if (::unlink(staged_path.c_str()) != 0 && errno != ENOENT) {
-    return make_errno_error("cannot remove " + staged_path);
-  }
-  RETURN_IF_ERROR(sync_parent_directory(staged_path));
+  RETURN_IF_ERROR(remove_secret_file(get_staged_secret_path(node.secret_path)));
   return node.is_enclosure && old_secret != new_secret ? wait_until_refused(node, old_secret)
                                                        : Status();
 }

@@ -1,10 +1,14 @@
 #include "admin/provision/secret_files.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
 
 #include "common/base/file.h"
 #include "common/config/credentials.h"
 #include "common/config/node_config.h"
+#include "common/io/file_erasure.h"
 
 namespace dyad {
 
@@ -23,10 +27,23 @@ StatusOr<std::string> load_or_generate_secret(const std::string& path) {
 }
 
 Status rename_file(const std::string& source_path, const std::string& destination_path) {
+  FileEraser eraser(destination_path);
   if (::rename(source_path.c_str(), destination_path.c_str()) != 0) {
     return make_errno_error("cannot replace " + destination_path);
   }
-  return sync_parent_directory(destination_path);
+  RETURN_IF_ERROR(sync_parent_directory(destination_path));
+  eraser.erase_all_ranges();
+  return {};
+}
+
+Status remove_secret_file(const std::string& path) {
+  FileEraser eraser(path);
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
+    return make_errno_error("cannot remove " + path);
+  }
+  RETURN_IF_ERROR(sync_parent_directory(path));
+  eraser.erase_all_ranges();
+  return {};
 }
 
 }  // namespace dyad

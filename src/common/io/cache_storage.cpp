@@ -13,6 +13,7 @@
 #include "common/base/log.h"
 #include "common/base/time.h"
 #include "common/base/units.h"
+#include "common/io/file_erasure.h"
 
 namespace dyad {
 namespace {
@@ -81,6 +82,12 @@ void remove_cache_file(const std::string& path) {
         size_bytes -= step_bytes;
       }
     }
+  }
+}
+
+void erase_cache_file(const std::string& path, const std::stop_token& stop_token) {
+  if (FileEraser(path).erase_all_ranges(stop_token)) {
+    remove_cache_file(path);
   }
 }
 
@@ -154,7 +161,7 @@ void CacheStorage::reclaim_space(uint64_t size_bytes, bool is_live) const {
   }
   for (const std::string& path : selected_paths) {
     log_warning("deleting the unusable cache {}: there is no room for a second one", path);
-    remove_cache_file(path);
+    erase_cache_file(path);
   }
 }
 
@@ -189,7 +196,15 @@ StatusOr<std::unique_ptr<MappedFile>> CacheStorage::load_cache(
   remove_temporary_files();
   ASSIGN_OR_RETURN(auto file,
                    build_new_file(contents.size(), contents, /*is_live=*/true, stop_token));
-  RETURN_IF_ERROR(publish_new_file());
+  // The saved copy becomes the reserve, so its blocks can still be overwritten.
+  struct stat saved{};
+  if (::lstat(path_.c_str(), &saved) != 0 || !S_ISREG(saved.st_mode) || saved.st_nlink != 1 ||
+      ::renameat2(AT_FDCWD, get_new_path().c_str(), AT_FDCWD, path_.c_str(), RENAME_EXCHANGE) !=
+          0) {
+    RETURN_IF_ERROR(publish_new_file());
+  } else if (::rename(get_new_path().c_str(), get_reserve_path().c_str()) != 0) {
+    erase_cache_file(get_new_path());
+  }
   return file;
 }
 
@@ -313,8 +328,8 @@ void CacheStorage::remove_data_files() const {
 }
 
 void CacheStorage::remove_temporary_files() const {
-  remove_cache_file(get_new_path());
-  remove_cache_file(get_reserve_path());
+  erase_cache_file(get_new_path());
+  erase_cache_file(get_reserve_path());
 }
 
 }  // namespace dyad

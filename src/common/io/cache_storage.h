@@ -14,6 +14,8 @@ namespace dyad {
 
 // Removes a file of a cache, and the live cache if it links to one. `path` need not exist.
 void remove_cache_file(const std::string& path);
+// As remove_cache_file, but it first overwrites a file on a disk. A stop leaves the file.
+void erase_cache_file(const std::string& path, const std::stop_token& stop_token = {});
 
 // Every function blocks. The caller holds the lock of acquire_lock, or knows that nobody does.
 class CacheStorage {
@@ -21,6 +23,7 @@ class CacheStorage {
   explicit CacheStorage(std::string path) : path_(std::move(path)) {}
 
   const std::string& get_path() const { return path_; }
+  std::string get_reserve_path() const { return path_ + ".reserve"; }
   bool is_live() const;
   // Returns an empty string unless the cache is live.
   std::string get_live_path() const;
@@ -64,7 +67,6 @@ class CacheStorage {
 
  private:
   std::string get_new_path() const { return path_ + ".new"; }
-  std::string get_reserve_path() const { return path_ + ".reserve"; }
   StatusOr<std::unique_ptr<MappedFile>> build_new_file(uint64_t size_bytes, Bytes prefix,
                                                        bool is_live,
                                                        const std::stop_token& stop_token) const;

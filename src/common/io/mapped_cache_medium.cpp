@@ -11,6 +11,7 @@
 #include "common/base/check.h"
 #include "common/base/checksum.h"
 #include "common/base/log.h"
+#include "common/io/file_erasure.h"
 
 namespace dyad {
 namespace {
@@ -98,8 +99,11 @@ class Medium final : public MappedCacheMedium {
   }
 
   void remove_quarantined_files() override {
-    removal_threads_.emplace_back(
-        [this] { std::ranges::for_each(storage_.list_quarantined_files(), remove_cache_file); });
+    removal_threads_.emplace_back([this](const std::stop_token& stop_token) {
+      for (const std::string& path : storage_.list_quarantined_files()) {
+        erase_cache_file(path, stop_token);
+      }
+    });
   }
 
   void order_stores() override { std::atomic_thread_fence(std::memory_order_release); }
@@ -230,10 +234,13 @@ class Medium final : public MappedCacheMedium {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     uint64_t watch_count = 0;
+    // The reserve may be the copy that was loaded. A save ends this thread before it writes there.
+    FileEraser reserve_eraser(live_path_.empty() ? "" : storage_.get_reserve_path());
     for (std::condition_variable_any timer; !stop_token.stop_requested();
          timer.wait_for(lock, stop_token, watch_interval, [] { return false; })) {
       file.restore_file_size();  // The next boot would quarantine a short file.
       if (!file.is_displaced_from(storage_.get_path())) {
+        reserve_eraser.erase_next_range();
         if (++watch_count % watch_count_per_reservation == 0) {
           update_battery_use(prepare_save(file));
         }
