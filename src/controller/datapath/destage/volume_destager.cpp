@@ -1,6 +1,7 @@
 #include "controller/datapath/destage/volume_destager.h"
 
 #include "common/base/log.h"
+#include "common/base/volume_scope.h"
 
 namespace dyad {
 namespace {
@@ -72,6 +73,7 @@ void VolumeDestager::track_time(TimePoint now) {
 }
 
 void VolumeDestager::start_checkpoint(TimePoint now, Duration max_batch_age) {
+  const VolumeScope scope(log_.get_volume_id());
   if (!restart_if_needed()) {
     return;
   }
@@ -86,6 +88,7 @@ void VolumeDestager::start_checkpoint(TimePoint now, Duration max_batch_age) {
 }
 
 bool VolumeDestager::submit_records() {
+  const VolumeScope scope(log_.get_volume_id());
   // A commit reads and writes its partial pages, so no later write of them may be under way.
   if (!restart_if_needed() || !writer_.can_start_step() ||
       (closed_batch_ != nullptr && closed_batch_->has_partial_pages())) {

@@ -1,5 +1,6 @@
 #include "controller/datapath/drive_io/drive_queue.h"
 #include "common/base/check.h"
+#include "common/base/volume_scope.h"
 
 namespace dyad {
 namespace {
@@ -66,6 +67,7 @@ void DriveQueue::remove_route(uint32_t route_index) {
 DriveCommand DriveQueue::register_command(VolumeId volume_id, Epoch epoch, Command command) {
   const uint32_t command_index = commands_.allocate();
   Route& route = routes_[command.route_index];
+  command.volume_id = volume_id;
   command.cancel_count = route.cancel_count;
   busy_route_count_ += route.command_count == 0 ? 1 : 0;
   ++route.command_count;
@@ -91,6 +93,7 @@ void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status,
   busy_route_count_ -= route.command_count == 0 ? 1 : 0;
   route.in_flight_bytes -= command.transfer_bytes;
   if (route.cancel_count == command.cancel_count) {
+    const VolumeScope scope(command.volume_id);
     std::copy_n(data.data(), std::min(data.size(), command.destination.size()),
                 command.destination.data());
     route.handler->on_drive_completion(command.tag, status, data);

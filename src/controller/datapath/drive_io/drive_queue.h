@@ -37,6 +37,7 @@ class DriveQueue : private DriveCompletionHandler {
   };
   struct Command {
     uint32_t route_index = 0;
+    VolumeId volume_id = 0;
     uint64_t cancel_count = 0;
     uint64_t tag = 0;
     uint64_t transfer_bytes = 0;
