@@ -156,6 +156,22 @@ def test_idle_iscsi_session_is_reset_and_the_adopted_port_is_not_preferred(lab):
     assert expected_path in paths["hosts"][0]["paths"]
 
 
+def test_adopted_port_is_not_preferred_for_a_volume_of_its_owner(lab):
+    create_lab(lab)
+    lab.run_command("volume", "move", "vol1", "a")
+    set_carrier(lab, "a", False)
+    status = wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
+    read_port_identity(lab, build_iscsi_url(lab, PORTAL_ADDRESSES["a"][0]))
+    for slot in "ab":
+        session = call_on_host(lab, log_in, status, slot)
+        session.take_attentions(0)
+        assert read_group_states(session, 0) == [NON_OPTIMIZED, OPTIMIZED]
+
+    set_carrier(lab, "a", True)
+    wait_until(lambda: session.take_attentions(0), "b to announce new access states")
+    assert read_group_states(session, 0) == [OPTIMIZED, NON_OPTIMIZED]
+
+
 def test_falsely_suspected_controller_yields_its_addresses(lab):
     create_lab(lab)
     with run_stock_host(lab, RECONNECT_FLAG) as summary:

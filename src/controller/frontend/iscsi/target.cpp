@@ -35,8 +35,7 @@ class Target final : public FrontEnd, private Router {
         end_session(*session);
       }
     }
-    workers_.distribute_catalog(std::make_shared<const CatalogIndex>(catalog_),
-                                std::move(on_applied));
+    distribute_catalog(std::move(on_applied));
     if (is_listening_) {
       update_listeners();
     }
@@ -53,6 +52,7 @@ class Target final : public FrontEnd, private Router {
   void set_adopted_addresses(const std::set<std::string>& addresses) override {
     adopted_addresses_ = addresses;
     endpoints_ = list_endpoints();
+    distribute_catalog(nullptr);
     update_listeners();
   }
 
@@ -108,6 +108,27 @@ class Target final : public FrontEnd, private Router {
       }
     }
     return endpoints;
+  }
+
+  // While this controller serves all of its partner's ports, no path avoids forwarding. Its own
+  // ports then stay optimized, so that hosts do not move to paths that are about to be reset.
+  void distribute_catalog(Callback<void()> on_applied) {
+    const auto& partner_portals = catalog_->iscsi_portals[to_index(get_partner(options_.slot))];
+    const auto is_adopted = [&](const auto& entry) {
+      return adopted_addresses_.contains(entry.second.host);
+    };
+    std::shared_ptr<const Catalog> catalog = catalog_;
+    if (!partner_portals.empty() && std::ranges::all_of(partner_portals, is_adopted)) {
+      auto local_catalog = std::make_shared<Catalog>(*catalog_);
+      for (CatalogVolume& volume : local_catalog->volumes) {
+        if (volume.path_state == PathState::non_optimized) {
+          volume.path_state = PathState::optimized;
+        }
+      }
+      catalog = std::move(local_catalog);
+    }
+    workers_.distribute_catalog(std::make_shared<const CatalogIndex>(std::move(catalog)),
+                                std::move(on_applied));
   }
 
   // A port opens only once the controller reaches a volume. Until then, a host with a single path
