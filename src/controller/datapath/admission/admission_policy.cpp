@@ -30,8 +30,7 @@ constexpr Duration frame_claim_retention = 150ms;
 // The fraction of destage that small writes get during a frame claim.
 constexpr double small_share_during_claim = 0.5;
 
-// A large write that starts below the floor makes the next one wait for one more frame for each
-// this many of its own.
+// Below the floor, an overdue large write restores one frame of it for each this many of its own.
 constexpr uint64_t frames_per_restored_floor_frame = 4;
 
 // Beside small requests, one loop iteration starts this much of large ones: about 50 us of work.
@@ -126,7 +125,7 @@ bool AdmissionPolicy::tick(const AdmissionSample& sample, TimePoint now) {
 
 void AdmissionPolicy::begin_round(uint64_t free_frame_count, TimePoint now) {
   free_frame_count_ = free_frame_count;
-  kept_floor_frame_count_ = std::min(kept_floor_frame_count_, free_frame_count);
+  lowest_free_frame_count_ = std::min(lowest_free_frame_count_, free_frame_count);
   now_ = now;
   round_large_bytes_ = 0;
 }
@@ -199,8 +198,11 @@ AdmissionDecision AdmissionPolicy::check_overdue_write(const AdmissionRequest& r
   }
   // Small writes keep the last quarter of their band.
   const bool is_large = request.request_class == RequestClass::large_write;
+  const uint64_t kept_floor_count =
+      std::min(floor_frame_count_,
+               lowest_free_frame_count_ + count_frames(request) / frames_per_restored_floor_frame);
   const uint64_t min_free_count =
-      std::max(small_.band.end_frame_count / 4, is_large ? kept_floor_frame_count_ : 0);
+      std::max(small_.band.end_frame_count / 4, is_large ? kept_floor_count : 0);
   if (free_frame_count_ >= min_free_count + count_frames(request)) {
     return {};
   }
@@ -309,9 +311,7 @@ void AdmissionPolicy::charge_request(const AdmissionRequest& request, uint64_t d
     return;
   }
   if (request.request_class == RequestClass::large_write) {
-    kept_floor_frame_count_ =
-        std::min(floor_frame_count_,
-                 free_frame_count_ + count_frames(request) / frames_per_restored_floor_frame);
+    lowest_free_frame_count_ = free_frame_count_;
     if (now_ - request.priority <= frame_claim_.priority_origin) {
       frame_claim_ = {};
     }
