@@ -14,8 +14,9 @@ DriveStatus AccessTable::check_command(const CommandHeader& command,
   const bool is_holder = access.epoch == command.epoch && access.holder_slot == client.slot &&
                          access.holder_boot_id == client.boot_id &&
                          entry->second.epoch_generation <= published_generation_.load();
-  const bool is_shared_read = command.opcode == Opcode::read &&
-                              command.volume_id >= first_shared_read_id && client.boot_id != 0;
+  const bool is_shared_read =
+      (command.opcode == Opcode::read || command.opcode == Opcode::find_data) &&
+      command.volume_id >= first_shared_read_id && client.boot_id != 0;
   if (!is_holder && !is_shared_read) {
     return DriveStatus::fenced;
   }

@@ -3,6 +3,7 @@
 namespace dyad {
 namespace {
 
+constexpr uint32_t header_read_bytes = 2 * page_bytes;
 constexpr uint32_t index_read_bytes = 32 * kib;
 // One window of groups can be damaged, and a further one can be unwritten.
 constexpr uint32_t max_group_gap_bytes = 2 * PoolScanner::window_bytes;
@@ -59,7 +60,7 @@ void PoolScanner::submit_read(size_t scan_index) {
     port.find_hole(scan.address, scan_index);
     return;
   }
-  uint32_t length_bytes = sector_bytes;
+  uint32_t length_bytes = header_read_bytes;
   if (scan.step == Step::index) {
     length_bytes = get_index_read_end(scan) - scan.offset;
   } else if (scan.step == Step::groups) {
@@ -77,9 +78,16 @@ uint32_t PoolScanner::get_drive_index(const SegmentScan& scan) const {
 void PoolScanner::on_drive_completion(uint64_t scan_index, DriveStatus status, Bytes data) {
   SegmentScan& scan = scans_[scan_index];
   scan.is_submitted = false;
-  if (status != DriveStatus::ok && status != DriveStatus::media_error) {
+  const bool is_hole_step = scan.step == Step::index_hole || scan.step == Step::segment_hole;
+  if (is_hole_step && status == DriveStatus::fenced) {
+    // Earlier enclosures report holes only to the half's holder. Reading each unused segment would
+    // take too long, so a blank start must do.
+    const bool is_blank =
+        scan.step == Step::index_hole ? scan.is_index_start_blank : scan.is_segment_start_blank;
+    skip_hole(scan, is_blank ? UINT64_MAX : 0);
+  } else if (status != DriveStatus::ok && status != DriveStatus::media_error) {
     retry_time_ = ports_[0].get_time() + drive_retry_delay;
-  } else if (scan.step == Step::index_hole || scan.step == Step::segment_hole) {
+  } else if (is_hole_step) {
     skip_hole(scan, DrivePort::count_hole_bytes(data));
   } else if (scan.step == Step::index && scan.search) {
     search_index(scan, data);
@@ -100,6 +108,8 @@ void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
     scan.header = header;
   }
   scan.valid_header_count += header ? 1 : 0;
+  (scan.step == Step::segment_header ? scan.is_segment_start_blank : scan.is_index_start_blank) =
+      !data.empty() && !has_nonzero_byte(data.subspan(sector_bytes));
   if (scan.step == Step::segment_header) {
     scan.step = Step::index_header;
   } else if (scan.header && scan.header->nonce != 0) {

@@ -96,6 +96,9 @@ class PoolScanner : private DriveCompletionHandler {
     uint64_t address = 0;                 // Of the last read.
     std::optional<SegmentHeader> header;  // The newer valid one.
     uint32_t valid_header_count = 0;
+    // Whether only zeros follow the header in its read.
+    bool is_segment_start_blank = false;
+    bool is_index_start_blank = false;
     uint64_t nonce = 0;
     std::optional<Search> search;
     bool has_index_gap = false;                // An index block was invalid or unreadable.
