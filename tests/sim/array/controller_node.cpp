@@ -157,7 +157,10 @@ void ControllerNode::construct_firmware() {
           },
       .on_exit =
           [this, &process](const Status& cause) {
-            if (process.is_alive() && !absl::IsAborted(cause)) {
+            const bool is_expected =
+                absl::IsAborted(cause) ||
+                (may_refuse_enclosure && get_message(cause).starts_with("refusing the enclosure"));
+            if (process.is_alive() && !is_expected) {
               simulation_.report_violation("unexpected exit: {}", get_message(cause));
             }
             handle_exit(ExitKind::restart, get_message(cause));

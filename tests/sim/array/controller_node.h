@@ -69,6 +69,8 @@ class ControllerNode {
 
   // For later boots, in place of the VolumeFailureLog.
   std::vector<VolumeId> quarantined_volume_ids;
+  // Otherwise a boot that refuses the enclosure is a violation.
+  bool may_refuse_enclosure = false;
 
   Machine& get_machine() { return machine_; }
   CacheDevice& get_cache() { return cache_; }

@@ -1,6 +1,4 @@
 // Old copies of files that only the partner, or the journal, can show to be old.
-#include <gtest/gtest-spi.h>
-
 #include "sim/campaign/media_swap.h"
 #include "sim/scenarios/cache_scenario.h"
 #include "sim/scenarios/slow_destage_scenario.h"
@@ -72,21 +70,40 @@ TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefuses
   }
 }
 
-Status resume_controller_on_wrong_media() {
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
-    Scenario scenario({.seed = seed, .initial_version = level_3_version});
-    RETURN_IF_ERROR(run_enclosure_on_wrong_media(scenario.array, scenario.workload, Slot::b));
-    scenario.array.heal();
-    RETURN_IF_ERROR(scenario.verify_and_heal());
+TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt) {
+  for (const Duration boot_delay : {0ms, 2ms, 300ms}) {
+    SlowDestageScenario scenario(
+        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
+    SimulatedArray& array = scenario.array;
+    EnclosureNode& enclosure = array.get_enclosure();
+    ASSERT_OK(array.poll_until([&] { return scenario.is_complete_on_drives(); }, 10s));
+    const EnclosureMedia copy = enclosure.get_media();
+    ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({}));
+    ASSERT_OK(array.run_for(2s));
+    scenario.a.kill();
+    scenario.b.replace_with_spare(make_image(level_3_version));
+    enclosure.kill();
+
+    enclosure.start_on_wrong_media(copy);
+    scenario.a.may_refuse_enclosure = true;
+    scenario.b.start();
+    ASSERT_OK(array.run_for(boot_delay));
+    scenario.a.start();
+    EXPECT_TRUE(absl::IsDeadlineExceeded(array.read_block({}).status()));
+    enclosure.restore_own_media();
+    array.heal();
+    ASSERT_OK(scenario.verify_and_heal());
+    scenario.expect_contents({}, contents);
   }
-  return {};
 }
 
-// An expected failure: journal/resumed-controller-serves-old-enclosure.md.
-TEST(KnownIssue, ResumedControllerUsesAnOldEnclosureCopyBeforeItsPartnerRefusesIt) {
-  const Status status = resume_controller_on_wrong_media();
-  const bool has_second_writer = get_message(status).starts_with("single writer");
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), has_second_writer ? "wrote after" : "wrong files");
+TEST(OldEnclosureCopy, IsNotUsedByAResumedControllerBeforeItsPartnerRefusesIt) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    Scenario scenario({.seed = seed, .initial_version = level_3_version});
+    ASSERT_OK(run_enclosure_on_wrong_media(scenario.array, scenario.workload, Slot::b));
+    scenario.array.heal();
+    ASSERT_OK(scenario.verify_and_heal());
+  }
 }
 
 }  // namespace

@@ -225,6 +225,25 @@ TEST_F(Heartbeats, ReachThePartnerAndReportAClosedConnection) {
   wait_until([&] { return exchange_heartbeat(client_b)->partner.disconnected; });
 }
 
+TEST_F(Heartbeats, KeepASecondControllerOutOfTheirSlot) {
+  std::optional<HeartbeatClient> first(std::in_place, *loop_, get_access(Slot::a));
+  EnclosureAccess second_access = get_access(Slot::a);
+  second_access.boot_id = 999;
+  wait_until([&] {
+    if (!exchange_heartbeat(*first).ok()) {
+      return false;
+    }
+    HeartbeatClient second(*loop_, second_access);
+    return !exchange_heartbeat(second).ok();
+  });
+  first.reset();
+  HeartbeatClient second(*loop_, second_access);
+  wait_until([&] { return exchange_heartbeat(second).ok(); });
+  // The holder of a reservation is admitted at any time.
+  ReservationClient holder(*loop_, get_access(Slot::a));
+  EXPECT_OK(wait_for_reply(start_read(holder)));
+}
+
 TEST_F(Heartbeats, DoNotReportATimeoutAsADisconnection) {
   HeartbeatClient client_a(*loop_, get_access(Slot::a));
   ASSERT_OK(exchange_heartbeat(client_a));
