@@ -91,10 +91,14 @@ TEST_F(TableDamageTest, ScrubAddsTheDigestToAnEntryOfEarlierFirmware) {
   ASSERT_OK(change_owner());
   EXPECT_EQ(array.read_block(tested_block).value(), write_id);
 
-  ASSERT_OK(wait_for_repair());
-  PageEntry entry{};
-  std::memcpy(&entry, &read_copy(0)[entry_offset], sizeof(entry));
-  EXPECT_GT(entry.digest_low + entry.digest_high % 128, 0);
+  EXPECT_OK(array.poll_until(
+      [&] {
+        PageEntry entry{};
+        std::memcpy(&entry, &read_copy(0)[entry_offset], sizeof(entry));
+        entry.digest_high &= 0x7f;  // The top bit belongs to the seal.
+        return entry.has_digest();
+      },
+      3 * test_scrub_interval));
 }
 
 TEST_F(TableDamageTest, VolumeThatEarlierFirmwareResizedGetsASecondCopy) {
