@@ -167,6 +167,7 @@ TEST_F(NvmeGhostWrite, SuspectWritesOfAnAbandonedAssociationWithoutEventsAreNeve
       host.admin.execute_command(make_command(AdminOpcode::keep_alive));
     }
   }
+  target_.volumes.set_interceptor(nullptr);
   EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
 }
 
@@ -188,8 +189,8 @@ TEST_F(NvmeGhostWrite, ReusedCommandIdIsTheProofOfAHostWithoutEvents) {
 TEST_F(NvmeGhostWrite, HostWithoutEventsOrRetriesContinuesAfterAFullQueue) {
   target_.advance_time(1s);
   demand_proof(10s);
-  uint16_t cid = 0;
-  for (; cid < max_queue_depth; ++cid) {
+  uint16_t cid = 1;
+  for (; cid <= max_queue_depth; ++cid) {
     ASSERT_EQ(execute_write(host_.io, cid, /*seed=*/cid), CommandStatus::internal_path_error);
   }
   EXPECT_EQ(execute_write(host_.io, cid, /*seed=*/cid), CommandStatus::success);
