@@ -17,6 +17,8 @@ class MirrorReceiver {
                  VolumeMode mode);
 
   Epoch get_epoch() const { return epoch_; }
+  // The owner had assigned this LSN when it sent a message that has arrived.
+  Lsn get_received_lsn() const { return received_lsn_; }
 
   // Before a rejoin, verifies up to `budget` of the records that the cache kept, so that the resync
   // replaces corrupt ones, and attaches after the last.

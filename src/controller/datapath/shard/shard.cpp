@@ -209,6 +209,14 @@ void Shard::close_link() {
   if (context_.link == nullptr) {
     return;
   }
+  forwarder_.resolve_requests([this](OutstandingForward& forward) -> std::optional<IoStatus> {
+    if (!forward.interruption_time) {
+      Volume* volume = find_volume(forward.request->volume_id);
+      const MirrorReceiver* receiver = volume != nullptr ? volume->get_receiver() : nullptr;
+      forward.received_lsn = receiver != nullptr ? receiver->get_received_lsn() : 0;
+    }
+    return std::nullopt;
+  });
   for (const auto& volume : volumes_) {
     volume->detach_link();
   }

@@ -50,7 +50,12 @@ std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignmen
     // The takeover has voided the records above this LSN (safety rule 7).
     const Lsn inherited_lsn = assignment.get_inherited_lsn();
     if (last_lsn == 0 || last_lsn > inherited_lsn) {
-      const bool has_no_effect = is_mirrored && (first_lsn == 0 || first_lsn > inherited_lsn);
+      // A compare-and-write has one record, where a solo write may have none or several.
+      const bool is_every_start_known =
+          is_mirrored || (request->operation == IoOperation::compare_and_write &&
+                          (first_lsn != 0 || inherited_lsn <= received_lsn));
+      const bool has_no_effect =
+          is_every_start_known && (first_lsn == 0 || first_lsn > inherited_lsn);
       return has_no_effect ? IoStatus::aborted : IoStatus::busy;
     }
     if (last_lsn <= commit_lsn) {

@@ -18,6 +18,8 @@ struct OutstandingForward {
   // From ForwardStart. 0: no slice, or not the last one, is known to have records.
   Lsn first_lsn = 0;
   Lsn last_lsn = 0;
+  // When its session ended, every ForwardStart up to this LSN had arrived.
+  Lsn received_lsn = 0;
   HostReservations reservations;  // For a reservation command: the state when it was sent.
   std::optional<TimePoint> interruption_time;  // When its session ended.
 
