@@ -103,7 +103,7 @@ TEST_F(LunReuse, RefusesAForcedChangeOfTheIqnThatReusesALun) {
   constexpr const char* body = R"({"iqn": "iqn.2024-01.example:db", "force": true})";
   EXPECT_ERROR(post_change("/v1/hosts/db/iqn", body), "at LUN 1");
 
-  ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol2"]})"));
+  ASSERT_OK(post_change("/v1/hosts/db/unmap", R"({"volumes": ["vol2"], "force": true})"));
   EXPECT_OK(post_change("/v1/hosts/db/iqn", body));
   EXPECT_OK(post_change("/v1/hosts/db/map", R"({"volumes": ["vol2"], "force": true})"));
 }
