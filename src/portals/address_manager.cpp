@@ -70,8 +70,16 @@ void AddressManager::read_network() {
     if (std::ranges::none_of(table_, [&](const LocalAddress& entry) {
           return entry.interface.mac_address == announcement.mac_address;
         })) {
-      claims_.record_announcement(announcement.address, reactor_.get_time());
+      record_announcement(announcement);
     }
+  }
+}
+
+void AddressManager::record_announcement(const Announcement& announcement) {
+  if (!announcement.is_solicited) {
+    claims_.record_announcement(announcement.address, reactor_.get_time());
+  } else if (const auto lease = leases_.find(announcement.address); lease != leases_.end()) {
+    lease->second.has_duplicate = true;
   }
 }
 
@@ -128,6 +136,7 @@ Status AddressManager::update_leases(TimePoint now) {
     }
     Lease& lease = leases_[address];
     lease.interface = interface;
+    lease.has_duplicate &= request_.should_detect_duplicates;
     const bool should_announce = request_.addresses_to_announce.contains(address);
     if (!std::exchange(lease.is_announced, should_announce) && should_announce) {
       schedules_[address] = {.next_time = now};
@@ -198,6 +207,9 @@ TimePoint AddressManager::send_due_rounds(TimePoint now) {
     const bool should_probe = schedule.round_count < probe_round_count;
     if (schedule.start_round(now)) {
       network_.announcer.announce_address(address, *find_announcement_interface(address));
+      if (request_.should_detect_duplicates && leases_.contains(address)) {
+        network_.announcer.solicit_address(address, leases_.at(address).interface);
+      }
       if (should_probe) {
         probed_addresses.insert(address);
       }
@@ -234,6 +246,9 @@ wire::PortalReply AddressManager::make_reply() const {
   reply.set_error(std::string(get_message(read_error_.ok() ? update_error_ : read_error_)));
   for (const auto& [address, lease] : leases_) {
     reply.add_adopted_addresses(to_string(address));
+    if (lease.has_duplicate) {
+      reply.add_duplicate_addresses(to_string(address));
+    }
   }
   for (const IpAddress& address : network_.filter.get_withheld_addresses()) {
     reply.add_withheld_addresses(to_string(address));

@@ -32,6 +32,7 @@ class AddressManager {
     Interface interface;
     TimePoint renewal_time;
     bool is_announced = false;
+    bool has_duplicate = false;
   };
   // An address that has moved here is announced, and its stale connections are probed, in rounds
   // at growing intervals. An adopted address is then announced for as long as it stays.
@@ -49,6 +50,7 @@ class AddressManager {
   };
 
   void read_network();
+  void record_announcement(const Announcement& announcement);
   void update_network();
   std::map<IpAddress, Interface> select_lease_interfaces(TimePoint now);
   Status update_leases(TimePoint now);

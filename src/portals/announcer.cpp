@@ -51,6 +51,17 @@ std::vector<Packet> receive_packets(const FileDescriptor& socket) {
   return packets;
 }
 
+void broadcast_arp_packet(const FileDescriptor& socket, const ArpPacket& packet,
+                          int interface_index) {
+  const sockaddr_ll broadcast{.sll_family = AF_PACKET,
+                              .sll_protocol = htons(ETH_P_ARP),
+                              .sll_ifindex = interface_index,
+                              .sll_halen = sizeof(MacAddress),
+                              .sll_addr = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF}};
+  ::sendto(socket.get(), &packet, sizeof(packet), 0, reinterpret_cast<const sockaddr*>(&broadcast),
+           sizeof(broadcast));
+}
+
 Status configure_icmp_socket(const FileDescriptor& socket) {
   icmp6_filter filter;
   ICMP6_FILTER_SETBLOCKALL(&filter);
@@ -100,26 +111,43 @@ void Announcer::send_announcement(const Announcement& announcement, int interfac
   ArpPacket packet{.sender_mac_address = mac_address};
   std::ranges::copy(address.get_bytes(), packet.sender_address.begin());
   packet.target_address = packet.sender_address;
-  const sockaddr_ll broadcast{.sll_family = AF_PACKET,
-                              .sll_protocol = htons(ETH_P_ARP),
-                              .sll_ifindex = interface_index,
-                              .sll_halen = sizeof(MacAddress),
-                              .sll_addr = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF}};
-  ::sendto(arp_socket_.get(), &packet, sizeof(packet), 0,
-           reinterpret_cast<const sockaddr*>(&broadcast), sizeof(broadcast));
+  broadcast_arp_packet(arp_socket_, packet, interface_index);
+}
+
+void Announcer::solicit_address(const IpAddress& address, const Interface& interface) const {
+  if (address.is_ipv6()) {
+    // A solicitation has the layout of an advertisement.
+    const NeighborAdvertisement packet{.type = ND_NEIGHBOR_SOLICIT,
+                                       .flags = 0,
+                                       .target_address = address.storage,
+                                       .option_type = ND_OPT_SOURCE_LINKADDR,
+                                       .mac_address = interface.mac_address};
+    send_raw_packet(icmp_socket_, *parse_ip_address("::"), *parse_ip_address("ff02::1"),
+                    interface.index, view_struct(packet));
+    return;
+  }
+  // An ARP probe has the sender address 0.0.0.0.
+  ArpPacket packet{.sender_mac_address = interface.mac_address};
+  std::ranges::copy(address.get_bytes(), packet.target_address.begin());
+  broadcast_arp_packet(arp_socket_, packet, interface.index);
 }
 
 std::vector<Announcement> Announcer::receive_announcements() const {
   std::vector<Announcement> announcements;
   for (const auto& packet : receive_packets<ArpPacket>(arp_socket_)) {
-    if (packet.protocol_type == htons(ETH_P_IP) && packet.sender_address == packet.target_address) {
-      announcements.push_back(
-          {IpAddress::from_bytes(packet.sender_address), packet.sender_mac_address});
+    const bool is_gratuitous = packet.sender_address == packet.target_address;
+    if (packet.protocol_type == htons(ETH_P_IP) &&
+        (is_gratuitous || packet.operation == htons(ARPOP_REPLY))) {
+      announcements.push_back({IpAddress::from_bytes(packet.sender_address),
+                               packet.sender_mac_address, !is_gratuitous});
     }
   }
   for (const auto& packet : receive_packets<NeighborAdvertisement>(icmp_socket_)) {
-    if (packet.flags == ND_NA_FLAG_OVERRIDE && packet.option_type == ND_OPT_TARGET_LINKADDR) {
-      announcements.push_back({IpAddress::from_bytes(packet.target_address), packet.mac_address});
+    const bool is_solicited = (packet.flags & ND_NA_FLAG_SOLICITED) != 0;
+    if ((packet.flags == ND_NA_FLAG_OVERRIDE || is_solicited) &&
+        packet.option_type == ND_OPT_TARGET_LINKADDR) {
+      announcements.push_back(
+          {IpAddress::from_bytes(packet.target_address), packet.mac_address, is_solicited});
     }
   }
   return announcements;

@@ -10,6 +10,7 @@ namespace dyad::portals {
 struct Announcement {
   IpAddress address;
   MacAddress mac_address{};
+  bool is_solicited = false;  // It may answer solicit_address, and claims nothing.
 };
 
 class Announcer {
@@ -20,6 +21,8 @@ class Announcer {
   // Announces that another machine, with `owner_mac_address`, has `address`.
   void announce_remote_address(const IpAddress& address, int interface_index,
                                const MacAddress& owner_mac_address) const;
+  // Asks other machines whether they have `address`. It changes no host's entry for it.
+  void solicit_address(const IpAddress& address, const Interface& interface) const;
   // Returns a bounded number of those that have arrived since the previous call.
   std::vector<Announcement> receive_announcements() const;
 

@@ -56,6 +56,7 @@ Status check_own_address(const std::vector<LocalAddress>& table, const IpAddress
 
 StatusOr<Request> parse_request(const wire::PortalRequest& message) {
   Request request;
+  request.should_detect_duplicates = message.should_detect_duplicates();
   for (const wire::PortalRequest::OwnAddress& entry : message.own_addresses()) {
     ASSIGN_OR_RETURN(const IpAddress address, parse_ip_address(entry.address()));
     request.own_addresses[address] = entry.holder();

@@ -19,6 +19,7 @@ struct Request {
   std::set<IpAddress> addresses_to_adopt;  // A subset of partner_addresses.
   std::set<IpAddress> addresses_to_announce;
   std::vector<HostConnection> stale_connections;
+  bool should_detect_duplicates = false;
 };
 
 StatusOr<Request> parse_request(const wire::PortalRequest& message);

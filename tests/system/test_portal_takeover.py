@@ -297,6 +297,21 @@ def test_holder_announces_the_return_to_a_machine_without_the_service(lab, has_i
     )
 
 
+@pytest.mark.parametrize("has_ipv6", [False, True], ids=["ipv4", "ipv6"])
+def test_isolated_holder_yields_to_a_machine_without_the_service(lab, has_ipv6):
+    create_lab(lab, **({"ipv6": True} if has_ipv6 else {}))
+    addresses = IPV6_PORTAL_ADDRESSES if has_ipv6 else PORTAL_ADDRESSES
+    power_off_controller_a(lab, addresses)
+    lab.inject_fault("cut", "mirror")
+    lab.inject_fault("cut", "enclosure-b")
+    # Without its enclosure link, a cannot announce anything before its service has ended.
+    lab.inject_fault("cut", "enclosure-a")
+    assert list_node_addresses(lab, "b") == addresses["a"] + addresses["b"]
+    lab.inject_fault("restart", "a")
+    kill_portal_service(lab, "a")
+    wait_until(lambda: list_node_addresses(lab, "b") == addresses["b"], "b's leases to end")
+
+
 def test_multipath_host_regains_its_paths_to_a_partner_without_a_mirror_link(lab):
     create_lab(lab)
     with run_stock_host(lab, RECONNECT_FLAG):

@@ -18,6 +18,10 @@ bool is_listening(const ArrayView& view) {
   return view.controllers[to_index(view.local_slot)].report.serving();
 }
 
+bool is_isolated(const ArrayView& view) {
+  return !view.enclosure_reachable && !view.mirror_connected;
+}
+
 bool is_sole_survivor(const ArrayView& view) {
   return !get_partner_view(view).online && view.enclosure_reachable && is_listening(view) &&
          std::ranges::all_of(view.volumes, [&](const auto& entry) {
@@ -47,8 +51,9 @@ bool is_ready(const ArrayView& view, Slot slot) {
 bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
                   const std::string& partner_address, const AdoptionState& state) {
   // An isolated controller cannot read that it is fenced, but it hears the winner's announcements.
-  if (!view.enclosure_reachable && !view.mirror_connected &&
-      !network.withheld_addresses().empty()) {
+  // A winner without dyad-portals announces nothing, but its machine answers for its addresses.
+  if (is_isolated(view) &&
+      (!network.withheld_addresses().empty() || !network.duplicate_addresses().empty())) {
     return false;
   }
   const ControllerView& partner = get_partner_view(view);
@@ -129,6 +134,11 @@ wire::PortalRequest plan_portal_request(const ArrayView& view, const PortalAddre
   std::erase_if(state.entries_by_address,
                 [&](const auto& entry) { return !addresses.partner.contains(entry.first); });
   wire::PortalRequest request;
+  state.isolation_time =
+      is_isolated(view) ? std::optional(state.isolation_time.value_or(now)) : std::nullopt;
+  // A restart of the enclosure moves no address, even if the machine of a dead partner answers.
+  request.set_should_detect_duplicates(now - state.isolation_time.value_or(now) >=
+                                       address_return_delay);
   for (const std::string& address : addresses.own) {
     wire::PortalRequest::OwnAddress& entry = *request.add_own_addresses();
     entry.set_address(address);

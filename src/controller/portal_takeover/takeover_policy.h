@@ -38,6 +38,8 @@ struct AdoptionState {
   bool has_own_connection = false;
   // When the partner last held one of this controller's addresses.
   TimePoint last_withheld_time = TimePoint::min();
+  // Since when this controller has reached neither the enclosure nor its partner.
+  std::optional<TimePoint> isolation_time;
 };
 
 // `network` is the latest reply of dyad-portals. The result has no stale_connections.

@@ -180,6 +180,23 @@ TEST_F(TakeoverPolicyTest, KeepsTheLastPathsOfAHostThatReconnectsAfterAnEarlierM
   EXPECT_TRUE(should_adopt());
 }
 
+TEST_F(TakeoverPolicyTest, YieldsAnAddressInLastingIsolationIfItsOwnerAnswersForIt) {
+  adopt_address();
+  view_.enclosure_reachable = false;
+  EXPECT_TRUE(should_adopt_after(address_return_delay - 1ms));
+  EXPECT_FALSE(plan_request().should_detect_duplicates());
+  EXPECT_TRUE(should_adopt_after(1ms));
+  EXPECT_TRUE(plan_request().should_detect_duplicates());
+  network_.add_duplicate_addresses(partner_address);
+  EXPECT_FALSE(should_adopt());
+  network_.Clear();
+  EXPECT_FALSE(should_adopt_after(60s));
+
+  view_.enclosure_reachable = true;
+  EXPECT_TRUE(should_adopt());
+  EXPECT_FALSE(plan_request().should_detect_duplicates());
+}
+
 TEST_F(TakeoverPolicyTest, KeepsAnAddressInIsolationUntilThePartnerIsHeard) {
   adopt_address();
   view_.enclosure_reachable = false;
