@@ -360,7 +360,7 @@ def test_firmware_is_reinstalled_beside_a_spare_that_cannot_read_the_format_leve
     array.machines["a"].run_program("systemctl", "stop", CONTROLLER_UNIT)
     array.machines["b"].run_program("sh", "-ec", script)
     wait_until(
-        lambda: "its certificate" in array.run_command("status", check=False).stderr,
+        lambda: "too old for the array's format" in array.run_command("status", check=False).stderr,
         "the spare's certificate",
     )
     array.machines["a"].run_program("rm", "-r", "/var/lib/dyad/firmware")

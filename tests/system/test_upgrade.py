@@ -15,7 +15,7 @@ from firmware_images import (
     pack_image,
     write_script,
 )
-from lab_harness import CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, PREVIOUS_IMAGE, run_program, wait_until
 from upgrade_harness import (
     ARRAY_OPTIONS,
     get_versions,
@@ -153,6 +153,16 @@ def test_status_names_firmware_that_cannot_read_the_format_level(lab):
     lab.inject_fault("replace", "a", "--firmware", CURRENT_IMAGE)
     assert wait_for_versions(lab, versions)["cause"] == ""
     run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
+
+
+def test_status_names_old_firmware_that_cannot_decrypt_the_certificate(lab):
+    lab.create(**ARRAY_OPTIONS)
+    lab.run_command("shutdown")
+    lab.inject_fault("kill", "both")
+    for slot in "ab":
+        lab.inject_fault("replace", slot, "--firmware", PREVIOUS_IMAGE)
+    cause = "its firmware is too old for the array's format level"
+    wait_until(lambda: lab.run_command("status", check=False).stderr.count(cause) == 2, cause)
 
 
 def test_check_names_each_obstacle_and_its_remedy(lab, old_version, tmp_path):

@@ -2,8 +2,11 @@
 
 #include <absl/strings/numbers.h>
 #include <curl/curl.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "common/base/check.h"
@@ -19,6 +22,19 @@ size_t append_reply_data(char* data, size_t /*element_bytes*/, size_t byte_count
   auto& body = *static_cast<std::string*>(output);
   body.append(data, byte_count);
   return body.size() <= max_reply_bytes ? byte_count : 0;
+}
+
+// The stored configuration has such a certificate in place of the sealed one. Unlike any other of
+// an array, it names no management address.
+bool is_placeholder_certificate(X509* certificate) {
+  std::array<char, 64> subject{};
+  X509_NAME_oneline(X509_get_subject_name(certificate), subject.data(), subject.size());
+  const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+      static_cast<GENERAL_NAMES*>(
+          X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  return std::string_view(subject.data()).starts_with("/CN=Dyad array") &&
+         sk_GENERAL_NAME_num(names.get()) == 1;
 }
 
 }  // namespace
@@ -91,6 +107,19 @@ class TransferGroup::Transfer {
     return descriptor;
   }
 
+  // The certificate is unverified here, so it only selects an error message.
+  static int verify_certificate(X509_STORE_CTX* store, void* context) {
+    static_cast<Transfer*>(context)->has_placeholder_certificate_ =
+        is_placeholder_certificate(X509_STORE_CTX_get0_cert(store));
+    return X509_verify_cert(store) == 1 ? 1 : 0;
+  }
+
+  static CURLcode configure_tls(CURL* /*handle*/, void* tls_context, void* context) {
+    SSL_CTX_set_cert_verify_callback(static_cast<SSL_CTX*>(tls_context), verify_certificate,
+                                     context);
+    return CURLE_OK;
+  }
+
   template <typename T>
   void set_option(CURLoption option, T value) {
     CHECK(curl_easy_setopt(handle_, option, value) == CURLE_OK);
@@ -112,6 +141,8 @@ class TransferGroup::Transfer {
     set_option<const char*>(CURLOPT_CAINFO, nullptr);
     set_option<const char*>(CURLOPT_CAPATH, nullptr);
     set_option(CURLOPT_SSL_VERIFYHOST, 0L);
+    set_option(CURLOPT_SSL_CTX_FUNCTION, configure_tls);
+    set_option(CURLOPT_SSL_CTX_DATA, this);
   }
 
   Status describe_error(CURLcode code) const {
@@ -120,8 +151,10 @@ class TransferGroup::Transfer {
     }
     if (code == CURLE_PEER_FAILED_VERIFICATION) {
       return absl::UnauthenticatedError(
-          "its certificate is not the profile's certificate_file, or its firmware is too old to "
-          "decrypt it");
+          has_placeholder_certificate_
+              ? "its firmware is too old for the array's format level, and cannot decrypt its "
+                "certificate: start its partner, or reinstall its firmware as runbooks.md describes"
+              : "its certificate is not the profile's certificate_file");
     }
     if (code == CURLE_SSL_CACERT_BADFILE) {
       return absl::UnauthenticatedError("the profile's certificate_file is not a PEM certificate");
@@ -139,6 +172,7 @@ class TransferGroup::Transfer {
   Endpoint endpoint_;
   std::string network_namespace_;
   Status socket_status_;
+  bool has_placeholder_certificate_ = false;
   std::string reply_body_;
 };
 
