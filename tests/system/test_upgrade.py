@@ -103,6 +103,21 @@ def test_image_that_crashes_under_load_is_rolled_back(lab, old_version, tmp_path
     run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
 
 
+def test_rolled_back_image_does_not_replace_one_that_fails_verification(lab, old_version, tmp_path):
+    image_id = lab.get_status()["controllers"][0]["image_id"]
+    lab.run_command("upgrade", "start", pack_image(tmp_path), "--wait")
+    lab.run_command("upgrade", "rollback", "--wait")
+    lab.inject_fault("kill", "a")
+    for path in lab.directory.glob(f"a*/**/{image_id}*"):
+        path.write_bytes(b"damaged")
+    log_path = lab.directory / "a.log"
+    log_length = len(log_path.read_text())
+    lab.inject_fault("restart", "a")
+    pattern = "could not be loaded|booted firmware"
+    wait_until(lambda: len(re.findall(pattern, log_path.read_text()[log_length:])) > 1, "two boots")
+    assert "booted firmware" not in log_path.read_text()[log_length:]
+
+
 def test_machine_failures_and_spares_keep_the_new_firmware(lab, old_version, tmp_path):
     lab.run_command("upgrade", "start", pack_image(tmp_path), "--wait")
     for recovery, node in [("restart", "both"), ("replace", "a"), ("replace", "b")]:
