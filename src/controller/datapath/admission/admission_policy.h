@@ -183,7 +183,7 @@ class AdmissionPolicy {
   uint64_t free_frame_count_ = 0;
   uint64_t round_large_bytes_ = 0;        // Of the large requests that this round has started.
   uint64_t large_write_frame_count_ = 0;  // The free frames that the latest large write needed.
-  uint64_t kept_floor_frame_count_ = 0;   // The part of the floor that overdue writes must leave.
+  uint64_t lowest_free_frame_count_ = 0;  // Since the last large write started.
 
   WriteBudget small_;
   WriteBudget bulk_;
