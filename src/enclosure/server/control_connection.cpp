@@ -81,6 +81,7 @@ void ControlConnection::handle_heartbeat(const wire::EnclosureRequest::Heartbeat
     mailbox.set_heartbeat_count(mailbox.heartbeat_count() + 1);
     mailbox.set_disconnected(false);
     mailbox.set_payload(heartbeat.payload());
+    core_.heartbeat_times[to_index(get_client().slot)] = core_.reactor.get_time();
     has_posted_heartbeat_ = true;
   }
   StateCommitter& committer = core_.committer;

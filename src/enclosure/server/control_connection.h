@@ -7,11 +7,13 @@ namespace dyad::enclosure {
 
 // What the control reactor's connections share.
 struct ControlCore {
+  Reactor& reactor;
   StateCommitter& committer;
   DriveService& drive_service;
   ReservationService& reservation_service;
   Drives& drives;
   std::array<wire::EnclosureReply::Mailbox, all_slots.size()> mailboxes;
+  std::array<TimePoint, all_slots.size()> heartbeat_times{};  // Of the mailboxes.
   ConnectionSet connections;
 };
 

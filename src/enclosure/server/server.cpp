@@ -7,6 +7,9 @@
 namespace dyad::enclosure {
 namespace {
 
+// A controller that has sent no heartbeat for this long no longer keeps another out of its slot.
+constexpr Duration slot_occupancy_timeout = 250ms;
+
 class ReactorServer final : public Server {
  public:
   ReactorServer(const ServerOptions& options, StoredState state)
@@ -15,7 +18,8 @@ class ReactorServer final : public Server {
         committer_(*options.control_reactor, *options.store, drives_, scheduler_, std::move(state)),
         drive_service_(options, scheduler_, committer_),
         reservation_service_(*options.control_reactor, *options.drives, committer_, drive_service_),
-        control_core_{.committer = committer_,
+        control_core_{.reactor = *options.control_reactor,
+                      .committer = committer_,
                       .drive_service = drive_service_,
                       .reservation_service = reservation_service_,
                       .drives = drives_,
@@ -50,11 +54,33 @@ class ReactorServer final : public Server {
   Endpoint get_endpoint() const override { return acceptor_->get_endpoint(); }
 
  private:
+  // Two controllers in one slot would keep replacing each other's connections. The one that holds a
+  // reservation is always admitted, since the other may have been first after a restart.
+  bool is_slot_occupied(const LinkIdentity& client) const {
+    const auto& mailbox = control_core_.mailboxes[to_index(client.slot)];
+    const auto is_held_by_client = [&](const auto& entry) {
+      return entry.second.holder_boot_id == client.boot_id;
+    };
+    return client.boot_id != 0 && mailbox.boot_id() != 0 && mailbox.boot_id() != client.boot_id &&
+           !mailbox.disconnected() &&
+           control_core_.reactor.get_time() - control_core_.heartbeat_times[to_index(client.slot)] <
+               slot_occupancy_timeout &&
+           std::ranges::none_of(committer_.get_durable_state().table.reservations,
+                                is_held_by_client);
+  }
+
   void dispatch_channel(DetachedChannel channel) {
     if (!has_started_) {
       early_channels_.push_back(std::move(channel));
       if (early_channels_.size() > ChannelAcceptor::max_pending_count) {
         early_channels_.pop_front();
+      }
+      return;
+    }
+    if (is_slot_occupied(channel.peer)) {
+      if (std::exchange(refused_boot_id_, channel.peer.boot_id) != channel.peer.boot_id) {
+        log_warning("refusing boot_id={:016x}: another controller is running in slot={}",
+                    channel.peer.boot_id, to_string(channel.peer.slot));
       }
       return;
     }
@@ -84,6 +110,7 @@ class ReactorServer final : public Server {
   ReservationService reservation_service_;
   ControlCore control_core_;
   bool has_started_ = false;
+  BootId refused_boot_id_ = 0;                 // The last one that was logged.
   std::list<DetachedChannel> early_channels_;  // They wait until the run has started.
   std::unique_ptr<ChannelAcceptor> acceptor_;
 };
