@@ -62,10 +62,10 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   if (!file.ok()) {
     co_return file.status();
   }
-  if (const Status status =
-          witness_->verify_stored_position(file->get_header().load_store_position());
-      !status.ok()) {
-    co_return make_error(status.code(), "refusing the enclosure: {}", get_message(status));
+  const Status verdict =
+      co_await coordinator_->verify_cache_position(file->get_header().load_store_position());
+  if (!verdict.ok()) {
+    co_return make_error(verdict.code(), "refusing the enclosure: {}", get_message(verdict));
   }
   const uint64_t min_frame_count =
       FrameBudget(options_.transfer_limit_bytes).get_floor() * config.shard_count();

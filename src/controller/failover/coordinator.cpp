@@ -15,6 +15,8 @@ namespace {
 constexpr uint32_t lost_session_probe_count = 20;
 // For a takeover's transactions, while a held login waits for them.
 constexpr Duration takeover_allowance = 1s;
+// For a partner that boots at the same time to open its cache file.
+constexpr Duration partner_boot_timeout = 1s;
 
 VersionRange get_readable_levels(const wire::FirmwareReport& firmware) {
   return {.min = static_cast<uint16_t>(firmware.min_format_level()),
@@ -41,7 +43,7 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
               options_.on_exit(absl::AbortedError("the partner no longer refuses the enclosure"));
               return;
             }
-            check_partner_refusal();
+            check_partner_refusal(reply);
             if (cache_monitor_) {
               cache_monitor_->receive_reply(reply);
             }
@@ -99,6 +101,7 @@ Task<Status> Coordinator::start_serving(CacheFile cache_file, ShardSet& shards,
   options_.shard_options.mirror_protocols.max = static_cast<uint16_t>(std::min<uint32_t>(
       mirror_protocol_versions.max, options_.get_firmware_report().max_mirror_protocol()));
   cache_monitor_.emplace(cache_file, options_.on_exit);
+  partner_boot_deadline_ = reactor_.get_time() + partner_boot_timeout;
   shards_ = &shards;
   partnership_.emplace(reactor_, options_.shard_options, cache_file.get_identity().cache_id, shards,
                        detector_, [this] {
@@ -175,9 +178,9 @@ Task<bool> Coordinator::reconcile() {
 // Returns nullopt if none is due.
 Task<std::optional<Status>> Coordinator::commit_due_transition() {
   const Observations observations = co_await collect_observations();
-  // A boot changes nothing while a partner that is reconnecting may still refuse the enclosure.
+  // A boot changes nothing while its partner may still refuse the enclosure.
   const auto& volumes = store_.get_state().volumes;
-  if (!observations.session && !detector_.get_protected_boot_id() && !volumes.empty() &&
+  if (!observations.session && may_partner_refuse_enclosure() && !volumes.empty() &&
       std::ranges::none_of(volumes, [&](const auto& entry) {
         return entry.second.is_held_by(observations.boot_id);
       })) {

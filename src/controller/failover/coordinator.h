@@ -45,6 +45,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Task<> load_state();
   const StateStore& get_store() const { return store_; }
   HeartbeatClient& get_heartbeat_client() { return heartbeats_.get_client(); }
+  // Fails if the enclosure has not reached the `position` in the cache file, and tells the partner.
+  Task<Status> verify_cache_position(StorePosition position);
   std::vector<VolumeAssignment> get_boot_assignments() const;
   ShardSetEvents make_shard_events();
   // Starts to own volumes and to mirror. Returns once the front end has its first catalog.
@@ -105,7 +107,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
   wire::ControllerReport make_report() const;
   void exchange_reports();
   Heartbeat make_heartbeat();
-  void check_partner_refusal();
+  void check_partner_refusal(const HeartbeatReply& reply);
+  bool may_partner_refuse_enclosure() const;
   MirrorSession* get_session() const {
     return partnership_ ? partnership_->get_session() : nullptr;
   }
@@ -136,6 +139,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   ShardSet* shards_ = nullptr;
   FrontEnd* front_end_ = nullptr;
   std::optional<Partnership> partnership_;
+  TimePoint partner_boot_deadline_ = TimePoint::max();
   bool is_listening_ = false;
 
   // What the shards, the front end, the partner and the observers were last told.

@@ -305,6 +305,7 @@ Heartbeat Coordinator::make_heartbeat() {
   heartbeat_confirmation_sequence_ = confirmations_.get_last_sequence();
   wire::ControllerReport report = make_report();
   cache_comparison_.add_evidence(report);
+  refusals_.add_boot_refusal(report);
   Heartbeat heartbeat{.payload = encode_mailbox_report(std::move(report))};
   if (cache_monitor_) {
     if (const StorePosition& position = refusals_.update_confirmed_position();
@@ -317,7 +318,7 @@ Heartbeat Coordinator::make_heartbeat() {
 }
 
 // The witness has accepted the old copy, so only a new boot can accept the right files.
-void Coordinator::check_partner_refusal() {
+void Coordinator::check_partner_refusal(const HeartbeatReply& reply) {
   if (!partner_refusal_.ok()) {
     return;
   }
@@ -333,9 +334,35 @@ void Coordinator::check_partner_refusal() {
   if (resume_boot_) {
     reactor_.post(std::exchange(resume_boot_, nullptr));
   }
-  if (detector_.get_protected_boot_id()) {
+  refusals_.note_unrefused_reply(reply);
+  if (!may_partner_refuse_enclosure()) {
     refusals_.confirm_enclosure();
   }
+}
+
+// Returns whether the partner may be reconnecting, or has yet to check its cache file's position.
+bool Coordinator::may_partner_refuse_enclosure() const {
+  return !detector_.get_protected_boot_id() || (detector_.get_live_partner_boot_id() != 0 &&
+                                                heartbeats_.get_partner_report().cache_id() == 0 &&
+                                                reactor_.get_time() < partner_boot_deadline_);
+}
+
+// A partner that already serves is not stopped: the cache file may be the wrong one.
+Task<Status> Coordinator::verify_cache_position(StorePosition position) {
+  const Status status = options_.shard_options.access.witness->verify_stored_position(position);
+  const BootId partner_boot_id = heartbeats_.get_partner_report().boot_id();
+  const auto is_served = [&](const auto& entry) {
+    return entry.second.is_held_by(partner_boot_id);
+  };
+  if (!status.ok() &&
+      (partner_boot_id == 0 || std::ranges::none_of(store_.get_state().volumes, is_served))) {
+    refusals_.require_position(position);
+    const auto reply = co_await await_callback<StatusOr<HeartbeatReply>>([&](auto on_reply) {
+      get_heartbeat_client().exchange_heartbeat(make_heartbeat(), on_reply);
+    });
+    reply.IgnoreError();
+  }
+  co_return status;
 }
 
 // Returns the latest generation that this controller and its partner, if in session, have applied.

@@ -4,6 +4,12 @@
 #include "enclosure/client/enclosure_witness.h"
 
 namespace dyad {
+namespace {
+
+// A running partner reconnects every 100 ms, and posts its refusal in its next tick.
+constexpr Duration partner_refusal_timeout = 500ms;
+
+}  // namespace
 
 void RefusalExchange::post_refusal() {
   const std::optional<BootId> boot_id = access_.witness->find_old_store_boot_id();
@@ -34,6 +40,24 @@ Status RefusalExchange::check_partner_report(const wire::ControllerReport& repor
   }
   return access_.witness->verify_stored_position(
       enclosure::decode_position(report.required_store_position()));
+}
+
+// The first process needs no delay: a boot holds no volume, and waits before its first transaction.
+void RefusalExchange::note_unrefused_reply(const HeartbeatReply& reply) {
+  const TimePoint now = reactor_.get_time();
+  if (enclosure_boot_id_ && enclosure_boot_id_ != reply.enclosure_boot_id) {
+    refusal_deadline_ = now + partner_refusal_timeout;
+  }
+  enclosure_boot_id_ = reply.enclosure_boot_id;
+  if (reply.partner.boot_id != 0 || now >= refusal_deadline_) {
+    access_.witness->confirm_process(reply.enclosure_boot_id);
+  }
+}
+
+void RefusalExchange::add_boot_refusal(wire::ControllerReport& report) const {
+  if (required_position_) {
+    enclosure::encode_position(*required_position_, *report.mutable_required_store_position());
+  }
 }
 
 void RefusalExchange::confirm_enclosure() {

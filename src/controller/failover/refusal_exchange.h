@@ -21,6 +21,14 @@ class RefusalExchange {
   // Fails if the report in the partner's mailbox refuses the enclosure.
   Status check_partner_report(const wire::ControllerReport& report) const;
 
+  // Takes a reply in which the partner does not refuse the enclosure. A restarted enclosure is used
+  // once the partner has posted to it, or has had the time to.
+  void note_unrefused_reply(const HeartbeatReply& reply);
+
+  // Makes add_boot_refusal post `position`, which the cache file has and the enclosure lacks.
+  void require_position(const StorePosition& position) { required_position_ = position; }
+  void add_boot_refusal(wire::ControllerReport& report) const;
+
   // The partner has accepted the current enclosure process, or has had the time to refuse it.
   void confirm_enclosure();
   // Returns the latest position of a confirmed enclosure. One of an old copy would make this
@@ -30,6 +38,9 @@ class RefusalExchange {
  private:
   Reactor& reactor_;
   const EnclosureAccess access_;
+  std::optional<BootId> enclosure_boot_id_;  // Of the last reply.
+  TimePoint refusal_deadline_ = TimePoint::min();
+  std::optional<StorePosition> required_position_;
   uint64_t confirmed_run_id_ = 0;
   StorePosition confirmed_position_;
   std::optional<BootId> notified_boot_id_;

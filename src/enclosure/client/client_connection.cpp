@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration min_reconnect_delay = 2ms;
 constexpr Duration max_reconnect_delay = 100ms;
+constexpr Duration confirmation_poll_interval = 2ms;
 constexpr int max_silent_interval_count = 4;
 
 }  // namespace
@@ -36,6 +37,7 @@ struct ClientConnection::Attempt final : ChannelHandler {
   // connections may learn of later commits while the summary is on its way.
   StoreSummary expected_summary;
   std::optional<ReservationClient> table_reader;
+  std::unique_ptr<Timer> confirmation_timer;
 };
 
 ClientConnection::ClientConnection(Reactor& reactor, const EnclosureAccess& access,
@@ -60,6 +62,10 @@ ClientConnection::ClientConnection(Reactor& reactor, const EnclosureAccess& acce
 }
 
 ClientConnection::~ClientConnection() = default;
+
+BootId ClientConnection::get_enclosure_boot_id() const {
+  return attempt_->channel->get_peer().boot_id;
+}
 
 uint16_t ClientConnection::get_protocol_version() const { return attempt_->channel->get_version(); }
 
@@ -129,9 +135,22 @@ Status ClientConnection::verify_enclosure(StatusOr<StoreSummary> summary) {
   RETURN_IF_ERROR(summary.status());
   RETURN_IF_ERROR(witness_->verify_enclosure(std::exchange(attempt_->expected_summary, {}),
                                              *std::move(summary), get_protocol_version(),
-                                             attempt_->channel->get_peer().boot_id));
-  mark_ready();
+                                             get_enclosure_boot_id()));
+  mark_ready_if_confirmed();
   return {};
+}
+
+// The heartbeats decide whether an enclosure process is confirmed, on another reactor.
+void ClientConnection::mark_ready_if_confirmed() {
+  if (get_connection_kind(options_.identity.channel_index) == ConnectionKind::heartbeat ||
+      witness_->is_process_usable(get_enclosure_boot_id())) {
+    mark_ready();
+    return;
+  }
+  if (!attempt_->confirmation_timer) {
+    attempt_->confirmation_timer = reactor_.create_timer([this] { mark_ready_if_confirmed(); });
+  }
+  attempt_->confirmation_timer->start(confirmation_poll_interval);
 }
 
 void ClientConnection::mark_ready() {

@@ -30,7 +30,8 @@ class ClientConnection {
   // Abandons the connection for a new one.
   void fail_connection(const Status& cause);
 
-  // These three require is_ready().
+  // These four require is_ready().
+  BootId get_enclosure_boot_id() const;
   uint16_t get_protocol_version() const;
   void send_control_request(Bytes body);
   void send_drive_command(Bytes header, Bytes data = {});
@@ -48,6 +49,7 @@ class ClientConnection {
   Status handle_message(uint16_t type, Bytes body);
   void request_table_summary();
   Status verify_enclosure(StatusOr<StoreSummary> summary);
+  void mark_ready_if_confirmed();
   void mark_ready();
   void expect_reply();
   void start_reply_timer();

@@ -57,6 +57,16 @@ std::optional<BootId> EnclosureWitness::find_old_store_boot_id() const {
   return is_store_old_ ? std::optional(refused_boot_id_) : std::nullopt;
 }
 
+void EnclosureWitness::confirm_process(BootId boot_id) {
+  const std::lock_guard lock(mutex_);
+  confirmed_boot_id_ = boot_id;
+}
+
+bool EnclosureWitness::is_process_usable(BootId boot_id) const {
+  const std::lock_guard lock(mutex_);
+  return confirmed_boot_id_.value_or(boot_id) == boot_id;
+}
+
 void EnclosureWitness::record_position(const StorePosition& position) {
   const std::lock_guard lock(mutex_);
   advance_position(position);

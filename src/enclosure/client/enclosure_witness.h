@@ -30,6 +30,10 @@ class EnclosureWitness {
   // Returns the process that was last refused, if it has an old copy of the known store.
   std::optional<BootId> find_old_store_boot_id() const;
 
+  // After the first call, only heartbeats go to an enclosure process other than the last confirmed.
+  void confirm_process(BootId boot_id);
+  bool is_process_usable(BootId boot_id) const;
+
   // These take durable values of an accepted enclosure, in any order.
   void record_position(const StorePosition& position);
   void record_marker(VolumeId volume_id, uint64_t marker);
@@ -51,6 +55,7 @@ class EnclosureWitness {
   EnclosureStatus status_;
   BootId refused_boot_id_ = 0;
   bool is_store_old_ = false;
+  std::optional<BootId> confirmed_boot_id_;
   alignas(64) std::atomic<bool> is_space_exhausted_ = false;
 };
 

@@ -34,8 +34,12 @@ void HeartbeatClient::exchange_heartbeat(const Heartbeat& heartbeat,
   message.set_cache_id(heartbeat.cache_id);
   message.set_cache_sequence(heartbeat.cache_sequence);
   message.set_payload(heartbeat.payload);
-  queue_->send_request(request, [on_reply = std::move(on_reply)](const auto& reply) mutable {
-    on_reply(decode_reply(reply));
+  queue_->send_request(request, [this, on_reply = std::move(on_reply)](const auto& reply) mutable {
+    StatusOr<HeartbeatReply> result = decode_reply(reply);
+    if (result.ok()) {
+      result->enclosure_boot_id = queue_->get_enclosure_boot_id();
+    }
+    on_reply(std::move(result));
   });
 }
 

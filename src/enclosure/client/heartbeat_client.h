@@ -38,6 +38,7 @@ struct HeartbeatReply {
   // The highest cache_sequence that the store durably has for cache_id, which it renews every 40
   // sequences. Protocol 1 omits it.
   std::optional<uint64_t> durable_cache_sequence;
+  BootId enclosure_boot_id = 0;  // Of the process that has replied. Release 1.2.0 has none.
 };
 
 // Posts to the controller's own mailbox and reads its partner's, on a connection that never waits

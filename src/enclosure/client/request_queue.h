@@ -18,6 +18,8 @@ class RequestQueue final : private ClientConnectionHandler {
 
   // A request is sent at most once.
   void send_request(const wire::EnclosureRequest& request, ReplyCallback on_reply);
+  // Call it inside the callback of a successful reply.
+  BootId get_enclosure_boot_id() const { return connection_.get_enclosure_boot_id(); }
   void reconnect() {
     if (connection_.is_ready()) {
       connection_.fail_connection(absl::UnavailableError("the enclosure may have restarted"));

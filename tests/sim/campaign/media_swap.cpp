@@ -3,21 +3,27 @@
 namespace dyad::sim {
 namespace {
 
-// Returns a copy of the media that lacks a checkpoint which both controllers have seen, or blank
-// media if no volume has data to destage.
+// Returns a copy of the media that lacks a commit which the running controllers have seen. Half of
+// the copies also lack a checkpoint, if a volume has data to destage.
 StatusOr<EnclosureMedia> take_old_copy(SimulatedArray& array, Workload& workload) {
   const EnclosureMedia& current = array.get_enclosure().get_media();
   EnclosureMedia copy = current;
   workload.start_burst(60);
   RETURN_IF_ERROR(array.run_for(50ms));
   workload.stop();  // Idle volumes destage.
-  const auto is_outdated = [&] {
+  const auto lacks_checkpoint = [&] {
     return copy.state.table.reservations != current.state.table.reservations;
   };
-  const bool has_checkpoint = array.poll_until(is_outdated, 3s).ok();
+  const auto lacks_commit = [&] {
+    return get_position(copy.state).commit_count < get_position(current.state).commit_count;
+  };
+  if (array.get_simulation().get_random().draw_percent(50)) {
+    array.poll_until(lacks_checkpoint, 3s).IgnoreError();
+  }
+  RETURN_IF_ERROR(array.poll_until(lacks_commit, 3s));
   RETURN_IF_ERROR(array.run_for(200ms));
   workload.start();
-  return has_checkpoint ? std::move(copy) : EnclosureMedia();
+  return copy;
 }
 
 // Keeps only the store or one changed drive of `copy`, or all of it.

@@ -165,7 +165,9 @@ class SeedRun {
     }
     // A controller that boots on the wrong files exits, so no other fault is concurrent.
     if (random_.draw_percent(15)) {
-      RETURN_IF_ERROR(run_enclosure_on_wrong_media(array_, workload_));
+      const std::array<std::optional<Slot>, 4> paused_slots{Slot::a, Slot::b};
+      RETURN_IF_ERROR(run_enclosure_on_wrong_media(array_, workload_,
+                                                   paused_slots[random_.draw_between(0, 3)]));
       RETURN_IF_ERROR(injector_.heal());
     }
     // The hosts of a cluster tolerate no media error.
