@@ -245,6 +245,9 @@ double AdmissionPolicy::compute_cache_rate(const Band& band) const {
 }
 
 AdmissionDecision AdmissionPolicy::check_window(const AdmissionRequest& request) {
+  if (request.is_journal_backlogged) {
+    return {DelayCause::window, max_retry_delay};
+  }
   const BulkWindow* window = find_window(request);
   if (window == nullptr) {
     return {};

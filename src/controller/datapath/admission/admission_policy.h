@@ -56,10 +56,11 @@ struct AdmissionRequest {
   bool has_started_slices = false;
   bool is_about_to_expire = false;
   uint64_t volume_record_count = 0;
-  bool is_volume_journaling = false;  // Its commits wait for the drives.
-  bool is_journal_space_low = false;  // The rest is kept for small writes.
-  bool is_volume_stalled = false;     // It cannot destage, and this request would not repair it.
-  VolumeLimiter* limiter = nullptr;   // Null without limits.
+  bool is_volume_journaling = false;   // Its commits wait for the drives.
+  bool is_journal_space_low = false;   // The rest is kept for small writes.
+  bool is_journal_backlogged = false;  // For a write: see BacklogLimit.
+  bool is_volume_stalled = false;      // It cannot destage, and this request would not repair it.
+  VolumeLimiter* limiter = nullptr;    // Null without limits.
 
   bool is_overdue() const;
 };

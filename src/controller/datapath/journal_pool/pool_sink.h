@@ -17,6 +17,7 @@ class PoolSink final : public JournalSink {
         source_(log, std::move(on_progress)),
         epoch_(epoch),
         initial_error_count_(writer_.get_drive_error_count()) {
+    writer_.add_source(source_);
     // An earlier release may have ended before it indexed its last records.
     source_.is_commit_mark_due =
         log.get_commit_lsn() >= std::max(journal_start_lsn, log.get_checkpoint_lsn() + 1);
