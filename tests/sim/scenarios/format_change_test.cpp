@@ -16,6 +16,8 @@ constexpr VolumeId unused_volume_id = 4;
 ArrayOptions make_format_change_options(uint64_t seed, bool has_batteries) {
   ArrayOptions options{.seed = seed};
   options.volumes.assign(unused_volume_id, {.size_bytes = 32 * kib});
+  // The workload must not overwrite the block of expect_write_survives_power_loss.
+  options.volumes[1] = {.size_bytes = 32 * kib + page_bytes, .unused_bytes = page_bytes};
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = has_batteries;
   }

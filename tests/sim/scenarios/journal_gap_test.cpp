@@ -170,6 +170,7 @@ TEST_F(SegmentDamage, ReadOfARecordOnAFailedDriveGetsAMediaError) {
   array.get_enclosure().get_storage_faults().failed_drive_index = headers_[0].drive_index;
   array.get_hosts().front().may_fail_read = [](const HostIo&) { return true; };
   b.start();
+  ASSERT_OK(array.run_for(3s));  // Until then, reads wait for the partner's copy.
   expect_contents(last_block, lost_contents);
 }
 
