@@ -100,7 +100,7 @@ void Announcer::announce_remote_address(const IpAddress& address, int interface_
 
 void Announcer::send_announcement(const Announcement& announcement, int interface_index,
                                   const IpAddress& ipv6_source) const {
-  const auto& [address, mac_address] = announcement;
+  const auto& [address, mac_address, is_solicited] = announcement;
   if (address.is_ipv6()) {
     const NeighborAdvertisement packet{.target_address = address.storage,
                                        .mac_address = mac_address};
