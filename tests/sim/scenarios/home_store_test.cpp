@@ -281,6 +281,32 @@ TEST(HomeMigration, RollbackWaitsForALostBlockWhoseOwnerDiedAfterTheRead) {
   EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
 }
 
+TEST(HomeMigration, RollbackWaitsForALostBlockThatTheMapNeverHad) {
+  ArrayOptions options = make_home_options(2);
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.drive_scrub_interval = 1h;
+  }
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.activate_level_3());
+  ASSERT_OK(scenario.write_home(tested_block));
+  scenario.corrupt_block(tested_block);
+  ASSERT_EQ(array.get_owner(1), Slot::a);
+  const std::array leaf_ranges{scenario.faults.locate_node(tested_block, 0, 0),
+                               scenario.faults.locate_node(tested_block, 0, 1)};
+  const std::vector<std::byte> old_leaf = scenario.faults.read_range(leaf_ranges[0]);
+  array.get_enclosure().get_storage_faults().failed_drive_index = leaf_ranges[0].drive_index;
+  ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
+  scenario.a.kill();
+  scenario.faults.overwrite_range(leaf_ranges[1], old_leaf);  // As if its drive had failed too.
+  ASSERT_OK(array.run_for(1s));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+  EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
+}
+
 TEST(HomeMigration, WriteOfAShortLastBlockEndsItsLoss) {
   constexpr uint64_t last_offset = tested_block.block_index * page_bytes;
   HomeScenario scenario(make_home_options(2, {.size_bytes = last_offset + sector_bytes}));

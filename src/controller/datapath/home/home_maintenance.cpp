@@ -44,7 +44,9 @@ bool HomeMaintenance::report_lost_page(uint64_t page_index, PageState state) {
     error_deadlines_.erase(page_index);
     return true;
   }
-  if (suspect_groups_.insert(round_down(page_index, HomePages::max_page_count)).second) {
+  const uint64_t first_index = round_down(page_index, HomePages::max_page_count);
+  get_markers().update_suspect(first_index, true);
+  if (suspect_groups_.insert(first_index).second) {
     schedule_step();
   }
   const TimePoint now = home_.get_context().reactor.get_time();
@@ -96,6 +98,10 @@ void HomeMaintenance::start_step() {
 }
 
 void HomeMaintenance::start_rollback_step() {
+  if (!has_inherited_suspects_) {
+    start_task(inherit_suspect_groups());
+    return;
+  }
   if (const auto page_index = home_.get_lost_pages().find_first_page()) {
     // Format level 2 would serve the lost sectors, so the rollback waits until they are written.
     needs_rollback_pass_ = true;
@@ -118,6 +124,15 @@ void HomeMaintenance::start_task(Task<DriveStatus> task) {
   });
 }
 
+// An earlier owner may have failed a read, and ended before the map had the loss.
+Task<DriveStatus> HomeMaintenance::inherit_suspect_groups() {
+  AWAIT_OR_RETURN(get_markers().load_markers());
+  const std::set<uint64_t>& suspects = get_markers().get_suspects();
+  suspect_groups_.insert(suspects.begin(), suspects.lower_bound(home_.get_pages().end));
+  has_inherited_suspects_ = true;
+  co_return DriveStatus::ok;
+}
+
 Task<DriveStatus> HomeMaintenance::update_suspect_group() {
   const auto next = suspect_groups_.lower_bound(next_suspect_index_);
   const uint64_t first_index = next != suspect_groups_.end() ? *next : *suspect_groups_.begin();
@@ -126,8 +141,10 @@ Task<DriveStatus> HomeMaintenance::update_suspect_group() {
   const PageRange pages = home_.get_pages().intersect({first_index, next_suspect_index_});
   const DriveStatus status = co_await scrubber_.update_pages(pages);
   const LostPages& lost_pages = home_.get_lost_pages();
-  if (status != DriveStatus::ok &&
-      (lost_pages.overlaps(pages) || lost_pages.get_count() == LostPages::max_page_count)) {
+  if (status == DriveStatus::ok && !suspect_groups_.contains(first_index)) {
+    get_markers().update_suspect(first_index, false);
+  } else if (status != DriveStatus::ok &&
+             (lost_pages.overlaps(pages) || get_markers().get_suspects().contains(first_index))) {
     suspect_groups_.insert(first_index);
     // The next step is then another kind of work.
     suspect_retry_time_ = home_.get_context().reactor.get_time() + 2 * maintenance_retry_delay;

@@ -26,6 +26,8 @@ class HomeMaintenance {
   void start_step();
   void start_rollback_step();
   void start_task(Task<DriveStatus> task);
+  MapMarkers& get_markers() { return home_.get_metadata().get_io().get_markers(); }
+  Task<DriveStatus> inherit_suspect_groups();
   Task<DriveStatus> update_suspect_group();
   Task<DriveStatus> retire_map();
 
@@ -40,6 +42,7 @@ class HomeMaintenance {
   uint64_t next_suspect_index_ = 0;  // The groups take turns, since one may keep failing.
   TimePoint suspect_retry_time_ = TimePoint::min();
   TimePoint step_end_time_ = TimePoint::min();
+  bool has_inherited_suspects_ = false;
   bool is_reclaimer_turn_ = false;
   bool is_rolling_back_ = false;
   // A rollback needs a pass over the whole map that finds no lost page.

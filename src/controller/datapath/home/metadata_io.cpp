@@ -9,17 +9,6 @@ namespace {
 constexpr uint32_t all_copies = (1U << map_copy_count) - 1;
 static_assert(table_copy_count == map_copy_count);
 
-// The root and its first child are on drives 0 to 3.
-constexpr std::array<uint32_t, 4> marker_drive_indices{5, 11, 17, 23};
-
-// It begins a probe sector.
-struct RootMarker {
-  uint64_t magic = 0x544F'4F52'4441'5944;  // "DYADROOT"
-  uint64_t checksum_seed = 0;
-
-  bool operator==(const RootMarker&) const = default;
-};
-
 uint64_t make_sector_tag(MetadataSector& sector, uint32_t copy_index) {
   return std::bit_cast<uint64_t>(&sector) + copy_index;
 }
@@ -49,7 +38,8 @@ MetadataIo::MetadataIo(HomeContext& context, const DriveTarget& target, uint32_t
       checksums_(checksum_seed),
       observer_(observer),
       owner_id_(context.cache.allocate_owner_id()),
-      bad_sectors_(context, target, target_) {}
+      bad_sectors_(context, target, target_),
+      markers_(context, target_, checksum_seed) {}
 
 MetadataIo::~MetadataIo() {
   context_.busy_sector_count -= busy_sectors_.size();
@@ -61,7 +51,7 @@ MetadataIo::~MetadataIo() {
 
 void MetadataIo::drop_sectors() {
   owner_id_ = context_.cache.allocate_owner_id();
-  marked_probe_address_.reset();
+  markers_.forget_markers();
 }
 
 SectorPin MetadataIo::load_table_sector(uint64_t entry_address) {
@@ -210,28 +200,6 @@ Task<DriveStatus> MetadataIo::scrub_sector(const SectorPin& sector) {
     bad_sectors_.forget_block(block);
     co_return co_await store_sectors({&sector, 1});
   }
-  co_return DriveStatus::ok;
-}
-
-Task<DriveStatus> MetadataIo::store_root_markers() {
-  const uint64_t probe_address = get_probe_address(target_.layout, 0);
-  if (marked_probe_address_ == probe_address) {
-    co_return DriveStatus::ok;
-  }
-  std::array<std::byte, sector_bytes> probe{};
-  const RootMarker marker{.checksum_seed = checksum_seed_};
-  std::ranges::copy(view_struct(marker), probe.begin());
-  CommandGroup commands(context_, context_.foreground_drives, target_);
-  for (const uint32_t drive_index : marker_drive_indices) {
-    commands.write(get_probe_address(target_.layout, drive_index), probe,
-                   Durability::force_unit_access);
-  }
-  // A drive that rejects its marker must not stall blocks that it does not store.
-  if (const DriveStatus status = co_await commands.wait_for_commands();
-      status != DriveStatus::ok && status != DriveStatus::media_error) {
-    co_return status;
-  }
-  marked_probe_address_ = probe_address;
   co_return DriveStatus::ok;
 }
 
@@ -455,8 +423,7 @@ Task<DriveStatus> MetadataIo::rebuild_root(SectorPin root) {
     drop_node(map_root.get_child(slot));  // A failed update may have left an unwritten image.
     children.push_back(load_node(map_root.get_child(slot)));
   }
-  PageState childless_state = PageState::unknown;
-  root->status = co_await load_childless_state(childless_state);
+  root->status = co_await markers_.load_markers();
   co_await wait_for_loads(children);
 
   root->image.node = {};
@@ -469,8 +436,10 @@ Task<DriveStatus> MetadataIo::rebuild_root(SectorPin root) {
       root->image.node.set_state(slot, PageState::mixed);
       root->status = combine_statuses(
           root->status, child.state == SectorState::failed ? child.status : DriveStatus::ok);
-    } else {
-      root->image.node.set_state(slot, childless_state);
+    } else if (markers_.is_root_written()) {
+      log_error("volume {}: both copies of the map's root and of its child {} are blank",
+                target_.volume_id, slot);
+      root->image.node.set_state(slot, PageState::unknown);
     }
   }
   if (root->status == DriveStatus::ok) {
@@ -479,25 +448,6 @@ Task<DriveStatus> MetadataIo::rebuild_root(SectorPin root) {
     fail_sector(*root, SectorState::failed);
   }
   co_return root->status;
-}
-
-// If the root was destroyed, a blank child may have been destroyed too.
-Task<DriveStatus> MetadataIo::load_childless_state(PageState& state) {
-  std::array<std::array<std::byte, sector_bytes>, marker_drive_indices.size()> probes{};
-  CommandGroup commands(context_, context_.foreground_drives, target_);
-  for (size_t index = 0; index < probes.size(); ++index) {
-    commands.read(get_probe_address(target_.layout, marker_drive_indices[index]), probes[index]);
-  }
-  const DriveStatus status = co_await commands.wait_for_commands();
-  const bool is_marked = std::ranges::any_of(probes, [this](Bytes probe) {
-    return take_struct<RootMarker>(probe) == RootMarker{.checksum_seed = checksum_seed_};
-  });
-  if (is_marked) {
-    log_error("volume {}: both copies of the map's root are destroyed", target_.volume_id);
-  }
-  state = is_marked ? PageState::unknown : observer_.get_initial_state();
-  // A failed drive must not make a new volume unreadable.
-  co_return status == DriveStatus::media_error ? DriveStatus::ok : status;
 }
 
 // One copy is valid. If the other is unreadable, it may be the newer one.

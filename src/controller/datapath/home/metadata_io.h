@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/datapath/home/bad_sector_detector.h"
+#include "controller/datapath/home/map_markers.h"
 
 namespace dyad {
 
@@ -31,9 +32,11 @@ class MetadataIo : private DriveCompletionHandler {
   const DriveTarget& get_target() const { return target_; }
   void set_extents(const std::vector<Extent>& extents) { target_.layout.extents = extents; }
   bool is_idle() const {
-    return busy_sectors_.empty() && !bad_sectors_.is_testing() && !root_runner_.is_running();
+    return busy_sectors_.empty() && !bad_sectors_.is_testing() && !root_runner_.is_running() &&
+           markers_.is_idle();
   }
   BadSectorDetector& get_bad_sectors() { return bad_sectors_; }
+  MapMarkers& get_markers() { return markers_; }
   const PageChecksums& get_checksums() const { return checksums_; }
   void drop_sectors();
 
@@ -52,9 +55,6 @@ class MetadataIo : private DriveCompletionHandler {
   Task<> clear_bad_table_sector(uint64_t entry_address);
   // Reads both copies of a loaded sector, and stores it again if one is wrong or bad.
   Task<DriveStatus> scrub_sector(const SectorPin& sector);
-  // Call it once the map's root is durable. A marker in the probe sector of several other drives
-  // then shows that a blank root was destroyed. It writes them once, and after the extents grow.
-  Task<DriveStatus> store_root_markers();
 
   void check_invariants() const;
 
@@ -83,8 +83,6 @@ class MetadataIo : private DriveCompletionHandler {
   void finish_node_read(MetadataSector& sector);
   void repair_node(MetadataSector& sector);
   Task<DriveStatus> rebuild_root(SectorPin root);
-  // Sets `state` to that of the pages for which a blank root has no child.
-  Task<DriveStatus> load_childless_state(PageState& state);
 
   HomeContext& context_;
   const DriveTarget& data_target_;
@@ -94,9 +92,9 @@ class MetadataIo : private DriveCompletionHandler {
   const PageChecksums checksums_;
   MetadataObserver& observer_;
   uint64_t owner_id_;
-  std::optional<uint64_t> marked_probe_address_;  // Of drive 0, at the last store_root_markers.
   IntrusiveList<MetadataSector, std::identity> busy_sectors_;  // Each is pinned.
   BadSectorDetector bad_sectors_;
+  MapMarkers markers_;
   TaskRunner root_runner_;  // Of rebuild_root.
 };
 

@@ -127,7 +127,7 @@ Task<DriveStatus> PageMetadata::scrub_path(uint64_t page_index) {
     }
     status = combine_statuses(status, co_await io_.scrub_sector(node));
     if (id.is_root() && status == DriveStatus::ok) {
-      status = co_await io_.store_root_markers();
+      status = co_await io_.get_markers().store_markers();
     }
     if (!node->is_indexed ||
         node->image.node.get_state(id.get_slot(page_index)) != PageState::mixed) {
@@ -193,7 +193,7 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
     }
     AWAIT_OR_RETURN(io_.store_sectors(changed_nodes));
   }
-  co_return co_await io_.store_root_markers();
+  co_return co_await io_.get_markers().store_markers();
 }
 
 Task<DriveStatus> PageMetadata::store_entries(std::span<EntryUpdate> updates) {
