@@ -64,9 +64,10 @@ std::optional<uint64_t> get_table_copy_address(const VolumeLayout& metadata_layo
   if (stripe_count * stripe_unit_bytes < get_redundant_metadata_bytes(size_bytes)) {
     return std::nullopt;
   }
-  return table_area.get_address((sector_address / stripe_unit_bytes + 1) % drive_count,
-                                table_area.get_row_index(sector_address) +
-                                    stripe_count * table_area.rows_per_stripe / table_copy_count);
+  return table_area.get_address(
+      (sector_address / stripe_unit_bytes + drive_count / 2) % drive_count,
+      table_area.get_row_index(sector_address) +
+          stripe_count * table_area.rows_per_stripe / table_copy_count);
 }
 
 uint64_t get_node_address(MapNodeId id, uint32_t copy_index) {

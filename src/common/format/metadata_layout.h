@@ -64,9 +64,9 @@ constexpr MapNodeId map_root{.level = map_level_count - 1};
 // fill one sector on the next drive.
 uint64_t get_entry_address(const VolumeLayout& layout, uint64_t page_index);
 
-// Returns the address of a copy of the table sector at `sector_address`. The second copy is on the
-// next drive, in the second half of the table's rows, so it is lost when the extents grow. It does
-// not exist while a volume of `size_bytes` needs that half for first copies.
+// Returns the address of a copy of the table sector at `sector_address`. The second copy is 12
+// drives further, in the second half of the table's rows, so it is lost when the extents grow. It
+// does not exist while a volume of `size_bytes` needs that half for first copies.
 std::optional<uint64_t> get_table_copy_address(const VolumeLayout& metadata_layout,
                                                uint64_t size_bytes, uint64_t sector_address,
                                                uint32_t copy_index);
