@@ -207,6 +207,25 @@ TEST_F(Media, RefuseADriveThatLacksACheckpointUntilTheLossIsAccepted) {
   EXPECT_OK(try_start_enclosure());
 }
 
+TEST_F(Media, RefuseADriveThatLacksOnlyTheLastWrite) {
+  ASSERT_OK(set_format_level(3));
+  write_checkpoint(1);
+  auto client = connect_drives(Slot::a, 1);
+  drives_.label_gates[0].close();  // So change_count does not advance.
+  const std::string old_label = read_label();
+  ASSERT_EQ(client.wait_for_status(
+                client.submit_write(1, get_page_range(1), 'y', Durability::force_unit_access)),
+            DriveStatus::ok);
+  stop_enclosure();
+  drives_.label_gates[0].discard_operations();
+  drives_.label_gates[0].open();
+  write_label(old_label);
+  EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
+  stop_enclosure();
+  ASSERT_OK(accept_old_files(media_spec_));
+  EXPECT_OK(try_start_enclosure());
+}
+
 TEST_F(Media, KeepTheOtherDrivesAfterTheLossOfOneIsAccepted) {
   ASSERT_OK(set_format_level(3));
   auto client = connect_drives(Slot::a, 1);
