@@ -297,6 +297,17 @@ TEST_F(NvmeIo, LimitedVolumeHoldsNoMemoryThatAnotherVolumeNeeds) {
   }
 }
 
+TEST_F(NvmeIo, HeldWritesOfAStalledVolumeDoNotPauseTheirConnection) {
+  TestHost host(target_.get_port(), {.kato_ms = 60'000});
+  target_.volumes.set_interceptor([stalled_id = target_.catalog.volumes[0].id](IoRequest& request) {
+    request.status = request.volume_id == stalled_id ? IoStatus::aborted : IoStatus::ok;
+    return true;
+  });
+  const ByteVector data = generate_data(max_capsule_data_bytes, 1);
+  send_repeatedly(host.io, make_io_command(IoOpcode::write, 1, 0, data.size()), 150, data);
+  EXPECT_EQ(host.write_data(2, 0, data), CommandStatus::success);
+}
+
 TEST_F(NvmeIo, HostThatWithholdsR2tDataGetsRetriesAndIsThenDisconnected) {
   send_repeatedly(host_.io, make_io_command(IoOpcode::write, 1, 0, max_transfer_bytes), 100);
   host_.io.receive_r2t();
