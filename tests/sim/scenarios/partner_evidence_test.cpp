@@ -72,8 +72,10 @@ TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefuses
 
 TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt) {
   for (const Duration boot_delay : {0ms, 2ms, 300ms}) {
-    SlowDestageScenario scenario(
-        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
+    ArrayOptions options =
+        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+    options.enclosure = {};
+    SlowDestageScenario scenario(options);
     SimulatedArray& array = scenario.array;
     EnclosureNode& enclosure = array.get_enclosure();
     ASSERT_OK(array.poll_until([&] { return scenario.is_complete_on_drives(); }, 10s));
