@@ -19,7 +19,7 @@ Status copy_drives_to_spare(const ArrayLayout& layout) {
   std::vector<std::string> command{"cp", "--target-directory", get_spare_directory(layout)};
   const std::string directory = layout.get_path(layout.drive_directory);
   for (const std::string& name : list_directory(directory)) {
-    if (name.ends_with(".img") || name.ends_with(".mdb")) {
+    if (name.ends_with(".img") || name.ends_with(".mdb") || name == "write-counts") {
       command.push_back(fmt::format("{}/{}", directory, name));
     }
   }

@@ -16,6 +16,7 @@
 #include "enclosure/server/forgotten_ranges.h"
 #include "enclosure/server/lmdb_store.h"
 #include "enclosure/server/system_volume.h"
+#include "enclosure/server/write_count_file.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -175,6 +176,9 @@ Status repair_drives(const MediaSpec& spec) {
                    list_root_child_sectors(state.table));
   RETURN_IF_ERROR(format_replacement_drives(spec, store->get_identity(), invalid_sectors));
   ASSIGN_OR_RETURN(const auto files, open_drives(spec, store->get_identity()));
+  const std::string counts_path = spec.directory + "/" + WriteCountFile::file_name;
+  RETURN_IF_ERROR(remove_tree(counts_path));
+  RETURN_IF_ERROR(sync_parent_directory(counts_path));
   return clear_forgotten_ranges(state.table, files);
 }
 
@@ -228,7 +232,8 @@ StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
   RETURN_IF_ERROR(end_formatting(spec));
   directory.store = std::move(store);
   ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(spec.directory, O_RDONLY | O_DIRECTORY));
-  directory.drives = make_file_drives(std::move(descriptor), std::move(files), ring_loops);
+  ASSIGN_OR_RETURN(directory.drives,
+                   make_file_drives(std::move(descriptor), std::move(files), ring_loops));
   return directory;
 }
 
@@ -245,7 +250,7 @@ Status accept_old_files(const MediaSpec& spec) {
                         (state.history ? state.history->counters.commit_count : 0);
   } else if ((state.history || state.table.generation == 0) &&
              verify_deletions(state.table, *directory.drives).ok()) {
-    log_info("no file in {} is an old copy", spec.directory);
+    log_info("the store in {} agrees with the drives", spec.directory);
     return {};
   }
   ReservationTable table = state.table;

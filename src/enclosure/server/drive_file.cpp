@@ -35,13 +35,14 @@ struct StoredLabel {
   uint32_t checksum = 0;
 };
 
-// It follows the label's sector, and precedes a record of deleted_volumes.h. Earlier releases
-// ignore both.
+// The label's page has a sector for the label, one for the sync_count, and then this header and a
+// record of deleted_volumes.h. Earlier releases read only the label.
 struct DeletionsHeader {
   uint32_t length_bytes = 0;
   uint32_t checksum = 0;  // Of the record, seeded with that of the MediaIdentity.
 };
-constexpr uint32_t deletions_area_bytes = page_bytes - sector_bytes;
+constexpr uint32_t deletions_offset_bytes = 2 * sector_bytes;
+constexpr uint32_t deletions_area_bytes = page_bytes - deletions_offset_bytes;
 
 uint32_t compute_deletions_checksum(const MediaIdentity& identity, Bytes record) {
   return compute_crc32c(record, compute_crc32c(view_struct(identity)));
@@ -200,6 +201,7 @@ StatusOr<std::unique_ptr<DriveFile>> DriveFile::open(std::shared_ptr<Medium> med
       new DriveFile(std::move(medium), start_offset, identity, drive_index));
   RETURN_IF_ERROR(drive->sync());
   ASSIGN_OR_RETURN(drive->initial_counters_, drive->read_label());
+  ASSIGN_OR_RETURN(drive->initial_sync_count_, drive->read_sync_count());
   drive->initial_deletions_ = drive->read_deletions();
   drive->min_change_count_ = drive->initial_counters_.change_count;
   return drive;
@@ -341,6 +343,53 @@ Status DriveFile::sync() {
   return report_error(error);
 }
 
+std::optional<WriteCount> DriveFile::sync_with_count() {
+  std::unique_lock lock(label_page_mutex_);
+  const StatusOr<WriteCount> count = advance_sync_count();
+  lock.unlock();
+  if ((!medium_->is_in_memory && !sync().ok()) || !count.ok() || count->change_count == 0) {
+    return std::nullopt;
+  }
+  lock.lock();
+  durable_write_count_ = *count;
+  return *count;
+}
+
+StatusOr<WriteCount> DriveFile::advance_sync_count() {
+  WriteCount count{.change_count = min_change_count_};
+  if (count.change_count == 0) {
+    return count;
+  }
+  RETURN_IF_ERROR(check_usable(/*changes_drive=*/false));
+  const StatusOr<uint64_t> present = read_sync_count();
+  if (absl::IsDataLoss(present.status())) {
+    is_overwritten_ = true;
+  }
+  RETURN_IF_ERROR(present.status());
+  count.sync_count = *present + 1;
+  AlignedPage page{};
+  std::memcpy(page.bytes.data(), &count.sync_count, sizeof(count.sync_count));
+  RETURN_IF_ERROR(write_sectors(start_offset_ + identity_.drive_bytes + sector_bytes,
+                                Bytes(page.bytes).first(sector_bytes), /*is_fua=*/false));
+  return count;
+}
+
+StatusOr<uint64_t> DriveFile::read_sync_count() {
+  AlignedPage page;
+  const MutableBytes sector = MutableBytes(page.bytes).first(sector_bytes);
+  RETURN_IF_ERROR(read_sectors(start_offset_ + identity_.drive_bytes + sector_bytes, sector));
+  Bytes input = sector;
+  const uint64_t sync_count = *take_struct<uint64_t>(input);
+  // After a later label write, the label shows any copy from before it to be old.
+  if (durable_write_count_.change_count == min_change_count_ &&
+      sync_count < durable_write_count_.sync_count) {
+    return make_error(StatusCode::kDataLoss,
+                      "{} was overwritten with an old copy: sync_count={}, expected {}", name_,
+                      sync_count, durable_write_count_.sync_count);
+  }
+  return sync_count;
+}
+
 // It checks the present label first: new counters in an old copy would make that copy pass.
 Status DriveFile::write_label(const LabelCounters& counters) {
   const StatusOr<LabelCounters> present = read_label();
@@ -355,7 +404,6 @@ Status DriveFile::write_label(const LabelCounters& counters) {
     ++medium_->sync_failure_count;
     return report_error(status);
   }
-  min_change_count_ = counters.change_count;
   return {};
 }
 
@@ -388,6 +436,8 @@ StatusOr<LabelCounters> DriveFile::read_label() {
   if (view_text(view_struct(*label)) != view_text(view_struct(expected))) {
     return make_label_error("has a corrupt label");
   }
+  const std::lock_guard lock(label_page_mutex_);
+  RETURN_IF_ERROR(read_sync_count().status());
   return label->counters;
 }
 
@@ -396,8 +446,12 @@ Status DriveFile::store_label(const LabelCounters& counters) {
   AlignedPage page{};
   std::memcpy(page.bytes.data(), &label, sizeof(label));
   const std::lock_guard lock(label_page_mutex_);
-  return write_sectors(start_offset_ + identity_.drive_bytes, Bytes(page.bytes).first(sector_bytes),
-                       /*is_fua=*/true);
+  // Version 1 has no sync_count either.
+  const uint32_t length_bytes = label.version == 1 ? deletions_offset_bytes : sector_bytes;
+  RETURN_IF_ERROR(write_sectors(start_offset_ + identity_.drive_bytes,
+                                Bytes(page.bytes).first(length_bytes), /*is_fua=*/true));
+  min_change_count_ = counters.change_count;
+  return {};
 }
 
 Status DriveFile::write_deletions(const std::string& record) {
@@ -414,7 +468,7 @@ Status DriveFile::write_deletions(const std::string& record) {
   std::memcpy(page.bytes.data(), &header, sizeof(header));
   std::memcpy(&page.bytes[sizeof(header)], record.data(), record.size());
   const std::lock_guard lock(label_page_mutex_);
-  if (Status status = write_sectors(start_offset_ + identity_.drive_bytes + sector_bytes,
+  if (Status status = write_sectors(start_offset_ + identity_.drive_bytes + deletions_offset_bytes,
                                     Bytes(page.bytes).first(length_bytes), /*is_fua=*/true);
       !status.ok()) {
     ++medium_->sync_failure_count;

@@ -17,6 +17,14 @@ struct MediaIdentity {
   uint64_t drive_bytes = 0;
 };
 
+// Orders a drive's syncs (write_count_file.h). Earlier releases advance only change_count.
+struct WriteCount {
+  uint64_t change_count = 0;
+  uint64_t sync_count = 0;
+
+  auto operator<=>(const WriteCount&) const = default;
+};
+
 // An open file or block device that holds one or more drives.
 struct Medium {
   // Opens `path` and locks it through the descriptor that all I/O uses. The kernel keeps such a
@@ -58,6 +66,11 @@ class DriveFile {
 
   const std::string& get_name() const { return name_; }
   const Medium& get_medium() const { return *medium_; }
+  const MediaIdentity& get_identity() const { return identity_; }
+  uint32_t get_index() const { return drive_index_; }
+  WriteCount get_initial_write_count() const {
+    return {initial_counters_.change_count, initial_sync_count_};
+  }
   const LabelCounters& get_initial_counters() const { return initial_counters_; }
   const std::string& get_initial_deletions() const { return initial_deletions_; }
 
@@ -67,6 +80,10 @@ class DriveFile {
   Status sync();
   Status write_label(const LabelCounters& counters);
   Status write_deletions(const std::string& record);
+
+  // Advances the drive's sync_count, and then syncs. Returns the new count once it is durable, or
+  // nullopt at version 1 and after a failure. One thread at a time calls it.
+  std::optional<WriteCount> sync_with_count();
 
   // Makes changes fail while another file has the name of this one. Reads stay right.
   void check_directory_entry();
@@ -105,6 +122,9 @@ class DriveFile {
   StatusOr<LabelCounters> read_label();
   Status store_label(const LabelCounters& counters);
   std::string read_deletions();
+  // These two require `label_page_mutex_`. They fail with kDataLoss if the count has gone back.
+  StatusOr<uint64_t> read_sync_count();
+  StatusOr<WriteCount> advance_sync_count();
   Status make_replacement_error() const;
   Status check_usable(bool changes_drive) const;
   Status report_error(Status error);
@@ -116,7 +136,9 @@ class DriveFile {
   const std::string name_;
   LabelCounters initial_counters_;
   std::string initial_deletions_;
-  std::mutex label_page_mutex_;  // The label and the deletions may share a block.
+  uint64_t initial_sync_count_ = 0;
+  std::mutex label_page_mutex_;  // The label, the sync_count and the deletions may share a block.
+  WriteCount durable_write_count_;  // `label_page_mutex_` protects it.
   // The label has at least this count, unless it was overwritten.
   std::atomic<uint64_t> min_change_count_ = 0;
   std::atomic<bool> is_overwritten_ = false;

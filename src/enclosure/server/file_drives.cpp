@@ -9,6 +9,7 @@
 #include "enclosure/server/space_reserve.h"
 #include "enclosure/server/transfer_ring.h"
 #include "enclosure/server/worker_pool.h"
+#include "enclosure/server/write_count_file.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -26,7 +27,7 @@ class FileDrives final : public Drives {
  public:
   FileDrives(FileDescriptor directory, std::vector<std::unique_ptr<DriveFile>> files,
              std::span<EventLoop* const> ring_loops)
-      : reserve_(std::move(directory)), monitor_(files) {
+      : write_counts_(directory), reserve_(std::move(directory)), monitor_(files) {
     CHECK_EQ(files.size(), drive_count);
     for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
       Drive& drive = drives_[drive_index];
@@ -41,18 +42,27 @@ class FileDrives final : public Drives {
     }
   }
 
+  Status verify_write_counts() const {
+    for (const Drive& drive : drives_) {
+      RETURN_IF_ERROR(write_counts_.verify_drive(*drive.file));
+    }
+    return {};
+  }
+
   bool try_execute(DriveOperation& operation) override {
     DriveFile& file = *drives_[operation.range.drive_index].file;
     if (!file.get_medium().is_in_memory || operation.range.length_bytes > max_inline_bytes) {
       return false;
     }
     file.execute(operation);
+    if (operation.opcode == Opcode::write_fua && operation.status == DriveStatus::ok) {
+      sync_drive(drives_[operation.range.drive_index]);
+    }
     return true;
   }
 
   void submit(DriveOperation& operation) override {
-    // A block device has no inode to sync, and may support FUA itself.
-    if (operation.opcode == Opcode::write_fua && !are_on_devices()) {
+    if (operation.opcode == Opcode::write_fua) {
       drives_[operation.range.drive_index].fua_writer.submit_write(*this, operation);
     } else if (!is_transfer(operation) || !try_submit_to_ring(operation)) {
       submit_to_worker(operation);
@@ -66,15 +76,16 @@ class FileDrives final : public Drives {
   }
 
   void sync(uint32_t drive_index, Reactor& reactor, Callback<void()> on_done) override {
+    Drive& drive = drives_[drive_index];
     if (!is_sync_required_) {
+      sync_drive(drive);
       reactor.post(std::move(on_done));
       return;
     }
-    Drive& drive = drives_[drive_index];
     const std::lock_guard lock(drive.sync_queue->mutex);
     drive.sync_queue->requests.push_back({&reactor, std::move(on_done)});
     if (!std::exchange(drive.sync_queue->has_worker, true)) {
-      workers_->sync.submit_work([&drive] { run_syncs(drive); });
+      workers_->sync.submit_work([this, &drive] { run_syncs(drive); });
     }
   }
 
@@ -149,6 +160,7 @@ class FileDrives final : public Drives {
   struct alignas(64) Drive {
     std::unique_ptr<DriveFile> file;
     SyncQueue* sync_queue = nullptr;
+    std::mutex sync_mutex;  // On tmpfs, each reactor syncs by itself.
     FuaWriter fua_writer;
     std::atomic<bool> may_use_ring = false;  // Its label durably has version 2.
     std::atomic<uint32_t> ring_transfer_count = 0;
@@ -243,13 +255,21 @@ class FileDrives final : public Drives {
     return {};
   }
 
-  static void run_syncs(Drive& drive) {
+  // The medium counts a failure. A device is copied as a whole, so one drive's count covers it.
+  void sync_drive(Drive& drive) {
+    const std::lock_guard lock(drive.sync_mutex);
+    if (const std::optional<WriteCount> count = drive.file->sync_with_count()) {
+      write_counts_.store_count(*drive.file, *count);
+    }
+  }
+
+  void run_syncs(Drive& drive) {
     SyncQueue& queue = *drive.sync_queue;
     std::unique_lock lock(queue.mutex);
     while (!queue.requests.empty()) {
       std::vector<SyncRequest> requests = std::exchange(queue.requests, {});
       lock.unlock();
-      drive.file->sync().IgnoreError();  // The medium counts a failure.
+      sync_drive(drive);
       for (SyncRequest& request : requests) {
         request.reactor->post(std::move(request.on_done));
       }
@@ -277,6 +297,7 @@ class FileDrives final : public Drives {
   uint32_t block_bytes_ = sector_bytes;
   std::atomic<bool> is_stopping_ = false;
 
+  WriteCountFile write_counts_;
   SpaceReserve reserve_;
   std::atomic<uint64_t> reserve_bytes_ = 0;
   std::atomic<TimePoint> next_measurement_time_ = TimePoint::min();  // The maximum during one.
@@ -290,10 +311,12 @@ class FileDrives final : public Drives {
 
 }  // namespace
 
-std::unique_ptr<Drives> make_file_drives(FileDescriptor directory,
-                                         std::vector<std::unique_ptr<DriveFile>> files,
-                                         std::span<EventLoop* const> ring_loops) {
-  return std::make_unique<FileDrives>(std::move(directory), std::move(files), ring_loops);
+StatusOr<std::unique_ptr<Drives>> make_file_drives(FileDescriptor directory,
+                                                   std::vector<std::unique_ptr<DriveFile>> files,
+                                                   std::span<EventLoop* const> ring_loops) {
+  auto drives = std::make_unique<FileDrives>(std::move(directory), std::move(files), ring_loops);
+  RETURN_IF_ERROR(drives->verify_write_counts());
+  return drives;
 }
 
 }  // namespace dyad::enclosure

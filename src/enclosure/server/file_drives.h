@@ -11,8 +11,10 @@ namespace dyad::enclosure {
 // - With a label of version 2, those of `ring_loops` use io_uring, if the kernel permits it.
 // - Otherwise they are blocking calls on worker threads. These cannot outlive the process, which
 //   release 1.2.0 relies on when it opens drives of version 1 without locking them.
-std::unique_ptr<Drives> make_file_drives(FileDescriptor directory,
-                                         std::vector<std::unique_ptr<DriveFile>> files,
-                                         std::span<EventLoop* const> ring_loops);
+//
+// It fails if WriteCountFile shows a drive to be an old copy.
+StatusOr<std::unique_ptr<Drives>> make_file_drives(FileDescriptor directory,
+                                                   std::vector<std::unique_ptr<DriveFile>> files,
+                                                   std::span<EventLoop* const> ring_loops);
 
 }  // namespace dyad::enclosure

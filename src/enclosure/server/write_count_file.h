@@ -1,0 +1,28 @@
+// The store learns a drive's change_count up to a second late. So at file version 2, each sync
+// first advances a count on the drive, and then records it in this file. A copy of the drive that
+// lacks an acknowledged FUA write or flush has a lower count.
+#pragma once
+
+#include "enclosure/server/drive_file.h"
+
+namespace dyad::enclosure {
+
+// Its calls block. One thread at a time calls them for each drive.
+class WriteCountFile {
+ public:
+  static constexpr const char* file_name = "write-counts";
+
+  explicit WriteCountFile(const FileDescriptor& directory);
+
+  // Fails with kFailedPrecondition if `drive`, which has just been opened, is an old copy.
+  Status verify_drive(const DriveFile& drive) const;
+  // Durably stores a `count` that `drive` durably has. After a failure, which it logs, only the
+  // store can show the drive to be old.
+  void store_count(const DriveFile& drive, const WriteCount& count);
+
+ private:
+  FileDescriptor file_;
+  std::atomic<bool> has_failed_ = false;
+};
+
+}  // namespace dyad::enclosure
