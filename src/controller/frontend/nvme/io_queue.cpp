@@ -286,6 +286,7 @@ void IoQueue::handle_failure(Request& request) {
                          .stamp = {.boot_id = context_.options.boot_id, .time = now}};
     hold_for_proof(request);
   } else {
+    move_to_limited_budget(request);
     delayed_requests_.add_request(request, now);
   }
 }

@@ -145,6 +145,17 @@ void Queue::release_request(Request& request) {
   destroy_if_finished();
 }
 
+void Queue::move_to_limited_budget(Request& request) {
+  MemoryAccount& account = capsule_account_.get_account(/*is_limited=*/false);
+  MemoryAccount& limited_account = capsule_account_.get_account(/*is_limited=*/true);
+  const size_t charge_bytes = compute_charge_bytes(request.buffer.size());
+  if (request.account == &account &&
+      limited_account.try_charge_reserve(charge_bytes, /*may_exceed_total=*/false)) {
+    request.account = &limited_account;
+    account.release(charge_bytes);
+  }
+}
+
 void Queue::send_completion(uint16_t cid, const Reply& reply) {
   if (!is_open()) {
     return;

@@ -47,6 +47,8 @@ class Queue : public Connection {
   void complete_request(Request& request, const Reply& reply);
   void release_request(Request& request);
   void send_completion(uint16_t cid, const Reply& reply);
+  // Call it for a request that its volume delays, so that its memory does not pause the input.
+  void move_to_limited_budget(Request& request);
 
   void on_stop() override;
   // Closes the queue because its association's deadline has passed.

@@ -64,7 +64,7 @@ class WorkerContext {
   MemoryBudget io_transfer_budget;
   // The same for admin queues, so that a path probe never waits behind I/O.
   MemoryBudget admin_transfer_budget;
-  // For the commands that a volume's limit can delay.
+  // For the commands that a volume's limit can delay. The first also takes those that are held.
   MemoryBudget limited_capsule_budget;
   MemoryBudget limited_transfer_budget;
 
