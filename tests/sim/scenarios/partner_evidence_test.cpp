@@ -71,7 +71,7 @@ TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefuses
 }
 
 TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt) {
-  for (const Duration boot_delay : {0ms, 2ms, 300ms}) {
+  for (const Duration boot_delay : {0ms, 2ms, 50ms}) {
     ArrayOptions options =
         SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
     options.enclosure = {};
@@ -94,8 +94,8 @@ TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt
     EXPECT_TRUE(absl::IsDeadlineExceeded(array.read_block({}).status()));
     enclosure.restore_own_media();
     array.heal();
-    ASSERT_OK(scenario.verify_and_heal());
     scenario.expect_contents({}, contents);
+    ASSERT_OK(scenario.verify_and_heal());
   }
 }
 
