@@ -1,6 +1,8 @@
 """Swapped files, power losses, and drives that bulk writers saturate."""
 
 import itertools
+import os
+import struct
 import time
 
 from lab_harness import run_program, wait_until
@@ -14,6 +16,17 @@ from .workload import NVME_HOSTS
 
 BULK_SECTOR_COUNT = 1024
 BULK_QUEUE_DEPTH = 64
+
+
+def read_write_count(path):
+    """Returns a drive's change_count and sync_count (docs/enclosure.md)."""
+    with path.open("rb") as drive:
+        drive.seek(-4096, os.SEEK_END)
+        return struct.unpack_from("<32xQ472xQ", drive.read())
+
+
+def is_older_than_original(path):
+    return read_write_count(path) < read_write_count(path.with_suffix(".original"))
 
 
 def get_boot_id(status, slot):
@@ -108,10 +121,13 @@ def replace_open_drive_files(array):
         array.list_hosts("stock")[0].submit_request(Request("write", volume.nsid, 0, 128))
     )
     wait_for_probes(array, "a", 1000)
-    # The copies are old only if a change count advanced before the enclosure noticed the renames.
+    # No write succeeds after the renames, but a count can still advance for an earlier one.
+    must_refuse = any(map(is_older_than_original, paths))
+    wait_for_probes(array, "a", 1000)
     result = array.lab.inject_fault("restart", "enclosure", check=False)
-    if result.returncode != 0:
+    if must_refuse or result.returncode != 0:
         assert array.format_level == 3 and ".img is an old copy" in result.stderr, result
+        assert any(map(is_older_than_original, paths))
         for path in paths:
             path.with_suffix(".original").rename(path)
     for path in paths:
