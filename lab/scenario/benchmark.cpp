@@ -101,11 +101,9 @@ std::string format_firmware_key(const BenchmarkOptions& options) {
 std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const std::string& slot) {
   const auto begin_cycle = [&](std::string_view action, std::string_view name,
                                const std::string& keys = "") {
-    // Without a battery, the journal's size limits the dirty data to less than the cache.
-    const char* condition = options.lacks_battery ? "" : ", when = \"cache-full\"";
-    return options.fills_cache
-               ? format_step("fill-cache") + format_step(action, name, keys + condition)
-               : format_step(action, name, keys);
+    return options.fills_cache ? format_step("fill-cache") +
+                                     format_step(action, name, keys + ", when = \"cache-full\"")
+                               : format_step(action, name, keys);
   };
   const std::string run_action =
       fmt::format("run {:.0f}ms", to_milliseconds(options.event_duration));

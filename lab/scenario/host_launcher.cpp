@@ -55,16 +55,21 @@ Status HostLauncher::start_load(ChildGroup& group) {
 }
 
 // A skewed load overwrites its own dirty blocks, so a uniform writer does the filling.
+uint64_t HostLauncher::get_fill_bytes_per_second() const {
+  const uint64_t bytes_per_round = uint64_t{page_bytes} * get_auxiliary_host_count();
+  return bytes_per_round *
+         std::min(divide_round_up(layout_.options.cache_bytes, bytes_per_round * min_fill_seconds),
+                  max_fill_rate_per_host);
+}
+
 Status HostLauncher::start_cache_fill(ChildGroup& group) {
   const uint32_t host_count = get_auxiliary_host_count();
-  const uint64_t rate =
-      divide_round_up(layout_.options.cache_bytes, page_bytes * min_fill_seconds * host_count);
-  return start_hosts(
-      group,
-      {.name = "fill",
-       .job_text = "[fill]\nrw=randwrite\nbs=4k\niodepth=64\nrate_iops=${RATE}\n"
-                   "time_based\nruntime=24h\n",
-       .variables = {host_count, fmt::format("RATE={}", std::min(rate, max_fill_rate_per_host))}});
+  const uint64_t rate = get_fill_bytes_per_second() / page_bytes / host_count;
+  return start_hosts(group,
+                     {.name = "fill",
+                      .job_text = "[fill]\nrw=randwrite\nbs=4k\niodepth=64\nrate_iops=${RATE}\n"
+                                  "time_based\nruntime=24h\n",
+                      .variables = {host_count, fmt::format("RATE={}", rate)}});
 }
 
 Status HostLauncher::start_sequential_pass(ChildGroup& group, std::string_view direction) {

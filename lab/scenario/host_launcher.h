@@ -29,6 +29,7 @@ class HostLauncher {
   // These two run until SIGTERM.
   Status start_load(ChildGroup& group);
   Status start_cache_fill(ChildGroup& group);
+  uint64_t get_fill_bytes_per_second() const;
   // Covers every volume once. `direction` is "read" or "write".
   Status start_sequential_pass(ChildGroup& group, std::string_view direction);
 

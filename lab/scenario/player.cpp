@@ -23,8 +23,9 @@ constexpr Duration sample_interval = 20ms;
 constexpr double fill_target_fraction = 0.97;
 // While the cache fills, the drives would take this many seconds to write all of it.
 constexpr uint64_t throttled_destage_seconds = 100;
-// Without a battery, a fill ends once dirty_bytes has had no new maximum for this long.
-constexpr Duration fill_plateau_duration = 1s;
+// Without a battery, the drives must also journal the fill. The journal gets 80% of their rate, and
+// writes about 1.25 bytes for each of a host.
+constexpr double journaled_fill_rate_factor = 1.6;
 
 // Returns a timeout that allows for transferring all volumes at a low rate.
 Duration get_pass_timeout(const Scenario& scenario) {
@@ -158,24 +159,16 @@ class Player {
     const uint64_t cache_bytes = scenario_.array.cache_bytes;
     const double target_bytes = fill_target_fraction * static_cast<double>(cache_bytes);
     observer_.get_current_event().pause_limit = failure_pause_limit;  // Slow drives are a fault.
-    // A throttle would also limit journaled writes, and the journal forces an earlier destage.
-    const bool is_journaled = scenario_.array.lacks_battery;
+    const auto journal_rate = static_cast<uint64_t>(
+        journaled_fill_rate_factor * static_cast<double>(launcher_.get_fill_bytes_per_second()));
     RETURN_IF_ERROR(lab::override_drive_write_rate(
-        array_, is_journaled ? drive_write_rate_ : cache_bytes / throttled_destage_seconds));
+        array_, scenario_.array.lacks_battery ? drive_write_rate_ + journal_rate
+                                              : cache_bytes / throttled_destage_seconds));
     RETURN_IF_ERROR(launcher_.start_cache_fill(fill_hosts_));
-    uint64_t max_dirty_bytes = 0;
-    TimePoint growth_time = get_time();
     Status status = observe_until("the cache to fill", step.timeout, [&] {
       const StatusOr<ArrayStatus>& sample = observer_.get_last_sample();
-      if (!launcher_.have_all_begun() || !sample.ok()) {
-        return false;
-      }
-      if (sample->dirty_bytes > max_dirty_bytes) {
-        max_dirty_bytes = sample->dirty_bytes;
-        growth_time = get_time();
-      }
-      return static_cast<double>(sample->dirty_bytes) >= target_bytes ||
-             (is_journaled && get_time() - growth_time >= fill_plateau_duration);
+      return launcher_.have_all_begun() && sample.ok() &&
+             static_cast<double>(sample->dirty_bytes) >= target_bytes;
     });
     fill_hosts_.signal_children(SIGTERM);
     status.Update(lab::override_drive_write_rate(array_, drive_write_rate_));
