@@ -116,6 +116,10 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
     return make_class_mask(selection.request_class);
   }
   const AdmissionDecision decision = shard_.admission.check_request(admission);
+  if (decision.cause == DelayCause::window && admission.is_journal_backlogged) {
+    shard_.conditions.report_condition(ConditionLog::journal_backlog, request.volume_id,
+                                       round_.time);
+  }
   if (decision.cause != DelayCause::none) {
     record_delay(volume, selection.request_class, decision);
     return make_class_mask(selection.request_class);

@@ -11,12 +11,19 @@ namespace dyad {
 // Logs why writes wait, at most once a minute for each cause.
 class ConditionLog {
  public:
-  enum Condition : uint8_t { cache_full, journal_full, ghost_suspected, condition_count };
+  enum Condition : uint8_t {
+    cache_full,
+    journal_full,
+    journal_backlog,
+    ghost_suspected,
+    condition_count
+  };
 
   ConditionLog() { next_times_.fill(TimePoint::min()); }
 
   void report_condition(Condition condition, VolumeId volume_id, TimePoint now) {
-    constexpr std::array descriptions{"cache space", "journal space", "a liveness proof"};
+    constexpr std::array descriptions{"cache space", "journal space", "slow drives",
+                                      "a liveness proof"};
     if (now >= next_times_[condition]) {
       next_times_[condition] = now + 1min;
       log_info("volume {}: a write waits for {}", volume_id, descriptions[condition]);
