@@ -1,4 +1,6 @@
 // A gap in the journal's metadata is not the end of the log.
+#include <gtest/gtest-spi.h>
+
 #include "common/format/journal_pool_layout.h"
 #include "controller/datapath/journal/ring_format.h"
 #include "controller/datapath/journal_pool/pool_format.h"
@@ -172,6 +174,25 @@ TEST_F(SegmentDamage, ReadOfARecordOnAFailedDriveGetsAMediaError) {
   b.start();
   ASSERT_OK(array.run_for(3s));  // Until then, reads wait for the partner's copy.
   expect_contents(last_block, lost_contents);
+}
+
+TEST_F(SegmentDamage, KnownIssueZeroedRecordAndCommitMarkLookUnwritten) {
+  for (const JournalSector& sector : list_journal_sectors(array)) {
+    if (sector.kind != JournalSector::segment_header && sector.lsn == last_block.block_index + 1) {
+      damage_sector(array, sector, SectorDamage::zeros);
+    }
+  }
+  b.start();
+  EXPECT_NONFATAL_FAILURE(expect_contents(last_block, contents_), "Which is: 0");
+}
+
+TEST_F(SegmentDamage, KnownIssueTwoFailedDrivesWithoutRecordsBlockTheReplay) {
+  // They have the first segment of the shard in the half of b, and its index.
+  StorageFaults& faults = array.get_enclosure().get_storage_faults();
+  faults.failed_drive_index = 1;
+  faults.unreadable_extent = array.get_reservation(get_pool_half_id(Slot::b)).extents[0];
+  faults.unreadable_drive_index = 5;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(boot_until_damage_report(*this).ok()), "damage_report");
 }
 
 // Restarts a solo owner, whose last descriptor sector fails reads from `outage_delay` after the
