@@ -20,8 +20,18 @@ its range through another association.
 `DelayedPreemptHasNoEffectAfterItsHostHasReadTheKeys` and
 `DelayedCompareAndWriteHasNoEffectAfterItsHostHasReadTheBlock`.
 
-## Cost, alternatives and limits
+## A delayed answer
 
-Each read costs one hash lookup, and such a command at most one more round trip. Reads during that round trip are
-ignored, since a polling reader would otherwise starve the command. So the window remains if the answer to the probe is
-itself delayed until the host has abandoned the path.
+The first fix ignored reads during the round trip, since a polling reader would starve the command. So the command still took effect if the answer
+to the probe was itself delayed until the host had abandoned the path and read the state.
+
+Now such a read voids the proof, as a write does. Against starvation, the next round trip excludes the host's overlapping reads on other
+associations: they are returned unexecuted, and the front end or the host repeats them. The exclusion ends with the command, or after twice the
+previous round trip, within 50 ms and 1.25 s. Excluding them from the first round trip on would delay the read that follows every abandoned command.
+
+`DelayedProofDoesNotReleaseACompareAndWriteAfterItsHostHasReadTheBlock` shows the bug, and `CompareAndWritePassesAPollingReaderOfItsHost` guards against starvation.
+
+## Cost
+
+Each read costs two hash lookups. Beside a polling reader of its own host, such a command takes two round trips, and the reader waits for the
+second. If the host needs over 1.25 s to answer a probe, that reader can starve the command.

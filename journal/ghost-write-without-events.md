@@ -15,15 +15,7 @@ Such an association is challenged until it has sent two Keep Alive commands sinc
 enables events on the same connection, at most one Keep Alive later, so the second shows without a clock that the client
 uses none. A suspect write waits for a probe or for that Keep Alive, and is dropped if the association expires first.
 
-## Test
+## Limits
 
-`SuspectWriteOfAnAssociationAbandonedBeforeItsEventsIsNeverExecuted`, `SuspectWriteWaitsForTheEventsOfANewAssociation`
-and `HostWithoutEventsWaitsOnlyForItsFirstTwoKeepAlives`.
-
-## Cost, alternatives and limits
-
-The suspect writes of a client without events wait for up to two of its keep-alive intervals, once after it connects.
-
-With no keep-alive timeout, or one above 10 s, that wait could exceed an I/O timeout, so the association is not
-challenged, and the window remains. Refusing the write once and taking its retry as the proof would cover those, but
-fails a client that does not retry.
+A client without events waited for up to two keep-alive intervals after it connected, and was unprotected afterwards.
+[A later fix](ghost-write-with-long-keep-alive.md) replaced this one and its tests.

@@ -16,6 +16,4 @@ The owner stamps each challenge with its own clock and boot ID, and the front en
 after the round trip. So forwarded writes need no common clock. A new owner has no history, which
 costs each association one round trip after a takeover or handover.
 
-**Limit.** The round trip is an asynchronous event. A client that neither posts an event request nor
-enables events cannot be challenged, and has only its keep-alive deadline. Holding its writes would
-block them forever.
+The round trip is an asynchronous event, or [a retry](ghost-write-with-long-keep-alive.md) for a client that uses none.

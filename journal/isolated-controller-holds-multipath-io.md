@@ -15,7 +15,22 @@ the partner had ever served. That failed `EvictedControllerRedirectsOnlyAHostWit
 
 **Cost.** A multipath host that never returns to the restarted partner gets NOT READY there, and needs `no_path_retry queue`.
 
-**Still open.** Commands are held if this controller never saw the host at the partner or saw its session end, if the partner was down when the isolation began,
-or if only the mirror link is down and the partner's last report lacked the host. The controller cannot distinguish these from a host with one path.
-The original case `isolated-controller-holds-multipath-io` still fails: it kills b right after the host's first login there, apparently
-before b reports that session. With 1 s between the login and the kill, it passes.
+## The remaining triggers
+
+That fix left the original case failing, because it kills b before b's next report, up to 90 ms after the login.
+
+| Trigger | Fix | Test |
+|---|---|---|
+| The partner fails just after the login | A host's first session sends a report at once, and the receiver adopts it at once. Sending alone did not suffice | `IsolatedControllerRedirectsAHostThatLoggedInJustBeforeThePartnerFailed` |
+| The host logs in at the partner while the mirror link is down | The mailbox names the iSCSI hosts | `HostThatLogsInAtTheOwnerWhileTheMirrorLinkIsDownIsRedirected` |
+| It does so after the isolation began | After 5 s of isolation, an ALUA session with outstanding commands is closed | `IsolatedControllerEndsTheSessionOfAHostThatItNeverSawAtThePartner` |
+
+In the last case, nothing distinguishes the host from one with a single path. A closed connection suits both better than NOT READY: a multipath
+host fails over, and any other keeps its commands and reconnects.
+
+**Cost.** That host waits for up to 5 s. A single-path ALUA host loses its session after 5 s, and then depends on its own timeout for
+reconnecting. Each host takes 1 to 5 bytes of the mailbox from the cache evidence.
+
+**Still open.** If the partner was down when the isolation began, commands are held although it may have booted since. That looks the same as an enclosure outage
+of the last controller, in which closing sessions would fail the I/O of a host with default multipath settings
+(`KnownIssueIsolation.*` in `iscsi_sim_test`).

@@ -15,3 +15,6 @@ the I/O cores. The longest read beside 640 writes then took 3 ms. A connection w
 
 **Still open.** Beyond that budget the connection pauses as before. The target must keep such a write, fail it or stop
 reading. Keeping all of them could take 8 GiB for one host, and failing them gives I/O errors to hosts that retry only a few times.
+
+Two more options were considered, and neither was built. Dropping the data and fetching it again with an R2T violates NVMe/TCP. Advertising no in-capsule data to a host with a
+limited volume costs all its writes a round trip, and misses a limit that is set after it has connected.
