@@ -1,4 +1,6 @@
 // NOT READY goes only to a host that the partner can serve.
+#include <gtest/gtest-spi.h>
+
 #include "conformance/iscsi/iscsi_scenario.h"
 
 namespace dyad::sim {
@@ -121,6 +123,22 @@ TEST_P(AccessStates, SessionIsReportedAsSilentTenSecondsAfterItsLastInput) {
   const ArrayView view = array.get_controller(Slot::a).get_control_plane()->get_view();
   const auto& paths = view.controllers[to_index(Slot::b)].report.host_paths();
   EXPECT_EQ(std::ranges::count_if(paths, &wire::HostPath::is_silent), 2);
+}
+
+class KnownIssueIsolation : public AccessStates {};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownIssueIsolation, testing::Values(1));
+
+TEST_P(KnownIssueIsolation, LastControllerHoldsAReadAfterItsPartnerHasBooted) {
+  a.kill();
+  ASSERT_OK(array.run_for(1s));
+  array.cut_link(Link::mirror);
+  array.cut_link(Link::enclosure_b);
+  a.start();
+  ASSERT_OK(array.run_for(5s));
+  ASSERT_EQ(write_value(other_host, Slot::a, first_value), State::succeeded);
+  const Exchange& read = run_command([&]() -> auto& { return other_host.read_block(Slot::b, 0); });
+  const bool is_held = wait_for_state(read, 10s) == State::pending;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_held), "is_held");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Safety rule 16: a command takes effect at most once, and its status agrees with its effect.
+#include <gtest/gtest-spi.h>
+
 #include "conformance/iscsi/iscsi_scenario.h"
 
 namespace dyad::sim {
@@ -162,6 +164,19 @@ TEST_F(CommandOutcome, AbortedWriteDoesNotTakeEffectAfterALaterRead) {
   const std::byte value_after_abort = read_value(host, Slot::a);
   ASSERT_OK(array.run_for(3s));
   EXPECT_EQ(read_value(host, Slot::a), value_after_abort);
+}
+
+class KnownIssueOutcome : public CommandOutcome {};
+
+TEST_F(KnownIssueOutcome, CompareAndWriteIsAbortedIfItsOwnerCommitsItAloneAndDies) {
+  ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
+  array.impair_link(Link::mirror, {.delay = 2s}, {});
+  const Exchange& command = compare_and_write(host, Slot::b, 0, zero_value, first_value);
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(read_value(other_host, Slot::a), first_value);
+  a.kill();
+  const bool has_succeeded = wait_for_state(command) == State::succeeded;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_succeeded), "has_succeeded");
 }
 
 // At format level 2, a read of unwritten blocks also reaches the drives.
