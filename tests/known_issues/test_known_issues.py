@@ -19,7 +19,6 @@ DETERMINISTIC_CASE_NAMES = {
     "lost-write-with-embedded-crc",
     "write-and-checksum-both-lost",
     "table-sector-loses-64-blocks",
-    "ghost-write-with-long-keep-alive",
 }
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the cases mount file systems")
