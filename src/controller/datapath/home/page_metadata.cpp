@@ -32,6 +32,11 @@ bool is_unwritten_root(const MetadataSector& sector) {
   return sector.node_id == map_root && sector.current_copies == 0 && sector.version == 0;
 }
 
+// A marker must not precede the root's first write, which another task may have in flight.
+bool is_durable_root(const MetadataSector& sector) {
+  return sector.node_id == map_root && (sector.current_copies != 0 || sector.stored_version > 0);
+}
+
 }  // namespace
 
 SectorState MapPath::walk_to_page(MetadataIo& io, uint64_t page_index) {
@@ -126,7 +131,7 @@ Task<DriveStatus> PageMetadata::scrub_path(uint64_t page_index) {
       co_return DriveStatus::ok;
     }
     status = combine_statuses(status, co_await io_.scrub_sector(node));
-    if (id.is_root() && status == DriveStatus::ok) {
+    if (status == DriveStatus::ok && is_durable_root(*node)) {
       status = co_await io_.get_markers().store_markers();
     }
     if (!node->is_indexed ||
@@ -193,7 +198,10 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
     }
     AWAIT_OR_RETURN(io_.store_sectors(changed_nodes));
   }
-  co_return co_await io_.get_markers().store_markers();
+  if (is_durable_root(*nodes[map_root.level].front())) {
+    AWAIT_OR_RETURN(io_.get_markers().store_markers());
+  }
+  co_return DriveStatus::ok;
 }
 
 Task<DriveStatus> PageMetadata::store_entries(std::span<EntryUpdate> updates) {
