@@ -3,8 +3,14 @@
 namespace dyad::sim {
 namespace {
 
+// Enclosure protocol 1 reveals neither its commits nor its restarts.
+bool reveals_commits(const SimulatedArray& array) {
+  return array.get_options().enclosure.max_protocol_version > 1;
+}
+
 // Returns a copy of the media that lacks a commit which the running controllers have seen. Half of
-// the copies also lack a checkpoint, if a volume has data to destage.
+// the copies also lack a checkpoint, if a volume has data to destage. If no controller can detect
+// the copy, it returns blank media.
 StatusOr<EnclosureMedia> take_old_copy(SimulatedArray& array, Workload& workload) {
   const EnclosureMedia& current = array.get_enclosure().get_media();
   EnclosureMedia copy = current;
@@ -17,13 +23,15 @@ StatusOr<EnclosureMedia> take_old_copy(SimulatedArray& array, Workload& workload
   const auto lacks_commit = [&] {
     return get_position(copy.state).commit_count < get_position(current.state).commit_count;
   };
-  if (array.get_simulation().get_random().draw_percent(50)) {
+  const bool needs_checkpoint = !reveals_commits(array);
+  if (needs_checkpoint || array.get_simulation().get_random().draw_percent(50)) {
     array.poll_until(lacks_checkpoint, 3s).IgnoreError();
   }
   RETURN_IF_ERROR(array.poll_until(lacks_commit, 3s));
+  const bool is_detectable = !needs_checkpoint || lacks_checkpoint();
   RETURN_IF_ERROR(array.run_for(200ms));
   workload.start();
-  return copy;
+  return is_detectable ? std::move(copy) : EnclosureMedia();
 }
 
 // Keeps only the store or one changed drive of `copy`, or all of it.
@@ -52,6 +60,9 @@ Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload,
   Random& random = simulation.get_random();
   EnclosureNode& node = array.get_enclosure();
   workload.start();
+  if (!reveals_commits(array)) {
+    paused_slot.reset();
+  }
   if (paused_slot) {
     array.pause_controller(*paused_slot);
     RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 800ms)));
