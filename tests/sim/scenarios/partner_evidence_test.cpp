@@ -30,6 +30,35 @@ TEST_P(RecentCacheCopy, IsQuarantinedIfThePartnerBootsWithALongerLog) {
   EXPECT_EQ(scenario.count_messages("quarantining"), 1);
 }
 
+TEST(RecentCacheCopyOfManyVolumes, IsQuarantinedIfTheEvidenceExceedsTheMailbox) {
+  constexpr VolumeId volume_count = 400;
+  IdleScenario scenario(
+      {.controllers = {CacheScenario::controller_options, CacheScenario::controller_options},
+       .volumes = std::vector<VolumeOptions>(volume_count),
+       .hosts = std::vector<host::InitiatorOptions>(1),
+       .cache_bytes = 4 * mib,
+       .initial_lsn = Lsn{1} << 60});
+  SimulatedArray& array = scenario.array;
+  array.get_enclosure().get_storage_faults().failing_extent = {0, simulated_drive_bytes};
+  for (VolumeId volume_id = 1; volume_id <= volume_count; ++volume_id) {
+    ASSERT_OK(array.write_block({volume_id, 0}));
+  }
+  const CacheImage old_cache = scenario.a.get_cache().copy_file();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({volume_count, 0}));
+  array.get_enclosure().kill();
+  scenario.b.kill();
+  scenario.a.restore_cache(old_cache);
+
+  array.get_enclosure().start();
+  scenario.a.start();
+  scenario.b.start();
+  ASSERT_OK(array.run_for(500ms));
+  EXPECT_EQ(array.get_simulation().count_messages("quarantining"), 1);
+  array.heal();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId read_contents, array.read_block({volume_count, 0}));
+  EXPECT_EQ(read_contents, contents);
+}
+
 TEST_P(RecentCacheCopy, IsCompletedFromTheJournalWithoutBatteries) {
   ArrayOptions options =
       SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
@@ -68,6 +97,30 @@ TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefuses
     array.heal();
     ASSERT_OK(scenario.verify_and_heal());
   }
+}
+
+TEST(OldEnclosureCopy, IsRefusedByAResumedControllerIfItLacksOnlyThePartnersLastCheckpoint) {
+  IdleScenario scenario({.initial_version = level_3_version});
+  SimulatedArray& array = scenario.array;
+  EnclosureNode& enclosure = array.get_enclosure();
+  array.pause_controller(Slot::b);
+  ASSERT_OK(array.wait_for_message("recovered="));
+  ASSERT_OK(array.run_for(100ms));
+  const Lsn checkpoint_lsn = array.get_reservation(1).marker;
+  ASSERT_OK(array.write_block({}));
+  ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }, 5s));
+  ASSERT_OK(array.run_for(100ms));
+
+  // No heartbeat has reported the checkpoint's commit_count if it is in the last 25 ms.
+  enclosure.kill();
+  EnclosureMedia copy = enclosure.get_media();
+  copy.state.table.reservations.at(1).marker = checkpoint_lsn;
+  enclosure.start_on_wrong_media(copy);
+  scenario.b.resume();
+  ASSERT_OK(array.run_for(1s));
+  enclosure.restore_own_media();
+  array.heal();
+  ASSERT_OK(scenario.verify_and_heal());
 }
 
 TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt) {

@@ -83,6 +83,18 @@ TEST_F(FailoverPlan, ABlankCacheIsEligibleOnceTheCheckpointReachesTheJournal) {
   EXPECT_EQ(describe_plan(), "fenced=1");
 }
 
+TEST_F(FailoverPlan, AListedCacheIsNotEligibleIfItsLogEndsBeforeTheJournal) {
+  self_.session.reset();
+  self_.protected_boot_id = 0;
+  state_.volumes.erase(1);
+  RecoveryRecord& record = state_.volumes[2].record;
+  record.mode = VolumeMode::solo;
+  record.journal_start_lsn = self_.progress[2].last_lsn + 2;
+  EXPECT_EQ(describe_plan(), "");
+  --record.journal_start_lsn;
+  EXPECT_EQ(describe_plan(), "fenced=1");
+}
+
 TEST_F(FailoverPlan, WithoutBatteriesACutoverAndAnEvictionContinueTheJournal) {
   wire::ArrayConfig config;
   config.set_format_level(3);
