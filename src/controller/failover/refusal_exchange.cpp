@@ -22,8 +22,10 @@ void RefusalExchange::post_refusal() {
   }
   wire::ControllerReport report;
   report.set_boot_id(access_.boot_id);
-  enclosure::encode_position(update_confirmed_position(),
-                             *report.mutable_required_store_position());
+  StorePosition position = update_confirmed_position();
+  // A position has no checkpoints, but a store that lacks one also lacks the next generation.
+  position.generation += access_.witness->lacks_only_checkpoint() ? 1 : 0;
+  enclosure::encode_position(position, *report.mutable_required_store_position());
   EnclosureAccess access = access_;
   access.witness.reset();
   client_.emplace(reactor_, access);

@@ -18,6 +18,7 @@ StorePosition EnclosureWitness::get_known_position() const {
 Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSummary present,
                                           uint16_t protocol_version, BootId boot_id) {
   Status counter_status = check_position_reached(expected.position, present);
+  const bool has_position = counter_status.ok();
   counter_status.Update(check_markers_reached(expected, present));
 
   std::unique_lock lock(mutex_);
@@ -26,6 +27,7 @@ Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSum
   }
   Status status = check_same_store(known_, present);
   is_store_old_ = status.ok() && !counter_status.ok();
+  lacks_only_checkpoint_ = is_store_old_ && has_position;
   status.Update(counter_status);
   refused_boot_id_ = status.ok() ? 0 : boot_id;
   const bool is_new_verdict = status_.refusal != get_message(status);
@@ -55,6 +57,11 @@ Status EnclosureWitness::verify_stored_position(const StorePosition& position) c
 std::optional<BootId> EnclosureWitness::find_old_store_boot_id() const {
   const std::lock_guard lock(mutex_);
   return is_store_old_ ? std::optional(refused_boot_id_) : std::nullopt;
+}
+
+bool EnclosureWitness::lacks_only_checkpoint() const {
+  const std::lock_guard lock(mutex_);
+  return lacks_only_checkpoint_;
 }
 
 void EnclosureWitness::confirm_process(BootId boot_id) {

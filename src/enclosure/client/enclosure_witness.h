@@ -29,6 +29,8 @@ class EnclosureWitness {
   Status verify_stored_position(const StorePosition& position) const;
   // Returns the process that was last refused, if it has an old copy of the known store.
   std::optional<BootId> find_old_store_boot_id() const;
+  // Returns whether that store has the known position, and lacks only a checkpoint.
+  bool lacks_only_checkpoint() const;
 
   // After the first call, only heartbeats go to an enclosure process other than the last confirmed.
   void confirm_process(BootId boot_id);
@@ -55,6 +57,7 @@ class EnclosureWitness {
   EnclosureStatus status_;
   BootId refused_boot_id_ = 0;
   bool is_store_old_ = false;
+  bool lacks_only_checkpoint_ = false;
   std::optional<BootId> confirmed_boot_id_;
   alignas(64) std::atomic<bool> is_space_exhausted_ = false;
 };
