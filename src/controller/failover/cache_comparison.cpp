@@ -45,8 +45,11 @@ Status CacheComparison::compare_caches(const ArrayState& state, const Observatio
   if (!is_waiting_) {
     return {};
   }
+  const bool has_all_evidence =
+      partner.has_cache_evidence() &&
+      std::ranges::count(partner.cache_evidence().volume_ids(), truncated_evidence_id) == 0;
   is_waiting_ =
-      !volumes_.empty() && !partner.has_cache_evidence() &&
+      !volumes_.empty() && !has_all_evidence &&
       now - *start_time_ < (is_partner_live ? booting_partner_timeout : absent_partner_timeout);
   return check_required_lsns(state, self, partner);
 }

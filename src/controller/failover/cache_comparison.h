@@ -12,9 +12,12 @@
 
 namespace dyad {
 
+// The last volume ID of evidence that did not fit the mailbox. Earlier firmware skips it.
+constexpr VolumeId truncated_evidence_id = system_volume_id;
+
 class CacheComparison {
  public:
-  // Call it before each plan. `partner` is the report in the partner's mailbox. Fails with
+  // Call it before each plan. `partner` is its latest report with evidence, if any. Fails with
   // kDataLoss if that shows this cache to be an old copy.
   Status compare_caches(const ArrayState& state, const Observations& self,
                         const wire::ControllerReport& partner, bool is_partner_live, TimePoint now);

@@ -215,8 +215,13 @@ Task<Observations> Coordinator::collect_observations() {
     observations.progress[progress.volume_id] = progress;
   }
   recovery_failures_.update(store_.get_state(), report, reactor_.get_time());
+  const wire::ControllerReport* session_report =
+      get_session() != nullptr ? get_session()->get_partner_report() : nullptr;
+  const bool has_session_evidence =
+      session_report != nullptr && session_report->has_cache_evidence();
   if (const Status status = cache_comparison_.compare_caches(
-          store_.get_state(), observations, heartbeats_.get_partner_report(),
+          store_.get_state(), observations,
+          has_session_evidence ? *session_report : heartbeats_.get_partner_report(),
           detector_.get_live_partner_boot_id() != 0, reactor_.get_time());
       !status.ok()) {
     cache_monitor_->invalidate_cache(status);

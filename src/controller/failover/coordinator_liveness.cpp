@@ -297,6 +297,7 @@ void Coordinator::exchange_reports() {
     feed_.note_session(session);
     wire::ControllerReport report = make_report();
     feed_.add_events(report);
+    cache_comparison_.add_evidence(report);
     session->send_report(report);
   }
 }

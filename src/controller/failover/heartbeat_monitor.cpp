@@ -4,6 +4,7 @@
 
 #include "common/base/log.h"
 #include "common/protocol/enclosure_protocol.h"
+#include "controller/failover/cache_comparison.h"
 
 namespace dyad {
 namespace {
@@ -25,12 +26,15 @@ std::string encode_mailbox_report(wire::ControllerReport report) {
                                                            iscsi_host_ids.end());
   report.clear_host_paths();
   constexpr size_t padded_bytes = enclosure::max_heartbeat_payload_bytes - padding_overhead_bytes;
-  // Beyond some hundred volumes with dirty data, only the first ones are compared.
+  // Beyond some hundred volumes with dirty data, only a session carries all the evidence.
   while (report.cache_evidence().volume_ids_size() > 0 && report.ByteSizeLong() > padded_bytes) {
     wire::CacheEvidence& evidence = *report.mutable_cache_evidence();
     const int entry_count = evidence.volume_ids_size() * 7 / 8;
     evidence.mutable_volume_ids()->Truncate(entry_count);
     evidence.mutable_required_lsns()->Truncate(entry_count);
+    if (entry_count > 0) {
+      evidence.set_volume_ids(entry_count - 1, truncated_evidence_id);
+    }
   }
   const size_t padding_bytes = padded_bytes - std::min(padded_bytes, report.ByteSizeLong());
   report.mutable_padding()->resize(padding_bytes);
