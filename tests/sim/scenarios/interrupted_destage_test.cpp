@@ -106,6 +106,36 @@ TEST(InterruptedShortLastBlock, HasZerosAfterItsOldEndOnceTheVolumeGrows) {
   EXPECT_EQ(scenario.run_sector_io(OperationType::read, 1).value(), history::WriteId{});
 }
 
+TEST(InterruptedShortLastBlock, KeepsItsSectorsIfTheVolumeGrowsBeforeItsBatchCommits) {
+  constexpr uint64_t last_offset = tested_block.block_index * page_bytes;
+  ArrayOptions options = make_home_options(3, {.size_bytes = last_offset + sector_bytes});
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.battery_backed = false;
+  }
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.run_sector_io(OperationType::write, 0));
+  ASSERT_OK(scenario.wait_until_destaged());
+  const history::WriteId write_id = scenario.run_sector_io(OperationType::write, 0).value();
+  ASSERT_OK(array.write_block({}));
+
+  // Destage begins after 1 s, and its batch commits only once block 0 is written.
+  StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
+  storage_faults.extra_write_delay = 2s;
+  ASSERT_OK(array.run_for(1500ms));
+  storage_faults = {};
+  ASSERT_OK(scenario.administrator.wait_for_result(
+      scenario.administrator.resize_volume(1, last_offset + page_bytes)));
+  storage_faults.failed_drive_index = scenario.faults.locate_table_sector(tested_block).drive_index;
+  ASSERT_OK(array.run_for(3s));
+  array.heal();
+  ASSERT_OK(scenario.wait_until_destaged());
+
+  scenario.faults.allow_loss(tested_block);
+  EXPECT_EQ(scenario.run_sector_io(OperationType::read, 0).value(), write_id);
+  EXPECT_EQ(scenario.run_sector_io(OperationType::read, 1).value(), history::WriteId{});
+}
+
 TEST(LargeSoloWrite, GetsARecordWhileDestageIsNotUrgent) {
   ArrayOptions options = make_home_options(3, {.size_bytes = mib});
   options.transfer_limit_bytes = 64 * kib;

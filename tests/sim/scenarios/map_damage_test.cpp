@@ -43,6 +43,39 @@ TEST_F(StaleMapCopyTest, IsRepairedByTheScrub) {
   EXPECT_EQ(array.read_block(tested_block).value(), write_id);
 }
 
+// Both drives of a leaf accept its update but fail their syncs, and later lose their caches.
+TEST(UnsyncedMapNode, IsWrittenAgainBeforeTheCheckpoint) {
+  HomeScenario scenario;
+  SimulatedArray& array = scenario.array;
+  HomeFaults& faults = scenario.faults;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
+  ASSERT_OK(scenario.write_home(neighbor_block));
+  ASSERT_OK(array.poll_until([&] { return scenario.is_deallocated(tested_block); }, 5s));
+  ASSERT_OK(array.run_for(100ms));
+  const std::array ranges{faults.locate_node(tested_block, 0, 0),
+                          faults.locate_node(tested_block, 0, 1)};
+  const std::vector<std::byte> synced_node = faults.read_range(ranges[0]);
+  const history::WriteId write_id = array.write_block(tested_block).value();
+  const auto has_update = [&](const DriveRange& range) {
+    return faults.read_range(range) != synced_node;
+  };
+  ASSERT_OK(array.wait_until([&] { return std::ranges::all_of(ranges, has_update); }, 5s));
+  const std::vector<std::byte> unsynced_node = faults.read_range(ranges[0]);
+  scenario.a.kill();
+  ASSERT_OK(array.wait_for_message("recovered="));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  ASSERT_OK(scenario.wait_until_destaged());
+
+  for (const DriveRange& range : ranges) {
+    if (faults.read_range(range) == unsynced_node) {
+      faults.overwrite_range(range, synced_node);
+    }
+  }
+  ASSERT_OK(scenario.change_owner());
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+}
+
 TEST(FailedMapRootDrive, LeavesDiscardedBlocksReadable) {
   HomeScenario scenario;
   SimulatedArray& array = scenario.array;
