@@ -258,6 +258,36 @@ TEST_F(InterruptedWriteThrough, SucceedsAfterARestartOfTheEnclosure) {
   expect_successful_writes();
 }
 
+// Beside a small request, a large write starts in slices.
+class InterruptedSlices : public CommandOutcome {
+ protected:
+  static constexpr uint32_t write_bytes = 512 * kib;
+
+  InterruptedSlices()
+      : CommandOutcome(ArrayOptions{.volumes = {{.size_bytes = mib}},
+                                    .cache_bytes = 16 * mib,
+                                    .transfer_limit_bytes = write_bytes,
+                                    .journal_record_capacity = 1024}) {}
+
+  const Exchange& start_large_write() {
+    const std::vector data(write_bytes, first_value);
+    return host.submit_command(
+        Slot::a,
+        {.cdb = iscsi::make_block_cdb(0x8A, 0, write_bytes / sector_bytes), .data_out = data});
+  }
+};
+
+TEST_F(InterruptedSlices, WriteSucceedsAfterAnIsolation) {
+  b.kill();
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(write_value(host, Slot::a, zero_value), State::succeeded);
+  array.cut_link(Link::enclosure_a);
+  const Exchange& write = start_large_write();
+  ASSERT_OK(array.wait_for_message("isolation began"));
+  array.get_network().restore_all_links();
+  EXPECT_EQ(wait_for_state(write, 5s), State::succeeded);
+}
+
 // The parameters are whether the caches have batteries, and the step at which the owner is killed.
 class OwnerCrash : public testing::TestWithParam<std::tuple<bool, int>>, protected IscsiScenario {
  protected:
