@@ -126,7 +126,7 @@ TEST(InterruptedShortLastBlock, KeepsItsSectorsIfTheVolumeGrowsBeforeItsBatchCom
   storage_faults = {};
   ASSERT_OK(scenario.administrator.wait_for_result(
       scenario.administrator.resize_volume(1, last_offset + page_bytes)));
-  storage_faults.failed_drive_index = scenario.faults.locate_table_sector(tested_block).drive_index;
+  storage_faults.failing_extent = array.get_reservation(1).extents.back();  // The metadata.
   ASSERT_OK(array.run_for(3s));
   array.heal();
   ASSERT_OK(scenario.wait_until_destaged());
