@@ -282,6 +282,7 @@ TEST_F(InterruptedSlices, WriteSucceedsAfterAnIsolation) {
   ASSERT_OK(array.run_for(1s));
   ASSERT_EQ(write_value(host, Slot::a, zero_value), State::succeeded);
   array.cut_link(Link::enclosure_a);
+  ASSERT_OK(array.run_for(750ms));  // The isolation begins after 800 ms.
   const Exchange& write = start_large_write();
   ASSERT_OK(array.wait_for_message("isolation began"));
   array.get_network().restore_all_links();
