@@ -4,6 +4,7 @@
 #include "common/config/volume_edits.h"
 #include "common/format/checksum_table.h"
 #include "common/format/map_node.h"
+#include "enclosure/server/system_volume.h"
 #include "enclosure/server/transfer_buffers.h"
 
 namespace dyad::enclosure {
@@ -198,12 +199,7 @@ class TailEraser {
 
 Status clear_forgotten_ranges(const ReservationTable& table,
                               std::span<const std::unique_ptr<DriveFile>> drives) {
-  const auto system_volume = table.reservations.find(system_volume_id);
-  wire::ArrayConfig config;
-  if (system_volume != table.reservations.end() &&
-      !config.ParseFromString(system_volume->second.value)) {
-    return make_input_error("the system volume is corrupt");
-  }
+  ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
   for (const wire::VolumeConfig& volume : config.volumes()) {
     RETURN_IF_ERROR(TailEraser(volume, drives).clear_tail());
   }
