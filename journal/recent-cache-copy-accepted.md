@@ -19,8 +19,12 @@ Storing the partner's sequence in each cache was rejected: the sequence advances
 sees the same files as if it had been killed at the instant of the copy, in which case it must serve. Only a write to the drives before each
 acknowledgement tells the two apart, and that is `journaled`.
 
-**Limit.** The mailbox has 4 KiB, so beyond some hundred volumes with dirty data only the first ones are compared.
+**Later fixes.** The mailbox has 4 KiB, which some hundred volumes with dirty data exceed. It now marks truncated evidence, and the wait continues
+until the mirror session carries all of it. A copy from just before an eviction can have the stored sequence too. Its log ends before
+`journal_start_lsn`, so it is no longer eligible.
 
-**Tests.** `RecentCacheCopy`.
+**Limit.** With the mirror link down, only the volumes in the mailbox are compared.
+
+**Tests.** `RecentCacheCopy`, `RecentCacheCopyOfManyVolumes` and `AListedCacheIsNotEligibleIfItsLogEndsBeforeTheJournal`.
 
 **Cost.** After both controllers have failed, the first to boot waits up to 1 s with batteries, and scans the pool without them.

@@ -350,5 +350,7 @@ An independent model that wrote none of these changes read them. It did not run 
 | The tests of the console's refused rollback, the connect script and the full campaign | One more check each | Stricter | Nothing was removed |
 | `run_enclosure_on_wrong_media`, `ScriptedIscsiHost`, `create_array_with_unsavable_cache` | Optional parameters, and an extracted set-up | Yes | The defaults keep the old behavior |
 | Eleven cases of fixed bugs, and `start_iscsi_writer` | Deleted | They were expected failures | Each has a regression test, but only two of those use real processes |
+| Audit, `replace_open_drive_files`, again | It requires the refusal if a count of an original has advanced, and forbids it otherwise | Stricter | No write succeeds after the renames now, so an exact copy can be current |
+| `run_enclosure_on_wrong_media` in the seeds | Half of the swaps pause a controller, and a copy may lack only a commit | Stricter, but not seed for seed | Those copies are now detected, except with enclosure protocol 1 |
 
 The other modified files only gain tests or the `--no-battery` option.
