@@ -7,4 +7,4 @@ that drive waited until it returned, instead of getting a media error.
 
 **Fix.** The read completes with that result.
 
-**Test.** The finder's script failed twice on real processes before the fix, and passed after it. The project has no test for it yet.
+**Test.** The finder's script failed twice on real processes before the fix, and passed after it. `ReadOfARecordOnAFailedDriveGetsAMediaError` was added later, and has not been run without the fix.

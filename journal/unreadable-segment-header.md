@@ -14,3 +14,10 @@ while the segment is in use. If the index of such a segment is readable, unreada
 
 **Not fixed.** If both headers are unreadable, so two drives have failed, nothing shows what the segment holds. Its shard's replays then wait, and
 are retried every 5 s. Segments that earlier firmware opened keep the old rule.
+
+## Two bad header sectors
+
+A scan now [searches the contents](zeroed-segment-looks-unused.md) past unreadable headers, so two bad sectors block no replay. `TwoBadHeaderSectorsBlockNoReplay` failed before.
+
+Two failed drives still do, as `KnownIssueTwoFailedDrivesWithoutRecordsBlockTheReplay` shows. Nothing else records which segments are in use, and a replay
+that passed over them could drop acknowledged writes. A fix needs such a list on a third drive, which earlier firmware would not maintain.
