@@ -5,7 +5,8 @@
 namespace dyad {
 namespace {
 
-constexpr uint32_t window_record_count = 128;
+constexpr uint64_t max_window_record_count = 128;
+constexpr Duration rate_period = 100ms;
 constexpr Duration idle_delay = 1s;
 // A batch frees no frame until it is committed, so batches are short while writers need frames.
 constexpr Duration max_batch_age = 100ms;
@@ -25,6 +26,10 @@ void publish_state(bool& state, bool new_state, std::atomic<int>& shard_count) {
 
 bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
                             JournalPressure journal_pressure) {
+  if (now >= period_end_time_) {
+    period_start_counts_ = {period_start_counts_[1], window_.written_record_count};
+    period_end_time_ = now + rate_period;
+  }
   bool is_urgent = false;
   for (VolumeDestager* volume : volumes_) {
     DEBUG_ONLY(volume->check_invariants());
@@ -81,12 +86,21 @@ bool DestageScheduler::may_destage_urgent_records(TimePoint now) const {
           now.time_since_epoch() % precedence_period >= precedence_duration);
 }
 
+// Slow drives need seconds for full windows, which would void the precedence of a shard whose pool
+// is filling. So the others then keep in flight only what they have recently written, or one step.
+uint64_t DestageScheduler::get_window_record_count() const {
+  const uint64_t recent_count = window_.written_record_count - period_start_counts_[0];
+  return is_journal_space_urgent() && journal_pressure_ < JournalPressure::over_three_quarters_full
+             ? std::clamp<uint64_t>(recent_count, 1, max_window_record_count)
+             : max_window_record_count;
+}
+
 void DestageScheduler::poll() {
   if (!std::exchange(may_submit_, false)) {
     return;
   }
-  for (size_t count = 0; count < selected_.size() && window_.record_count < window_record_count;
-       ++count) {
+  for (size_t count = 0;
+       count < selected_.size() && window_.record_count < get_window_record_count(); ++count) {
     turn_ = (turn_ + (is_turn_over_ ? 1 : 0)) % selected_.size();
     VolumeDestager& volume = *selected_[turn_];
     may_submit_ = volume.submit_records();

@@ -72,6 +72,7 @@ class DestageScheduler {
   void publish_journal_pressure(JournalPressure journal_pressure);
   JournalPressure get_highest_journal_pressure() const;
   bool may_destage_urgent_records(TimePoint now) const;
+  uint64_t get_window_record_count() const;
 
   DestageTotals& totals_;
   DeferredCall& poll_call_;
@@ -81,6 +82,9 @@ class DestageScheduler {
   size_t turn_ = 0;
   bool is_turn_over_ = true;
   DestageWindow window_;
+  // window_.written_record_count at the start of the previous and of the present rate period.
+  std::array<uint64_t, 2> period_start_counts_{};
+  TimePoint period_end_time_ = TimePoint::min();
   bool is_urgent_ = false;
   JournalPressure journal_pressure_ = JournalPressure::low;  // It is low without urgent records.
   bool may_submit_ = false;

@@ -38,9 +38,12 @@ class SegmentAllocator : private DriveCompletionHandler {
   // be called again.
   bool reclaim_segments();
 
-  // Returns whether no further segment can be opened before a checkpoint.
+  // Returns whether no further segment can be opened before a checkpoint, or before the slow end of
+  // a preallocation.
   bool is_full() const {
-    return closed_.size() + unscanned_count_ + active_count_ == segments_.size();
+    const size_t preallocating_count = preallocation_.segment != nullptr ? 1 : 0;
+    return closed_.size() + unscanned_count_ + active_count_ + preallocating_count ==
+           segments_.size();
   }
   bool has_excess_segments() const { return closed_.size() > get_retained_count(); }
   bool is_over_half_full() const { return closed_.size() > get_scanned_count() / 2; }
