@@ -25,16 +25,8 @@ size_t count_slice_changes(std::span<const StateRun> changes) {
   return count;
 }
 
-// An unwritten root means `zero` only until the first checkpoint, and then `unverified`. So an
-// update stores it even if no state changes: a discard must hide data that an interrupted batch has
-// left.
 bool is_unwritten_root(const MetadataSector& sector) {
   return sector.node_id == map_root && sector.current_copies == 0 && sector.version == 0;
-}
-
-// A marker must not precede the root's first write, which another task may have in flight.
-bool is_durable_root(const MetadataSector& sector) {
-  return sector.node_id == map_root && (sector.current_copies != 0 || sector.stored_version > 0);
 }
 
 }  // namespace
@@ -131,8 +123,8 @@ Task<DriveStatus> PageMetadata::scrub_path(uint64_t page_index) {
       co_return DriveStatus::ok;
     }
     status = combine_statuses(status, co_await io_.scrub_sector(node));
-    if (status == DriveStatus::ok && is_durable_root(*node)) {
-      status = co_await io_.get_markers().store_markers();
+    if (status == DriveStatus::ok && id.is_root()) {
+      status = co_await update_map({});  // It stores the markers.
     }
     if (!node->is_indexed ||
         node->image.node.get_state(id.get_slot(page_index)) != PageState::mixed) {
@@ -167,6 +159,10 @@ Task<DriveStatus> PageMetadata::store_states(std::span<const StateRun> changes) 
   co_return DriveStatus::ok;
 }
 
+// It also stores each unchanged node that it visits, unless this image of it has been stored. A
+// read can return a write whose sync failed, which is not durable. And an unwritten root means
+// `zero` only until the first checkpoint, so a discard must hide data that an interrupted batch has
+// left.
 Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
   co_await context_.wait_until([this] { return !is_updating_map_ && can_start_slice(); });
   is_updating_map_ = true;
@@ -190,18 +186,18 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
   for (uint32_t level = 0; level < map_level_count; ++level) {
     std::vector<SectorPin> changed_nodes;
     for (size_t index = 0; index < nodes[level].size(); ++index) {
-      if (const MapUpdate::Visit& visit = update.get_visits(level)[index];
-          update.apply_visit(visit) || is_unwritten_root(*nodes[level][index])) {
-        changed_nodes.emplace_back(context_.cache, *nodes[level][index]);
+      const MapUpdate::Visit& visit = update.get_visits(level)[index];
+      const bool has_changed = update.apply_visit(visit);
+      if (has_changed) {
         observer_.note_change({visit.changes.front().pages.first, visit.changes.back().pages.end});
+      }
+      if (has_changed || nodes[level][index]->stored_version == 0) {
+        changed_nodes.emplace_back(context_.cache, *nodes[level][index]);
       }
     }
     AWAIT_OR_RETURN(io_.store_sectors(changed_nodes));
   }
-  if (is_durable_root(*nodes[map_root.level].front())) {
-    AWAIT_OR_RETURN(io_.get_markers().store_markers());
-  }
-  co_return DriveStatus::ok;
+  co_return co_await io_.get_markers().store_markers();
 }
 
 Task<DriveStatus> PageMetadata::store_entries(std::span<EntryUpdate> updates) {
