@@ -56,7 +56,8 @@ PartialPage& HomeBatch::add_partial_page(uint64_t page_index) {
   PartialPage& page = partial_pages_[page_index];
   // No host can write the sectors past the volume's end, so they must never be lost.
   const uint64_t used_bytes = home_.get_target().size_bytes - page_index * page_bytes;
-  if (used_bytes < page_bytes) {
+  page.is_short = used_bytes < page_bytes;
+  if (page.is_short) {
     page.covered_sectors = all_sectors & ~make_sector_mask(0, used_bytes / sector_bytes);
   }
   return page;
@@ -106,11 +107,10 @@ Task<DriveStatus> HomeBatch::store_discards() {
 Task<DriveStatus> HomeBatch::store_covered_page_intents() {
   const bool can_drop_records =
       home_.get_format().unjournaled_lsn > home_.get_log().get_checkpoint_lsn();
-  const uint64_t whole_page_count = home_.get_target().size_bytes / page_bytes;
   PageMetadata& metadata = home_.get_metadata();
   std::vector<EntryUpdate> intents;
   for (const auto& [index, page] : partial_pages_) {
-    if ((can_drop_records || index == whole_page_count) && page.covered_sectors == all_sectors &&
+    if ((can_drop_records || page.is_short) && page.covered_sectors == all_sectors &&
         !home_.get_lost_pages().overlaps({index, index + 1})) {
       intents.push_back(
           {index, metadata.get_checksums().make_entry(index, {}, all_sectors & ~page.lost_sectors,

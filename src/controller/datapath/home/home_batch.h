@@ -10,6 +10,7 @@ namespace dyad {
 struct PartialPage {
   SectorMask covered_sectors = 0;
   SectorMask lost_sectors = 0;  // Covered by a record that has no readable copy.
+  bool is_short = false;        // It ended beyond the volume when it was added.
   PageBuffer data{};
 };
 
