@@ -19,6 +19,7 @@ Below level 3, such a host's solo writes go to the drives twice. That is not mea
 
 A large write, or one that finds the cache full, still got BUSY if an outage interrupted it. For a host with no other path, it now goes back to the
 volume's queue and becomes a record, as one that a drive fails does. It stays there through an isolation, for up to 20 s. `InterruptedWriteThrough` tests it.
+A write that an isolation interrupts between its slices got BUSY too, and now waits in the same way (`InterruptedSlices`). A handover waits with it.
 
 It still gets BUSY if an overlapping write starts first or the volume changes its owner, since repeating it could undo another write.
 Never writing through for such hosts would be simpler, but includes every iSCSI host while the partner is down, and doubles their drive writes.

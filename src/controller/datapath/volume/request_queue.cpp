@@ -11,11 +11,12 @@ constexpr Duration flood_retention = 10ms;
 constexpr RequestClassMask small_write_classes =
     make_class_mask(RequestClass::small_write, RequestClass::flood_write);
 
-// How long an interrupted write-through waits to become a record. Linux times out after 30 s.
+// How long a partly done write waits instead of getting `busy`. Linux times out after 30 s.
 constexpr Duration max_outage_hold_duration = 20s;
 
 bool outlasts_outage(const IoRequest& request) {
-  return request.progress.is_partly_written && request.has_no_other_path;
+  return request.has_no_other_path &&
+         (request.progress.is_partly_written || has_started_slices(request));
 }
 
 bool is_held_through_outage(const IoRequest& request, TimePoint now) {

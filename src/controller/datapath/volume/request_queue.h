@@ -52,7 +52,7 @@ class RequestQueue {
   // Returns the requests that have waited for max_hold_duration to their hosts for a retry. A
   // throttled request stays if its host allows that.
   void expire_requests(TimePoint now);
-  // Keeps the interrupted write-throughs of hosts that have no other path.
+  // Keeps the partly done writes of hosts that have no other path.
   void abandon_requests(IoStatus status);
   // Answers `busy` for each failed write-through, which no other owner may repeat.
   void interrupt_partly_written_requests();
