@@ -46,7 +46,7 @@ def test_dry_run_check_and_refused_upgrades_start_no_array(fleet, tmp_path):
     assert plan["estimated_seconds"] == 2 * (15 + 600)
     assert "3 pending" in fleet.run_command("check", CURRENT_IMAGE).stdout
     for arguments, cause, exit_code in [
-        (["upgrade", make_untrusted_image(tmp_path)], "untrusted", 2),
+        (["upgrade", make_untrusted_image(tmp_path)], "untrusted", 1),
         (["upgrade", CURRENT_IMAGE, "--deadline=2020-01-31T05:30"], "the deadline passed", 1),
         (["upgrade", CURRENT_IMAGE, "--deadline=05:30"], "--deadline: expected", 2),
         (["upgrade", CURRENT_IMAGE, "--report=missing/report"], "missing/report", 1),
