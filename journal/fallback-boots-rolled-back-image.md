@@ -12,7 +12,12 @@ discarded the good image.
 and real crash loops, still reach the fallback, so the supervisor now swaps the slots unless the primary was on trial. It returns to
 the good image if the other fails too. If the other one runs, the array converges to its assigned image.
 
-**Not changed.** The rolled-back image remains the last resort after eight crashes in a row or a failed verification. To exclude it,
-`BootDirective` would need a field that names the rejected image, and the controller would then stay down in those cases.
+**Second fix.** The rolled-back image was still the last resort after eight crashes in a row or a failed verification. The outgoing firmware
+now marks its request as a rollback, and the supervisor stores that image's ID and refuses it once the restored image has passed its trial.
+Inferring a rollback from a return to the fallback was rejected: the convergence after a crash loop looks the same.
+
+**Cost.** The controller stays down in those cases. The rolled-back image still boots if the restored one fails its trial, since that one may
+be unable to run, and under an older supervisor.
 
 **Tests.** `ReturnsToConfirmedImageIfFallbackAlsoCrashesInLoop`, `test_image_on_trial_outlasts_an_external_boot_error`.
+For the second fix, `NeverFallsBackToARolledBackImageAfterTheTrial` and `test_rolled_back_image_does_not_replace_one_that_fails_verification`.

@@ -28,8 +28,12 @@ same held for a `start` that was retried after a lost reply and an automatic rol
 carry a request ID and the revision that they were decided on.
 
 The limit per failure domain survives two commands because each starts a domain's arrays in order,
-and counts an array as running until it has seen it finish. The total limit has no such proof: a
-command skips a full domain, so two commands with different views can briefly exceed it.
+and counts an array as running until it has seen it finish. We first thought that the total limit had no such proof,
+because a command skips a full domain. But a skipped array can only replace one that was counted. So when a command starts an array, its count bounds
+how many earlier ones in the order will ever run at once. `ConcurrentCommandsWithOutdatedViewsKeepTheTotalLimit` checks that with random durations.
+
+Both proofs assume that the commands skip the same blocked arrays. If an obstacle ends between their checks, one starts an earlier array without
+knowing of the other's later one. Counting blocked arrays would let them stop the fleet, and no array can hold a lock for the others, so that stays open.
 
 ## What is a regression
 

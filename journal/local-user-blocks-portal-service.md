@@ -12,6 +12,6 @@ With the firmware or the package of 3f144f6, a user can therefore still prevent 
 
 The first version also probed for a second service. Its test showed that the ownership of the nftables table already excludes one.
 
-**Cost.** A service that runs neither as root nor under systemd needs a writable `/run/dyad-portals`.
+**Cost.** A service that runs neither as root nor under systemd needed a writable `/run/dyad-portals`, until [a later fix](portal-service-needs-run-directory.md).
 
 **Test.** `test_service_starts_while_another_process_has_its_abstract_name`, which fails without the fix. The unit's `RuntimeDirectory` has not been run under systemd.

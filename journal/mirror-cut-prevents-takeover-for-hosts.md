@@ -11,8 +11,8 @@ With no address, the partner never has more host paths.
 **Fix.** Without a mirror session, the addresses return after the usual delay if the partner's mailbox shows it ready and a host is connected
 at one of the holder's own addresses. The cost: a host that uses only the returned addresses then has no I/O, as without portal takeover.
 
-An unconditional return was rejected, because it would end all I/O if every host uses only adopted addresses. So the bug remains while no host
-is connected at the holder's own addresses: see the case `mirror-cut-before-hosts-connect`.
+An unconditional return was rejected, because it would end all I/O if every host uses only adopted addresses. So the bug remained while no host
+was connected at the holder's own addresses: see [its fix](mirror-cut-before-hosts-connect.md).
 
 **Test.** `test_multipath_host_regains_its_paths_to_a_partner_without_a_mirror_link` fails without the fix.
 In the tester's script, the partner now takes over, and the longest wait is 983 ms.

@@ -10,5 +10,8 @@ A host with Linux's defaults waited 11 s.
 **Fix.** The delay starts again while none of the controller's own addresses has a carrier.
 For a failure of only one of two switches, `CarrierHistory` also delays a new lease until its interface has had a carrier for 1 s.
 
+**Are both needed?** By reading, `CarrierHistory` alone suffices: a decision that has no lease yet is withdrawn at once. But it is in the package,
+and the rule in `plan_portal_request` is in the firmware, which an upgrade through the API installs beside an older `dyad-portals`. Both stay.
+
 **Test.** `IgnoresTheLossOfBothControllersCarriers`, which was not run on the old code, and `DelaysANewLeaseAfterTheCarrierReturns`.
 In the tester's script, no path is now reset, and the longest wait is 1,852 ms.
