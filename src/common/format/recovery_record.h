@@ -34,7 +34,7 @@ struct RecoveryRecord {
   std::array<CacheId, 2> cache_ids{};
   SessionId session_id = 0;
   // Outside `mirrored`, the journal holds every committed record that is at or above this LSN and
-  // above the checkpoint. The listed caches hold the records below it. It never decreases.
+  // above the checkpoint. The listed caches hold the records below it. Only a repair lowers it.
   Lsn journal_start_lsn = 1;
   std::vector<EpochStart> epoch_starts;  // Ascending, and never empty.
   // Format level 3: the home area's allocation map and checksum table are in use.
