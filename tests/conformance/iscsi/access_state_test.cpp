@@ -72,6 +72,22 @@ TEST_P(AccessStates, IsolatedControllerRedirectsAHostThatReturnsToTheRestartedPa
   EXPECT_EQ(write_through_b(other_host), scsi::outcomes::port_unavailable);
 }
 
+TEST_P(AccessStates, IsolatedControllerHoldsAWriteOfAHostThatNeverReturnedToThePartner) {
+  other_host.remove_path(Slot::a);
+  a.kill();
+  ASSERT_OK(array.run_for(1s));
+  a.start();
+  ASSERT_OK(array.wait_until_settled());
+  ASSERT_OK(array.run_for(6s));
+  array.cut_link(Link::mirror);
+  array.cut_link(Link::enclosure_b);
+  ASSERT_OK(array.run_for(1s));
+  const Exchange& write =
+      run_command([&]() -> auto& { return other_host.write_block(Slot::b, 0, first_value); });
+  array.heal();
+  EXPECT_EQ(wait_for_state(write, 10s), State::succeeded);
+}
+
 TEST_P(AccessStates, IsolatedControllerRedirectsAHostThatLoggedInJustBeforeThePartnerFailed) {
   ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
   a.kill();

@@ -13,10 +13,7 @@ class LimitedVolume : public testing::Test, protected IscsiScenario {
   static constexpr uint32_t unlimited_lun = 2;
 
   LimitedVolume() : IscsiScenario(make_large_transfer_options()) {
-    EXPECT_OK(administrator.wait_for_result(
-        administrator.submit_edit("set a limit", [](wire::ArrayConfig& config) {
-          return set_volume_limits(config, get_volume_name(1), {.bytes_per_second = 2 * mib});
-        })));
+    set_bandwidth_limit(2 * mib);
     const Exchange& probe = run_command(
         [&]() -> auto& { return host.submit_command(Slot::a, {.lun = unlimited_lun}); });
     EXPECT_EQ(probe.state, State::succeeded);
@@ -31,6 +28,14 @@ class LimitedVolume : public testing::Test, protected IscsiScenario {
       apply_linux_defaults(host_options);
     }
     return options;
+  }
+
+  void set_bandwidth_limit(uint64_t bytes_per_second) {
+    EXPECT_OK(administrator.wait_for_result(
+        administrator.submit_edit("set a limit", [=](wire::ArrayConfig& config) {
+          return set_volume_limits(config, get_volume_name(1),
+                                   {.bytes_per_second = bytes_per_second});
+        })));
   }
 
   const Exchange& start_large_read(uint32_t lun) {
@@ -69,6 +74,21 @@ TEST_F(LimitedVolume, HoldsNoBufferThatAnotherVolumeOfItsSessionNeeds) {
   }
   start_large_read(unlimited_lun);
   EXPECT_EQ(wait_for_state(start_large_read(unlimited_lun), 100ms), State::succeeded);
+}
+
+TEST_F(LimitedVolume, NewLimitFreesTheBuffersOfEarlierCommands) {
+  set_bandwidth_limit(0);
+  array.impair_link(Link::mirror, {.delay = 20ms}, {});
+  for (int count = 0; count < 250; ++count) {
+    start_large_read(0);
+  }
+  const Exchange& last_read = start_large_read(0);
+  ASSERT_OK(array.run_for(1ms));
+  set_bandwidth_limit(2 * mib);
+  array.repair_link(Link::mirror);
+  start_large_read(unlimited_lun);
+  EXPECT_EQ(wait_for_state(start_large_read(unlimited_lun), 200ms), State::succeeded);
+  EXPECT_EQ(last_read.state, State::pending);
 }
 
 }  // namespace

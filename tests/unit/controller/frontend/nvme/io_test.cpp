@@ -297,6 +297,25 @@ TEST_F(NvmeIo, LimitedVolumeHoldsNoMemoryThatAnotherVolumeNeeds) {
   }
 }
 
+TEST_F(NvmeIo, NewLimitFreesTheMemoryOfEarlierCommands) {
+  target_.volumes.set_interceptor([limited_id = target_.catalog.volumes[0].id](IoRequest& request) {
+    return request.volume_id != limited_id;
+  });
+  const ByteVector data = generate_data(max_capsule_data_bytes, 1);
+  send_repeatedly(host_.io, make_io_command(IoOpcode::read, 1, 0, mib), 20);
+  send_repeatedly(host_.io, make_io_command(IoOpcode::write, 1, 0, data.size()), 126, data);
+  target_.volumes.wait_for_submit_count(125);
+  target_.catalog.volumes[0].is_limited = true;
+  target_.apply_catalog();
+
+  EXPECT_EQ(host_.write_data(2, 0, data), CommandStatus::success);
+  constexpr uint16_t read_count = 3;
+  send_repeatedly(host_.io, make_io_command(IoOpcode::read, 2, 0, mib), read_count);
+  for (uint16_t index = 0; index < read_count; ++index) {
+    EXPECT_EQ(host_.io.receive_response().data.size(), mib);
+  }
+}
+
 TEST_F(NvmeIo, HeldWritesOfAStalledVolumeDoNotPauseTheirConnection) {
   TestHost host(target_.get_port(), {.kato_ms = 60'000});
   target_.volumes.set_interceptor([stalled_id = target_.catalog.volumes[0].id](IoRequest& request) {
