@@ -189,6 +189,42 @@ TEST_F(JournalPoolTest, ScanFindsEveryRecordOfSealedAndUnsealedSegments) {
   EXPECT_EQ(read_record(1201), Finding::absent);
 }
 
+class StaleRecordDataTest : public JournalPoolTest, public testing::WithParamInterface<bool> {
+ protected:
+  // Every version has the same CRC32C.
+  static std::string make_page_with_crc(char version) {
+    std::string page(page_bytes - sizeof(uint32_t), version);
+    const uint32_t crc = compute_crc32c(view_bytes(page));
+    return page.append(view_text(view_struct(crc)));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, StaleRecordDataTest, testing::Bool(),
+                         [](const auto& test) { return test.param ? "Indexed" : "Unindexed"; });
+
+TEST_P(StaleRecordDataTest, IsNotIntactAlthoughItsCrc32cMatches) {
+  writes_indexes_ = false;
+  boot_pool();
+  const std::string page = make_page_with_crc('b');
+  RecordDescriptor descriptor = make_record(1, 0).descriptor;
+  descriptor.argument = compute_crc32c(view_bytes(page));
+  descriptor.update_checksum();
+  ASSERT_TRUE(cache_.frames.ensure_available(1));
+  log_.append(descriptor, view_bytes(page));
+  ASSERT_TRUE(run_until([&] { return sink_->get_durable_lsn() == 1; }));
+  if (GetParam()) {
+    wait_for_indexes();
+    fill_sector(first_segment.get_segment_address(sector_bytes), 0);  // The group's header.
+  }
+  boot_pool();
+  scan_pool();
+  ASSERT_EQ(read_record(1), Finding::intact);
+
+  const std::string stale_page = make_page_with_crc('a');
+  ASSERT_TRUE(descriptor.matches_data(view_bytes(stale_page)));
+  store_bytes(2 * sector_bytes, view_bytes(stale_page));
+  EXPECT_EQ(read_record(1), Finding::absent);
+}
+
 TEST_F(JournalPoolTest, NextBootReusesUnindexedSegmentsOnlyAfterACheckpoint) {
   writes_indexes_ = false;
   boot_pool();
