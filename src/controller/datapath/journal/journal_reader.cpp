@@ -28,6 +28,7 @@ void JournalReader::submit_read(DataRead& read) {
   } else if (copy.finding == Finding::intact && copy.port->can_submit(1) &&
              copy.port->get_time() >= read.retry_time) {
     read.is_submitted = true;
+    read.digest = copy.digest;
     read.may_have_unread_mark = copy.may_have_unread_mark;
     read.retry_time = copy.port->get_time() + drive_retry_delay;
     copy.port->read(copy.address, read.descriptor.get_payload_bytes(), read.descriptor.lsn);
@@ -37,7 +38,8 @@ void JournalReader::submit_read(DataRead& read) {
 void JournalReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
   DataRead& read = reads_.at(tag);
   read.is_submitted = false;
-  if (status == DriveStatus::ok && read.descriptor.matches_data(data)) {
+  if (status == DriveStatus::ok && read.descriptor.matches_data(data) &&
+      matches_digest(data, read.digest)) {
     complete_read(read.descriptor, Finding::intact, data);
   } else if (status == DriveStatus::ok || status == DriveStatus::media_error) {
     ++read.copy_index;

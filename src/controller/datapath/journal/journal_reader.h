@@ -4,6 +4,7 @@
 
 #include "controller/datapath/drive_io/drive_port.h"
 #include "controller/datapath/journal/journal_evidence.h"
+#include "controller/datapath/journal/record_digest.h"
 
 namespace dyad {
 
@@ -24,7 +25,7 @@ class JournalReader : protected DriveCompletionHandler {
   JournalEvidence& get_evidence() { return *evidence_; }
 
   // Reads the record's data and passes the result to on_data, from a later poll or completion. The
-  // data is `intact` only if it matches the descriptor's checksum.
+  // data is `intact` only if it matches the descriptor's checksum and its copy's digest.
   void request_data(const RecordDescriptor& descriptor);
   Callback<void(const RecordDescriptor&, Finding, Bytes)> on_data;
 
@@ -36,6 +37,7 @@ class JournalReader : protected DriveCompletionHandler {
     Finding finding = Finding::absent;
     DrivePort* port = nullptr;  // Its handler is this object.
     uint64_t address = 0;
+    RecordDigest digest = 0;
     bool may_have_unread_mark = false;  // Wrong data is then `corrupt`.
   };
 
@@ -51,7 +53,8 @@ class JournalReader : protected DriveCompletionHandler {
     RecordDescriptor descriptor;
     size_t copy_index = 0;
     bool is_submitted = false;
-    bool may_have_unread_mark = false;  // Of the submitted copy.
+    RecordDigest digest = 0;            // Of the submitted copy.
+    bool may_have_unread_mark = false;  // Likewise.
     Finding failure = Finding::absent;  // The result if no further copy is intact.
     TimePoint retry_time = TimePoint::min();
   };

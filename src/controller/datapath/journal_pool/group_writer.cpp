@@ -179,6 +179,7 @@ void GroupWriter::submit_group() {
       header.descriptors[index] = record.descriptor;
       group.sources[index] = &source;
       payloads[index] = source.log.get_data(record);
+      header.digests.set_digest(index, compute_record_digest(payloads[index]));
       group.length_bytes += record.descriptor.get_payload_bytes();
     }
     source.is_queued = false;
@@ -228,8 +229,8 @@ void GroupWriter::count_group(const Group& group) {
   uint32_t data_offset = group.offset + sector_bytes;
   for (uint32_t index = 0; index < group.header.record_count; ++index) {
     const RecordDescriptor& descriptor = group.header.descriptors[index];
-    segment.unindexed_entries.push_back(
-        {descriptor, data_offset, group.sources[index], descriptor.lsn});
+    segment.unindexed_entries.push_back({descriptor, data_offset, group.sources[index],
+                                         descriptor.lsn, group.header.digests.get_digest(index)});
     segment.add_lsn(descriptor.volume_id, descriptor.epoch, descriptor.lsn);
     data_offset += descriptor.get_payload_bytes();
     if (GroupSource* source = group.sources[index]) {

@@ -56,6 +56,7 @@ void IndexWriter::write_index(Segment& segment) {
          ++block.entry_count) {
       block.descriptors[block.entry_count] = entries.front().descriptor;
       block.data_offsets[block.entry_count] = entries.front().data_offset;
+      block.digests.set_digest(block.entry_count, entries.front().digest);
       entries = entries.subspan(1);
     }
     appends.submitted_entry_count += block.entry_count;

@@ -11,6 +11,7 @@
 #include <array>
 
 #include "common/format/record.h"
+#include "controller/datapath/journal/record_digest.h"
 
 namespace dyad {
 
@@ -32,12 +33,27 @@ struct SegmentHeader {
   bool operator==(const SegmentHeader&) const = default;
 };
 
+// The digests of up to 16 records, in bytes that earlier firmware leaves zero and ignores.
+struct PackedDigests {
+  std::array<uint8_t, 16> low_bytes{};
+  std::array<uint8_t, 8> high_nibbles{};
+
+  RecordDigest get_digest(size_t index) const {
+    return low_bytes[index] | (high_nibbles[index / 2] >> index % 2 * 4 & 0xf) << 8;
+  }
+  // Call it once for each index.
+  void set_digest(size_t index, RecordDigest digest) {
+    low_bytes[index] = static_cast<uint8_t>(digest);
+    high_nibbles[index / 2] |= digest >> 8 << index % 2 * 4;
+  }
+};
+
 struct GroupHeader {
   static constexpr uint32_t max_record_count = 15;
 
   uint32_t checksum = 0;
   uint32_t record_count = 0;
-  std::array<std::byte, 24> padding{};
+  PackedDigests digests{};
   // The records' payloads follow the header in this order.
   std::array<RecordDescriptor, max_record_count> descriptors{};
 
@@ -56,7 +72,8 @@ struct IndexBlock {
   uint32_t entry_count = 0;
   uint32_t is_seal = 0;  // The index ends here, and lists every record that the segment counts.
   std::array<uint32_t, max_entry_count> data_offsets{};
-  std::array<std::byte, 32> padding{};
+  PackedDigests digests{};
+  std::array<std::byte, 8> padding{};
   std::array<RecordDescriptor, max_entry_count> descriptors{};  // Of records or of commit marks.
 };
 

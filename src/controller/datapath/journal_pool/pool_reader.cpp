@@ -88,6 +88,7 @@ JournalReader::CopyLocation PoolReader::locate_copy(const RecordDescriptor& desc
       return {.finding = Finding::intact,
               .port = &ports_[to_index(entry.segment.slot)],
               .address = location.get_segment_address(entry.data_offset),
+              .digest = entry.digest,
               .may_have_unread_mark =
                   entry.is_index_unreadable && descriptor.lsn > log_.get_commit_lsn()};
     }

@@ -204,6 +204,7 @@ void PoolScanner::report_index_entries(SegmentScan& scan, const IndexBlock& bloc
     const PoolEntry entry{.descriptor = block.descriptors[index],
                           .segment = scan.segment,
                           .data_offset = block.data_offsets[index],
+                          .digest = block.digests.get_digest(index),
                           .is_indexed = true};
     // The groups are scanned from the first gap on.
     if (!entry.is_commit_mark() && !scan.has_index_gap) {
@@ -242,11 +243,12 @@ bool PoolScanner::report_groups(SegmentScan& scan, Bytes data) {
     uint32_t length_bytes = sector_bytes;
     if (const auto group = parse_group_header(data, scan.nonce, offset)) {
       has_group = true;
-      for (const RecordDescriptor& descriptor : group->get_descriptors()) {
+      for (size_t index = 0; const RecordDescriptor& descriptor : group->get_descriptors()) {
         scan.last_data_offset = offset + length_bytes;
         handler_.on_entry({.descriptor = descriptor,
                            .segment = scan.segment,
                            .data_offset = scan.last_data_offset,
+                           .digest = group->digests.get_digest(index++),
                            .is_index_unreadable = scan.is_index_unreadable});
         length_bytes += descriptor.get_payload_bytes();
       }

@@ -19,6 +19,7 @@ struct PoolEntry {
   RecordDescriptor descriptor{};
   SegmentId segment;
   uint32_t data_offset = 0;
+  RecordDigest digest = 0;
   bool is_indexed = false;
   bool is_index_unreadable = false;  // So the record may have a commit mark that the scan missed.
 

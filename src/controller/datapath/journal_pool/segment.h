@@ -5,6 +5,7 @@
 #include "common/base/callback.h"
 #include "common/format/journal_pool_layout.h"
 #include "common/format/record.h"
+#include "controller/datapath/journal/record_digest.h"
 
 namespace dyad {
 
@@ -27,6 +28,7 @@ struct IndexEntry {
   // The source that waits for the entry, if any, and the LSN that the entry marks.
   GroupSource* source = nullptr;
   Lsn marked_lsn = 0;
+  RecordDigest digest = 0;
 };
 
 // One of a shard's segments in its own half. Each state is followed by the next, and `freeing` by
