@@ -13,7 +13,7 @@ the partner had ever served. That failed `EvictedControllerRedirectsOnlyAHostWit
 
 **Test.** `IsolatedControllerRedirectsAHostThatReturnsToTheRestartedPartner`.
 
-**Cost.** A multipath host that never returns to the restarted partner gets NOT READY there, and needs `no_path_retry queue`.
+**Cost.** [For 5 s](old-partner-session-fails-only-path.md), a host that never returns to the restarted partner can get NOT READY.
 
 ## The remaining triggers
 

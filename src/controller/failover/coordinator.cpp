@@ -397,6 +397,7 @@ RedirectedHosts Coordinator::update_redirected_hosts() {
   const MirrorSession* session = get_session();
   return partner_paths_.update_hosts(
       {.state = store_.get_state(),
+       .now = reactor_.get_time(),
        .live_boot_id =
            session != nullptr ? session->get_peer().boot_id : detector_.get_live_partner_boot_id(),
        .session_report = session != nullptr ? session->get_partner_report() : nullptr,

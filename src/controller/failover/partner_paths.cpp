@@ -3,13 +3,19 @@
 #include <algorithm>
 
 namespace dyad {
+namespace {
+
+// open-iscsi tries to log in again every 2 s.
+constexpr Duration host_reconnect_timeout = 5s;
+
+}  // namespace
 
 RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
   if (inputs.session_report != nullptr) {
-    adopt_report(*inputs.session_report, inputs.is_restart_pending);
+    adopt_report(*inputs.session_report, inputs);
   } else if (inputs.mailbox_report != nullptr && inputs.mailbox_report->has_iscsi_hosts()) {
     const auto& host_ids = inputs.mailbox_report->iscsi_hosts().host_ids();
-    adopt_hosts(inputs.mailbox_report->boot_id(), {host_ids.begin(), host_ids.end()});
+    adopt_hosts(*inputs.mailbox_report, {host_ids.begin(), host_ids.end()}, inputs.now);
   }
   // An isolated controller cannot learn that a host has logged in at the partner again.
   if (inputs.is_isolated && !inputs.has_session && inputs.live_boot_id != 0) {
@@ -29,23 +35,31 @@ RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
           .standby_host_ids = inputs.is_restart_pending ? host_ids_ : std::set<HostId>()};
 }
 
-void PartnerPaths::adopt_report(const wire::ControllerReport& report, bool is_restart_pending) {
+void PartnerPaths::adopt_report(const wire::ControllerReport& report, const Inputs& inputs) {
   const bool is_same_boot = boot_id_ == report.boot_id();
   std::set<HostId> host_ids;
   for (const wire::HostPath& path : report.host_paths()) {
     // A host that relies on a drained controller keeps it until it accepts its new path.
-    const bool is_premature = is_restart_pending && path.is_unconfirmed() &&
+    const bool is_premature = inputs.is_restart_pending && path.is_unconfirmed() &&
                               !(is_same_boot && host_ids_.contains(path.host_id()));
     if (path.is_iscsi() && !path.is_silent() && !is_premature) {
       host_ids.insert(path.host_id());
     }
   }
-  adopt_hosts(report.boot_id(), std::move(host_ids));
+  adopt_hosts(report, std::move(host_ids), inputs.now);
 }
 
-void PartnerPaths::adopt_hosts(BootId boot_id, std::set<HostId> host_ids) {
-  if (std::exchange(boot_id_, boot_id) != boot_id) {
+void PartnerPaths::adopt_hosts(const wire::ControllerReport& report, std::set<HostId> host_ids,
+                               TimePoint now) {
+  if (std::exchange(boot_id_, report.boot_id()) != report.boot_id()) {
     reconnecting_host_ids_.insert(host_ids_.begin(), host_ids_.end());
+    serving_time_.reset();
+  }
+  if (report.serving() && !serving_time_) {
+    serving_time_ = now;
+  }
+  if (serving_time_ && now - *serving_time_ >= host_reconnect_timeout) {
+    reconnecting_host_ids_.clear();
   }
   host_ids_ = std::move(host_ids);
   std::erase_if(reconnecting_host_ids_, [this](HostId id) { return host_ids_.contains(id); });

@@ -2,6 +2,8 @@
 // controller, since it is an I/O error for a host with no other path.
 #pragma once
 
+#include <optional>
+
 #include "common/protocol/controller_report.pb.h"
 #include "controller/failover/array_state.h"
 #include "controller/frontend/common/catalog.h"
@@ -12,6 +14,7 @@ class PartnerPaths {
  public:
   struct Inputs {
     const ArrayState& state;
+    TimePoint now;
     BootId live_boot_id = 0;  // 0: the partner is down.
     const wire::ControllerReport* session_report = nullptr;
     const wire::ControllerReport* mailbox_report = nullptr;  // Set while the mirror link is down.
@@ -23,14 +26,15 @@ class PartnerPaths {
   RedirectedHosts update_hosts(const Inputs& inputs);
 
  private:
-  void adopt_report(const wire::ControllerReport& report, bool is_restart_pending);
-  void adopt_hosts(BootId boot_id, std::set<HostId> host_ids);
+  void adopt_report(const wire::ControllerReport& report, const Inputs& inputs);
+  void adopt_hosts(const wire::ControllerReport& report, std::set<HostId> host_ids, TimePoint now);
 
   // From the last report that named hosts.
   BootId boot_id_ = 0;
   std::set<HostId> host_ids_;
   // The hosts whose path ended with an earlier boot of the partner, and is not reported again yet.
   std::set<HostId> reconnecting_host_ids_;
+  std::optional<TimePoint> serving_time_;  // When boot_id_ was first reported as serving.
 };
 
 }  // namespace dyad
