@@ -59,12 +59,16 @@ bool MemoryAccount::try_charge(size_t byte_count) {
   return true;
 }
 
-bool MemoryAccount::try_charge_reserve(size_t byte_count, bool may_exceed_total,
-                                       uint8_t* level_mask) {
+bool MemoryAccount::can_charge_reserve(bool may_exceed_total) const {
   const bool has_reserve = std::ranges::all_of(levels_, [](const Level* level) {
     return level->used_bytes < level->limit_bytes + level->get_reserve_bytes();
   });
-  if (!has_reserve || (!may_exceed_total && budget_.total_.is_exhausted())) {
+  return has_reserve && (may_exceed_total || !budget_.total_.is_exhausted());
+}
+
+bool MemoryAccount::try_charge_reserve(size_t byte_count, bool may_exceed_total,
+                                       uint8_t* level_mask) {
+  if (!can_charge_reserve(may_exceed_total)) {
     return false;
   }
   for (size_t index = 0; index < levels_.size(); ++index) {

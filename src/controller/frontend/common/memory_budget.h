@@ -78,6 +78,7 @@ class MemoryAccount {
   // With `level_mask`, the charge delays no waiter, and end_reserve_use must precede its release.
   [[nodiscard]] bool try_charge_reserve(size_t byte_count, bool may_exceed_total,
                                         uint8_t* level_mask = nullptr);
+  bool can_charge_reserve(bool may_exceed_total) const;
   void end_reserve_use(size_t byte_count, uint8_t level_mask);
   void release(size_t byte_count);
 

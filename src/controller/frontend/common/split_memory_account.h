@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/bytes.h"
+#include "common/base/check.h"
 #include "controller/frontend/common/memory_budget.h"
 
 namespace dyad {
@@ -26,6 +27,16 @@ class SplitMemoryAccount {
   void cancel_wait() {
     unlimited_.account.cancel_wait();
     limited_.account.cancel_wait();
+  }
+
+  bool can_move_to_limited() const {
+    return limited_.account.can_charge_reserve(/*may_exceed_total=*/false);
+  }
+  // Moves the charge of a command that has turned out to be delayed. It needs can_move_to_limited.
+  void move_to_limited(size_t byte_count, uint8_t reserve_level_mask = 0) {
+    CHECK(limited_.account.try_charge_reserve(byte_count, /*may_exceed_total=*/false));
+    unlimited_.account.end_reserve_use(byte_count, reserve_level_mask);
+    unlimited_.account.release(byte_count);
   }
 
   // Makes a command's charge cover the copy of its data in the connection's output.

@@ -80,6 +80,7 @@ void Session::update_catalog() {
     const SenseSegment segment{.sense = scsi::make_sense_data(scsi::outcomes::luns_changed)};
     send_status({.opcode = Opcode::async_message}, view_struct(segment));
   }
+  apply_new_limits();
 }
 
 size_t Session::on_receive(Bytes input) {

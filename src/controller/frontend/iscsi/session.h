@@ -83,6 +83,9 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   bool try_charge_task(const Task& task, uint32_t charge_bytes);
   void start_task(Task& task, Bytes immediate_data);
   void start_waiting_tasks(bool is_limited);
+  // Moves the tasks of volumes that have got a limit since the tasks arrived to its budgets.
+  void apply_new_limits();
+  void move_to_limited_budgets(Task& task);
   void start_transfer(Task& task);
   void acquire_buffers(Task& task);
   void request_data_or_execute(Task& task);

@@ -140,6 +140,35 @@ void Session::start_waiting_tasks(bool is_limited) {
   account.cancel_wait();  // An aborted task may have left its charge pending.
 }
 
+void Session::apply_new_limits() {
+  for (TaskList& tasks : tasks_) {
+    for (Task* next = tasks.front(); next != nullptr;) {
+      Task& task = *std::exchange(next, next->transfer.next);
+      if (!task.transfer.share.is_limited && nexus_.is_task_limited(task)) {
+        move_to_limited_budgets(task);
+      }
+    }
+  }
+}
+
+void Session::move_to_limited_budgets(Task& task) {
+  Task::Transfer& transfer = task.transfer;
+  const bool has_transfer_charge = transfer.transfer_charge_bytes > 0;
+  if (!command_account_.can_move_to_limited() ||
+      (has_transfer_charge && !transfer_account_.can_move_to_limited())) {
+    return;
+  }
+  transfer.share.is_limited = true;
+  command_account_.move_to_limited(transfer.command_charge_bytes);
+  if (has_transfer_charge) {
+    transfer_account_.move_to_limited(transfer.transfer_charge_bytes,
+                                      std::exchange(transfer.share.reserve_level_mask, 0));
+  } else if (transfer.phase == Phase::awaiting_memory) {
+    set_phase(task, Phase::awaiting_limited_memory);
+    on_memory_granted_->schedule();
+  }
+}
+
 void Session::acquire_buffers(Task& task) {
   if (const uint32_t buffer_bytes = task.plan.get_buffer_bytes();
       buffer_bytes > task.buffer.size()) {

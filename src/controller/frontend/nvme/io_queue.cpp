@@ -93,6 +93,7 @@ IoQueue::IoQueue(WorkerContext& context, ConnectRequest& request,
 
 void IoQueue::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
   view_ = HostView(std::move(catalog), association_->host_id);
+  apply_new_limits();
 }
 
 CommandStatus IoQueue::check_transfer(const Command& command) const {
@@ -286,7 +287,10 @@ void IoQueue::handle_failure(Request& request) {
                          .stamp = {.boot_id = context_.options.boot_id, .time = now}};
     hold_for_proof(request);
   } else {
-    move_to_limited_budget(request);
+    // A transfer's charge pauses no input, and moving it would only admit the next held command.
+    if (request.transfer_charge.byte_count == 0) {
+      move_to_limited_budget(request);
+    }
     delayed_requests_.add_request(request, now);
   }
 }

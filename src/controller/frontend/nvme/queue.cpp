@@ -133,8 +133,7 @@ void Queue::destroy_request(Request& request) {
     transfer_shares_.remove_command(*request.account, request.command.nsid,
                                     request.transfer_charge);
   }
-  context_.release_request(request);
-  --request_count_;
+  context_.release_request(requests_.erase(request));
 }
 
 void Queue::release_request(Request& request) {
@@ -146,13 +145,27 @@ void Queue::release_request(Request& request) {
 }
 
 void Queue::move_to_limited_budget(Request& request) {
-  MemoryAccount& account = capsule_account_.get_account(/*is_limited=*/false);
-  MemoryAccount& limited_account = capsule_account_.get_account(/*is_limited=*/true);
-  const size_t charge_bytes = compute_charge_bytes(request.buffer.size());
-  if (request.account == &account &&
-      limited_account.try_charge_reserve(charge_bytes, /*may_exceed_total=*/false)) {
-    request.account = &limited_account;
-    account.release(charge_bytes);
+  TransferCharge& charge = request.transfer_charge;
+  SplitMemoryAccount& account = charge.byte_count > 0 ? transfer_account_ : capsule_account_;
+  if (request.account == &account.get_account(/*is_limited=*/false) &&
+      account.can_move_to_limited()) {
+    request.account = &account.get_account(/*is_limited=*/true);
+    charge.is_limited = charge.byte_count > 0;
+    account.move_to_limited(compute_charge_bytes(request.buffer.size()),
+                            std::exchange(charge.reserve_level_mask, 0));
+  }
+}
+
+void Queue::apply_new_limits() {
+  for (Request* request = requests_.front(); request != nullptr; request = request->links.next) {
+    if (is_command_limited(request->command)) {
+      move_to_limited_budget(*request);
+    }
+  }
+  for (WaitingCommand waiting : waiting_commands_.take_all()) {
+    waiting.charge.is_limited = is_command_limited(waiting.command);
+    get_waiting_commands(waiting.charge.is_limited).add_command(waiting);
+    on_memory_granted_->schedule();
   }
 }
 
@@ -374,7 +387,7 @@ Request& Queue::create_request(const Command& command, uint64_t access_generatio
   if (data_bytes > 0) {
     request.buffer = context_.buffers.acquire(data_bytes);
   }
-  ++request_count_;
+  requests_.push_back(request);
   return request;
 }
 
@@ -483,7 +496,7 @@ void Queue::update_backpressure() {
 void Queue::check_invariants() const {
   DCHECK_LE(count_commands(), max_queue_depth);
   DCHECK_LE(sqhd_, last_sqhd_);
-  DCHECK(!receiver_.is_inside_pdu() || request_count_ > 0);
+  DCHECK(!receiver_.is_inside_pdu() || !requests_.empty());
 }
 
 void Queue::check_transfer_progress() {
@@ -495,13 +508,13 @@ void Queue::check_transfer_progress() {
   }
   is_stalled_ = transfer_account_.get_output_bytes() > 0 ||
                 (receiver_.has_transfers() && !capsule_account_.is_waiting());
-  if (is_stalled_ || request_count_ > 0) {
+  if (is_stalled_ || !requests_.empty()) {
     progress_timer_->start(transfer_timeout);
   }
 }
 
 void Queue::destroy_if_finished() {
-  if (!stream_ && request_count_ == 0) {
+  if (!stream_ && requests_.empty()) {
     context_.router.destroy_queue(context_.worker_index, *association_, *this);
   }
 }

@@ -10,6 +10,7 @@
 // - The queue is destroyed only after every request that it passed to execute_request is complete.
 #pragma once
 
+#include "common/base/intrusive_list.h"
 #include "controller/frontend/common/arrival_tracker.h"
 #include "controller/frontend/common/split_memory_account.h"
 #include "controller/frontend/common/transfer_shares.h"
@@ -47,8 +48,10 @@ class Queue : public Connection {
   void complete_request(Request& request, const Reply& reply);
   void release_request(Request& request);
   void send_completion(uint16_t cid, const Reply& reply);
-  // Call it for a request that its volume delays, so that its memory does not pause the input.
+  // Call it for a request that its volume delays, so that its memory delays no other volume.
   void move_to_limited_budget(Request& request);
+  // Does that for the commands of volumes that have got a limit since the commands arrived.
+  void apply_new_limits();
 
   void on_stop() override;
   // Closes the queue because its association's deadline has passed.
@@ -67,7 +70,7 @@ class Queue : public Connection {
 
   bool is_admin_queue() const { return qid_ == 0; }
   size_t count_commands() const {
-    return request_count_ + waiting_commands_.size() + limited_waiting_commands_.size() +
+    return requests_.size() + waiting_commands_.size() + limited_waiting_commands_.size() +
            get_rejected_command_count();
   }
   WaitingCommands& get_waiting_commands(bool is_limited) {
@@ -109,7 +112,7 @@ class Queue : public Connection {
   uint16_t sqhd_ = 1;  // Connect was the first entry.
   TimePoint receive_time_;
   ArrivalTracker arrivals_{context_.reactor, *context_.options.catalog_source, max_queue_depth};
-  uint32_t request_count_ = 0;
+  IntrusiveList<Request, Request::GetLinks> requests_;
   bool has_left_association_ = false;
 
   bool awaits_authentication_ = false;

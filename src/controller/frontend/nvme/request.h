@@ -27,6 +27,15 @@ struct Request : IoRequest {
   CommandEffect effect;
   uint32_t block_bytes = 0;
   uint32_t next_range_index = 0;  // Of Dataset Management.
+
+  // In its queue's list.
+  struct Links {
+    Request* previous = nullptr;
+    Request* next = nullptr;
+  } links;
+  struct GetLinks {
+    Links& operator()(Request& request) const { return request.links; }
+  };
 };
 static_assert(sizeof(Request) <= request_overhead_bytes);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "common/base/time.h"
@@ -30,6 +31,7 @@ class WaitingCommands {
 
   void add_command(WaitingCommand waiting);
   WaitingCommand take_first();
+  std::deque<WaitingCommand> take_all() { return std::exchange(commands_, {}); }
   // Removes the commands that arrived by `arrival_time`, and keeps their turns for their retries.
   std::vector<WaitingCommand> take_expired_commands(TimePoint arrival_time);
 

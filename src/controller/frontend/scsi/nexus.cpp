@@ -139,7 +139,7 @@ Outcome Nexus::plan_task(Task& task) {
     return outcomes::lun_not_supported;
   }
   task.volume_id = volume->id;
-  task.plan.is_limited = volume->is_limited && is_subject_to_limits(type);
+  task.plan.is_limited = is_task_limited(task);
   if (const Outcome outcome = check_path(task, *volume); !outcome.is_good()) {
     return outcome;
   }
@@ -148,6 +148,11 @@ Outcome Nexus::plan_task(Task& task) {
   }
   return addresses_blocks(type) ? plan_block_command(task, *volume, options_.transfer_limit_bytes)
                                 : plan_parameters(task);
+}
+
+bool Nexus::is_task_limited(const Task& task) const {
+  const CatalogVolume* volume = find_task_volume(task);
+  return volume != nullptr && volume->is_limited && is_subject_to_limits(task.command.type);
 }
 
 void Nexus::prepare_reset(Task& task, bool is_target_reset) {

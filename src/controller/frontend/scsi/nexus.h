@@ -61,6 +61,9 @@ class Nexus final : private ProofTracker::Handler {
   // does not know to have a path to the running partner.
   bool may_block_failover() const;
 
+  // Returns whether a volume's limit can delay the task.
+  bool is_task_limited(const Task& task) const;
+
   // Both fill task.plan. With any outcome but `good`, the task is finished.
   Outcome prepare_task(Task& task);
   void prepare_reset(Task& task, bool is_target_reset);
