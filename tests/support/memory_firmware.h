@@ -63,7 +63,8 @@ struct MemoryFirmware {
 
   supervisor::BootPolicy policy;
   std::map<std::string, StoredImage> images;
-  Status store_error;  // Unless it is OK, store_image fails with it.
+  Status store_error;      // Unless it is OK, store_image fails with it.
+  Status directive_error;  // The same for set_boot_directive.
   size_t store_count = 0;
 };
 
@@ -129,6 +130,7 @@ class MemoryPlatform : public FirmwarePlatform {
   }
 
   Status apply_directive(const wire::BootDirective& directive) {
+    RETURN_IF_ERROR(firmware_.directive_error);
     if (directive.has_next_image()) {
       RETURN_IF_ERROR(find_contents(directive.next_image().id()).status());
     }

@@ -228,6 +228,41 @@ TEST(FormatChange, BlockedRollbackSurvivesAPowerLoss) {
   scenario.expect_write_survives_power_loss();
 }
 
+// `set_fault` starts or ends a fault that keeps the level from falling.
+void expect_stalled_rollback_keeps_the_journal(void (*set_fault)(FormatScenario&, bool)) {
+  for (const bool loses_power : {true, false}) {
+    FormatScenario scenario;
+    Administrator& administrator = scenario.administrator;
+    ASSERT_OK(scenario.complete_command(administrator.start_activation()));
+    scenario.workload.stop();
+    set_fault(scenario, true);
+    ASSERT_OK(administrator.wait_for_result(administrator.start_rollback()));
+    ASSERT_OK(scenario.array.run_for(20s));
+    ASSERT_OK(scenario.wait_for_power_loss_protection());
+    if (loses_power) {
+      scenario.expect_write_survives_power_loss();
+      continue;
+    }
+    set_fault(scenario, false);
+    ASSERT_OK(
+        scenario.array.poll_until([&] { return scenario.do_both_run(factory_version); }, 60s));
+    EXPECT_OK(scenario.verify_and_heal());
+  }
+}
+
+TEST(FormatChange, RollbackWithAFullFirmwareDirectoryKeepsTheJournal) {
+  expect_stalled_rollback_keeps_the_journal([](FormatScenario& scenario, bool is_active) {
+    scenario.b.get_firmware().directive_error =
+        is_active ? absl::ResourceExhaustedError("no space") : Status();
+  });
+}
+
+TEST(FormatChange, RollbackWithFailingLabelWritesRestoresTheJournal) {
+  expect_stalled_rollback_keeps_the_journal([](FormatScenario& scenario, bool is_active) {
+    scenario.array.get_enclosure().get_storage_faults().fails_label_writes = is_active;
+  });
+}
+
 TEST(FormatChange, RollbackResumedWithAFeatureInUseSurvivesAPowerLoss) {
   FormatScenario scenario;
   Administrator& administrator = scenario.administrator;
