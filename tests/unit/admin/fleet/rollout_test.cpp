@@ -233,6 +233,21 @@ TEST_F(RolloutTest, KnownIssueCommandsThatDisagreeOnAnObstacleExceedTheTotalLimi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_running_count_, 1), "max_running_count_");
 }
 
+TEST_F(RolloutTest, ArraysThatTimeOutOrStopAnsweringKeepTheirShareOfTheLimits) {
+  for (const bool is_reachable : {true, false}) {
+    create_fleet(20);
+    options_.domain_concurrency = 1;
+    arrays_[1].operation_duration = 100h;
+    Rollout rollout(inventory_, options_);
+    run_until(rollout, [&] { return arrays_[1].start_count > 0; });
+    arrays_[1].is_reachable = is_reachable;
+    run_to_end(rollout);
+    EXPECT_EQ(max_domain_count_, 1);
+    EXPECT_EQ(rollout.count_arrays(ArrayState::pending), 8);
+    EXPECT_EQ(rollout.count_arrays(ArrayState::done), 11);
+  }
+}
+
 TEST_F(RolloutTest, EachKindOfRegressionRollsBackItsWaveOnly) {
   const std::map<std::string, Health> regressions{
       {"paused", {.host_path_count = 8, .longest_pause_ms = 1001}},
