@@ -12,7 +12,7 @@ The first version read the whole ring in that case. An independent model that re
 would read 128 MiB for each volume with a cache of 8 GiB.
 
 **Not fixed.** A ring in which the replay finds neither a record nor a mark is read for 384 KiB, which reaches the next drive. A gap that covers all of that looks like an unused ring,
-and any gap of 2 MiB like the end.
+and any gap of 2 MiB like the end. A [later fix](long-ring-gap-ends-log.md) ends that on drive files.
 
 **Test.** `LongGapInARingIsDamage`.
 

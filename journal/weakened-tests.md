@@ -9,7 +9,7 @@ Found by the [reviews of changed tests](test-changes.md). Measured on a busy 32-
 | Old copies | A controller can be paused | [A new bug](resumed-controller-serves-old-enclosure.md) |
 | Neighbor depth 8 | A test of small requests | Six runs passed before the changes to admission. One after them waited 1,016 ms in the swap, so it is an expected failure that may pass |
 | Campaign | It activates after a rollback, and has `--no-battery` | Both tests passed once |
-| Benchmark | `--no-battery`. The fill does not throttle the drives then, since they also carry the journal | At `--scale=0.005 --events=none`, writes stopped for over 34 s after the fill, in 2 of 2 runs. At scale 0.02, a fill had not ended after 50 s. Undiagnosed |
+| Benchmark | `--no-battery`. The fill does not throttle the drives then, since they also carry the journal | At `--scale=0.005 --events=none`, writes stopped for over 34 s after the fill, in 2 of 2 runs. At scale 0.02, a fill had not ended after 50 s. [Since fixed](journal-backlog-stops-writes.md) |
 
 Before the waiver, 8 of seeds 1 to 20,000 exceeded a pause limit and 7 were overloaded. Four had a slow thread, and one was not
 examined. Seeds 6490, 12233 and 13847 exceed it after an outage, like the [earlier ones](failing-seeds.md), which stay open.

@@ -24,7 +24,7 @@ The scan now reads 8 KiB at each header, and decides from both:
 The nonce seeds the CRC of every group and index block, so one intact sector determines an equivalent nonce, and a second confirms it.
 If the segment was free, the scan finds only dead records.
 
-Not fixed: a lost write of one header beside an unreadable other one still looks like a free segment.
+Not fixed: a lost write of one header beside an unreadable other one still looks like a free segment. A [later fix](zeroed-segment-looks-unused.md) replaced this table.
 
 ## Tests
 
