@@ -1,4 +1,4 @@
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/request_loop.h"
 
 namespace dyad::sim {
 namespace {
@@ -79,6 +79,45 @@ TEST_F(AfterHandover, CrashOfTheOldOwnerNotifiesHostsAtOnce) {
 }
 
 // b starts its delay late, so that it also covers a handover for which a starts a second delay.
+// The parameter is `battery_backed`.
+class CrashAtHandover : public testing::TestWithParam<bool> {};
+
+// The new owner starts only once it has released the records below the handover's checkpoint, so it
+// can plan the eviction before that.
+TEST_P(CrashAtHandover, NewOwnerThatIsReleasingRecordsEvictsTheOldOne) {
+  for (uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ArrayOptions options{.seed = seed, .initial_version = level_3_version};
+    for (ControllerNodeOptions& controller : options.controllers) {
+      controller.battery_backed = GetParam();
+      controller.tuning.cleanup_step_count = 1;
+      controller.tuning.destage_threshold_percent = 10;
+    }
+    Scenario scenario(options);
+    SimulatedArray& array = scenario.array;
+    RequestLoop writer(array, 0, {.type = OperationType::write, .length_bytes = 16 * kib}, 8);
+    ASSERT_OK(array.run_for(20ms));
+    for (size_t index = 1; index < scenario.b.get_process()->get_reactor_count(); ++index) {
+      scenario.b.get_process()->get_reactor(index).set_slowdown(2ms);
+    }
+    scenario.administrator.move_volume(1, Slot::b);
+    ASSERT_OK(array.wait_until([&] { return array.get_owner(1) == Slot::b; }));
+    scenario.a.kill();
+    writer.stop();
+
+    const auto get_record = [&] { return *decode_recovery_record(array.get_reservation(1).value); };
+    const bool had_journal = get_record().has_journal();
+    ASSERT_EQ(had_journal, !GetParam());
+    ASSERT_OK(array.wait_until([&] { return get_record().mode == VolumeMode::solo; }));
+    if (!had_journal) {
+      EXPECT_GE(get_record().journal_start_lsn, get_record().epoch_starts.back().first_lsn);
+    }
+    EXPECT_OK(scenario.verify_and_heal());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Batteries, CrashAtHandover, testing::Bool());
+
 TEST(Handover, OldOwnerNotifiesHostsOnceTheNewOwnerHas) {
   Scenario scenario({});
   SimulatedArray& array = scenario.array;
