@@ -43,6 +43,11 @@ void Volume::apply_assignment(VolumeAssignment assignment) {
       discard_void_records(log_, assignment_, shard_.cache.file.get_identity().cache_id);
     }
     log_.release_through(assignment_.checkpoint_lsn);
+    // A handover has committed the inherited records. An eviction can read commit_lsn before the
+    // role begins.
+    if (assignment_.role == VolumeRole::owner && assignment_.is_established()) {
+      log_.commit_through(assignment_.get_inherited_lsn());
+    }
   }
   assume_role();
   apply_policy();

@@ -44,6 +44,10 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
   // Without a takeover's journal, the mode's sinks hold the records of earlier epochs.
   log_.commit_through(journal_->is_active() ? journal_->get_sink().get_marked_lsn()
                                             : assignment.get_inherited_lsn());
+  // After a handover, the journal continues, also if an eviction has been stored since.
+  if (assignment.record.has_journal()) {
+    journal_->start();
+  }
   update_mode();
 }
 
