@@ -197,6 +197,13 @@ class StaleRecordDataTest : public JournalPoolTest, public testing::WithParamInt
     const uint32_t crc = compute_crc32c(view_bytes(page));
     return page.append(view_text(view_struct(crc)));
   }
+
+  void store_in_each_segment(uint32_t offset, const std::string& contents) {
+    for (uint32_t index = 0; index < layout.segments_per_shard; ++index) {
+      store_at_address(SegmentLocation(layout, Slot::a, 0, index).get_segment_address(offset),
+                       view_bytes(contents));
+    }
+  }
 };
 INSTANTIATE_TEST_SUITE_P(, StaleRecordDataTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "Indexed" : "Unindexed"; });
@@ -213,7 +220,7 @@ TEST_P(StaleRecordDataTest, IsNotIntactAlthoughItsCrc32cMatches) {
   ASSERT_TRUE(run_until([&] { return sink_->get_durable_lsn() == 1; }));
   if (GetParam()) {
     wait_for_indexes();
-    fill_sector(first_segment.get_segment_address(sector_bytes), 0);  // The group's header.
+    store_in_each_segment(sector_bytes, std::string(sector_bytes, 0));  // The group's header.
   }
   boot_pool();
   scan_pool();
@@ -221,7 +228,7 @@ TEST_P(StaleRecordDataTest, IsNotIntactAlthoughItsCrc32cMatches) {
 
   const std::string stale_page = make_page_with_crc('a');
   ASSERT_TRUE(descriptor.matches_data(view_bytes(stale_page)));
-  store_bytes(2 * sector_bytes, view_bytes(stale_page));
+  store_in_each_segment(2 * sector_bytes, stale_page);
   EXPECT_EQ(read_record(1), Finding::absent);
 }
 
