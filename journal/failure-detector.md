@@ -15,15 +15,14 @@ places decided failure.
   would look like a fault.
 - A thread's tolerance is 23 ms. With 47 ms, a thread that was 40 ms late made writes wait 80 ms and was never left.
 - A starved owner that is solo was never left either, because the rule needed a synchronized cache, and such an owner may not even open
-  its side of a session. It is now taken over at 125 ms. The higher limit is for the replay, which would hurt an overloaded survivor.
+  its side of a session. It is now taken over at [the same limit](slow-solo-owner.md) as a mirrored one.
 - A new joiner's proof first required a link with no stall at all. A resync's own traffic then delayed its end by 600 ms on a
   congested link. Only a joiner that has failed before has that requirement now.
 
 ## Not solved
 
 - A thread that is 18 ms late is tolerated. With the simulator's caches of five frames, that lowers the capacity enough to exceed the
-  pause limit. A solo owner is tolerated up to 125 ms: with lasting slowdowns of 24 to 78 ms, at least 4 of 20,000 seeds exceeded 2 s.
-  The seeds waive that pause. A directed test with a cut mirror link did not show the violation, so it has no expected failure.
+  pause limit.
 - One slow drive connection, and an enclosure link whose MTU falls to between 4 and 9 KB, are not detected.
 - The lab has no delay, loss or bandwidth faults. Commit e172f16 has an uncompiled draft in `journal/failure-detector-drafts/`.
   The test kernel's tc has tbf, htb and cls_bpf, but no netem.

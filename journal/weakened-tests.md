@@ -4,7 +4,7 @@ Found by the [reviews of changed tests](test-changes.md). Measured on a busy 32-
 
 | Test | Change | Result |
 |---|---|---|
-| Thread slowdowns | They last until their repair | A slow solo owner [stays open](failure-detector.md#not-solved), and the seeds waive only that pause |
+| Thread slowdowns | They last until their repair | They found a [slow solo owner](slow-solo-owner.md) |
 | `are_connected` | A mild impairment keeps the pause check | The first definition ignored the window. Seed 108 failed with 7 ms and 6 KiB, which is under 1 MB/s for its replay, so such a link now counts as severe |
 | Old copies | A controller can be paused | [A new bug](resumed-controller-serves-old-enclosure.md) |
 | Neighbor depth 8 | A test of small requests | Six runs passed before the changes to admission. One after them waited 1,016 ms in the swap, so it is an expected failure that may pass |

@@ -82,12 +82,12 @@ void FailureDetector::update_stall_sum(Duration& sum, bool is_stalled) const {
   sum = std::clamp(sum + (is_stalled ? increase : -elapsed / 2), Duration(), timeouts_.stall_limit);
 }
 
-// A replay can take seconds, so only a thread that hardly runs justifies a takeover that needs one.
+// A slow owner may never finish a resync, so its takeover does not wait for one.
 void FailureDetector::track_starvation(const HealthSample& sample) {
   update_stall_sum(starvation_sum_,
                    sample.can_recover_partner_volumes && is_mailbox_current() &&
                        is_excessive(mailbox_.thread_delay.value_or(Duration()),
-                                    timeouts_.tolerated_congested_delay, own_thread_delay_));
+                                    timeouts_.tolerated_thread_delay, own_thread_delay_));
 }
 
 void FailureDetector::track_silence(const HealthSample& sample) {

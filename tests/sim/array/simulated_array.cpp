@@ -1,7 +1,6 @@
 #include "sim/array/simulated_array.h"
 
 #include "common/base/check.h"
-#include "common/base/timeouts.h"
 #include "common/config/host_edits.h"
 #include "common/config/volume_edits.h"
 #include "lab/history/checker.h"
@@ -13,18 +12,6 @@ constexpr Duration failure_pause_limit = 2s;
 constexpr Duration planned_pause_limit = 1s;
 constexpr Duration poll_interval = 10ms;
 constexpr Duration settle_timeout = 60s;
-
-// Returns whether a thread has a slowdown that the failure detector tolerates of a solo owner.
-bool has_mildly_slow_thread(ControllerNode& controller) {
-  Process* process = controller.get_process();
-  for (size_t index = 0; process != nullptr && index < process->get_reactor_count(); ++index) {
-    const Duration slowdown = process->get_reactor(index).get_slowdown();
-    if (slowdown > Duration() && slowdown < FailureTimeouts().tolerated_congested_delay) {
-      return true;
-    }
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -296,12 +283,6 @@ void SimulatedArray::check_pause(HostNode& host, const HostIo& io, Duration issu
   if (options_.allows_overload && host.has_been_served_since(io, now - limit) &&
       excess <= backlog_.get_queueing_allowance(start_time)) {
     max_queueing_excess_ = std::max(max_queueing_excess_, excess);
-    return;
-  }
-  // An open bug: see journal/failure-detector.md.
-  if (options_.allows_overload && !is_redundant() &&
-      std::ranges::any_of(controllers_, has_mildly_slow_thread)) {
-    last_outage_time_ = now;
     return;
   }
   simulation_.report_violation("pause limit of {} s: {} issued {} at {:.3f} ms", limit / 1s,

@@ -106,6 +106,15 @@ TEST_F(Detector, JoinerKeepsCopyingFromASlowOwner) {
   EXPECT_EQ(run_until_verdict(), std::nullopt);
 }
 
+TEST_F(Detector, EligibleJoinerReplacesAMildlySlowOwner) {
+  sample.can_replace_partner = false;
+  sample.can_recover_partner_volumes = true;
+  mailbox.thread_delay = sample.data_path.link_delay = 30ms;
+  EXPECT_EQ(run_until_verdict(), 350ms + tick_interval);
+  EXPECT_EQ(detector.record_session_end(), wire::PARTNER_IO_THREAD);
+  EXPECT_EQ(detector.get_protected_boot_id(), BootId{0});
+}
+
 TEST_F(Detector, SlowThreadsOnBothControllersChangeNothing) {
   sample.data_path.thread_delay = 100ms;
   mailbox.thread_delay = 300ms;
