@@ -16,6 +16,11 @@ constexpr Duration blocked_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 1s;
 constexpr Duration recent_change_age = 3s;
 constexpr Duration load_window = 5s;
+// An array without batteries has no journal while a lower level is due, so a commit that keeps
+// failing is abandoned, and tried again at growing intervals.
+constexpr Duration lowering_timeout = 2s;
+constexpr Duration min_announcement_delay = 1s;
+constexpr Duration max_announcement_delay = 5min;
 
 bool is_same_state(const State& first, const State& second) {
   return first.SerializeAsString() == second.SerializeAsString();
@@ -53,8 +58,11 @@ Driver::Driver(Reactor& reactor, FirmwarePlatform& platform, ControlPlane& contr
 Status Driver::get_error() const {
   Status error = boot_control_.get_error();
   error.Update(conversion_error_);
-  error.Update(image_fetcher_.get_error());
-  error.Update(space_error_);
+  // In LOWER_FORMAT any error withdraws the announcement, and these two do not prevent the change.
+  if (polled_state_.step() != State::LOWER_FORMAT) {
+    error.Update(image_fetcher_.get_error());
+    error.Update(space_error_);
+  }
   return error;
 }
 
@@ -107,10 +115,20 @@ void Driver::track_time(const ArrayView& view) {
   if (is_same_state(view.config->upgrade(), polled_state_)) {
     state_age_ += elapsed;
     join_stall_time_ += is_join_stalled(view) ? elapsed : Duration{};
+    lowering_stall_time_ += is_lowering_due(view) ? elapsed : Duration{};
     return;
   }
   log_state_change(view, polled_state_);
+  const bool was_announced = polled_state_.pending_format_level() != 0;
   polled_state_ = view.config->upgrade();
+  if (polled_state_.step() != State::LOWER_FORMAT || polled_state_.paused()) {
+    announcement_delay_ = {};
+  } else if (was_announced && polled_state_.pending_format_level() == 0) {
+    announcement_delay_ =
+        std::clamp(4 * announcement_delay_, min_announcement_delay, max_announcement_delay);
+    log_warning("upgrade: the format level cannot fall now, so its features stay in use");
+  }
+  lowering_stall_time_ = {};
   state_age_ = {};
   join_stall_time_ = {};
 }
@@ -126,10 +144,12 @@ Duration Driver::get_poll_interval(const State& state) const {
 
 ExpiredTimeouts Driver::get_expired_timeouts(const State& state) const {
   if (!is_same_state(state, polled_state_)) {
-    return {};
+    return {.defers_announcement = true};
   }
   return {.trial = state_age_ >= options_.trial_duration,
-          .join = join_stall_time_ >= options_.join_timeout};
+          .join = join_stall_time_ >= options_.join_timeout,
+          .lowering = lowering_stall_time_ >= lowering_timeout,
+          .defers_announcement = state_age_ < announcement_delay_};
 }
 
 void Driver::prepare_format_level(const ArrayView& view) {

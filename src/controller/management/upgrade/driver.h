@@ -50,9 +50,12 @@ class Driver {
 
   State polled_state_;
   TimePoint poll_time_;
-  // Both restart from 0 when the state changes.
+  // These three restart from 0 when the state changes.
   Duration state_age_{};
   Duration join_stall_time_{};
+  Duration lowering_stall_time_{};
+  // From the withdrawal of a lower level to its next announcement.
+  Duration announcement_delay_{};
 
   Duration busy_time_{};    // At poll_time_.
   double utilization_ = 0;  // An exponential moving average, from 0 to 1.

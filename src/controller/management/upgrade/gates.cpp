@@ -81,15 +81,24 @@ void check_paths_restored(const ArrayView& view, const State& state, Obstacles& 
   }
 }
 
+void add_pending_conversion(const ArrayView& view, const State& state, Slot slot,
+                            Obstacles& obstacles) {
+  add_pending_work(
+      view, slot,
+      {"format_conversion_pending",
+       fmt::format("is not ready for format level {}", get_required_format_level(view, state))},
+      obstacles);
+}
+
 void check_format_ready(const ArrayView& view, const State& state, Obstacles& obstacles) {
+  check_lowering(view, state, obstacles);
+  if (!obstacles.empty()) {
+    return;
+  }
   for (const Slot slot : all_slots) {
     if (state.pending_format_level() == 0 ||
         get_firmware(view, slot).format_ready_attempt() != state.attempt()) {
-      add_pending_work(
-          view, slot,
-          {"format_conversion_pending",
-           fmt::format("is not ready for format level {}", get_required_format_level(view, state))},
-          obstacles);
+      add_pending_conversion(view, state, slot, obstacles);
     }
   }
 }
@@ -195,6 +204,23 @@ void check_drives(const ArrayView& view, Obstacles& obstacles) {
                            fmt::format("controller {} returned {} media errors in the last 10 s",
                                        to_string(slot), count),
                            "run `dyad status` for the drive or the lost blocks"});
+    }
+  }
+}
+
+void check_lowering(const ArrayView& view, const State& state, Obstacles& obstacles) {
+  if (state.step() != State::LOWER_FORMAT) {
+    return;
+  }
+  // Leaving format level 3 rewrites the label of every drive.
+  for (Obstacle& fault : find_drive_faults(view)) {
+    if (fault.code == "drive_failed" || fault.code == "drive_unresponsive") {
+      obstacles.push_back(std::move(fault));
+    }
+  }
+  for (const Slot slot : all_slots) {
+    if (!get_firmware(view, slot).error().empty()) {
+      add_pending_conversion(view, state, slot, obstacles);
     }
   }
 }

@@ -21,6 +21,9 @@ void check_host_paths(const ArrayView& view, Slot slot, Obstacles& obstacles);
 void check_mirror_protocol(const ArrayView& view, Slot slot, const wire::FirmwareImage& next_image,
                            Obstacles& obstacles);
 
+// In LOWER_FORMAT: finds the faults that would keep the level from falling.
+void check_lowering(const ArrayView& view, const State& state, Obstacles& obstacles);
+
 // Returns the sorted IDs of the hosts that have a live path to `slot`.
 std::vector<HostId> get_connected_hosts(const ArrayView& view, Slot slot);
 

@@ -166,16 +166,34 @@ bool leave_unknown_step(const ArrayView& view, State& state) {
 
 // The announcement of a lower level ends the higher level's protections, so it waits until the
 // change can complete.
-bool announce_format_level(const ArrayView& view, State& state) {
-  if (!changes_format_level(state.step()) || state.pending_format_level() != 0) {
+bool announce_format_level(const ArrayView& view, ExpiredTimeouts expired, State& state) {
+  if (!changes_format_level(state.step()) || state.pending_format_level() != 0 ||
+      expired.defers_announcement) {
     return false;
   }
   Obstacles obstacles;
   check_redundancy(view, obstacles);
+  check_lowering(view, state, obstacles);
   if (obstacles.empty()) {
     state.set_pending_format_level(get_required_format_level(view, state));
   }
   return obstacles.empty();
+}
+
+// Restores those protections while the change cannot complete. Readiness refers to the attempt, so
+// the next announcement needs a new one.
+bool withdraw_lower_level(const ArrayView& view, ExpiredTimeouts expired, State& state) {
+  if (state.step() != State::LOWER_FORMAT || state.pending_format_level() == 0) {
+    return false;
+  }
+  Obstacles obstacles;
+  check_lowering(view, state, obstacles);
+  if (obstacles.empty() && !expired.lowering) {
+    return false;
+  }
+  state.clear_pending_format_level();
+  state.set_attempt(state.attempt() + 1);
+  return true;
 }
 
 }  // namespace
@@ -192,7 +210,7 @@ std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts
     return transition;
   }
   if (end_trial(view, expired, state) || replace_lost_image(view, state) ||
-      leave_unknown_step(view, state)) {
+      leave_unknown_step(view, state) || withdraw_lower_level(view, expired, state)) {
     return transition;
   }
   if (state.paused()) {
@@ -208,7 +226,7 @@ std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts
       transition.format_level = state.pending_format_level();
     }
     enter_step(view, get_following_step(view, state), state);
-  } else if (!announce_format_level(view, state)) {
+  } else if (!announce_format_level(view, expired, state)) {
     return std::nullopt;
   }
   return transition;
@@ -222,6 +240,11 @@ bool is_join_stalled(const ArrayView& view) {
          view.state == RedundancyState::solo && view.enclosure_reachable &&
          are_both_images_known(view) && runs_image(view, slot, state.target()) &&
          count_owned_volumes(view, slot) == 0 && !get_slot_config(view, slot).drained();
+}
+
+bool is_lowering_due(const ArrayView& view) {
+  const State& state = view.config->upgrade();
+  return state.step() == State::LOWER_FORMAT && find_step_obstacles(view, state).empty();
 }
 
 void begin_operation(const ArrayView& view, State::Operation operation, Step pause_step,

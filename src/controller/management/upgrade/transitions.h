@@ -6,7 +6,7 @@
 // - RESTART ends only when the boot in restart_boot_id has ended, or by that boot's own decision.
 //   Otherwise volumes could return to a controller that is about to exit.
 // - The format level changes only while the array is redundant and both controllers are ready.
-// - A paused operation has no pending format level.
+// - A paused operation has no pending format level, and a fault withdraws a lower one.
 #pragma once
 
 #include <optional>
@@ -17,8 +17,11 @@
 namespace dyad::upgrade {
 
 struct ExpiredTimeouts {
-  bool trial = false;  // AgentOptions::trial_duration
-  bool join = false;   // AgentOptions::join_timeout
+  bool trial = false;     // AgentOptions::trial_duration
+  bool join = false;      // AgentOptions::join_timeout
+  bool lowering = false;  // The level has not fallen although is_lowering_due.
+  // The delay after a withdrawn announcement has not expired.
+  bool defers_announcement = false;
 };
 
 struct Transition {
@@ -31,6 +34,9 @@ std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts
 
 // Whether the time that passes now counts towards ExpiredTimeouts::join.
 bool is_join_stalled(const ArrayView& view);
+
+// Whether only the commit of the lower level remains.
+bool is_lowering_due(const ArrayView& view);
 
 // Starts a new attempt, after a change of the assignment. It is valid at any step.
 void begin_operation(const ArrayView& view, State::Operation operation, Step pause_step,
