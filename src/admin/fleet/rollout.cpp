@@ -22,6 +22,13 @@ bool is_active(const ArrayTask& task) {
   return task.get_state() == ArrayState::running || task.get_state() == ArrayState::soaking;
 }
 
+// An array continues its operation after it has timed out or stopped answering.
+bool may_be_changing(const ArrayTask& task) {
+  return task.get_state() == ArrayState::running ||
+         (task.get_record() && task.get_record()->milestone == Milestone::started &&
+          task.get_snapshot()->in_progress);
+}
+
 // Canaries come first. The failure domains then take turns, so each wave spreads over them.
 std::vector<size_t> compute_start_order(const Inventory& inventory) {
   std::map<std::string_view, size_t> domain_sizes;
@@ -78,10 +85,34 @@ size_t Rollout::count_wave_members(std::optional<ArrayState> state) const {
   });
 }
 
+std::vector<size_t> Rollout::list_startable_arrays() const {
+  size_t stuck_count = 0;
+  std::map<std::string_view, size_t> domain_counts;
+  for (const ArrayTask& task : tasks_) {
+    if (may_be_changing(task) && task.get_state() != ArrayState::running) {
+      ++stuck_count;
+      ++domain_counts[task.get_entry().failure_domain];
+    }
+  }
+  std::vector<size_t> indexes = start_order_;
+  std::erase_if(indexes, [&](size_t index) {
+    const ArrayTask& task = tasks_[index];
+    return task.get_state() != ArrayState::pending ||
+           !may_admit(task, stuck_count, domain_counts[task.get_entry().failure_domain]);
+  });
+  return indexes;
+}
+
+bool Rollout::may_admit(const ArrayTask& task, size_t total_count, size_t domain_count) const {
+  const bool has_capacity =
+      total_count < options_.concurrency &&
+      (task.get_entry().failure_domain.empty() || domain_count < options_.domain_concurrency);
+  // The rollback of an upgrade in progress disturbs no further array, so it does not wait.
+  return has_capacity || task.get_snapshot()->in_progress;
+}
+
 std::vector<PlannedWave> Rollout::plan_waves() const {
-  std::vector<size_t> pending_indexes = start_order_;
-  std::erase_if(pending_indexes,
-                [&](size_t index) { return tasks_[index].get_state() != ArrayState::pending; });
+  std::vector<size_t> pending_indexes = list_startable_arrays();
   uint32_t number = current_wave_;
   size_t member_count = count_wave_members();
   if (number == 1 && member_count < get_wave_size(number)) {
@@ -193,7 +224,7 @@ void Rollout::admit_arrays(Time now) {
   size_t running_count = 0;
   std::map<std::string_view, size_t> domain_counts;
   for (const ArrayTask& task : tasks_) {
-    if (task.get_state() == ArrayState::running) {
+    if (may_be_changing(task)) {
       ++running_count;
       ++domain_counts[task.get_entry().failure_domain];
     }
@@ -204,11 +235,7 @@ void Rollout::admit_arrays(Time now) {
       return;
     }
     const std::string& domain = task.get_entry().failure_domain;
-    const bool has_capacity =
-        running_count < options_.concurrency &&
-        (domain.empty() || domain_counts[domain] < options_.domain_concurrency);
-    // The rollback of an upgrade in progress disturbs no further array, so it does not wait.
-    if (has_capacity || task.get_snapshot()->in_progress) {
+    if (may_admit(task, running_count, domain_counts[domain])) {
       task.admit_to_wave(current_wave_, now);
       ++running_count;
       ++domain_counts[domain];
@@ -222,12 +249,19 @@ bool Rollout::has_work(Time now) const {
   }
   const bool may_start = now < options_.deadline.value_or(Time::max());
   const bool awaits_canary = find_unready_canary() != nullptr;
-  const bool has_pending_array = count_arrays(ArrayState::pending) > 0;
+  const std::vector<size_t> startable_indexes = list_startable_arrays();
+  const bool has_pending_array = !startable_indexes.empty();
+  const auto may_continue = [&](const ArrayTask& task) {
+    return may_start && (!awaits_canary || task.get_entry().is_canary);
+  };
+  if (std::ranges::any_of(startable_indexes,
+                          [&](size_t index) { return may_continue(tasks_[index]); })) {
+    return true;
+  }
   return std::ranges::any_of(tasks_, [&](const ArrayTask& task) {
     return is_active(task) || task.get_state() == ArrayState::checking ||
-           (may_start && (!awaits_canary || task.get_entry().is_canary) &&
-            (task.get_state() == ArrayState::pending || task.is_recovery_expected(now) ||
-             (has_pending_array && task.is_answer_expected(now))));
+           (may_continue(task) && (task.is_recovery_expected(now) ||
+                                   (has_pending_array && task.is_answer_expected(now))));
   });
 }
 

@@ -53,6 +53,11 @@ class Rollout {
  private:
   size_t get_wave_size(uint32_t wave) const;
   size_t count_wave_members(std::optional<ArrayState> state = {}) const;
+  // Returns the pending arrays in their order, except those for which the arrays that have timed
+  // out or stopped answering leave no capacity.
+  std::vector<size_t> list_startable_arrays() const;
+  // The counts are of the arrays that are changing, in all and in the failure domain of `task`.
+  bool may_admit(const ArrayTask& task, size_t total_count, size_t domain_count) const;
   Duration estimate_array_duration() const;
   Duration estimate_wave_duration(std::span<const size_t> array_indexes) const;
   void check_identity(size_t array_index);
