@@ -265,6 +265,7 @@ wire::ControllerReport Coordinator::make_report() const {
     added.set_is_unconfirmed(path.is_unconfirmed);
     added.set_has_recent_io(path.has_recent_io);
     added.set_is_silent(path.is_silent);
+    added.set_lacks_multipath(path.lacks_multipath);
   }
   report.set_host_path_count(report.host_paths_size());
   report.set_reachable_path_count(

@@ -136,7 +136,6 @@ void PortalTakeover::exchange_mailbox_connections(const ArrayView& view) {
   if (view.mirror_connected || !partner.online) {
     mailbox_part_.Clear();
     unsent_connections_.clear();
-    adoptions_.has_own_connection = false;
     return;
   }
   const TimePoint now = loop_.get_time();
@@ -145,10 +144,6 @@ void PortalTakeover::exchange_mailbox_connections(const ArrayView& view) {
   if (now >= next_part_time_) {
     if (unsent_connections_.empty()) {
       unsent_connections_ = list_portal_connections();
-      adoptions_.has_own_connection =
-          std::ranges::any_of(unsent_connections_, [&](const PortalConnection& connection) {
-            return !served_addresses_.contains(connection.portal.host);
-          });
     }
     mailbox_part_ = take_mailbox_part(unsent_connections_);
     next_part_time_ = now + mailbox_part_interval;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/frontend/common/front_end.h"
+
 namespace dyad {
 namespace {
 
@@ -48,6 +50,22 @@ bool is_ready(const ArrayView& view, Slot slot) {
              : state == wire::PortalReport::READY;
 }
 
+// Whether a host that answers would have no path without the adopted addresses.
+bool is_adoption_needed_by_host(const ArrayView& view) {
+  const auto& paths = view.controllers[to_index(view.local_slot)].report.host_paths();
+  std::set<std::pair<HostId, bool>> hosts_with_own_path;
+  for (const wire::HostPath& path : paths) {
+    if (path.port_index() < first_adopted_port_index && !path.is_silent()) {
+      hosts_with_own_path.emplace(path.host_id(), path.is_iscsi());
+    }
+  }
+  return std::ranges::any_of(paths, [&](const wire::HostPath& path) {
+    return path.port_index() >= first_adopted_port_index && !path.is_silent() &&
+           (path.lacks_multipath() ||
+            !hosts_with_own_path.contains({path.host_id(), path.is_iscsi()}));
+  });
+}
+
 bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
                   const std::string& partner_address, const AdoptionState& state) {
   // An isolated controller cannot read that it is fenced, but it hears the winner's announcements.
@@ -68,10 +86,8 @@ bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
       portals.state() == wire::PortalReport::OFF || portals.state() == wire::PortalReport::FAILED;
   // Without a mirror session the partner serves no I/O, but a multipath host needs paths to it for
   // the next takeover. Hosts that use only adopted addresses would lose all their paths.
-  const bool is_reached_by_host =
-      view.controllers[to_index(view.local_slot)].report.reachable_path_count() > 0;
-  const bool needs_standby_paths = (state.has_own_connection || !is_reached_by_host) &&
-                                   portals.state() == wire::PortalReport::READY;
+  const bool needs_standby_paths =
+      portals.state() == wire::PortalReport::READY && !is_adoption_needed_by_host(view);
   const bool has_returned = partner.online && partner.report.serving() &&
                             (view.mirror_connected || cannot_withhold || needs_standby_paths);
   return is_requested || !has_returned;
@@ -97,6 +113,11 @@ TimePoint compute_move_time(const ArrayView& view, const AdoptionState& state,
   if (!are_both_running || !is_ready(view, get_partner(view.local_slot)) ||
       (entry.is_adopted && !is_leased)) {
     return change_time;
+  }
+  // A host that has lost its only path has not shown yet that it needs the address.
+  if (entry.is_adopted && !view.mirror_connected &&
+      !view.controllers[to_index(view.local_slot)].report.pathless_host_ids().empty()) {
+    return change_time + host_reconnect_timeout;
   }
   if (entry.is_adopted) {
     return std::min(std::max(change_time, state.last_connection_time) + address_return_delay,

@@ -33,9 +33,6 @@ struct AdoptionState {
   std::map<std::string, Entry> entries_by_address;
   // The latest connection at an adopted address.
   TimePoint last_connection_time = TimePoint::min();
-  // Whether a host is connected at one of this controller's own addresses. It is maintained only
-  // while an online partner has no mirror session.
-  bool has_own_connection = false;
   // When the partner last held one of this controller's addresses.
   TimePoint last_withheld_time = TimePoint::min();
   // Since when this controller has reached neither the enclosure nor its partner.

@@ -31,11 +31,12 @@ constexpr uint32_t first_adopted_port_index = 100;
 struct HostPath {
   HostId host_id = 0;
   uint32_t port_index = 0;
-  // These four are as in wire::HostPath.
+  // These five are as in wire::HostPath.
   bool is_iscsi = false;
   bool is_unconfirmed = false;
   bool has_recent_io = false;
   bool is_silent = false;
+  bool lacks_multipath = false;
 };
 
 // A host protocol's target. Its functions and their callbacks run on the control reactor. It is

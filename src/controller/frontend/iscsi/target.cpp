@@ -67,7 +67,8 @@ class Target final : public FrontEnd, private Router {
              .is_iscsi = true,
              .is_unconfirmed = session->is_silent || now < session->confirmation_time.load(),
              .has_recent_io = now < session->last_io_time.load() + recent_io_duration,
-             .is_silent = session->is_silent});
+             .is_silent = session->is_silent,
+             .lacks_multipath = !session->uses_alua});
       }
     }
     return paths;

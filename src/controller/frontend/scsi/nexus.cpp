@@ -295,7 +295,7 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
     case CommandType::read_capacity:
       return report_capacity(context, data);
     case CommandType::report_port_groups:
-      uses_alua_ = true;
+      state_.uses_alua = true;
       return execute_report_port_groups(context, data);
     case CommandType::report_opcodes:
       return execute_report_opcodes(context, data);
@@ -320,12 +320,13 @@ void Nexus::complete_or_submit(Task& task, const std::optional<Outcome>& outcome
 
 bool Nexus::has_other_path() const {
   const RedirectedHosts& redirected = units_.get_view().get_catalog().redirected_hosts;
-  return uses_alua_ && redirected.unavailable_host_ids.contains(state_.initiator.host_id);
+  return state_.uses_alua && redirected.unavailable_host_ids.contains(state_.initiator.host_id);
 }
 
 bool Nexus::may_block_failover() const {
   const Catalog& catalog = units_.get_view().get_catalog();
-  return catalog.is_isolated && !catalog.is_last_controller && uses_alua_ && !has_other_path();
+  return catalog.is_isolated && !catalog.is_last_controller && state_.uses_alua &&
+         !has_other_path();
 }
 
 void Nexus::submit_task(Task& task) {
@@ -411,7 +412,7 @@ void Nexus::refuse_task(Task& task, const Outcome& refusal) {
 // are forwarded or held instead.
 Outcome Nexus::check_access_state(const CatalogVolume& volume) const {
   const AccessState state = units_.get_access_state(volume);
-  if (!uses_alua_ || is_active(state)) {
+  if (!state_.uses_alua || is_active(state)) {
     return outcomes::good;
   }
   return state == AccessState::standby ? outcomes::port_in_standby : outcomes::port_unavailable;

@@ -32,6 +32,8 @@ struct NexusState {
   // From this time on, the host's multipath layer is taken to accept the path.
   std::atomic<TimePoint> confirmation_time{TimePoint::max()};
   std::atomic<TimePoint> last_io_time{TimePoint::min()};
+  // The host has sent REPORT TARGET PORT GROUPS, so it may have a multipath layer.
+  std::atomic<bool> uses_alua = false;
 };
 
 class Nexus final : private ProofTracker::Handler {
@@ -116,8 +118,7 @@ class Nexus final : private ProofTracker::Handler {
   LogicalUnits units_;
   ProofTracker proof_tracker_;
   CatalogConfirmer confirmer_;
-  uint32_t non_idempotent_request_count_ = 0;  // In the volume layer.
-  bool uses_alua_ = false;
+  uint32_t non_idempotent_request_count_ = 0;
   ResubmissionQueue delayed_tasks_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "controller/frontend/common/front_end.h"
+
 namespace dyad {
 namespace {
 
@@ -15,7 +17,7 @@ class TakeoverPolicyTest : public testing::Test {
     config_->add_slots();
     config_->add_slots();
     local_report_.set_serving(true);
-    local_report_.set_reachable_path_count(1);
+    adopted_path_.set_port_index(first_adopted_port_index);
     local_report_.mutable_portals()->set_state(wire::PortalReport::READY);
     partner_.report.set_serving(true);
     partner_portals_.set_state(wire::PortalReport::READY);
@@ -50,6 +52,7 @@ class TakeoverPolicyTest : public testing::Test {
   ControllerView& partner_ = view_.controllers[0];
   wire::PortalReport& partner_portals_ = *partner_.report.mutable_portals();
   wire::ControllerReport& local_report_ = view_.controllers[1].report;
+  wire::HostPath& adopted_path_ = *local_report_.add_host_paths();
   wire::PortalReply network_;
   AdoptionState state_;
   TimePoint now_;
@@ -101,7 +104,7 @@ TEST_F(TakeoverPolicyTest, KeepsAnAddressUntilThePartnerCanServeIt) {
 
 TEST_F(TakeoverPolicyTest, ReturnsAnAddressWithoutAMirrorSessionIfHostsHaveOtherPaths) {
   adopt_address();
-  state_.has_own_connection = true;
+  local_report_.add_host_paths();
   EXPECT_TRUE(should_adopt_after(60s));
   partner_.online = true;
   partner_portals_.add_unreachable_addresses(partner_address);
@@ -113,10 +116,30 @@ TEST_F(TakeoverPolicyTest, ReturnsAnAddressWithoutAMirrorSessionIfHostsHaveOther
 
 TEST_F(TakeoverPolicyTest, ReturnsAnAddressWithoutAMirrorSessionIfNoHostReachesTheHolder) {
   adopt_address();
-  local_report_.set_reachable_path_count(0);
+  adopted_path_.set_is_silent(true);
   EXPECT_TRUE(should_adopt_after(60s));
   partner_.online = true;
   EXPECT_TRUE(should_adopt_after(address_return_delay - 1ms));
+  EXPECT_FALSE(should_adopt_after(1ms));
+}
+
+TEST_F(TakeoverPolicyTest, KeepsAnAddressWithoutAMirrorSessionForASinglePathHost) {
+  adopt_address();
+  partner_.online = true;
+  wire::HostPath& own_path = *local_report_.add_host_paths();
+  own_path.set_host_id(adopted_path_.host_id() + 1);
+  EXPECT_TRUE(should_adopt_after(60s));
+  own_path.set_host_id(adopted_path_.host_id());
+  adopted_path_.set_lacks_multipath(true);
+  EXPECT_TRUE(should_adopt_after(60s));
+}
+
+TEST_F(TakeoverPolicyTest, WaitsWithoutAMirrorSessionForAHostThatHasNoPath) {
+  adopt_address();
+  partner_.online = true;
+  local_report_.clear_host_paths();
+  local_report_.add_pathless_host_ids(1);
+  EXPECT_TRUE(should_adopt_after(host_reconnect_timeout - 1ms));
   EXPECT_FALSE(should_adopt_after(1ms));
 }
 
