@@ -21,7 +21,8 @@ acknowledgement tells the two apart, and that is `journaled`.
 
 **Later fixes.** The mailbox has 4 KiB, which some hundred volumes with dirty data exceed. It now marks truncated evidence, and the wait continues
 until the mirror session carries all of it. A copy from just before an eviction can have the stored sequence too. Its log ends before
-`journal_start_lsn`, so it is no longer eligible.
+`journal_start_lsn`, so it is no longer eligible. That test applies only until the next takeover: 1 of 3,000 seeds showed that a replay can free
+the last records of an intact cache.
 
 **Limit.** With the mirror link down, only the volumes in the mailbox are compared.
 

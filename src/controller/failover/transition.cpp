@@ -45,14 +45,18 @@ void require_replay(VolumeState& volume) {
 
 // Returns whether the cache lacks records that the journal lacks too, as a copy from just before an
 // eviction does. A recovery with data loss skips LSNs: it lists one cache twice, and its gap can
-// outlast the next cutover.
+// outlast the next cutover. After any later takeover, a replay may have freed the cache's last
+// records, because records that are only in the journal superseded them.
 bool ends_before_journal(const VolumeState& volume, const VolumeProgress& progress) {
   constexpr Lsn max_log_record_count = UINT32_MAX;
   const RecoveryRecord& record = volume.record;
   const Lsn missing_record_count = subtract_saturating(
       record.journal_start_lsn - 1, std::max(progress.last_lsn, volume.get_checkpoint_lsn()));
-  return record.mode == VolumeMode::solo && record.cache_ids[0] != record.cache_ids[1] &&
-         missing_record_count > 0 && missing_record_count <= max_log_record_count;
+  const bool is_evicting_epoch =
+      volume.is_established() && record.epoch_starts.back().first_lsn < record.journal_start_lsn;
+  return record.mode == VolumeMode::solo && is_evicting_epoch &&
+         record.cache_ids[0] != record.cache_ids[1] && missing_record_count > 0 &&
+         missing_record_count <= max_log_record_count;
 }
 
 // Early builds of release 1.3.0 recovered a `journaled` volume with LSNs below journal_start_lsn,

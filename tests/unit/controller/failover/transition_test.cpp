@@ -93,6 +93,10 @@ TEST_F(FailoverPlan, AListedCacheIsNotEligibleIfItsLogEndsBeforeTheJournal) {
   EXPECT_EQ(describe_plan(), "");
   --record.journal_start_lsn;
   EXPECT_EQ(describe_plan(), "fenced=1");
+
+  ++record.journal_start_lsn;
+  ++state_.volumes[2].reservation.epoch;  // Its replay may have freed the last record.
+  EXPECT_EQ(describe_plan(), "fenced=1");
 }
 
 TEST_F(FailoverPlan, WithoutBatteriesACutoverAndAnEvictionContinueTheJournal) {
