@@ -13,6 +13,9 @@ used the copy, and three more read a stale counter, 10 to 16 ms after the swap.
 | A refusal has only a position, which a copy passes if it lacks just the last checkpoint. The seeds found this after the first fix | That refusal requires the next generation |
 | A partner that booted on the copy exited without posting, and a blank cache then served it | It posts first, unless the other controller already holds a volume. A boot waits up to 1 s for a booting partner to open its cache |
 
+Two existing tests failed with the first version. Isolation ended during the 500 ms, and a boot that read another boot's refusal waited before it had
+checked its own cache file.
+
 **Tests.** `OldEnclosureCopy`. The seeds now pause a controller in half of their swaps, and use copies that lack only a commit.
 
 **Cost.** After a restart of the enclosure, a controller without a running partner waits 500 ms longer. While one controller's boot refuses the

@@ -164,7 +164,8 @@ void Coordinator::check_isolation() {
       !is_reachable && (is_isolated_ || !is_last_controller() ||
                         detector_.get_enclosure_silence() >= last_controller_isolation_delay);
   const bool is_isolated =
-      (!has_session && (is_cut_off || (is_isolated_ && store_.is_stale()))) ||
+      (!has_session &&
+       (is_cut_off || (is_isolated_ && (store_.is_stale() || refusals_.is_awaiting_partner())))) ||
       is_shutting_down(*store_.get_state().config, options_.shard_options.access.boot_id);
   if (std::exchange(is_isolated_, is_isolated) != is_isolated) {
     log_warning("isolation {}", is_isolated ? "began: refusing I/O" : "ended");
@@ -329,16 +330,22 @@ void Coordinator::check_partner_refusal(const HeartbeatReply& reply) {
     log_error("refusing the enclosure, as the partner does: {}", get_message(partner_refusal_));
     if (has_accepted_enclosure_) {
       options_.on_exit(absl::AbortedError("the partner refuses the enclosure"));
+      return;
     }
-    return;
+    // Only a boot's refusal has a full report. This boot then checks its own cache file too, and
+    // waits in verify_cache_position.
+    if (!heartbeats_.get_partner_report().has_firmware()) {
+      return;
+    }
+  } else {
+    refusals_.note_unrefused_reply(reply);
+    if (!may_partner_refuse_enclosure()) {
+      refusals_.confirm_enclosure();
+    }
   }
   has_accepted_enclosure_ = true;
   if (resume_boot_) {
     reactor_.post(std::exchange(resume_boot_, nullptr));
-  }
-  refusals_.note_unrefused_reply(reply);
-  if (!may_partner_refuse_enclosure()) {
-    refusals_.confirm_enclosure();
   }
 }
 
@@ -363,6 +370,9 @@ Task<Status> Coordinator::verify_cache_position(StorePosition position) {
       get_heartbeat_client().exchange_heartbeat(make_heartbeat(), on_reply);
     });
     reply.IgnoreError();
+  }
+  if (status.ok() && !partner_refusal_.ok()) {
+    co_await std::suspend_always();  // It exits once that refusal ends.
   }
   co_return status;
 }

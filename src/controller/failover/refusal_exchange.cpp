@@ -56,6 +56,10 @@ void RefusalExchange::note_unrefused_reply(const HeartbeatReply& reply) {
   }
 }
 
+bool RefusalExchange::is_awaiting_partner() const {
+  return enclosure_boot_id_ && !access_.witness->is_process_usable(*enclosure_boot_id_);
+}
+
 void RefusalExchange::add_boot_refusal(wire::ControllerReport& report) const {
   if (required_position_) {
     enclosure::encode_position(*required_position_, *report.mutable_required_store_position());

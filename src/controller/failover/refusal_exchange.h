@@ -24,6 +24,7 @@ class RefusalExchange {
   // Takes a reply in which the partner does not refuse the enclosure. A restarted enclosure is used
   // once the partner has posted to it, or has had the time to.
   void note_unrefused_reply(const HeartbeatReply& reply);
+  bool is_awaiting_partner() const;
 
   // Makes add_boot_refusal post `position`, which the cache file has and the enclosure lacks.
   void require_position(const StorePosition& position) { required_position_ = position; }
