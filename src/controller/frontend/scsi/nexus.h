@@ -118,7 +118,7 @@ class Nexus final : private ProofTracker::Handler {
   LogicalUnits units_;
   ProofTracker proof_tracker_;
   CatalogConfirmer confirmer_;
-  uint32_t non_idempotent_request_count_ = 0;
+  uint32_t non_idempotent_request_count_ = 0;  // In the volume layer.
   ResubmissionQueue delayed_tasks_;
 };
 
