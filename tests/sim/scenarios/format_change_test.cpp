@@ -259,7 +259,7 @@ TEST(FormatChange, RollbackWithAFullFirmwareDirectoryKeepsTheJournal) {
 
 TEST(FormatChange, RollbackWithFailingLabelWritesRestoresTheJournal) {
   expect_stalled_rollback_keeps_the_journal([](FormatScenario& scenario, bool is_active) {
-    scenario.array.get_enclosure().get_storage_faults().fails_label_writes = is_active;
+    scenario.array.get_enclosure().get_storage_faults().fails_last_label = is_active;
   });
 }
 
