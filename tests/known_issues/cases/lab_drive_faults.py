@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 import tomllib
 from pathlib import Path
@@ -14,6 +15,10 @@ from blocking_nvme_host import MediaError, NvmeHost
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 LAB_DIRECTORY = Path(os.environ["DYAD_ARRAY"])
 DRIVE_COUNT, SECTOR_BYTES, BLOCK_BYTES, STRIPE_UNIT_BYTES = 24, 512, 4096, 256 * 1024
+
+
+def log_progress(message):
+    print(message, file=sys.stderr)
 
 
 def run_dyad(*arguments, check=True):
