@@ -25,7 +25,8 @@ A page that several records cover gets an intent entry instead.
 ## Cost
 
 With batteries, one FUA write of up to 3 KiB for each 254 records, and one more round trip before each batch. Journaled records cost nothing.
-A page that a power loss tore matches neither checksum, and stays lost.
+A page that a power loss tore matches neither checksum, and stays lost. That is the right answer: its last acknowledged write was only in the lost
+caches, its previous contents are partly overwritten, and no stored checksum tells the mixture from corruption.
 
 `dyad lab benchmark --scale 0.5 --cycles 1 --events crash,drain --seed 1` ran alternately on a 32-core VM, and shows no cost. The later build also
 has the [change of write-through](unverified-sectors.md). Peak throughput is not measured.

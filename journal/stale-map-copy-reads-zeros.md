@@ -14,6 +14,8 @@ copies with the cached node.
 
 Failing every read below such a node was rejected: one failed drive would make whole volumes unreadable. So a copy that has missed a discard
 can still serve that data, until it is deallocated or the scrub has repaired the copy.
+The readable copy is a valid earlier state, so only a third copy could show that. The node area has no room for one: the map fills 56 of its 64 rows.
+That was not built. `KnownIssue.StaleNodeBesideAnUnreadableCopyRevivesDiscardedData` shows it.
 
 ## Test
 

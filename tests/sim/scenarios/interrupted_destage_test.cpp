@@ -1,5 +1,7 @@
 // What an interrupted write of the home extents leaves, if no record repeats it.
-#include "common/format/record.h"
+#include <gtest/gtest-spi.h>
+
+#include "common/format/checksum_table.h"
 #include "sim/scenarios/home_scenario.h"
 
 namespace dyad::sim {
@@ -149,6 +151,34 @@ TEST(LargeSoloWrite, GetsARecordWhileDestageIsNotUrgent) {
 
   ASSERT_OK(array.run_io({OperationType::write, 1, 0, 64 * kib}));
   EXPECT_OK(array.wait_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }));
+}
+
+// If the owner ends at that point, nothing can detect a corruption of the block.
+TEST(KnownIssue, WriteThroughExcludesItsBlocksFromTheirChecksums) {
+  ArrayOptions options = make_home_options(3, {.size_bytes = mib});
+  options.transfer_limit_bytes = 128 * kib;
+  options.cache_bytes = 64 * kib;
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.write_home(tested_block));
+  scenario.b.kill();
+  ASSERT_OK(array.wait_for_message("evicted="));
+  const DriveRange page_range = scenario.faults.locate_page(tested_block);
+  const DriveRange table_range = scenario.faults.locate_table_sector(tested_block);
+  std::vector<std::byte> table;
+  array.get_enclosure().set_write_fault_selector([&](const DriveRange& range) {
+    if (table.empty() && do_ranges_overlap(range, page_range)) {
+      table = scenario.faults.read_range(table_range);
+    }
+    return WriteFault();
+  });
+  ASSERT_OK(array.run_io({OperationType::write, 1, 0, 128 * kib}));
+  ASSERT_OK(scenario.wait_until_destaged());
+
+  Bytes stored = table;
+  const PageEntry entry = take_struct<TableSector>(stored).value().entries.at(
+      page_range.offset_bytes % stripe_unit_bytes / page_bytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry.unverified_sectors, 0), "unverified_sectors");
 }
 
 }  // namespace

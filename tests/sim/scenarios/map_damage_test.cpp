@@ -1,4 +1,6 @@
 // Stale and destroyed copies of the allocation map's nodes cause no wrong data.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/home_scenario.h"
 
 namespace dyad::sim {
@@ -74,6 +76,31 @@ TEST(UnsyncedMapNode, IsWrittenAgainBeforeTheCheckpoint) {
   }
   ASSERT_OK(scenario.change_owner());
   EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+}
+
+TEST(KnownIssue, StaleNodeBesideAnUnreadableCopyRevivesDiscardedData) {
+  HomeScenario scenario;
+  SimulatedArray& array = scenario.array;
+  HomeFaults& faults = scenario.faults;
+  ASSERT_OK(scenario.write_home(tested_block));
+  const DriveRange stale_range = faults.locate_node(tested_block, 0, 0);
+  const std::vector<std::byte> stale_node = faults.read_range(stale_range);
+  StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
+  storage_faults.extra_deallocation_delay = 1h;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
+  ASSERT_OK(scenario.wait_until_destaged());
+
+  scenario.a.kill();
+  scenario.b.kill();
+  array.get_enclosure().kill();
+  faults.overwrite_range(stale_range, stale_node);
+  array.heal();
+  storage_faults.failed_drive_index = faults.locate_node(tested_block, 0, 1).drive_index;
+  faults.allow_loss(tested_block);
+  ASSERT_OK(array.poll_until([&] { return array.is_redundant(); }, 10s));
+  const history::WriteId contents = array.read_block(tested_block).value();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(contents == history::zero_contents || contents == lost_contents), "contents");
 }
 
 TEST(FailedMapRootDrive, LeavesDiscardedBlocksReadable) {
