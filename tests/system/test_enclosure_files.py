@@ -132,7 +132,11 @@ def test_accepted_old_store_revives_no_volume_whose_extents_were_reused(lab):
 def test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes(lab, losses):
     lab.create(**ARRAY_OPTIONS)
     lab.run_job("write", "rw=write bs=128k", HOST_FLAG)
-    lab.wait_for_status(lambda status: status["dirty_bytes"] == 0, "a clean cache")
+    # A report that lacks one of the 16 writes can be from before them.
+    lab.wait_for_status(
+        lambda status: status["dirty_bytes"] == 0 and status["controllers"][0]["write_count"] >= 16,
+        "a clean cache",
+    )
     lab.stop()
     for drive_indexes in losses:
         for drive_index in drive_indexes:

@@ -208,9 +208,12 @@ TEST(FormatChange, PauseAfterAnyTransactionOfARollbackRestoresTheJournal) {
     Administrator& administrator = scenario.administrator;
     ASSERT_OK(scenario.complete_command(administrator.start_activation()));
     scenario.workload.start_burst(50);
+    // The other controller may not know of the rollback yet, and would then refuse the pause.
+    administrator.select_controller(to_slot(commit_count % 2));
     administrator.start_rollback();
     scenario.run_commits(commit_count);
     ASSERT_OK(administrator.wait_for_result(administrator.pause_upgrade()));
+    administrator.select_controller(std::nullopt);
     if (scenario.get_format_level() == 2) {
       break;
     }
