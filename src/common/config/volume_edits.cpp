@@ -290,6 +290,9 @@ Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
     }
   }
   *config.mutable_volumes() = std::move(volumes);
+  if (!has_feature(format_level, Feature::journal_pool)) {
+    config.clear_journal_pool();
+  }
   return {};
 }
 

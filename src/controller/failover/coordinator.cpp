@@ -209,7 +209,9 @@ Task<Observations> Coordinator::collect_observations() {
   Observations observations = observe();
   observations.volume_ids_to_fence = list_volumes_to_fence();
   record_format_level_ =
-      store_.get_state().config->has_journal_pool() ? get_feature_level(Feature::journal_pool) : 0;
+      store_.get_state().config->has_journal_pool() && is_pool_in_use(store_.get_state())
+          ? get_feature_level(Feature::journal_pool)
+          : 0;
   for (const VolumeProgress& progress : report.volumes) {
     record_format_level_ = std::max(record_format_level_, progress.record_format_level);
     observations.progress[progress.volume_id] = progress;

@@ -10,13 +10,6 @@ bool is_pool_enabled(const ArrayState& state) {
   return has_feature(get_journal_format_level(state), Feature::journal_pool);
 }
 
-// A takeover may be journaling to the pool before its recovery record says so.
-bool is_pool_in_use(const ArrayState& state) {
-  return std::ranges::any_of(state.volumes, [](const auto& entry) {
-    return entry.second.record.uses_journal_pool || !entry.second.is_established();
-  });
-}
-
 Reservation& change_half_holder(const ArrayState& state, Slot slot, BootId boot_id,
                                 Transition& transition) {
   Reservation& half = transition.transaction.updates[get_pool_half_id(slot)] =
@@ -43,10 +36,16 @@ void store_pool(const ArrayState& state, const wire::ArrayConfig& config, Transi
 
 }  // namespace
 
+// A takeover may be journaling to the pool before its recovery record says so.
+bool is_pool_in_use(const ArrayState& state) {
+  return std::ranges::any_of(state.volumes, [](const auto& entry) {
+    return entry.second.record.uses_journal_pool || !entry.second.is_established();
+  });
+}
+
 Transition plan_pool_change(const ArrayState& state) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
-  const bool has_pool = state.config->has_journal_pool();
-  if (!has_pool && is_pool_enabled(state)) {
+  if (!state.config->has_journal_pool() && is_pool_enabled(state)) {
     // Without free space, volumes keep using their rings.
     if (const auto pool = allocate_journal_pool(*state.config, state.drive_bytes)) {
       wire::ArrayConfig config = *state.config;
@@ -54,13 +53,16 @@ Transition plan_pool_change(const ArrayState& state) {
       store_pool(state, config, transition);
       transition.volume_counts[Transition::pool_created] = 1;
     }
-  } else if (has_pool && !is_pool_enabled(state) && !is_pool_in_use(state)) {
-    wire::ArrayConfig config = *state.config;
-    config.clear_journal_pool();
+  }
+  return transition;
+}
+
+void add_pool_release(const ArrayState& state, const wire::ArrayConfig& config,
+                      Transition& transition) {
+  if (state.config->has_journal_pool() && !config.has_journal_pool()) {
     store_pool(state, config, transition);
     transition.volume_counts[Transition::pool_removed] = 1;
   }
-  return transition;
 }
 
 Transition plan_pool_claim(const ArrayState& state, const Observations& observations) {

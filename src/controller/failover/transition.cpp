@@ -317,6 +317,7 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
                               const wire::ArrayConfig& config, Lsn initial_lsn) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
   add_config(transition, state, config);
+  add_pool_release(state, config, transition);
 
   std::set<VolumeId> configured_ids;
   for (const wire::VolumeConfig& volume_config : config.volumes()) {

@@ -266,6 +266,20 @@ TEST(FormatChange, RollbackWithFailingLabelWritesRestoresTheJournal) {
   });
 }
 
+// A new pool needs every drive, so the journal could not return beside a dead one.
+TEST(FormatChange, RollbackKeepsThePoolUntilTheLevelFalls) {
+  FormatScenario scenario;
+  ASSERT_OK(scenario.complete_command(scenario.administrator.start_activation()));
+  ASSERT_OK(scenario.wait_for_power_loss_protection());
+  scenario.administrator.start_rollback();
+  while (scenario.get_format_level() == 3 && !HasFailure()) {
+    EXPECT_TRUE(scenario.array.get_stored_config().has_journal_pool());
+    scenario.run_commits(1);
+  }
+  EXPECT_FALSE(scenario.array.get_stored_config().has_journal_pool());
+  EXPECT_OK(scenario.verify_and_heal());
+}
+
 TEST(FormatChange, RollbackResumedWithAFeatureInUseSurvivesAPowerLoss) {
   FormatScenario scenario;
   Administrator& administrator = scenario.administrator;
