@@ -77,6 +77,37 @@ TEST_F(InterruptedHomeWriteTest, RecoveryKeepsABlockThatSectorWritesCovered) {
   EXPECT_EQ(run_sector_io(OperationType::read, sectors_per_page - 1).value(), write_id);
 }
 
+TEST(InterruptedFirstMapUpdate, LosesNoSectorIfItsRetryIsInterruptedToo) {
+  IdleScenario scenario(make_home_options(3));
+  SimulatedArray& array = scenario.array;
+  HomeFaults faults(array);
+  const auto run_sector_io = [&](OperationType type, uint32_t sector) {
+    return array.run_io(
+        {type, 1, tested_block.block_index * page_bytes + sector * sector_bytes, sector_bytes});
+  };
+  const auto wait_for_change = [&](const DriveRange& range) {
+    const std::vector<std::byte> old_data = faults.read_range(range);
+    return array.wait_until([&] { return faults.read_range(range) != old_data; }, 5s);
+  };
+  ASSERT_OK(array.read_block(tested_block));  // It caches the unwritten root.
+
+  // The update stores one copy of the root's child, and no root.
+  constexpr uint32_t child_level = map_level_count - 2;
+  array.get_enclosure().get_storage_faults().failed_drive_index =
+      faults.locate_node(tested_block, child_level, 1).drive_index;
+  ASSERT_OK(run_sector_io(OperationType::write, 0));
+  ASSERT_OK(wait_for_change(faults.locate_node(tested_block, child_level, 0)));
+  ASSERT_OK(run_sector_io(OperationType::write, 1));
+  ASSERT_OK(array.run_for(10ms));
+  array.heal();
+  ASSERT_OK(wait_for_change(faults.locate_page(tested_block)));
+  scenario.a.kill();
+  ASSERT_OK(array.run_for(3s));
+
+  faults.allow_loss(tested_block);
+  EXPECT_EQ(run_sector_io(OperationType::read, 2).value(), history::WriteId{});
+}
+
 TEST(InterruptedShortLastBlock, HasZerosAfterItsOldEndOnceTheVolumeGrows) {
   constexpr uint64_t last_offset = tested_block.block_index * page_bytes;
   ArrayOptions options = make_home_options(3, {.size_bytes = last_offset + sector_bytes});
