@@ -183,6 +183,12 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
     AWAIT_OR_RETURN(io_.wait_for_loads(nodes[level]));
     update.plan_children(level);
   }
+  // An unwritten root stands for its stored children, which an unfinished update may have changed.
+  const absl::Cleanup drop_unwritten_root = [this, &root = *nodes.back().front()] {
+    if (is_unwritten_root(root)) {
+      context_.cache.drop_sector(root);
+    }
+  };
   for (uint32_t level = 0; level < map_level_count; ++level) {
     std::vector<SectorPin> changed_nodes;
     for (size_t index = 0; index < nodes[level].size(); ++index) {
