@@ -28,6 +28,7 @@ removed, because a level 2 record cannot say `journaled`. It is longer if the en
 
 Withdrawing the announcement whenever the conversion is blocked would also restore the checksums. But readiness is tied to
 `UpgradeState.attempt`, so each new announcement would need a new attempt, which changes the revision that fleet commands rely on.
+That was a mistake: see [stalled-rollback-ends-journal.md](stalled-rollback-ends-journal.md).
 
 ## Tests
 
