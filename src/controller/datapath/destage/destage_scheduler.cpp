@@ -5,6 +5,8 @@
 namespace dyad {
 namespace {
 
+// It is below a full step, and lets the short steps of a small cache overlap.
+constexpr uint64_t min_window_record_count = 8;
 constexpr uint64_t max_window_record_count = 128;
 constexpr Duration rate_period = 100ms;
 constexpr Duration idle_delay = 1s;
@@ -91,7 +93,7 @@ bool DestageScheduler::may_destage_urgent_records(TimePoint now) const {
 uint64_t DestageScheduler::get_window_record_count() const {
   const uint64_t recent_count = window_.written_record_count - period_start_counts_[0];
   return is_journal_space_urgent() && journal_pressure_ < JournalPressure::over_three_quarters_full
-             ? std::clamp<uint64_t>(recent_count, 1, max_window_record_count)
+             ? std::clamp<uint64_t>(recent_count, min_window_record_count, max_window_record_count)
              : max_window_record_count;
 }
 
