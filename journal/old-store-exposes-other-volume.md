@@ -3,7 +3,7 @@
 Found by an independent model that tested the runbooks.
 
 **Symptom.** At format level 2, a volume is deleted, another gets its extents, and `--accept-data-loss` accepts a store from before that.
-The revived volume returned the other one's data.
+The revived volume returned the other one's data. Another model showed the same at level 3, with a resize into those extents.
 
 **Cause.** Only the lost store recorded the deletion, and level 2 has no checksum that ties a block to its volume.
 

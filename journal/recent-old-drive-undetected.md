@@ -37,6 +37,16 @@ Random 4 KiB writes per second without batteries, in three alternating runs of 3
 
 So on that disk such a write takes about 4.7 ms instead of 2.4 ms. In memory the noise exceeds the difference.
 
+Solo writes are journaled too, so a crash costs more. These are the median and the worst longest wait of `dyad lab benchmark --scale 0.07 --cycles 2
+--events crash --event-duration 3s --data-dir DISK`, on that VM with a load average of 70 to 90:
+
+| Run | Before | After |
+|---|---|---|
+| 1 | 660; 711 ms | 1,569; 2,077 ms, which is above the limit |
+| 2 | 269; 467 ms | 635; 673 ms |
+
+It was not measured on an idle machine.
+
 ## Limits
 
 A copy of a drive in use that reads its data before a write and its label page after it has the new count. No count can show that.
