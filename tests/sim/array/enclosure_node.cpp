@@ -26,11 +26,13 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     if (!may_be_cached || !random_.draw_percent(node_.options_.cached_read_percent)) {
       return false;
     }
+    trace_operation(operation);
     apply_operation(operation);
     return true;
   }
 
   void submit(DriveOperation& operation) override {
+    trace_operation(operation);
     run_later(draw_operation_delay(operation.opcode), [this, &operation] {
       if (operation.opcode == Opcode::write_fua) {
         start_fua_write(operation);
@@ -61,6 +63,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
 
   void sync(uint32_t drive_index, Reactor& reactor, Callback<void()> on_done) override {
     ++node_.storage_step_count_;
+    node_.simulation_.trace_detail("sync drive={}", drive_index);
     run_operation(
         reactor, draw_delay() + node_.faults_.extra_sync_delay,
         [callback = std::move(on_done)](const Status& /*status*/) mutable { callback(); },
@@ -105,6 +108,14 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   }
 
  private:
+  void trace_operation(const DriveOperation& operation) {
+    const DriveRange& range = operation.range;
+    node_.simulation_.trace_detail("{} opcode={} drive={} offset_bytes={:#x} length_bytes={}",
+                                   operation.is_background ? "background" : "foreground",
+                                   static_cast<int>(operation.opcode), range.drive_index,
+                                   range.offset_bytes, range.length_bytes);
+  }
+
   Duration draw_delay() {
     const Duration max_delay = node_.options_.max_storage_delay;
     return random_.draw_duration(max_delay / 16, max_delay);
