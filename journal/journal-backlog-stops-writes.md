@@ -35,7 +35,8 @@ A pool whose last segment was being preallocated also did not count as full, so 
 |---|---|
 | 0.005, no event, 2.5 s; before the second fix | 14 and 19 ms |
 | 0.02 and 0.05, with a crash; before the second fix | 27 and 45 ms |
-| 0.005, no event, 30 s | 35, 45, 667 and 840 ms |
+| 0.005, no event, 30 s; with a smallest destage window of 1 record | 35, 45, 667 and 840 ms |
+| The same with 8 records, as now | 25, 27 and 176 ms |
 
 ## Tests
 
