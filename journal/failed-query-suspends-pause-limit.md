@@ -12,6 +12,8 @@ suspends the limit for 15 s. And the status has only the longest pause of 10 s, 
 
 **Second fix.** The soak does not advance while the status shows a pause above the limit, excused or not.
 
+The unchanged system test then passed 144 of 144 runs on a 32-core VM with a load average above 50. Which of the two cases caused the last failure is not known.
+
 **Cost.** Up to 15 s for each such pause.
 
 **Tests.** `CanaryDoesNotPassWhileAFaultExcusesItsPauses` and `CanaryDoesNotPassWhileThePauseOfItsBaselineHidesANewOne` fail without the second fix.
