@@ -276,6 +276,7 @@ void SimulatedArray::check_pause(HostNode& host, const HostIo& io, Duration issu
   const Duration limit = follows_failure ? failure_pause_limit : planned_pause_limit;
   const Duration start_time = std::max(issue_time, failure_time);
   const Duration excess = now - start_time - limit - get_keep_alive_allowance(host);
+  has_approached_pause_limit_ |= excess > -limit / 3;
   if (excess <= Duration() || !simulation_.get_verdict().ok()) {
     return;
   }

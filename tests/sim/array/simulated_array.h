@@ -66,6 +66,8 @@ class SimulatedArray {
   bool is_service_expected();
   // Returns the longest time by which queueing has kept a command beyond its pause limit.
   Duration get_max_queueing_excess() const { return max_queueing_excess_; }
+  // Returns whether a command has waited for over two thirds of its pause limit.
+  bool has_approached_pause_limit() const { return has_approached_pause_limit_; }
 
   void pause_controller(Slot slot);
   // Silently drops the link's packets in both directions.
@@ -98,6 +100,7 @@ class SimulatedArray {
   Duration last_outage_time_{};  // When is_service_expected() was last false.
   Duration last_settled_time_{};
   Duration max_queueing_excess_{};
+  bool has_approached_pause_limit_ = false;
 };
 
 }  // namespace dyad::sim

@@ -25,6 +25,7 @@ struct Progress {
   Counter started_count;
   Counter failed_count;
   Counter overloaded_count;
+  Counter near_limit_count;
   Counter fault_count;
   Counter simulated_milliseconds;
   std::array<Counter, rare_states.size()> seed_counts_by_state;
@@ -61,6 +62,7 @@ void run_worker(const CampaignOptions& options, Progress& progress, size_t worke
 
     const SeedResult result = run_seed(seed, options.has_mixed_traffic, options.trace_level);
     progress.fault_count += result.fault_count;
+    progress.near_limit_count += result.has_approached_pause_limit ? 1 : 0;
     progress.simulated_milliseconds += result.simulated_time / 1ms;
     for (size_t index = 0; index < rare_states.size(); ++index) {
       progress.seed_counts_by_state[index] += result.reached_states[index] ? 1 : 0;
@@ -145,6 +147,7 @@ bool run_campaign(const CampaignOptions& options) {
     fmt::print("FAILED: {} seeds are overloaded, expected at most {}\n", overloaded_count,
                max_overloaded_count);
   }
+  fmt::print("{} seeds used over two thirds of a pause limit\n", progress.near_limit_count.load());
   const uint64_t failed_count = progress.failed_count;
   fmt::print("{} seeds, {} failed, {} overloaded, {} faults, {} simulated seconds\n", seed_count,
              failed_count, overloaded_count, progress.fault_count.load(),

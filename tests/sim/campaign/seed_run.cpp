@@ -352,6 +352,7 @@ SeedResult run_seed(uint64_t seed, bool has_mixed_traffic, TraceLevel trace_leve
                     .digest = simulation.get_digest(),
                     .simulated_time = simulation.get_time(),
                     .max_queueing_excess = array.get_max_queueing_excess(),
+                    .has_approached_pause_limit = array.has_approached_pause_limit(),
                     .fault_count = simulation.count_messages("fault: ")};
   for (size_t index = 0; index < rare_states.size(); ++index) {
     result.reached_states[index] = simulation.count_messages(rare_states[index].trace_text) > 0;

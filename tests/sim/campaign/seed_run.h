@@ -12,6 +12,7 @@ struct SeedResult {
   uint32_t digest = 0;
   Duration simulated_time{};
   Duration max_queueing_excess{};
+  bool has_approached_pause_limit = false;
   uint64_t fault_count = 0;
   std::bitset<rare_states.size()> reached_states;
 };
