@@ -39,5 +39,28 @@ TEST(PoolPreallocation, PausesWhileWritesWaitForCacheSpace) {
   EXPECT_LT(duration / 1ms, 2 * preallocated_duration / 1ms);
 }
 
+// Only one of the six shards of both controllers has writes that wait.
+TEST(PoolPreallocation, PausesWhileWritesOfAnotherShardWait) {
+  const auto measure_burst_after = [](Duration idle_duration) -> StatusOr<Duration> {
+    SimulatedArray array({.enclosure = {.write_bytes_per_second = 2 * mib},
+                          .volumes = std::vector<VolumeOptions>(3),
+                          .cache_bytes = 64 * kib,
+                          .shard_count = 3,
+                          .initial_version = level_3_version});
+    RETURN_IF_ERROR(array.run_for(idle_duration));
+    HostNode& host = array.get_hosts().front();
+    const Duration start_time = array.get_simulation().get_time();
+    for (int index = 0; index < 48; ++index) {
+      host.submit_io({.type = OperationType::write, .length_bytes = 16 * kib},
+                     [](history::WriteId) {});
+    }
+    RETURN_IF_ERROR(array.wait_until([&] { return host.is_idle(); }));
+    return array.get_simulation().get_time() - start_time;
+  };
+  ASSERT_OK_AND_ASSIGN(const Duration preallocated_duration, measure_burst_after(10s));
+  ASSERT_OK_AND_ASSIGN(const Duration duration, measure_burst_after(0s));
+  EXPECT_LT(duration / 1ms, preallocated_duration * 3 / 2 / 1ms);
+}
+
 }  // namespace
 }  // namespace dyad::sim
