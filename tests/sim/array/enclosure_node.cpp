@@ -85,7 +85,9 @@ class EnclosureNode::Storage final : public enclosure::Drives,
 
   // The drives report their holes, as files do.
   FileSystemSpace get_space() override {
-    return {.free_bytes = simulated_drive_bytes, .total_bytes = simulated_drive_bytes};
+    return {.free_bytes = simulated_drive_bytes,
+            .total_bytes = simulated_drive_bytes,
+            .is_exhausted = node_.get_storage_faults().is_space_exhausted};
   }
 
   StatusOr<enclosure::StoredState> load_state() override { return node_.media_.state; }

@@ -28,7 +28,8 @@ struct StorageFaults {
   std::optional<uint32_t> unreadable_drive_index;  // on only this drive if it is set.
   std::optional<uint32_t> failed_drive_index;      // It fails every command that has a range.
 
-  bool fails_last_label = false;  // Every write of the last drive's label fails.
+  bool fails_last_label = false;    // Every write of the last drive's label fails.
+  bool is_space_exhausted = false;  // The enclosure reports it, and no write fails.
 
   bool operator==(const StorageFaults&) const = default;
 };

@@ -307,6 +307,28 @@ TEST(HomeMigration, RollbackWaitsForALostBlockThatTheMapNeverHad) {
   EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
 }
 
+TEST(HomeMigration, RollbackWaitsForALostBlockThatWasReadWithOneTableCopy) {
+  ArrayOptions options = make_home_options(2);
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.drive_scrub_interval = 1h;
+  }
+  for (const uint32_t copy_index : {0, 1}) {
+    HomeScenario scenario(options);
+    SimulatedArray& array = scenario.array;
+    ASSERT_OK(scenario.activate_level_3());
+    ASSERT_OK(scenario.write_home(tested_block));
+    scenario.corrupt_block(tested_block);
+    ASSERT_OK(scenario.change_owner());
+    array.get_enclosure().get_storage_faults().failed_drive_index =
+        scenario.faults.locate_table_sector(tested_block, copy_index).drive_index;
+    ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
+    array.heal();
+
+    ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+    EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
+  }
+}
+
 TEST(HomeMigration, WriteOfAShortLastBlockEndsItsLoss) {
   constexpr uint64_t last_offset = tested_block.block_index * page_bytes;
   HomeScenario scenario(make_home_options(2, {.size_bytes = last_offset + sector_bytes}));

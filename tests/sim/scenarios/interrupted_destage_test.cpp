@@ -64,6 +64,46 @@ TEST_F(InterruptedHomeWriteTest, PartnerThatJoinsAfterTheRecoveryCancelsNoReplay
   EXPECT_EQ(array.read_block(tested_block).value(), write_id);
 }
 
+TEST_F(InterruptedHomeWriteTest, RecoveryFindsTheListsAfterTheMetadataHasGrown) {
+  ASSERT_OK(write_home(tested_block));
+  const history::WriteId write_id = array.write_block(tested_block).value();
+  array.get_enclosure().get_storage_faults().failed_drive_index =
+      faults.locate_table_sector(tested_block).drive_index;
+  const std::vector<std::byte> old_sector =
+      faults.read_range(faults.locate_table_sector(tested_block));
+  ASSERT_OK(wait_for_home_write(*this));
+  ASSERT_OK(administrator.wait_for_result(administrator.resize_volume(1, 2 * gib)));
+  a.kill();
+  b.kill();
+  ASSERT_OK(array.run_for(100ms));
+  faults.overwrite_range(faults.locate_table_sector(tested_block, 1), old_sector);
+  array.get_enclosure().get_storage_faults() = {};
+  faults.allow_loss(tested_block);
+
+  ASSERT_OK(recover_without_caches());
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+}
+
+// Earlier firmware reads only the first copy.
+TEST_F(InterruptedHomeWriteTest, RecoveryStoresAnEntryThatOnlyTheSecondCopyHas) {
+  ASSERT_OK(write_home(tested_block));
+  const std::array copy_ranges{faults.locate_table_sector(tested_block, 0),
+                               faults.locate_table_sector(tested_block, 1)};
+  const auto are_copies_equal = [&] {
+    return faults.read_range(copy_ranges[0]) == faults.read_range(copy_ranges[1]);
+  };
+  ASSERT_OK(array.write_block(tested_block));
+  array.get_enclosure().get_storage_faults().failed_drive_index = copy_ranges[0].drive_index;
+  ASSERT_OK(array.wait_until([&] { return !are_copies_equal(); }, 5s));
+  a.kill();
+  b.kill();
+  ASSERT_OK(array.run_for(100ms));
+  array.get_enclosure().get_storage_faults() = {};
+
+  ASSERT_OK(recover_without_caches());
+  EXPECT_OK(array.poll_until(are_copies_equal, test_scrub_interval / 20));  // Before the scrub.
+}
+
 TEST_F(InterruptedHomeWriteTest, RecoveryKeepsABlockThatSectorWritesCovered) {
   ASSERT_OK(write_home(tested_block));
   history::WriteId write_id{};

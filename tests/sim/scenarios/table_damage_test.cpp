@@ -77,6 +77,24 @@ TEST_F(TableDamageTest, BadSectorOfEitherCopyIsRewrittenAndLosesNoBlock) {
   }
 }
 
+TEST_F(TableDamageTest, DestageIntoTheReserveLeavesTheSecondCopyToTheScrub) {
+  const std::vector<std::byte> second_copy = read_copy(1);
+  StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
+  // The failed drive delays the destage until the controllers know of the exhaustion.
+  storage_faults.failed_drive_index = faults.locate_page(tested_block).drive_index;
+  write_id = array.write_block(tested_block).value();
+  storage_faults.is_space_exhausted = true;
+  ASSERT_OK(array.poll_until([&] { return get_owner_view().enclosure.space.is_exhausted; }, 5s));
+  storage_faults.failed_drive_index.reset();
+  ASSERT_OK(wait_until_destaged());
+  ASSERT_OK(change_owner());
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+  EXPECT_TRUE(read_copy(1) == second_copy);
+
+  storage_faults = {};
+  EXPECT_OK(wait_for_repair());
+}
+
 TEST_F(TableDamageTest, ScrubAddsTheDigestToAnEntryOfEarlierFirmware) {
   const uint32_t seed = compute_crc32c(view_bytes(array.get_stored_config().volumes(0).uuid()));
   const std::array<uint64_t, 2> binding{tested_block.block_index, 0};
@@ -93,10 +111,10 @@ TEST_F(TableDamageTest, ScrubAddsTheDigestToAnEntryOfEarlierFirmware) {
 
   EXPECT_OK(array.poll_until(
       [&] {
-        PageEntry entry{};
-        std::memcpy(&entry, &read_copy(0)[entry_offset], sizeof(entry));
-        entry.digest_high &= 0x7f;  // The top bit belongs to the seal.
-        return entry.has_digest();
+        TableCopies copies{};
+        std::memcpy(copies.data(), read_copy(0).data(), sector_bytes);
+        TableSector sector = PageChecksums(seed).merge_copies(0, copies).sector;
+        return sector.get_entry(entry_offset).has_digest();
       },
       3 * test_scrub_interval));
 }
