@@ -15,13 +15,14 @@ constexpr Duration rescan_interval = 500ms;
 
 JournalPool::JournalPool(Reactor& reactor, DriveQueue& foreground_drives,
                          DriveQueue& background_drives, PoolAssignment assignment,
-                         uint32_t shard_index, LivenessTest is_live)
+                         uint32_t shard_index, LivenessTest is_live,
+                         const std::atomic<TimePoint>& write_wait_time)
     : reactor_(reactor),
       drives_(foreground_drives),
       assignment_(std::move(assignment)),
       shard_index_(shard_index),
       allocator_(reactor, foreground_drives, background_drives, assignment_, shard_index,
-                 std::move(is_live)),
+                 std::move(is_live), write_wait_time),
       writer_(foreground_drives, assignment_, allocator_) {}
 
 void JournalPool::request_scan(VolumeId volume_id, PoolReader& reader) {

@@ -14,7 +14,8 @@ class PoolReader;
 class JournalPool : private PoolScanHandler {
  public:
   JournalPool(Reactor& reactor, DriveQueue& foreground_drives, DriveQueue& background_drives,
-              PoolAssignment assignment, uint32_t shard_index, LivenessTest is_live);
+              PoolAssignment assignment, uint32_t shard_index, LivenessTest is_live,
+              const std::atomic<TimePoint>& write_wait_time);
 
   const PoolAssignment& get_assignment() const { return assignment_; }
   uint32_t get_shard_index() const { return shard_index_; }

@@ -14,6 +14,10 @@ constexpr uint64_t preallocation_tag = ~uint64_t{0};  // A header write has its 
 constexpr uint64_t paced_preallocation_write_bytes = 64 * kib;
 constexpr int preallocation_pause_factor = 4;
 constexpr Duration preallocation_retry_delay = 1s;
+// No segment is started this soon after host writes have waited for the drives. The maximum exceeds
+// a backlog's pause limit, and keeps a lasting overload from postponing erasure indefinitely.
+constexpr Duration write_wait_retention = 250ms;
+constexpr Duration max_yield_duration = 5s;
 
 // Small segments fill faster than a header write completes, so more of them are kept ready.
 size_t get_ready_target(const JournalPoolLayout& layout) {
@@ -29,12 +33,14 @@ void mark_for_erasure(Segment& segment) {
 
 SegmentAllocator::SegmentAllocator(Reactor& reactor, DriveQueue& foreground_drives,
                                    DriveQueue& background_drives, const PoolAssignment& pool,
-                                   uint32_t shard_index, LivenessTest is_live)
+                                   uint32_t shard_index, LivenessTest is_live,
+                                   const std::atomic<TimePoint>& write_wait_time)
     : reactor_(reactor),
       layout_(pool.layout),
       port_(foreground_drives, pool.get_own_half(), *this),
       background_port_(background_drives, pool.get_own_half(), *this),
       is_live_(std::move(is_live)),
+      write_wait_time_(write_wait_time),
       unscanned_count_(layout_.segments_per_shard),
       preallocation_timer_(reactor.create_timer([this] { preallocate_next_part(); })) {
   for (uint32_t index = 0; index < layout_.segments_per_shard; ++index) {
@@ -246,6 +252,17 @@ bool SegmentAllocator::has_space_to_preallocate(size_t segment_count) const {
                               (layout_.segment_bytes + layout_.get_index_bytes()));
 }
 
+// Returns whether the next segment must wait. All shards of both controllers share the drives.
+bool SegmentAllocator::yield_to_host_writes() {
+  const TimePoint now = reactor_.get_time();
+  if (now >= write_wait_time_.load(std::memory_order_relaxed) + write_wait_retention) {
+    yield_start_time_.reset();
+    return false;
+  }
+  yield_start_time_ = yield_start_time_.value_or(now);
+  return now - *yield_start_time_ < max_yield_duration;
+}
+
 void SegmentAllocator::schedule_preallocation() {
   if (preallocation_.segment == nullptr && !preallocation_timer_->is_pending()) {
     preallocation_timer_->start(drive_retry_delay);
@@ -265,6 +282,11 @@ void SegmentAllocator::preallocate_next_part() {
       entry = std::ranges::find(free_, false, &Segment::is_preallocated);
     }
     if (entry == free_.end() || free_.size() <= get_ready_target(layout_)) {
+      yield_start_time_.reset();
+      return;
+    }
+    if (yield_to_host_writes()) {
+      preallocation_timer_->start(drive_retry_delay);
       return;
     }
     preallocation_ = {.segment = *entry};

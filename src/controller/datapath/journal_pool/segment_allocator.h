@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "controller/datapath/journal_pool/pool_assignment.h"
@@ -15,8 +17,10 @@ namespace dyad {
 // deletion, the same writes erase every segment that has been used.
 class SegmentAllocator : private DriveCompletionHandler {
  public:
+  // `write_wait_time` is that of AdmissionTotals.
   SegmentAllocator(Reactor& reactor, DriveQueue& foreground_drives, DriveQueue& background_drives,
-                   const PoolAssignment& pool, uint32_t shard_index, LivenessTest is_live);
+                   const PoolAssignment& pool, uint32_t shard_index, LivenessTest is_live,
+                   const std::atomic<TimePoint>& write_wait_time);
 
   std::span<Segment> get_segments() { return segments_; }
   // Takes an unscanned segment, once a scan has added its ranges. They count even if `header`
@@ -75,6 +79,7 @@ class SegmentAllocator : private DriveCompletionHandler {
   void mark_segments_for_erasure();
   bool is_preallocation_paced() const { return !closed_.empty(); }
   bool has_space_to_preallocate(size_t segment_count) const;
+  bool yield_to_host_writes();
   void schedule_preallocation();
   void mark_urgent_segments();
   void replace_unallocated_ready_segment();
@@ -87,6 +92,8 @@ class SegmentAllocator : private DriveCompletionHandler {
   DrivePort port_;
   DrivePort background_port_;
   LivenessTest is_live_;
+  const std::atomic<TimePoint>& write_wait_time_;
+  std::optional<TimePoint> yield_start_time_;
   std::vector<Segment> segments_;
   std::vector<Segment*> free_;  // The last one is used first.
   std::vector<Segment*> ready_;

@@ -46,6 +46,13 @@ bool needs_partner_destage(const JournalPool* pool,
          });
 }
 
+bool are_writes_waiting_for_drives(const ShardContext& shard) {
+  JournalPool* pool = shard.journal_pool;
+  return pool != nullptr && (shard.cache.frames.is_exhausted() || pool->is_full() ||
+                             pool->get_writer().is_backlogged() ||
+                             (shard.link != nullptr && shard.link->does_partner_need_space()));
+}
+
 }  // namespace
 
 Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
@@ -149,9 +156,9 @@ void Shard::open_journal_pool(const PoolAssignment& assignment) {
     const Volume* volume = find_volume(range.volume_id);
     return volume != nullptr && volume->may_replay(range.epoch, range.first_lsn, range.last_lsn);
   };
-  journal_pool_ =
-      std::make_unique<JournalPool>(context_.reactor, context_.foreground_drives,
-                                    context_.background_drives, assignment, shard_index_, is_live);
+  journal_pool_ = std::make_unique<JournalPool>(
+      context_.reactor, context_.foreground_drives, context_.background_drives, assignment,
+      shard_index_, is_live, context_.admission_totals.write_wait_time);
   context_.journal_pool = journal_pool_.get();
 }
 
@@ -314,6 +321,10 @@ void Shard::poll() {
     journal_pool_->poll();
   }
   context_.destage.poll();
+  if (are_writes_waiting_for_drives(context_)) {
+    context_.admission_totals.write_wait_time.store(context_.reactor.get_time(),
+                                                    std::memory_order_relaxed);
+  }
 
   if (MirrorLink* link = context_.link.get()) {
     RequestList& reads = context_.unconfirmed_reads;

@@ -37,8 +37,10 @@ class JournalPoolTest : public testing::Test {
   void boot_pool() {
     reader_.reset();
     sink_.reset();
-    pool_.emplace(reactor_, foreground_, background_, assignment_, 0,
-                  [this](const LsnRange& range) { return range.last_lsn > checkpoint_lsn_; });
+    pool_.emplace(
+        reactor_, foreground_, background_, assignment_, 0,
+        [this](const LsnRange& range) { return range.last_lsn > checkpoint_lsn_; },
+        write_wait_time_);
     sink_.emplace(*pool_, log_, first_epoch, 1, [] {});
   }
 
@@ -156,6 +158,7 @@ class JournalPoolTest : public testing::Test {
                     frame_pool_, budget_, 1};
   VolumeLog log_{cache_, 1, 0};
   PoolAssignment assignment_{.layout = layout};
+  std::atomic<TimePoint> write_wait_time_ = TimePoint::min();
   std::optional<JournalPool> pool_;
   std::optional<PoolSink> sink_;
   std::optional<PoolReader> reader_;
