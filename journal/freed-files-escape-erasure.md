@@ -11,7 +11,8 @@ and the thread that watches the cache overwrites 8 MiB of it every 100 ms. A sav
 Two options were rejected on paper. Overwriting during the boot delays it by a write of the whole cache. Overwriting an unlinked file in the background
 holds the space that the reserve needs, and a kill frees the rest.
 
-**Cost.** One more write of the cache's size after each orderly stop. A boot that finds an interrupted save overwrites it before it continues.
+**Cost.** One more write of the cache's size after each orderly stop. A boot that finds an interrupted save overwrites it before it continues. So does one whose live cache was lost
+before that thread had finished, which takes about 100 s for 8 GiB.
 
 **Tests.** `OverwritesTheSavedCopyAfterItsLoadAndSavesAgain`, `OverwritesAQuarantinedCacheBeforeItsRemoval`, `KeepsAHardLinkToTheSavedCopy` and
 `test_secret_rotation_overwrites_the_files_that_it_frees`.
