@@ -67,16 +67,13 @@ TEST_F(InterruptedHomeWriteTest, PartnerThatJoinsAfterTheRecoveryCancelsNoReplay
 TEST_F(InterruptedHomeWriteTest, RecoveryFindsTheListsAfterTheMetadataHasGrown) {
   ASSERT_OK(write_home(tested_block));
   const history::WriteId write_id = array.write_block(tested_block).value();
-  array.get_enclosure().get_storage_faults().failed_drive_index =
-      faults.locate_table_sector(tested_block).drive_index;
-  const std::vector<std::byte> old_sector =
-      faults.read_range(faults.locate_table_sector(tested_block));
   ASSERT_OK(wait_for_home_write(*this));
+  array.get_enclosure().get_storage_faults().failing_extent =
+      array.get_reservation(1).extents.back();  // The metadata.
   ASSERT_OK(administrator.wait_for_result(administrator.resize_volume(1, 2 * gib)));
   a.kill();
   b.kill();
   ASSERT_OK(array.run_for(100ms));
-  faults.overwrite_range(faults.locate_table_sector(tested_block, 1), old_sector);
   array.get_enclosure().get_storage_faults() = {};
   faults.allow_loss(tested_block);
 
