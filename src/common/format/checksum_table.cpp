@@ -6,7 +6,9 @@
 namespace dyad {
 namespace {
 
-constexpr uint32_t max_page_digest = (1U << 15) - 1;
+// A sealed copy has this value in place of a missing digest.
+constexpr uint32_t placeholder_digest = (1U << 15) - 1;
+constexpr uint32_t max_page_digest = placeholder_digest - 1;
 constexpr uint8_t seal_bit = 0x80;  // Of digest_high.
 
 uint32_t compute_binding_crc(uint64_t page_index, PageEntry entry, uint32_t seed) {
@@ -29,6 +31,28 @@ void toggle_seal_bits(TableSector& sector, uint64_t seal) {
     entry = std::bit_cast<PageEntry>(std::bit_cast<uint64_t>(entry) ^ (seal & 1) * difference);
     seal >>= 1;
   }
+}
+
+// Exchanges 0 and placeholder_digest in each entry that has `digest`, one of the two, and is not
+// blank. The entries have no seal bits.
+void toggle_placeholders(TableSector& sector, uint32_t digest) {
+  static const auto difference = std::bit_cast<uint64_t>(
+      replace_digest({}, placeholder_digest & 0xff, placeholder_digest >> 8));
+  for (PageEntry& entry : sector.entries) {
+    if ((uint32_t{entry.digest_high} << 8 | entry.digest_low) == digest && entry != PageEntry{}) {
+      entry = std::bit_cast<PageEntry>(std::bit_cast<uint64_t>(entry) ^ difference);
+    }
+  }
+}
+
+// No firmware writes a blank entry or overlapping masks, and most damaged entries have one of them.
+bool is_well_formed(PageEntry entry) {
+  return entry != PageEntry{} && (entry.unverified_sectors & entry.lost_sectors) == 0;
+}
+
+bool has_legacy_entry(const TableSector& stored) {
+  return std::ranges::any_of(
+      stored.entries, [](PageEntry entry) { return !entry.has_digest() && is_well_formed(entry); });
 }
 
 }  // namespace
@@ -62,6 +86,7 @@ SectorMask PageChecksums::find_lost_sectors(uint64_t page_index, Bytes page,
 }
 
 TableSector PageChecksums::seal_sector(uint64_t address, TableVersion version) const {
+  toggle_placeholders(version.sector, 0);
   toggle_seal_bits(version.sector, compute_seal(address, version));
   return version.sector;
 }
@@ -73,11 +98,11 @@ TableVersion PageChecksums::merge_copies(uint64_t address, const TableCopies& co
       (first.sequence != 0 && static_cast<int32_t>(first.sequence - second.sequence) >= 0)) {
     return first;
   }
-  for (size_t index = 0; index < pages_per_stripe_unit; ++index) {
-    if (const PageEntry entry = copies[0].entries[index];
-        !entry.has_digest() && entry != PageEntry{}) {
-      second.sector.entries[index] = entry;
-    }
+  if (has_legacy_entry(copies[0])) {
+    std::ranges::transform(first.sector.entries, second.sector.entries,
+                           second.sector.entries.begin(), [](PageEntry entry, PageEntry fallback) {
+                             return is_well_formed(entry) ? entry : fallback;
+                           });
   }
   return second;
 }
@@ -104,6 +129,7 @@ TableVersion PageChecksums::unseal_sector(uint64_t address, const TableSector& s
   TableVersion version{.sector = stored, .sequence = static_cast<uint32_t>(seal >> 32)};
   toggle_seal_bits(version.sector, seal);
   version.sequence = compute_seal(address, version) == seal ? version.sequence : 0;
+  toggle_placeholders(version.sector, placeholder_digest);
   return version;
 }
 

@@ -3,7 +3,11 @@
 //
 // The first firmware of format level 3 has no digests, no seals and no second copy. It takes their
 // bits for parts of the masks, which it covers by the checksum and otherwise ignores, and it clears
-// them in each entry that it writes.
+// them in each entry that it writes. Two invariants let the firmwares alternate:
+//
+// - The first copy alone is complete: no update takes effect before that copy has it.
+// - A sealed copy has a placeholder for each missing digest. So a stored entry whose digest bits
+//   are all 0 shows that the earlier firmware has written the first copy last.
 #pragma once
 
 #include <array>
@@ -78,8 +82,8 @@ class PageChecksums {
 
   // In these two, `address` is that of the sector's first copy.
   TableSector seal_sector(uint64_t address, TableVersion version) const;
-  // Returns the newest intact copy, or else the first. An absent copy is blank. An entry of the
-  // first copy that has no digest always counts, since its writer did not update the second.
+  // Returns the newest intact copy, or else the first. An absent copy is blank. If earlier firmware
+  // has written the first copy last, all its well-formed entries count, whatever the seals say.
   TableVersion merge_copies(uint64_t address, const TableCopies& copies) const;
 
  private:
