@@ -14,6 +14,11 @@ bool DrivePort::has_free_space(uint64_t required_bytes) const {
   return space.total_bytes == 0 || (!space.is_exhausted && space.free_bytes >= required_bytes);
 }
 
+bool DrivePort::is_space_exhausted() const {
+  const auto& witness = queue_.access_.witness;
+  return witness && witness->is_space_exhausted();
+}
+
 void DrivePort::read(uint64_t address, uint64_t length_bytes, uint64_t tag) {
   queue_.client_->read(register_command({.tag = tag, .transfer_bytes = length_bytes}),
                        get_layout().map_prefix(address, length_bytes));

@@ -32,6 +32,8 @@ class DrivePort {
   TimePoint get_time() const { return queue_.reactor_.get_time(); }
   // Returns false if the drives are files, and their file system had less free space when measured.
   bool has_free_space(uint64_t required_bytes) const;
+  // Returns whether only the enclosure's reserve is left.
+  bool is_space_exhausted() const;
   bool can_submit(size_t command_count) const {
     return queue_.client_->get_free_command_count() >= command_count;
   }

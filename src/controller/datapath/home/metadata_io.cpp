@@ -233,12 +233,14 @@ void MetadataIo::write_sectors(std::span<const SectorPin> sectors) {
   }
 }
 
-void MetadataIo::write_table_sectors(std::span<const SectorPin> sectors) {
+void MetadataIo::write_table_sectors(std::span<const SectorPin> sectors,
+                                     uint32_t first_copy_index) {
   MetadataSector& first = *sectors.front();
-  const uint32_t copy_count = count_copies(first);
+  const uint32_t end_copy_index =
+      port_.is_space_exhausted() ? first_copy_index + 1 : count_copies(first);
   bool can_submit = true;
   for (const SectorPin& sector : sectors) {
-    can_submit = begin_commands(*sector, copy_count);
+    can_submit = begin_commands(*sector, end_copy_index - first_copy_index);
   }
   if (!can_submit) {
     return;
@@ -247,7 +249,7 @@ void MetadataIo::write_table_sectors(std::span<const SectorPin> sectors) {
     sectors[index]->table_sequence = get_next_table_sequence(sectors[index]->table_sequence);
     sectors[index]->next_in_command = index + 1 < sectors.size() ? &*sectors[index + 1] : nullptr;
   }
-  for (uint32_t copy_index = 0; copy_index < copy_count; ++copy_index) {
+  for (uint32_t copy_index = first_copy_index; copy_index < end_copy_index; ++copy_index) {
     const MutableBytes output =
         port_.begin_write(get_copy_address(first, copy_index), sectors.size() * sector_bytes,
                           Durability::force_unit_access, make_sector_tag(first, copy_index));
@@ -385,7 +387,10 @@ void MetadataIo::finish_table_read(MetadataSector& sector) {
     forget_bad_copies(sector);
     sector.status = DriveStatus::ok;
     const SectorPin pin(context_.cache, sector);
-    write_table_sectors({&pin, 1});
+    // The sequence of a bad second copy is unknown. If the first were sealed before that copy has
+    // been replaced, it could become readable again and pass for the newer one.
+    write_table_sectors({&pin, 1},
+                        (sector.unreadable_copies & 1) != 0 ? 0 : count_copies(sector) - 1);
   }
 }
 

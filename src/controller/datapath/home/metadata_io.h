@@ -20,7 +20,9 @@ class MetadataObserver {
 //
 // - A sector has one read or one FUA write in flight. A change in the meantime is written next.
 // - A node is `ready` only once both copies on the drives equal its image.
-// - A table sector is the merge of its copies, and a change is durable once both have it.
+// - A table sector is the merge of its copies, and a change is durable once both have it. While
+//   the drives' space is exhausted only the first is written: the reserve has no room for the
+//   second.
 // - A sector whose command fails is dropped, so that its next user reads the drives again.
 // - A sector that a drive fails to read is overwritten only once it is known to be bad.
 class MetadataIo : private DriveCompletionHandler {
@@ -69,7 +71,7 @@ class MetadataIo : private DriveCompletionHandler {
   SectorPin create_sector(uint64_t address);
   void drop_node(MapNodeId id);
   void write_sectors(std::span<const SectorPin> sectors);
-  void write_table_sectors(std::span<const SectorPin> sectors);
+  void write_table_sectors(std::span<const SectorPin> sectors, uint32_t first_copy_index = 0);
   void write_node_copies(MetadataSector& sector);
   // Returns false, and fails the sector, if the connection cannot take the commands.
   bool begin_commands(MetadataSector& sector, uint32_t command_count);
