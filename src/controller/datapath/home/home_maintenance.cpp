@@ -38,8 +38,7 @@ void HomeMaintenance::reclaim_pages(PageRange pages) {
   schedule_step();
 }
 
-bool HomeMaintenance::report_lost_page(uint64_t page_index, PageState state) {
-  home_.get_lost_pages().add_pages({page_index, page_index + 1});
+bool HomeMaintenance::report_suspect_page(uint64_t page_index, PageState state) {
   if (state != PageState::checksummed) {
     error_deadlines_.erase(page_index);
     return true;

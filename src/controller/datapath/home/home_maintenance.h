@@ -15,9 +15,9 @@ class HomeMaintenance {
   // Starts or ends a rollback, as the store's format says.
   void follow_format();
   void reclaim_pages(PageRange pages);
-  // Reports the loss that a read has found, and has it recorded in the map. Returns false
-  // while the read's error must wait for that, so that the next owner knows of the loss.
-  bool report_lost_page(uint64_t page_index, PageState state);
+  // Has a page that a read could not verify examined, and its loss recorded in the map. Returns
+  // false while the read's error must wait for that, so that the next owner knows of the loss.
+  bool report_suspect_page(uint64_t page_index, PageState state);
 
   void check_invariants() const;
 

@@ -192,10 +192,11 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
       if (home_.get_write_lists().needs_replay()) {
         return ReadOutcome::unavailable;
       }
-      if (has_entry(state) && chunk.table->has_unreadable_copy) {
-        return ReadOutcome::lost;  // The page may match that copy, so no loss is reported.
+      // The page may match an unreadable copy of its entry, and is then only a suspect.
+      if (!has_entry(state) || !chunk.table->has_unreadable_copy) {
+        home_.get_lost_pages().add_pages({page_index, page_index + 1});
       }
-      const bool is_final = home_.get_maintenance().report_lost_page(
+      const bool is_final = home_.get_maintenance().report_suspect_page(
           page_index, get_durable_state(chunk.path, state));
       outcome = is_final && outcome != ReadOutcome::raced ? ReadOutcome::lost : ReadOutcome::raced;
     }

@@ -208,9 +208,13 @@ Task<DriveStatus> HomeScrubber::update_locked_pages(PageRange pages) {
     const PageRange range{page.index, page.index + 1};
     const SectorMask lost_sectors = page.verdict.lost_sectors;
     if (home_.get_log().may_overlap(page.index)) {
-      // Its home may be torn, or not yet flushed. So only a loss that a read has found counts.
-      if (lost_sectors != 0 && has_entry(page.state) && home_.get_lost_pages().overlaps(range)) {
+      // Its home may be torn, or not yet flushed. So only a loss that a read has found counts,
+      // and a suspect stays one until its records have been destaged.
+      const bool has_mismatch = lost_sectors != 0 && has_entry(page.state);
+      if (has_mismatch && home_.get_lost_pages().overlaps(range)) {
         append_run(changes, {range, PageState::damaged});
+      } else if (has_mismatch) {
+        status = DriveStatus::media_error;
       }
     } else if (!page.is_unreadable()) {
       home_.get_lost_pages().update_page(page.index, lost_sectors != 0);
