@@ -8,6 +8,7 @@
 #include "controller/datapath/mirror/mirror_link.h"
 #include "controller/datapath/volume/condition_log.h"
 #include "controller/datapath/volume/ghost_write_guard.h"
+#include "controller/datapath/volume/repeated_write_guard.h"
 #include "controller/datapath/volume/retry_seniority.h"
 #include "controller/datapath/volume/shard_options.h"
 #include "controller/datapath/volume/volume_policy.h"
@@ -34,6 +35,7 @@ struct ShardContext {
   // It records reads and reports instead: a host that has found that a conditional request had no
   // effect relies on that.
   GhostWriteGuard read_guard;
+  RepeatedWriteGuard repeated_write_guard;
   RetrySeniority seniority;
   ConditionLog conditions;
   std::unique_ptr<MirrorLink> link;

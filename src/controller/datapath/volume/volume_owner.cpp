@@ -136,7 +136,8 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   IoRequest& request = *queued_writes_.front();
   const TimePoint now = shard_.reactor.get_time();
   if (const IoStatus status = check_origin(request, now); status != IoStatus::ok) {
-    if (status == IoStatus::proof_required) {
+    // Without a probe, only the host repeats the write, and not within a turn.
+    if (status == IoStatus::proof_required && request.can_prove_liveness) {
       shard_.seniority.reserve_turn(request, now);
     }
     shard_.seniority.remember_request(request, status);
@@ -171,6 +172,7 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   }
   if (is_first_slice) {
     shard_.ghost_write_guard.record_write(request, now);
+    shard_.repeated_write_guard.record_write(request, get_proof_time(request), now);
   }
   if (admission == Admission::started) {
     shard_.forget_suspect(request);
@@ -236,14 +238,8 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
   if (now >= request.deadline->load(std::memory_order_acquire)) {
     return IoStatus::aborted;
   }
-  if (!request.can_prove_liveness) {
-    return IoStatus::ok;
-  }
   const EnclosureAccess& identity = shard_.options.access;
-  const ClockStamp& proof = request.proof[to_index(identity.slot)];
-  const TimePoint proof_time = proof.boot_id == identity.boot_id
-                                   ? std::max(proof.time, GhostWriteGuard::no_proof)
-                                   : GhostWriteGuard::no_proof;
+  const TimePoint proof_time = get_proof_time(request);
   const GhostVerdict verdict = check_ghost(request, proof_time);
   if (verdict != GhostVerdict::safe) {
     request.challenge = {.slot = identity.slot,
@@ -261,7 +257,23 @@ IoStatus VolumeOwner::check_origin(IoRequest& request, TimePoint now) const {
   return IoStatus::proof_required;
 }
 
+TimePoint VolumeOwner::get_proof_time(const IoRequest& request) const {
+  const EnclosureAccess& identity = shard_.options.access;
+  const ClockStamp& proof = request.proof[to_index(identity.slot)];
+  return proof.boot_id == identity.boot_id ? std::max(proof.time, GhostWriteGuard::no_proof)
+                                           : GhostWriteGuard::no_proof;
+}
+
 GhostVerdict VolumeOwner::check_ghost(const IoRequest& request, TimePoint proof_time) const {
+  if (!request.can_prove_liveness) {
+    // Before mirror protocol 4, a front end takes no retry as a proof.
+    const bool accepts_retry = !request.progress.is_from_partner ||
+                               (shard_.link != nullptr && shard_.link->supports_outcome_tracking());
+    return accepts_retry && !has_started_slices(request) &&
+                   shard_.repeated_write_guard.is_suspect(request, proof_time)
+               ? GhostVerdict::suspect
+               : GhostVerdict::safe;
+  }
   if (is_conditional(request) &&
       shard_.read_guard.check_write(request, proof_time, ownership_time_) ==
           GhostVerdict::suspect) {

@@ -77,6 +77,7 @@ class VolumeOwner {
   }
   SharedAccess& get_shared_access();
   IoStatus check_origin(IoRequest& request, TimePoint now) const;
+  TimePoint get_proof_time(const IoRequest& request) const;
   GhostVerdict check_ghost(const IoRequest& request, TimePoint proof_time) const;
   Admission append_slice(IoRequest& request, const WriteGrant& grant, TimePoint now);
   void add_read_barrier(const IoRequest& write, Lsn lsn);

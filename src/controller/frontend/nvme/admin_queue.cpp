@@ -130,6 +130,7 @@ std::optional<Reply> AdminQueue::execute_admin_command(const Command& command,
       if (!association_->extend_deadline(context_.reactor.get_time())) {
         close_on_deadline();
       }
+      ++association_->keep_alive_count;
       return Reply{};
     case AdminOpcode::async_event_request:
       return accept_event_request(command.cid);
@@ -213,6 +214,12 @@ std::optional<Reply> AdminQueue::accept_event_request(uint16_t cid) {
 }
 
 void AdminQueue::send_pending_event() {
+  // A host that has turned out not to use events is no longer challenged, so its writes continue.
+  if (prover_.needs_round_trip() && !association_->accepts_challenges()) {
+    prover_.begin_round_trip();
+    prover_.finish_round_trip();
+    context_.router.publish_proof(*association_, prover_.get_proof());
+  }
   if (!event_request_cid_ || association_->deadline.has_ended()) {
     return;
   }

@@ -60,6 +60,8 @@ struct Association {
   std::atomic<uint64_t> io_queue_mask = 0;
   std::atomic<TimePoint> last_io_queue_time;
 
+  std::atomic<uint64_t> keep_alive_count = 0;  // Since the last I/O queue connected.
+
   IoCounters io_counters;
 
   static_assert(max_io_queue_count <= 64);
@@ -74,6 +76,7 @@ struct Association {
     if ((previous_mask & get_queue_bit(qid)) != 0) {
       return false;
     }
+    keep_alive_count = 0;
     if (previous_mask == 0) {
       renew_deadline(now);  // It ends the longer timeout of the setup.
     } else {
@@ -87,6 +90,17 @@ struct Association {
   bool allows_long_hold() const {
     return keep_alive_timeout.load(std::memory_order_relaxed) > tuned_keep_alive_timeout;
   }
+
+  // Returns whether the host cannot be probed yet, but may be about to enable events. Linux does so
+  // just after it has begun to send I/O, and at most one Keep Alive precedes that on its admin
+  // queue.
+  bool is_event_setup_pending() const {
+    const Duration timeout = keep_alive_timeout;
+    return !can_prove_liveness && keep_alive_count < 2 && timeout != Duration::zero() &&
+           timeout <= max_keep_alive_timeout_for_event_setup;
+  }
+  // The order of the two loads matters, since the host may enable events between them.
+  bool accepts_challenges() const { return is_event_setup_pending() || can_prove_liveness; }
 
   // Restarts the keep-alive timer, or returns false if it has expired.
   bool renew_deadline(TimePoint now) { return deadline.renew(now, keep_alive_timeout); }

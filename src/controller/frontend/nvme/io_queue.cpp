@@ -239,7 +239,7 @@ void IoQueue::submit_range(Request& request, IoOperation operation, uint64_t off
 }
 
 void IoQueue::submit_to_volume(IoRequest& request) {
-  request.can_prove_liveness = true;
+  request.can_prove_liveness = association_->accepts_challenges();
   request.proof = proof_tracker_.get_proof();
   request.status = IoStatus::ok;
   request.challenge = {};
@@ -263,7 +263,7 @@ void IoQueue::handle_volume_completion(Request& request) {
     handle_failure(request);
     return;
   }
-  if (request.challenge.stamp.boot_id != 0 && association_->can_prove_liveness) {
+  if (request.challenge.stamp.boot_id != 0) {
     proof_tracker_.request_proof(request.challenge);
   }
   if (get_opcode(request.command) == IoOpcode::dataset_management) {
@@ -279,7 +279,7 @@ void IoQueue::handle_failure(Request& request) {
   const TimePoint now = context_.reactor.get_time();
   const AssociationDeadline& deadline = association_->deadline;
   if (request.status == IoStatus::proof_required) {
-    hold_for_proof(request);
+    answer_challenge(request);
   } else if (!should_resubmit(request, now)) {
     complete_request(request, {.status = translate_status(request)});
   } else if (request.operation != IoOperation::read && !deadline.allows_writes(now)) {
@@ -295,9 +295,20 @@ void IoQueue::handle_failure(Request& request) {
   }
 }
 
+void IoQueue::answer_challenge(Request& request) {
+  if (!association_->can_prove_liveness && try_adopt_connect_proof(request)) {
+    submit_to_volume(request);
+  } else if (request.can_prove_liveness) {
+    hold_for_proof(request);
+  } else {
+    retry_prover_.add_refusal(request);
+    reject_write(request);
+  }
+}
+
 void IoQueue::hold_for_proof(Request& request) {
-  if (!association_->can_prove_liveness) {
-    seek_proof_without_events(request);
+  if (association_->is_event_setup_pending()) {
+    proof_tracker_.hold_write(request, get_long_hold_end_time(request));
     return;
   }
   const TimePoint expiry_time =
@@ -307,15 +318,13 @@ void IoQueue::hold_for_proof(Request& request) {
   proof_tracker_.hold_write(request, expiry_time);
 }
 
-void IoQueue::seek_proof_without_events(Request& request) {
+bool IoQueue::try_adopt_connect_proof(const Request& request) {
   LivenessChallenge challenge = request.challenge;
   const Slot local_slot = context_.options.slot;
   const BootId boot_id = challenge.stamp.boot_id;
   if (challenge.slot == local_slot || boot_id == 0 ||
       request.proof[to_index(challenge.slot)].boot_id == boot_id) {
-    retry_prover_.add_refusal(request);
-    reject_write(request);
-    return;
+    return false;
   }
   // The Connect is a proof for the partner too. Its clock was then at least the challenge's stamp
   // minus the time that has passed since.
@@ -324,7 +333,7 @@ void IoQueue::seek_proof_without_events(Request& request) {
   challenge.stamp.time =
       std::max(challenge.stamp.time, TimePoint()) - age - age / clock_drift_divisor;
   proof_tracker_.adopt_challenge(challenge);
-  submit_to_volume(request);
+  return true;
 }
 
 // Linux without native multipath fails an I/O after five path errors, and SPDK's library at the

@@ -42,8 +42,10 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
                     uint64_t length_bytes, const Buffer& buffer);
   void submit_to_volume(IoRequest& request);
   void handle_volume_completion(Request& request);
+  void answer_challenge(Request& request);
   void hold_for_proof(Request& request);
-  void seek_proof_without_events(Request& request);
+  // Returns false unless `request` lacked any stamp of the partner that has challenged it.
+  bool try_adopt_connect_proof(const Request& request);
   bool should_resubmit(const Request& request, TimePoint now) const;
   void resubmit_request(Request& request);
   bool is_inaccessible(const Request& request) const;

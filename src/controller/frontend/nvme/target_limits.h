@@ -31,6 +31,8 @@ constexpr Duration command_wait_timeout = 150ms;
 // I/O timeout of 30 s, and may not retry without limit. Its commands wait longer.
 constexpr Duration tuned_keep_alive_timeout = 1s;
 constexpr Duration long_command_wait_timeout = 20s;
+// Up to this keep-alive timeout, two Keep Alive commands arrive within long_command_wait_timeout.
+constexpr Duration max_keep_alive_timeout_for_event_setup = long_command_wait_timeout / 2;
 // An association ends if an admin command waits this long for the confirmation of the catalog.
 constexpr Duration admin_confirmation_timeout = 5s;
 // A connection is closed if it owes data or has unread output, and moves none for this long.

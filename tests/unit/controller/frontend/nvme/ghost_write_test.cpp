@@ -21,6 +21,17 @@ class NvmeGhostWrite : public testing::Test {
     });
   }
 
+  // The same for a write that the volume layer suspects although its host cannot be probed.
+  void demand_retry(Duration time) {
+    target_.volumes.set_interceptor([time](IoRequest& request) {
+      if (request.proof[1].time < TimePoint(time)) {
+        request.status = IoStatus::proof_required;
+        request.challenge = {.slot = Slot::b, .stamp = {.boot_id = 5, .time = TimePoint(time)}};
+      }
+      return true;
+    });
+  }
+
   static void send_write(TestQueue& queue) {
     queue.send_command(make_io_command(IoOpcode::write, 1, 0, 512), generate_data(512, 1));
   }
@@ -157,9 +168,41 @@ TEST_F(NvmeGhostWrite, FirstEventRequestIsNotAProof) {
   EXPECT_FALSE(has_response(host_.io));
 }
 
-TEST_F(NvmeGhostWrite, SuspectWritesOfAnAbandonedAssociationWithoutEventsAreNeverExecuted) {
+TEST_F(NvmeGhostWrite, SuspectWriteOfAnAssociationAbandonedBeforeItsEventsIsNeverExecuted) {
+  TestHost host(target_.get_port(), {.kato_ms = 5000});
   demand_proof(10s);
-  for (const uint32_t kato_ms : {0U, 5000U, 30'000U}) {
+  submit_write(host.io);
+  host.admin.execute_command(make_command(AdminOpcode::keep_alive));
+  target_.advance_time(6s);
+  EXPECT_FALSE(host.io.receive_pdu());
+  EXPECT_EQ(host_.read_data(1, 0, 512), ByteVector(512));
+}
+
+TEST_F(NvmeGhostWrite, SuspectWriteWaitsForTheEventsOfANewAssociation) {
+  TestHost host(target_.get_port(), {.kato_ms = 5000});
+  demand_proof(10s);
+  submit_write(host.io);
+  EXPECT_EQ(host.request_event(), Events{event_liveness_probe});
+  host.request_event();
+  EXPECT_EQ(host.io.receive_response().get_status(), CommandStatus::success);
+}
+
+TEST_F(NvmeGhostWrite, HostWithoutEventsWaitsOnlyForItsFirstTwoKeepAlives) {
+  TestHost host(target_.get_port(), {.kato_ms = 10'000});
+  demand_proof(10s);
+  submit_write(host.io);
+  for (int count = 0; count < 2; ++count) {
+    target_.advance_time(9s);
+    host.admin.execute_command(make_command(AdminOpcode::keep_alive));
+  }
+  EXPECT_EQ(host.io.receive_response().get_status(), CommandStatus::success);
+  demand_proof(60s);
+  EXPECT_EQ(host.write_data(1, 0, ByteVector(512)), CommandStatus::success);
+}
+
+TEST_F(NvmeGhostWrite, SuspectWritesOfAnAbandonedAssociationWithoutEventsAreNeverExecuted) {
+  demand_retry(10s);
+  for (const uint32_t kato_ms : {0U, 30'000U}) {
     TestHost host(target_.get_port(), {.kato_ms = kato_ms});
     target_.advance_time(1s);
     for (uint16_t cid = 1; cid <= 3; ++cid) {
@@ -173,7 +216,7 @@ TEST_F(NvmeGhostWrite, SuspectWritesOfAnAbandonedAssociationWithoutEventsAreNeve
 
 TEST_F(NvmeGhostWrite, RetryIsTheProofOfAHostWithoutEvents) {
   target_.advance_time(1s);
-  demand_proof(10s);
+  demand_retry(10s);
   ASSERT_EQ(execute_write(host_.io, /*cid=*/1, /*seed=*/1), CommandStatus::internal_path_error);
   EXPECT_EQ(execute_write(host_.io, /*cid=*/2, /*seed=*/1), CommandStatus::success);
   EXPECT_EQ(execute_write(host_.io, /*cid=*/3, /*seed=*/2), CommandStatus::success);
@@ -181,14 +224,14 @@ TEST_F(NvmeGhostWrite, RetryIsTheProofOfAHostWithoutEvents) {
 
 TEST_F(NvmeGhostWrite, ReusedCommandIdIsTheProofOfAHostWithoutEvents) {
   target_.advance_time(1s);
-  demand_proof(10s);
+  demand_retry(10s);
   ASSERT_EQ(execute_write(host_.io, /*cid=*/1, /*seed=*/1), CommandStatus::internal_path_error);
   EXPECT_EQ(execute_write(host_.io, /*cid=*/1, /*seed=*/2), CommandStatus::success);
 }
 
 TEST_F(NvmeGhostWrite, HostWithoutEventsOrRetriesContinuesAfterAFullQueue) {
   target_.advance_time(1s);
-  demand_proof(10s);
+  demand_retry(10s);
   uint16_t cid = 1;
   for (; cid <= max_queue_depth; ++cid) {
     ASSERT_EQ(execute_write(host_.io, cid, /*seed=*/cid), CommandStatus::internal_path_error);
