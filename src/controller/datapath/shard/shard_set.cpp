@@ -1,5 +1,6 @@
 #include "controller/datapath/shard/shard_set.h"
 
+#include "common/format/volume_shard.h"
 #include "controller/datapath/shard/shard.h"
 
 namespace dyad {
@@ -16,10 +17,8 @@ ShardSet::ShardSet(Reactor& control_reactor, std::vector<Reactor*> io_reactors,
 
 ShardSet::~ShardSet() = default;
 
-// Both controllers must agree on this, so it is part of the mirror protocol. Consecutive volumes
-// alternate between the controllers, so each shard takes them in pairs.
 uint32_t ShardSet::get_shard_index(VolumeId volume_id) const {
-  return volume_id / 2 % options_.shard_count;
+  return get_volume_shard_index(volume_id, options_.shard_count);
 }
 
 void ShardSet::submit(IoRequest& request) {

@@ -1,5 +1,8 @@
 #include "controller/management/telemetry/io_meter.h"
 
+#include "common/format/volume_shard.h"
+#include "controller/management/upgrade/load_check.h"
+
 namespace dyad::telemetry {
 namespace {
 
@@ -8,6 +11,19 @@ bool is_refusal(IoStatus status) {
   return status == IoStatus::busy || status == IoStatus::path_unavailable ||
          status == IoStatus::aborted || status == IoStatus::no_such_volume ||
          status == IoStatus::out_of_range;
+}
+
+uint64_t get_data_bytes(const Completion& completion) {
+  const bool has_data =
+      completion.operation == IoOperation::read || completion.operation == IoOperation::write;
+  return has_data && completion.status == IoStatus::ok ? completion.length_bytes : 0;
+}
+
+uint64_t estimate_work_ps(const Completion& completion) {
+  const uint64_t byte_count = get_data_bytes(completion);
+  return completion.operation == IoOperation::read
+             ? upgrade::estimate_solo_work_ps(1, byte_count, 0)
+             : upgrade::estimate_solo_work_ps(1, 0, byte_count);
 }
 
 void count_completion(const std::array<IoCounters*, 3>& scopes, const Completion& completion,
@@ -22,9 +38,7 @@ void count_completion(const std::array<IoCounters*, 3>& scopes, const Completion
     }
   }
   const bool is_read = completion.operation == IoOperation::read;
-  const bool has_data =
-      completion.status == IoStatus::ok && (is_read || completion.operation == IoOperation::write);
-  const uint64_t byte_count = has_data ? completion.length_bytes : 0;
+  const uint64_t byte_count = get_data_bytes(completion);
   const auto member = is_read ? &IoCounters::read : &IoCounters::write;
   for (IoCounters* counters : scopes) {
     OperationCounters& operation = counters->*member;
@@ -92,6 +106,8 @@ void IoMeter::record_completion(const Completion& completion, TimePoint now) {
     return;
   }
   volume.last_refusal_time = TimePoint::min();
+  solo_work_ps_[get_volume_shard_index(completion.volume_id, shard_count_)] +=
+      estimate_work_ps(completion);
   if (completion.status == IoStatus::ok && completion.operation == IoOperation::write) {
     last_write_start_time_.store(std::max(start_time, get_last_write_start_time()),
                                  std::memory_order_relaxed);

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "common/config/array_config.h"
 #include "controller/frontend/common/io_request.h"
 #include "controller/management/telemetry/measurements.h"
 
@@ -40,7 +41,12 @@ class alignas(64) IoMeter {
   // Drops the counters of every other volume and host. Both arguments ascend.
   void retain_counters(std::span<const VolumeId> volume_ids, std::span<const HostId> host_ids);
 
-  // Any thread may call these three.
+  // Any thread may call these five.
+  void set_shard_count(uint32_t shard_count) { shard_count_ = shard_count; }
+  // Returns the total of upgrade::estimate_solo_work_ps for the shard's requests. It may wrap.
+  uint64_t get_solo_work_ps(uint32_t shard_index) const {
+    return solo_work_ps_.at(shard_index).get_value();
+  }
   const IoCounters& get_total() const { return total_; }
   TimePoint get_last_write_start_time() const { return last_write_start_time_; }
   LongestDuration& get_longest_pause() { return longest_pause_; }
@@ -73,6 +79,8 @@ class alignas(64) IoMeter {
   LongestDuration longest_pause_;
   std::array<Completion, 32> batch_;
   IoCounters total_;
+  std::atomic<uint32_t> shard_count_ = 1;
+  std::array<Counter, max_shard_count> solo_work_ps_;
 };
 
 }  // namespace dyad::telemetry

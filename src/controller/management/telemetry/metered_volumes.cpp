@@ -22,6 +22,23 @@ void MeteredVolumes::submit(IoRequest& request) {
   volumes_->submit(request);
 }
 
+void MeteredVolumes::set_shard_count(uint32_t shard_count) {
+  shard_count_ = shard_count;
+  for (const auto& meter : meters_) {
+    meter->set_shard_count(shard_count);
+  }
+}
+
+std::vector<uint64_t> MeteredVolumes::sum_solo_work_ps() const {
+  std::vector<uint64_t> sums(shard_count_);
+  for (const auto& meter : meters_) {
+    for (uint32_t index = 0; index < shard_count_; ++index) {
+      sums[index] += meter->get_solo_work_ps(index);
+    }
+  }
+  return sums;
+}
+
 IoCounters MeteredVolumes::sum_totals() const {
   IoCounters sum;
   for (const auto& meter : meters_) {

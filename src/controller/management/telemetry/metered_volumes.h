@@ -17,7 +17,10 @@ class MeteredVolumes final : public VolumeService {
   void set_volumes(VolumeService* volumes) { volumes_ = volumes; }
   void submit(IoRequest& request) override;
 
+  void set_shard_count(uint32_t shard_count);
   IoCounters sum_totals() const;
+  // Returns the sum of IoMeter::get_solo_work_ps for each shard.
+  std::vector<uint64_t> sum_solo_work_ps() const;
   // Returns the latest arrival of a write that succeeded.
   TimePoint get_last_write_start_time() const;
   // Both cover the time since the last call of take_longest_pause.
@@ -36,6 +39,7 @@ class MeteredVolumes final : public VolumeService {
   const std::vector<Reactor*> io_reactors_;
   std::vector<std::unique_ptr<IoMeter>> meters_;
   VolumeService* volumes_ = nullptr;
+  uint32_t shard_count_ = 1;
 };
 
 }  // namespace dyad::telemetry

@@ -34,6 +34,8 @@ class RunningMonitor final : public Monitor {
   void attach_control_plane(ControlPlane& control_plane) override {
     control_plane_ = &control_plane;
     view_ = control_plane.get_view();
+    meters_.set_shard_count(view_.config->shard_count());
+    snapshots_.front().solo_work_ps = meters_.sum_solo_work_ps();
     control_plane.add_observer([this] { refresh_view(); });
     sample_timer_ = reactor_.create_timer([this] { take_sample(); });
     sample_timer_->start(sample_interval);
@@ -89,6 +91,7 @@ class RunningMonitor final : public Monitor {
     raise_longest_pause(recent_io_, to_microseconds(meters_.get_longest_pause()));
     *report.mutable_last_second_io() = last_second_io_;
     *report.mutable_recent_io() = recent_io_;
+    add_shard_loads(report);
     if (const auto progress = resyncs_.get_progress(now)) {
       *report.mutable_resync() = *progress;
     }
@@ -110,7 +113,19 @@ class RunningMonitor final : public Monitor {
     TimePoint time;
     IoCounters totals;
     Duration longest_pause{};  // Since the previous snapshot.
+    std::vector<uint64_t> solo_work_ps;
   };
+
+  void add_shard_loads(wire::ControllerReport& report) const {
+    constexpr uint64_t ps_per_us = 1'000'000;
+    const Snapshot& start = snapshots_.front();
+    const Snapshot& end = snapshots_.back();
+    const uint64_t duration_us = to_microseconds(end.time - start.time);
+    for (size_t index = 0; duration_us > 0 && index < end.solo_work_ps.size(); ++index) {
+      const uint64_t work_us = (end.solo_work_ps[index] - start.solo_work_ps[index]) / ps_per_us;
+      report.add_solo_shard_load_percents(static_cast<uint32_t>(100 * work_us / duration_us));
+    }
+  }
 
   static void raise_longest_pause(wire::IoWindow& window, uint64_t pause_us) {
     window.set_longest_pause_us(std::max(window.longest_pause_us(), pause_us));
@@ -155,7 +170,8 @@ class RunningMonitor final : public Monitor {
 
   void take_sample() {
     sample_timer_->start(sample_interval);
-    snapshots_.push_back({reactor_.get_time(), meters_.sum_totals(), meters_.take_longest_pause()});
+    snapshots_.push_back({reactor_.get_time(), meters_.sum_totals(), meters_.take_longest_pause(),
+                          meters_.sum_solo_work_ps()});
     if (snapshots_.size() > recent_sample_count + 1) {
       snapshots_.pop_front();
     }

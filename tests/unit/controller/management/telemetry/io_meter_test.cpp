@@ -67,6 +67,16 @@ TEST_F(IoMeterTest, CountsOnlyWhatTheHostSees) {
   }
 }
 
+TEST_F(IoMeterTest, AddsTheWorkOfCompletedRequestsToTheirVolumesShard) {
+  meter_.set_shard_count(2);
+  for (const VolumeId volume_id : {1, 2, 3}) {
+    complete_write(0ms, 1ms, IoStatus::ok, volume_id);
+  }
+  complete_write(0ms, 1ms, IoStatus::busy, 1);
+  EXPECT_GT(meter_.get_solo_work_ps(0), 0U);
+  EXPECT_EQ(meter_.get_solo_work_ps(1), 2 * meter_.get_solo_work_ps(0));
+}
+
 TEST_F(IoMeterTest, APauseSpansRefusalsAndTheirRetries) {
   complete_write(0ms, 150ms, IoStatus::busy);
   complete_write(151ms, 301ms, IoStatus::busy);

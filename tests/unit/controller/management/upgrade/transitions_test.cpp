@@ -1,6 +1,8 @@
 // States that the model array cannot produce: those of newer firmware, and exact races.
 #include "controller/management/upgrade/transitions.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/commands.h"
 #include "controller/management/upgrade/gates.h"
@@ -131,6 +133,44 @@ TEST_F(TransitionsTest, CheckReportsLoadOnlyIfThreadsAreBusyAndRatesAreHighOrUnk
     EXPECT_EQ(obstacles.empty() ? "" : obstacles[0].code, entry.is_reported ? "load_too_high" : "")
         << "request_rate=" << entry.request_rate << " load_percent=" << entry.load_percent;
   }
+}
+
+TEST_F(TransitionsTest, CheckReportsTheLoadOfOneShardBesideIdleOnes) {
+  struct Case {
+    uint32_t load_percent;
+    std::array<std::array<uint32_t, 4>, 2> shard_percents;
+    bool is_reported;
+  };
+  config_->set_shard_count(4);
+  for (const Case& entry :
+       {Case{24, {{{137, 0, 0, 0}, {}}}, true}, Case{24, {{{103, 0, 0, 0}, {}}}, false},
+        Case{24, {{{0, 70, 0, 0}, {0, 70, 0, 0}}}, true},
+        Case{24, {{{70, 0, 0, 0}, {0, 70, 0, 0}}}, false},
+        Case{5, {{{137, 0, 0, 0}, {}}}, false}}) {
+    for (const Slot slot : all_slots) {
+      const auto& percents = entry.shard_percents.at(to_index(slot));
+      get_report(slot).mutable_firmware()->set_load_percent(entry.load_percent);
+      get_report(slot).mutable_solo_shard_load_percents()->Assign(percents.begin(), percents.end());
+    }
+    const Obstacles obstacles = check_upgrade(view_, nullptr, state_.target(), {});
+    EXPECT_EQ(obstacles.empty() ? "" : obstacles[0].code, entry.is_reported ? "load_too_high" : "");
+  }
+}
+
+TEST_F(TransitionsTest, KnownIssueCheckIgnoresWritesThatSaturateTheDrives) {
+  config_->set_shard_count(4);
+  config_->set_cache_bytes(gib);
+  for (const Slot slot : all_slots) {
+    get_report(slot).set_dirty_bytes(gib / 2);
+    wire::IoWindow& window = *get_report(slot).mutable_recent_io();
+    window.set_duration_us(10'000'000);
+    window.set_write_count(1000);
+    window.set_write_bytes(1000 * mib);
+    window.set_longest_pause_us(1'500'000);
+  }
+  const Obstacles obstacles = check_upgrade(view_, nullptr, state_.target(), {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(obstacles.empty() ? "" : obstacles[0].code, "load_too_high"),
+                          "load_too_high");
 }
 
 TEST_F(TransitionsTest, RevisionChangesWithNoteAndCommandButNotWithStep) {
