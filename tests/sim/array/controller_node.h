@@ -69,6 +69,7 @@ class ControllerNode {
 
   // For later boots, in place of the VolumeFailureLog.
   std::vector<VolumeId> quarantined_volume_ids;
+  bool can_save_cache = true;
   // Otherwise a boot that refuses the enclosure is a violation.
   bool may_refuse_enclosure = false;
 

@@ -178,5 +178,17 @@ TEST_F(BadBlockStallTest, DiscardsLeaveJournalSpaceForOtherVolumes) {
   EXPECT_OK(array.write_block({.volume_id = 3}));
 }
 
+TEST_F(BadBlockStallTest, SectorWritesOfTheBadBlockLeaveJournalSpaceForOtherVolumes) {
+  while (run_sector_io(OperationType::write, 3).ok()) {
+    for (int count = 0; count < 16; ++count) {
+      ASSERT_OK(array.run_io({OperationType::write, 3, 0, 16 * kib}));
+    }
+  }
+  EXPECT_OK(array.write_block({.volume_id = 3}));
+  const Lsn checkpoint_lsn = array.get_reservation(1).marker;
+  ASSERT_OK(run_block_io(OperationType::write, tested_block));
+  EXPECT_OK(array.wait_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }));
+}
+
 }  // namespace
 }  // namespace dyad::sim

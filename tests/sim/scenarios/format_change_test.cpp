@@ -266,6 +266,28 @@ TEST(FormatChange, RollbackWithFailingLabelWritesRestoresTheJournal) {
   });
 }
 
+TEST(FormatChange, CacheThatBecomesUnsavableAfterTheAnnouncementRestoresTheJournal) {
+  for (uint64_t commit_count = 0; !HasFailure(); ++commit_count) {
+    SCOPED_TRACE(fmt::format("commit_count={}", commit_count));
+    FormatScenario scenario;
+    SimulatedArray& array = scenario.array;
+    ASSERT_OK(scenario.complete_command(scenario.administrator.start_activation()));
+    scenario.workload.stop();
+    scenario.administrator.start_rollback();
+    ASSERT_OK(array.wait_until(
+        [&] { return array.get_stored_config().upgrade().pending_format_level() != 0; }));
+    scenario.run_commits(commit_count);
+    scenario.b.can_save_cache = false;
+    ASSERT_OK(array.run_for(3s));
+    if (scenario.get_format_level() == 2) {
+      EXPECT_GT(commit_count, 0);
+      break;
+    }
+    ASSERT_OK(scenario.wait_for_power_loss_protection());
+    scenario.expect_write_survives_power_loss();
+  }
+}
+
 // A new pool needs every drive, so the journal could not return beside a dead one.
 TEST(FormatChange, RollbackKeepsThePoolUntilTheLevelFalls) {
   FormatScenario scenario;
