@@ -45,12 +45,14 @@ bool follows_last_extent(const ExtentConfigs& extents, const Extent& extent) {
 }
 
 // Moves up to `max_bytes` from the start of `free_extent` to `extents`. Returns the length moved.
-uint64_t take_extent(ExtentConfigs& extents, Extent& free_extent, uint64_t max_bytes) {
+// With `should_merge`, adjacent space lengthens the last extent.
+uint64_t take_extent(ExtentConfigs& extents, Extent& free_extent, uint64_t max_bytes,
+                     bool should_merge = true) {
   const uint64_t length_bytes = std::min(free_extent.length_bytes, max_bytes);
   if (length_bytes == 0) {
     return 0;
   }
-  if (!follows_last_extent(extents, free_extent)) {
+  if (!should_merge || !follows_last_extent(extents, free_extent)) {
     extents.Add()->set_offset_bytes(free_extent.offset_bytes);
   }
   wire::ExtentConfig& last = *extents.rbegin();
@@ -63,12 +65,14 @@ uint64_t take_extent(ExtentConfigs& extents, Extent& free_extent, uint64_t max_b
 // Extends `extents` to `required_bytes` on each drive. It prefers the space after the last one,
 // then the first free extent that fits, then several. `user` names their user in an error.
 Status grow_extents(ExtentConfigs& extents, uint64_t required_bytes,
-                    std::vector<Extent>& free_extents, std::string_view user) {
+                    std::vector<Extent>& free_extents, std::string_view user,
+                    bool should_merge = true) {
   const uint64_t growth_bytes = subtract_saturating(required_bytes, get_extent_bytes(extents));
   uint64_t missing_bytes = growth_bytes;
   const auto take_extents_if = [&](absl::FunctionRef<bool(const Extent&)> is_suitable) {
     for (Extent& extent : free_extents) {
-      missing_bytes -= is_suitable(extent) ? take_extent(extents, extent, missing_bytes) : 0;
+      missing_bytes -=
+          is_suitable(extent) ? take_extent(extents, extent, missing_bytes, should_merge) : 0;
     }
   };
   take_extents_if([&](const Extent& extent) { return follows_last_extent(extents, extent); });
@@ -90,16 +94,17 @@ Status grow_extents(ExtentConfigs& extents, uint64_t required_bytes,
 }
 
 // A new metadata extent can keep the last data extent from growing in place. So the metadata at
-// least doubles, which bounds the extents that repeated resizes add.
+// least doubles, which bounds the extents that repeated resizes add. Its extents are never merged,
+// since a recovery looks for write lists at the end of each.
 Status grow_metadata_extents(wire::VolumeConfig& volume, std::vector<Extent>& free_extents) {
   const uint64_t required_bytes = get_redundant_metadata_bytes(volume.size_bytes());
   const uint64_t present_bytes = get_extent_bytes(volume.metadata_extents());
   if (required_bytes <= present_bytes) {
     return {};
   }
-  return grow_extents(*volume.mutable_metadata_extents(),
-                      std::max(required_bytes, 2 * present_bytes), free_extents,
-                      fmt::format("the metadata of volume '{}'", volume.name()));
+  return grow_extents(
+      *volume.mutable_metadata_extents(), std::max(required_bytes, 2 * present_bytes), free_extents,
+      fmt::format("the metadata of volume '{}'", volume.name()), /*should_merge=*/false);
 }
 
 // Extends the extents of `volume`, which is new or a copy, until they cover its size.

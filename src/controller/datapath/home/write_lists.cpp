@@ -107,13 +107,25 @@ Task<DriveStatus> WriteLists::replay_lists() {
   co_return status;
 }
 
+// The lists move when the metadata grows, which always appends an extent.
 Task<DriveStatus> WriteLists::replay_locked_lists() {
+  const std::vector<Extent> extents = home_.get_format().metadata_extents;
+  VolumeLayout layout;
+  DriveStatus status = DriveStatus::ok;
+  for (const Extent& extent : extents) {
+    layout.extents.push_back(extent);
+    status = combine_statuses(status, co_await replay_lists_in(layout));
+  }
+  co_return status;
+}
+
+Task<DriveStatus> WriteLists::replay_lists_in(const VolumeLayout& layout) {
   HomeContext& context = home_.get_context();
   const DriveTarget& target = home_.get_metadata().get_io().get_target();
   std::vector<StoredList> lists(drive_count);
   CommandGroup commands(context, context.foreground_drives, target);
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    commands.read(get_write_list_address(target.layout, drive_index),
+    commands.read(get_write_list_address(layout, drive_index),
                   std::as_writable_bytes(std::span(&lists[drive_index], 1)));
   }
   DriveStatus status = co_await commands.wait_for_commands();
@@ -154,9 +166,8 @@ Task<DriveStatus> WriteLists::adopt_pages(const std::map<uint64_t, uint32_t>& cr
     const uint32_t crc = crcs_by_page_index.at(page.index);
     if (page.is_unreadable()) {
       status = DriveStatus::media_error;
-    } else if (has_entry(page.state) && page.verdict.lost_sectors != 0 &&
-               compute_crc32c(page.data) == crc) {
-      // The interrupted batch may not have flushed it.
+    } else if (has_entry(page.state) && compute_crc32c(page.data) == crc) {
+      // The interrupted batch may not have flushed it, or stored its entry in only one copy.
       commands.write(page.index * page_bytes, page.data, Durability::force_unit_access);
       entries.push_back(
           {page.index, metadata.get_checksums().make_entry(page.index, page.data, crc)});

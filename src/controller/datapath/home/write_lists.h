@@ -34,6 +34,8 @@ class WriteLists {
   Task<DriveStatus> store_lists(std::unique_ptr<LogCursor> cursor, Lsn durable_lsn);
   void fill_list(LogCursor& cursor, StoredList& list) const;
   Task<DriveStatus> replay_locked_lists();
+  // `layout` is a present or earlier layout of the metadata.
+  Task<DriveStatus> replay_lists_in(const VolumeLayout& layout);
   Task<DriveStatus> adopt_pages(const std::map<uint64_t, uint32_t>& crcs_by_page_index);
 
   HomeStore& home_;
