@@ -70,16 +70,28 @@ TEST(CoordinatorWait, FailingPoolCreationDelaysNeitherAChangeNorATakeover) {
   EXPECT_OK(array.poll_until([&] { return array.get_stored_config().has_journal_pool(); }, 3s));
 }
 
-TEST(CoordinatorWait, DrainedControllerTakesOverOnlyFromAnOwnerWithNoHostPath) {
+TEST(CoordinatorWait, DrainedControllerTakesOverOnlyForAHostThatLacksTheOwner) {
+  const Endpoint extra_portal{"192.0.2.3", nvme_ports[0]};
+  IdleScenario scenario({.hosts = {{}, {.portals = {extra_portal}}}});
+  SimulatedArray& array = scenario.array;
+  ASSERT_EQ(scenario.b.get_machine().address, extra_portal.host);
+  ASSERT_OK(
+      scenario.administrator.wait_for_result(scenario.administrator.drain_controller(Slot::b)));
+  ASSERT_OK(array.wait_for_message("evicted="));
+  array.cut_link(Link::mirror);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(array.wait_for_message("fenced=", 8s)));
+
+  array.get_network().cut_link(array.get_hosts()[1].get_machine(), scenario.a.get_machine());
+  EXPECT_OK(array.wait_until([&] { return scenario.are_all_volumes_on(Slot::b); }, 2s));
+}
+
+TEST(CoordinatorWait, DrainedControllerTakesOverFromAnOwnerWithNoHostPath) {
   IdleScenario scenario({});
   SimulatedArray& array = scenario.array;
   ASSERT_OK(
       scenario.administrator.wait_for_result(scenario.administrator.drain_controller(Slot::b)));
   ASSERT_OK(array.wait_for_message("evicted="));
   array.cut_link(Link::mirror);
-  array.get_network().cut_link(array.get_hosts()[1].get_machine(), scenario.a.get_machine());
-  EXPECT_TRUE(absl::IsDeadlineExceeded(array.wait_for_message("fenced=", 8s)));
-
   array.cut_link(Link::hosts_a);
   EXPECT_OK(array.wait_until([&] { return scenario.are_all_volumes_on(Slot::b); }, 8s));
 }
