@@ -3,21 +3,17 @@
 #include "common/base/limits.h"
 
 namespace dyad::fuzz {
-namespace {
 
-// Returns the start of `range` in the concatenation of all drives.
-uint64_t get_checked_address(const DriveRange& range) {
-  constexpr uint64_t drive_bytes = MemoryEnclosure::drive_bytes;
-  CHECK(range.drive_index < drive_count && range.offset_bytes <= drive_bytes &&
-        range.length_bytes <= drive_bytes - range.offset_bytes);
+uint64_t MemoryEnclosure::get_checked_address(const DriveRange& range) const {
+  CHECK(range.drive_index < drive_count && range.offset_bytes <= capacity_bytes_ &&
+        range.length_bytes <= capacity_bytes_ - range.offset_bytes);
   CHECK((range.offset_bytes | range.length_bytes) % sector_bytes == 0);
-  return range.drive_index * drive_bytes + range.offset_bytes;
+  return range.drive_index * capacity_bytes_ + range.offset_bytes;
 }
 
-}  // namespace
-
-MemoryEnclosure::MemoryEnclosure(Environment& environment)
+MemoryEnclosure::MemoryEnclosure(Environment& environment, uint64_t capacity_bytes)
     : environment_(environment),
+      capacity_bytes_(capacity_bytes),
       endpoint_(environment.allocate_endpoint()),
       client_(environment.get_reactor(), get_access(0)) {
   const enclosure::ServerOptions options{.listen_endpoint = endpoint_,
@@ -71,15 +67,15 @@ void MemoryEnclosure::execute(enclosure::DriveOperation& operation) {
   operation.zero_bytes = 0;
   if (operation.opcode == enclosure::Opcode::read) {
     read(range, operation.output);
+    read_byte_count += range.length_bytes;
   } else if (operation.opcode == enclosure::Opcode::deallocate) {
     sectors_by_address_.erase(sectors_by_address_.lower_bound(address),
                               sectors_by_address_.lower_bound(address + range.length_bytes));
     operation.zero_bytes = range.length_bytes;
   } else if (operation.opcode == enclosure::Opcode::find_data) {
     const auto sector = sectors_by_address_.lower_bound(address);
-    operation.zero_bytes = sector == sectors_by_address_.end()
-                               ? range.length_bytes
-                               : std::min(sector->first - address, range.length_bytes);
+    const uint64_t data_address = sector == sectors_by_address_.end() ? UINT64_MAX : sector->first;
+    operation.zero_bytes = reports_holes ? std::min(data_address - address, range.length_bytes) : 0;
   } else {
     CHECK(write(range, operation.input).ok());
   }

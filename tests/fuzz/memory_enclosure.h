@@ -12,14 +12,19 @@ class MemoryEnclosure final : private enclosure::Drives, private enclosure::Rese
  public:
   static constexpr uint64_t drive_bytes = 4 * mib;
 
-  explicit MemoryEnclosure(Environment& environment);
+  explicit MemoryEnclosure(Environment& environment, uint64_t capacity_bytes = drive_bytes);
 
   EnclosureAccess get_access(BootId boot_id) const;
   ReservationTable read_table();
   void store_reservation(VolumeId volume_id, const Reservation& reservation);
   Status write(const DriveRange& range, Bytes data);
 
+  bool reports_holes = true;
+  uint64_t read_byte_count = 0;
+
  private:
+  // Returns the start of `range` in the concatenation of all drives.
+  uint64_t get_checked_address(const DriveRange& range) const;
   void read(const DriveRange& range, MutableBytes output);
   void execute(enclosure::DriveOperation& operation);
 
@@ -37,12 +42,13 @@ class MemoryEnclosure final : private enclosure::Drives, private enclosure::Rese
   }
   uint64_t get_sync_failure_count(uint32_t /*drive_index*/) const override { return 0; }
   StatusOr<enclosure::StoredState> load_state() override {
-    return enclosure::StoredState{.table = {.drive_bytes = drive_bytes}};
+    return enclosure::StoredState{.table = {.drive_bytes = capacity_bytes_}};
   }
   void commit_update(std::shared_ptr<const enclosure::StateUpdate> update, Reactor& reactor,
                      Callback<void(Status)> on_done) override;
 
   Environment& environment_;
+  const uint64_t capacity_bytes_;  // Of each drive.
   const Endpoint endpoint_;
   std::map<uint64_t, std::string> sectors_by_address_;
   std::unique_ptr<enclosure::Server> server_;
