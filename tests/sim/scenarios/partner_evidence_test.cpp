@@ -152,6 +152,41 @@ TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt
   }
 }
 
+TEST(OldEnclosureCopy, StaysServedAfterARestartBesideACacheOfTheAbandonedHistory) {
+  ArrayOptions options =
+      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+  options.enclosure = {};
+  SlowDestageScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  EnclosureNode& enclosure = array.get_enclosure();
+  ASSERT_OK(array.poll_until([&] { return scenario.is_complete_on_drives(); }, 10s));
+  scenario.b.kill();
+  scenario.a.kill();
+  enclosure.kill();
+  // The cache of b now has a position in a run that the store does not list.
+  for (StoreRun& run : enclosure.get_media().state.history->runs) {
+    ++run.id;
+  }
+  enclosure.start();
+  scenario.a.replace_with_spare(make_image(level_3_version));
+  scenario.a.start();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({}));
+  ASSERT_OK(array.run_for(1s));
+  const uint32_t boot_count = scenario.a.get_boot_count();
+
+  // The pause lets b boot and post its refusal before a reconnects.
+  scenario.b.may_refuse_enclosure = true;
+  enclosure.kill();
+  array.pause_controller(Slot::a);
+  enclosure.start();
+  scenario.b.start();
+  ASSERT_OK(array.wait_for_message("descends from an old copy"));
+  scenario.b.kill();
+  scenario.a.resume();
+  scenario.expect_contents({}, contents);
+  EXPECT_EQ(scenario.a.get_boot_count(), boot_count);
+}
+
 TEST(OldEnclosureCopy, IsNotUsedByAResumedControllerBeforeItsPartnerRefusesIt) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     Scenario scenario({.seed = seed, .initial_version = level_3_version});

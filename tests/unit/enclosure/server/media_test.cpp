@@ -226,6 +226,41 @@ TEST_F(Media, RefuseADriveThatLacksOnlyTheLastWrite) {
   EXPECT_OK(try_start_enclosure());
 }
 
+// With blocks of 4 KiB, that enclosure zeroes the rest of the page whenever it writes a label.
+TEST_F(Media, AcceptALabelThatAnEarlierEnclosureHasRewritten) {
+  ASSERT_OK(set_format_level(3));
+  write_checkpoint(1);
+  auto client = connect_drives(Slot::a, 1);
+  drives_.label_gates[0].close();
+  ASSERT_EQ(client.wait_for_status(
+                client.submit_write(1, get_page_range(1), 'y', Durability::force_unit_access)),
+            DriveStatus::ok);
+  stop_enclosure();
+  drives_.label_gates[0].discard_operations();
+  drives_.label_gates[0].open();
+  write_label(read_label().substr(0, sector_bytes) + std::string(page_bytes - sector_bytes, 0));
+  ASSERT_OK(try_start_enclosure());
+  ASSERT_OK(set_format_level(3));
+  stop_enclosure();
+  EXPECT_OK(try_start_enclosure());
+}
+
+TEST_F(Media, SkipCommitCountsWhenAConsistentDirectoryIsAccepted) {
+  ASSERT_OK(set_format_level(3));
+  stop_enclosure();
+  const auto read_summary = [&] {
+    return summarize_state(open_drive_directory(media_spec_)->store->load_state().value());
+  };
+  const StorePosition position = read_summary().position;
+  ASSERT_OK(accept_old_files(media_spec_));
+  const StoreSummary summary = read_summary();
+  EXPECT_OK(check_position_reached(position, summary));
+  StorePosition lost_position = position;
+  lost_position.commit_count += 1'000'000;
+  EXPECT_GT(summary.position.commit_count, lost_position.commit_count);
+  EXPECT_ERROR(check_position_reached(lost_position, summary), "descends from an old copy");
+}
+
 TEST_F(Media, KeepTheOtherDrivesAfterTheLossOfOneIsAccepted) {
   ASSERT_OK(set_format_level(3));
   auto client = connect_drives(Slot::a, 1);
