@@ -229,6 +229,7 @@ void Shard::close_link() {
   }
   totals_.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
   context_.link.reset();
+  context_.repeated_write_guard.clear_history();
   early_attaches_.clear();
   repair_requests_.clear();
   forwarder_.abandon_requests();
