@@ -7,6 +7,9 @@ constexpr uint32_t header_read_bytes = 2 * page_bytes;
 constexpr uint32_t index_read_bytes = 32 * kib;
 // One window of groups can be damaged, and a further one can be unwritten.
 constexpr uint32_t max_group_gap_bytes = 2 * PoolScanner::window_bytes;
+// What all shards together read of a half's blank segments, unless they find data.
+constexpr uint64_t sample_bytes = 32 * mib;
+constexpr size_t min_sample_size = 2;
 
 bool has_nonzero_byte(Bytes data) {
   return data.front() != std::byte{0} ||
@@ -21,15 +24,23 @@ PoolScanner::PoolScanner(DriveQueue& queue, const PoolAssignment& pool, uint32_t
       shard_index_(shard_index),
       handler_(handler),
       ports_{DrivePort(queue, pool.halves[0], *this), DrivePort(queue, pool.halves[1], *this)},
-      remaining_segments_(std::move(segments)) {}
+      remaining_segments_(std::move(segments)) {
+  blank_segments_.fill({.needs_full_search = get_sample_size() >= layout_.segments_per_shard});
+}
 
 bool PoolScanner::poll() {
+  const auto is_idle = [](const SegmentScan& scan) { return scan.step == Step::idle; };
+  if (remaining_segments_.empty() && remaining_searches_.empty() &&
+      std::ranges::all_of(scans_, is_idle)) {
+    for (const Slot slot : all_slots) {
+      schedule_blank_segments(slot);
+    }
+  }
   bool is_scanning = false;
   for (size_t scan_index = 0; scan_index < scans_.size(); ++scan_index) {
     SegmentScan& scan = scans_[scan_index];
-    if (scan.step == Step::idle && !remaining_segments_.empty()) {
-      scan = {.step = Step::segment_header, .segment = remaining_segments_.back()};
-      remaining_segments_.pop_back();
+    if (scan.step == Step::idle) {
+      start_next_scan(scan);
     }
     if (scan.step != Step::idle) {
       is_scanning = true;
@@ -37,6 +48,79 @@ bool PoolScanner::poll() {
     }
   }
   return is_scanning;
+}
+
+void PoolScanner::start_next_scan(SegmentScan& scan) {
+  if (!remaining_segments_.empty()) {
+    scan = {.step = Step::segment_header, .segment = remaining_segments_.back()};
+    remaining_segments_.pop_back();
+  } else if (!remaining_searches_.empty()) {
+    scan = {.step = Step::index_hole,
+            .segment = remaining_searches_.back(),
+            .is_segment_start_blank = true,
+            .is_index_start_blank = true,
+            .search = Search()};
+    remaining_searches_.pop_back();
+  }
+}
+
+size_t PoolScanner::get_sample_size() const {
+  const uint64_t search_bytes =
+      layout_.get_index_bytes() + std::min(layout_.segment_bytes, max_group_gap_bytes);
+  return std::max<size_t>(sample_bytes / layout_.shard_count / search_bytes, min_sample_size);
+}
+
+void PoolScanner::schedule_blank_segments(Slot slot) {
+  BlankSegments& blank = blank_segments_[to_index(slot)];
+  std::vector<uint32_t> indexes(blank.postponed_indexes.begin(), blank.postponed_indexes.end());
+  if (blank.is_sampled && !blank.needs_full_search) {
+    blank.postponed_indexes.clear();
+    for (const uint32_t index : indexes) {
+      handler_.on_segment_scanned({slot, index},
+                                  {.header = SegmentHeader(), .needs_headers = true});
+    }
+    return;
+  }
+  if (!blank.needs_full_search) {
+    // The segments that were never used are consecutive, so the sample prefers the ends of runs.
+    std::ranges::sort(indexes, {}, [&](uint32_t index) {
+      const std::set<uint32_t>& postponed = blank.postponed_indexes;
+      return std::pair(postponed.count(index - 1) + postponed.count(index + 1), index);
+    });
+    indexes.resize(std::min(indexes.size(), get_sample_size()));
+    blank.is_sampled = true;
+  }
+  for (const uint32_t index : indexes) {
+    blank.postponed_indexes.erase(index);
+    remaining_searches_.push_back({slot, index});
+  }
+}
+
+void PoolScanner::start_search(SegmentScan& scan) {
+  const size_t half_index = to_index(scan.segment.slot);
+  scan.search = Search();
+  if (!scan.is_blank() || blank_segments_[half_index].needs_full_search) {
+    scan.step = Step::index_hole;
+  } else if (ports_[half_index].can_find_holes()) {
+    scan.step = Step::hole_probe;
+  } else {
+    postpone_search(scan);
+  }
+}
+
+void PoolScanner::postpone_search(SegmentScan& scan) {
+  blank_segments_[to_index(scan.segment.slot)].postponed_indexes.insert(scan.segment.index);
+  scan.step = Step::idle;
+}
+
+// Not every file system reports holes, and a copy of a file may have none.
+void PoolScanner::parse_hole_probe(SegmentScan& scan, Bytes data) {
+  if (DrivePort::count_hole_bytes(data) == 0) {
+    postpone_search(scan);
+    return;
+  }
+  blank_segments_[to_index(scan.segment.slot)].needs_full_search = true;
+  scan.step = Step::index_hole;
 }
 
 bool PoolScanner::may_have_missed_commits() const {
@@ -54,9 +138,11 @@ void PoolScanner::submit_read(size_t scan_index) {
   const SegmentLocation location(layout_, scan.segment.slot, shard_index_, scan.segment.index);
   const bool is_index =
       scan.step == Step::index_header || scan.step == Step::index_hole || scan.step == Step::index;
-  scan.address = is_index ? location.get_index_address(scan.offset)
-                          : location.get_segment_address(scan.offset);
-  if (scan.step == Step::index_hole || scan.step == Step::segment_hole) {
+  const uint32_t offset =
+      scan.step == Step::hole_probe ? layout_.segment_bytes - sector_bytes : scan.offset;
+  scan.address =
+      is_index ? location.get_index_address(offset) : location.get_segment_address(offset);
+  if (scan.is_finding_hole()) {
     port.find_hole(scan.address, scan_index);
     return;
   }
@@ -78,16 +164,13 @@ uint32_t PoolScanner::get_drive_index(const SegmentScan& scan) const {
 void PoolScanner::on_drive_completion(uint64_t scan_index, DriveStatus status, Bytes data) {
   SegmentScan& scan = scans_[scan_index];
   scan.is_submitted = false;
-  const bool is_hole_step = scan.step == Step::index_hole || scan.step == Step::segment_hole;
-  if (is_hole_step && status == DriveStatus::fenced) {
-    // Earlier enclosures report holes only to the half's holder. Reading each unused segment would
-    // take too long, so a blank start must do.
-    const bool is_blank =
-        scan.step == Step::index_hole ? scan.is_index_start_blank : scan.is_segment_start_blank;
-    skip_hole(scan, is_blank ? UINT64_MAX : 0);
-  } else if (status != DriveStatus::ok && status != DriveStatus::media_error) {
+  // Earlier enclosures report holes only to the half's holder.
+  const bool is_hole_unknown = scan.is_finding_hole() && status == DriveStatus::fenced;
+  if (status != DriveStatus::ok && status != DriveStatus::media_error && !is_hole_unknown) {
     retry_time_ = ports_[0].get_time() + drive_retry_delay;
-  } else if (is_hole_step) {
+  } else if (scan.step == Step::hole_probe) {
+    parse_hole_probe(scan, data);
+  } else if (scan.is_finding_hole()) {
     skip_hole(scan, DrivePort::count_hole_bytes(data));
   } else if (scan.step == Step::index && scan.search) {
     search_index(scan, data);
@@ -117,8 +200,7 @@ void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
     scan.step = Step::index;
     scan.offset = sector_bytes;
   } else if (scan.valid_header_count < 2) {
-    scan.search = Search();
-    scan.step = Step::index_hole;
+    start_search(scan);
   } else {
     end_scan(scan);
   }
@@ -282,6 +364,8 @@ void PoolScanner::end_scan(SegmentScan& scan) {
   SegmentScanResult result{.header = scan.header, .has_unread_groups = scan.has_unread_groups};
   if (scan.search) {
     result = make_search_result(scan);
+    blank_segments_[to_index(scan.segment.slot)].needs_full_search |=
+        scan.is_blank() && scan.search->has_segment_data;
     may_have_missed_records_ |=
         !result.header && (scan.has_unread_groups || scan.is_index_unreadable);
   } else if (scan.has_unread_groups) {

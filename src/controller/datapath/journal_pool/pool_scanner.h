@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <set>
 
 #include "controller/datapath/journal_pool/pool_assignment.h"
 #include "controller/datapath/journal_pool/pool_format.h"
@@ -54,6 +55,10 @@ class PoolScanHandler {
 // Only two valid headers prove that a segment is free. If the headers give neither that proof nor a
 // nonce, the scan searches whatever is allocated, with nonces that it derives from the contents. In
 // a segment that is free, it then finds only dead records.
+//
+// Earlier firmware leaves most segments without headers, and a search of all would take too long
+// on drives that report no holes. There the scan searches a sample of a half's blank segments, and
+// the others only if that finds data.
 class PoolScanner : private DriveCompletionHandler {
  public:
   // The most bytes of groups that a shard may have submitted and not yet counted.
@@ -75,6 +80,7 @@ class PoolScanner : private DriveCompletionHandler {
     idle,
     segment_header,
     index_header,
+    hole_probe,
     index_hole,
     index,
     segment_hole,
@@ -109,6 +115,10 @@ class PoolScanner : private DriveCompletionHandler {
     uint32_t offset = 0;                       // Of the next read, in the index or the segment.
     uint32_t last_data_offset = sector_bytes;  // Of the last record that was found.
 
+    bool is_finding_hole() const {
+      return step == Step::hole_probe || step == Step::index_hole || step == Step::segment_hole;
+    }
+    bool is_blank() const { return !header && is_segment_start_blank && is_index_start_blank; }
     // Returns whether a replay has evidence of each committed record, even with unreadable groups.
     bool has_read_commit_marks() const {
       return !is_index_unreadable && !has_block_after_gap &&
@@ -116,6 +126,19 @@ class PoolScanner : private DriveCompletionHandler {
     }
   };
 
+  // A half's segments whose SegmentScan::is_blank().
+  struct BlankSegments {
+    std::set<uint32_t> postponed_indexes;
+    bool is_sampled = false;
+    bool needs_full_search = false;
+  };
+
+  void start_next_scan(SegmentScan& scan);
+  size_t get_sample_size() const;
+  void schedule_blank_segments(Slot slot);
+  void start_search(SegmentScan& scan);
+  void postpone_search(SegmentScan& scan);
+  void parse_hole_probe(SegmentScan& scan, Bytes data);
   void submit_read(size_t scan_index);
   void on_drive_completion(uint64_t scan_index, DriveStatus status, Bytes data) override;
   void parse_header(SegmentScan& scan, Bytes data);
@@ -136,6 +159,8 @@ class PoolScanner : private DriveCompletionHandler {
   PoolScanHandler& handler_;
   std::array<DrivePort, 2> ports_;
   std::vector<SegmentId> remaining_segments_;
+  std::array<BlankSegments, 2> blank_segments_;
+  std::vector<SegmentId> remaining_searches_;  // Of postponed segments.
   std::array<SegmentScan, 16> scans_;
   TimePoint retry_time_ = TimePoint::min();
   bool may_have_missed_records_ = false;
