@@ -35,7 +35,7 @@ struct StoredLabel {
   uint32_t checksum = 0;
 };
 
-// The label's page has a sector for the label, one for the sync_count, and then this header and a
+// The label's page has a sector for the label, one for the SyncSector, and then this header and a
 // record of deleted_volumes.h. Earlier releases read only the label.
 struct DeletionsHeader {
   uint32_t length_bytes = 0;
@@ -201,10 +201,15 @@ StatusOr<std::unique_ptr<DriveFile>> DriveFile::open(std::shared_ptr<Medium> med
       new DriveFile(std::move(medium), start_offset, identity, drive_index));
   RETURN_IF_ERROR(drive->sync());
   ASSIGN_OR_RETURN(drive->initial_counters_, drive->read_label());
-  ASSIGN_OR_RETURN(drive->initial_sync_count_, drive->read_sync_count());
+  ASSIGN_OR_RETURN(drive->initial_sync_sector_, drive->read_sync_sector());
   drive->initial_deletions_ = drive->read_deletions();
   drive->min_change_count_ = drive->initial_counters_.change_count;
   return drive;
+}
+
+bool DriveFile::is_initial_write_count_valid() const {
+  const StoredLabel label = make_label(identity_, drive_index_, initial_counters_);
+  return label.counters.change_count != 0 && label.checksum == initial_sync_sector_.label_checksum;
 }
 
 void DriveFile::execute(DriveOperation& operation) {
@@ -345,12 +350,17 @@ Status DriveFile::sync() {
 
 std::optional<WriteCount> DriveFile::sync_with_count() {
   std::unique_lock lock(label_page_mutex_);
+  const uint64_t initial_failure_count = medium_->sync_failure_count;
   const StatusOr<WriteCount> count = advance_sync_count();
   lock.unlock();
   if ((!medium_->is_in_memory && !sync().ok()) || !count.ok() || count->change_count == 0) {
     return std::nullopt;
   }
   lock.lock();
+  // A concurrent FUA write may have received the error that dropped the count.
+  if (medium_->sync_failure_count != initial_failure_count) {
+    return std::nullopt;
+  }
   durable_write_count_ = *count;
   return *count;
 }
@@ -361,33 +371,33 @@ StatusOr<WriteCount> DriveFile::advance_sync_count() {
     return count;
   }
   RETURN_IF_ERROR(check_usable(/*changes_drive=*/false));
-  const StatusOr<uint64_t> present = read_sync_count();
+  StatusOr<SyncSector> present = read_sync_sector();
   if (absl::IsDataLoss(present.status())) {
     is_overwritten_ = true;
   }
   RETURN_IF_ERROR(present.status());
-  count.sync_count = *present + 1;
+  count.sync_count = ++present->sync_count;
   AlignedPage page{};
-  std::memcpy(page.bytes.data(), &count.sync_count, sizeof(count.sync_count));
+  std::memcpy(page.bytes.data(), &*present, sizeof(SyncSector));
   RETURN_IF_ERROR(write_sectors(start_offset_ + identity_.drive_bytes + sector_bytes,
                                 Bytes(page.bytes).first(sector_bytes), /*is_fua=*/false));
   return count;
 }
 
-StatusOr<uint64_t> DriveFile::read_sync_count() {
+StatusOr<DriveFile::SyncSector> DriveFile::read_sync_sector() {
   AlignedPage page;
   const MutableBytes sector = MutableBytes(page.bytes).first(sector_bytes);
   RETURN_IF_ERROR(read_sectors(start_offset_ + identity_.drive_bytes + sector_bytes, sector));
   Bytes input = sector;
-  const uint64_t sync_count = *take_struct<uint64_t>(input);
+  const SyncSector present = *take_struct<SyncSector>(input);
   // After a later label write, the label shows any copy from before it to be old.
   if (durable_write_count_.change_count == min_change_count_ &&
-      sync_count < durable_write_count_.sync_count) {
+      present.sync_count < durable_write_count_.sync_count) {
     return make_error(StatusCode::kDataLoss,
                       "{} was overwritten with an old copy: sync_count={}, expected {}", name_,
-                      sync_count, durable_write_count_.sync_count);
+                      present.sync_count, durable_write_count_.sync_count);
   }
-  return sync_count;
+  return present;
 }
 
 // It checks the present label first: new counters in an old copy would make that copy pass.
@@ -401,7 +411,6 @@ Status DriveFile::write_label(const LabelCounters& counters) {
   }
   min_change_count_ = std::min(min_change_count_.load(), counters.change_count);
   if (Status status = store_label(counters); !status.ok()) {
-    ++medium_->sync_failure_count;
     return report_error(status);
   }
   return {};
@@ -437,7 +446,7 @@ StatusOr<LabelCounters> DriveFile::read_label() {
     return make_label_error("has a corrupt label");
   }
   const std::lock_guard lock(label_page_mutex_);
-  RETURN_IF_ERROR(read_sync_count().status());
+  RETURN_IF_ERROR(read_sync_sector().status());
   return label->counters;
 }
 
@@ -447,9 +456,18 @@ Status DriveFile::store_label(const LabelCounters& counters) {
   std::memcpy(page.bytes.data(), &label, sizeof(label));
   const std::lock_guard lock(label_page_mutex_);
   // Version 1 has no sync_count either.
-  const uint32_t length_bytes = label.version == 1 ? deletions_offset_bytes : sector_bytes;
-  RETURN_IF_ERROR(write_sectors(start_offset_ + identity_.drive_bytes,
-                                Bytes(page.bytes).first(length_bytes), /*is_fua=*/true));
+  if (label.version != 1) {
+    ASSIGN_OR_RETURN(SyncSector sector, read_sync_sector());
+    sector.label_checksum = label.checksum;
+    std::memcpy(&page.bytes[sector_bytes], &sector, sizeof(sector));
+  }
+  if (Status status =
+          write_sectors(start_offset_ + identity_.drive_bytes,
+                        Bytes(page.bytes).first(deletions_offset_bytes), /*is_fua=*/true);
+      !status.ok()) {
+    ++medium_->sync_failure_count;
+    return status;
+  }
   min_change_count_ = counters.change_count;
   return {};
 }

@@ -69,8 +69,11 @@ class DriveFile {
   const MediaIdentity& get_identity() const { return identity_; }
   uint32_t get_index() const { return drive_index_; }
   WriteCount get_initial_write_count() const {
-    return {initial_counters_.change_count, initial_sync_count_};
+    return {initial_counters_.change_count, initial_sync_sector_.sync_count};
   }
+  // Returns false at version 1, and if the label was torn or written by an earlier enclosure. That
+  // may have reset either count.
+  bool is_initial_write_count_valid() const;
   const LabelCounters& get_initial_counters() const { return initial_counters_; }
   const std::string& get_initial_deletions() const { return initial_deletions_; }
 
@@ -106,6 +109,12 @@ class DriveFile {
   std::string get_last_error() const;
 
  private:
+  // The start of the sector after the label.
+  struct SyncSector {
+    uint64_t sync_count = 0;
+    uint64_t label_checksum = 0;  // Of the label that was last written together with this sector.
+  };
+
   DriveFile(std::shared_ptr<Medium> medium, uint64_t start_offset, const MediaIdentity& identity,
             uint32_t drive_index);
 
@@ -123,7 +132,7 @@ class DriveFile {
   Status store_label(const LabelCounters& counters);
   std::string read_deletions();
   // These two require `label_page_mutex_`. They fail with kDataLoss if the count has gone back.
-  StatusOr<uint64_t> read_sync_count();
+  StatusOr<SyncSector> read_sync_sector();
   StatusOr<WriteCount> advance_sync_count();
   Status make_replacement_error() const;
   Status check_usable(bool changes_drive) const;
@@ -136,7 +145,7 @@ class DriveFile {
   const std::string name_;
   LabelCounters initial_counters_;
   std::string initial_deletions_;
-  uint64_t initial_sync_count_ = 0;
+  SyncSector initial_sync_sector_;
   std::mutex label_page_mutex_;  // The label, the sync_count and the deletions may share a block.
   WriteCount durable_write_count_;  // `label_page_mutex_` protects it.
   // The label has at least this count, unless it was overwritten.

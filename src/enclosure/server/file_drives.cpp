@@ -42,7 +42,7 @@ class FileDrives final : public Drives {
     }
   }
 
-  Status verify_write_counts() const {
+  Status verify_write_counts() {
     for (const Drive& drive : drives_) {
       RETURN_IF_ERROR(write_counts_.verify_drive(*drive.file));
     }

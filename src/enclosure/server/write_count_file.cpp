@@ -30,14 +30,18 @@ off_t get_write_count_offset(const DriveFile& drive) {
 WriteCountFile::WriteCountFile(const FileDescriptor& directory)
     : file_(::openat(directory.get(), file_name, O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
 
-Status WriteCountFile::verify_drive(const DriveFile& drive) const {
+Status WriteCountFile::verify_drive(const DriveFile& drive) {
   StoredWriteCount stored;
   const WriteCount present = drive.get_initial_write_count();
-  // A label of version 1 has no counts. The store tells whether it should.
   if (::pread(file_.get(), &stored, sizeof(stored), get_write_count_offset(drive)) !=
           sizeof(stored) ||
       stored.checksum != seal_write_count(drive, stored.count).checksum ||
-      present.change_count == 0 || present >= stored.count) {
+      present >= stored.count) {
+    return {};
+  }
+  // Only the store can tell whether such a drive is old.
+  if (!drive.is_initial_write_count_valid()) {
+    store_count(drive, present);
     return {};
   }
   return make_error(StatusCode::kFailedPrecondition,

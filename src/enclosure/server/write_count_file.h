@@ -14,8 +14,9 @@ class WriteCountFile {
 
   explicit WriteCountFile(const FileDescriptor& directory);
 
-  // Fails with kFailedPrecondition if `drive`, which has just been opened, is an old copy.
-  Status verify_drive(const DriveFile& drive) const;
+  // Fails with kFailedPrecondition if `drive`, which has just been opened, is an old copy. If its
+  // counts cannot show that, it lowers the record to them.
+  Status verify_drive(const DriveFile& drive);
   // Durably stores a `count` that `drive` durably has. After a failure, which it logs, only the
   // store can show the drive to be old.
   void store_count(const DriveFile& drive, const WriteCount& count);
