@@ -24,6 +24,8 @@ namespace {
 constexpr uint64_t max_drive_bytes = 65536 * tib;
 // At file version 1, no label shows whether the store is old, or by how many transactions.
 constexpr uint64_t assumed_lost_commit_count = 1 << 16;
+// Nothing shows the age of a whole directory. A busy store commits about once per second.
+constexpr uint64_t skipped_commit_count = 1 << 22;
 
 bool is_missing(const std::string& path) {
   return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
@@ -182,13 +184,27 @@ Status repair_drives(const MediaSpec& spec) {
   return clear_forgotten_ranges(state.table, files);
 }
 
+// The lost commits get a run of their own, so a controller that has seen them still notices.
+void add_lost_run(StoreHistory& history, uint64_t run_id) {
+  history.runs.push_back({run_id, history.counters.commit_count + 1});
+}
+
+Status commit_and_wait(ReservationStore& store, const StateUpdate& update, EventLoop& loop) {
+  Status status;
+  store.commit_update(std::make_shared<StateUpdate>(update), loop, [&](Status result) {
+    status = std::move(result);
+    loop.stop();
+  });
+  loop.run();
+  return status;
+}
+
 StoreHistory adopt_label_counters(const StoredState& state, const Drives& drives, uint64_t run_id) {
   StoreHistory history =
       state.history.value_or(StoreHistory{.counters = {.base_generation = state.table.generation}});
   StoreCounters& counters = history.counters;
   counters.used_bytes = state.table.drive_bytes;
-  // The lost commits get a run of their own, so a controller that has seen them still notices.
-  history.runs.push_back({run_id, counters.commit_count + 1});
+  add_lost_run(history, run_id);
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
     const LabelCounters label = drives.get_initial_counters(drive_index);
     counters.change_counts[drive_index] = label.change_count;
@@ -251,18 +267,19 @@ Status accept_old_files(const MediaSpec& spec) {
   } else if ((state.history || state.table.generation == 0) &&
              verify_deletions(state.table, *directory.drives).ok()) {
     log_info("the store in {} agrees with the drives", spec.directory);
-    return {};
+    if (!update.history) {
+      return {};
+    }
+    // A controller that serves this store can then tell that a position of the lost commits is
+    // past.
+    add_lost_run(*update.history, loop->generate_id());
+    update.history->counters.commit_count += skipped_commit_count;
+    return commit_and_wait(*directory.store, update, *loop);
   }
   ReservationTable table = state.table;
   update.removed_volumes = apply_deletions(*directory.drives, table);
   RETURN_IF_ERROR(skip_forgotten_identifiers(table, lost_commit_count, update));
-  Status status;
-  directory.store->commit_update(std::make_shared<StateUpdate>(update), *loop, [&](Status result) {
-    status = std::move(result);
-    loop->stop();
-  });
-  loop->run();
-  return status;
+  return commit_and_wait(*directory.store, update, *loop);
 }
 
 std::string get_drive_path(const std::string& directory_path, uint32_t drive_index) {
