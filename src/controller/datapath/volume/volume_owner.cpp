@@ -12,11 +12,10 @@ namespace {
 constexpr Duration stall_check_duration = 500ms;
 
 // Overwriting an unreadable record or block is what lets the checkpoint pass it.
-bool overlaps_record(const IoRequest& request, const CachedRecord* record) {
-  return record != nullptr &&
-         PageRange{request.offset_bytes / page_bytes,
-                   divide_round_up(request.offset_bytes + request.length_bytes, page_bytes)}
-             .contains(record->descriptor.page_index);
+bool overlaps_record(uint64_t offset_bytes, uint64_t length_bytes, const CachedRecord* record) {
+  return record != nullptr && PageRange{offset_bytes / page_bytes,
+                                        divide_round_up(offset_bytes + length_bytes, page_bytes)}
+                                  .contains(record->descriptor.page_index);
 }
 
 }  // namespace
@@ -311,20 +310,34 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
   if (journal_->is_active() && !journal_->get_sink().is_ready()) {
     return false;
   }
-  // Any discard may end the stall, but each keeps its segment, so they leave space for other
-  // volumes.
   const bool prolongs_stall =
-      (destager_.is_stalled() || loader_.has_failed_load()) &&
-      (get_class(request) != RequestClass::zero ||
-       (is_journaling() && journal_->get_sink().is_shared_space_half_used())) &&
-      !loader_.is_loading_range(request.offset_bytes, request.length_bytes) &&
-      !overlaps_record(request, destager_.find_unreadable_record());
+      (destager_.is_stalled() || loader_.has_failed_load()) && !may_end_stall(request);
   if (journal_->is_active() && !journal_->get_sink().has_space(last_lsn, prolongs_stall)) {
     shard_.conditions.report_condition(ConditionLog::journal_full, request.volume_id,
                                        shard_.reactor.get_time());
     return false;
   }
   return true;
+}
+
+// Any discard may end the stall, and so may a write of one sector. But each keeps its segment, so
+// once the pool is half used, only a request that replaces a whole page of the cause counts.
+bool VolumeOwner::may_end_stall(const IoRequest& request) const {
+  if (!is_journaling() || !journal_->get_sink().is_shared_space_half_used()) {
+    return get_class(request) == RequestClass::zero ||
+           overlaps_stall_cause(request.offset_bytes, request.length_bytes);
+  }
+  const uint64_t end_offset = request.offset_bytes + request.length_bytes;
+  const uint64_t first_index = divide_round_up(request.offset_bytes, page_bytes);
+  const uint64_t end_index =
+      end_offset == assignment_.target.size_bytes ? home_.get_pages().end : end_offset / page_bytes;
+  return first_index < end_index &&
+         overlaps_stall_cause(first_index * page_bytes, (end_index - first_index) * page_bytes);
+}
+
+bool VolumeOwner::overlaps_stall_cause(uint64_t offset_bytes, uint64_t length_bytes) const {
+  return loader_.is_loading_range(offset_bytes, length_bytes) ||
+         overlaps_record(offset_bytes, length_bytes, destager_.find_unreadable_record());
 }
 
 bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
@@ -335,8 +348,7 @@ bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
   if (!destager_.is_stalled() && !destager_.is_delayed() && !may_stall) {
     return false;
   }
-  return !loader_.is_loading_range(request.offset_bytes, request.length_bytes) &&
-         !overlaps_record(request, destager_.find_unreadable_record());
+  return !overlaps_stall_cause(request.offset_bytes, request.length_bytes);
 }
 
 bool VolumeOwner::reserve_cache_space(size_t record_count) {

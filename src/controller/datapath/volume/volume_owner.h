@@ -83,6 +83,8 @@ class VolumeOwner {
   void add_read_barrier(const IoRequest& write, Lsn lsn);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;
+  bool may_end_stall(const IoRequest& request) const;
+  bool overlaps_stall_cause(uint64_t offset_bytes, uint64_t length_bytes) const;
   bool reserve_cache_space(size_t record_count);
 
   ShardContext& shard_;
