@@ -6,38 +6,83 @@
 namespace dyad::sim {
 namespace {
 
-TEST(BlockedVolume, LostBlockThatStopsARollbackLeavesOtherVolumesTheirChecksums) {
-  constexpr BlockAddress other_block{.volume_id = 3, .block_index = 5};
-  ArrayOptions options = make_home_options(2);
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.tuning.drive_scrub_interval = 1h;
-  }
-  HomeScenario scenario(options);
-  SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.activate_level_3());
-  ASSERT_OK(scenario.write_home(tested_block));
-  ASSERT_OK(scenario.write_home(other_block));
-  scenario.corrupt_block(tested_block);
-  ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
-  // The new owner learns of the loss only after the announcement.
-  ASSERT_OK(scenario.change_owner());
-  ASSERT_OK(scenario.wait_for_loss_report(""));
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
-  ASSERT_OK(array.run_for(10s));
+constexpr BlockAddress other_volume_block{.volume_id = 3, .block_index = 5};
 
+// A rollback is announced, and then withdrawn because of a lost block of volume 1.
+class RollbackBesideLostBlock : public testing::Test, protected HomeScenario {
+ protected:
+  RollbackBesideLostBlock() : HomeScenario(make_home_options(2)) {}
+
+  void SetUp() override {
+    ASSERT_OK(activate_level_3());
+    ASSERT_OK(write_home(tested_block));
+    ASSERT_OK(write_home(other_volume_block));
+    corrupt_block(tested_block);
+    ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
+    // The new owner learns of the loss only after the announcement.
+    ASSERT_OK(change_owner());
+    ASSERT_OK(wait_for_loss_report(""));
+    ASSERT_OK(administrator.wait_for_result(administrator.start_rollback()));
+    ASSERT_OK(array.wait_for_message("the format level cannot fall now"));
+  }
+};
+
+TEST_F(RollbackBesideLostBlock, ScrubRestoresTheChecksumsOfOtherVolumes) {
+  ASSERT_OK(array.run_for(3 * test_scrub_interval));
   EXPECT_EQ(array.get_stored_config().upgrade().pending_format_level(), 0);
-  scenario.corrupt_block(other_block);
-  EXPECT_EQ(array.read_block(other_block).value(), lost_contents);
+  corrupt_block(other_volume_block);
+  EXPECT_EQ(array.read_block(other_volume_block).value(), lost_contents);
 }
 
-TEST(BlockedVolume, StallBehindABacklogLeavesJournalSpaceForOtherVolumes) {
+TEST_F(RollbackBesideLostBlock, KnownIssueOtherVolumesAreUnverifiedUntilTheScrub) {
+  corrupt_block(other_volume_block);
+  const history::WriteId contents = array.read_block(other_volume_block).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, lost_contents), "lost_contents");
+}
+
+ArrayOptions make_options_without_batteries() {
   ArrayOptions options = make_home_options(3, {.size_bytes = 16 * mib, .unused_bytes = 15 * mib});
-  options.enclosure.write_bytes_per_second = 2 * mib;
-  options.cache_bytes = 2 * mib;
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = false;
   }
+  return options;
+}
+
+// The first write of volume 1's next destage never ends. Later writes complete.
+Status hang_destage_write(HomeScenario& scenario) {
+  RETURN_IF_ERROR(scenario.wait_until_destaged());
+  RETURN_IF_ERROR(scenario.array.write_block(tested_block).status());
+  StorageFaults& faults = scenario.array.get_enclosure().get_storage_faults();
+  faults.extra_write_delay = 1h;
+  RETURN_IF_ERROR(scenario.array.run_for(3s));
+  faults.extra_write_delay = 1us;  // The pause limits stay suspended.
+  return {};
+}
+
+// Overwrites take journal space, but no cache space.
+void overwrite_until_blocked(SimulatedArray& array) {
+  for (int count = 0; array.run_io({OperationType::write, 1, mib}).ok(); ++count) {
+    ASSERT_LT(count, 10'000);
+  }
+}
+
+// Another host submits them, so that they do not share a queue with the request that waits.
+void expect_other_volume_writes(SimulatedArray& array) {
+  for (int count = 0; count < 400; ++count) {
+    ASSERT_OK(array.run_io({OperationType::write, 3, 0, 16 * kib}, 1)) << "count=" << count;
+  }
+}
+
+TEST(BlockedVolume, HungDestageWriteLeavesJournalSpaceForOtherVolumes) {
+  HomeScenario scenario(make_options_without_batteries());
+  ASSERT_OK(hang_destage_write(scenario));
+  overwrite_until_blocked(scenario.array);
+  expect_other_volume_writes(scenario.array);
+}
+
+TEST(BlockedVolume, BadBlockBehindABacklogLeavesJournalSpaceForOtherVolumes) {
+  ArrayOptions options = make_options_without_batteries();
+  options.enclosure.write_bytes_per_second = 2 * mib;
   HomeScenario scenario(options);
   SimulatedArray& array = scenario.array;
   ASSERT_OK(scenario.write_home(tested_block));
@@ -45,37 +90,27 @@ TEST(BlockedVolume, StallBehindABacklogLeavesJournalSpaceForOtherVolumes) {
   StorageFaults& faults = array.get_enclosure().get_storage_faults();
   faults.unreadable_extent = {range.offset_bytes, range.length_bytes};
   faults.unreadable_drive_index = range.drive_index;
-  for (uint64_t index = 0; index < 600; ++index) {
+  for (uint64_t index = 0; index < 1200; ++index) {
     ASSERT_OK(array.write_block({1, 1000 + 2 * index}));
   }
   ASSERT_OK(scenario.run_sector_io(OperationType::write, 3));
-  // Overwrites take journal space, but no cache space.
-  int overwrite_count = 0;
-  while (array.run_io({OperationType::write, 1, mib, 16 * kib}).ok()) {
-    ++overwrite_count;
-  }
-  fmt::print("overwrite_count={}\n", overwrite_count);
+  overwrite_until_blocked(array);
+  expect_other_volume_writes(array);
 
-  for (int count = 0; count < 200; ++count) {
-    ASSERT_OK(array.run_io({OperationType::write, 3, 0, 16 * kib}, 1));
-  }
+  const Lsn checkpoint_lsn = array.get_reservation(1).marker;
+  ASSERT_OK(array.run_io({OperationType::write, 1, tested_block.block_index * page_bytes}, 1));
+  EXPECT_OK(array.poll_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }, 9s));
 }
 
 TEST(KnownIssue, HungWriteOfOneVolumeBlocksTheTakeoverOfAnother) {
   HomeScenario scenario;
   SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.write_home({.volume_id = 3}));
   ASSERT_EQ(array.get_owner(3), Slot::a);
-  // Only the destage of volume 1 submits a write during the fault.
-  StorageFaults& faults = array.get_enclosure().get_storage_faults();
-  faults.extra_write_delay = 1h;
-  ASSERT_OK(array.write_block(tested_block));
-  ASSERT_OK(array.run_for(1s));
-  faults.extra_write_delay = 1us;  // The pause limits stay suspended.
-  ASSERT_OK(array.read_block({.volume_id = 3}));
+  ASSERT_OK(hang_destage_write(scenario));
+  ASSERT_OK(array.read_block(other_volume_block));
 
   scenario.a.kill();
-  const Status status = array.read_block({.volume_id = 3}).status();
+  const Status status = array.read_block(other_volume_block).status();
   ASSERT_OK(array.get_simulation().get_verdict());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
 }

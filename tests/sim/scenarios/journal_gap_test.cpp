@@ -87,6 +87,22 @@ TEST(JournalGap, GapOfAnyLengthInASparseRingIsDamage) {
   expect_damage_at_ring_gap(capacity, 2, capacity - 200);
 }
 
+TEST(KnownIssue, LongGapInARingOnDrivesWithoutHolesEndsTheLog) {
+  constexpr uint64_t capacity = 1 << 20;
+  ArrayOptions options = SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true);
+  options.journal_record_capacity = capacity;
+  options.enclosure.max_protocol_version = 1;
+  SlowDestageScenario scenario(options);
+  scenario.b.kill();
+  ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
+  scenario.a.kill();
+  store_ring_descriptor(scenario.array, 1);
+  store_ring_descriptor(scenario.array, capacity - 200);
+  const Status status = boot_until_damage_report(scenario).status();
+  ASSERT_OK(scenario.array.read_block({}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
+}
+
 // Both controllers have lost power, and one segment of the pool holds the only copy of each block.
 class SegmentDamage : public testing::Test, protected SlowDestageScenario {
  protected:

@@ -1,0 +1,119 @@
+// Damage that the array does not detect or contain. Each test is expected to fail at its last
+// check.
+#include <gtest/gtest-spi.h>
+
+#include "common/base/checksum.h"
+#include "sim/scenarios/home_scenario.h"
+#include "sim/scenarios/slow_destage_scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+TEST(KnownIssue, BlockWithoutAChecksumOnABlankDriveReadsAsZeros) {
+  HomeScenario scenario(make_home_options(2));
+  ASSERT_OK(scenario.write_home(tested_block));
+  const DriveRange range = scenario.faults.locate_page(tested_block);
+  scenario.faults.overwrite_range(range, std::vector<std::byte>(page_bytes));
+  scenario.faults.allow_loss(tested_block);
+  ASSERT_OK(scenario.change_owner());
+
+  const history::WriteId contents = scenario.array.read_block(tested_block).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(contents, history::zero_contents), "zero_contents");
+}
+
+TEST(KnownIssue, RingReplaysOtherDataWithTheSameCrc32c) {
+  SlowDestageScenario scenario(
+      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+  SimulatedArray& array = scenario.array;
+  scenario.b.kill();
+  ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
+  ASSERT_OK(array.write_block({}));
+  scenario.a.kill();
+  const std::vector<JournalSector> sectors = list_journal_sectors(array);
+  const auto sector = std::ranges::find(sectors, JournalSector::data, &JournalSector::kind);
+  ASSERT_NE(sector, sectors.end());
+  HomeFaults faults(array);
+  std::vector<std::byte> data = faults.read_range(sector->range);
+  const uint32_t checksum = compute_crc32c(data);
+  constexpr std::array<uint8_t, 5> polynomial{0xf1, 0x76, 0xec, 0x05, 0x01};
+  for (size_t index = 0; index < polynomial.size(); ++index) {
+    data[index] ^= std::byte{polynomial.at(index)};
+  }
+  ASSERT_EQ(compute_crc32c(data), checksum);
+  faults.overwrite_range(sector->range, data);
+  faults.allow_loss({});
+  scenario.b.start();
+  ASSERT_OK(array.run_for(3s));
+
+  const history::WriteId contents = array.read_block({}).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, lost_contents), "lost_contents");
+}
+
+TEST(KnownIssue, SingleTableCopyHidesTheLostWritesOfABlockAndItsEntry) {
+  HomeScenario scenario;
+  HomeFaults& faults = scenario.faults;
+  const DriveRange page_range = faults.locate_page(tested_block);
+  const DriveRange table_range = faults.locate_table_sector(tested_block);
+  const history::WriteId old_id = scenario.array.write_block(tested_block).value();
+  ASSERT_OK(scenario.wait_until_destaged());
+  const std::vector<std::byte> old_page = faults.read_range(page_range);
+  const std::vector<std::byte> old_sector = faults.read_range(table_range);
+  ASSERT_OK(scenario.write_home(tested_block));
+  faults.overwrite_range(page_range, old_page);
+  faults.overwrite_range(table_range, old_sector);
+  // A second copy that the scrub has not written yet is blank.
+  faults.overwrite_range(faults.locate_table_sector(tested_block, 1),
+                         std::vector<std::byte>(sector_bytes));
+  faults.allow_loss(tested_block);
+  ASSERT_OK(scenario.change_owner());
+
+  const history::WriteId contents = scenario.array.read_block(tested_block).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(contents, old_id), "old_id");
+}
+
+TEST(KnownIssue, RollbackPassesALostBlockThatNoDriveCouldRecord) {
+  ArrayOptions options = make_home_options(2);
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.drive_scrub_interval = 1h;
+  }
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.activate_level_3());
+  ASSERT_OK(scenario.write_home(tested_block));
+  scenario.corrupt_block(tested_block);
+  array.get_enclosure().get_storage_faults().failing_extent =
+      array.get_reservation(1).extents.back();
+  ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
+  array.get_controller(array.get_owner(1)).kill();
+  ASSERT_OK(array.run_for(1s));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+  ASSERT_OK(array.run_for(3s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(array.get_stored_config().format_level(), 3), "format_level");
+}
+
+TEST(KnownIssue, FailedDriveOfALeafNodeFailsReadsOfItsDiscardedBlocks) {
+  HomeScenario scenario;
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.write_home(tested_block));
+  StorageFaults& faults = array.get_enclosure().get_storage_faults();
+  faults.extra_deallocation_delay = 1h;
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
+  ASSERT_OK(scenario.wait_until_destaged());
+  scenario.a.kill();
+  scenario.b.kill();
+  array.get_enclosure().kill();
+  array.heal();
+  faults.failed_drive_index = scenario.faults.locate_node(tested_block, 0, 1).drive_index;
+  ASSERT_NE(faults.failed_drive_index, scenario.faults.locate_page(tested_block).drive_index);
+  scenario.faults.allow_loss(tested_block);
+  ASSERT_OK(array.poll_until([&] { return array.is_redundant(); }, 10s));
+
+  const history::WriteId contents = array.read_block(tested_block).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, history::zero_contents), "zero_contents");
+}
+
+}  // namespace
+}  // namespace dyad::sim
