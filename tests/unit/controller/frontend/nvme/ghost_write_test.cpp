@@ -170,6 +170,7 @@ TEST_F(NvmeGhostWrite, FirstEventRequestIsNotAProof) {
 
 TEST_F(NvmeGhostWrite, SuspectWriteOfAnAssociationAbandonedBeforeItsEventsIsNeverExecuted) {
   TestHost host(target_.get_port(), {.kato_ms = 5000});
+  target_.advance_time(100ms);  // The Connect is now too old a proof.
   demand_proof(10s);
   submit_write(host.io);
   host.admin.execute_command(make_command(AdminOpcode::keep_alive));
@@ -180,6 +181,7 @@ TEST_F(NvmeGhostWrite, SuspectWriteOfAnAssociationAbandonedBeforeItsEventsIsNeve
 
 TEST_F(NvmeGhostWrite, SuspectWriteWaitsForTheEventsOfANewAssociation) {
   TestHost host(target_.get_port(), {.kato_ms = 5000});
+  target_.advance_time(100ms);  // The Connect is now too old a proof.
   demand_proof(10s);
   submit_write(host.io);
   EXPECT_EQ(host.request_event(), Events{event_liveness_probe});
@@ -189,6 +191,7 @@ TEST_F(NvmeGhostWrite, SuspectWriteWaitsForTheEventsOfANewAssociation) {
 
 TEST_F(NvmeGhostWrite, HostWithoutEventsWaitsOnlyForItsFirstTwoKeepAlives) {
   TestHost host(target_.get_port(), {.kato_ms = 10'000});
+  target_.advance_time(100ms);  // The Connect is now too old a proof.
   demand_proof(10s);
   submit_write(host.io);
   for (int count = 0; count < 2; ++count) {
