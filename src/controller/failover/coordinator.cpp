@@ -178,12 +178,13 @@ Task<bool> Coordinator::reconcile() {
 // Returns nullopt if none is due.
 Task<std::optional<Status>> Coordinator::commit_due_transition() {
   const Observations observations = co_await collect_observations();
-  // A boot changes nothing while its partner may still refuse the enclosure.
   const auto& volumes = store_.get_state().volumes;
+  const bool holds_volume = std::ranges::any_of(
+      volumes, [&](const auto& entry) { return entry.second.is_held_by(observations.boot_id); });
+  refusals_.set_holds_volume(holds_volume);
+  // A boot changes nothing while its partner may still refuse the enclosure.
   if (!observations.session && may_partner_refuse_enclosure() && !volumes.empty() &&
-      std::ranges::none_of(volumes, [&](const auto& entry) {
-        return entry.second.is_held_by(observations.boot_id);
-      })) {
+      !holds_volume) {
     co_return std::nullopt;
   }
   // The claim also precedes a new array's volumes, whose journals would otherwise be rings.

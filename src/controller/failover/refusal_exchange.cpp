@@ -40,8 +40,14 @@ Status RefusalExchange::check_partner_report(const wire::ControllerReport& repor
   if (!report.has_required_store_position()) {
     return {};
   }
-  return access_.witness->verify_stored_position(
-      enclosure::decode_position(report.required_store_position()));
+  const StorePosition required = enclosure::decode_position(report.required_store_position());
+  // Each commit after usable_position_ has a higher count, so this refusal shows none to be lost.
+  // Only a boot's refusal has a full report.
+  if (holds_volume_ && report.has_firmware() && required.run_id != 0 &&
+      usable_position_.run_id != 0 && required.commit_count <= usable_position_.commit_count) {
+    return {};
+  }
+  return access_.witness->verify_stored_position(required);
 }
 
 // The first process needs no delay: a boot holds no volume, and waits before its first transaction.
@@ -53,6 +59,7 @@ void RefusalExchange::note_unrefused_reply(const HeartbeatReply& reply) {
   enclosure_boot_id_ = reply.enclosure_boot_id;
   if (reply.partner.boot_id != 0 || now >= refusal_deadline_) {
     access_.witness->confirm_process(reply.enclosure_boot_id);
+    usable_position_ = confirmed_position_;
   }
 }
 

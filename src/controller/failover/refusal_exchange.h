@@ -18,8 +18,10 @@ class RefusalExchange {
 
   // Posts a refusal, once to each enclosure process whose store the witness has found old.
   void post_refusal();
-  // Fails if the report in the partner's mailbox refuses the enclosure.
+  // Fails if the report in the partner's mailbox refuses the enclosure. While this boot holds a
+  // volume, it ignores a boot's refusal of a history that it has already served.
   Status check_partner_report(const wire::ControllerReport& report) const;
+  void set_holds_volume(bool holds_volume) { holds_volume_ = holds_volume; }
 
   // Takes a reply in which the partner does not refuse the enclosure. A restarted enclosure is used
   // once the partner has posted to it, or has had the time to.
@@ -42,8 +44,10 @@ class RefusalExchange {
   std::optional<BootId> enclosure_boot_id_;  // Of the last reply.
   TimePoint refusal_deadline_ = TimePoint::min();
   std::optional<StorePosition> required_position_;
+  bool holds_volume_ = false;
   uint64_t confirmed_run_id_ = 0;
   StorePosition confirmed_position_;
+  StorePosition usable_position_;  // The last confirmed one while its process was usable.
   std::optional<BootId> notified_boot_id_;
   std::optional<HeartbeatClient> client_;  // It has no witness, and lasts for one heartbeat.
 };
