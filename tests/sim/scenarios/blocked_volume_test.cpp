@@ -40,7 +40,7 @@ TEST_F(RollbackBesideLostBlock, KnownIssueOtherVolumesAreUnverifiedUntilTheScrub
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, lost_contents), "lost_contents");
 }
 
-ArrayOptions make_options_without_batteries() {
+ArrayOptions make_blocked_volume_options() {
   ArrayOptions options = make_home_options(3, {.size_bytes = 16 * mib, .unused_bytes = 15 * mib});
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = false;
@@ -74,14 +74,14 @@ void expect_other_volume_writes(SimulatedArray& array) {
 }
 
 TEST(BlockedVolume, HungDestageWriteLeavesJournalSpaceForOtherVolumes) {
-  HomeScenario scenario(make_options_without_batteries());
+  HomeScenario scenario(make_blocked_volume_options());
   ASSERT_OK(hang_destage_write(scenario));
   overwrite_until_blocked(scenario.array);
   expect_other_volume_writes(scenario.array);
 }
 
 TEST(BlockedVolume, BadBlockBehindABacklogLeavesJournalSpaceForOtherVolumes) {
-  ArrayOptions options = make_options_without_batteries();
+  ArrayOptions options = make_blocked_volume_options();
   options.enclosure.write_bytes_per_second = 2 * mib;
   HomeScenario scenario(options);
   SimulatedArray& array = scenario.array;
