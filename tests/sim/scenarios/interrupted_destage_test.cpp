@@ -221,8 +221,8 @@ TEST(LargeSoloWrite, GetsARecordWhileDestageIsNotUrgent) {
   EXPECT_OK(array.wait_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }));
 }
 
-// If the owner ends at that point, nothing can detect a corruption of the block.
-TEST(KnownIssue, WriteThroughExcludesItsBlocksFromTheirChecksums) {
+// Sets `entry` to what a copy of the table has while a write-through writes tested_block.
+void read_entry_in_write_through(uint32_t copy_index, PageEntry& entry) {
   ArrayOptions options = make_home_options(3, {.size_bytes = mib});
   options.transfer_limit_bytes = 128 * kib;
   options.cache_bytes = 64 * kib;
@@ -232,7 +232,7 @@ TEST(KnownIssue, WriteThroughExcludesItsBlocksFromTheirChecksums) {
   scenario.b.kill();
   ASSERT_OK(array.wait_for_message("evicted="));
   const DriveRange page_range = scenario.faults.locate_page(tested_block);
-  const DriveRange table_range = scenario.faults.locate_table_sector(tested_block);
+  const DriveRange table_range = scenario.faults.locate_table_sector(tested_block, copy_index);
   std::vector<std::byte> table;
   array.get_enclosure().set_write_fault_selector([&](const DriveRange& range) {
     if (table.empty() && do_ranges_overlap(range, page_range)) {
@@ -244,8 +244,21 @@ TEST(KnownIssue, WriteThroughExcludesItsBlocksFromTheirChecksums) {
   ASSERT_OK(scenario.wait_until_destaged());
 
   Bytes stored = table;
-  const PageEntry entry = take_struct<TableSector>(stored).value().entries.at(
-      page_range.offset_bytes % stripe_unit_bytes / page_bytes);
+  entry = take_struct<TableSector>(stored).value().entries.at(page_range.offset_bytes %
+                                                              stripe_unit_bytes / page_bytes);
+}
+
+TEST(WriteThroughIntent, CostsNoWriteOfTheSecondTableCopy) {
+  PageEntry entry{};
+  read_entry_in_write_through(1, entry);
+  EXPECT_TRUE(entry.has_digest());
+  EXPECT_EQ(entry.unverified_sectors, 0);
+}
+
+// If the owner ends at that point, nothing can detect a corruption of the block.
+TEST(KnownIssue, WriteThroughExcludesItsBlocksFromTheirChecksums) {
+  PageEntry entry{};
+  read_entry_in_write_through(0, entry);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry.unverified_sectors, 0), "unverified_sectors");
 }
 

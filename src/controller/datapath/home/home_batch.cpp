@@ -243,7 +243,9 @@ Task<DriveStatus> HomeBatch::store_write_through_intents(PageRange pages) {
       }
     }
   }
-  co_return co_await metadata.store_entries(intents);
+  // Without the first copy, the second can only cause a media error in an interrupted write.
+  // Writing it too would exceed the drives' rate under the reference load.
+  co_return co_await metadata.store_entries(intents, CopySelection::first_table_copy);
 }
 
 Task<DriveStatus> HomeBatch::store_final_entries() {

@@ -51,6 +51,7 @@ struct MetadataSector {
   bool has_blank_copy = false;
   bool has_unreadable_copy = false;  // That is why it is `unrepaired`.
   bool is_reading = false;
+  bool needs_second_copy = false;  // Of a table sector, in its next write.
 
   union {
     TableSector table;

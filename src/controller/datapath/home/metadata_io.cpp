@@ -161,10 +161,12 @@ Task<DriveStatus> MetadataIo::wait_for_loads(std::span<const SectorPin> sectors)
   co_return combine_sector_statuses(sectors);
 }
 
-Task<DriveStatus> MetadataIo::store_sectors(std::span<const SectorPin> sectors) {
+Task<DriveStatus> MetadataIo::store_sectors(std::span<const SectorPin> sectors,
+                                            CopySelection selection) {
   std::vector<uint64_t> versions;
   for (const SectorPin& sector : sectors) {
     versions.push_back(++sector->version);
+    sector->needs_second_copy |= selection == CopySelection::all;
   }
   write_sectors(sectors);
   for (size_t index = 0; index < sectors.size(); ++index) {
@@ -236,8 +238,12 @@ void MetadataIo::write_sectors(std::span<const SectorPin> sectors) {
 void MetadataIo::write_table_sectors(std::span<const SectorPin> sectors,
                                      uint32_t first_copy_index) {
   MetadataSector& first = *sectors.front();
+  bool needs_second_copy = false;
+  for (const SectorPin& sector : sectors) {
+    needs_second_copy |= std::exchange(sector->needs_second_copy, false);
+  }
   const uint32_t end_copy_index =
-      port_.is_space_exhausted() ? first_copy_index + 1 : count_copies(first);
+      !needs_second_copy || port_.is_space_exhausted() ? first_copy_index + 1 : count_copies(first);
   bool can_submit = true;
   for (const SectorPin& sector : sectors) {
     can_submit = begin_commands(*sector, end_copy_index - first_copy_index);
@@ -386,6 +392,7 @@ void MetadataIo::finish_table_read(MetadataSector& sector) {
   } else {
     forget_bad_copies(sector);
     sector.status = DriveStatus::ok;
+    sector.needs_second_copy = true;
     const SectorPin pin(context_.cache, sector);
     // The sequence of a bad second copy is unknown. If the first were sealed before that copy has
     // been replaced, it could become readable again and pass for the newer one.

@@ -16,6 +16,8 @@ class MetadataObserver {
   virtual void note_change(PageRange pages) = 0;
 };
 
+enum class CopySelection : uint8_t { all, first_table_copy };
+
 // Moves one volume's metadata sectors between the drives and the shard's cache.
 //
 // - A sector has one read or one FUA write in flight. A change in the meantime is written next.
@@ -50,7 +52,8 @@ class MetadataIo : private DriveCompletionHandler {
   // Both return the combined status of `sectors`.
   Task<DriveStatus> wait_for_loads(std::span<const SectorPin> sectors);
   // Makes the present images durable. Adjacent table sectors share one command.
-  Task<DriveStatus> store_sectors(std::span<const SectorPin> sectors);
+  Task<DriveStatus> store_sectors(std::span<const SectorPin> sectors,
+                                  CopySelection selection = CopySelection::all);
   // Call it after a read of the table sector has failed. If it has no good copy and each
   // unreadable one is bad, it is overwritten with entries that match no page, so that the caller's
   // next attempt can read it.

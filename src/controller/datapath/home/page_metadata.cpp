@@ -206,20 +206,22 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
   co_return co_await io_.get_markers().store_markers();
 }
 
-Task<DriveStatus> PageMetadata::store_entries(std::span<EntryUpdate> updates) {
+Task<DriveStatus> PageMetadata::store_entries(std::span<EntryUpdate> updates,
+                                              CopySelection selection) {
   for (EntryUpdate& update : updates) {
     update.entry_address = get_entry_address(update.page_index);
   }
   co_await sort_updates(updates, &EntryUpdate::entry_address);
   while (!updates.empty()) {
     co_await context_.wait_until([this] { return can_start_slice(); });
-    AWAIT_OR_RETURN(store_entry_slice(updates));
+    AWAIT_OR_RETURN(store_entry_slice(updates, selection));
   }
   co_return DriveStatus::ok;
 }
 
 // Stores a prefix of `updates`, and removes it from them.
-Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& updates) {
+Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& updates,
+                                                  CopySelection selection) {
   const auto is_in_sector = [](const EntryUpdate& update, const SectorPin& sector) {
     return update.entry_address < sector->key.address + sector_bytes;
   };
@@ -252,7 +254,7 @@ Task<DriveStatus> PageMetadata::store_entry_slice(std::span<EntryUpdate>& update
     }
     observer_.note_change(pages);
   }
-  co_return co_await io_.store_sectors(sectors);
+  co_return co_await io_.store_sectors(sectors, selection);
 }
 
 Task<DriveStatus> PageMetadata::store_checksums(std::span<EntryUpdate> updates) {

@@ -76,7 +76,8 @@ class PageMetadata {
   // `changes` are disjoint and ascending.
   Task<DriveStatus> store_states(std::span<const StateRun> changes);
   // These two reorder `updates`, which has each page at most once.
-  Task<DriveStatus> store_entries(std::span<EntryUpdate> updates);
+  Task<DriveStatus> store_entries(std::span<EntryUpdate> updates,
+                                  CopySelection selection = CopySelection::all);
   // Stores the entries of pages whose data is durable, and then the states that put them in force.
   Task<DriveStatus> store_checksums(std::span<EntryUpdate> updates);
 
@@ -84,7 +85,7 @@ class PageMetadata {
 
  private:
   Task<> sort_updates(std::span<EntryUpdate> updates, uint64_t EntryUpdate::* key);
-  Task<DriveStatus> store_entry_slice(std::span<EntryUpdate>& updates);
+  Task<DriveStatus> store_entry_slice(std::span<EntryUpdate>& updates, CopySelection selection);
   Task<DriveStatus> update_map(std::span<const StateRun> changes);
 
   HomeContext& context_;
