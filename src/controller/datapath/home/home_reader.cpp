@@ -192,12 +192,7 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
       if (home_.get_write_lists().needs_replay()) {
         return ReadOutcome::unavailable;
       }
-      // The page may match an unreadable copy of its entry, and is then only a suspect.
-      if (!has_entry(state) || !chunk.table->has_unreadable_copy) {
-        home_.get_lost_pages().add_pages({page_index, page_index + 1});
-      }
-      const bool is_final = home_.get_maintenance().report_suspect_page(
-          page_index, get_durable_state(chunk.path, state));
+      const bool is_final = report_mismatch(chunk, page_index);
       outcome = is_final && outcome != ReadOutcome::raced ? ReadOutcome::lost : ReadOutcome::raced;
     }
   }
@@ -206,6 +201,17 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
                 chunk.destination.size());
   }
   return outcome;
+}
+
+// Returns whether the read may fail now.
+bool HomeReader::report_mismatch(const Chunk& chunk, uint64_t page_index) {
+  const PageState state = chunk.path.get_state(page_index);
+  // The page may match an unreadable copy of its entry, and is then only a suspect.
+  if (!has_entry(state) || !chunk.table->has_unreadable_copy) {
+    home_.get_lost_pages().add_pages({page_index, page_index + 1});
+  }
+  return home_.get_maintenance().report_suspect_page(page_index,
+                                                     get_durable_state(chunk.path, state));
 }
 
 void HomeReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
