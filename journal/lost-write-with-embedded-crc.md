@@ -21,7 +21,7 @@ and no format level is needed. The scrub adds missing digests.
 
 | Rejected | Why |
 |---|---|
-| Format level 4, with a wider entry | Every table would have to be converted in both directions, and earlier firmware could not own a volume meanwhile. The spare bits reduce the misses from all to 1 in 32,767 with no conversion |
+| Format level 4, with a wider entry | Every table would have to be converted in both directions, and earlier firmware could not own a volume meanwhile. The spare bits reduce the misses from all to 1 in 32,766 with no conversion |
 | xxHash | It would be a new dependency. A block would have to contain its own CRC32C and its own CRC-64 with the Jones polynomial to defeat both |
 
 ## Tests

@@ -9,7 +9,7 @@ Each table sector has a second copy, 12 drives further, in the second half of th
 controllers double those of existing volumes in the background.
 
 A sector has no spare byte, so one spare bit of each entry forms a 64-bit seal: a sequence and a CRC32C. The newest intact copy counts. The firmware of 3f144f6
-writes only the first copy, which breaks the seal, but its entries have no digest. Such an entry always overrides the second copy.
+writes only the first copy, which breaks the seal, but its entries have no digest. The first copy then [overrides the second](stale-table-copy-loses-old-firmware-writes.md).
 
 | Rejected by reasoning | Why |
 |---|---|

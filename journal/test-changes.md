@@ -354,3 +354,5 @@ An independent model that wrote none of these changes read them. It did not run 
 | `run_enclosure_on_wrong_media` in the seeds | Half of the swaps pause a controller, and a copy may lack only a commit | Stricter, but not seed for seed | Those copies are now detected, except with enclosure protocol 1 |
 
 The other modified files only gain tests or the `--no-battery` option.
+
+`ScrubAddsTheDigestToAnEntryOfEarlierFirmware` decodes the stored sector with `merge_copies`, since its own decoding would take the new placeholder for a digest.
