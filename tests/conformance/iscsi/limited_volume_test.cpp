@@ -68,6 +68,19 @@ TEST_F(LimitedVolume, SmallReadsLeaveTheForwardingWindowToAWaitingRead) {
   expect_forwarding_beside_reads(32 * kib, OperationType::read);
 }
 
+TEST_F(LimitedVolume, DelaysNoForwardedLargeReadOfAnotherVolume) {
+  set_bandwidth_limit(mib);
+  HostIo read{.length_bytes = large_bytes, .path_index = nvme_ports.size()};
+  RequestLoop limited_reads(array, 0, read, 2);
+  ASSERT_OK(array.run_for(1s));
+  read.volume_id = 3;
+  RequestLoop reads(array, 1, read, 1, 10ms);
+  const std::vector<Duration> waits = reads.measure_waits(2s);
+  ASSERT_GE(waits.size(), 3);
+  EXPECT_LT(waits.back() / 1ms, 25);
+  EXPECT_GE(limited_reads.measure_waits(2s).size(), 3);
+}
+
 TEST_F(LimitedVolume, HoldsNoBufferThatAnotherVolumeOfItsSessionNeeds) {
   for (int count = 0; count < 64; ++count) {
     start_large_read(0);

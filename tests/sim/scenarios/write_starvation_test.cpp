@@ -60,6 +60,36 @@ TEST_P(WriteStarvation, EachClassKeepsThePauseLimitInAFullCache) {
   }
 }
 
+class ForwardedWriteStarvation : public testing::Test, protected Scenario {
+ protected:
+  ForwardedWriteStarvation() : Scenario(make_forwarding_options()) { workload.stop(); }
+
+  static ArrayOptions make_forwarding_options() {
+    ArrayOptions options = make_starvation_options(Redundancy::mirrored);
+    options.volumes.resize(3, VolumeOptions{.size_bytes = 2 * mib});
+    for (auto& host_options : options.hosts) {
+      apply_linux_defaults(host_options);
+    }
+    return options;
+  }
+};
+
+TEST_F(ForwardedWriteStarvation, LargeWritesPassForwardedBulkReadsInAFullCache) {
+  constexpr size_t path_index = nvme_ports.size();
+  RequestLoop saturating{array, 0, {.type = OperationType::write, .length_bytes = 256 * kib}, 8};
+  ASSERT_OK(array.poll_until([&] { return get_dirty_bytes(a) > 5 * mib; }, 30s));
+  RequestLoop reads{
+      array, 2, {.volume_id = 3, .length_bytes = 512 * kib, .path_index = path_index}, 4};
+  RequestLoop writes{
+      array,
+      1,
+      {.type = OperationType::write, .length_bytes = 512 * kib, .path_index = path_index},
+      2};
+  const std::vector<Duration> waits = writes.measure_waits(4s);
+  ASSERT_GE(waits.size(), 2);
+  EXPECT_LT(waits.back() / 1ms, 1000);
+}
+
 INSTANTIATE_TEST_SUITE_P(
     SmallWritesAndFloods, WriteStarvation,
     testing::Combine(testing::Values(Redundancy::mirrored, Redundancy::journaled, Redundancy::solo),
