@@ -1,6 +1,7 @@
 // What a fault of one volume, or of one of its writes, does to the other volumes.
 #include <gtest/gtest-spi.h>
 
+#include "sim/array/journal_media.h"
 #include "sim/scenarios/home_scenario.h"
 
 namespace dyad::sim {
@@ -80,26 +81,27 @@ TEST(BlockedVolume, HungDestageWriteLeavesJournalSpaceForOtherVolumes) {
   expect_other_volume_writes(scenario.array);
 }
 
-TEST(BlockedVolume, BadBlockBehindABacklogLeavesJournalSpaceForOtherVolumes) {
-  ArrayOptions options = make_blocked_volume_options();
-  options.enclosure.write_bytes_per_second = 2 * mib;
-  HomeScenario scenario(options);
+TEST(BlockedVolume, DamagedRecordInAFullPoolLeavesJournalSpaceForOtherVolumes) {
+  HomeScenario scenario(make_blocked_volume_options());
   SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.write_home(tested_block));
-  const DriveRange range = scenario.faults.locate_page(tested_block);
-  StorageFaults& faults = array.get_enclosure().get_storage_faults();
-  faults.unreadable_extent = {range.offset_bytes, range.length_bytes};
-  faults.unreadable_drive_index = range.drive_index;
-  for (uint64_t index = 0; index < 1200; ++index) {
-    ASSERT_OK(array.write_block({1, 1000 + 2 * index}));
-  }
-  ASSERT_OK(scenario.run_sector_io(OperationType::write, 3));
+  ASSERT_OK(hang_destage_write(scenario));
   overwrite_until_blocked(array);
+  scenario.b.kill();
+  scenario.a.replace_with_spare(make_image(level_3_version));
+  array.get_enclosure().kill();
+  const Lsn damaged_lsn = array.get_reservation(1).marker + 1;
+  for (const JournalSector& sector : list_journal_sectors(array)) {
+    if (sector.volume_id == 1 && sector.lsn == damaged_lsn &&
+        sector.kind != JournalSector::segment_header) {
+      damage_sector(array, sector, SectorDamage::zeros);
+    }
+  }
+  array.get_enclosure().start();
+  scenario.a.start();
+  ASSERT_OK(array.run_for(5s));
+  ASSERT_EQ(scenario.a.get_control_plane()->get_view().volumes.at(1).damaged_journal_lsn,
+            damaged_lsn);
   expect_other_volume_writes(array);
-
-  const Lsn checkpoint_lsn = array.get_reservation(1).marker;
-  ASSERT_OK(array.run_io({OperationType::write, 1, tested_block.block_index * page_bytes}, 1));
-  EXPECT_OK(array.poll_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }, 9s));
 }
 
 TEST(KnownIssue, HungWriteOfOneVolumeBlocksTheTakeoverOfAnother) {
