@@ -1,6 +1,7 @@
 // The coordinator's tick, which feeds the failure detector and acts on its verdicts, and the
 // reports that it exchanges.
 #include <ranges>
+#include <set>
 
 #include "common/base/log.h"
 #include "controller/control_plane/shutdown.h"
@@ -15,6 +16,29 @@ constexpr Duration checkpoint_refresh_interval = 400ms;
 // The last controller has no partner to send its hosts to, so it outlasts two of TCP's
 // retransmissions (200 and 400 ms) before it reports its paths as inaccessible.
 constexpr Duration last_controller_isolation_delay = 4 * tcp_retransmission_timeout;
+
+// Returns whether the controller is about to be removed or restarted.
+bool is_slot_leaving(const wire::ArrayConfig& config, Slot slot) {
+  return get_slot_config(config, slot).drained() ||
+         (config.upgrade().has_evacuated_slot() &&
+          to_slot(config.upgrade().evacuated_slot()) == slot);
+}
+
+// Returns the count that decides whether `challenger_slot` takes over. A leaving controller does so
+// only for a host that has no path to the owner, so both controllers then count each host once.
+size_t count_compared_paths(const FrontEnd& front_end, const wire::ArrayConfig& config,
+                            Slot challenger_slot) {
+  size_t path_count = front_end.count_reachable_paths();
+  if (is_slot_leaving(config, challenger_slot)) {
+    std::set<HostId> host_ids;
+    for (const HostPath& path : front_end.list_host_paths()) {
+      if (!path.is_iscsi && !host_ids.insert(path.host_id).second && path_count > 0) {
+        --path_count;
+      }
+    }
+  }
+  return path_count;
+}
 
 }  // namespace
 
@@ -103,17 +127,13 @@ bool Coordinator::can_recover_partner_volumes() const {
 
 bool Coordinator::has_more_host_paths() const {
   const wire::ControllerReport& partner = heartbeats_.get_partner_report();
-  const auto [path_count, partner_path_count] =
-      partner.has_reachable_path_count()
-          ? std::pair(front_end_->count_reachable_paths(), partner.reachable_path_count())
-          : std::pair(front_end_->list_host_paths().size(), partner.host_path_count());
-  // A controller that is about to be removed or restarted replaces only one that serves no host.
   const wire::ArrayConfig& config = *store_.get_state().config;
   const Slot slot = options_.shard_options.access.slot;
-  const bool is_leaving =
-      get_slot_config(config, slot).drained() ||
-      (config.upgrade().has_evacuated_slot() && to_slot(config.upgrade().evacuated_slot()) == slot);
-  return partner_path_count < path_count && (!is_leaving || partner_path_count == 0);
+  if (partner.has_reachable_path_count()) {
+    return partner.reachable_path_count() < count_compared_paths(*front_end_, config, slot);
+  }
+  return partner.host_path_count() < front_end_->list_host_paths().size() &&
+         (!is_slot_leaving(config, slot) || partner.host_path_count() == 0);
 }
 
 void Coordinator::check_partner() {
@@ -269,8 +289,11 @@ wire::ControllerReport Coordinator::make_report() const {
     added.set_lacks_multipath(path.lacks_multipath);
   }
   report.set_host_path_count(report.host_paths_size());
-  report.set_reachable_path_count(
-      is_listening_ ? static_cast<uint32_t>(front_end_->count_reachable_paths()) : 0);
+  report.set_reachable_path_count(is_listening_
+                                      ? static_cast<uint32_t>(count_compared_paths(
+                                            *front_end_, *store_.get_state().config,
+                                            get_partner(options_.shard_options.access.slot)))
+                                      : 0);
   report.set_dirty_bytes(statistics_.dirty_bytes);
   report.set_single_copy_bytes(statistics_.single_copy_bytes);
   report.set_unjournaled_bytes(statistics_.unjournaled_bytes);
