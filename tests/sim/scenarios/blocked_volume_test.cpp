@@ -45,6 +45,7 @@ ArrayOptions make_blocked_volume_options() {
   ArrayOptions options = make_home_options(3, {.size_bytes = 16 * mib, .unused_bytes = 15 * mib});
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = false;
+    controller.tuning.solo_write_through = false;
   }
   return options;
 }
