@@ -66,7 +66,7 @@ class ForwardedWriteStarvation : public testing::Test, protected Scenario {
 
   static ArrayOptions make_forwarding_options() {
     ArrayOptions options = make_starvation_options(Redundancy::mirrored);
-    options.volumes.resize(3, VolumeOptions{.size_bytes = 2 * mib});
+    options.volumes.resize(3, VolumeOptions{.size_bytes = mib});
     for (auto& host_options : options.hosts) {
       apply_linux_defaults(host_options);
     }
@@ -76,17 +76,16 @@ class ForwardedWriteStarvation : public testing::Test, protected Scenario {
 
 TEST_F(ForwardedWriteStarvation, LargeWritesPassForwardedBulkReadsInAFullCache) {
   constexpr size_t path_index = nvme_ports.size();
-  RequestLoop saturating{array, 0, {.type = OperationType::write, .length_bytes = 256 * kib}, 8};
+  RequestLoop saturating{array, 0, {.type = OperationType::write, .length_bytes = 256 * kib}, 12};
   ASSERT_OK(array.poll_until([&] { return get_dirty_bytes(a) > 5 * mib; }, 30s));
+  array.impair_link(Link::mirror, {}, {.delay = 2ms});
   RequestLoop reads{
-      array, 2, {.volume_id = 3, .length_bytes = 512 * kib, .path_index = path_index}, 4};
+      array, 2, {.volume_id = 3, .length_bytes = 128 * kib, .path_index = path_index}, 12};
   RequestLoop writes{
-      array,
-      1,
-      {.type = OperationType::write, .length_bytes = 512 * kib, .path_index = path_index},
-      2};
+      array, 1, {.type = OperationType::write, .length_bytes = mib, .path_index = path_index}, 2};
   const std::vector<Duration> waits = writes.measure_waits(4s);
   ASSERT_GE(waits.size(), 2);
+  RecordProperty("longest_wait_ms", static_cast<int>(waits.back() / 1ms));
   EXPECT_LT(waits.back() / 1ms, 1000);
 }
 
