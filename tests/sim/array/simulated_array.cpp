@@ -273,8 +273,17 @@ void SimulatedArray::check_pause(HostNode& host, const HostIo& io, Duration issu
   const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
   const bool follows_failure =
       last_settled_time_ <= failure_time || issue_time < last_settled_time_;
-  const Duration limit = follows_failure ? failure_pause_limit : planned_pause_limit;
   const Duration start_time = std::max(issue_time, failure_time);
+  if (issue_time <= failure_time) {
+    last_failure_backlog_time_ = now;
+  }
+  // An array can be settled while commands that a failure delayed are still outstanding. A command
+  // that queues behind them is not due before they are.
+  const Duration backlog_limit = issue_time <= last_failure_backlog_time_
+                                     ? failure_time + failure_pause_limit - start_time
+                                     : Duration();
+  const Duration limit =
+      follows_failure ? failure_pause_limit : std::max(planned_pause_limit, backlog_limit);
   const Duration excess = now - start_time - limit - get_keep_alive_allowance(host);
   has_approached_pause_limit_ |= excess > -limit / 3;
   if (excess <= Duration() || !simulation_.get_verdict().ok()) {
@@ -286,9 +295,9 @@ void SimulatedArray::check_pause(HostNode& host, const HostIo& io, Duration issu
     max_queueing_excess_ = std::max(max_queueing_excess_, excess);
     return;
   }
-  simulation_.report_violation("pause limit of {} s: {} issued {} at {:.3f} ms", limit / 1s,
-                               host.get_machine().name, describe_io(io),
-                               to_milliseconds(issue_time));
+  simulation_.report_violation("pause limit of {:.3g} s: {} issued {} at {:.3f} ms",
+                               to_milliseconds(limit) / 1000, host.get_machine().name,
+                               describe_io(io), to_milliseconds(issue_time));
 }
 
 void SimulatedArray::pause_controller(Slot slot) {

@@ -99,6 +99,8 @@ class SimulatedArray {
   std::deque<HostNode> hosts_;
   Duration last_outage_time_{};  // When is_service_expected() was last false.
   Duration last_settled_time_{};
+  // When a command from before the end of the latest failure was last outstanding.
+  Duration last_failure_backlog_time_ = Duration::min();
   Duration max_queueing_excess_{};
   bool has_approached_pause_limit_ = false;
 };

@@ -85,6 +85,39 @@ TEST(Backlog, DoesNotHideACommandThatLaterOnesOvertake) {
               StartsWith("pause limit of 1 s: host1 issued read"));
 }
 
+// The drives fail no command, so the array is settled as soon as their syncs are fast again.
+Status run_stuck_read_after_slow_syncs(uint32_t delayed_write_count, Duration duration) {
+  ArrayOptions options = make_slow_options();
+  options.hosts[1] = {.io_timeout = 30s, .keep_alive_timeout = 0s};
+  SimulatedArray array(options);
+  array.get_simulation().record_fault("slow the syncs");
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 100ms;
+  submit_writes(array.get_hosts()[0], large_write, delayed_write_count);
+  RETURN_IF_ERROR(array.run_for(100ms));
+  array.heal();
+  RETURN_IF_ERROR(array.run_for(1ms));
+  RETURN_IF_ERROR(array.wait_until_settled());
+  HostNode& reader = array.get_hosts()[1];
+  for (const auto& connection : array.get_network().get_open_connections()) {
+    if (&connection->get_machine(Connection::client) == &reader.get_machine()) {
+      connection->set_cut(Connection::client, true);
+    }
+  }
+  reader.submit_io({.volume_id = 1}, [](history::WriteId) {});
+  return array.run_for(duration);
+}
+
+TEST(Backlog, OfAFailureKeepsItsDeadlineAfterTheArrayHasSettled) {
+  EXPECT_OK(run_stuck_read_after_slow_syncs(64, 1900ms));
+  EXPECT_THAT(get_message(run_stuck_read_after_slow_syncs(64, 2020ms)),
+              testing::HasSubstr("host1 issued read"));
+}
+
+TEST(Backlog, LimitIsOneSecondAfterAFailureThatLeftNone) {
+  EXPECT_THAT(get_message(run_stuck_read_after_slow_syncs(0, 1020ms)),
+              StartsWith("pause limit of 1 s: host1 issued read"));
+}
+
 TEST(Backlog, StarvesNoWriteWhileLaterOnesKeepArriving) {
   ArrayOptions options = make_slow_options();
   options.allows_overload = false;
