@@ -27,6 +27,8 @@ class JournalSink {
   // Returns whether little is left of journal space that volumes share. Destage is then freeing it.
   virtual bool is_shared_space_low() const { return false; }
   virtual bool is_shared_space_half_used() const { return false; }
+  // Returns whether the rest of that space is for other volumes, since this one's checkpoint lags.
+  virtual bool is_shared_space_reserved() const { return false; }
 
   // Submits new records. Returns whether some are left for a later call, or are unmarked.
   virtual bool poll() = 0;

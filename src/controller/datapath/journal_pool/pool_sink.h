@@ -45,6 +45,9 @@ class PoolSink final : public JournalSink {
   bool is_shared_space_low() const override {
     return pool_.get_allocator().is_over_three_quarters_full();
   }
+  bool is_shared_space_reserved() const override {
+    return pool_.is_exhausted_for(source_.log.get_volume_id());
+  }
 
   bool poll() override {
     writer_.enqueue_source(source_);

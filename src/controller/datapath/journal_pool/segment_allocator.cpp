@@ -157,6 +157,13 @@ bool SegmentAllocator::is_dead(Segment& segment) {
          segment.appends.submitted_block_count == 0;
 }
 
+bool SegmentAllocator::is_exhausted_for(VolumeId volume_id) {
+  return closed_.size() + get_scanned_count() / 16 > get_scanned_count() &&
+         std::ranges::any_of(
+             std::ranges::equal_range(closed_.front()->ranges, volume_id, {}, &LsnRange::volume_id),
+             [this](const LsnRange& range) { return is_live_(range); });
+}
+
 void SegmentAllocator::mark_urgent_segments() {
   if (closed_.empty()) {
     urgent_lsns_.clear();

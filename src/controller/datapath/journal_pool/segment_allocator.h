@@ -52,6 +52,9 @@ class SegmentAllocator : private DriveCompletionHandler {
   bool has_excess_segments() const { return closed_.size() > get_retained_count(); }
   bool is_over_half_full() const { return closed_.size() > get_scanned_count() / 2; }
   bool is_over_three_quarters_full() const { return closed_.size() > get_scanned_count() * 3 / 4; }
+  // Returns whether only the last sixteenth of the segments is left, and the volume keeps the
+  // oldest one from being freed.
+  bool is_exhausted_for(VolumeId volume_id);
   bool has_unscanned_segments() const { return unscanned_count_ > 0; }
   // Returns the LSN up to which the volume's checkpoint would help to free the oldest segments.
   Lsn get_urgent_lsn(VolumeId volume_id) const;

@@ -310,8 +310,10 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
   if (journal_->is_active() && !journal_->get_sink().is_ready()) {
     return false;
   }
-  const bool prolongs_stall =
-      (destager_.is_stalled() || loader_.has_failed_load()) && !may_end_stall(request);
+  // A stall may show only later, or never if a drive hangs, so a lagging checkpoint counts as one.
+  const bool is_stalled = destager_.is_stalled() || loader_.has_failed_load() ||
+                          (is_journaling() && journal_->get_sink().is_shared_space_reserved());
+  const bool prolongs_stall = is_stalled && !may_end_stall(request);
   if (journal_->is_active() && !journal_->get_sink().has_space(last_lsn, prolongs_stall)) {
     shard_.conditions.report_condition(ConditionLog::journal_full, request.volume_id,
                                        shard_.reactor.get_time());
