@@ -96,10 +96,8 @@ def run_writer(lab):
     return lab.run_load("writer", f"rw=randwrite rate_iops=1000 {MIXED_SIZES}", *HOST_FLAGS)
 
 
-@pytest.mark.parametrize(("format_level", "affected_drive_count"), [(2, 1), (3, 2)])
-def test_failed_drive_fails_only_reads_whose_data_or_checksum_it_holds(
-    lab, format_level, affected_drive_count
-):
+@pytest.mark.parametrize("format_level", [2, 3])
+def test_failed_drive_fails_only_reads_whose_data_it_holds(lab, format_level):
     lab.create(**ARRAY_OPTIONS, volume_size="12MiB", format_level=format_level)
     prefill_history = lab.run_job("prefill", "rw=write bs=128k", *HOST_FLAGS)
     wait_until_destaged(lab)
@@ -113,7 +111,7 @@ def test_failed_drive_fails_only_reads_whose_data_or_checksum_it_holds(
     result = run_program(DYAD, "check", "--json", prefill_history, history, check=False)
     report = json.loads(result.stdout)
     counts = {kind: count for kind, count in report["violation_counts"].items() if count > 0}
-    assert counts == {"host_error": report["reads"] * affected_drive_count / 24}
+    assert counts == {"host_error": report["reads"] / 24}
     assert report["violations"]
     assert all(f"status {UNRECOVERED_READ_ERROR:#x} " in text for text in report["violations"])
     verify_drives(lab, prefill_history)
