@@ -307,6 +307,53 @@ TEST(HomeMigration, RollbackWaitsForALostBlockThatTheMapNeverHad) {
   EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
 }
 
+// Loses one block in each of `group_count` groups, which only a marker of a dead owner records.
+void expect_rollback_finds_marked_losses(uint64_t group_count, bool grows_metadata) {
+  ArrayOptions options = make_home_options(2, {.size_bytes = group_count * stripe_unit_bytes});
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.drive_scrub_interval = 1h;
+  }
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.activate_level_3());
+  std::vector<BlockAddress> blocks;
+  for (uint64_t index = 0; index < group_count; ++index) {
+    blocks.push_back({1, index * pages_per_stripe_unit + tested_block.block_index});
+    ASSERT_OK(array.write_block(blocks.back()));
+  }
+  ASSERT_OK(scenario.wait_until_destaged());
+  ASSERT_EQ(array.get_owner(1), Slot::a);
+  array.get_enclosure().get_storage_faults() = {
+      .failing_extent = array.get_reservation(1).extents.back(),  // The metadata.
+      .exempt_drive_index = 23};                                  // It has a marker, and no node.
+  for (const BlockAddress block : blocks) {
+    scenario.corrupt_block(block);
+    ASSERT_EQ(array.read_block(block).value(), lost_contents);
+  }
+  scenario.a.kill();
+  ASSERT_OK(array.run_for(1s));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  if (grows_metadata) {
+    ASSERT_OK(scenario.run_command(scenario.administrator.resize_volume(1, 2 * gib)));
+    ASSERT_OK(scenario.change_owner());
+  }
+
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+  const std::string expected_prefix = fmt::format("{} block(s)", group_count);
+  EXPECT_OK(array.poll_until(
+      [&] { return describe_lost_blocks(scenario.get_owner_view()).starts_with(expected_prefix); },
+      10s));
+}
+
+TEST(HomeMigration, RollbackFindsAMarkedLossAfterTheMetadataHasGrown) {
+  expect_rollback_finds_marked_losses(1, /*grows_metadata=*/true);
+}
+
+TEST(HomeMigration, RollbackFindsMoreLossesThanAMarkerCanList) {
+  expect_rollback_finds_marked_losses(66, /*grows_metadata=*/false);
+}
+
 TEST(HomeMigration, RollbackWaitsForALostBlockThatWasReadWithOneTableCopy) {
   ArrayOptions options = make_home_options(2);
   for (ControllerNodeOptions& controller : options.controllers) {
