@@ -1,14 +1,19 @@
-# A stale cache's refusal stops a serving partner
+# A stale cache's refusal stopped a serving partner
 
-Found by an independent model that reviewed the [fix for old enclosure copies](resumed-controller-serves-old-enclosure.md), which causes it. Open.
+Found by an independent model that reviewed the [fix for old enclosure copies](resumed-controller-serves-old-enclosure.md), which caused it.
 
 **Symptom.** An old store is accepted, and controller a serves it with a blank cache. Controller b returns with its former cache, which
-docs/enclosure.md says to replace, and refuses to boot. At the enclosure's next restart, a exits too.
+docs/enclosure.md says to replace, and refuses to boot. At the enclosure's next restart, a exited too.
 
 **Cause.** A boot posts its refusal unless the mailbox shows a partner that holds a volume. After a restart, the mailbox is empty until a reconnects.
 
-**Rejected, untried.** Controller a could ignore a boot's refusal, or b could wait 500 ms for a's report. But an empty mailbox beside a stored
-holder is also what b sees when a is paused and the enclosure has started on an old copy. Both changes would let a serve old data then, which is
-worse than this outage.
+**Fix.** A controller that holds a volume ignores a boot's refusal if it has already served a `commit_count` at least as high as the refused one. Whatever the partner
+committed while that controller was paused has a higher count, so an old copy is still refused. `--accept-data-loss` on a whole old directory used to change
+nothing. It now skips 4,194,304 counts, or 48 days at one commit per second, in a run of their own.
 
-**Test.** The case `stale-cache-stops-serving-partner`.
+**Rejected.** Controller a could ignore every boot's refusal, or b could wait 500 ms for a's report. But an empty mailbox beside a stored
+holder is also what b sees when a is paused and the enclosure has started on an old copy.
+
+**Tests.** `StaysServedAfterARestartBesideACacheOfTheAbandonedHistory` and `SkipCommitCountsWhenAConsistentDirectoryIsAccepted`, which failed before. The original case passes.
+
+**Open.** A new boot of a holds no volume, and file version 1 has no runs, so the refusal stands in both cases. It stays in the mailbox after b has stopped, and ends when b boots with a blank cache.

@@ -25,7 +25,7 @@ Block devices report no holes. A controller therefore writes headers to each bla
 | Format every segment, and take blank headers for damage | It needs a stored flag, and so a format level |
 
 **A mistake.** The first version hung every replay: the enclosure refused `find_data` on the other controller's half, and the unit tests use one reservation for both.
-It now allows that. An earlier enclosure still refuses, and the scan then takes a blank first 8 KiB for a hole.
+It now allows that. An earlier enclosure still refuses, and the scan then proceeds as on block devices.
 
 ## Tests
 
@@ -34,7 +34,7 @@ It now allows that. An earlier enclosure still refuses, and the scan then takes 
 ## Cost
 
 A scan has two more commands for each unused segment. Beside a failed drive, it reads the old contents of the free segments that have a header there.
-On block devices, scans read up to 2.5 MiB of each unused segment until its half's holder has booted this release. None of that is measured.
+Neither is measured. On block devices, the search of unused segments [took too long](replay-reads-unused-segments.md), and is now a sample.
 
 ## No fix: the newest record and its commit mark are both destroyed
 
