@@ -104,5 +104,32 @@ TEST_F(SoloPoolErasure, DoesNotWaitForABusyVolumeOfThePartner) {
   EXPECT_OK(array.poll_until([&] { return !is_marker_stored(); }, 5s));
 }
 
+TEST(OverloadedPoolErasure, YieldsToWaitingWritesForALimitedTime) {
+  constexpr ControllerNodeOptions controller_options{.tuning = {.solo_write_through = false}};
+  IdleScenario scenario({.enclosure = {.write_bytes_per_second = 2 * mib},
+                         .controllers = {controller_options, controller_options},
+                         .volumes = {{}, {}},
+                         .cache_bytes = 64 * kib,
+                         .shard_count = 2,
+                         .initial_version = level_3_version});
+  SimulatedArray& array = scenario.array;
+  scenario.b.kill();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId write_id, array.write_block({2, 0}));
+  std::array<std::byte, sector_bytes> marker{};
+  history::generate_sectors({2, 0}, write_id, marker);
+  const auto is_erased = [&] {
+    return !array.get_enclosure().get_media().drives.contains_sector(marker);
+  };
+  ASSERT_OK(array.run_for(3s));
+  RequestLoop writes(array, 0, {.type = OperationType::write, .length_bytes = 16 * kib}, 8);
+  ASSERT_OK(array.run_for(100ms));
+  ASSERT_TRUE(scenario.workload.remove_volume(2));
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.delete_volume(2)));
+
+  ASSERT_OK(array.run_for(2s));
+  EXPECT_FALSE(is_erased());
+  EXPECT_OK(array.poll_until(is_erased, 6s));
+}
+
 }  // namespace
 }  // namespace dyad::sim
