@@ -95,7 +95,7 @@ Status grow_extents(ExtentConfigs& extents, uint64_t required_bytes,
 
 // A new metadata extent can keep the last data extent from growing in place. So the metadata at
 // least doubles, which bounds the extents that repeated resizes add. Its extents are never merged,
-// since a recovery looks for write lists at the end of each.
+// since the end of each may still have write lists and markers.
 Status grow_metadata_extents(wire::VolumeConfig& volume, std::vector<Extent>& free_extents) {
   const uint64_t required_bytes = get_redundant_metadata_bytes(volume.size_bytes());
   const uint64_t present_bytes = get_extent_bytes(volume.metadata_extents());

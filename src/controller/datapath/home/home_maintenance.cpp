@@ -101,6 +101,10 @@ void HomeMaintenance::start_rollback_step() {
     start_task(inherit_suspect_groups());
     return;
   }
+  if (suspect_groups_.empty() && !get_markers().get_unlisted_pages().empty()) {
+    start_task(inherit_unlisted_group());
+    return;
+  }
   if (const auto page_index = home_.get_lost_pages().find_first_page()) {
     // Format level 2 would serve the lost sectors, so the rollback waits until they are written.
     needs_rollback_pass_ = true;
@@ -129,6 +133,23 @@ Task<DriveStatus> HomeMaintenance::inherit_suspect_groups() {
   const std::set<uint64_t>& suspects = get_markers().get_suspects();
   suspect_groups_.insert(suspects.begin(), suspects.lower_bound(home_.get_pages().end));
   has_inherited_suspects_ = true;
+  co_return DriveStatus::ok;
+}
+
+// Any group with checksums in the markers' range may be a suspect. This queues the next one.
+Task<DriveStatus> HomeMaintenance::inherit_unlisted_group() {
+  const PageRange pages = get_markers().get_unlisted_pages();
+  std::vector<StateRun> runs;
+  AWAIT_OR_RETURN(home_.get_metadata().load_runs(pages.intersect(home_.get_pages()), runs));
+  const auto run = std::ranges::find(runs, PageState::checksummed, &StateRun::state);
+  if (run == runs.end()) {
+    get_markers().trim_unlisted_pages(runs.empty() ? pages.end : runs.back().pages.end);
+    co_return DriveStatus::ok;
+  }
+  const uint64_t first_index = round_down(run->pages.first, HomePages::max_page_count);
+  get_markers().trim_unlisted_pages(first_index + HomePages::max_page_count);
+  get_markers().update_suspect(first_index, true);
+  suspect_groups_.insert(first_index);
   co_return DriveStatus::ok;
 }
 

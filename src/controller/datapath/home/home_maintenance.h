@@ -28,6 +28,7 @@ class HomeMaintenance {
   void start_task(Task<DriveStatus> task);
   MapMarkers& get_markers() { return home_.get_metadata().get_io().get_markers(); }
   Task<DriveStatus> inherit_suspect_groups();
+  Task<DriveStatus> inherit_unlisted_group();
   Task<DriveStatus> update_suspect_group();
   Task<DriveStatus> retire_map();
 

@@ -13,6 +13,14 @@ DriveStatus ignore_media_error(DriveStatus status) {
   return status == DriveStatus::media_error ? DriveStatus::ok : status;
 }
 
+// Returns the smallest range that contains both.
+PageRange cover_ranges(PageRange first, PageRange second) {
+  if (first.empty() || second.empty()) {
+    return first.empty() ? second : first;
+  }
+  return {std::min(first.first, second.first), std::max(first.end, second.end)};
+}
+
 }  // namespace
 
 struct MapMarkers::StoredMarker {
@@ -20,34 +28,45 @@ struct MapMarkers::StoredMarker {
     return compute_crc32c(view_struct(*this).first(offsetof(StoredMarker, checksum)), seed);
   }
 
-  std::array<uint64_t, 62> suspects;
+  std::array<uint64_t, 60> suspects;
+  PageRange unlisted_pages;
   uint32_t suspect_count;
   uint32_t magic;
   uint32_t checksum;
   uint32_t probe_bytes;  // BadSectorDetector changes them.
 };
 
+// The markers move when the metadata grows, which always appends an extent. The latest ones count.
 Task<DriveStatus> MapMarkers::load_markers() {
-  static_assert(sizeof(StoredMarker) == sector_bytes);
   if (state_.is_loaded) {
     co_return DriveStatus::ok;
   }
+  VolumeLayout layout = target_.layout;
+  for (bool has_marker = false; !has_marker && !layout.extents.empty(); layout.extents.pop_back()) {
+    AWAIT_OR_RETURN(read_markers(layout, has_marker));
+  }
+  state_.is_loaded = true;
+  co_return DriveStatus::ok;
+}
+
+Task<DriveStatus> MapMarkers::read_markers(const VolumeLayout& layout, bool& has_marker) {
+  static_assert(sizeof(StoredMarker) == sector_bytes);
   std::vector<StoredMarker> markers(marker_drive_indices.size());
   CommandGroup commands(context_, context_.foreground_drives, target_);
   for (size_t index = 0; index < markers.size(); ++index) {
-    commands.read(get_probe_address(target_.layout, marker_drive_indices[index]),
+    commands.read(get_probe_address(layout, marker_drive_indices[index]),
                   std::as_writable_bytes(std::span(&markers[index], 1)));
   }
   const DriveStatus status = ignore_media_error(co_await commands.wait_for_commands());
   for (const StoredMarker& marker : markers) {
     if (marker.magic == marker_magic && marker.suspect_count <= marker.suspects.size() &&
         marker.checksum == marker.compute_checksum(checksum_seed_)) {
-      state_.is_root_written = true;
+      has_marker = state_.is_root_written = true;
+      state_.unlisted_pages = cover_ranges(state_.unlisted_pages, marker.unlisted_pages);
       state_.suspects.insert(marker.suspects.begin(),
                              marker.suspects.begin() + marker.suspect_count);
     }
   }
-  state_.is_loaded |= status == DriveStatus::ok;
   co_return status;
 }
 
@@ -73,9 +92,14 @@ void MapMarkers::update_suspect(uint64_t first_page_index, bool is_suspect) {
 Task<DriveStatus> MapMarkers::write_markers() {
   const uint64_t address = get_probe_address(target_.layout, 0);
   std::set<uint64_t> suspects = state_.suspects;
-  StoredMarker marker{.magic = marker_magic};
+  StoredMarker marker{.unlisted_pages = state_.unlisted_pages, .magic = marker_magic};
   marker.suspect_count = static_cast<uint32_t>(std::min(suspects.size(), marker.suspects.size()));
   std::copy_n(suspects.begin(), marker.suspect_count, marker.suspects.begin());
+  if (suspects.size() > marker.suspect_count) {
+    marker.unlisted_pages =
+        cover_ranges(marker.unlisted_pages, {*std::next(suspects.begin(), marker.suspect_count),
+                                             *suspects.rbegin() + pages_per_stripe_unit});
+  }
   marker.checksum = marker.compute_checksum(checksum_seed_);
 
   CommandGroup commands(context_, context_.foreground_drives, target_);

@@ -8,7 +8,8 @@ namespace dyad {
 
 // What a volume's map cannot say about itself, in the probe sectors of four drives. That a marker
 // exists shows that the map's root has been written. It also lists the suspects: the groups of
-// pages in which a read has found a loss that the map does not have yet.
+// pages in which a read has found a loss that the map does not have yet. One range covers the
+// suspects that do not fit that list.
 //
 // Any one marker suffices, so a failed drive fails neither a load nor a store.
 class MapMarkers {
@@ -20,10 +21,14 @@ class MapMarkers {
   // Call it when the metadata extents are released.
   void forget_markers() { state_ = {}; }
 
-  // It reads the drives only once. The next two functions need it to have succeeded.
+  // It reads the drives only once. The next three functions need it to have succeeded.
   Task<DriveStatus> load_markers();
   bool is_root_written() const { return state_.is_root_written; }
   const std::set<uint64_t>& get_suspects() const { return state_.suspects; }
+  // Returns a range that covers the suspects that an earlier owner could not list.
+  PageRange get_unlisted_pages() const { return state_.unlisted_pages; }
+  // Call it once every such suspect before `page_index` is listed or has been verified.
+  void trim_unlisted_pages(uint64_t page_index) { state_.unlisted_pages.first = page_index; }
 
   // Call these two only once the root is durable. The first writes nothing if the markers are up to
   // date, and the second runs it in the background.
@@ -36,11 +41,14 @@ class MapMarkers {
     bool is_loaded = false;
     bool is_root_written = false;
     std::set<uint64_t> suspects;
+    PageRange unlisted_pages;
     // What the last store wrote. The markers move when the extents grow.
     std::optional<uint64_t> stored_address;
     std::set<uint64_t> stored_suspects;
   };
 
+  // `layout` is a present or earlier layout of the metadata.
+  Task<DriveStatus> read_markers(const VolumeLayout& layout, bool& has_marker);
   Task<DriveStatus> write_markers();
 
   HomeContext& context_;
