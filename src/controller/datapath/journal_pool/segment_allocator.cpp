@@ -158,7 +158,7 @@ bool SegmentAllocator::is_dead(Segment& segment) {
 }
 
 bool SegmentAllocator::is_exhausted_for(VolumeId volume_id) {
-  return closed_.size() + get_scanned_count() / 16 > get_scanned_count() &&
+  return is_using_reserve() &&
          std::ranges::any_of(
              std::ranges::equal_range(closed_.front()->ranges, volume_id, {}, &LsnRange::volume_id),
              [this](const LsnRange& range) { return is_live_(range); });
@@ -168,7 +168,9 @@ void SegmentAllocator::mark_urgent_segments() {
   if (closed_.empty()) {
     urgent_lsns_.clear();
   }
-  const size_t excess_count = subtract_saturating(closed_.size(), get_retained_count());
+  // The older segments may never be freed, so the volumes in the reserve must not wait for them.
+  const size_t excess_count =
+      subtract_saturating(closed_.size(), is_using_reserve() ? 0 : get_retained_count());
   for (size_t index = 0; index < closed_.size(); ++index) {
     Segment* segment = closed_[index];
     if (segment->is_urgent || (index >= excess_count && !segment->needs_erasure)) {

@@ -72,6 +72,9 @@ class SegmentAllocator : private DriveCompletionHandler {
   }
   // Returns how many closed segments may stay before their records become urgent.
   size_t get_retained_count() const { return get_working_count() / 2; }
+  bool is_using_reserve() const {
+    return closed_.size() + get_scanned_count() / 16 > get_scanned_count();
+  }
   SegmentHeader make_header(const Segment& segment);
   void write_headers(Segment& segment, Segment::State state);
   void complete_header_write(Segment& segment, DriveStatus status);
