@@ -68,16 +68,16 @@ RequestClassMask RequestScheduler::forward_request(Volume& volume, RequestClass 
     return 0;
   }
   const bool is_write = contains_class(write_classes, request_class);
-  if (forwarder_.needs_reserved_space(request)) {
+  if (forwarder_.needs_reserved_space(request, round_.time)) {
     queue.mark_throttled(request_class, round_.time);
     return make_class_mask(request_class);
   }
-  if ((is_write && !round_.has_forwarding_space) || !forwarder_.can_forward(request)) {
+  if ((is_write && !round_.has_forwarding_space) || !forwarder_.can_forward(request, round_.time)) {
     round_.has_forwarding_space &= !is_write;
     return make_class_mask(request_class);
   }
   round_.started_bytes += get_cost_bytes(request);
-  forwarder_.forward_request(queue.take_first(request_class), volume.get_assignment());
+  forwarder_.forward_request(queue.take_first(request_class), volume.get_assignment(), round_.time);
   return 0;
 }
 

@@ -156,7 +156,8 @@ Status ForwardServer::validate_request(const ForwardRequest& message, Bytes data
       !has_valid_range(message, shard_.options.transfer_limit_bytes) ||
       data.size() != input_bytes ||
       !fits_forwarding_window(shard_, operation, outstanding_count_ + 1,
-                              outstanding_bytes_ + transfer_bytes)) {
+                              subtract_saturating(outstanding_bytes_ + transfer_bytes,
+                                                  get_extra_forwarded_bytes(shard_)))) {
     return make_input_error(
         "invalid forward_request: operation={} offset_bytes={} length_bytes={} "
         "outstanding_count={}",

@@ -5,7 +5,8 @@
 namespace dyad {
 namespace {
 
-// For this long after a request has expired at the owner, its lane fills at most half the window.
+// For this long after a request has expired at the owner, its lane fills at most half the window,
+// or uses the extra bytes instead.
 constexpr Duration half_window_duration = 2 * max_hold_duration;
 // It exceeds a shard's tick, and a front end's delay before it submits an expired request again.
 constexpr Duration forwarding_waiter_retention = 30ms;
@@ -36,15 +37,32 @@ IoStatus decode_status(const ForwardReply& reply, const OutstandingForward& forw
 
 }  // namespace
 
-bool Forwarder::can_forward(const IoRequest& request) const {
-  return shard_.link != nullptr &&
-         fits_forwarding_window(shard_, request.operation, requests_.get_used_count() + 1,
-                                outstanding_bytes_ + get_transfer_bytes(request));
+bool Forwarder::has_recent_expiry(const IoRequest& request, TimePoint round_time) const {
+  const auto entry = turn_ends_.find(LaneId(request.volume_id, get_class(request)));
+  return entry != turn_ends_.end() && round_time < entry->second.expiry_time + half_window_duration;
 }
 
-bool Forwarder::needs_reserved_space(const IoRequest& request) {
+bool Forwarder::uses_extra_bytes(const IoRequest& request, TimePoint round_time) const {
+  return get_extra_forwarded_bytes(shard_) > 0 && !is_reservation_operation(request.operation) &&
+         has_recent_expiry(request, round_time);
+}
+
+bool Forwarder::can_forward(const IoRequest& request, TimePoint round_time) const {
+  return shard_.link != nullptr &&
+         fits_forwarding_window(
+             shard_, request.operation, requests_.get_used_count() + 1,
+             outstanding_bytes_ +
+                 (uses_extra_bytes(request, round_time) ? 0 : get_transfer_bytes(request)));
+}
+
+bool Forwarder::needs_reserved_space(const IoRequest& request, TimePoint round_time) {
   if (shard_.link == nullptr) {
     return !leaves_reserved_space(request, nullptr);
+  }
+  if (uses_extra_bytes(request, round_time)) {
+    return outstanding_extra_bytes_ + get_transfer_bytes(request) >
+               get_extra_forwarded_bytes(shard_) ||
+           2 * (requests_.get_used_count() + 1) > max_forwarded_request_count;
   }
   const TimePoint now = shard_.reactor.get_time();
   Waiter candidate{.lane_id = {request.volume_id, get_class(request)},
@@ -53,7 +71,7 @@ bool Forwarder::needs_reserved_space(const IoRequest& request) {
                    .transfer_bytes = get_transfer_bytes(request),
                    .bulk_bytes = get_bulk_bytes(request)};
   if (const auto entry = turn_ends_.find(candidate.lane_id); entry != turn_ends_.end()) {
-    if (now < entry->second.expiry_time + half_window_duration &&
+    if (has_recent_expiry(request, round_time) &&
         !fits_forwarding_window(shard_, request.operation, 2 * (requests_.get_used_count() + 1),
                                 2 * (outstanding_bytes_ + candidate.transfer_bytes))) {
       return true;
@@ -67,7 +85,7 @@ bool Forwarder::needs_reserved_space(const IoRequest& request) {
     return !leaves_reserved_space(request, &*oldest_waiter_);
   }
   const bool is_excessive = !leaves_reserved_space(request, nullptr);
-  if (is_excessive || !can_forward(request)) {
+  if (is_excessive || !can_forward(request, round_time)) {
     oldest_waiter_ = candidate;
   }
   return is_excessive;
@@ -111,7 +129,8 @@ Forwarder::TurnEnd& Forwarder::end_turn(const IoRequest& request, TimePoint now)
   return entry->second;
 }
 
-void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assignment) {
+void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assignment,
+                                TimePoint round_time) {
   const TimePoint now = shard_.reactor.get_time();
   if (oldest_waiter_ && oldest_waiter_->lane_id == LaneId(request.volume_id, get_class(request))) {
     end_turn(request, now);
@@ -136,12 +155,17 @@ void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assi
                               .epoch = assignment.target.epoch,
                               .is_mirrored = assignment.is_established() &&
                                              assignment.record.has_partner() &&
-                                             assignment.record.session_id == session_id};
+                                             assignment.record.session_id == session_id,
+                              .uses_extra_bytes = uses_extra_bytes(request, round_time)};
   if (request.operation == IoOperation::change_reservations) {
     requests_[request_index].reservations = assignment.policy.reservations;
   }
-  outstanding_bytes_ += get_transfer_bytes(request);
-  outstanding_bulk_bytes_ += get_bulk_bytes(request);
+  if (requests_[request_index].uses_extra_bytes) {
+    outstanding_extra_bytes_ += get_transfer_bytes(request);
+  } else {
+    outstanding_bytes_ += get_transfer_bytes(request);
+    outstanding_bulk_bytes_ += get_bulk_bytes(request);
+  }
   outstanding_bulk_count_ += get_bulk_bytes(request) > 0 ? 1 : 0;
 
   const ClockStamp& proof = request.proof[to_index(get_partner(shard_.options.access.slot))];
@@ -263,16 +287,21 @@ void Forwarder::query_outcomes() {
 
 IoRequest& Forwarder::remove_request(uint32_t request_index) {
   IoRequest& request = *std::exchange(requests_[request_index].request, nullptr);
+  if (requests_[request_index].uses_extra_bytes) {
+    outstanding_extra_bytes_ -= get_transfer_bytes(request);
+  } else {
+    outstanding_bytes_ -= get_transfer_bytes(request);
+    outstanding_bulk_bytes_ -= get_bulk_bytes(request);
+  }
   requests_.release(request_index);
-  outstanding_bytes_ -= get_transfer_bytes(request);
-  outstanding_bulk_bytes_ -= get_bulk_bytes(request);
   outstanding_bulk_count_ -= get_bulk_bytes(request) > 0 ? 1 : 0;
   DEBUG_ONLY(check_invariants());
   return request;
 }
 
 void Forwarder::check_invariants() const {
-  DCHECK(requests_.get_used_count() > 0 || outstanding_bytes_ + outstanding_bulk_bytes_ == 0);
+  DCHECK(requests_.get_used_count() > 0 ||
+         outstanding_bytes_ + outstanding_bulk_bytes_ + outstanding_extra_bytes_ == 0);
 }
 
 }  // namespace dyad

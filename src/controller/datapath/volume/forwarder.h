@@ -17,6 +17,12 @@ constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
   return uint64_t{2} * options.transfer_limit_bytes;
 }
 
+// Mirror protocol 4 adds this much for the requests that the owner is likely to delay, so that they
+// neither hold the window nor wait for it.
+inline uint64_t get_extra_forwarded_bytes(const ShardContext& shard) {
+  return shard.link->supports_outcome_tracking() ? shard.options.transfer_limit_bytes : 0;
+}
+
 // Returns whether the forwarding window can have `request_count` requests of `byte_count` bytes,
 // the last of which is an `operation`. Reservation commands have room beyond that of the writes
 // which they may have to stop.
@@ -38,12 +44,14 @@ class Forwarder {
  public:
   explicit Forwarder(ShardContext& shard) : shard_(shard) {}
 
-  bool can_forward(const IoRequest& request) const;
+  // The next three take the same `round_time` for one request.
+  bool can_forward(const IoRequest& request, TimePoint round_time) const;
   // Returns whether the request would take a part of the window that is kept for others: for small
   // requests, for those that the owner does not delay, or for the one that has waited longest.
   // A request that does not fit may become that one.
-  bool needs_reserved_space(const IoRequest& request);
-  void forward_request(IoRequest& request, const VolumeAssignment& assignment);
+  bool needs_reserved_space(const IoRequest& request, TimePoint round_time);
+  void forward_request(IoRequest& request, const VolumeAssignment& assignment,
+                       TimePoint round_time);
   Status receive_start(Bytes body);
 
   // Completes the request. If the partner did not execute it because it no longer owns the volume
@@ -80,6 +88,8 @@ class Forwarder {
     uint64_t bulk_bytes = 0;
   };
 
+  bool has_recent_expiry(const IoRequest& request, TimePoint round_time) const;
+  bool uses_extra_bytes(const IoRequest& request, TimePoint round_time) const;
   bool leaves_reserved_space(const IoRequest& request, const Waiter* waiter) const;
   TurnEnd& end_turn(const IoRequest& request, TimePoint now);
   IoRequest& remove_request(uint32_t request_index);
@@ -89,6 +99,7 @@ class Forwarder {
   std::map<LaneId, TurnEnd> turn_ends_;
   std::optional<Waiter> oldest_waiter_;
   uint64_t last_request_id_ = 0;
+  uint64_t outstanding_extra_bytes_ = 0;  // The next two exclude these requests.
   uint64_t outstanding_bytes_ = 0;
   uint64_t outstanding_bulk_bytes_ = 0;
   uint32_t outstanding_bulk_count_ = 0;

@@ -15,6 +15,7 @@ struct OutstandingForward {
   Epoch epoch = 0;          // Of the owner that it was sent to.
   // The owner could commit only records that this controller has received.
   bool is_mirrored = false;
+  bool uses_extra_bytes = false;  // See get_extra_forwarded_bytes.
   // From ForwardStart. 0: no slice, or not the last one, is known to have records.
   Lsn first_lsn = 0;
   Lsn last_lsn = 0;

@@ -189,8 +189,9 @@ void Volume::route_to_partner(RequestList& requests, Forwarder& forwarder) {
   while (!requests.empty()) {
     if (!may_forward(*requests.front())) {
       complete_request(requests.pop_front(), IoStatus::path_unavailable);
-    } else if (forwarder.can_forward(*requests.front())) {
-      forwarder.forward_request(requests.pop_front(), assignment_);
+    } else if (const TimePoint now = shard_.reactor.get_time();
+               forwarder.can_forward(*requests.front(), now)) {
+      forwarder.forward_request(requests.pop_front(), assignment_, now);
     } else {
       return;
     }
