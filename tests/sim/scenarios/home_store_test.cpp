@@ -308,6 +308,7 @@ TEST(HomeMigration, RollbackWaitsForALostBlockThatTheMapNeverHad) {
 }
 
 // Loses one block in each of `group_count` groups, which only a marker of a dead owner records.
+// The host rewrites all but the last.
 void expect_rollback_finds_marked_losses(uint64_t group_count, bool grows_metadata) {
   ArrayOptions options = make_home_options(2, {.size_bytes = group_count * stripe_unit_bytes});
   for (ControllerNodeOptions& controller : options.controllers) {
@@ -334,16 +335,17 @@ void expect_rollback_finds_marked_losses(uint64_t group_count, bool grows_metada
   ASSERT_OK(array.run_for(1s));
   array.heal();
   ASSERT_OK(array.wait_until_settled());
+  for (const BlockAddress block : std::span(blocks).first(group_count - 1)) {
+    ASSERT_OK(array.write_block(block));
+  }
+  ASSERT_OK(scenario.wait_until_destaged());
   if (grows_metadata) {
     ASSERT_OK(scenario.run_command(scenario.administrator.resize_volume(1, 2 * gib)));
     ASSERT_OK(scenario.change_owner());
   }
 
   ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  const std::string expected_prefix = fmt::format("{} block(s)", group_count);
-  EXPECT_OK(array.poll_until(
-      [&] { return describe_lost_blocks(scenario.get_owner_view()).starts_with(expected_prefix); },
-      10s));
+  EXPECT_OK(scenario.wait_for_loss_report(describe_loss(blocks.back())));
 }
 
 TEST(HomeMigration, RollbackFindsAMarkedLossAfterTheMetadataHasGrown) {
