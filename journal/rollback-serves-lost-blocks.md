@@ -16,7 +16,7 @@ Holding the read's error until the map is written was rejected at first: a slow 
 owner that died within that write forgot the loss. The read is now repeated until the state `damaged` is durable, for at most 250 ms.
 
 For a longer delay, the owner also lists the block's range in the markers on four other drives, until the map has the loss. A rollback verifies the
-listed ranges. The window remains only if none of those drives takes a write either, or beyond 62 ranges.
+listed ranges. The window remains only if none of those drives takes a write either.
 
 | Rejected by reasoning | Why |
 |---|---|
