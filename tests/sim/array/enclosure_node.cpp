@@ -23,7 +23,8 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     const bool may_be_cached =
         operation.opcode == Opcode::read ||
         (operation.opcode == Opcode::write && node_.faults_.extra_write_delay == Duration());
-    if (!may_be_cached || !random_.draw_percent(node_.options_.cached_read_percent)) {
+    if (!may_be_cached || is_hung(operation) ||
+        !random_.draw_percent(node_.options_.cached_read_percent)) {
       return false;
     }
     trace_operation(operation);
@@ -33,7 +34,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
 
   void submit(DriveOperation& operation) override {
     trace_operation(operation);
-    run_later(draw_operation_delay(operation.opcode), [this, &operation] {
+    run_later(is_hung(operation) ? 1h : draw_operation_delay(operation.opcode), [this, &operation] {
       if (operation.opcode == Opcode::write_fua) {
         start_fua_write(operation);
       } else {
@@ -116,6 +117,10 @@ class EnclosureNode::Storage final : public enclosure::Drives,
                                    operation.is_background ? "background" : "foreground",
                                    static_cast<int>(operation.opcode), range.drive_index,
                                    range.offset_bytes, range.length_bytes);
+  }
+
+  bool is_hung(const DriveOperation& operation) const {
+    return operation.range.drive_index == node_.faults_.hung_drive_index;
   }
 
   Duration draw_delay() {

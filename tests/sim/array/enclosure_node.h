@@ -27,6 +27,7 @@ struct StorageFaults {
   Extent unreadable_extent;                        // Every read that overlaps it fails,
   std::optional<uint32_t> unreadable_drive_index;  // on only this drive if it is set.
   std::optional<uint32_t> failed_drive_index;      // It fails every command that has a range.
+  std::optional<uint32_t> hung_drive_index;        // Such commands take an hour on it.
 
   bool fails_last_label = false;    // Every write of the last drive's label fails.
   bool is_space_exhausted = false;  // The enclosure reports it, and no write fails.

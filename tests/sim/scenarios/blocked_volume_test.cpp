@@ -118,5 +118,33 @@ TEST(KnownIssue, HungWriteOfOneVolumeBlocksTheTakeoverOfAnother) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
 }
 
+// Returns how many writes of volume 3 complete, up to `max_count`, if a drive hangs once the owner
+// has died. That drive holds no write of the old owner.
+int count_writes_beside_hung_drive(ArrayOptions options, uint32_t drive_index, int max_count) {
+  HomeScenario scenario(std::move(options));
+  EXPECT_OK(scenario.wait_until_destaged());
+  scenario.a.kill();
+  scenario.array.get_enclosure().get_storage_faults().hung_drive_index = drive_index;
+  int count = 0;
+  while (count < max_count && scenario.array.run_io({OperationType::write, 3, 0, 16 * kib}).ok()) {
+    ++count;
+  }
+  EXPECT_OK(scenario.array.get_simulation().get_verdict());
+  return count;
+}
+
+TEST(BlockedVolume, DISABLED_PrintsTheWritesBesideEachHungDrive) {
+  for (const bool has_batteries : {false, true}) {
+    ArrayOptions options = make_blocked_volume_options();
+    for (ControllerNodeOptions& controller : options.controllers) {
+      controller.battery_backed = has_batteries;
+    }
+    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+      fmt::print("{} ", count_writes_beside_hung_drive(options, drive_index, 1000));
+    }
+    fmt::print("\n");
+  }
+}
+
 }  // namespace
 }  // namespace dyad::sim

@@ -47,6 +47,22 @@ TEST_F(InterruptedHomeWriteTest, RecoveryAdoptsWrittenBlocksAndNoCorruptOnes) {
   EXPECT_EQ(array.read_block(neighbor_block).value(), lost_contents);
 }
 
+TEST_F(InterruptedHomeWriteTest, KnownIssueTornBlockIsLostInARecovery) {
+  ASSERT_OK(write_home(tested_block));
+  DriveRange last_sector = faults.locate_page(tested_block);
+  last_sector.offset_bytes += page_bytes - sector_bytes;
+  last_sector.length_bytes = sector_bytes;
+  const std::vector<std::byte> old_data = faults.read_range(last_sector);
+  ASSERT_OK(array.write_block(tested_block));
+  ASSERT_OK(wait_for_home_write(*this));
+  faults.overwrite_range(last_sector, old_data);
+  faults.allow_loss(tested_block);
+
+  ASSERT_OK(recover_without_caches());
+  const history::WriteId contents = array.read_block(tested_block).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(contents, lost_contents), "lost_contents");
+}
+
 TEST_F(InterruptedHomeWriteTest, PartnerThatJoinsAfterTheRecoveryCancelsNoReplay) {
   ASSERT_OK(write_home(tested_block));
   const history::WriteId write_id = array.write_block(tested_block).value();
