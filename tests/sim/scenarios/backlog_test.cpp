@@ -145,6 +145,21 @@ TEST(Backlog, KeepsTheTurnOfWritesThatWereAnsweredBusy) {
   EXPECT_TRUE(early_host.is_idle());
 }
 
+TEST(Backlog, KeepsTheTurnOfWritesThatTheirHostRetriesOnAnotherPath) {
+  ArrayOptions options = make_slow_options();
+  // Its writes get no `busy` answer, so it resets its path after 250 ms.
+  options.hosts[0].keep_alive_timeout = 5s;
+  SimulatedArray array(options);
+  HostNode& early_host = array.get_hosts()[0];
+  HostNode& late_host = array.get_hosts()[1];
+  submit_writes(early_host, large_write, 48);
+  ASSERT_OK(array.run_for(100ms));
+  submit_writes(late_host, large_write, 8);
+  ASSERT_OK(array.wait_until([&] { return late_host.is_idle(); }));
+  EXPECT_EQ(early_host.get_initiator().list_paths()[0].reset_count, 1);
+  EXPECT_TRUE(early_host.is_idle());
+}
+
 TEST(Backlog, OfAHostKeepsRetriesInSubmissionOrder) {
   std::array<host::Request, 4> requests;
   host::RequestQueue queue;
