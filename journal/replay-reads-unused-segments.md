@@ -18,6 +18,9 @@ The proposed fix, to trust a blank start if earlier firmware held the half, need
 | Replay | Before the search (459ba90) | With it (756656c) | Now |
 |---|---|---|---|
 | Loop device, 1 GiB cache, pool of 3f144f6 | 28 MiB, 46 ms | 732 MiB, 627 ms | 95 MiB, 124 ms |
+| Files, 512 MiB cache, pool and enclosure of 3f144f6, after 3 s of writes | 92 MiB, 65 ms | Not measured | 129 MiB, 76 ms |
+| Files, rings of a solo 1.2.0 controller | 1.5 MiB, 3 ms | Not measured | 0.5 MiB, 6 ms |
+| Files, rings at level 2 | 1.3 MiB, 2 ms | Not measured | 0.6 MiB, 6 ms |
 
 For one of eight shards of an 8 GiB cache, `PoolScannerTest` read 1,062 MiB before, and requires less than 20 MiB.
 

@@ -14,6 +14,7 @@ nothing. It now skips 4,194,304 counts, or 48 days at one commit per second, in 
 **Rejected.** Controller a could ignore every boot's refusal, or b could wait 500 ms for a's report. But an empty mailbox beside a stored
 holder is also what b sees when a is paused and the enclosure has started on an old copy.
 
-**Tests.** `StaysServedAfterARestartBesideACacheOfTheAbandonedHistory` and `SkipCommitCountsWhenAConsistentDirectoryIsAccepted`, which failed before. The original case passes.
+**Tests.** `AbandonedHistory.RefusalDoesNotStopTheServingController` and `SkipCommitCountsWhenAConsistentDirectoryIsAccepted`, which failed before. The original case passes.
 
 **Open.** A new boot of a holds no volume, and file version 1 has no runs, so the refusal stands in both cases. It stays in the mailbox after b has stopped, and ends when b boots with a blank cache.
+That was checked on real processes, and is `AbandonedHistory.KnownIssue*` in `sim_test`.

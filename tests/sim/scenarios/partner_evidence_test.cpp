@@ -1,4 +1,6 @@
 // Old copies of files that only the partner, or the journal, can show to be old.
+#include <gtest/gtest-spi.h>
+
 #include "sim/campaign/media_swap.h"
 #include "sim/scenarios/cache_scenario.h"
 #include "sim/scenarios/slow_destage_scenario.h"
@@ -152,39 +154,59 @@ TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt
   }
 }
 
-TEST(OldEnclosureCopy, StaysServedAfterARestartBesideACacheOfTheAbandonedHistory) {
-  ArrayOptions options =
-      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
-  options.enclosure = {};
-  SlowDestageScenario scenario(options);
-  SimulatedArray& array = scenario.array;
-  EnclosureNode& enclosure = array.get_enclosure();
-  ASSERT_OK(array.poll_until([&] { return scenario.is_complete_on_drives(); }, 10s));
-  scenario.b.kill();
-  scenario.a.kill();
-  enclosure.kill();
-  // The cache of b now has a position in a run that the store does not list.
-  for (StoreRun& run : enclosure.get_media().state.history->runs) {
-    ++run.id;
-  }
-  enclosure.start();
-  scenario.a.replace_with_spare(make_image(level_3_version));
-  scenario.a.start();
-  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({}));
-  ASSERT_OK(array.run_for(1s));
-  const uint32_t boot_count = scenario.a.get_boot_count();
+// Controller a has served a store that lacks the position in the cache of b. Then the enclosure
+// has restarted, and b has posted its refusal while a was paused.
+class AbandonedHistory : public testing::Test, protected SlowDestageScenario {
+ protected:
+  AbandonedHistory() : SlowDestageScenario(make_fast_options()) {}
 
-  // The pause lets b boot and post its refusal before a reconnects.
-  scenario.b.may_refuse_enclosure = true;
-  enclosure.kill();
-  array.pause_controller(Slot::a);
-  enclosure.start();
-  scenario.b.start();
-  ASSERT_OK(array.wait_for_message("descends from an old copy"));
-  scenario.b.kill();
-  scenario.a.resume();
-  scenario.expect_contents({}, contents);
-  EXPECT_EQ(scenario.a.get_boot_count(), boot_count);
+  static ArrayOptions make_fast_options() {
+    ArrayOptions options = make_options(level_3_version, /*has_batteries=*/false);
+    options.enclosure = {};
+    return options;
+  }
+
+  void SetUp() override {
+    EnclosureNode& enclosure = array.get_enclosure();
+    ASSERT_OK(array.poll_until([&] { return is_complete_on_drives(); }, 10s));
+    b.kill();
+    a.kill();
+    enclosure.kill();
+    for (StoreRun& run : enclosure.get_media().state.history->runs) {
+      ++run.id;
+    }
+    enclosure.start();
+    a.replace_with_spare(make_image(level_3_version));
+    a.start();
+    ASSERT_OK_AND_ASSIGN(contents_, array.write_block({}));
+    ASSERT_OK(array.run_for(1s));
+
+    b.may_refuse_enclosure = true;
+    enclosure.kill();
+    array.pause_controller(Slot::a);
+    enclosure.start();
+    b.start();
+    ASSERT_OK(array.wait_for_message("descends from an old copy"));
+    b.kill();
+  }
+
+  history::WriteId contents_{};
+};
+
+TEST_F(AbandonedHistory, RefusalDoesNotStopTheServingController) {
+  const uint32_t boot_count = a.get_boot_count();
+  a.resume();
+  expect_contents({}, contents_);
+  EXPECT_EQ(a.get_boot_count(), boot_count);
+}
+
+TEST_F(AbandonedHistory, KnownIssueRefusalBlocksANewBootUntilTheCacheIsReplaced) {
+  a.kill();
+  a.start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(array.read_block({})), "DEADLINE_EXCEEDED");
+  b.replace_with_spare(make_image(level_3_version));
+  b.start();
+  expect_contents({}, contents_);
 }
 
 TEST(OldEnclosureCopy, IsNotUsedByAResumedControllerBeforeItsPartnerRefusesIt) {
