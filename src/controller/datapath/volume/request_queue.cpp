@@ -25,6 +25,12 @@ bool is_held_through_outage(const IoRequest& request, TimePoint now) {
          now < request.deadline->load(std::memory_order_acquire);
 }
 
+// A host whose commands get no `busy` answer can time out, and retry them on another path.
+bool is_abandoned_by_host(const IoRequest& request) {
+  return request.allows_long_hold &&
+         request.deadline->load(std::memory_order_acquire) == TimePoint::min();
+}
+
 }  // namespace
 
 uint64_t RequestQueue::count_bytes(RequestClassMask classes) const {
@@ -104,6 +110,7 @@ void RequestQueue::count_request(const IoRequest& request) {
 IoRequest& RequestQueue::remove_request(IoRequest& request) {
   Lane& lane = get_lane(request);
   lane.requests.erase(request);
+  has_removed_abandoned_request_ |= is_abandoned_by_host(request);
   partly_written_count_ -= request.progress.is_partly_written ? 1 : 0;
   lane.byte_count -= get_cost_bytes(request);
   if (lane.requests.empty()) {
@@ -124,12 +131,18 @@ void RequestQueue::expire_requests(TimePoint now) {
     for (IoRequest* next = lane.requests.front(); next != nullptr; ++request_count) {
       IoRequest& request = *std::exchange(next, next->progress.next);
       const bool is_throttled = now < lane.throttle_end_time;
-      if (!has_expired(request, now) || is_held_through_outage(request, now) ||
-          (is_throttled && try_extend_hold(request, now))) {
+      if (!is_abandoned_by_host(request) &&
+          (!has_expired(request, now) || is_held_through_outage(request, now) ||
+           (is_throttled && try_extend_hold(request, now)))) {
         continue;
       }
       seniority_.remember_request(request);
       complete_request(remove_request(request), IoStatus::aborted);
+    }
+  }
+  if (std::exchange(has_removed_abandoned_request_, false)) {
+    for (Lane& lane : lanes_) {
+      seniority_.promote_retries(lane.requests);
     }
   }
   // Retries leave a class unordered by expiry. Scanning a long queue in every tick would slow its

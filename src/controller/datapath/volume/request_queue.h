@@ -85,6 +85,7 @@ class RequestQueue {
   RetrySeniority& seniority_;
   uint32_t partly_written_count_ = 0;
   RequestClassMask waiting_classes_ = 0;
+  bool has_removed_abandoned_request_ = false;  // Its retry may be queued already.
   TimePoint next_expiry_scan_time_ = TimePoint::min();
   std::array<Lane, request_class_count> lanes_;
   std::array<HostState, 64> hosts_;

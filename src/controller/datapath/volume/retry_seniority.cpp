@@ -1,6 +1,7 @@
 #include "controller/datapath/volume/retry_seniority.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/base/check.h"
 #include "common/base/checksum.h"
@@ -25,6 +26,19 @@ uint64_t hash_range(const IoRequest& request) {
 uint64_t hash_range_and_data(const IoRequest& request) {
   const Bytes data(request.data, request.operation == IoOperation::write ? sector_bytes : 0);
   return mix_bits(hash_range(request) + compute_crc32c(data));
+}
+
+void insert_by_seniority(RequestList& requests, IoRequest& request) {
+  const TimePoint first_time = request.progress.first_arrival_time;
+  IoRequest* position = nullptr;
+  for (size_t count = std::min(requests.size(), max_search_count); count > 0; --count) {
+    IoRequest* next = requests.get_successor(position);
+    if (next->progress.first_arrival_time > first_time && !has_started_slices(*next)) {
+      break;
+    }
+    position = next;
+  }
+  requests.insert_after(position, request);
 }
 
 }  // namespace
@@ -54,8 +68,7 @@ void RetrySeniority::store_entry(uint64_t hash, const IoRequest& request, bool i
 void RetrySeniority::enqueue_request(RequestList& requests, IoRequest& request) {
   TimePoint& arrival_time = request.progress.arrival_time;
   const std::optional<Entry> entry = take_entries(request);
-  const TimePoint first_time = request.progress.first_arrival_time =
-      entry ? entry->first_arrival_time : arrival_time;
+  request.progress.first_arrival_time = entry ? entry->first_arrival_time : arrival_time;
   if (!entry) {
     requests.push_back(request);
     return;
@@ -64,15 +77,19 @@ void RetrySeniority::enqueue_request(RequestList& requests, IoRequest& request) 
     arrival_time = std::max(entry->expiry_time - entry_retention,
                             arrival_time - max_hold_duration + min_hold_duration);
   }
-  IoRequest* position = nullptr;
-  for (size_t count = std::min(requests.size(), max_search_count); count > 0; --count) {
-    IoRequest* next = requests.get_successor(position);
-    if (next->progress.first_arrival_time > first_time && !has_started_slices(*next)) {
-      break;
+  insert_by_seniority(requests, request);
+}
+
+void RetrySeniority::promote_retries(RequestList& requests) {
+  for (IoRequest* next = requests.front(); next != nullptr;) {
+    IoRequest& request = *std::exchange(next, next->progress.next);
+    const std::optional<Entry> entry =
+        has_started_slices(request) ? std::nullopt : take_entries(request);
+    if (entry && entry->first_arrival_time < request.progress.first_arrival_time) {
+      request.progress.first_arrival_time = entry->first_arrival_time;
+      insert_by_seniority(requests, requests.erase(request));
     }
-    position = next;
   }
-  requests.insert_after(position, request);
 }
 
 void RetrySeniority::reserve_turn(const IoRequest& request, TimePoint now) {

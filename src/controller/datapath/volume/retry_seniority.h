@@ -17,6 +17,8 @@ class RetrySeniority {
   void remember_request(const IoRequest& request, IoStatus status = IoStatus::busy);
   // Queues a new request last, and a retry behind the requests that first arrived before it.
   void enqueue_request(RequestList& requests, IoRequest& request);
+  // Moves up the retries that were queued before their earlier attempts were remembered.
+  void promote_retries(RequestList& requests);
 
   // Notes that a write was admitted, and then needed a liveness proof. If it has waited long, the
   // writes that would make it wait or need a proof again are held during the round trip.
