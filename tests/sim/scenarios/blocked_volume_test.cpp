@@ -50,10 +50,10 @@ ArrayOptions make_blocked_volume_options() {
   return options;
 }
 
-// The first write of volume 1's next destage never ends. Later writes complete.
-Status hang_destage_write(HomeScenario& scenario) {
-  RETURN_IF_ERROR(scenario.wait_until_destaged());
-  RETURN_IF_ERROR(scenario.array.write_block(tested_block).status());
+// The first write of the volume's next destage never ends. Later writes complete.
+Status hang_destage_write(HomeScenario& scenario, VolumeId volume_id = 1) {
+  RETURN_IF_ERROR(scenario.array.run_for(3s));  // Earlier records are destaged.
+  RETURN_IF_ERROR(scenario.array.write_block({volume_id, tested_block.block_index}).status());
   StorageFaults& faults = scenario.array.get_enclosure().get_storage_faults();
   faults.extra_write_delay = 1h;
   RETURN_IF_ERROR(scenario.array.run_for(3s));
@@ -62,8 +62,8 @@ Status hang_destage_write(HomeScenario& scenario) {
 }
 
 // Overwrites take journal space, but no cache space.
-void overwrite_until_blocked(SimulatedArray& array) {
-  for (int count = 0; array.run_io({OperationType::write, 1, mib}).ok(); ++count) {
+void overwrite_until_blocked(SimulatedArray& array, VolumeId volume_id = 1) {
+  for (int count = 0; array.run_io({OperationType::write, volume_id, 0}).ok(); ++count) {
     ASSERT_LT(count, 10'000);
   }
 }
@@ -79,6 +79,17 @@ TEST(BlockedVolume, HungDestageWriteLeavesJournalSpaceForOtherVolumes) {
   HomeScenario scenario(make_blocked_volume_options());
   ASSERT_OK(hang_destage_write(scenario));
   overwrite_until_blocked(scenario.array);
+  expect_other_volume_writes(scenario.array);
+}
+
+TEST(BlockedVolume, SecondHungVolumeLeavesJournalSpaceForOtherVolumes) {
+  ArrayOptions options = make_blocked_volume_options();
+  options.volumes.resize(5);
+  HomeScenario scenario(options);
+  ASSERT_OK(hang_destage_write(scenario));
+  expect_other_volume_writes(scenario.array);
+  ASSERT_OK(hang_destage_write(scenario, 5));
+  overwrite_until_blocked(scenario.array, 5);
   expect_other_volume_writes(scenario.array);
 }
 
@@ -118,32 +129,20 @@ TEST(KnownIssue, HungWriteOfOneVolumeBlocksTheTakeoverOfAnother) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
 }
 
-// Returns how many writes of volume 3 complete, up to `max_count`, if a drive hangs once the owner
-// has died. That drive holds no write of the old owner.
-int count_writes_beside_hung_drive(ArrayOptions options, uint32_t drive_index, int max_count) {
-  HomeScenario scenario(std::move(options));
-  EXPECT_OK(scenario.wait_until_destaged());
+TEST(KnownIssue, HungDriveOfTheJournalPoolStopsAllWrites) {
+  HomeScenario scenario(make_blocked_volume_options());
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.wait_until_destaged());
   scenario.a.kill();
-  scenario.array.get_enclosure().get_storage_faults().hung_drive_index = drive_index;
-  int count = 0;
-  while (count < max_count && scenario.array.run_io({OperationType::write, 3, 0, 16 * kib}).ok()) {
-    ++count;
+  ASSERT_OK(array.write_block(other_volume_block));
+  ASSERT_NE(scenario.faults.locate_page(other_volume_block).drive_index, 1);
+  array.get_enclosure().get_storage_faults().hung_drive_index = 1;
+  Status status;
+  for (int count = 0; count < 3000 && status.ok(); ++count) {
+    status = array.write_block(other_volume_block).status();
   }
-  EXPECT_OK(scenario.array.get_simulation().get_verdict());
-  return count;
-}
-
-TEST(BlockedVolume, DISABLED_PrintsTheWritesBesideEachHungDrive) {
-  for (const bool has_batteries : {false, true}) {
-    ArrayOptions options = make_blocked_volume_options();
-    for (ControllerNodeOptions& controller : options.controllers) {
-      controller.battery_backed = has_batteries;
-    }
-    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-      fmt::print("{} ", count_writes_beside_hung_drive(options, drive_index, 1000));
-    }
-    fmt::print("\n");
-  }
+  ASSERT_OK(array.get_simulation().get_verdict());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
 }
 
 }  // namespace

@@ -14,12 +14,15 @@ TEST(KnownIssue, WritesBeyondTheCacheAndTheDrivesExceedThePauseLimit) {
     host.submit_io({OperationType::write, 1, index * page_bytes}, [](history::WriteId) {});
   }
   const Status status = scenario.array.wait_until([&] { return host.is_idle(); }, 3s);
-  fmt::print("STATUS {}\n", status.ToString());
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "write volume=1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "pause limit of 2 s");
 }
 
 TEST(KnownIssue, HostThatSilentlyLosesTheOwnerWaitsWhileTheMirrorLinkIsDown) {
-  IdleScenario scenario(ArrayOptions{.initial_version = level_3_version});
+  ArrayOptions options{.initial_version = level_3_version};
+  for (auto& host_options : options.hosts) {
+    apply_linux_defaults(host_options);
+  }
+  IdleScenario scenario(options);
   SimulatedArray& array = scenario.array;
   array.cut_link(Link::mirror);
   ASSERT_OK(array.run_for(5s));
