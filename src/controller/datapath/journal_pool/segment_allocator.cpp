@@ -158,10 +158,13 @@ bool SegmentAllocator::is_dead(Segment& segment) {
 }
 
 bool SegmentAllocator::is_exhausted_for(VolumeId volume_id) {
+  const auto has_live_record = [&](const Segment* segment) {
+    return std::ranges::any_of(
+        std::ranges::equal_range(segment->ranges, volume_id, {}, &LsnRange::volume_id),
+        [this](const LsnRange& range) { return is_live_(range); });
+  };
   return is_using_reserve() &&
-         std::ranges::any_of(
-             std::ranges::equal_range(closed_.front()->ranges, volume_id, {}, &LsnRange::volume_id),
-             [this](const LsnRange& range) { return is_live_(range); });
+         std::ranges::any_of(std::span(closed_).first(get_unreserved_count()), has_live_record);
 }
 
 void SegmentAllocator::mark_urgent_segments() {

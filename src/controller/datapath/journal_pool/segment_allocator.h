@@ -52,8 +52,8 @@ class SegmentAllocator : private DriveCompletionHandler {
   bool has_excess_segments() const { return closed_.size() > get_retained_count(); }
   bool is_over_half_full() const { return closed_.size() > get_scanned_count() / 2; }
   bool is_over_three_quarters_full() const { return closed_.size() > get_scanned_count() * 3 / 4; }
-  // Returns whether only the last sixteenth of the segments is left, and the volume keeps the
-  // oldest one from being freed.
+  // Returns whether only the reserve is left, which is a sixteenth of the segments, and the volume
+  // keeps an older segment from being freed.
   bool is_exhausted_for(VolumeId volume_id);
   bool has_unscanned_segments() const { return unscanned_count_ > 0; }
   // Returns the LSN up to which the volume's checkpoint would help to free the oldest segments.
@@ -72,9 +72,8 @@ class SegmentAllocator : private DriveCompletionHandler {
   }
   // Returns how many closed segments may stay before their records become urgent.
   size_t get_retained_count() const { return get_working_count() / 2; }
-  bool is_using_reserve() const {
-    return closed_.size() + get_scanned_count() / 16 > get_scanned_count();
-  }
+  size_t get_unreserved_count() const { return get_scanned_count() - get_scanned_count() / 16; }
+  bool is_using_reserve() const { return closed_.size() > get_unreserved_count(); }
   SegmentHeader make_header(const Segment& segment);
   void write_headers(Segment& segment, Segment::State state);
   void complete_header_write(Segment& segment, DriveStatus status);
