@@ -116,6 +116,25 @@ TEST(BlockedVolume, DamagedRecordInAFullPoolLeavesJournalSpaceForOtherVolumes) {
   expect_other_volume_writes(array);
 }
 
+TEST(KnownIssue, VolumeThatStallsInThePoolsReserveStopsTheOthers) {
+  ArrayOptions options = make_blocked_volume_options();
+  options.volumes.resize(5);
+  HomeScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(hang_destage_write(scenario));
+  overwrite_until_blocked(array);
+  array.get_enclosure().get_storage_faults().failing_extent =
+      array.get_reservation(5).extents.front();
+  overwrite_until_blocked(array, 5);
+
+  Status status;
+  for (int count = 0; count < 400 && status.ok(); ++count) {
+    status = array.run_io({OperationType::write, 3, 0, 16 * kib}, 1).status();
+  }
+  ASSERT_OK(array.get_simulation().get_verdict());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
+}
+
 TEST(KnownIssue, HungWriteOfOneVolumeBlocksTheTakeoverOfAnother) {
   HomeScenario scenario;
   SimulatedArray& array = scenario.array;
