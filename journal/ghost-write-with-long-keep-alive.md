@@ -39,6 +39,8 @@ controllers, a new association's 600 writes got no error, and its delayed write 
 
 ## Cost and limits
 
+These errors were too many, so [a later fix](host-without-events-gets-path-errors.md) refuses far fewer writes, and restores the wait for two Keep Alives.
+
 A host without events gets a retryable 0x300, once for each queue, after a takeover or a handover, and when it has written through another association.
 A client that retries nothing sees that as an error, where its write used to be executed unchecked.
 

@@ -18,4 +18,4 @@ uses none. A suspect write waits for a probe or for that Keep Alive, and is drop
 ## Limits
 
 A client without events waited for up to two keep-alive intervals after it connected, and was unprotected afterwards.
-[A later fix](ghost-write-with-long-keep-alive.md) replaced this one and its tests.
+[A later fix](host-without-events-gets-path-errors.md) protects it in part.
