@@ -91,7 +91,7 @@ struct IoRequest : Job {
   uint64_t access_generation = unknown_access_generation;
   // The association's keep-alive deadline, or TimePoint::min() once it has ended.
   const std::atomic<TimePoint>* deadline = nullptr;
-  // If false, it is never challenged. Older firmware forwards that for a host without events.
+  // If false, only RepeatedWriteGuard challenges it, and the answer is a retry by its host.
   bool can_prove_liveness = false;
   LivenessProof proof;
 
