@@ -15,7 +15,7 @@ CASE_NAMES = sorted(
     path.stem for path in CASE_DIRECTORY.glob("*.sh") if not path.stem.endswith("support")
 )
 # These are quick and do not depend on timing. `make test-known-issues` also runs the others.
-DETERMINISTIC_CASE_NAMES = set()
+DETERMINISTIC_CASE_NAMES = {"ghost-write-with-different-retry"}
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the cases mount file systems")
 
