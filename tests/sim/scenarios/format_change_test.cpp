@@ -266,6 +266,43 @@ TEST(FormatChange, RollbackWithFailingLabelWritesRestoresTheJournal) {
   });
 }
 
+// A record for a failed drive holds the checkpoint, so only the journal can protect it.
+TEST(FormatChange, WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss) {
+  for (const bool is_paused : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_paused={}", is_paused));
+    FormatScenario scenario;
+    SimulatedArray& array = scenario.array;
+    Administrator& administrator = scenario.administrator;
+    ASSERT_OK(scenario.complete_command(administrator.start_activation()));
+    ASSERT_OK(scenario.wait_for_power_loss_protection());
+    ASSERT_OK(scenario.workload.stop_and_verify());
+    const BlockAddress address{.volume_id = 2};
+    const uint32_t drive_index = HomeFaults(array).locate_page(address).drive_index;
+    StorageFaults& faults = array.get_enclosure().get_storage_faults();
+    faults.fails_last_label = true;
+    ASSERT_OK(administrator.wait_for_result(administrator.start_rollback()));
+    ASSERT_OK(array.wait_until([&] {
+      return scenario.a.get_agent()->get_firmware_report().format_ready_attempt() != 0 &&
+             scenario.b.get_agent()->get_firmware_report().format_ready_attempt() != 0;
+    }));
+
+    faults.failed_drive_index = drive_index;
+    ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block(address));
+    if (is_paused) {
+      ASSERT_OK(administrator.wait_for_result(administrator.pause_upgrade()));
+    }
+    ASSERT_OK(array.run_for(5s));
+    ASSERT_EQ(scenario.get_format_level(), 3);
+    scenario.a.cut_power();
+    scenario.b.cut_power();
+    ASSERT_OK(array.run_for(1s));  // A pending commit of level 2 expires in the enclosure.
+    ASSERT_EQ(scenario.get_format_level(), 3);
+    array.heal();
+    ASSERT_OK(array.wait_until([&] { return array.is_redundant(); }, 10s));
+    EXPECT_EQ(array.read_block(address).value(), contents);
+  }
+}
+
 TEST(FormatChange, CacheThatBecomesUnsavableAfterTheAnnouncementRestoresTheJournal) {
   for (uint64_t commit_count = 0; !HasFailure(); ++commit_count) {
     SCOPED_TRACE(fmt::format("commit_count={}", commit_count));
