@@ -28,3 +28,19 @@ A volume has one copy until the scrub has passed after an upgrade or after its e
 ## Cost
 
 Metadata takes 0.45% of a volume, not 0.22%. A miss in the table's cache takes two reads, and an update two FUA writes. A failed drive stalls the destage of 3 in 24 blocks, not 2.
+
+`dyad lab benchmark --scale 1 --cycles 1 --events crash --seed 1` ran alternately on a 32-core VM, with batteries. The later builds also have the digests, the
+[rewrite of nodes](failed-map-sync-loses-write.md) and unrelated fixes, so no change is measured by itself. Each cell has the longest wait of each run, and no run lost data.
+
+| | Crash | Rejoin |
+|---|---|---|
+| **Reference load**, ms | | |
+| Before | 27, 30, 19 | 10, 5, 6 |
+| After | 25, 38, 31 | 19, 16, 18 |
+| **`--uniform-writes --event-duration 19s`**, s | | |
+| Before, in two series | 1.1, 0.02, 0.1; 4.1, 0.04, 0.05 | 1.8, 0.1, 0.2; 6.1, 2.2, 1.0 |
+| A write-through's intents in both copies | 5.0, 4.9, 4.6 | 5.5, 5.1, 5.1 |
+| Its intents in the first copy only (kept) | 3.6, 3.3, 3.3 | 5.1, 4.6, 4.3 |
+
+The uniform writes exceeded a pause limit in 4 of 6 runs before, and now do in every run. The likely cause, which is not profiled, is the drives' cap: the foreground gets
+800 MB/s, and 150,000 write-throughs a second needed 768 MB/s with their table sectors, and now need 845. The second copy stays, because without it two lost writes give wrong data.

@@ -17,7 +17,12 @@ states the window remains.
 | Both the old and the new checksum in the intent | A power loss can tear the block, and would then cause a media error |
 | No write-through at level 3 | The journal alone [cannot sustain the reference load](trade-offs.md): hosts waited 4.4 s |
 
-A complete fix needs a checksum for each sector of both versions, and so a format level.
+A complete fix needs a checksum for each sector of both versions, since a corrupt new block is otherwise the same as a torn one. The old sectors' checksums
+are stored nowhere, so each write-through would first have to read its blocks.
+
+Doing without write-through was tried again on the present admission, with `dyad lab benchmark --scale 1 --cycles 1 --events crash --seed 1 --uniform-writes
+--event-duration 19s --setting solo_write_through=false` on a 32-core VM. Hosts waited 7.1, 7.9 and 7.6 s in the crash, and 3.3 to 3.6 s
+[with it](table-sector-loses-64-blocks.md#cost). So the bug stays open: `KnownIssue.WriteThroughExcludesItsBlocksFromTheirChecksums` shows it.
 
 ## Test
 
