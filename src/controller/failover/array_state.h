@@ -55,8 +55,8 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
 Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
                                 SecretSealer sealer);
 
-// Returns the level for the mode `journaled` and the journal pool. They protect against a power
-// loss, so a rollback ends them last: the removal of the home maps can take long, or wait.
+// Returns the level for new uses of the journal pool, and for `journaled` beside a partner below
+// mirror protocol 4. A rollback ends them last: the removal of home maps can take long, or wait.
 uint32_t get_journal_format_level(const ArrayState& state);
 
 // Returns the controller that should own the volume while both are in sync.

@@ -36,10 +36,12 @@ void store_pool(const ArrayState& state, const wire::ArrayConfig& config, Transi
 
 }  // namespace
 
-// A takeover may be journaling to the pool before its recovery record says so.
+// A takeover may be journaling to the pool before its recovery record says so. A `journaled` volume
+// does not count, because it leaves the pool in the transaction that releases it.
 bool is_pool_in_use(const ArrayState& state) {
   return std::ranges::any_of(state.volumes, [](const auto& entry) {
-    return entry.second.record.uses_journal_pool || !entry.second.is_established();
+    const RecoveryRecord& record = entry.second.record;
+    return (record.uses_journal_pool && !record.has_partner()) || !entry.second.is_established();
   });
 }
 

@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/volume_edits.h"
+#include "common/protocol/mirror_messages.h"
 #include "controller/failover/data_loss.h"
 #include "controller/failover/pool_transition.h"
 
@@ -78,6 +79,22 @@ std::optional<VolumeState> repair_journal_start(const VolumeState& volume,
     repaired.record.cache_ids = {self.cache_id, 0};  // An evicted cache lacks the later records.
   }
   return repaired;
+}
+
+// From this mirror protocol on, a partner is ready for a lower format level while volumes are
+// `journaled`. An earlier one waits until their owners have ended that mode.
+constexpr uint16_t atomic_lowering_mirror_protocol = 4;
+
+// The transaction that lowers the format level also ends `journaled`, whoever owns the volume, so a
+// withdrawn rollback leaves no gap in the journal. That is safe before the owner learns of it: its
+// commits already wait for both caches.
+VolumeState convert_mode_to_level(VolumeState volume, const Observations& self, uint32_t level) {
+  if (!has_feature(level, Feature::journaled_mode) &&
+      volume.is_mirrored_in(self.get_session_id())) {
+    volume.record.mode = VolumeMode::mirrored;
+    volume.record.uses_journal_pool = false;
+  }
+  return volume;
 }
 
 class FailoverPlanner {
@@ -280,9 +297,13 @@ std::string describe_transition(const Transition& transition) {
 }
 
 VolumeMode choose_paired_mode(const ArrayState& state, const Observations& observations) {
-  const bool is_available = has_feature(get_journal_format_level(state), Feature::journaled_mode);
-  return is_available && !observations.do_both_have_batteries ? VolumeMode::journaled
-                                                              : VolumeMode::mirrored;
+  const bool is_lowering_atomic = observations.session && observations.session->protocol_version >=
+                                                              atomic_lowering_mirror_protocol;
+  const uint32_t level =
+      is_lowering_atomic ? state.config->format_level() : get_journal_format_level(state);
+  return has_feature(level, Feature::journaled_mode) && !observations.do_both_have_batteries
+             ? VolumeMode::journaled
+             : VolumeMode::mirrored;
 }
 
 Transition plan_failover(const ArrayState& state, const Observations& observations) {
@@ -325,10 +346,12 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
     std::vector<Extent> extents = list_volume_extents(volume_config);
     const auto existing = state.volumes.find(volume_config.id());
     const bool is_new = existing == state.volumes.end();
-    if (is_new || existing->second.reservation.extents != extents) {
-      VolumeState volume =
-          is_new ? create_volume(state, config, volume_config, observations, initial_lsn)
-                 : existing->second;
+    VolumeState volume = convert_mode_to_level(
+        is_new ? create_volume(state, config, volume_config, observations, initial_lsn)
+               : existing->second,
+        observations, config.format_level());
+    if (is_new || volume.reservation.extents != extents ||
+        volume.record != existing->second.record) {
       volume.reservation.extents = std::move(extents);
       add_update(transition, volume_config.id(), std::move(volume));
       transition.volume_counts[Transition::created] += is_new ? 1 : 0;

@@ -284,6 +284,10 @@ Milestone Volume::get_milestone() const {
 
 VolumeProgress Volume::get_progress() const {
   const bool has_patterns = log_.get_last_pattern_lsn() > log_.get_checkpoint_lsn();
+  // The transaction that lowers the format level ends `journaled`.
+  const RecoveryRecord& record = assignment_.record;
+  const uint32_t recovery_record_level =
+      record.has_partner() && !record.has_home_map ? 0 : record.get_format_level();
   VolumeProgress progress{
       .volume_id = log_.get_volume_id(),
       .milestone = get_milestone(),
@@ -292,7 +296,7 @@ VolumeProgress Volume::get_progress() const {
       .is_cache_damaged = log_.is_damaged(),
       .damaged_journal_lsn = takeover_ != nullptr ? takeover_->get_damaged_lsn() : 0,
       .record_format_level =
-          std::max({assignment_.policy.format_level, assignment_.record.get_format_level(),
+          std::max({assignment_.policy.format_level, recovery_record_level,
                     has_patterns ? get_feature_level(Feature::pattern_records) : 0}),
       .requested_home_map =
           owner_ != nullptr ? std::optional(owner_->needs_home_map()) : std::nullopt};
