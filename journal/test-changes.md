@@ -336,23 +336,78 @@ An independent model that wrote none of these changes read them. It did not run 
 
 | Test | Change | As strict? | Why |
 |---|---|---|---|
-| Simulator, `check_pause` and `starve_reactor` | Mild slowdowns no longer end within 1 s. Seeds excuse any pause while a controller has one and the array is not redundant | **No** for the check; the fault is harsher | The exemption hides an open bug and has no bound. It also applies if the slow thread is not the owner's, and restarts every request's wait. No expected failure shows the bug |
-| Audit, `replace_open_drive_files` | The enclosure may accept the copies at format level 3 | **No** | The refusal depended on a race, but the test does not check that no change count advanced. The data check remains, and media_test.cpp still requires the refusal of an old copy |
+| Simulator, `check_pause` and `starve_reactor` | Mild slowdowns no longer end within 1 s. Seeds excuse any pause while a controller has one and the array is not redundant | Not then; stricter now | The exemption had no bound, and hid [a bug](slow-solo-owner.md). It has since been removed, and the slowdowns still last |
+| Audit, `replace_open_drive_files` | The enclosure may accept the copies at format level 3 | Not then; strict again now | The refusal depended on a race, and the test did not check that no change count advanced. It now does |
 | `limit-delays-other-volume.sh` | 2,240 writes instead of 640, on larger volumes | Yes, with another workload | The old load now passes. The case shows the remaining bug with the same limit |
 | Audit, `kill_during_resync` | A retry writes its backlog with fast drives | Yes, with another workload | The fault still requires an observed resync on slow drives |
 | `AccessPattern` | Reads and writes rotate over the volumes separately | Stricter, but not seed for seed | Alternating jobs wrote to only half of the volumes |
 | `Network::are_connected` | A mildly impaired link counts as connected | Stricter | The pause limit now applies to it |
 | `test_hosts_that_never_read_leave_memory_for_another_host` | `in-capsule-write` is no longer an expected failure | Stricter | Its bug is fixed |
 | Campaign, `upgrade-rollback` | Activates the format again after the rollback | Yes, with another workload | Later cycles run at level 3 instead of level 2. The faults and limits remain |
-| Lab's `fill-cache` | Without a battery, it has no throttle and ends after 1 s without growth | Yes with a battery | Without one, the journal limits the dirty data, and the step does not prove a full cache |
+| Lab's `fill-cache` | Without a battery, it has no throttle and ends after 1 s without growth | Yes with a battery | Without one, the step did not prove a full cache. It now does |
 | The guest's database test, measure_pauses.py | Boot without the NVMe rules instead of removing them | Yes | udev could still apply removed rules. The assertions remain |
 | `test_host_options_apply_to_any_spelling_of_its_name` | Expects a refusal, then passes `--force` | Stricter | The other assertions remain |
 | The tests of the console's refused rollback, the connect script and the full campaign | One more check each | Stricter | Nothing was removed |
 | `run_enclosure_on_wrong_media`, `ScriptedIscsiHost`, `create_array_with_unsavable_cache` | Optional parameters, and an extracted set-up | Yes | The defaults keep the old behavior |
 | Eleven cases of fixed bugs, and `start_iscsi_writer` | Deleted | They were expected failures | Each has a regression test, but only two of those use real processes |
-| Audit, `replace_open_drive_files`, again | It requires the refusal if a count of an original has advanced, and forbids it otherwise | Stricter | No write succeeds after the renames now, so an exact copy can be current |
-| `run_enclosure_on_wrong_media` in the seeds | Half of the swaps pause a controller, and a copy may lack only a commit | Stricter, but not seed for seed | Those copies are now detected, except with enclosure protocol 1 |
 
 The other modified files only gain tests or the `--no-battery` option.
 
-`ScrubAddsTheDigestToAnEntryOfEarlierFirmware` decodes the stored sector with `merge_copies`, since its own decoding would take the new placeholder for a digest.
+## The fixes after 459ba90
+
+An independent model that wrote none of these changes read them. One check is less strict, and four tests cover less.
+
+### Less strict or narrower
+
+| Test | Change | As strict? | Why |
+|---|---|---|---|
+| Simulator, `check_pause` | A command that is issued while one from before the end of a fault is outstanding is due 2 s after that fault, if that is later than 1 s after its issue | **No** | In [seed 986](failing-seeds.md), the array counted as settled with a backlog from a fault. By the author's count, three overloaded seeds pass only with the change. The new limit keeps the promise of 2 s after a failure, and affects only the first second after a fault. But it does not check that the command queues behind that backlog: a stuck read of another host now passes for up to 2 s. Two tests bound the rule |
+| `FormatChange.PauseAfterAnyTransactionOfARollbackRestoresTheJournal` | Sends the rollback and its pause to one controller, which alternates | Yes, with a **narrower** workload | The other controller may not know of the rollback yet, and then refuses the pause. The test no longer sends a pause there. Its assertions remain |
+| `DrainedControllerTakesOverOnlyFromAnOwnerWithNoHostPath` | Split in two. A host that is cut from the owner must now cause a takeover within 2 s, where it had to cause none | Yes, for **the new policy** | It asserted [an indefinite wait](drained-controller-takes-over.md). An extra path alone must still cause no takeover for 8 s |
+| `BlankHeadersBeforeContentsAreDamage`, `UnreadableSegmentMayFillAGapInTheCache` | Each also destroys the segment's first group before it expects damage | Yes, with **more damage** | The scan now searches such a segment. The first test requires the intact record for its old input. The second no longer has its old input |
+| `ghost-write-with-long-keep-alive.sh` | Became `ghost-write-with-different-retry.sh`, without the identical retry | It is an expected failure for **the rest** of the bug | `test_delayed_write_is_refused_until_its_host_retries_it` has the old sequence. The case had left `make test`, and was put back after this review |
+
+### As strict or stricter
+
+| Test | Change | As strict? | Why |
+|---|---|---|---|
+| Simulator, `check_pause` | The seeds no longer excuse a mildly slow thread | Stricter | Its bug is fixed |
+| Audit, `replace_open_drive_files` | It requires the refusal if a count of an original has advanced, and forbids it otherwise | Stricter | No write succeeds after the renames now, so an exact copy can be current |
+| Lab's `fill-cache` | Without a battery, it raises the drives' rate for the fill, and waits for 97% as with one. The benchmark's event then requires a full cache | Stricter | The plateau proved no full cache. The drives are faster only during the fill. No test runs this combination |
+| `FormatChange` scenarios | Volume 2 has one more block, which the workload omits | Yes | The workload could overwrite the block that the power loss check reads back. Its own range is unchanged |
+| Three `NvmeGhostWrite` tests of new associations | Wait for 100 ms after the Connect | Yes | A Connect is now a proof, and these tests need a write without one. The assertions remain |
+| `JournalGap.LongGapInARingIsDamage` | Its body is a function | Yes | It has the same gaps and capacity |
+| `run_enclosure_on_wrong_media` in the seeds | Half of the swaps pause a controller, and a copy may lack only a commit | Stricter, but not seed for seed | Those copies are now detected. Enclosure protocol 1 keeps the old workload |
+| `KnownIssue.ResumedControllerUsesAnOldEnclosureCopy*` | A regular test, with the same 40 seeds | Stricter | Its bug is fixed |
+| `HomeFaults` | Table faults can hit either copy | Yes, but not seed for seed | The table has two copies |
+| `ControllerNode`, `EnclosureNode`, `MemoryFirmware` | `may_refuse_enclosure`, an unsavable cache, a hung drive, and failing labels and directives | Yes | All are off by default |
+| `EnclosureNode`, `MemoryEnclosure` | The drives report holes | Yes | Tests select drives without them through enclosure protocol 1 or `reports_holes` |
+| `test_failed_drive_fails_only_reads_whose_data_it_holds` | 1 of 24 reads may fail at level 3, not 2 | Stricter | The table has two copies |
+| `test_small_requests_keep_the_pause_limit_beside_a_restore_at_depth_8` | Only a pause is an expected failure | Stricter | Any failure was excused. It still cannot fail on a pause |
+| `test_unauthenticated_queues_cannot_lock_out_a_host` | The first 1,024 queues are discovery queues | Stricter | The handshake timeout could close the oldest instead of the limit |
+| Two tests of returning addresses, and the fixture of `TakeoverPolicyTest` | A single-path host uses an adopted address | Yes | A mirror cut alone no longer keeps the addresses. The faults and waits remain |
+| Tests of the fleet's and the limits' exit codes, and of a spare's firmware | Expect exit code 2 for an invalid value, and the precise cause | Yes | The product changed on purpose, and each value is exact |
+| `test_shutdown_stops_a_controller_that_cannot_save_its_cache` | Waits for both supervisors | Stricter | It starts both again next |
+| `ScrubAddsTheDigestToAnEntryOfEarlierFirmware` | Decodes the stored sector with `merge_copies` | Yes | Its own decoding would take the new placeholder for a digest |
+
+The other modified files only gain tests, move a set-up into a function or rename a test.
+
+### Deleted cases
+
+Each was an expected failure on real processes. Only the first three regression tests use real processes.
+
+| Case | Regression test |
+|---|---|
+| `failback-prefers-adopted-ports` | `test_adopted_port_is_not_preferred_for_a_volume_of_its_owner` |
+| `lost-drives-read-as-zeros` | `test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes` |
+| `old-store-exposes-other-volume` | `test_accepted_old_store_revives_no_volume_whose_extents_were_reused` |
+| `isolated-controller-holds-multipath-io` | `IsolatedControllerRedirectsAHostThatLoggedInJustBeforeThePartnerFailed`, `IsolatedControllerEndsTheSessionOfAHostThatItNeverSawAtThePartner` |
+| `long-ring-gap-ends-log` | `GapOfAnyLengthInASparseRingIsDamage` |
+| `lost-write-with-embedded-crc` | `VersionsThatEndInTheirOwnCrc32cMatchOnlyTheirOwnEntries`, `StaleRecordDataTest` |
+| `mirror-cut-before-hosts-connect` | `ReturnsAnAddressWithoutAMirrorSessionIfNoHostReachesTheHolder` |
+| `overdue-writes-take-cache-floor` | `OverdueLargeWritesRestoreAndKeepTheFloor` |
+| `recent-drive-copy-loses-write` | `RefuseADriveThatLacksOnlyTheLastWrite` |
+| `table-sector-loses-64-blocks` | `DestroyedOrStaleCopyLosesNoBlockAndIsRepairedByTheScrub` |
+| `write-and-checksum-both-lost` | `LostWritesOfABlockAndOfEitherCopyCauseAMediaError` |
+| `zeroed-map-nodes-revive-data` | `ZeroedMapRoot.WithAZeroedChildRevivesNoDiscardedData` |
+| `zeroed-segment-looks-unused` | `SegmentDamage.ContentsAfterTwoZeroedStartsAreDamage` |
