@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import tomllib
 
 import pytest
 
@@ -103,10 +104,19 @@ def test_image_that_crashes_under_load_is_rolled_back(lab, old_version, tmp_path
     run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
 
 
+def is_supervisor_on_trial(lab, slot):
+    """Returns the stored BootState.on_trial, which is field 4."""
+    config = tomllib.loads((lab.directory / f"{slot}.toml").read_text())
+    with (lab.directory / config["firmware_directory"] / "boot-state").open("rb") as state_file:
+        return "4: 1" in run_program("protoc", "--decode_raw", stdin=state_file).stdout.splitlines()
+
+
 def test_rolled_back_image_does_not_replace_one_that_fails_verification(lab, old_version, tmp_path):
     image_id = lab.get_status()["controllers"][0]["image_id"]
     lab.run_command("upgrade", "start", pack_image(tmp_path), "--wait")
+    assert is_supervisor_on_trial(lab, "a")
     lab.run_command("upgrade", "rollback", "--wait")
+    wait_until(lambda: not is_supervisor_on_trial(lab, "a"), "the end of a's trial")
     lab.inject_fault("kill", "a")
     for path in lab.directory.glob(f"a*/**/{image_id}*"):
         path.write_bytes(b"damaged")
