@@ -4,6 +4,7 @@ Listed as a false report when [a paused rollback](paused-rollback-ends-power-los
 
 The level is still 3 then. The figure for this purpose is `power_loss_protection`, which follows each volume's stored mode, and
 `mirrored` is stored before the journal stops. So the status says `none` from the first such transaction.
-That a fault could prolong this state was [a real bug](stalled-rollback-ends-journal.md).
+That a fault could prolong this state was [a real bug](stalled-rollback-ends-journal.md). It now arises only
+[beside older firmware](withdrawn-rollback-loses-writes.md).
 
 **Test.** `PowerLossProtectionEndsWithTheFirstVolumeThatIsNotJournaled`, which needed no change of the product.

@@ -24,11 +24,5 @@ leaves the array without a journal for about 2 s.
 **Tests.** `RollbackWithAFullFirmwareDirectoryKeepsTheJournal` fails without the fix. `RollbackWithFailingLabelWritesRestoresTheJournal` covers
 the timeout, and was not run on the old code in its final form. Nor was `RollbackKeepsThePoolUntilTheLevelFalls`.
 
-## Open
-
-Found by an independent model that reviewed this fix. If a drive dies after the announcement, or just before it, the withdrawal restarts the journal at
-`commit_lsn + 1`. The records of the interval are only in the caches until a checkpoint passes them, and one record for the dead drive holds that
-checkpoint. A power loss then lost 111 to 134 of 384 writes, in 6 of 6 runs of the case `withdrawn-rollback-loses-writes`. By reading, a pause
-and an activation have the same gap.
-
-No fix has been tried. The journal could end in the transaction that lowers the level, or a restarted journal could take the live records.
+The restarted journal still had a gap: see [withdrawn-rollback-loses-writes.md](withdrawn-rollback-loses-writes.md), whose fix also removes
+those 2 s.
