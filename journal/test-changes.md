@@ -355,7 +355,7 @@ The other modified files only gain tests or the `--no-battery` option.
 
 ## The fixes after 459ba90
 
-An independent model that wrote none of these changes read them. One check is less strict, and four tests cover less.
+An independent model that wrote none of these changes read them. One check is less strict, and five tests cover less or something else.
 
 ### Less strict or narrower
 
@@ -365,6 +365,7 @@ An independent model that wrote none of these changes read them. One check is le
 | `FormatChange.PauseAfterAnyTransactionOfARollbackRestoresTheJournal` | Sends the rollback and its pause to one controller, which alternates | Yes, with a **narrower** workload | The other controller may not know of the rollback yet, and then refuses the pause. The test no longer sends a pause there. Its assertions remain |
 | `DrainedControllerTakesOverOnlyFromAnOwnerWithNoHostPath` | Split in two. A host that is cut from the owner must now cause a takeover within 2 s, where it had to cause none | Yes, for **the new policy** | It asserted [an indefinite wait](drained-controller-takes-over.md). An extra path alone must still cause no takeover for 8 s |
 | `BlankHeadersBeforeContentsAreDamage`, `UnreadableSegmentMayFillAGapInTheCache` | Each also destroys the segment's first group before it expects damage | Yes, with **more damage** | The scan now searches such a segment. The first test requires the intact record for its old input. The second no longer has its old input |
+| `WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss`, which is new | After it failed, it waits for 1 s between the power loss and the drive's repair | Yes at level 3, with **other timing** | An immediate repair let [a pending commit of level 2](withdrawn-rollback-loses-writes.md) complete, and that level does not survive a power loss. No test has that sequence now |
 | `ghost-write-with-long-keep-alive.sh` | Became `ghost-write-with-different-retry.sh`, without the identical retry | It is an expected failure for **the rest** of the bug | `test_delayed_write_is_refused_until_its_host_retries_it` has the old sequence. The case had left `make test`, and was put back after this review |
 
 ### As strict or stricter
@@ -373,7 +374,7 @@ An independent model that wrote none of these changes read them. One check is le
 |---|---|---|---|
 | Simulator, `check_pause` | The seeds no longer excuse a mildly slow thread | Stricter | Its bug is fixed |
 | Audit, `replace_open_drive_files` | It requires the refusal if a count of an original has advanced, and forbids it otherwise | Stricter | No write succeeds after the renames now, so an exact copy can be current |
-| Lab's `fill-cache` | Without a battery, it raises the drives' rate for the fill, and waits for 97% as with one. The benchmark's event then requires a full cache | Stricter | The plateau proved no full cache. The drives are faster only during the fill. No test runs this combination |
+| Lab's `fill-cache` | Without a battery, it raises the drives' rate for the fill, and waits for 97% as with one. The benchmark's event then requires a full cache | Stricter | The plateau proved no full cache. The drives are faster only during the fill. No test runs this combination. Of four runs with a crash at scale 0.01 on a shared 32-core VM, all filled the cache, and one waited 1,562 ms in the failback while the VM was saturated |
 | `FormatChange` scenarios | Volume 2 has one more block, which the workload omits | Yes | The workload could overwrite the block that the power loss check reads back. Its own range is unchanged |
 | Three `NvmeGhostWrite` tests of new associations | Wait for 100 ms after the Connect | Yes | A Connect is now a proof, and these tests need a write without one. The assertions remain |
 | `JournalGap.LongGapInARingIsDamage` | Its body is a function | Yes | It has the same gaps and capacity |
@@ -408,6 +409,7 @@ Each was an expected failure on real processes. Only the first three regression 
 | `overdue-writes-take-cache-floor` | `OverdueLargeWritesRestoreAndKeepTheFloor` |
 | `recent-drive-copy-loses-write` | `RefuseADriveThatLacksOnlyTheLastWrite` |
 | `table-sector-loses-64-blocks` | `DestroyedOrStaleCopyLosesNoBlockAndIsRepairedByTheScrub` |
+| `withdrawn-rollback-loses-writes` | `WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss` |
 | `write-and-checksum-both-lost` | `LostWritesOfABlockAndOfEitherCopyCauseAMediaError` |
 | `zeroed-map-nodes-revive-data` | `ZeroedMapRoot.WithAZeroedChildRevivesNoDiscardedData` |
 | `zeroed-segment-looks-unused` | `SegmentDamage.ContentsAfterTwoZeroedStartsAreDamage` |
