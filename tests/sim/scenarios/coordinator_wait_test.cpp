@@ -85,6 +85,22 @@ TEST(CoordinatorWait, DrainedControllerTakesOverOnlyForAHostThatLacksTheOwner) {
   EXPECT_OK(array.wait_until([&] { return scenario.are_all_volumes_on(Slot::b); }, 2s));
 }
 
+TEST(CoordinatorWait, DrainedControllerWithMoreHostsButFewerPathsTakesOverOnce) {
+  const Endpoint extra_portal{"192.0.2.2", nvme_ports[0]};
+  IdleScenario scenario({.hosts = {{.portals = {extra_portal, extra_portal, extra_portal}}, {}}});
+  SimulatedArray& array = scenario.array;
+  ASSERT_EQ(scenario.a.get_machine().address, extra_portal.host);
+  ASSERT_OK(
+      scenario.administrator.wait_for_result(scenario.administrator.drain_controller(Slot::b)));
+  ASSERT_OK(array.wait_for_message("evicted="));
+  array.cut_link(Link::mirror);
+  array.get_network().cut_link(array.get_hosts()[1].get_machine(), scenario.a.get_machine());
+  ASSERT_OK(array.wait_until([&] { return scenario.are_all_volumes_on(Slot::b); }, 8s));
+
+  EXPECT_TRUE(absl::IsDeadlineExceeded(
+      array.wait_until([&] { return !scenario.are_all_volumes_on(Slot::b); }, 8s)));
+}
+
 TEST(CoordinatorWait, DrainedControllerTakesOverFromAnOwnerWithNoHostPath) {
   IdleScenario scenario({});
   SimulatedArray& array = scenario.array;
