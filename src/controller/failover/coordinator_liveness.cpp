@@ -24,12 +24,12 @@ bool is_slot_leaving(const wire::ArrayConfig& config, Slot slot) {
           to_slot(config.upgrade().evacuated_slot()) == slot);
 }
 
-// Returns the count that decides whether `challenger_slot` takes over. A leaving controller does so
-// only for a host that has no path to the owner, so both controllers then count each host once.
-size_t count_compared_paths(const FrontEnd& front_end, const wire::ArrayConfig& config,
-                            Slot challenger_slot) {
+// Returns the count that decides a takeover. A leaving controller takes over only for a host that
+// has no path to the owner, so each host then counts once. That holds in both directions, or the
+// controllers could fence each other in turn.
+size_t count_compared_paths(const FrontEnd& front_end, const wire::ArrayConfig& config) {
   size_t path_count = front_end.count_reachable_paths();
-  if (is_slot_leaving(config, challenger_slot)) {
+  if (is_slot_leaving(config, Slot::a) || is_slot_leaving(config, Slot::b)) {
     std::set<HostId> host_ids;
     for (const HostPath& path : front_end.list_host_paths()) {
       if (!path.is_iscsi && !host_ids.insert(path.host_id).second && path_count > 0) {
@@ -130,7 +130,7 @@ bool Coordinator::has_more_host_paths() const {
   const wire::ArrayConfig& config = *store_.get_state().config;
   const Slot slot = options_.shard_options.access.slot;
   if (partner.has_reachable_path_count()) {
-    return partner.reachable_path_count() < count_compared_paths(*front_end_, config, slot);
+    return partner.reachable_path_count() < count_compared_paths(*front_end_, config);
   }
   return partner.host_path_count() < front_end_->list_host_paths().size() &&
          (!is_slot_leaving(config, slot) || partner.host_path_count() == 0);
@@ -289,11 +289,9 @@ wire::ControllerReport Coordinator::make_report() const {
     added.set_lacks_multipath(path.lacks_multipath);
   }
   report.set_host_path_count(report.host_paths_size());
-  report.set_reachable_path_count(is_listening_
-                                      ? static_cast<uint32_t>(count_compared_paths(
-                                            *front_end_, *store_.get_state().config,
-                                            get_partner(options_.shard_options.access.slot)))
-                                      : 0);
+  report.set_reachable_path_count(is_listening_ ? static_cast<uint32_t>(count_compared_paths(
+                                                      *front_end_, *store_.get_state().config))
+                                                : 0);
   report.set_dirty_bytes(statistics_.dirty_bytes);
   report.set_single_copy_bytes(statistics_.single_copy_bytes);
   report.set_unjournaled_bytes(statistics_.unjournaled_bytes);
