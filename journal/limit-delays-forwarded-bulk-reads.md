@@ -8,7 +8,7 @@ forwarded large writes beside forwarded bulk reads waited 3.1 s, and over 2 s in
 **Cause.** After an expiry at the owner, a volume's class could fill the window to half. That half left no room for a largest bulk request.
 And other requests that kept the window over half full shut the class out for 300 ms after each expiry.
 
-**Fix.** With mirror protocol 4, such a class uses extra room of one largest transfer, outside the window.
+**Fix.** With mirror protocol 5, such a class uses extra room of one largest transfer, outside the window.
 
 **Test.** `DelaysNoForwardedLargeReadOfAnotherVolume`, whose longest read fell from 189 ms to below 25 ms, and
 `LargeWritesPassForwardedBulkReadsInAFullCache`, whose longest write now takes 1.5 s.

@@ -17,7 +17,7 @@ Journaling the live records at a restart was rejected. The cache frees supersede
 
 **Limits.**
 
-- A partner below mirror protocol 4, such as 3f144f6, is never ready while a volume is `journaled`. Beside it, the old order and its gap remain.
+- A partner below mirror protocol 5, such as 3f144f6, is never ready while a volume is `journaled`. Beside it, the old order and its gap remain.
   `upgrade start` refuses to begin a downgrade from mixed firmware, so only a unit test covers this.
 - An activation, or the failure of a battery, starts the journal at `commit_lsn + 1`. Older records are unprotected until they are destaged, which a dead
   drive prevents. `power_loss_protection` reads `none` meanwhile.

@@ -17,7 +17,7 @@ class FaultyController {
     fixture.assignment.policy.format_level = 1 + input.take_index(2);
     peer_.max_mirror_protocol =
         input.choose_value({revocation_mirror_protocol, shared_access_mirror_protocol,
-                            outcome_tracking_mirror_protocol});
+                            outcome_tracking_mirror_protocol, extra_forwarding_mirror_protocol});
     fixture.open_link(peer_, shard_role);
     exchange_messages(round_trip_duration);
     is_resyncing_ = is_owner_ && fixture.assignment.record.mode == VolumeMode::solo;

@@ -13,7 +13,7 @@ struct VersionRange {
 };
 
 constexpr VersionRange enclosure_protocol_versions{.min = 1, .max = 2};
-constexpr VersionRange mirror_protocol_versions{.min = 1, .max = 4};
+constexpr VersionRange mirror_protocol_versions{.min = 1, .max = 5};
 
 // The format level covers the system volume, recovery records, the journal and the cache file.
 // common/format/features.h lists what each level adds.

@@ -132,4 +132,9 @@ struct ForwardReply {
   WireClockStamp challenge;
 };
 
+// Protocol 5 changes no message. An owner accepts more forwarded bytes, and may challenge a write
+// of a host that cannot be probed, whose retry the front end then takes as the proof.
+constexpr uint16_t extra_forwarding_mirror_protocol = 5;
+constexpr uint16_t retry_proof_mirror_protocol = 5;
+
 }  // namespace dyad

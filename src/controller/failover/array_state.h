@@ -56,7 +56,7 @@ Status check_transaction_result(const ArrayState& state, const ReservationTransa
                                 SecretSealer sealer);
 
 // Returns the level for new uses of the journal pool, and for `journaled` beside a partner below
-// mirror protocol 4. A rollback ends them last: the removal of home maps can take long, or wait.
+// mirror protocol 5. A rollback ends them last: the removal of home maps can take long, or wait.
 uint32_t get_journal_format_level(const ArrayState& state);
 
 // Returns the controller that should own the volume while both are in sync.

@@ -83,7 +83,7 @@ std::optional<VolumeState> repair_journal_start(const VolumeState& volume,
 
 // From this mirror protocol on, a partner is ready for a lower format level while volumes are
 // `journaled`. An earlier one waits until their owners have ended that mode.
-constexpr uint16_t atomic_lowering_mirror_protocol = 4;
+constexpr uint16_t atomic_lowering_mirror_protocol = 5;
 
 // The transaction that lowers the format level also ends `journaled`, whoever owns the volume, so a
 // withdrawn rollback leaves no gap in the journal. That is safe before the owner learns of it: its

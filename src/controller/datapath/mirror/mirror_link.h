@@ -34,6 +34,12 @@ class MirrorLink : private ChannelHandler {
   bool supports_outcome_tracking() const {
     return channel_->get_version() >= outcome_tracking_mirror_protocol;
   }
+  bool supports_extra_forwarding() const {
+    return channel_->get_version() >= extra_forwarding_mirror_protocol;
+  }
+  bool supports_retry_proofs() const {
+    return channel_->get_version() >= retry_proof_mirror_protocol;
+  }
   bool supports_shared_access() const {
     return channel_->get_version() >= shared_access_mirror_protocol;
   }

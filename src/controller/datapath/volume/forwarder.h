@@ -17,10 +17,10 @@ constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
   return uint64_t{2} * options.transfer_limit_bytes;
 }
 
-// Mirror protocol 4 adds this much for the requests that the owner is likely to delay, so that they
+// Mirror protocol 5 adds this much for the requests that the owner is likely to delay, so that they
 // neither hold the window nor wait for it.
 inline uint64_t get_extra_forwarded_bytes(const ShardContext& shard) {
-  return shard.link->supports_outcome_tracking() ? shard.options.transfer_limit_bytes : 0;
+  return shard.link->supports_extra_forwarding() ? shard.options.transfer_limit_bytes : 0;
 }
 
 // Returns whether the forwarding window can have `request_count` requests of `byte_count` bytes,

@@ -265,9 +265,9 @@ TimePoint VolumeOwner::get_proof_time(const IoRequest& request) const {
 
 GhostVerdict VolumeOwner::check_ghost(const IoRequest& request, TimePoint proof_time) const {
   if (!request.can_prove_liveness) {
-    // Before mirror protocol 4, a front end takes no retry as a proof.
+    // Before mirror protocol 5, a front end takes no retry as a proof.
     const bool accepts_retry = !request.progress.is_from_partner ||
-                               (shard_.link != nullptr && shard_.link->supports_outcome_tracking());
+                               (shard_.link != nullptr && shard_.link->supports_retry_proofs());
     return accepts_retry && !has_started_slices(request) &&
                    shard_.repeated_write_guard.is_suspect(request, proof_time)
                ? GhostVerdict::suspect
