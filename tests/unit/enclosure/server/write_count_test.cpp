@@ -1,6 +1,7 @@
 // Faults and earlier enclosures that must not make a good drive look old.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -46,7 +47,13 @@ class WriteCounts : public testing::Test {
               prefix.size());
   }
 
+  Status verify_drive_with_new_file() const {
+    return WriteCountFile(open_file(directory_.get_path(), O_RDONLY | O_DIRECTORY).value())
+        .verify_drive(*drive_);
+  }
+
   const TemporaryDirectory directory_;
+  const std::string counts_path_ = directory_.get_path(WriteCountFile::file_name);
   const std::string path_ = directory_.get_path("drive.img");
   WriteCountFile counts_{open_file(directory_.get_path(), O_RDONLY | O_DIRECTORY).value()};
   std::shared_ptr<Medium> medium_;
@@ -89,6 +96,18 @@ TEST_F(WriteCounts, AcceptAChangeCountThatAnEarlierEnclosureHasRestarted) {
   ASSERT_OK(drive_->write_label({.change_count = 2}));
   open_drive();
   EXPECT_OK(counts_.verify_drive(*drive_));
+}
+
+TEST_F(WriteCounts, VerifyNoDriveIfTheirFileCannotBeOpened) {
+  ASSERT_EQ(::unlink(counts_path_.c_str()), 0);
+  ASSERT_EQ(::mkdir(counts_path_.c_str(), 0700), 0);
+  EXPECT_ERROR(verify_drive_with_new_file(), "cannot open write-counts");
+}
+
+TEST_F(WriteCounts, VerifyNoDriveIfTheirFileCannotBeRead) {
+  ASSERT_EQ(::unlink(counts_path_.c_str()), 0);
+  ASSERT_EQ(::mkfifo(counts_path_.c_str(), 0600), 0);  // pread fails on it.
+  EXPECT_ERROR(verify_drive_with_new_file(), "cannot read write-counts");
 }
 
 }  // namespace
