@@ -18,9 +18,9 @@ class AccessStates : public testing::TestWithParam<uint64_t>, protected IscsiSce
     ASSERT_OK(array.run_for(3s));
   }
 
-  void report_port_groups(ScriptedIscsiHost& sender) {
+  void report_port_groups(ScriptedIscsiHost& sender, Slot slot = Slot::b) {
     const Exchange& report = run_command([&]() -> auto& {
-      return sender.submit_command(Slot::b, {.cdb = {0xA3, 0x0A, 0, 0, 0, 0, 0, 0, 0, 64}}, 64);
+      return sender.submit_command(slot, {.cdb = {0xA3, 0x0A, 0, 0, 0, 0, 0, 0, 0, 64}}, 64);
     });
     ASSERT_EQ(report.state, State::succeeded);
   }
@@ -116,6 +116,43 @@ TEST_P(AccessStates, HostThatLogsInAtTheOwnerWhileTheMirrorLinkIsDownIsRedirecte
   ASSERT_OK(array.run_for(2s));
   ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
   EXPECT_EQ(write_through_b(host), scsi::outcomes::port_unavailable);
+}
+
+TEST_P(AccessStates, InterruptedWriteEndsOnceItsHostLogsInAtTheOwner) {
+  other_host.remove_path(Slot::b);
+  ASSERT_EQ(write_through_b(host), scsi::outcomes::good);
+  array.cut_link(Link::mirror);
+  const Exchange& write = host.write_block(Slot::b, 0, first_value);
+  ASSERT_EQ(wait_for_state(write, 1s), State::pending);
+  ASSERT_EQ(write_value(host, Slot::a, second_value), State::succeeded);
+  wait_for_state(write, 1s);
+  EXPECT_EQ(write.outcome, scsi::outcomes::busy);
+}
+
+TEST_P(AccessStates, InterruptedWriteOfADrainedControllerEndsBesideAnUnconfirmedSession) {
+  drain_b();
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  ASSERT_EQ(write_through_b(host), scsi::outcomes::good);
+  array.cut_link(Link::mirror);
+  const Exchange& write = host.write_block(Slot::b, 0, second_value);
+  wait_for_state(write, 2s);
+  EXPECT_EQ(write.outcome, scsi::outcomes::busy);
+}
+
+// No host is redirected between the end of the mirror session and the isolation.
+TEST_P(AccessStates, IsolatedOwnerEndsAWriteThatStartedAfterTheMirrorSessionEnded) {
+  report_port_groups(other_host, Slot::a);
+  array.cut_link(Link::mirror);
+  array.cut_link(Link::enclosure_a);
+  std::vector<const Exchange*> writes;
+  for (uint64_t block_index = 0; block_index < 24; ++block_index) {
+    writes.push_back(&other_host.write_block(Slot::a, block_index, first_value));
+    ASSERT_OK(array.run_for(20ms));
+  }
+  ASSERT_OK(array.run_for(1500ms));
+  for (const Exchange* write : writes) {
+    EXPECT_NE(write->state, State::pending);
+  }
 }
 
 TEST_P(AccessStates, DrainedControllerServesANewSessionAtOnce) {
