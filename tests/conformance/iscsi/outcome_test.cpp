@@ -52,6 +52,21 @@ TEST_F(CommandOutcome, ForwardedWriteWhoseReplyIsLostTakesEffectOnce) {
   EXPECT_EQ(read_value(other_host, Slot::a), second_value);
 }
 
+// Beside a small request, an owner starts a large write in slices.
+TEST_F(CommandOutcome, LargeForwardedWriteSucceedsIfItsSessionEndsAfterItHasStarted) {
+  constexpr uint32_t sector_count = 512 * kib / sector_bytes;
+  const std::vector data(size_t{sector_count} * sector_bytes, first_value);
+  ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
+  array.impair_link(Link::mirror, {.delay = 2s}, {});
+  const Exchange& write = host.submit_command(
+      Slot::b, {.cdb = iscsi::make_block_cdb(0x8A, 0, sector_count), .data_out = data});
+  ASSERT_OK(array.run_for(1s));
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  EXPECT_EQ(wait_for_state(write), State::succeeded);
+  EXPECT_EQ(read_value(other_host, Slot::a), first_value);
+}
+
 TEST_F(CommandOutcome, NextSessionDeliversTheResultsOfForwardedComparisons) {
   ASSERT_EQ(write_value(host, Slot::b, first_value), State::succeeded);
   array.impair_link(Link::mirror, {.delay = 2s}, {});
