@@ -139,20 +139,16 @@ TEST_P(AccessStates, InterruptedWriteOfADrainedControllerEndsBesideAnUnconfirmed
   EXPECT_EQ(write.outcome, scsi::outcomes::busy);
 }
 
-// No host is redirected between the end of the mirror session and the isolation.
-TEST_P(AccessStates, IsolatedOwnerEndsAWriteThatStartedAfterTheMirrorSessionEnded) {
+// No host counts as having another path between the end of the mirror session and the isolation.
+TEST_P(AccessStates, OwnerEndsAStartedWriteIfItIsIsolatedDuringTheFencingRace) {
   report_port_groups(other_host, Slot::a);
+  ASSERT_EQ(write_value(other_host, Slot::a, zero_value), State::succeeded);
   array.cut_link(Link::mirror);
+  const Exchange& write = other_host.write_block(Slot::a, 0, first_value);
+  ASSERT_OK(array.run_for(200ms));
   array.cut_link(Link::enclosure_a);
-  std::vector<const Exchange*> writes;
-  for (uint64_t block_index = 0; block_index < 24; ++block_index) {
-    writes.push_back(&other_host.write_block(Slot::a, block_index, first_value));
-    ASSERT_OK(array.run_for(20ms));
-  }
-  ASSERT_OK(array.run_for(1500ms));
-  for (const Exchange* write : writes) {
-    EXPECT_NE(write->state, State::pending);
-  }
+  wait_for_state(write, 1800ms);
+  EXPECT_EQ(write.outcome, scsi::outcomes::busy);
 }
 
 TEST_P(AccessStates, DrainedControllerServesANewSessionAtOnce) {

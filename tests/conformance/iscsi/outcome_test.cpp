@@ -52,21 +52,6 @@ TEST_F(CommandOutcome, ForwardedWriteWhoseReplyIsLostTakesEffectOnce) {
   EXPECT_EQ(read_value(other_host, Slot::a), second_value);
 }
 
-// Beside a small request, an owner starts a large write in slices.
-TEST_F(CommandOutcome, LargeForwardedWriteSucceedsIfItsSessionEndsAfterItHasStarted) {
-  constexpr uint32_t sector_count = 512 * kib / sector_bytes;
-  const std::vector data(size_t{sector_count} * sector_bytes, first_value);
-  ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
-  array.impair_link(Link::mirror, {.delay = 2s}, {});
-  const Exchange& write = host.submit_command(
-      Slot::b, {.cdb = iscsi::make_block_cdb(0x8A, 0, sector_count), .data_out = data});
-  ASSERT_OK(array.run_for(1s));
-  array.heal();
-  ASSERT_OK(array.wait_until_settled());
-  EXPECT_EQ(wait_for_state(write), State::succeeded);
-  EXPECT_EQ(read_value(other_host, Slot::a), first_value);
-}
-
 TEST_F(CommandOutcome, NextSessionDeliversTheResultsOfForwardedComparisons) {
   ASSERT_EQ(write_value(host, Slot::b, first_value), State::succeeded);
   array.impair_link(Link::mirror, {.delay = 2s}, {});
@@ -179,6 +164,46 @@ TEST_F(CommandOutcome, AbortedWriteDoesNotTakeEffectAfterALaterRead) {
   const std::byte value_after_abort = read_value(host, Slot::a);
   ASSERT_OK(array.run_for(3s));
   EXPECT_EQ(read_value(host, Slot::a), value_after_abort);
+}
+
+class LargeWriteOutcome : public CommandOutcome {
+ protected:
+  static constexpr uint32_t write_bytes = 512 * kib;
+
+  LargeWriteOutcome() : CommandOutcome(make_large_write_options()) {}
+
+  static ArrayOptions make_large_write_options() {
+    ArrayOptions options = make_options();
+    options.volumes[0].size_bytes = write_bytes;
+    options.cache_bytes = 8 * mib;
+    options.transfer_limit_bytes = write_bytes;
+    return options;
+  }
+};
+
+// Beside a small request, an owner can start a large write in slices.
+TEST_F(LargeWriteOutcome, ForwardedWriteSucceedsIfItsSessionEndsAfterItHasStarted) {
+  const std::vector data(write_bytes, first_value);
+  ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
+  array.impair_link(Link::mirror, {.delay = 2s}, {});
+  const Exchange& write = host.submit_command(
+      Slot::b,
+      {.cdb = iscsi::make_block_cdb(0x8A, 0, write_bytes / sector_bytes), .data_out = data});
+  ASSERT_OK(array.run_for(50ms));
+  for (const auto& connection : array.get_network().get_open_connections()) {
+    const auto is_at_controller = [&](Connection::Side side) {
+      const Machine* machine = &connection->get_machine(side);
+      return machine == &a.get_machine() || machine == &b.get_machine();
+    };
+    if (is_at_controller(Connection::client) && is_at_controller(Connection::server)) {
+      connection->inject_reset();
+    }
+  }
+  ASSERT_OK(array.run_for(1s));
+  ASSERT_EQ(read_value(other_host, Slot::a), first_value);
+  array.heal();
+  ASSERT_OK(array.wait_until_settled());
+  EXPECT_EQ(wait_for_state(write), State::succeeded);
 }
 
 class KnownIssueOutcome : public CommandOutcome {};
