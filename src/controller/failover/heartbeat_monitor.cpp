@@ -5,6 +5,7 @@
 #include "common/base/log.h"
 #include "common/protocol/enclosure_protocol.h"
 #include "controller/failover/cache_comparison.h"
+#include "controller/failover/partner_paths.h"
 
 namespace dyad {
 namespace {
@@ -16,12 +17,8 @@ constexpr size_t padding_overhead_bytes = 4;
 }  // namespace
 
 std::string encode_mailbox_report(wire::ControllerReport report) {
-  std::set<uint32_t> iscsi_host_ids;
-  for (const wire::HostPath& path : report.host_paths()) {
-    if (path.is_iscsi() && !path.is_silent()) {
-      iscsi_host_ids.insert(path.host_id());
-    }
-  }
+  const std::set<HostId> iscsi_host_ids =
+      select_live_iscsi_hosts(report, [](const wire::HostPath&) { return false; });
   report.mutable_iscsi_hosts()->mutable_host_ids()->Assign(iscsi_host_ids.begin(),
                                                            iscsi_host_ids.end());
   report.clear_host_paths();

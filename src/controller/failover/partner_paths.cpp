@@ -10,6 +10,18 @@ constexpr Duration host_reconnect_timeout = 5s;
 
 }  // namespace
 
+std::set<HostId> select_live_iscsi_hosts(
+    const wire::ControllerReport& report,
+    absl::FunctionRef<bool(const wire::HostPath&)> is_excluded) {
+  std::set<HostId> host_ids;
+  for (const wire::HostPath& path : report.host_paths()) {
+    if (path.is_iscsi() && !path.is_silent() && !is_excluded(path)) {
+      host_ids.insert(path.host_id());
+    }
+  }
+  return host_ids;
+}
+
 RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
   if (inputs.session_report != nullptr) {
     adopt_report(*inputs.session_report, inputs);
@@ -37,16 +49,12 @@ RedirectedHosts PartnerPaths::update_hosts(const Inputs& inputs) {
 
 void PartnerPaths::adopt_report(const wire::ControllerReport& report, const Inputs& inputs) {
   const bool is_same_boot = boot_id_ == report.boot_id();
-  std::set<HostId> host_ids;
-  for (const wire::HostPath& path : report.host_paths()) {
-    // A host that relies on a drained controller keeps it until it accepts its new path.
-    const bool is_premature = inputs.is_restart_pending && path.is_unconfirmed() &&
-                              !(is_same_boot && host_ids_.contains(path.host_id()));
-    if (path.is_iscsi() && !path.is_silent() && !is_premature) {
-      host_ids.insert(path.host_id());
-    }
-  }
-  adopt_hosts(report, std::move(host_ids), inputs.now);
+  // A host that relies on a drained controller keeps it until it accepts its new path.
+  const auto is_premature = [&](const wire::HostPath& path) {
+    return inputs.is_restart_pending && path.is_unconfirmed() &&
+           !(is_same_boot && host_ids_.contains(path.host_id()));
+  };
+  adopt_hosts(report, select_live_iscsi_hosts(report, is_premature), inputs.now);
 }
 
 void PartnerPaths::adopt_hosts(const wire::ControllerReport& report, std::set<HostId> host_ids,

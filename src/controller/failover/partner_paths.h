@@ -2,6 +2,8 @@
 // controller, since it is an I/O error for a host with no other path.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "common/protocol/controller_report.pb.h"
@@ -9,6 +11,11 @@
 #include "controller/frontend/common/catalog.h"
 
 namespace dyad {
+
+// Returns the hosts that have an iSCSI session in `report` that is neither silent nor excluded.
+std::set<HostId> select_live_iscsi_hosts(
+    const wire::ControllerReport& report,
+    absl::FunctionRef<bool(const wire::HostPath&)> is_excluded);
 
 class PartnerPaths {
  public:
