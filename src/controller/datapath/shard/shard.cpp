@@ -250,6 +250,7 @@ void Shard::set_isolated(bool is_isolated) {
     for (const auto& volume : volumes_) {
       volume->abandon_requests(IoStatus::path_unavailable);
     }
+    start_tick_timer();
   }
 }
 
@@ -270,7 +271,9 @@ void Shard::submit_request(IoRequest& request, bool is_from_partner) {
       is_from_partner ? request.deadline->load(std::memory_order_relaxed) - max_hold_duration
                       : context_.reactor.get_time() -
                             std::min(request.transfer_wait, max_hold_duration - min_hold_duration);
-  request.progress = {.arrival_time = arrival_time, .is_from_partner = is_from_partner};
+  request.progress = {.arrival_time = arrival_time,
+                      .first_arrival_time = arrival_time,
+                      .is_from_partner = is_from_partner};
   (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
       is_from_partner ? 0 : 1;
   route_request(request);
@@ -291,7 +294,7 @@ void Shard::resolve_interrupted_requests() {
   }
   forwarder_.resolve_requests([this](OutstandingForward& forward) -> std::optional<IoStatus> {
     Volume* volume = find_volume(forward.request->volume_id);
-    if (volume == nullptr || (is_isolated_ && !forward.request->has_no_other_path)) {
+    if (volume == nullptr || (is_isolated_ && !has_no_other_path(*forward.request))) {
       return IoStatus::busy;
     }
     return forward.resolve_status(volume->get_assignment(), volume->get_log().get_commit_lsn(),
@@ -408,6 +411,9 @@ void Shard::tick() {
   bool is_trimming = false;
   for (const auto& volume : volumes_) {
     const VolumeScope scope(volume->get_log().get_volume_id());
+    if (is_isolated_) {  // The host of a write that was kept may have another path by now.
+      volume->abandon_requests(IoStatus::path_unavailable);
+    }
     volume->expire_requests(now);
     if (VolumeOwner* owner = volume->get_owner()) {
       is_trimming |= owner->tick(!is_trimming);
@@ -428,8 +434,9 @@ void Shard::tick() {
     // for frames. Their volumes are active, so a later tick resumes it.
     journal_pool_->set_preallocates(!volumes_.empty() && !context_.cache.frames.is_exhausted());
   }
-  if (is_trimming || is_pool_busy || is_dirty || has_demand || !active_volumes_.empty() ||
-      !context_.cache.frames.is_mirror_reserve_full() || forwarder_.has_interrupted_requests()) {
+  if (is_isolated_ || is_trimming || is_pool_busy || is_dirty || has_demand ||
+      !active_volumes_.empty() || !context_.cache.frames.is_mirror_reserve_full() ||
+      forwarder_.has_interrupted_requests()) {
     start_tick_timer();
   }
 }

@@ -1,6 +1,7 @@
 #include "controller/datapath/volume/outstanding_forward.h"
 
 #include "common/reservations/commands.h"
+#include "controller/datapath/volume/request_list.h"
 
 namespace dyad {
 namespace {
@@ -68,7 +69,7 @@ std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignmen
   } else {
     is_mirrored = false;
   }
-  const bool would_retry_wait = is_mirrored || is_successor || request->has_no_other_path;
+  const bool would_retry_wait = is_mirrored || is_successor || has_no_other_path(*request);
   const Duration timeout = would_retry_wait ? outcome_wait_timeout : session_wait_timeout;
   return now - interruption_time.value() < timeout ? std::nullopt : std::optional(IoStatus::busy);
 }

@@ -83,12 +83,16 @@ inline void complete_requests(RequestList& requests, IoStatus status) {
   }
 }
 
+inline bool has_no_other_path(const IoRequest& request) {
+  return request.has_no_other_path != nullptr && request.has_no_other_path->load();
+}
+
 // Which started writes and reservation changes an owner gives up. The others outlast an isolation,
 // so that their hosts learn their outcome.
 enum class AbandonScope : uint8_t { all, retryable_elsewhere };
 
 inline bool should_abandon(const IoRequest& request, AbandonScope scope) {
-  return scope == AbandonScope::all || !request.has_no_other_path;
+  return scope == AbandonScope::all || !has_no_other_path(request);
 }
 
 inline bool has_expired(const IoRequest& request, TimePoint now) {

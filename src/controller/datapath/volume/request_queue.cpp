@@ -15,7 +15,7 @@ constexpr RequestClassMask small_write_classes =
 constexpr Duration max_outage_hold_duration = 20s;
 
 bool outlasts_outage(const IoRequest& request) {
-  return request.has_no_other_path &&
+  return has_no_other_path(request) &&
          (request.progress.is_partly_written || has_started_slices(request));
 }
 

@@ -27,7 +27,7 @@ bool WriteThrough::can_start(const IoRequest& request) const {
 // overtakes it. So with metadata, or for a host with no other path, it is preferred only while
 // destage needs the bandwidth that it saves.
 bool WriteThrough::is_preferred(const IoRequest& request) const {
-  return (!home_.has_metadata() && !request.has_no_other_path) ||
+  return (!home_.has_metadata() && !has_no_other_path(request)) ||
          (request.length_bytes >= min_preferred_write_bytes &&
           home_.get_context().is_destage_urgent());
 }
@@ -55,7 +55,7 @@ void WriteThrough::abandon_requests(AbandonScope scope) {
 void WriteThrough::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
   IoRequest& request = from_drive_tag(tag);
   if (status == DriveStatus::media_error ||
-      (status != DriveStatus::ok && request.has_no_other_path)) {
+      (status != DriveStatus::ok && has_no_other_path(request))) {
     require_record(request);
   } else if (status != DriveStatus::ok) {
     request.status = IoStatus::busy;

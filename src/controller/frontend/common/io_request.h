@@ -74,7 +74,7 @@ struct LivenessChallenge {
 // A request that is forwarded with mirror protocol 1 or 2 has this value, and is never revoked.
 constexpr uint64_t unknown_access_generation = UINT64_MAX;
 
-// The front end owns a request, its buffer and `deadline`, and keeps them until on_complete runs.
+// The front end owns a request and what it points to, and keeps them until on_complete runs.
 // The volume layer uses the Job base in between.
 struct IoRequest : Job {
   IoOperation operation = IoOperation::read;
@@ -107,8 +107,11 @@ struct IoRequest : Job {
   bool allows_long_hold = false;
   // If the mirror session ends while it is forwarded, it waits until its outcome is known.
   bool awaits_outcome = false;
-  // The host can retry only on this controller, so a write that has started waits out an outage.
-  bool has_no_other_path = false;
+  // Whether the host can retry only on this controller, so that a write that has started waits out
+  // an outage. It can change while the request waits. Null means false.
+  const std::atomic<bool>* has_no_other_path = nullptr;
+  // For a request from the partner: the time since its host first sent it there.
+  Duration partner_wait{};
 
   IoStatus status = IoStatus::ok;
   uint32_t miscompare_offset = 0;  // With `miscompare`: the index of the first byte that differs.

@@ -107,6 +107,7 @@ Nexus::Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transp
 
 bool Nexus::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
   const LogicalUnits::Changes changes = units_.update_catalog(std::move(catalog));
+  update_other_path();
   if (changes.has_activated_unit) {
     state_.confirmation_time = reactor_.get_time() + confirmation_delay_without_probe;
   }
@@ -178,6 +179,7 @@ void Nexus::execute_task(Task& task) {
   task.initiator_port_id = state_.initiator.port_id;
   task.association_id = state_.id;
   task.deadline = state_.deadline.get_atomic();
+  task.has_no_other_path = &state_.has_no_other_path;
   task.can_prove_liveness = true;
   task.origin = &reactor_;
   task.on_complete = [](IoRequest& request) {
@@ -296,6 +298,7 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
       return report_capacity(context, data);
     case CommandType::report_port_groups:
       state_.uses_alua = true;
+      update_other_path();
       return execute_report_port_groups(context, data);
     case CommandType::report_opcodes:
       return execute_report_opcodes(context, data);
@@ -318,15 +321,16 @@ void Nexus::complete_or_submit(Task& task, const std::optional<Outcome>& outcome
   }
 }
 
-bool Nexus::has_other_path() const {
+void Nexus::update_other_path() {
   const RedirectedHosts& redirected = units_.get_view().get_catalog().redirected_hosts;
-  return state_.uses_alua && redirected.unavailable_host_ids.contains(state_.initiator.host_id);
+  state_.has_no_other_path =
+      !state_.uses_alua || !redirected.unavailable_host_ids.contains(state_.initiator.host_id);
 }
 
 bool Nexus::may_block_failover() const {
   const Catalog& catalog = units_.get_view().get_catalog();
   return catalog.is_isolated && !catalog.is_last_controller && state_.uses_alua &&
-         !has_other_path();
+         state_.has_no_other_path;
 }
 
 void Nexus::submit_task(Task& task) {
@@ -343,7 +347,6 @@ void Nexus::submit_task(Task& task) {
     non_idempotent_request_count_ += is_idempotent(task.command.type) ? 0 : 1;
     task.proof = proof_tracker_.get_proof();
     task.awaits_outcome = can_change_state(task);
-    task.has_no_other_path = !has_other_path();
     if (task.command.type == CommandType::reset) {  // Another reset does not abort it.
       task.access_generation = options_.catalog_source->get_access_generation();
     }

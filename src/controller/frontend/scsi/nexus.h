@@ -34,6 +34,8 @@ struct NexusState {
   std::atomic<TimePoint> last_io_time{TimePoint::min()};
   // The host has sent REPORT TARGET PORT GROUPS, so it may have a multipath layer.
   std::atomic<bool> uses_alua = false;
+  // False once it uses ALUA and the partner is known to serve its host. The shards read it.
+  std::atomic<bool> has_no_other_path = true;
 };
 
 class Nexus final : private ProofTracker::Handler {
@@ -101,7 +103,7 @@ class Nexus final : private ProofTracker::Handler {
   Outcome fill_data_in(Task& task, const CatalogVolume* volume);
   Outcome build_parameter_data(const Task& task, const CatalogVolume* volume, ParameterData& data);
   void complete_or_submit(Task& task, const std::optional<Outcome>& outcome);
-  bool has_other_path() const;
+  void update_other_path();
   void submit_task(Task& task);
   void handle_volume_completion(Task& task);
   void handle_transient_failure(Task& task);
