@@ -156,7 +156,11 @@ class FaultyController {
     const ExtendedForwardRequest extended{message, input_.take_index(2)};
     if (peer_.max_mirror_protocol >= outcome_tracking_mirror_protocol) {
       const TrackedForwardRequest tracked{{extended}, input_.take_index(3)};
-      return encode_message(tracked, generate_payload(request));
+      return peer_.max_mirror_protocol >= extra_forwarding_mirror_protocol
+                 ? encode_message(
+                       AgedForwardRequest{tracked, input_.mutate_number<uint64_t>(200'000'000)},
+                       generate_payload(request))
+                 : encode_message(tracked, generate_payload(request));
     }
     return peer_.max_mirror_protocol >= revocation_mirror_protocol
                ? encode_message(RevocableForwardRequest{extended}, generate_payload(request))

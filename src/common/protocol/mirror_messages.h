@@ -132,9 +132,15 @@ struct ForwardReply {
   WireClockStamp challenge;
 };
 
-// Protocol 5 changes no message. An owner accepts more forwarded bytes, and may challenge a write
-// of a host that cannot be probed, whose retry the front end then takes as the proof.
+// Protocol 5 adds the next header of forward_request. An owner accepts more forwarded bytes, and
+// may challenge a write of a host that cannot be probed, whose retry the front end then takes as
+// the proof.
 constexpr uint16_t extra_forwarding_mirror_protocol = 5;
 constexpr uint16_t retry_proof_mirror_protocol = 5;
+
+struct AgedForwardRequest {
+  TrackedForwardRequest request;
+  uint64_t age_ns;  // The time since its host first sent it.
+};
 
 }  // namespace dyad

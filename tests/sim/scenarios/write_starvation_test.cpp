@@ -85,7 +85,7 @@ TEST_F(ForwardedWriteStarvation, LargeWritesPassForwardedBulkReadsInAFullCache) 
       array, 1, {.type = OperationType::write, .length_bytes = mib, .path_index = path_index}, 2};
   const std::vector<Duration> waits = writes.measure_waits(4s);
   ASSERT_GE(waits.size(), 2);
-  EXPECT_LT(waits.back() / 1ms, 2000);
+  EXPECT_LT(waits.back() / 1ms, 1000);
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t partner_index_count =
     max_forwarded_request_count + extra_reservation_request_count;
 constexpr size_t max_remembered_session_count = 16;
+constexpr Duration max_partner_wait = 1min;
 
 bool has_valid_range(const ForwardRequest& message, uint32_t transfer_limit_bytes) {
   const uint64_t offset_bytes = message.offset_bytes;
@@ -45,7 +46,8 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
       shard_.link->supports_revocation() ? take_struct<uint64_t>(body) : unknown_access_generation;
   const auto request_id =
       shard_.link->supports_outcome_tracking() ? take_struct<uint64_t>(body) : 0;
-  if (!message || !port_id || !access_generation || !request_id) {
+  const auto age_ns = shard_.link->supports_extra_forwarding() ? take_struct<uint64_t>(body) : 0;
+  if (!message || !port_id || !access_generation || !request_id || !age_ns) {
     return make_input_error("forward_request is truncated");
   }
   if (*request_id != 0 && message->request_index >= partner_index_count) {
@@ -77,6 +79,8 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   request.can_prove_liveness = message->can_prove_liveness != 0;
   request.proof[to_index(shard_.options.access.slot)] = {
       .boot_id = message->proof.boot_id, .time = TimePoint(Duration(message->proof.time_ns))};
+  request.partner_wait = Duration(std::min<uint64_t>(*age_ns, max_partner_wait.count()));
+  request.awaits_outcome = *request_id != 0;
   request.origin = &shard_.reactor;
   request.on_complete = [](IoRequest& completed) {
     auto& forwarded = static_cast<ForwardedRequest&>(completed);

@@ -184,9 +184,13 @@ void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assi
   const Bytes payload(request.data, get_input_bytes(request.operation, request.length_bytes));
   const ExtendedForwardRequest extended{message, request.initiator_port_id};
   const RevocableForwardRequest revocable{extended, request.access_generation};
-  if (shard_.link->supports_outcome_tracking()) {
-    shard_.link->send(MirrorMessage::forward_request, TrackedForwardRequest{revocable, request_id},
-                      payload);
+  const TrackedForwardRequest tracked{revocable, request_id};
+  if (shard_.link->supports_extra_forwarding()) {
+    const Duration age = now - request.progress.first_arrival_time;
+    shard_.link->send(MirrorMessage::forward_request,
+                      AgedForwardRequest{tracked, static_cast<uint64_t>(age.count())}, payload);
+  } else if (shard_.link->supports_outcome_tracking()) {
+    shard_.link->send(MirrorMessage::forward_request, tracked, payload);
   } else if (shard_.link->supports_revocation()) {
     shard_.link->send(MirrorMessage::forward_request, revocable, payload);
   } else if (is_extended) {

@@ -68,12 +68,18 @@ void RetrySeniority::store_entry(uint64_t hash, const IoRequest& request, bool i
 void RetrySeniority::enqueue_request(RequestList& requests, IoRequest& request) {
   TimePoint& arrival_time = request.progress.arrival_time;
   const std::optional<Entry> entry = take_entries(request);
-  request.progress.first_arrival_time = entry ? entry->first_arrival_time : arrival_time;
-  if (!entry) {
+  // A request that the partner has held for as long as one that expires here counts as a retry.
+  const bool is_delayed = request.partner_wait >= max_hold_duration;
+  TimePoint& first_time = request.progress.first_arrival_time;
+  first_time = entry ? entry->first_arrival_time : arrival_time;
+  if (is_delayed) {
+    first_time = std::min(first_time, request.origin->get_time() - request.partner_wait);
+  }
+  if (!entry && !is_delayed) {
     requests.push_back(request);
     return;
   }
-  if (entry->is_same_command) {
+  if (entry && entry->is_same_command) {
     arrival_time = std::max(entry->expiry_time - entry_retention,
                             arrival_time - max_hold_duration + min_hold_duration);
   }
