@@ -158,9 +158,12 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRe
   if (const RequestClassMask classes = shard_.seniority.claim_turn(request, round_.time)) {
     return classes;
   }
-  const WriteGrant grant{.slice_bytes = shard_.admission.get_slice_bytes(admission),
-                         .window = shard_.admission.find_window(admission),
-                         .may_use_cache = round_.has_cache_space};
+  // The end of its mirror session would leave such a write partly done between two slices.
+  const bool is_tracked_forward = request.progress.is_from_partner && request.awaits_outcome;
+  const WriteGrant grant{
+      .slice_bytes = is_tracked_forward ? UINT64_MAX : shard_.admission.get_slice_bytes(admission),
+      .window = shard_.admission.find_window(admission),
+      .may_use_cache = round_.has_cache_space};
   switch (volume.offer_write(queue.take_first(admission.request_class), grant)) {
     case Admission::started:
       record_start(volume, admission, 0);
