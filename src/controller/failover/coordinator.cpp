@@ -217,6 +217,10 @@ Task<Observations> Coordinator::collect_observations() {
     record_format_level_ = std::max(record_format_level_, progress.record_format_level);
     observations.progress[progress.volume_id] = progress;
   }
+  const bool is_converted =
+      store_.get_state().has_home_map &&
+      std::ranges::none_of(report.volumes, &VolumeProgress::needs_home_conversion);
+  converted_generation_ = is_converted ? std::get<0>(assigned_) : 0;
   recovery_failures_.update(store_.get_state(), report, reactor_.get_time());
   const wire::ControllerReport* session_report =
       get_session() != nullptr ? get_session()->get_partner_report() : nullptr;
@@ -320,7 +324,8 @@ void Coordinator::adopt_new_state() {
 bool Coordinator::assign_volumes() {
   const bool may_hand_over = partnership_->is_stable();
   const std::tuple inputs(store_.get_state().generation, partnership_->get_session_id(),
-                          may_hand_over, do_both_have_batteries(), sum_unannounced_checkpoints());
+                          may_hand_over, do_both_have_batteries(), may_retire_maps(),
+                          sum_unannounced_checkpoints());
   if (std::exchange(assigned_, inputs) == inputs) {
     return false;
   }
@@ -363,7 +368,8 @@ Task<> Coordinator::announce_state() {
       advance_access_generation();
       applied_generation_ = generation;
     }
-    if (const std::tuple inputs(assigned_generation_, applied_generation_, session_id);
+    if (const std::tuple inputs(assigned_generation_, applied_generation_, converted_generation_,
+                                session_id);
         std::exchange(reported_, inputs) != inputs) {
       exchange_reports();
     }

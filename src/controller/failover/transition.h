@@ -35,6 +35,7 @@ struct Observations {
   std::set<VolumeId> volume_ids_to_fence;
   // This controller's cache and that of the session's peer survive a power loss.
   bool do_both_have_batteries = false;
+  bool may_retire_maps = false;  // See HomeFormat.
 
   SessionId get_session_id() const { return session ? session->session_id : 0; }
 };

@@ -7,6 +7,7 @@
 namespace dyad::sim {
 namespace {
 
+constexpr BlockAddress second_volume_block{.volume_id = 2, .block_index = 5};
 constexpr BlockAddress other_volume_block{.volume_id = 3, .block_index = 5};
 
 // A rollback is announced, and then withdrawn because of a lost block of volume 1.
@@ -17,6 +18,7 @@ class RollbackBesideLostBlock : public testing::Test, protected HomeScenario {
   void SetUp() override {
     ASSERT_OK(activate_level_3());
     ASSERT_OK(write_home(tested_block));
+    ASSERT_OK(write_home(second_volume_block));
     ASSERT_OK(write_home(other_volume_block));
     corrupt_block(tested_block);
     ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
@@ -35,9 +37,26 @@ TEST_F(RollbackBesideLostBlock, ScrubRestoresTheChecksumsOfOtherVolumes) {
   EXPECT_EQ(array.read_block(other_volume_block).value(), lost_contents);
 }
 
-TEST_F(RollbackBesideLostBlock, KnownIssueOtherVolumesAreUnverifiedUntilTheScrub) {
-  corrupt_block(other_volume_block);
-  const history::WriteId contents = array.read_block(other_volume_block).value();
+TEST_F(RollbackBesideLostBlock, VolumesOfBothControllersKeepTheirChecksums) {
+  ASSERT_NE(array.get_owner(other_volume_block.volume_id),
+            array.get_owner(second_volume_block.volume_id));
+  for (const BlockAddress block : {other_volume_block, second_volume_block}) {
+    corrupt_block(block);
+    EXPECT_EQ(array.read_block(block).value(), lost_contents) << "volume_id=" << block.volume_id;
+  }
+}
+
+TEST(KnownIssue, RollbackThatCannotWriteTheLabelsHasDroppedTheChecksums) {
+  HomeScenario scenario(make_home_options(2));
+  ASSERT_OK(scenario.activate_level_3());
+  ASSERT_OK(scenario.write_home(tested_block));
+  scenario.array.get_enclosure().get_storage_faults().fails_last_label = true;
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+  ASSERT_OK(scenario.array.run_for(1s));
+  ASSERT_OK(scenario.array.wait_for_message("the format level cannot fall now"));
+
+  scenario.corrupt_block(tested_block);
+  const history::WriteId contents = scenario.array.read_block(tested_block).value();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, lost_contents), "lost_contents");
 }
 

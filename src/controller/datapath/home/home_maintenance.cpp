@@ -31,6 +31,14 @@ void HomeMaintenance::follow_format() {
     needs_rollback_pass_ = is_rolling_back;
     schedule_step();
   }
+  if (home_.get_format().may_retire_map && std::exchange(awaits_other_volumes_, false)) {
+    schedule_step();
+  }
+}
+
+bool HomeMaintenance::is_converted() const {
+  return is_rolling_back_ && !needs_rollback_pass_ && reclaimer_.is_idle() &&
+         suspect_groups_.empty() && home_.get_lost_pages().get_count() == 0;
 }
 
 void HomeMaintenance::reclaim_pages(PageRange pages) {
@@ -115,6 +123,9 @@ void HomeMaintenance::start_rollback_step() {
     timer_->start(maintenance_retry_delay);
   } else if (std::exchange(needs_rollback_pass_, false)) {
     reclaim_pages(home_.get_pages());
+  } else if (!home_.get_format().may_retire_map) {
+    awaits_other_volumes_ = true;
+    timer_->start(maintenance_retry_delay);
   } else {
     start_task(home_.run_locked(map_root.get_pages(), retire_map()));
   }
@@ -175,8 +186,7 @@ Task<DriveStatus> HomeMaintenance::update_suspect_group() {
 // A map that says `unverified` everywhere stays right under writes without metadata. So any owner
 // may use it again, until the recovery record disables it.
 Task<DriveStatus> HomeMaintenance::retire_map() {
-  if (!is_rolling_back_ || needs_rollback_pass_ || !reclaimer_.is_idle() ||
-      !suspect_groups_.empty() || home_.get_lost_pages().get_count() > 0) {
+  if (!is_converted()) {
     co_return DriveStatus::ok;
   }
   const std::array changes{StateRun{map_root.get_pages(), PageState::unverified}};

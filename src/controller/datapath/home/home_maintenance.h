@@ -14,6 +14,8 @@ class HomeMaintenance {
 
   // Starts or ends a rollback, as the store's format says.
   void follow_format();
+  // Returns whether a rollback's pass over the map has ended, and no page is lost or suspect.
+  bool is_converted() const;
   void reclaim_pages(PageRange pages);
   // Has a page that a read could not verify examined, and its loss recorded in the map. Returns
   // false while the read's error must wait for that, so that the next owner knows of the loss.
@@ -46,6 +48,7 @@ class HomeMaintenance {
   bool has_inherited_suspects_ = false;
   bool is_reclaimer_turn_ = false;
   bool is_rolling_back_ = false;
+  bool awaits_other_volumes_ = false;  // See HomeFormat::may_retire_map.
   // A rollback needs a pass over the whole map that finds no lost page.
   bool needs_rollback_pass_ = false;
   std::unique_ptr<Timer> timer_;

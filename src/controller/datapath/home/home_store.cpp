@@ -35,6 +35,10 @@ void HomeStore::update_format() {
   }
 }
 
+bool HomeStore::is_converted() const {
+  return has_metadata() ? maintenance_->is_converted() : !format_.should_have_map;
+}
+
 // Newly granted extents read as zeros, so `unverified` is also right for a new volume. It is the
 // safe choice once records have been destaged, which should have written the root.
 PageState HomeStore::get_initial_state() const {

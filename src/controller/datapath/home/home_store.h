@@ -31,6 +31,8 @@ class HomeStore final : private MetadataObserver {
   bool has_metadata() const { return format_.has_map && !is_map_retired_; }
   // Returns whether the recovery record should enable the metadata.
   bool needs_map() const { return format_.should_have_map || has_metadata(); }
+  // Returns whether a rollback has nothing left to do here but to retire the map.
+  bool is_converted() const;
   // Stops using the metadata, once the map says `unverified` for every page.
   void retire_map() { is_map_retired_ = !format_.should_have_map; }
 

@@ -298,6 +298,9 @@ VolumeProgress Volume::get_progress() const {
       .record_format_level =
           std::max({assignment_.policy.format_level, recovery_record_level,
                     has_patterns ? get_feature_level(Feature::pattern_records) : 0}),
+      .needs_home_conversion = owner_ != nullptr
+                                   ? !owner_->is_home_converted()
+                                   : record.has_home_map && assignment_.role != VolumeRole::partner,
       .requested_home_map =
           owner_ != nullptr ? std::optional(owner_->needs_home_map()) : std::nullopt};
   if (takeover_ != nullptr || owner_ != nullptr) {

@@ -62,6 +62,7 @@ class VolumeOwner {
 
   Milestone get_milestone() const;
   bool needs_home_map() const { return home_.needs_map(); }
+  bool is_home_converted() const { return home_.is_converted(); }
   CacheStatistics get_statistics() const;
 
   void check_invariants() const;
