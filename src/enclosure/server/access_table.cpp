@@ -1,6 +1,7 @@
 #include "enclosure/server/access_table.h"
 
 #include "common/base/check.h"
+#include "common/base/log.h"
 
 namespace dyad::enclosure {
 
@@ -35,14 +36,21 @@ AccessTable::Pin AccessTable::pin_volume(VolumeId volume_id) {
 }
 
 void AccessTable::unpin_volume(const Pin& pin) {
-  const auto entry = entries_.find(pin.volume_id);
-  if (entry != entries_.end() && entry->second.generation == pin.generation) {
-    --entry->second.pin_count;
-    return;
+  if (is_current(pin)) {
+    --entries_.at(pin.volume_id).pin_count;
+  } else if (!is_abandoned(pin) && --draining_pin_counts_.at(pin) == 0) {
+    draining_pin_counts_.erase(pin);
+    notify_if_drained();
   }
-  CHECK(draining_pin_count_ > 0);
-  --draining_pin_count_;
-  notify_if_drained();
+}
+
+bool AccessTable::is_current(const Pin& pin) const {
+  const auto entry = entries_.find(pin.volume_id);
+  return entry != entries_.end() && entry->second.generation == pin.generation;
+}
+
+bool AccessTable::is_abandoned(const Pin& pin) const {
+  return !is_current(pin) && !draining_pin_counts_.contains(pin);
 }
 
 void AccessTable::apply_update(const AccessUpdate& update, Callback<void()> on_drained) {
@@ -50,7 +58,9 @@ void AccessTable::apply_update(const AccessUpdate& update, Callback<void()> on_d
   for (const auto& [volume_id, access] : update.changes) {
     const auto [position, is_new] = entries_.try_emplace(volume_id);
     Entry& entry = position->second;
-    draining_pin_count_ += entry.pin_count;
+    if (entry.pin_count > 0) {
+      draining_pin_counts_[{volume_id, entry.generation}] = entry.pin_count;
+    }
     if (!access) {
       entries_.erase(position);
       continue;
@@ -64,15 +74,24 @@ void AccessTable::apply_update(const AccessUpdate& update, Callback<void()> on_d
   notify_if_drained();
 }
 
+void AccessTable::abandon_drain() {
+  if (on_drained_) {
+    log_warning("a transaction no longer waits for the unfinished drive writes of {} volume(s)",
+                draining_pin_counts_.size());
+    draining_pin_counts_.clear();
+    notify_if_drained();
+  }
+}
+
 void AccessTable::notify_if_drained() {
-  if (draining_pin_count_ == 0) {
+  if (draining_pin_counts_.empty()) {
     std::exchange(on_drained_, nullptr)();
   }
   DEBUG_ONLY(check_invariants());
 }
 
 void AccessTable::check_invariants() const {
-  DCHECK_EQ(draining_pin_count_ > 0, on_drained_ != nullptr);
+  DCHECK_EQ(draining_pin_counts_.empty(), on_drained_ == nullptr);
 }
 
 }  // namespace dyad::enclosure

@@ -55,6 +55,11 @@ void Connection::end_operation() {
   }
 }
 
+void Connection::release_replacement() {
+  delays_replacement_ = false;
+  set_.update_call_->schedule();
+}
+
 Status Connection::on_message(uint16_t type, Bytes body) {
   const Status status = is_ready_
                             ? handle_message(type, body)
@@ -127,7 +132,7 @@ void ConnectionSet::update_connections() {
   for (auto position = connections_.begin(); position != connections_.end(); ++position) {
     Connection& connection = **position;
     const auto is_replaced = [&](const auto& earlier) {
-      return is_replacement(earlier->client_, connection.client_);
+      return earlier->delays_replacement_ && is_replacement(earlier->client_, connection.client_);
     };
     if (!connection.is_ready_ && std::none_of(connections_.begin(), position, is_replaced)) {
       connection.is_ready_ = true;

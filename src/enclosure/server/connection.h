@@ -40,6 +40,8 @@ class Connection : private ChannelHandler {
   // These enclose asynchronous work that refers to this object or can still take effect.
   void begin_operation() { ++operation_count_; }
   void end_operation();
+  // Lets the replacement of this closed connection become ready although operations remain.
+  void release_replacement();
 
  private:
   friend class ConnectionSet;
@@ -60,11 +62,12 @@ class Connection : private ChannelHandler {
   std::unique_ptr<Timer> keep_alive_timer_;
   bool is_ready_ = false;
   bool is_input_paused_ = false;
+  bool delays_replacement_ = true;
   size_t operation_count_ = 0;
 };
 
 // The connections of one reactor. A new connection closes the one that it replaces, which is on
-// the same reactor, and becomes ready only when that one has no operation left.
+// the same reactor, and becomes ready only when that one has no operation left, or releases it.
 class ConnectionSet {
  public:
   // One more closes the oldest. Controller connections are bounded by replacement.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "common/base/log.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -24,7 +25,14 @@ DriveConnection::DriveConnection(DriveCore& core, AcceptedChannel channel)
           core.reactor, core.drives,
           [this](auto flush_ids, bool has_failed) { finish_sync_round(flush_ids, has_failed); }),
       throttle_(core.reactor, core.rate_limiter, get_connection_kind(get_client().channel_index),
-                [this](uint16_t command_id) { send_completion(command_id, DriveStatus::ok); }) {}
+                [this](uint16_t command_id) { send_completion(command_id, DriveStatus::ok); }),
+      journal_timer_(core.reactor.create_timer([this] { time_out_journal_writes(); })),
+      drain_timer_(core.reactor.create_timer([this] { release_replacement(); })) {}
+
+void DriveConnection::handle_close(bool /*is_closed_by_client*/) {
+  throttle_.discard_writes();
+  drain_timer_->start(core_.drain_timeout);
+}
 
 Status DriveConnection::handle_message(uint16_t type, Bytes body) {
   const auto header = take_struct<CommandHeader>(body);
@@ -45,6 +53,8 @@ Status DriveConnection::handle_message(uint16_t type, Bytes body) {
     const bool has_result = status == DriveStatus::ok && header->opcode == Opcode::find_data;
     send_completion(header->command_id, status,
                     has_result ? view_struct(header->length_bytes) : Bytes());
+  } else if (is_journal_write(*header) && hung_drives_.is_drive_hung(header->drive_index)) {
+    send_completion(header->command_id, DriveStatus::media_error);
   } else {
     execute_command(*header, body);
   }
@@ -108,8 +118,11 @@ void DriveConnection::schedule_command(const CommandHeader& header, Bytes data) 
   buffered_bytes_ += get_transfer_bytes(header);
   begin_operation();
 
-  // find_data is not ordered, because it would delay every write to its large range.
-  if (header.opcode == Opcode::find_data || core_.scheduler.add_operation(command)) {
+  if (header.opcode == Opcode::find_data) {
+    // It is not ordered, because it would delay every write to its large range.
+    command.max_zero_bytes = core_.scheduler.count_unchanging_bytes(command.range);
+    start_step(command);
+  } else if (core_.scheduler.add_operation(command)) {
     start_step(command);
   } else if (DriveOperation* earlier = core_.scheduler.try_merge(command, can_merge_writes)) {
     auto& earlier_command = static_cast<Command&>(*earlier);
@@ -119,6 +132,7 @@ void DriveConnection::schedule_command(const CommandHeader& header, Bytes data) 
   } else {
     command.is_queued = true;
     attach_buffer(command);
+    watch_journal_write(command);
   }
 }
 
@@ -132,7 +146,7 @@ bool DriveConnection::can_merge_writes(const DriveOperation& earlier, const Driv
   const auto& first = static_cast<const Command&>(earlier);
   const auto& second = static_cast<const Command&>(later);
   return first.connection == second.connection && first.is_queued && first.header.is_write() &&
-         get_key(first.header) == get_key(second.header);
+         !first.has_timed_out() && get_key(first.header) == get_key(second.header);
 }
 
 // Both the scheduler and the drives post a command.
@@ -141,14 +155,18 @@ void DriveConnection::resume_command(Job& job) {
   DriveConnection& connection = *command.connection;
   if (command.is_queued) {
     command.is_queued = false;
-    command.status = connection.check_access(command.header);
+    command.status = command.has_timed_out() ? DriveStatus::media_error
+                                             : connection.check_access(command.header);
     if (command.status == DriveStatus::ok) {
       connection.start_step(command);
     } else {
       connection.finish_command(command);
     }
   } else if (command.changes_drive()) {
-    connection.audit_write(command.header);
+    // An abandoned change precedes the later epochs: the scheduler hides its range from them.
+    if (!connection.core_.access_table.is_abandoned(*command.pin)) {
+      connection.audit_write(command.header);
+    }
     connection.finish_step(command);
   } else {
     // A fence does not wait for a read, so a later holder may have served newer data meanwhile.
@@ -190,6 +208,7 @@ void DriveConnection::start_step(Command& command) {
   if (command.changes_drive()) {
     attach_buffer(command);
     command.pin = core_.access_table.pin_volume(command.header.volume_id);
+    watch_journal_write(command);
   }
   core_.drives.submit(command);
 }
@@ -233,21 +252,31 @@ void DriveConnection::finish_command(Command& command) {
   if (command.opcode != Opcode::find_data) {
     core_.scheduler.remove_operation(command);
   }
-  send_result(command, command.header.command_id);
-  for (const uint16_t command_id : command.merged_command_ids) {
-    send_result(command, command_id);
+  if (!command.has_timed_out()) {
+    send_results(command, command.status);
+  }
+  if (const auto write = std::exchange(command.journal_write, std::nullopt)) {
+    hung_drives_.record_end(*write, core_.reactor.get_time());
   }
   unpin_volume(command);
   release_command(command);
 }
 
-void DriveConnection::send_result(const Command& command, uint16_t command_id) {
-  if (command.status != DriveStatus::ok || !is_open()) {
-    send_completion(command_id, command.status);
+void DriveConnection::send_results(const Command& command, DriveStatus status) {
+  send_result(command, command.header.command_id, status);
+  for (const uint16_t command_id : command.merged_command_ids) {
+    send_result(command, command_id, status);
+  }
+}
+
+void DriveConnection::send_result(const Command& command, uint16_t command_id, DriveStatus status) {
+  if (status != DriveStatus::ok || !is_open()) {
+    send_completion(command_id, status);
   } else if (command.header.is_write()) {
     throttle_.add_write(command_id, command.header.length_bytes);
   } else if (command.opcode == Opcode::find_data) {
-    send_completion(command_id, DriveStatus::ok, view_struct(command.zero_bytes));
+    const uint64_t zero_bytes = std::min(command.zero_bytes, command.max_zero_bytes);
+    send_completion(command_id, DriveStatus::ok, view_struct(zero_bytes));
   } else {
     send_completion(command_id, DriveStatus::ok, command.output);
   }
@@ -269,6 +298,37 @@ void DriveConnection::audit_write(const CommandHeader& header) {
                                      .epoch = header.epoch,
                                      .slot = get_client().slot,
                                      .boot_id = get_client().boot_id});
+  }
+}
+
+// After an error, only the journal pool can write its data to another drive.
+bool DriveConnection::is_journal_write(const CommandHeader& header) const {
+  return header.is_write() && header.volume_id >= first_shared_read_id && !is_background_;
+}
+
+void DriveConnection::watch_journal_write(Command& command) {
+  if (is_journal_write(command.header) && !command.journal_write) {
+    command.journal_write = HungDriveDetector::Write{.drive_index = command.range.drive_index};
+    if (!journal_timer_->is_pending()) {
+      journal_timer_->start(HungDriveDetector::tick_interval);
+    }
+  }
+}
+
+void DriveConnection::time_out_journal_writes() {
+  for (uint32_t index = 0; index < commands_.size() && is_open(); ++index) {
+    Command& command = commands_[index];
+    if (!command.journal_write) {
+      continue;
+    }
+    if (hung_drives_.record_tick(*command.journal_write, core_.reactor.get_time())) {
+      log_warning("a journal write has timed out on {}",
+                  core_.drives.get_name(command.range.drive_index));
+      send_results(command, DriveStatus::media_error);
+    }
+    if (!journal_timer_->is_pending()) {
+      journal_timer_->start(HungDriveDetector::tick_interval);
+    }
   }
 }
 
@@ -299,7 +359,8 @@ void DriveConnection::complete_markers(const MarkerBatch& batch) {
 }
 
 void DriveConnection::check_invariants() const {
-  DCHECK_LE(commands_.get_used_count() + marker_batch_.size(), pending_command_count_);
+  DCHECK_LE(commands_.get_used_count() + marker_batch_.size(),
+            pending_command_count_ + hung_drives_.count_timed_out_writes());
   DCHECK_LE(buffered_bytes_, commands_.get_used_count() * stripe_unit_bytes);
 }
 

@@ -3,6 +3,7 @@
 #include "common/base/index_table.h"
 #include "enclosure/server/completion_throttle.h"
 #include "enclosure/server/drive_core.h"
+#include "enclosure/server/hung_drive_detector.h"
 #include "enclosure/server/sync_tracker.h"
 
 namespace dyad::enclosure {
@@ -11,6 +12,9 @@ namespace dyad::enclosure {
 //
 // A drive is changed only in the reactor callback in which the command passed the access check, or
 // under a pin that a fence waits for. So a queued command is checked again before each step.
+//
+// A change can outlast a fence, its connection or its reply if its drive hangs. It stays in the
+// scheduler until it ends, so no later command reads or overwrites its range before that.
 class DriveConnection final : public Connection {
  public:
   DriveConnection(DriveCore& core, AcceptedChannel channel);
@@ -27,12 +31,16 @@ class DriveConnection final : public Connection {
     AlignedBuffer buffer;    // Empty while the command has not outlived its message.
     std::optional<AccessTable::Pin> pin;
     uint64_t sync_failure_count = 0;  // Of its drive, before the change began.
+    uint64_t max_zero_bytes = 0;      // For find_data: where a change was in flight at its start.
     // Later writes of the same range, the last of which has replaced this one's data.
     std::vector<uint16_t> merged_command_ids;
+    std::optional<HungDriveDetector::Write> journal_write;  // Set while such a write waits.
+
+    bool has_timed_out() const { return journal_write && journal_write->has_timed_out; }
   };
 
   Status handle_message(uint16_t type, Bytes body) override;
-  void handle_close(bool /*is_closed_by_client*/) override { throttle_.discard_writes(); }
+  void handle_close(bool is_closed_by_client) override;
   bool has_pending_replies() const override { return pending_command_count_ > 0; }
   bool is_saturated() const override;
 
@@ -48,9 +56,14 @@ class DriveConnection final : public Connection {
   void finish_step(Command& command);
   void unpin_volume(Command& command);
   void finish_command(Command& command);
-  void send_result(const Command& command, uint16_t command_id);
+  void send_results(const Command& command, DriveStatus status);
+  void send_result(const Command& command, uint16_t command_id, DriveStatus status);
   void release_command(Command& command);
   void audit_write(const CommandHeader& header);
+
+  bool is_journal_write(const CommandHeader& header) const;
+  void watch_journal_write(Command& command);
+  void time_out_journal_writes();
 
   void finish_sync_round(std::span<const uint16_t> flush_ids, bool has_failed);
   void submit_markers();
@@ -66,6 +79,9 @@ class DriveConnection final : public Connection {
   std::unique_ptr<DeferredCall> marker_call_;
   SyncTracker sync_tracker_;
   CompletionThrottle throttle_;
+  HungDriveDetector hung_drives_;
+  std::unique_ptr<Timer> journal_timer_;
+  std::unique_ptr<Timer> drain_timer_;
 };
 
 }  // namespace dyad::enclosure

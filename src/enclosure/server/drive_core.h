@@ -21,6 +21,7 @@ struct DriveCore {
   DriveScheduler& scheduler;
   WriteRateLimiter& rate_limiter;
   WriteAudit* write_audit;
+  Duration drain_timeout;
 
   // `committer` is used only through work posted to `control_reactor`.
   Reactor& control_reactor;

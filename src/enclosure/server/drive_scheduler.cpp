@@ -68,6 +68,18 @@ DriveOperation* DriveScheduler::try_merge(DriveOperation& operation, MergePredic
   return merged_operation;
 }
 
+uint64_t DriveScheduler::count_unchanging_bytes(const DriveRange& range) {
+  Queue& queue = queues_[range.drive_index];
+  const std::lock_guard lock(queue.mutex);
+  uint64_t end_offset = range.offset_bytes + range.length_bytes;
+  for (const Entry& entry : queue.entries) {
+    if (entry.is_started && entry.changes_drive && entry.end_offset > range.offset_bytes) {
+      end_offset = std::clamp(entry.start_offset, range.offset_bytes, end_offset);
+    }
+  }
+  return end_offset - range.offset_bytes;
+}
+
 bool DriveScheduler::take_changed_flag(uint32_t drive_index) {
   Queue& queue = queues_[drive_index];
   const std::lock_guard lock(queue.mutex);

@@ -32,6 +32,10 @@ class DriveScheduler {
   using MergePredicate = bool (*)(const DriveOperation& earlier, const DriveOperation& later);
   DriveOperation* try_merge(DriveOperation& operation, MergePredicate can_merge);
 
+  // Returns the length of the prefix of `range` that no started change overlaps. An access that is
+  // not ordered here must not go beyond it, because such a change can outlast its epoch.
+  uint64_t count_unchanging_bytes(const DriveRange& range);
+
   // Returns whether a change of the drive has succeeded since the last call. The first call returns
   // true.
   bool take_changed_flag(uint32_t drive_index);

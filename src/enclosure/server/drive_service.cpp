@@ -36,6 +36,8 @@ size_t select_core(Slot slot, uint32_t channel_index, size_t core_count) {
 DriveService::DriveService(const ServerOptions& options, DriveScheduler& scheduler,
                            StateCommitter& committer)
     : control_reactor_(*options.control_reactor),
+      drain_timeout_(options.drain_timeout),
+      drain_timer_(control_reactor_.create_timer([this] { abandon_drain(); })),
       table_(committer.get_durable_state().table),
       published_generation_(table_.generation) {
   CHECK(!options.drive_reactors.empty());
@@ -52,6 +54,7 @@ DriveService::DriveService(const ServerOptions& options, DriveScheduler& schedul
         .scheduler = scheduler,
         .rate_limiter = rate_limiter_,
         .write_audit = options.write_audit,
+        .drain_timeout = drain_timeout_,
         .control_reactor = control_reactor_,
         .committer = committer,
     }));
@@ -92,6 +95,7 @@ void DriveService::add_connection(AcceptedChannel accepted) {
 void DriveService::publish_table(const std::vector<VolumeId>& changed_volumes,
                                  Callback<void()> on_published) {
   auto publish = [this, on_published = std::move(on_published)]() mutable {
+    drain_timer_->cancel();
     published_generation_ = table_.generation;
     on_published();
   };
@@ -107,7 +111,15 @@ void DriveService::publish_table(const std::vector<VolumeId>& changed_volumes,
   const auto revoke_and_drain = [update](DriveCore& core, Callback<void()> on_drained) {
     core.access_table.apply_update(*update, std::move(on_drained));
   };
+  drain_timer_->start(drain_timeout_);
   run_on_all_cores(revoke_and_drain, std::move(publish));
+}
+
+// Each reactor runs posted work in order, so this cannot reach a later update.
+void DriveService::abandon_drain() {
+  for (const auto& core : cores_) {
+    core->reactor.post([&core = *core] { core.access_table.abandon_drain(); });
+  }
 }
 
 void DriveService::set_write_rate(uint64_t bytes_per_second, Callback<void()> on_applied) {

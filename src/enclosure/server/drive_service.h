@@ -13,7 +13,8 @@ class DriveService {
   void add_connection(AcceptedChannel accepted);
 
   // Applies the durable table to drive commands. `on_published` runs, possibly inside this call,
-  // when no earlier command of `changed_volumes` can take effect and their new epochs are usable.
+  // when the new epochs of `changed_volumes` are usable. Their earlier commands have then ended, or
+  // have outlasted drain_timeout and precede every later access to their ranges.
   void publish_table(const std::vector<VolumeId>& changed_volumes, Callback<void()> on_published);
   uint64_t get_published_generation() const { return published_generation_; }
 
@@ -23,7 +24,11 @@ class DriveService {
   template <typename Work>
   void run_on_all_cores(const Work& work, Callback<void()> on_done);
 
+  void abandon_drain();
+
   Reactor& control_reactor_;
+  const Duration drain_timeout_;
+  std::unique_ptr<Timer> drain_timer_;
   const ReservationTable& table_;
   std::atomic<uint64_t> published_generation_;
   WriteRateLimiter rate_limiter_;

@@ -10,9 +10,11 @@ constexpr Duration retry_delay = 200ms;
 
 }  // namespace
 
-Reclaimer::Reclaimer(Reactor& reactor, Drives& drives, Callback<void()> on_progress)
+Reclaimer::Reclaimer(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
+                     Callback<void()> on_progress)
     : reactor_(reactor),
       drives_(drives),
+      scheduler_(scheduler),
       on_progress_(std::move(on_progress)),
       start_timer_(reactor.create_timer([this] { start_pass(); })) {
   deallocation_.run = [](Job& job) {
@@ -70,21 +72,18 @@ void Reclaimer::continue_pass() {
     // Little work is lost: a later pass skips the holes that this one made.
     pass_.reset();
     start_pass();
+  } else if (const DriveRange range = pass_->remaining_ranges.back();
+             scheduler_.count_unchanging_bytes(range) < range.length_bytes) {
+    skip_drive(range.drive_index, "has not finished a write of their former holder");
   } else {
-    deallocation_.range = pass_->remaining_ranges.back();
+    deallocation_.range = range;
     drives_.submit(deallocation_);
   }
 }
 
 void Reclaimer::finish_deallocation() {
   if (deallocation_.status != DriveStatus::ok) {
-    const uint32_t drive_index = deallocation_.range.drive_index;
-    pass_->error = make_error(StatusCode::kDataLoss, "{} failed a deallocation",
-                              drives_.get_name(drive_index));
-    pass_->failure_counts.erase(drive_index);
-    std::erase_if(pass_->remaining_ranges,
-                  [&](const DriveRange& range) { return range.drive_index == drive_index; });
-    continue_pass();
+    skip_drive(deallocation_.range.drive_index, "failed a deallocation");
     return;
   }
   DriveRange& range = pass_->remaining_ranges.back();
@@ -93,6 +92,14 @@ void Reclaimer::finish_deallocation() {
   if (range.length_bytes == 0) {
     pass_->remaining_ranges.pop_back();
   }
+  continue_pass();
+}
+
+void Reclaimer::skip_drive(uint32_t drive_index, std::string_view cause) {
+  pass_->error = make_error(StatusCode::kDataLoss, "{} {}", drives_.get_name(drive_index), cause);
+  pass_->failure_counts.erase(drive_index);
+  std::erase_if(pass_->remaining_ranges,
+                [&](const DriveRange& range) { return range.drive_index == drive_index; });
   continue_pass();
 }
 

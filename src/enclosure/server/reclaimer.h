@@ -1,7 +1,7 @@
 #pragma once
 
+#include "enclosure/server/drive_scheduler.h"
 #include "enclosure/server/extent_set.h"
-#include "enclosure/server/storage.h"
 
 namespace dyad::enclosure {
 
@@ -12,9 +12,10 @@ namespace dyad::enclosure {
 class Reclaimer {
  public:
   // `on_progress` runs when some extents have ceased to be dirty.
-  Reclaimer(Reactor& reactor, Drives& drives, Callback<void()> on_progress);
+  Reclaimer(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
+            Callback<void()> on_progress);
 
-  // `extents` are unreserved, and no command can write them any more.
+  // `extents` are unreserved, and no further command can start to write them.
   void add_dirty_extents(const ExtentSet& extents);
   // The same for extents that only an unverified table shows as unreserved. If that table is an old
   // copy they hold live data, so they are zeroed only when a transaction asks for them.
@@ -30,6 +31,7 @@ class Reclaimer {
   void start_pass();
   void continue_pass();
   void finish_deallocation();
+  void skip_drive(uint32_t drive_index, std::string_view cause);
   void finish_sync();
   void finish_pass();
 
@@ -53,6 +55,7 @@ class Reclaimer {
 
   Reactor& reactor_;
   Drives& drives_;
+  DriveScheduler& scheduler_;
   Callback<void()> on_progress_;
   ExtentSet unverified_extents_;
   ExtentSet dirty_extents_;

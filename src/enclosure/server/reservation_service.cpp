@@ -5,15 +5,15 @@
 
 namespace dyad::enclosure {
 
-ReservationService::ReservationService(Reactor& reactor, Drives& drives, StateCommitter& committer,
-                                       DriveService& drive_service)
+ReservationService::ReservationService(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
+                                       StateCommitter& committer, DriveService& drive_service)
     : reactor_(reactor),
       drives_(drives),
       committer_(committer),
       drive_service_(drive_service),
       run_call_(reactor.create_deferred_call([this] { run_requests(); })),
       deadline_timer_(reactor.create_timer([this] { run_call_->schedule(); })),
-      reclaimer_(reactor, drives, [this] { run_call_->schedule(); }),
+      reclaimer_(reactor, drives, scheduler, [this] { run_call_->schedule(); }),
       deletion_recorder_(reactor, drives, [this] { run_call_->schedule(); }) {
   const StoredState& state = committer.get_durable_state();
   drives_.set_reserve_bytes(find_reserve_bytes(state.table.reservations).value_or(0));

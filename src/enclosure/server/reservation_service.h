@@ -19,14 +19,14 @@ namespace dyad::enclosure {
 //   4. Publish the generation, which makes the new epochs usable, and reply.
 //
 // From step 2 to step 4 no other request is answered, so no client learns of a new epoch while a
-// command with the old one can take effect.
+// command with the old one can still start.
 class ReservationService {
  public:
   // A controller sends one transaction at a time, so a longer wait could delay its takeover.
   static constexpr Duration zeroing_timeout = 500ms;
 
-  ReservationService(Reactor& reactor, Drives& drives, StateCommitter& committer,
-                     DriveService& drive_service);
+  ReservationService(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
+                     StateCommitter& committer, DriveService& drive_service);
 
   // Without a transaction, it is a read. If `on_done` gets OK, the durable table is the reply.
   void submit_request(const Connection& connection,

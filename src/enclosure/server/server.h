@@ -28,6 +28,9 @@ struct ServerOptions {
   WriteAudit* write_audit = nullptr;  // Optional.
 
   VersionRange protocol_versions = enclosure_protocol_versions;
+  // How long a fence or a replacement connection waits for earlier drive commands. After that, only
+  // the commands that overlap them wait.
+  Duration drain_timeout = 500ms;
 };
 
 // One run of the enclosure. Destroy it only after all its reactors have stopped.

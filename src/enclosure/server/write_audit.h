@@ -24,7 +24,8 @@ class WriteAudit {
  public:
   virtual ~WriteAudit() = default;
   // Every drive reactor calls it, concurrently: before each change of a drive, and also after an
-  // asynchronous one. `writer` comes from the command and its connection, not from the table.
+  // asynchronous one that no fence has abandoned. `writer` comes from the command and its
+  // connection, not from the table.
   virtual void record_write(const VolumeWriter& writer) = 0;
 };
 

@@ -154,31 +154,115 @@ TEST(KnownIssue, VolumeThatStallsInThePoolsReserveStopsTheOthers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
 }
 
-TEST(KnownIssue, HungWriteOfOneVolumeBlocksTheTakeoverOfAnother) {
+TEST(HungDrive, WriteOfOneVolumeDoesNotBlockTheTakeoverOfAnother) {
   HomeScenario scenario;
   SimulatedArray& array = scenario.array;
   ASSERT_EQ(array.get_owner(3), Slot::a);
   ASSERT_OK(hang_destage_write(scenario));
   ASSERT_OK(array.read_block(other_volume_block));
 
+  const Duration start_time = array.get_simulation().get_time();
   scenario.a.kill();
-  const Status status = array.read_block(other_volume_block).status();
-  ASSERT_OK(array.get_simulation().get_verdict());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
+  ASSERT_OK(array.read_block(other_volume_block));
+  ASSERT_OK(array.write_block(other_volume_block));
+  EXPECT_LT(array.get_simulation().get_time() - start_time, 2s);
 }
 
-TEST(KnownIssue, HungDriveOfTheJournalPoolStopsAllWrites) {
+TEST(HungDrive, WriteOfAnEarlierBootDoesNotBlockTheNextBoot) {
+  HomeScenario scenario;
+  scenario.b.kill();
+  ASSERT_OK(scenario.array.wait_for_message("evicted="));
+  ASSERT_OK(hang_destage_write(scenario));
+  scenario.a.kill();
+  scenario.a.start();
+  ASSERT_OK(scenario.array.write_block(other_volume_block));
+}
+
+// The old owner's write takes effect up to 4 s after the takeover.
+TEST(HungDrive, LateWritesOverwriteNoNewerData) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    ArrayOptions options{.seed = seed,
+                         .initial_version = seed % 3 == 0 ? factory_version : level_3_version};
+    for (ControllerNodeOptions& controller : options.controllers) {
+      controller.battery_backed = seed % 3 != 1;
+    }
+    Scenario scenario(options);
+    SimulatedArray& array = scenario.array;
+    StorageFaults& faults = array.get_enclosure().get_storage_faults();
+    scenario.b.kill();
+    ASSERT_OK(array.run_for(300ms));
+    faults.extra_write_delay = 1s + seed * 250ms;
+    ASSERT_OK(array.run_for(seed * 1ms));
+    faults.extra_write_delay = 1us;  // The pause limits stay suspended.
+    scenario.a.kill();
+    (seed % 2 == 0 ? scenario.a : scenario.b).start();
+    ASSERT_OK(array.run_for(1500ms + seed * 250ms));
+    array.heal();
+    ASSERT_OK(scenario.verify_and_heal());
+  }
+}
+
+// Returns the longest wait of `write_count` writes to one block.
+StatusOr<Duration> measure_longest_write(SimulatedArray& array, int write_count) {
+  Duration longest_wait{};
+  for (int count = 0; count < write_count; ++count) {
+    const Duration start_time = array.get_simulation().get_time();
+    const auto is_complete = std::make_shared<bool>(false);
+    array.get_hosts().front().submit_io(
+        {OperationType::write, other_volume_block.volume_id,
+         other_volume_block.block_index * page_bytes},
+        [is_complete](history::WriteId /*contents*/) { *is_complete = true; });
+    RETURN_IF_ERROR(array.wait_until([&] { return *is_complete; }, 10s));
+    longest_wait = std::max(longest_wait, array.get_simulation().get_time() - start_time);
+  }
+  return longest_wait;
+}
+
+// Returns the longest wait. The drive has segments of the survivor, and metadata that destage
+// needs.
+StatusOr<Duration> write_beside_hung_drive(int write_count) {
+  constexpr uint32_t drive_index = 1;
   HomeScenario scenario(make_blocked_volume_options());
   SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.wait_until_destaged());
+  RETURN_IF_ERROR(scenario.wait_until_destaged());
   scenario.a.kill();
+  RETURN_IF_ERROR(array.write_block(other_volume_block).status());
+  EXPECT_NE(scenario.faults.locate_page(other_volume_block).drive_index, drive_index);
+  array.get_enclosure().get_storage_faults().hung_drive_index = drive_index;
+  return measure_longest_write(array, write_count);
+}
+
+TEST(HungDrive, JournalPoolUsesTheOtherDrives) {
+  ASSERT_OK_AND_ASSIGN(const Duration longest_wait, write_beside_hung_drive(350));
+  EXPECT_GT(longest_wait, 500ms);  // The pool has reached that drive.
+  EXPECT_LT(longest_wait, 2s);
+}
+
+TEST(KnownIssue, HungDriveOfAVolumesMetadataStopsItsWrites) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(write_beside_hung_drive(3000)), "DEADLINE_EXCEEDED");
+}
+
+TEST(HungDrive, JournalPoolWaitsIfEveryDriveIsSlow) {
+  ArrayOptions options = make_blocked_volume_options();
+  options.hosts.front().io_timeout = 30s;
+  HomeScenario scenario(options);
+  scenario.array.get_enclosure().get_storage_faults().extra_sync_delay = 1100ms;
+  ASSERT_OK(measure_longest_write(scenario.array, 1));  // It may time out once.
+  // A commit needs the write of its group, and then that of its index.
+  ASSERT_OK_AND_ASSIGN(const Duration longest_wait, measure_longest_write(scenario.array, 5));
+  EXPECT_LT(longest_wait, 3 * 1100ms);
+}
+
+TEST(KnownIssue, HungDriveBlocksTheReplayOfRecordsOnOtherDrives) {
+  HomeScenario scenario(make_blocked_volume_options());
+  SimulatedArray& array = scenario.array;
+  scenario.b.kill();
   ASSERT_OK(array.write_block(other_volume_block));
-  ASSERT_NE(scenario.faults.locate_page(other_volume_block).drive_index, 1);
-  array.get_enclosure().get_storage_faults().hung_drive_index = 1;
-  Status status;
-  for (int count = 0; count < 3000 && status.ok(); ++count) {
-    status = array.write_block(other_volume_block).status();
-  }
+  scenario.a.kill();
+  array.get_enclosure().get_storage_faults().hung_drive_index = 1;  // In the half of b.
+  scenario.b.start();
+  const Status status = array.read_block(other_volume_block).status();
   ASSERT_OK(array.get_simulation().get_verdict());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
 }

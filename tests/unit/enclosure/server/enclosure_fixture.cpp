@@ -147,7 +147,8 @@ Status EnclosureTest::try_start_enclosure() {
                               .drive_reactors = {reactors[1], reactors[2]},
                               .drives = &drives_,
                               .store = &store_,
-                              .write_audit = write_audit_.get()};
+                              .write_audit = write_audit_.get(),
+                              .drain_timeout = drain_timeout_};
   ASSIGN_OR_RETURN(server_, start_server(options));
   endpoint_ = server_->get_endpoint();
   server_loops_->start();

@@ -112,6 +112,7 @@ class EnclosureTest : public ::testing::Test {
   TemporaryDirectory directory_;
   MediaSpec media_spec_{directory_.get_path(), test_drive_bytes};
   Endpoint endpoint_{"127.0.0.1", 0};
+  Duration drain_timeout_ = 1h;  // So that no result depends on the speed of the machine.
   FaultyDrives drives_;
   FaultyStore store_;
   std::unique_ptr<EventLoop> loop_;

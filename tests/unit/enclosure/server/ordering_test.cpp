@@ -122,5 +122,60 @@ TEST_F(Ordering, FindsTheDataOfCompletedWrites) {
   EXPECT_EQ(client.count_hole_bytes(1, extent), 4 * mib);
 }
 
+// A write of slot a to volume 1 hangs until the test opens the gate.
+class HungWrite : public EnclosureTest {
+ protected:
+  HungWrite() { drain_timeout_ = 1ms; }
+
+  void hang_write(const DriveRange& range) {
+    auto client = connect_drives(Slot::a, 1);
+    drives_.write_gate.close();
+    client.submit_write(1, range, 'a');
+    wait_for_operation(drives_.write_gate);
+  }
+};
+
+TEST_F(HungWrite, DelaysOnlyTheOverlappingCommandsOfTheNextEpoch) {
+  hang_write(get_page_range(1, 2));
+  ASSERT_OK(wait_for_reply(start_takeover()));
+  auto client = connect_drives(Slot::b, 2);
+  EXPECT_EQ(client.count_hole_bytes(1, {0, extent_bytes, extent_bytes}), 2 * page_bytes);
+  const size_t read = client.submit_read(1, get_page_range(1, 2));
+  const size_t write = client.submit_write(1, get_page_range(1, 2), 'b');
+  EXPECT_EQ(client.wait_for_status(
+                client.submit_write(1, get_page_range(1), 'b', Durability::force_unit_access)),
+            DriveStatus::ok);
+  EXPECT_FALSE(client.is_complete(read));
+  EXPECT_EQ(drives_.write_gate.take_operation_count(), 1);
+
+  drives_.write_gate.open();
+  EXPECT_EQ(client.wait_for_status(write), DriveStatus::ok);
+  EXPECT_EQ(client.read_data(1, get_page_range(1, 2)), make_page('b'));
+}
+
+TEST_F(HungWrite, DelaysOnlyTheOverlappingCommandsOfTheNextConnection) {
+  hang_write(get_page_range(1));
+  auto client = connect_drives(Slot::a, 1);
+  const size_t write = client.submit_write(1, get_page_range(1), 'b');
+  EXPECT_EQ(client.read_data(1, get_page_range(1, 1)), make_page(0));
+  EXPECT_EQ(drives_.write_gate.take_operation_count(), 1);
+
+  drives_.write_gate.open();
+  EXPECT_EQ(client.wait_for_status(write), DriveStatus::ok);
+  EXPECT_EQ(client.read_data(1, get_page_range(1)), make_page('b'));
+}
+
+TEST_F(HungWrite, PrecedesTheZeroingOfItsReleasedExtent) {
+  hang_write(get_page_range(1));
+  ASSERT_OK(commit_transaction({}, {1}));
+  const ReservationTransaction grant{2, {{3, make_reservation(1, 1, Slot::b)}}};
+  EXPECT_EQ(wait_for_reply(start_transaction(*tool_, grant)).status().code(),
+            StatusCode::kUnavailable);
+
+  drives_.write_gate.open();
+  ASSERT_OK(commit_transaction(grant.updates));
+  EXPECT_EQ(connect_drives(Slot::b, 1).read_data(3, get_page_range(1)), make_page(0));
+}
+
 }  // namespace
 }  // namespace dyad::enclosure
