@@ -4,6 +4,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <cerrno>
+
 #include "common/base/checksum.h"
 #include "common/base/log.h"
 
@@ -28,13 +30,25 @@ off_t get_write_count_offset(const DriveFile& drive) {
 }  // namespace
 
 WriteCountFile::WriteCountFile(const FileDescriptor& directory)
-    : file_(::openat(directory.get(), file_name, O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
+    : file_(::openat(directory.get(), file_name, O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
+  // ENOSPC and EDQUOT mean that the file is absent, and a full file system must not stop reads.
+  if (!file_.is_open() && errno != ENOSPC && errno != EDQUOT) {
+    open_status_ = make_errno_error(std::string("cannot open ") + file_name);
+  }
+}
 
 Status WriteCountFile::verify_drive(const DriveFile& drive) {
+  if (!file_.is_open()) {
+    return open_status_;
+  }
   StoredWriteCount stored;
+  const ssize_t read_bytes =
+      ::pread(file_.get(), &stored, sizeof(stored), get_write_count_offset(drive));
+  if (read_bytes < 0) {
+    return make_errno_error(std::string("cannot read ") + file_name);
+  }
   const WriteCount present = drive.get_initial_write_count();
-  if (::pread(file_.get(), &stored, sizeof(stored), get_write_count_offset(drive)) !=
-          sizeof(stored) ||
+  if (read_bytes != sizeof(stored) ||
       stored.checksum != seal_write_count(drive, stored.count).checksum ||
       present >= stored.count) {
     return {};

@@ -15,7 +15,8 @@ class WriteCountFile {
   explicit WriteCountFile(const FileDescriptor& directory);
 
   // Fails with kFailedPrecondition if `drive`, which has just been opened, is an old copy. If its
-  // counts cannot show that, it lowers the record to them.
+  // counts cannot show that, it lowers the record to them. It also fails if this file is
+  // unreadable.
   Status verify_drive(const DriveFile& drive);
   // Durably stores a `count` that `drive` durably has. After a failure, which it logs, only the
   // store can show the drive to be old.
@@ -23,6 +24,7 @@ class WriteCountFile {
 
  private:
   FileDescriptor file_;
+  Status open_status_;
   std::atomic<bool> has_failed_ = false;
 };
 
