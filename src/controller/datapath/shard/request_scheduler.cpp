@@ -155,6 +155,9 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRe
   }
   RequestQueue& queue = volume.get_queue();
   const IoRequest& request = *queue.get_requests(admission.request_class).front();
+  if (!queue.try_claim_frames(request, round_.time)) {
+    return make_class_mask(RequestClass::large_write);
+  }
   if (const RequestClassMask classes = shard_.seniority.claim_turn(request, round_.time)) {
     return classes;
   }
@@ -198,6 +201,9 @@ void RequestScheduler::record_delay(Volume& volume, RequestClass request_class,
       std::min(outcome.retry_delay.value_or(Duration::max()), decision.retry_delay);
   if (decision.cause == DelayCause::cache_full) {
     outcome.needs_cache_space = true;
+    if (request_class == RequestClass::large_write) {
+      volume.get_queue().reserve_frames(round_.time);
+    }
     shard_.conditions.report_condition(ConditionLog::cache_full, volume.get_log().get_volume_id(),
                                        round_.time);
   }

@@ -8,6 +8,9 @@ namespace {
 // A flood's queue empties now and then, without the flood having ended.
 constexpr Duration flood_retention = 10ms;
 
+// It covers a shard's tick and the round trip of a retry.
+constexpr Duration frame_reservation_duration = 25ms;
+
 constexpr RequestClassMask small_write_classes =
     make_class_mask(RequestClass::small_write, RequestClass::flood_write);
 
@@ -120,6 +123,24 @@ IoRequest& RequestQueue::remove_request(IoRequest& request) {
     get_host(request).small_write_bytes -= get_cost_bytes(request);
   }
   return request;
+}
+
+void RequestQueue::reserve_frames(TimePoint now) {
+  const IoRequest& request = *get_requests(RequestClass::large_write).front();
+  if (!is_behind_reservation(request, now)) {
+    frame_reservation_ = {request.progress.first_arrival_time, now + frame_reservation_duration};
+  }
+}
+
+bool RequestQueue::try_claim_frames(const IoRequest& request, TimePoint now) {
+  if (get_class(request) != RequestClass::large_write || has_started_slices(request)) {
+    return true;
+  }
+  if (is_behind_reservation(request, now)) {
+    return false;
+  }
+  frame_reservation_ = {};
+  return true;
 }
 
 void RequestQueue::expire_requests(TimePoint now) {

@@ -49,6 +49,12 @@ class RequestQueue {
   void mark_throttled(RequestClass request_class, TimePoint now) {
     lanes_[static_cast<size_t>(request_class)].throttle_end_time = now + max_hold_duration;
   }
+  // Notes that the first large write waits for frames. If it expires, the later ones wait briefly
+  // for its retry. Otherwise they would take the frames that have become free for it.
+  void reserve_frames(TimePoint now);
+  // Returns false if `request` must wait for such a retry. If it is that retry, the others need
+  // not.
+  bool try_claim_frames(const IoRequest& request, TimePoint now);
   // Returns the requests that have waited for max_hold_duration to their hosts for a retry. A
   // throttled request stays if its host allows that.
   void expire_requests(TimePoint now);
@@ -69,12 +75,20 @@ class RequestQueue {
     TimePoint throttle_end_time = TimePoint::min();
     TimePoint service_time = TimePoint::min();
   };
+  struct FrameReservation {
+    TimePoint first_arrival_time;
+    TimePoint expiry_time = TimePoint::min();
+  };
   // Hosts whose IDs are congruent share an entry.
   struct HostState {
     uint64_t small_write_bytes = 0;  // Of its waiting requests.
     TimePoint flood_end_time = TimePoint::min();
   };
 
+  bool is_behind_reservation(const IoRequest& request, TimePoint now) const {
+    return now < frame_reservation_.expiry_time &&
+           request.progress.first_arrival_time > frame_reservation_.first_arrival_time;
+  }
   Lane& get_lane(const IoRequest& request) { return lanes_[request.progress.class_index]; }
   HostState& get_host(const IoRequest& request) { return hosts_[request.host_id % hosts_.size()]; }
   RequestClass classify_request(const IoRequest& request);
@@ -87,6 +101,7 @@ class RequestQueue {
   RequestClassMask waiting_classes_ = 0;
   bool has_removed_abandoned_request_ = false;  // Its retry may be queued already.
   TimePoint next_expiry_scan_time_ = TimePoint::min();
+  FrameReservation frame_reservation_;
   std::array<Lane, request_class_count> lanes_;
   std::array<HostState, 64> hosts_;
 };
