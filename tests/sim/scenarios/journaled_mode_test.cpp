@@ -1,7 +1,8 @@
 // Format level 3: the mode `journaled`, and the journal pool.
 #include "common/format/journal_pool_layout.h"
+#include "sim/array/home_faults.h"
 #include "sim/array/journal_media.h"
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/slow_destage_scenario.h"
 
 namespace dyad::sim {
 namespace {
@@ -85,6 +86,38 @@ TEST(JournaledMode, BeginsAtActivation) {
   cut_all_power(scenario);
   scenario.array.heal();
   ASSERT_OK(scenario.verify_and_heal());
+}
+
+TEST(JournaledMode, ProtectsEarlierWritesForAFailedDrive) {
+  SlowDestageScenario scenario(
+      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/false));
+  SimulatedArray& array = scenario.array;
+  Administrator& administrator = scenario.administrator;
+  ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(level_3_version)));
+  ASSERT_OK(array.wait_until_settled());
+  constexpr BlockAddress last_block{.volume_id = 1, .block_index = 199};
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents,
+                       scenario.write_blocks(last_block.block_index + 1));
+  // This leaves two parts of the last block's record live.
+  HostIo sector_io{OperationType::write, 1, last_block.block_index * page_bytes + 3 * sector_bytes,
+                   sector_bytes};
+  ASSERT_OK_AND_ASSIGN(const history::WriteId sector_contents, array.run_io(sector_io));
+  ASSERT_OK(administrator.wait_for_result(administrator.start_activation()));
+  ASSERT_OK(scenario.wait_for_mode(VolumeMode::journaled));
+  array.get_enclosure().get_storage_faults().failed_drive_index =
+      HomeFaults(array).locate_page(last_block).drive_index;
+  ASSERT_FALSE(scenario.is_complete_on_drives());
+
+  ASSERT_OK(array.poll_until([&] { return scenario.is_complete_on_drives(); }, 30s));
+  scenario.cut_power_of_controllers();
+  array.heal();
+  ASSERT_OK(array.wait_until([&] { return array.is_redundant(); }, 30s));
+  sector_io.type = OperationType::read;
+  for (uint32_t sector = 0; sector < sectors_per_page; ++sector) {
+    sector_io.offset_bytes = last_block.block_index * page_bytes + sector * sector_bytes;
+    EXPECT_EQ(array.run_io(sector_io).value(), sector == 3 ? sector_contents : contents)
+        << "sector=" << sector;
+  }
 }
 
 TEST(JournaledMode, EndsWithARollbackThatReleasesThePool) {
