@@ -20,6 +20,15 @@ inline ArrayOptions make_home_options(uint32_t format_level, VolumeOptions first
   return options;
 }
 
+// Level 2, with a scrub that does not begin during a test.
+inline ArrayOptions make_unscrubbed_options(VolumeOptions first_volume = {}) {
+  ArrayOptions options = make_home_options(2, first_volume);
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.drive_scrub_interval = 1h;
+  }
+  return options;
+}
+
 // A scenario whose workload has stopped.
 struct HomeScenario : Scenario {
   explicit HomeScenario(ArrayOptions options = make_home_options(3))
@@ -76,6 +85,33 @@ struct HomeScenario : Scenario {
   void corrupt_block(BlockAddress block) {
     faults.corrupt_range(faults.locate_page(block));
     faults.allow_loss(block);
+  }
+
+  Status activate_and_corrupt_block(BlockAddress block) {
+    RETURN_IF_ERROR(activate_level_3());
+    RETURN_IF_ERROR(write_home(block));
+    corrupt_block(block);
+    return {};
+  }
+
+  // The discard is destaged, and its data stays allocated. array.heal() starts the nodes again.
+  Status discard_and_kill_nodes(BlockAddress block, uint32_t length_bytes = page_bytes) {
+    array.get_enclosure().get_storage_faults().extra_deallocation_delay = 1h;
+    RETURN_IF_ERROR(array
+                        .run_io({OperationType::deallocate, block.volume_id,
+                                 block.block_index * page_bytes, length_bytes})
+                        .status());
+    RETURN_IF_ERROR(wait_until_destaged());
+    a.kill();
+    b.kill();
+    array.get_enclosure().kill();
+    return {};
+  }
+
+  Status restart_with_failed_drive(uint32_t drive_index) {
+    array.heal();
+    array.get_enclosure().get_storage_faults().failed_drive_index = drive_index;
+    return array.poll_until([&] { return array.is_redundant(); }, 10s);
   }
 
   bool is_deallocated(BlockAddress block) const {

@@ -200,9 +200,7 @@ TEST(HomeMigration, ActivationBuildsTheChecksumsOfASparseVolume) {
 
 TEST(HomeMigration, RollbackIsRefusedUntilALostBlockIsWritten) {
   HomeScenario scenario(make_home_options(2));
-  ASSERT_OK(scenario.activate_level_3());
-  ASSERT_OK(scenario.write_home(tested_block));
-  scenario.corrupt_block(tested_block);
+  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
   ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
 
   const Status status = scenario.run_command(scenario.administrator.start_rollback());
@@ -216,9 +214,7 @@ TEST(HomeMigration, RollbackIsRefusedUntilALostBlockIsWritten) {
 
 TEST(HomeMigration, RollbackWaitsForALostBlockThatOnlyAnEarlierOwnerFound) {
   HomeScenario scenario(make_home_options(2));
-  ASSERT_OK(scenario.activate_level_3());
-  ASSERT_OK(scenario.write_home(tested_block));
-  scenario.corrupt_block(tested_block);
+  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
   ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
   ASSERT_OK(scenario.change_owner());
   ASSERT_OK(scenario.wait_for_loss_report(""));
@@ -233,11 +229,8 @@ TEST(HomeMigration, RollbackWaitsForALostBlockThatOnlyAnEarlierOwnerFound) {
 }
 
 TEST(HomeMigration, RollbackWaitsForEveryLostBlockThatOneReadFound) {
-  ArrayOptions options = make_home_options(2, {.size_bytes = mib});
+  ArrayOptions options = make_unscrubbed_options({.size_bytes = mib});
   options.transfer_limit_bytes = 512 * kib;
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.tuning.drive_scrub_interval = 1h;
-  }
   HomeScenario scenario(options);
   ASSERT_OK(scenario.activate_level_3());
   constexpr BlockAddress distant_block{.volume_id = 1, .block_index = 100};
@@ -257,15 +250,9 @@ TEST(HomeMigration, RollbackWaitsForEveryLostBlockThatOneReadFound) {
 }
 
 TEST(HomeMigration, RollbackWaitsForALostBlockWhoseOwnerDiedAfterTheRead) {
-  ArrayOptions options = make_home_options(2);
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.tuning.drive_scrub_interval = 1h;
-  }
-  HomeScenario scenario(options);
+  HomeScenario scenario(make_unscrubbed_options());
   SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.activate_level_3());
-  ASSERT_OK(scenario.write_home(tested_block));
-  scenario.corrupt_block(tested_block);
+  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
   ASSERT_EQ(array.get_owner(1), Slot::a);
   // The first write of the map fails, so that it cannot win the race with the read's error.
   StorageFaults& faults = array.get_enclosure().get_storage_faults();
@@ -282,15 +269,9 @@ TEST(HomeMigration, RollbackWaitsForALostBlockWhoseOwnerDiedAfterTheRead) {
 }
 
 TEST(HomeMigration, RollbackWaitsForALostBlockThatTheMapNeverHad) {
-  ArrayOptions options = make_home_options(2);
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.tuning.drive_scrub_interval = 1h;
-  }
-  HomeScenario scenario(options);
+  HomeScenario scenario(make_unscrubbed_options());
   SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.activate_level_3());
-  ASSERT_OK(scenario.write_home(tested_block));
-  scenario.corrupt_block(tested_block);
+  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
   ASSERT_EQ(array.get_owner(1), Slot::a);
   const std::array leaf_ranges{scenario.faults.locate_node(tested_block, 0, 0),
                                scenario.faults.locate_node(tested_block, 0, 1)};
@@ -310,11 +291,7 @@ TEST(HomeMigration, RollbackWaitsForALostBlockThatTheMapNeverHad) {
 // Loses one block in each of `group_count` groups, which only a marker of a dead owner records.
 // The host rewrites all but the last.
 void expect_rollback_finds_marked_losses(uint64_t group_count, bool grows_metadata) {
-  ArrayOptions options = make_home_options(2, {.size_bytes = group_count * stripe_unit_bytes});
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.tuning.drive_scrub_interval = 1h;
-  }
-  HomeScenario scenario(options);
+  HomeScenario scenario(make_unscrubbed_options({.size_bytes = group_count * stripe_unit_bytes}));
   SimulatedArray& array = scenario.array;
   ASSERT_OK(scenario.activate_level_3());
   std::vector<BlockAddress> blocks;
@@ -357,16 +334,10 @@ TEST(HomeMigration, RollbackFindsMoreLossesThanAMarkerCanList) {
 }
 
 TEST(HomeMigration, RollbackWaitsForALostBlockThatWasReadWithOneTableCopy) {
-  ArrayOptions options = make_home_options(2);
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.tuning.drive_scrub_interval = 1h;
-  }
   for (const uint32_t copy_index : {0, 1}) {
-    HomeScenario scenario(options);
+    HomeScenario scenario(make_unscrubbed_options());
     SimulatedArray& array = scenario.array;
-    ASSERT_OK(scenario.activate_level_3());
-    ASSERT_OK(scenario.write_home(tested_block));
-    scenario.corrupt_block(tested_block);
+    ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
     ASSERT_OK(scenario.change_owner());
     array.get_enclosure().get_storage_faults().failed_drive_index =
         scenario.faults.locate_table_sector(tested_block, copy_index).drive_index;

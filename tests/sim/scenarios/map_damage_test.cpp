@@ -78,50 +78,77 @@ TEST(UnsyncedMapNode, IsWrittenAgainBeforeTheCheckpoint) {
   EXPECT_EQ(array.read_block(tested_block).value(), write_id);
 }
 
-TEST(KnownIssue, StaleNodeBesideAnUnreadableCopyRevivesDiscardedData) {
-  HomeScenario scenario;
-  SimulatedArray& array = scenario.array;
+// Discards `length_bytes` from block 0 on. The first copy of the node at `level` misses that, and
+// the other's drive fails. Returns what tested_block then reads as.
+StatusOr<history::WriteId> read_after_missed_discard(uint32_t length_bytes, uint32_t level) {
+  HomeScenario scenario(make_home_options(3, {.size_bytes = 256 * mib, .unused_bytes = 255 * mib}));
   HomeFaults& faults = scenario.faults;
-  ASSERT_OK(scenario.write_home(tested_block));
-  const DriveRange stale_range = faults.locate_node(tested_block, 0, 0);
+  RETURN_IF_ERROR(scenario.write_home(tested_block));
+  const DriveRange stale_range = faults.locate_node(tested_block, level, 0);
   const std::vector<std::byte> stale_node = faults.read_range(stale_range);
-  StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
-  storage_faults.extra_deallocation_delay = 1h;
-  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
-  ASSERT_OK(scenario.wait_until_destaged());
-
-  scenario.a.kill();
-  scenario.b.kill();
-  array.get_enclosure().kill();
+  RETURN_IF_ERROR(scenario.discard_and_kill_nodes({.volume_id = 1}, length_bytes));
   faults.overwrite_range(stale_range, stale_node);
-  array.heal();
-  storage_faults.failed_drive_index = faults.locate_node(tested_block, 0, 1).drive_index;
   faults.allow_loss(tested_block);
-  ASSERT_OK(array.poll_until([&] { return array.is_redundant(); }, 10s));
-  const history::WriteId contents = array.read_block(tested_block).value();
+  RETURN_IF_ERROR(
+      scenario.restart_with_failed_drive(faults.locate_node(tested_block, level, 1).drive_index));
+  return scenario.array.read_block(tested_block);
+}
+
+TEST(StaleNodeBesideAnUnreadableCopy, RevivesNoDiscardedData) {
+  EXPECT_EQ(read_after_missed_discard(8 * page_bytes, 0).value(), lost_contents);
+  EXPECT_EQ(read_after_missed_discard(64 * mib, 1).value(), lost_contents);
+}
+
+TEST(KnownIssue, StaleNodeBesideAnUnreadableCopyRevivesTheDataOfALargeDiscard) {
+  const history::WriteId contents = read_after_missed_discard(128 * mib, 1).value();
   EXPECT_NONFATAL_FAILURE(
       EXPECT_TRUE(contents == history::zero_contents || contents == lost_contents), "contents");
 }
 
-TEST(FailedMapRootDrive, LeavesDiscardedBlocksReadable) {
+// Discards tested_block, and fails a drive of its node at `level`.
+void expect_readable_discarded_block(uint32_t level) {
   HomeScenario scenario;
-  SimulatedArray& array = scenario.array;
   ASSERT_OK(scenario.write_home(tested_block));
-  StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
-  storage_faults.extra_deallocation_delay = 1h;
-  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
-  ASSERT_OK(scenario.wait_until_destaged());
-
-  scenario.a.kill();
-  scenario.b.kill();
-  array.get_enclosure().kill();
-  array.heal();
-  storage_faults.failed_drive_index =
-      scenario.faults.locate_node(tested_block, map_root.level, 1).drive_index;
+  ASSERT_OK(scenario.discard_and_kill_nodes(tested_block));
   scenario.faults.allow_loss(tested_block);
-  ASSERT_OK(array.poll_until([&] { return array.is_redundant(); }, 10s));
-  EXPECT_EQ(array.read_block(tested_block).value(), history::zero_contents);
+  ASSERT_OK(scenario.restart_with_failed_drive(
+      scenario.faults.locate_node(tested_block, level, 1).drive_index));
+  EXPECT_EQ(scenario.array.read_block(tested_block).value(), history::zero_contents);
   EXPECT_FALSE(scenario.is_deallocated(tested_block));
+}
+
+TEST(FailedMapRootDrive, LeavesDiscardedBlocksReadable) {
+  expect_readable_discarded_block(map_root.level);
+}
+
+TEST(FailedMapLeafDrive, LeavesDiscardedBlocksReadable) { expect_readable_discarded_block(0); }
+
+TEST(KnownIssue, FailedDriveOfANodeFailsReadsOfItsLargeDiscard) {
+  HomeScenario scenario(make_home_options(3, {.size_bytes = 256 * mib, .unused_bytes = 255 * mib}));
+  ASSERT_OK(scenario.write_home(tested_block));
+  ASSERT_OK(scenario.discard_and_kill_nodes({.volume_id = 1}, 128 * mib));
+  scenario.faults.allow_loss(tested_block);
+  ASSERT_OK(scenario.restart_with_failed_drive(
+      scenario.faults.locate_node(tested_block, 1, 1).drive_index));
+  const history::WriteId contents = scenario.array.read_block(tested_block).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, history::zero_contents), "zero_contents");
+}
+
+TEST(StaleNodeBesideAnUnreadableCopy, HidesNoWriteOfADiscardedBlock) {
+  HomeScenario scenario;
+  HomeFaults& faults = scenario.faults;
+  ASSERT_OK(scenario.write_home(tested_block));
+  ASSERT_OK(scenario.discard_and_kill_nodes(tested_block));
+  const DriveRange stale_range = faults.locate_node(tested_block, 0, 0);
+  const std::vector<std::byte> stale_node = faults.read_range(stale_range);
+  scenario.array.heal();
+  ASSERT_OK(scenario.array.wait_until_settled());
+  ASSERT_OK(scenario.write_home(tested_block));
+  ASSERT_OK(scenario.discard_and_kill_nodes(neighbor_block));
+  faults.overwrite_range(stale_range, stale_node);
+  faults.allow_loss(tested_block);
+  ASSERT_OK(scenario.restart_with_failed_drive(faults.locate_node(tested_block, 0, 1).drive_index));
+  EXPECT_EQ(scenario.array.read_block(tested_block).value(), lost_contents);
 }
 
 TEST(ZeroedMapRoot, KeepsDiscardsAndChecksums) {
@@ -129,13 +156,7 @@ TEST(ZeroedMapRoot, KeepsDiscardsAndChecksums) {
   SimulatedArray& array = scenario.array;
   ASSERT_OK(array.write_block(neighbor_block));
   ASSERT_OK(scenario.write_home(tested_block));
-  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 1h;
-  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
-  ASSERT_OK(scenario.wait_until_destaged());
-
-  scenario.a.kill();
-  scenario.b.kill();
-  array.get_enclosure().kill();
+  ASSERT_OK(scenario.discard_and_kill_nodes(tested_block));
   for (const uint32_t copy_index : {0, 1}) {
     scenario.faults.overwrite_range(
         scenario.faults.locate_node(tested_block, map_root.level, copy_index),
@@ -152,13 +173,7 @@ TEST(ZeroedMapRoot, WithAZeroedChildRevivesNoDiscardedData) {
   HomeScenario scenario;
   SimulatedArray& array = scenario.array;
   ASSERT_OK(scenario.write_home(tested_block));
-  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 1h;
-  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
-  ASSERT_OK(scenario.wait_until_destaged());
-
-  scenario.a.kill();
-  scenario.b.kill();
-  array.get_enclosure().kill();
+  ASSERT_OK(scenario.discard_and_kill_nodes(tested_block));
   for (uint32_t index = 0; index < map_level_count * map_copy_count; ++index) {
     scenario.faults.overwrite_range(
         scenario.faults.locate_node(tested_block, index / map_copy_count, index % map_copy_count),

@@ -72,15 +72,9 @@ TEST(KnownIssue, SingleTableCopyHidesTheLostWritesOfABlockAndItsEntry) {
 }
 
 TEST(KnownIssue, RollbackPassesALostBlockThatNoDriveCouldRecord) {
-  ArrayOptions options = make_home_options(2);
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.tuning.drive_scrub_interval = 1h;
-  }
-  HomeScenario scenario(options);
+  HomeScenario scenario(make_unscrubbed_options());
   SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.activate_level_3());
-  ASSERT_OK(scenario.write_home(tested_block));
-  scenario.corrupt_block(tested_block);
+  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
   array.get_enclosure().get_storage_faults().failing_extent =
       array.get_reservation(1).extents.back();
   ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
@@ -92,27 +86,6 @@ TEST(KnownIssue, RollbackPassesALostBlockThatNoDriveCouldRecord) {
   ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
   ASSERT_OK(array.run_for(3s));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(array.get_stored_config().format_level(), 3), "format_level");
-}
-
-TEST(KnownIssue, FailedDriveOfALeafNodeFailsReadsOfItsDiscardedBlocks) {
-  HomeScenario scenario;
-  SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.write_home(tested_block));
-  StorageFaults& faults = array.get_enclosure().get_storage_faults();
-  faults.extra_deallocation_delay = 1h;
-  ASSERT_OK(array.run_io({OperationType::deallocate, 1, tested_block.block_index * page_bytes}));
-  ASSERT_OK(scenario.wait_until_destaged());
-  scenario.a.kill();
-  scenario.b.kill();
-  array.get_enclosure().kill();
-  array.heal();
-  faults.failed_drive_index = scenario.faults.locate_node(tested_block, 0, 1).drive_index;
-  ASSERT_NE(faults.failed_drive_index, scenario.faults.locate_page(tested_block).drive_index);
-  scenario.faults.allow_loss(tested_block);
-  ASSERT_OK(array.poll_until([&] { return array.is_redundant(); }, 10s));
-
-  const history::WriteId contents = array.read_block(tested_block).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, history::zero_contents), "zero_contents");
 }
 
 }  // namespace
