@@ -127,6 +127,29 @@ TEST(JournalOverload, SmallWritesToManyVolumesKeepThePauseLimit) {
   EXPECT_LT(waits.back() / 1ms, 1000);
 }
 
+// The shards share the drives in proportion to their queues, so that of volume 3 has a low rate.
+TEST(JournalOverload, LargeWritesBesideAnotherShardsRestoreKeepThePauseLimit) {
+  ArrayOptions options = make_starvation_options(Redundancy::journaled);
+  options.volumes.assign(3, {.size_bytes = 64 * mib});
+  options.shard_count = 2;
+  apply_linux_defaults(options.hosts[0]);
+  options.allows_overload = true;  // For the restore.
+  IdleScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.wait_until_settled());
+  RequestLoop restore{array, 0, {.type = OperationType::write, .length_bytes = 512 * kib}, 16};
+  RequestLoop reads{array, 2, {.volume_id = 3}, 1, 10ms};  // Large writes start in slices.
+  HostIo write{.type = OperationType::write, .volume_id = 3, .length_bytes = 512 * kib};
+  RequestLoop first{array, 1, write, 1};
+  first.stop();
+  ASSERT_EQ(first.measure_waits(700ms).size(), 1);
+  write.length_bytes = 64 * kib;
+  RequestLoop later{array, 1, write, 1};
+  const std::vector<Duration> waits = later.measure_waits(3s);
+  ASSERT_GE(waits.size(), 4);
+  EXPECT_LT(waits.back() / 1ms, 700);
+}
+
 ArrayOptions make_journal_starvation_options() {
   ArrayOptions options = make_starvation_options(Redundancy::journaled);
   options.volumes.assign(17, {.size_bytes = 64 * mib});

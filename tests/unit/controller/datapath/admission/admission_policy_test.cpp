@@ -214,6 +214,16 @@ TEST_F(AdmissionPolicyTest, TakeoverStartsWithTheSmallestDriveWindow) {
   EXPECT_EQ(get_cause(make_journaled(small_write)), DelayCause::none);
 }
 
+TEST_F(AdmissionPolicyTest, OverdueLargeWriteNeedsTheDriveWindowButNotItsRate) {
+  const AdmissionRequest write = make_journaled(large_write);
+  ASSERT_EQ(get_cause(write), DelayCause::none);
+  policy_.charge_request(write);
+  EXPECT_EQ(get_cause(write), DelayCause::window);
+  EXPECT_EQ(get_cause(make_overdue(write)), DelayCause::none);
+  policy_.find_window(write)->begin_request(write.byte_count);
+  EXPECT_EQ(get_cause(make_overdue(write)), DelayCause::window);
+}
+
 TEST_F(AdmissionPolicyTest, BacklogOfSmallWritesDoesNotWaitForALargeWriteOnSlowDrives) {
   const AdmissionRequest large = make_journaled(large_write);
   policy_.find_window(large)->begin_request(large.byte_count);
