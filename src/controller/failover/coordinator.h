@@ -109,6 +109,9 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void exchange_reports();
   Heartbeat make_heartbeat();
   void check_partner_refusal(const HeartbeatReply& reply);
+  Task<> resolve_partner_refusal(StorePosition cache_position);
+  // Suspends a task for the rest of this boot.
+  static std::suspend_always wait_for_exit() { return {}; }
   bool may_partner_refuse_enclosure() const;
   MirrorSession* get_session() const {
     return partnership_ ? partnership_->get_session() : nullptr;
@@ -121,7 +124,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
   FailureDetector detector_{FailureTimeouts{options_.shard_options.failure_timeout}};
   HeartbeatMonitor heartbeats_;
   RefusalExchange refusals_{reactor_, options_.shard_options.access};
-  Status partner_refusal_;  // The boot waits until this enclosure process ends.
+  Status partner_refusal_;                  // The boot waits until this enclosure process ends.
+  wire::ControllerReport refusing_report_;  // The one that caused partner_refusal_.
   bool has_accepted_enclosure_ = false;
   Callback<void()> resume_boot_;
   CacheComparison cache_comparison_;

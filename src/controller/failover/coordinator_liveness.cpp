@@ -370,9 +370,9 @@ void Coordinator::check_partner_refusal(const HeartbeatReply& reply) {
       options_.on_exit(absl::AbortedError("the partner refuses the enclosure"));
       return;
     }
-    // Only a boot's refusal has a full report. This boot then checks its own cache file too, and
-    // waits in verify_cache_position.
-    if (!heartbeats_.get_partner_report().has_firmware()) {
+    // This boot's own cache file may refuse the enclosure too, or supersede the partner's.
+    refusing_report_ = heartbeats_.get_partner_report();
+    if (!RefusalExchange::is_boot_refusal(refusing_report_)) {
       return;
     }
   } else {
@@ -409,10 +409,30 @@ Task<Status> Coordinator::verify_cache_position(StorePosition position) {
     });
     reply.IgnoreError();
   }
-  if (status.ok() && !partner_refusal_.ok()) {
-    co_await std::suspend_always();  // It exits once that refusal ends.
+  if (status.ok()) {
+    co_await resolve_partner_refusal(position);
   }
   co_return status;
+}
+
+// Returns only if the partner's refusal, if any, is superseded. The boot exits once another ends.
+Task<> Coordinator::resolve_partner_refusal(StorePosition cache_position) {
+  const auto was_held_in_own_slot = [&](const auto& entry) {
+    const Reservation& reservation = entry.second.reservation;
+    return reservation.holder_boot_id != 0 &&
+           reservation.holder_slot == options_.shard_options.access.slot;
+  };
+  if (std::ranges::any_of(store_.get_state().volumes, was_held_in_own_slot)) {
+    refusals_.set_served_position(cache_position);
+  }
+  if (RefusalExchange::is_boot_refusal(refusing_report_) &&
+      refusals_.check_partner_report(refusing_report_).ok()) {
+    log_warning("ignoring the partner's refusal: this cache has served a later commit_count");
+    partner_refusal_ = {};
+  }
+  if (!partner_refusal_.ok()) {
+    co_await wait_for_exit();
+  }
 }
 
 // Returns the latest generation that this controller and its partner, if in session, have applied.

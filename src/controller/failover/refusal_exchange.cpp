@@ -36,15 +36,23 @@ void RefusalExchange::post_refusal() {
                               });
 }
 
+// post_refusal sends only a boot ID and a position. A boot adds its refusal to its full report.
+bool RefusalExchange::is_boot_refusal(const wire::ControllerReport& report) {
+  return report.has_required_store_position() && report.has_firmware();
+}
+
 Status RefusalExchange::check_partner_report(const wire::ControllerReport& report) const {
   if (!report.has_required_store_position()) {
     return {};
   }
   const StorePosition required = enclosure::decode_position(report.required_store_position());
-  // Each commit after usable_position_ has a higher count, so this refusal shows none to be lost.
-  // Only a boot's refusal has a full report.
-  if (holds_volume_ && report.has_firmware() && required.run_id != 0 &&
-      usable_position_.run_id != 0 && required.commit_count <= usable_position_.commit_count) {
+  // Each commit after a served position has a higher count, so this refusal shows none to be lost.
+  const auto is_superseded_by = [&](const StorePosition& served) {
+    return required.run_id != 0 && served.run_id != 0 &&
+           required.commit_count <= served.commit_count;
+  };
+  if (is_boot_refusal(report) && (is_superseded_by(served_position_) ||
+                                  (holds_volume_ && is_superseded_by(usable_position_)))) {
     return {};
   }
   return access_.witness->verify_stored_position(required);

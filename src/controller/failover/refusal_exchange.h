@@ -18,10 +18,14 @@ class RefusalExchange {
 
   // Posts a refusal, once to each enclosure process whose store the witness has found old.
   void post_refusal();
-  // Fails if the report in the partner's mailbox refuses the enclosure. While this boot holds a
-  // volume, it ignores a boot's refusal of a history that it has already served.
+  // Returns whether a refusal comes from a cache file, and not from a running controller's witness.
+  static bool is_boot_refusal(const wire::ControllerReport& report);
+  // Fails if the report in the partner's mailbox refuses the enclosure. It ignores a boot's refusal
+  // of a history that this controller has already served, in this boot or an earlier one.
   Status check_partner_report(const wire::ControllerReport& report) const;
   void set_holds_volume(bool holds_volume) { holds_volume_ = holds_volume; }
+  // `position` is one of the current store, at which an earlier boot held a volume.
+  void set_served_position(const StorePosition& position) { served_position_ = position; }
 
   // Takes a reply in which the partner does not refuse the enclosure. A restarted enclosure is used
   // once the partner has posted to it, or has had the time to.
@@ -45,6 +49,7 @@ class RefusalExchange {
   TimePoint refusal_deadline_ = TimePoint::min();
   std::optional<StorePosition> required_position_;
   bool holds_volume_ = false;
+  StorePosition served_position_;
   uint64_t confirmed_run_id_ = 0;
   StorePosition confirmed_position_;
   StorePosition usable_position_;  // The last confirmed one while its process was usable.

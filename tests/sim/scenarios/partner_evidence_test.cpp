@@ -1,6 +1,4 @@
 // Old copies of files that only the partner, or the journal, can show to be old.
-#include <gtest/gtest-spi.h>
-
 #include "sim/campaign/media_swap.h"
 #include "sim/scenarios/cache_scenario.h"
 #include "sim/scenarios/slow_destage_scenario.h"
@@ -200,10 +198,20 @@ TEST_F(AbandonedHistory, RefusalDoesNotStopTheServingController) {
   EXPECT_EQ(a.get_boot_count(), boot_count);
 }
 
-TEST_F(AbandonedHistory, KnownIssueRefusalBlocksANewBootUntilTheCacheIsReplaced) {
+TEST_F(AbandonedHistory, RefusalDoesNotBlockTheNextBootOfTheServingController) {
   a.kill();
   a.start();
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(array.read_block({})), "DEADLINE_EXCEEDED");
+  expect_contents({}, contents_);
+  b.start();
+  ASSERT_OK(array.run_for(3s));
+  expect_contents({}, contents_);
+}
+
+// A blank cache cannot tell this store from an old copy.
+TEST_F(AbandonedHistory, RefusalBlocksASpareUntilTheCacheIsReplaced) {
+  a.replace_with_spare(make_image(level_3_version));
+  a.start();
+  EXPECT_TRUE(absl::IsDeadlineExceeded(array.read_block({}).status()));
   b.replace_with_spare(make_image(level_3_version));
   b.start();
   expect_contents({}, contents_);
