@@ -11,7 +11,7 @@ namespace {
 // One kill is probably an operator's. Several during one trial suggest memory exhaustion.
 constexpr uint32_t max_trial_kill_count = 3;
 
-// A spare's fallback cannot serve the array, so its new image gets several boots.
+// The fallback of a spare or a rollback must not serve the array, so the image gets several boots.
 constexpr uint32_t max_spare_failure_count = 3;
 
 // This many consecutive restarts, each sooner than restart_loop_uptime, are a crash loop.
@@ -104,8 +104,9 @@ Duration BootPolicy::record_failure(const ControllerExit& exit) {
     fall_back(exit.reason);
     return {};
   }
-  // Only a spare fails a trial here: its fallback cannot read the format level. That image can
-  // still report the failure and fetch other firmware, if the primary does not get so far.
+  // A trial fails here only if the fallback was rolled back, or cannot read the format level. That
+  // image can still report the failure and fetch other firmware, if the primary does not get so
+  // far.
   if (fails_trial(state_, exit.kind, counts_.kills)) {
     if ((is_new_image() && counts_.consecutive_failures >= max_spare_failure_count) ||
         counts_.consecutive_crashes >= crash_loop_count) {
@@ -118,8 +119,8 @@ Duration BootPolicy::record_failure(const ControllerExit& exit) {
 }
 
 bool BootPolicy::should_fall_back(ExitKind kind) const {
-  const bool is_rejected =
-      !state_.on_trial() && state_.fallback().id() == state_.rolled_back_image_id();
+  const bool is_rejected = state_.fallback().id() == state_.rolled_back_image_id() &&
+                           !(state_.on_trial() && kind == ExitKind::unloadable);
   return state_.has_fallback() && !is_rejected && can_fallback_read_level(state_) &&
          (kind == ExitKind::unloadable || fails_trial(state_, kind, counts_.kills) ||
           counts_.consecutive_crashes >= crash_loop_count);

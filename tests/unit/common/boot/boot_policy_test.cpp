@@ -130,10 +130,22 @@ TEST_F(BootPolicyTest, NeverFallsBackToARolledBackImageAfterTheTrial) {
   EXPECT_EQ(policy_.get_state().rolled_back_image_id(), "");
 }
 
-TEST_F(BootPolicyTest, UndoesARollbackWhoseImageFailsItsTrial) {
-  start_rollback();
-  policy_.record_exit({ExitKind::failure});
-  EXPECT_EQ(get_primary(), "new");
+TEST_F(BootPolicyTest, UndoesARollbackOnlyIfItsImageCannotRun) {
+  for (const auto& [kind, is_configured, failure_count] :
+       {std::tuple{ExitKind::unloadable, false, 1},
+        {ExitKind::failure, false, 3},
+        {ExitKind::failure, true, 8}}) {
+    policy_ = BootPolicy(BootPolicy::make_factory_state(upgrade::make_manifest("old")));
+    start_rollback();
+    wire::BootDirective directive;
+    directive.set_configured(is_configured);
+    policy_.set_directive(directive);
+    for (int exit_count = 0; exit_count < failure_count; ++exit_count) {
+      EXPECT_EQ(get_primary(), "old");
+      policy_.record_exit({kind});
+    }
+    EXPECT_EQ(get_primary(), "new");
+  }
 }
 
 TEST_F(BootPolicyTest, MachineFailureAndFencingDoNotEndTrial) {
