@@ -87,14 +87,19 @@ Task<StatusOr<CacheFile>> open_cache_file(CacheMedium& medium, const BootHeartbe
     log_warning("quarantining the cache file: {}", get_message(file.status()));
   }
   if (absl::IsDataLoss(file.status()) || absl::IsNotFound(file.status())) {
-    log_info("creating a blank cache file: cache_id={:016x}", new_identity.cache_id);
-    const auto memory = co_await await_callback<StatusOr<MutableBytes>>([&](auto on_created) {
-      medium.create(CacheFile::get_file_bytes(new_identity.frame_count),
-                    CacheFile::make_prefix(new_identity), on_created);
-    });
-    file = co_await claim_file(medium, heartbeats, memory);
+    file = co_await create_cache_file(medium, heartbeats, new_identity);
   }
   co_return file;
+}
+
+Task<StatusOr<CacheFile>> create_cache_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
+                                            CacheIdentity identity) {
+  log_info("creating a blank cache file: cache_id={:016x}", identity.cache_id);
+  const auto memory = co_await await_callback<StatusOr<MutableBytes>>([&](auto on_created) {
+    medium.create(CacheFile::get_file_bytes(identity.frame_count), CacheFile::make_prefix(identity),
+                  on_created);
+  });
+  co_return co_await claim_file(medium, heartbeats, memory);
 }
 
 }  // namespace dyad

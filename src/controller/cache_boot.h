@@ -17,4 +17,8 @@ struct BootHeartbeats {
 Task<StatusOr<CacheFile>> open_cache_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
                                           CacheIdentity new_identity);
 
+// Creates a blank file, and quarantines any existing one.
+Task<StatusOr<CacheFile>> create_cache_file(CacheMedium& medium, const BootHeartbeats& heartbeats,
+                                            CacheIdentity identity);
+
 }  // namespace dyad

@@ -1,12 +1,24 @@
 #include "controller/controller.h"
 
 #include "common/base/log.h"
+#include "common/base/volume_scope.h"
 #include "controller/cache_boot.h"
 #include "controller/datapath/cache/frame_allocator.h"
 #include "controller/failover/coordinator.h"
 #include "controller/host_targets.h"
 
 namespace dyad {
+namespace {
+
+// Returns whether earlier boots kept failing to index the cache, and no volume needs its records.
+bool should_replace_cache(const ControllerOptions& options, const ArrayState& state) {
+  return std::ranges::count(options.quarantined_volume_ids, cache_index_scope_id) > 0 &&
+         std::ranges::all_of(state.volumes, [](const auto& entry) {
+           return entry.second.record.is_complete_on_drives(entry.second.get_checkpoint_lsn());
+         });
+}
+
+}  // namespace
 
 Controller::Controller(ControllerOptions options)
     : options_(std::move(options)), boot_id_(options_.control_reactor->generate_id()) {
@@ -58,7 +70,7 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   const ControllerView self = coordinator_->get_view().controllers[to_index(options_.slot)];
   const BootHeartbeats heartbeats{coordinator_->get_heartbeat_client(),
                                   self.report.SerializeAsString()};
-  const auto file = co_await open_cache_file(*options_.cache_medium, heartbeats, identity);
+  auto file = co_await open_cache_file(*options_.cache_medium, heartbeats, identity);
   if (!file.ok()) {
     co_return file.status();
   }
@@ -66,6 +78,14 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
       co_await coordinator_->verify_cache_position(file->get_header().load_store_position());
   if (!verdict.ok()) {
     co_return make_error(verdict.code(), "refusing the enclosure: {}", get_message(verdict));
+  }
+  if (file->get_identity().cache_id != identity.cache_id &&
+      should_replace_cache(options_, coordinator_->get_store().get_state())) {
+    log_error("quarantining the cache file: this firmware keeps failing while it indexes it");
+    file = co_await create_cache_file(*options_.cache_medium, heartbeats, identity);
+    if (!file.ok()) {
+      co_return file.status();
+    }
   }
   const uint64_t min_frame_count =
       FrameBudget(options_.transfer_limit_bytes).get_floor() * config.shard_count();

@@ -35,7 +35,8 @@ struct ControllerOptions {
   // The checkpoint_lsn of a new volume.
   Lsn initial_lsn = 0;
   Tuning tuning;
-  // Earlier boots kept failing on these, so this one leaves them to the partner at first.
+  // Earlier boots kept failing on these, so this one leaves them to the partner at first. It may
+  // include cache_index_scope_id.
   std::vector<VolumeId> quarantined_volume_ids;
   // The cache survives a power loss. At format level 3, commits otherwise wait for the drives.
   bool has_battery = false;

@@ -7,6 +7,9 @@
 
 namespace dyad {
 
+// Stands for the whole cache file while a boot indexes it. No volume has this ID.
+constexpr VolumeId cache_index_scope_id = UINT32_MAX;
+
 // Only its thread writes it.
 struct ThreadActivity {
   std::atomic<VolumeId> volume_id = 0;  // 0: none.

@@ -1,4 +1,5 @@
 // Controllers that have kept failing on one volume.
+#include "common/base/volume_scope.h"
 #include "sim/scenarios/scenario.h"
 
 namespace dyad::sim {
@@ -37,6 +38,37 @@ TEST_F(VolumeQuarantine, PartnerServesTheVolumeAlone) {
   EXPECT_FALSE(array.is_redundant());
   restart_both({}, {});
   EXPECT_OK(verify_and_heal());
+}
+
+// Both controllers have kept failing while they indexed their dirty caches.
+void expect_cache_replacement(bool has_batteries, bool is_replacement_expected) {
+  ArrayOptions options{.initial_version = level_3_version};
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.battery_backed = has_batteries;
+  }
+  Scenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.run_for(3s));
+  ASSERT_OK(scenario.run_under_load(100ms));
+  const auto get_cache_id = [&] {
+    return scenario.a.get_control_plane()->get_view().controllers[0].report.cache_id();
+  };
+  const CacheId cache_id = get_cache_id();
+  for (ControllerNode* controller : {&scenario.a, &scenario.b}) {
+    controller->kill();
+    controller->quarantined_volume_ids = {cache_index_scope_id};
+  }
+  array.heal();
+  ASSERT_OK(scenario.verify_and_heal());
+  EXPECT_EQ(get_cache_id() != cache_id, is_replacement_expected);
+}
+
+TEST(CacheQuarantine, ReplacesACacheWhoseRecordsAreJournaled) {
+  expect_cache_replacement(/*has_batteries=*/false, /*is_replacement_expected=*/true);
+}
+
+TEST(CacheQuarantine, KeepsACacheThatAVolumeNeeds) {
+  expect_cache_replacement(/*has_batteries=*/true, /*is_replacement_expected=*/false);
 }
 
 }  // namespace

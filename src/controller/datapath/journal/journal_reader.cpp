@@ -1,5 +1,7 @@
 #include "controller/datapath/journal/journal_reader.h"
 
+#include "common/base/volume_scope.h"
+
 namespace dyad {
 
 void JournalReader::request_data(const RecordDescriptor& descriptor) {
@@ -37,6 +39,7 @@ void JournalReader::submit_read(DataRead& read) {
 
 void JournalReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
   DataRead& read = reads_.at(tag);
+  const VolumeScope scope(read.descriptor.volume_id);  // All volumes share the ports of the pool.
   read.is_submitted = false;
   if (status == DriveStatus::ok && read.descriptor.matches_data(data) &&
       matches_digest(data, read.digest)) {

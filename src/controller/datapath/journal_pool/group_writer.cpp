@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "common/base/volume_scope.h"
 #include "common/base/work_meter.h"
 #include "controller/datapath/journal/commit_mark.h"
 #include "controller/datapath/journal_pool/pool_scanner.h"
@@ -172,6 +173,7 @@ void GroupWriter::submit_group() {
   std::array<Bytes, GroupHeader::max_record_count> payloads;
   while (!sources_.empty() && has_room()) {
     GroupSource& source = sources_.pop_front();
+    const VolumeScope scope(source.log.get_volume_id());
     allocator_.add_volume(source.log.get_volume_id());
     for (; source.submitted.get_next() != nullptr && has_room(); source.submitted.advance()) {
       const CachedRecord& record = *source.submitted.get_next();
@@ -234,6 +236,7 @@ void GroupWriter::count_group(const Group& group) {
     segment.add_lsn(descriptor.volume_id, descriptor.epoch, descriptor.lsn);
     data_offset += descriptor.get_payload_bytes();
     if (GroupSource* source = group.sources[index]) {
+      const VolumeScope scope(descriptor.volume_id);
       CHECK_EQ(descriptor.lsn, source->durable_lsn + 1);
       source->durable_lsn = descriptor.lsn;
       source->on_progress();

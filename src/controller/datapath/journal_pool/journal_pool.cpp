@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "common/base/volume_scope.h"
 #include "common/base/work_meter.h"
 #include "controller/datapath/journal_pool/pool_reader.h"
 
@@ -82,6 +83,7 @@ void JournalPool::end_scan() {
   rescan_time_ = reactor_.get_time() + rescan_interval;
   allocator_.reclaim_segments();
   for (const auto& [volume_id, reader] : std::exchange(scanning_readers_, {})) {
+    const VolumeScope scope(volume_id);
     reader->end_scan(has_unreadable_segment_,
                      may_have_missed_records ? std::optional(rescan_time_) : std::nullopt);
   }
@@ -101,6 +103,7 @@ void JournalPool::on_entry(const PoolEntry& entry) {
   }
   if (const auto reader = scanning_readers_.find(descriptor.volume_id);
       reader != scanning_readers_.end()) {
+    const VolumeScope scope(descriptor.volume_id);
     reader->second->add_entry(entry);
   }
 }

@@ -1,5 +1,6 @@
 #include "controller/datapath/shard/shard_set.h"
 
+#include "common/base/volume_scope.h"
 #include "common/format/volume_shard.h"
 #include "controller/datapath/shard/shard.h"
 
@@ -47,12 +48,14 @@ Task<> ShardSet::recover_cache(std::vector<VolumeAssignment> assignments) {
                  std::move(placements));
   const auto scan_part = [&](uint32_t shard_index) {
     start_shard(shard_index);
+    const VolumeScope scope(cache_index_scope_id);
     scan.scan_part(shard_index);
   };
   co_await await_callback([&](auto on_done) { run_on_shards(scan_part, on_done); });
 
   const auto parts = split_assignments(std::move(assignments));
   const auto adopt_part = [&](uint32_t shard_index) {
+    const VolumeScope scope(cache_index_scope_id);
     shards_[shard_index]->adopt_cache(scan, shard_index, parts[shard_index]);
     shards_[shard_index]->apply_assignments(parts[shard_index]);
   };

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "common/base/checksum.h"
+#include "common/base/volume_scope.h"
 #include "controller/datapath/cache/cache_scan.h"
 #include "controller/datapath/journal/commit_mark.h"
 #include "controller/datapath/journal/journal_replay.h"
@@ -449,6 +450,20 @@ TEST_F(JournalPoolTest, DataInTheFormOfAGroupIsNotReplayed) {
   scan_pool();
   EXPECT_EQ(read_record(1), Finding::intact);
   EXPECT_EQ(read_record(2), Finding::absent);
+}
+
+TEST_F(JournalPoolTest, AttributesAScanAndItsReadsToTheirVolume) {
+  boot_pool();
+  ASSERT_TRUE(journal_through(1));
+  std::vector<VolumeId> volume_ids;
+  const auto record_volume = [&] { volume_ids.push_back(thread_activity.volume_id); };
+  reader_.emplace(*pool_, foreground_, log_, record_volume);
+  reader_->start_scan(1, JournalEvidence(fixture_.assignment.record, 0));
+  ASSERT_TRUE(run_until([&] { return !volume_ids.empty(); }));
+  reader_->on_data = [&](const RecordDescriptor&, Finding, Bytes) { record_volume(); };
+  reader_->request_data(reader_->find_descriptor(1).descriptor);
+  ASSERT_TRUE(run_until([&] { return !reader_->poll(); }));
+  EXPECT_EQ(volume_ids, (std::vector<VolumeId>{1, 1}));
 }
 
 }  // namespace
