@@ -43,11 +43,7 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
   // Without a takeover's journal, the mode's sinks hold the records of earlier epochs.
   log_.commit_through(journal_->is_active() ? journal_->get_sink().get_marked_lsn()
                                             : assignment.get_inherited_lsn());
-  // After a handover, the journal continues, also if an eviction has been stored since.
-  if (assignment.record.has_journal()) {
-    journal_->start();
-  }
-  update_mode();
+  apply_mode();
 }
 
 SharedAccess& VolumeOwner::get_shared_access() {
@@ -59,6 +55,13 @@ SharedAccess& VolumeOwner::get_shared_access() {
 }
 
 void VolumeOwner::update_mode() {
+  // An eviction from `mirrored` relies on commit_lsn having stood still.
+  CHECK(journal_->is_active() || get_mode() != VolumeMode::solo ||
+        assignment_.record.journal_start_lsn == log_.get_commit_lsn() + 1);
+  apply_mode();
+}
+
+void VolumeOwner::apply_mode() {
   home_.update_format();
   if (const uint64_t generation = assignment_.policy.revocations.get_last_generation();
       std::exchange(barrier_generation_, generation) != generation) {
@@ -68,9 +71,6 @@ void VolumeOwner::update_mode() {
     get_shared_access();
   }
   if (assignment_.record.has_journal() || assignment_.should_journal) {
-    // An eviction from `mirrored` relies on commit_lsn having stood still.
-    CHECK(journal_->is_active() || get_mode() != VolumeMode::solo ||
-          assignment_.record.journal_start_lsn == log_.get_commit_lsn() + 1);
     journal_->start();
   } else {
     journal_->stop();

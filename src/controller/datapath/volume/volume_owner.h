@@ -68,6 +68,7 @@ class VolumeOwner {
   void check_invariants() const;
 
  private:
+  void apply_mode();
   VolumeMode get_mode() const { return assignment_.record.mode; }
   bool is_partner_required() const {
     return get_mode() != VolumeMode::solo || (sender_ && sender_->is_required_for_commit());

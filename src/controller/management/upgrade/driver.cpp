@@ -16,8 +16,9 @@ constexpr Duration blocked_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 1s;
 constexpr Duration recent_change_age = 3s;
 constexpr Duration load_window = 5s;
-// An array without batteries has no journal while a lower level is due, so a commit that keeps
-// failing is abandoned, and tried again at growing intervals.
+// A commit of a lower level that keeps failing is abandoned, and tried again at growing intervals.
+// Beside a partner below mirror protocol 5, an array without batteries has no journal while it is
+// due.
 constexpr Duration lowering_timeout = 2s;
 constexpr Duration min_announcement_delay = 1s;
 constexpr Duration max_announcement_delay = 5min;
