@@ -270,6 +270,10 @@ AdmissionDecision AdmissionPolicy::check_window(const AdmissionRequest& request)
     return {};
   }
   // One write can exceed this shard's part of the window. The shard then leaves a gap after it.
+  // Beside another shard's deep queue its share is so small that the gap would last for seconds.
+  if (request.is_overdue()) {
+    drive_bucket_.cancel_debt();
+  }
   drive_bucket_.refill(bulk_.share * drive_window_.get_bytes_per_second(), now_);
   return check_bucket(drive_bucket_, DelayCause::window);
 }
