@@ -77,6 +77,11 @@ PageEntry PageChecksums::make_entry(uint64_t page_index, Bytes page, SectorMask 
                          .lost_sectors = static_cast<uint8_t>(lost_sectors)});
 }
 
+PageEntry PageChecksums::make_zero_entry(uint64_t page_index) const {
+  static constexpr PageBuffer zeros{};
+  return make_entry(page_index, zeros, 0, 0);
+}
+
 SectorMask PageChecksums::find_lost_sectors(uint64_t page_index, Bytes page,
                                             PageEntry entry) const {
   const PageEntry expected =

@@ -77,6 +77,8 @@ class PageChecksums {
   // `page` may be empty if every sector is masked.
   PageEntry make_entry(uint64_t page_index, Bytes page, SectorMask unverified_sectors,
                        SectorMask lost_sectors) const;
+  // Returns the entry of a page of zeros.
+  PageEntry make_zero_entry(uint64_t page_index) const;
   // Returns the sectors that must not be served: all of them if `page` does not match `entry`.
   SectorMask find_lost_sectors(uint64_t page_index, Bytes page, PageEntry entry) const;
 

@@ -1,5 +1,6 @@
 #include "controller/datapath/home/home_batch.h"
 
+#include "common/base/work_meter.h"
 #include "controller/datapath/home/home_maintenance.h"
 
 namespace dyad {
@@ -8,9 +9,23 @@ namespace {
 // Larger batches share more table writes, and hold their cache frames for longer.
 constexpr size_t max_batch_page_count = 4096;
 constexpr size_t max_batch_discard_count = 256;
+// The checkpoint waits for the entries of discarded pages, so larger discards get none.
+constexpr uint64_t max_discard_entry_count = 64 * mib / page_bytes;
+constexpr size_t slice_discard_entry_count = 256;
 // A batch may always take the minimum, whatever the shard's other batches hold.
 constexpr size_t min_partial_page_count = 8;
 constexpr size_t max_shard_partial_page_count = 1024;
+
+void append_discard_entries(std::span<const StateRun> runs, const PageChecksums& checksums,
+                            std::vector<EntryUpdate>& entries) {
+  for (const StateRun& run : runs) {
+    for (uint64_t index = run.pages.first;
+         run.state == PageState::discarded && index < run.pages.end; ++index) {
+      charge_work(page_copy_cost);
+      entries.push_back({index, checksums.make_zero_entry(index)});
+    }
+  }
+}
 
 }  // namespace
 
@@ -99,7 +114,34 @@ Task<DriveStatus> HomeBatch::store_discards() {
       home_.get_maintenance().reclaim_pages(change.pages);
     }
   }
-  co_return status;
+  if (status != DriveStatus::ok || needs_deallocation()) {
+    co_return status;
+  }
+  // The map alone completes a discard, which may be what ends a stall on a failed drive.
+  const DriveStatus entry_status = co_await store_discard_entries(changes);
+  co_return entry_status == DriveStatus::media_error ? DriveStatus::ok : entry_status;
+}
+
+// Gives discarded pages the entries of zeros. If only one copy of their node can be read later, the
+// entries show whether it has missed this discard, or a write after it.
+Task<DriveStatus> HomeBatch::store_discard_entries(std::span<const StateRun> changes) {
+  PageMetadata& metadata = home_.get_metadata();
+  std::vector<EntryUpdate> entries;
+  uint64_t remaining_count = max_discard_entry_count;
+  for (const StateRun& change : changes) {
+    PageRange pages = change.pages.size() <= remaining_count ? change.pages : PageRange();
+    remaining_count -= pages.size();
+    for (std::vector<StateRun> runs; !pages.empty(); pages.first = runs.back().pages.end) {
+      AWAIT_OR_RETURN(metadata.load_runs(
+          pages.intersect({pages.first, pages.first + slice_discard_entry_count}), runs));
+      const size_t slice_index = entries.size() / slice_discard_entry_count;
+      append_discard_entries(runs, metadata.get_checksums(), entries);
+      if (entries.size() / slice_discard_entry_count > slice_index) {
+        co_await context_.sleep_for({});
+      }
+    }
+  }
+  co_return co_await metadata.store_entries(entries);
 }
 
 // A page that several records cover needs an intent entry only if a recovery can drop them, or if a

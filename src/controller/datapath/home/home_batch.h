@@ -46,6 +46,7 @@ class HomeBatch {
 
  private:
   Task<DriveStatus> store_discards();
+  Task<DriveStatus> store_discard_entries(std::span<const StateRun> changes);
   Task<DriveStatus> store_covered_page_intents();
   Task<DriveStatus> write_partial_pages();
   Task<DriveStatus> merge_home_sectors(std::span<const uint64_t> page_indices);

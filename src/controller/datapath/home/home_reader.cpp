@@ -28,7 +28,8 @@ size_t count_pages(const MapPath& path, PageRange pages, bool (*is_counted)(Page
   return count;
 }
 
-// The unreadable copy of a node may list a later write, so the drive's data must confirm the zeros.
+// The unreadable copy of a node may list a later write, so the entry or the drive's data must
+// confirm the zeros.
 // A discarded page normally has data, so it is trusted if both copies of its own node agree.
 bool needs_zero_confirmation(const MapPath& path, PageState state) {
   return state == PageState::discarded ? path.get_last_sector().has_unreadable_copy
@@ -153,12 +154,14 @@ std::optional<ReadOutcome> HomeReader::verify_chunk(Chunk& chunk) {
   PageMetadata& metadata = home_.get_metadata();
   chunk.path.walk_to_page(metadata.get_io(), chunk.pages.first);
   const MetadataSector* sector = &chunk.path.get_last_sector();
-  if (sector->state < SectorState::loading && count_pages(chunk.path, chunk.pages, has_entry) > 0) {
+  const bool needs_entries =
+      sector->state < SectorState::loading && count_pages(chunk.path, chunk.pages, has_entry) > 0;
+  if (needs_entries || sector->has_unreadable_copy) {
     if (!chunk.table) {
       chunk.table =
           metadata.get_io().load_table_sector(metadata.get_entry_address(chunk.pages.first));
     }
-    sector = &*chunk.table;
+    sector = needs_entries || chunk.table->state == SectorState::loading ? &*chunk.table : sector;
   }
   if (sector->state == SectorState::loading) {
     return std::nullopt;
@@ -178,7 +181,7 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
     const MutableBytes page =
         chunk.get_buffer().subspan((page_index - chunk.pages.first) * page_bytes, page_bytes);
     const PageState state = chunk.path.get_state(page_index);
-    if (needs_zero_confirmation(chunk.path, state) &&
+    if (needs_zero_confirmation(chunk.path, state) && !has_discard_entry(chunk, page_index) &&
         find_pattern(chunk.is_partial() ? page.subspan(skipped_bytes, chunk.destination.size())
                                         : page) != 0U) {
       return chunk.is_raced ? ReadOutcome::raced : ReadOutcome::lost;
@@ -201,6 +204,15 @@ ReadOutcome HomeReader::verify_pages(const Chunk& chunk) {
                 chunk.destination.size());
   }
   return outcome;
+}
+
+// A write after the discard would have replaced that entry before it changed the map.
+bool HomeReader::has_discard_entry(const Chunk& chunk, uint64_t page_index) const {
+  PageMetadata& metadata = home_.get_metadata();
+  return chunk.path.get_state(page_index) == PageState::discarded && !chunk.is_raced &&
+         chunk.table && chunk.table->state == SectorState::ready &&
+         chunk.table->image.table.get_entry(metadata.get_entry_address(page_index)) ==
+             metadata.get_checksums().make_zero_entry(page_index);
 }
 
 // Returns whether the read may fail now.

@@ -63,6 +63,7 @@ class HomeReader : private DriveCompletionHandler {
   void resume_chunk(Chunk& chunk);
   std::optional<ReadOutcome> verify_chunk(Chunk& chunk);
   ReadOutcome verify_pages(const Chunk& chunk);
+  bool has_discard_entry(const Chunk& chunk, uint64_t page_index) const;
   bool report_mismatch(const Chunk& chunk, uint64_t page_index);
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
 
