@@ -118,6 +118,11 @@ bool VolumeDestager::open_batch() {
                         [this](DriveStatus status) { handle_progress(status); });
     return false;
   }
+  // A later record for a failed drive must not keep the checkpoint below the start of the journal.
+  if (const Lsn lsn = home_.get_format().unjournaled_lsn;
+      drive_error_count_ > 0 && submitted_lsn < lsn) {
+    open_batch_limit_lsn_ = std::min(open_batch_limit_lsn_, lsn);
+  }
   open_batch_ = std::make_unique<HomeBatch>(home_);
   open_batch_time_ = home_.get_context().reactor.get_time();
   writer_.set_batch(open_batch_.get());

@@ -10,6 +10,7 @@ namespace {
 // A discard can end a stall without its cause having ended. So the volume counts as stalled for
 // this much longer, and destages new records at once.
 constexpr Duration stall_check_duration = 500ms;
+constexpr size_t max_rewritten_record_count = 64;  // In one tick.
 
 // Overwriting an unreadable record or block is what lets the checkpoint pass it.
 bool overlaps_record(uint64_t offset_bytes, uint64_t length_bytes, const CachedRecord* record) {
@@ -358,6 +359,29 @@ bool VolumeOwner::reserve_cache_space(size_t record_count) {
          (!is_partner_required() || shard_.link->get_credit_count() >= record_count);
 }
 
+// A ring has no way around a failed drive, so a copy in it might never be committed.
+bool VolumeOwner::can_rewrite_record() {
+  if (get_mode() != VolumeMode::journaled || !assignment_.record.uses_journal_pool ||
+      !rewriter_.has_unjournaled_record() || !is_accepting_requests()) {
+    return false;
+  }
+  constexpr size_t record_count = RecordRewriter::max_appended_record_count;
+  const Lsn last_lsn = log_.get_last_lsn() + record_count;
+  const JournalSink& sink = journal_->get_sink();
+  return last_lsn - log_.get_commit_lsn() <= JournalSink::max_pending_record_count &&
+         sink.is_ready() && sink.has_space(last_lsn, sink.is_shared_space_half_used()) &&
+         reserve_cache_space(record_count);
+}
+
+void VolumeOwner::rewrite_unjournaled_records() {
+  for (size_t count = 0; count < max_rewritten_record_count && can_rewrite_record() &&
+                         rewriter_.rewrite_next_record();
+       ++count) {
+    sender_->poll();  // Spends the credits before they are counted again.
+    on_progress_();
+  }
+}
+
 void VolumeOwner::commit_writes() {
   Lsn commit_lsn =
       journal_->is_active() ? journal_->get_sink().get_marked_lsn() : log_.get_last_lsn();
@@ -399,6 +423,7 @@ bool VolumeOwner::tick(bool may_trim) {
   const TimePoint now = shard_.reactor.get_time();
   if (destager_.is_stalled()) {
     stall_check_end_time_ = now + stall_check_duration;
+    rewrite_unjournaled_records();
   } else if (now < stall_check_end_time_) {
     urgent_lsn = log_.get_last_lsn();
   }

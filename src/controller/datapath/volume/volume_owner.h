@@ -12,6 +12,7 @@
 #include "controller/datapath/mirror/mirror_sender.h"
 #include "controller/datapath/volume/read_path.h"
 #include "controller/datapath/volume/record_loader.h"
+#include "controller/datapath/volume/record_rewriter.h"
 #include "controller/datapath/volume/shared_access.h"
 #include "controller/datapath/volume/volume_journal.h"
 #include "controller/datapath/volume/write_through.h"
@@ -88,6 +89,8 @@ class VolumeOwner {
   bool may_end_stall(const IoRequest& request) const;
   bool overlaps_stall_cause(uint64_t offset_bytes, uint64_t length_bytes) const;
   bool reserve_cache_space(size_t record_count);
+  bool can_rewrite_record();
+  void rewrite_unjournaled_records();
 
   ShardContext& shard_;
   VolumeLog& log_;
@@ -126,6 +129,7 @@ class VolumeOwner {
   ReadPath reads_;
   RecordLoader loader_;
   VolumeDestager destager_;
+  RecordRewriter rewriter_{log_, assignment_};
   std::unique_ptr<SharedAccess> shared_access_;
 };
 
