@@ -1,6 +1,7 @@
 // A gap in the journal's metadata is not the end of the log.
 #include <gtest/gtest-spi.h>
 
+#include "common/config/volume_edits.h"
 #include "common/format/journal_pool_layout.h"
 #include "controller/datapath/journal/ring_format.h"
 #include "controller/datapath/journal_pool/pool_format.h"
@@ -158,6 +159,26 @@ TEST_F(SegmentDamage, ContentsAfterTwoZeroedStartsAreDamage) {
   zero_first_pages(headers_[0]);
   zero_first_pages(headers_[1]);
   EXPECT_OK(boot_until_damage_report(*this));
+}
+
+TEST_F(SegmentDamage, StraySectorInASegmentThatWasNeverOpenedIsNoDamage) {
+  const JournalPoolLayout pool = get_journal_pool_layout(array.get_stored_config());
+  const VolumeLayout half{.extents = array.get_reservation(get_pool_half_id(Slot::a)).extents};
+  SimulatedDrives& drives = array.get_enclosure().get_media().drives;
+  int stray_sector_count = 0;
+  for (uint32_t number = 0; number < pool.shard_count * pool.segments_per_shard; ++number) {
+    const SegmentLocation location(pool, Slot::a, number % pool.shard_count,
+                                   number / pool.shard_count);
+    if (drives.count_hole_bytes(half.map_prefix(location.get_index_address(0), sector_bytes)) > 0) {
+      drives.write_range(
+          half.map_prefix(location.get_segment_address(pool.segment_bytes / 2), sector_bytes),
+          view_bytes(std::string(sector_bytes, 'x')));
+      ++stray_sector_count;
+    }
+  }
+  ASSERT_GT(stray_sector_count, 0);
+  b.start();
+  expect_contents(last_block, contents_);
 }
 
 TEST_F(SegmentDamage, ZeroedSegmentStartWaitsForItsUnreadableIndex) {
