@@ -1,4 +1,6 @@
 // Old copies of files that only the partner, or the journal, can show to be old.
+#include <gtest/gtest-spi.h>
+
 #include "sim/campaign/media_swap.h"
 #include "sim/scenarios/cache_scenario.h"
 #include "sim/scenarios/slow_destage_scenario.h"
@@ -215,6 +217,38 @@ TEST_F(AbandonedHistory, RefusalBlocksASpareUntilTheCacheIsReplaced) {
   b.replace_with_spare(make_image(level_3_version));
   b.start();
   expect_contents({}, contents_);
+}
+
+TEST(KnownIssue, StaleCacheStopsItsPartnerAtFormatLevel2) {
+  ArrayOptions options = SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true);
+  options.enclosure = {};
+  SlowDestageScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  EnclosureNode& enclosure = array.get_enclosure();
+  scenario.b.kill();
+  ASSERT_OK(array.run_for(3s));
+  const EnclosureMedia copy = enclosure.get_media();
+  for (int count = 0; count < 3; ++count) {  // Only the cache of b keeps these generations.
+    scenario.b.start();
+    ASSERT_OK(array.run_for(3s));
+    scenario.b.kill();
+  }
+  scenario.a.replace_with_spare(make_image(factory_version));
+  enclosure.kill();
+  enclosure.get_media() = copy;
+  enclosure.start();
+  scenario.a.start();
+  ASSERT_OK(array.write_block({}));
+
+  scenario.b.may_refuse_enclosure = true;
+  enclosure.kill();
+  array.pause_controller(Slot::a);
+  enclosure.start();
+  scenario.b.start();
+  ASSERT_OK(array.wait_for_message("refusing the enclosure"));
+  scenario.b.kill();
+  scenario.a.resume();
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(array.read_block({})), "DEADLINE_EXCEEDED");
 }
 
 TEST(OldEnclosureCopy, IsNotUsedByAResumedControllerBeforeItsPartnerRefusesIt) {
