@@ -209,12 +209,14 @@ void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
 // The hole begins at the start of the index or the segment.
 void PoolScanner::skip_hole(SegmentScan& scan, uint64_t hole_bytes) {
   const bool is_index = scan.step == Step::index_hole;
+  scan.search->is_segment_header_hole = !is_index && hole_bytes > 0;
   if (hole_bytes < (is_index ? layout_.get_index_bytes() : layout_.segment_bytes)) {
     const uint32_t unit_bytes = is_index ? sector_bytes : layout_.get_chunk_bytes();
     scan.step = is_index ? Step::index : Step::groups;
     scan.offset = std::max<uint32_t>(round_down(hole_bytes, unit_bytes), sector_bytes);
     scan.last_data_offset = scan.offset;
   } else if (is_index) {
+    scan.search->is_index_hole = true;
     scan.step = Step::segment_hole;
   } else {
     end_scan(scan);
@@ -349,9 +351,11 @@ SegmentScanResult PoolScanner::make_search_result(const SegmentScan& scan) {
   if (scan.header) {
     return {.header = scan.header};
   }
+  // Both headers are written before any group, and are never deallocated.
+  const bool was_never_opened = search.is_index_hole && search.is_segment_header_hole;
   // A first index block shows that the index lists what an unparsed chunk holds.
   if ((scan.has_unread_groups && search.has_index_data) ||
-      (search.has_unparsed_chunk && !search.has_first_index_block)) {
+      (search.has_unparsed_chunk && !search.has_first_index_block && !was_never_opened)) {
     return {};
   }
   const uint32_t volume_count = search.has_segment_data ? SegmentHeader::max_volume_count + 1 : 0;

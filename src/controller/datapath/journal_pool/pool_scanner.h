@@ -92,6 +92,8 @@ class PoolScanner : private DriveCompletionHandler {
     bool has_read_contents = false;
     bool has_index_data = false;  // These two refer to bytes other than 0.
     bool has_segment_data = false;
+    bool is_index_hole = false;  // All of it.
+    bool is_segment_header_hole = false;
     bool has_first_index_block = false;
     bool has_unparsed_chunk = false;  // It has data, but no group.
   };
