@@ -73,6 +73,34 @@ TEST_F(WriteCounts, IgnoreACountThatAConcurrentSyncFailureHasDropped) {
   EXPECT_OK(drive_->probe_medium());
 }
 
+TEST_F(WriteCounts, FailTheSyncOfADriveThatWasOverwritten) {
+  uint64_t change_count = 0;
+  for (const bool has_later_label : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "has_later_label=" << has_later_label);
+    ASSERT_OK(drive_->write_label({.change_count = ++change_count}));
+    const std::string old_page = read_label_page();
+    record_sync();
+    if (has_later_label) {
+      ASSERT_OK(drive_->write_label({.change_count = ++change_count}));
+    }
+    const std::string current_page = read_label_page();
+    const uint64_t failure_count = medium_->sync_failure_count;
+    write_label_page(old_page);
+    EXPECT_FALSE(drive_->sync_with_count().has_value());
+    EXPECT_GT(medium_->sync_failure_count, failure_count);
+    write_label_page(current_page);
+    ASSERT_OK(drive_->probe_medium());
+  }
+}
+
+TEST_F(WriteCounts, FailUnsyncedWritesOnceALabelWriteFindsAnOldCopy) {
+  const std::string old_page = read_label_page();
+  ASSERT_OK(drive_->write_label({.change_count = 1}));
+  write_label_page(old_page);
+  EXPECT_ERROR(drive_->write_label({.change_count = 2}), "was overwritten");
+  EXPECT_GT(medium_->sync_failure_count, 0);
+}
+
 TEST_F(WriteCounts, AcceptADriveWhoseReturnToVersion1WasTorn) {
   ASSERT_OK(drive_->write_label({.change_count = 1}));
   record_sync();
