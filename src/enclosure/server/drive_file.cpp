@@ -371,9 +371,18 @@ StatusOr<WriteCount> DriveFile::advance_sync_count() {
     return count;
   }
   RETURN_IF_ERROR(check_usable(/*changes_drive=*/false));
+  // Until the first sync after a label write, only the label shows an old copy.
+  if (durable_write_count_.change_count != count.change_count) {
+    const StatusOr<LabelCounters> label = read_label_sector();
+    if (label.ok() ? label->change_count < min_change_count_ : absl::IsDataLoss(label.status())) {
+      set_overwritten(true);
+      RETURN_IF_ERROR(check_usable(/*changes_drive=*/false));
+    }
+    RETURN_IF_ERROR(label.status());
+  }
   StatusOr<SyncSector> present = read_sync_sector();
   if (absl::IsDataLoss(present.status())) {
-    is_overwritten_ = true;
+    set_overwritten(true);
   }
   RETURN_IF_ERROR(present.status());
   count.sync_count = ++present->sync_count;
@@ -382,6 +391,14 @@ StatusOr<WriteCount> DriveFile::advance_sync_count() {
   RETURN_IF_ERROR(write_sectors(start_offset_ + identity_.drive_bytes + sector_bytes,
                                 Bytes(page.bytes).first(sector_bytes), /*is_fua=*/false));
   return count;
+}
+
+// The changes since the last sync may have gone to the wrong contents, so they fail as in a failed
+// sync. Later ones are rejected.
+void DriveFile::set_overwritten(bool is_overwritten) {
+  if (!is_overwritten_.exchange(is_overwritten) && is_overwritten) {
+    ++medium_->sync_failure_count;
+  }
 }
 
 StatusOr<DriveFile::SyncSector> DriveFile::read_sync_sector() {
@@ -404,7 +421,8 @@ StatusOr<DriveFile::SyncSector> DriveFile::read_sync_sector() {
 Status DriveFile::write_label(const LabelCounters& counters) {
   const StatusOr<LabelCounters> present = read_label();
   if (present.ok() || absl::IsDataLoss(present.status())) {
-    is_overwritten_ = !present.ok() || present->change_count < min_change_count_;
+    const std::lock_guard lock(label_page_mutex_);
+    set_overwritten(!present.ok() || present->change_count < min_change_count_);
   }
   if (!present.ok() || is_overwritten_) {
     return report_error(present.ok() ? check_usable(/*changes_drive=*/true) : present.status());
@@ -417,6 +435,13 @@ Status DriveFile::write_label(const LabelCounters& counters) {
 }
 
 StatusOr<LabelCounters> DriveFile::read_label() {
+  ASSIGN_OR_RETURN(const LabelCounters counters, read_label_sector());
+  const std::lock_guard lock(label_page_mutex_);
+  RETURN_IF_ERROR(read_sync_sector().status());
+  return counters;
+}
+
+StatusOr<LabelCounters> DriveFile::read_label_sector() {
   AlignedPage page;
   const MutableBytes block = MutableBytes(page.bytes).first(medium_->block_bytes);
   Status status = read_blocks(start_offset_ + identity_.drive_bytes, block);
@@ -445,8 +470,6 @@ StatusOr<LabelCounters> DriveFile::read_label() {
   if (view_text(view_struct(*label)) != view_text(view_struct(expected))) {
     return make_label_error("has a corrupt label");
   }
-  const std::lock_guard lock(label_page_mutex_);
-  RETURN_IF_ERROR(read_sync_sector().status());
   return label->counters;
 }
 

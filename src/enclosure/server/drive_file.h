@@ -129,11 +129,13 @@ class DriveFile {
   StatusOr<uint64_t> zero_prefix(uint64_t offset, uint64_t length_bytes);
 
   StatusOr<LabelCounters> read_label();
+  StatusOr<LabelCounters> read_label_sector();  // It does not check the sync_count.
   Status store_label(const LabelCounters& counters);
   std::string read_deletions();
   // These two require `label_page_mutex_`. They fail with kDataLoss if the count has gone back.
   StatusOr<SyncSector> read_sync_sector();
   StatusOr<WriteCount> advance_sync_count();
+  void set_overwritten(bool is_overwritten);  // It requires `label_page_mutex_`.
   Status make_replacement_error() const;
   Status check_usable(bool changes_drive) const;
   Status report_error(Status error);

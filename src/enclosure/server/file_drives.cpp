@@ -54,9 +54,13 @@ class FileDrives final : public Drives {
     if (!file.get_medium().is_in_memory || operation.range.length_bytes > max_inline_bytes) {
       return false;
     }
+    const uint64_t failure_count = file.get_medium().sync_failure_count;
     file.execute(operation);
     if (operation.opcode == Opcode::write_fua && operation.status == DriveStatus::ok) {
       sync_drive(drives_[operation.range.drive_index]);
+      if (file.get_medium().sync_failure_count != failure_count) {
+        operation.status = DriveStatus::media_error;
+      }
     }
     return true;
   }

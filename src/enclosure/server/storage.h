@@ -86,7 +86,7 @@ class Drives {
   virtual std::string get_name(uint32_t drive_index) const {
     return fmt::format("drive {}", drive_index);
   }
-  // Returns false if a sync has no effect, as on tmpfs.
+  // Returns false if a sync only checks the drive and counts its changes, as on tmpfs.
   virtual bool is_sync_required() const { return true; }
   // A write of part of a block rewrites the whole block.
   virtual uint32_t get_block_bytes() const { return sector_bytes; }

@@ -10,10 +10,8 @@ SyncTracker::SyncTracker(Reactor& reactor, Drives& drives, RoundCallback on_roun
       start_call_(reactor.create_deferred_call([this] { start_round(); })) {}
 
 void SyncTracker::mark_dirty(uint32_t drive_index, uint64_t failure_count) {
-  if (drives_.is_sync_required()) {
-    std::optional<uint64_t>& oldest_count = next_round_.failure_counts[drive_index];
-    oldest_count = std::min(oldest_count.value_or(failure_count), failure_count);
-  }
+  std::optional<uint64_t>& oldest_count = next_round_.failure_counts[drive_index];
+  oldest_count = std::min(oldest_count.value_or(failure_count), failure_count);
 }
 
 void SyncTracker::add_flush(uint16_t command_id) {
