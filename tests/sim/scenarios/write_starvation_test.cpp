@@ -137,7 +137,7 @@ TEST(JournalOverload, LargeWritesBesideAnotherShardsRestoreKeepThePauseLimit) {
   IdleScenario scenario(options);
   SimulatedArray& array = scenario.array;
   ASSERT_OK(array.wait_until_settled());
-  RequestLoop restore{array, 0, {.type = OperationType::write, .length_bytes = 512 * kib}, 16};
+  RequestLoop restore{array, 0, {.type = OperationType::write, .length_bytes = 512 * kib}, 32};
   RequestLoop reads{array, 2, {.volume_id = 3}, 1, 10ms};  // Large writes start in slices.
   HostIo write{.type = OperationType::write, .volume_id = 3, .length_bytes = 512 * kib};
   RequestLoop first{array, 1, write, 1};
@@ -148,6 +148,24 @@ TEST(JournalOverload, LargeWritesBesideAnotherShardsRestoreKeepThePauseLimit) {
   const std::vector<Duration> waits = later.measure_waits(3s);
   ASSERT_GE(waits.size(), 4);
   EXPECT_LT(waits.back() / 1ms, 700);
+}
+
+// One commit takes 140 to 210 ms, so a host's I/O timeout has no room for two in sequence.
+TEST(SlowSyncs, LargeWritesBesideSmallOnesKeepThePauseLimit) {
+  ArrayOptions options = make_starvation_options(Redundancy::journaled);
+  options.enclosure.write_bytes_per_second = 64 * mib;
+  options.volumes.assign(3, {.size_bytes = 64 * mib});
+  apply_linux_defaults(options.hosts[0]);
+  IdleScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.wait_until_settled());
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 70ms;
+  RequestLoop small{array, 2, {.type = OperationType::write, .volume_id = 3}, 8, 20ms};
+  RequestLoop large{
+      array, 1, {.type = OperationType::write, .volume_id = 3, .length_bytes = 384 * kib}, 1, 50ms};
+  const std::vector<Duration> waits = large.measure_waits(5s);
+  ASSERT_GE(waits.size(), 5);
+  EXPECT_LT(waits.back() / 1ms, 1000);
 }
 
 ArrayOptions make_journal_starvation_options() {
