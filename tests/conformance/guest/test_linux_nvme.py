@@ -2,6 +2,8 @@
 
 import re
 
+import pytest
+
 from conformance.guest.ext4_workload import Ext4Workload
 from conformance.guest.nvme_initiator import (
     CONNECT_OPTIONS,
@@ -72,6 +74,21 @@ def test_monitor_makes_the_kernel_leave_idle_silent_paths(guest, lab):
         lambda: [path.portal for path in list_live_paths(guest)] == expected_portals,
         "only the paths to controller b",
     )
+
+
+@pytest.mark.parametrize("guest", ["6.1"], indirect=True)
+def test_monitor_connects_a_controller_that_was_down_at_boot(guest, lab):
+    lab.create(volumes=1, host_nqn=HOST_NQN)
+    address, port = lab.get_status()["controllers"][0]["nvme_portals"][0].split(":")
+    line = f"--transport=tcp --traddr={address} --trsvcid={port} {CONNECT_OPTIONS}"
+    guest.run_command(f"echo '{line}' >/etc/nvme/discovery.conf")
+    lab.inject_fault("kill", "b")
+    connect_all(guest, lab)
+    assert guest.run_command("cat /sys/class/nvme/*/state").split() == ["live"] * 2
+    start_path_monitor(guest)
+
+    lab.inject_fault("replace", "b")
+    wait_for_all_paths(guest, lab)
 
 
 def test_host_with_digests_follows_volume_changes(guest, lab):
