@@ -61,14 +61,24 @@ def set_carrier(lab, slot, has_carrier):
 
 
 def signal_program(lab, slot, name, signal_number):
-    """The first process of a name is the program, and a later one is its log relay."""
-    os.kill(
-        min(entry.pid for entry in lab.list_processes(slot) if entry.name == name), signal_number
-    )
+    """Waits for the program to run, since `restart` returns earlier. Returns its process ID."""
+
+    def find_process_id():
+        # The child that starts a program's log relay briefly has the same name.
+        process_ids = [entry.pid for entry in lab.list_processes(slot) if entry.name == name]
+        return process_ids[0] if len(process_ids) == 1 else None
+
+    process_id = wait_until(find_process_id, f"one {name} process on {slot}")
+    os.kill(process_id, signal_number)
+    return process_id
 
 
 def kill_portal_service(lab, slot):
-    signal_program(lab, slot, "dyad-portals", signal.SIGKILL)
+    process_id = signal_program(lab, slot, "dyad-portals", signal.SIGKILL)
+    wait_until(
+        lambda: all(entry.pid != process_id for entry in lab.list_processes(slot)),
+        f"dyad-portals on {slot} to exit",
+    )
 
 
 def wait_for_adopted_addresses(lab, **expected_by_slot):
