@@ -54,6 +54,10 @@ def count_drive_bytes(directory):
     return sum(path.stat().st_blocks * 512 for path in directory.glob("*/drive-*.img"))
 
 
+def count_writes(status):
+    return sum(entry["write_count"] for entry in status["controllers"] if entry["online"])
+
+
 def format_flags(options):
     """Converts {"a_b": 1, "c": True, "d": [2, 3]} to --a-b=1 --c --d=2 --d=3."""
     flags = []
@@ -146,12 +150,16 @@ class Lab:
                 process.terminate()
         assert process.returncode == 0, f"job {name} failed"
 
+    def wait_until_writes_are_destaged(self, write_count):
+        """Waits for a clean cache, after write_count writes since the controllers' boots."""
+        # A report has both figures, so one that counts all the writes is not from before them.
+        self.wait_for_status(
+            lambda status: count_writes(status) >= write_count and status["dirty_bytes"] == 0,
+            f"a clean cache after {write_count} writes",
+        )
+
     def wait_for_writes(self, write_count):
         """Waits until the running controllers have completed write_count more writes."""
-
-        def count_writes(status):
-            return sum(entry["write_count"] for entry in status["controllers"] if entry["online"])
-
         expected_count = count_writes(self.wait_for_status(bool, "a status")) + write_count
         self.wait_for_status(
             lambda status: count_writes(status) >= expected_count, f"{write_count} more writes"

@@ -29,13 +29,7 @@ def list_allocated_offsets(path):
 def prefill_drives(lab, size_mib):
     """Writes the start of the volume, waits for its destage, and returns the history's path."""
     history = lab.run_job("prefill", f"rw=write bs=128k size={size_mib}m")
-
-    def is_destaged(status):
-        # A report has both figures, so one that counts all the writes is not from before them.
-        write_count = sum(entry["write_count"] for entry in status["controllers"])
-        return write_count >= size_mib * 8 and status["dirty_bytes"] == 0
-
-    lab.wait_for_status(is_destaged, "a clean cache")
+    lab.wait_until_writes_are_destaged(size_mib * 8)
     return history
 
 

@@ -74,9 +74,9 @@ def test_accepted_old_store_reuses_no_identifier(lab):
 
 
 def test_repeated_resize_after_an_accepted_old_store_adds_zeros(lab):
-    def write_and_stop(name, job):
+    def write_and_stop(name, job, write_count):
         history = lab.run_job(name, job, HOST_FLAG)
-        lab.wait_for_status(lambda status: status["dirty_bytes"] == 0, "a clean cache")
+        lab.wait_until_writes_are_destaged(write_count)
         lab.stop()
         return history
 
@@ -89,12 +89,12 @@ def test_repeated_resize_after_an_accepted_old_store_adds_zeros(lab):
         )
 
     lab.create(**ARRAY_OPTIONS)
-    history = write_and_stop("kept", "rw=write bs=128k")
+    history = write_and_stop("kept", "rw=write bs=128k", write_count=16)
     store_path = next(lab.directory.rglob("reservations.mdb"))
     old_store = store_path.read_bytes()
     lab.start()
     lab.run_command("volume", "resize", "vol1", "--size=16MiB")
-    write_and_stop("forgotten", "rw=write bs=128k offset=2m")
+    write_and_stop("forgotten", "rw=write bs=128k offset=2m", write_count=112)
 
     store_path.write_bytes(old_store)
     accept_data_loss(lab)
@@ -132,11 +132,7 @@ def test_accepted_old_store_revives_no_volume_whose_extents_were_reused(lab):
 def test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes(lab, losses):
     lab.create(**ARRAY_OPTIONS)
     lab.run_job("write", "rw=write bs=128k", HOST_FLAG)
-    # A report that lacks one of the 16 writes can be from before them.
-    lab.wait_for_status(
-        lambda status: status["dirty_bytes"] == 0 and status["controllers"][0]["write_count"] >= 16,
-        "a clean cache",
-    )
+    lab.wait_until_writes_are_destaged(16)
     lab.stop()
     for drive_indexes in losses:
         for drive_index in drive_indexes:

@@ -90,10 +90,7 @@ def test_unfinished_shutdown_is_cancelled_by_a_command_or_a_restart(lab):
 def test_recovery_keeps_destaged_and_journaled_writes(lab):
     lab.create(**ONE_VOLUME)
     histories = [lab.run_job("destaged", "rw=write bs=64k size=1m", HOST_FLAG)]
-    lab.wait_for_status(
-        lambda status: status["dirty_bytes"] == 0 and status["controllers"][0]["write_count"] > 0,
-        "a clean cache",
-    )
+    lab.wait_until_writes_are_destaged(16)
     set_drive_write_rate(lab, "200KB")
     lab.run_job("lost", "rw=write bs=64k offset=2m size=6m", HOST_FLAG)
     # A later write to this cached block goes to the journal, not to its home extent.

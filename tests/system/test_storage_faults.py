@@ -100,7 +100,7 @@ def run_writer(lab):
 def test_failed_drive_fails_only_reads_whose_data_it_holds(lab, format_level):
     lab.create(**ARRAY_OPTIONS, volume_size="12MiB", format_level=format_level)
     prefill_history = lab.run_job("prefill", "rw=write bs=128k", *HOST_FLAGS)
-    wait_until_destaged(lab)
+    lab.wait_until_writes_are_destaged(4 * 12 * 8)
     lab.inject_fault("restart", "both")  # Drops clean cached pages.
     lab.wait_until_balanced()
 
