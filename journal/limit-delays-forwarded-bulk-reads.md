@@ -11,7 +11,7 @@ And other requests that kept the window over half full shut the class out for 30
 **Fix.** With mirror protocol 5, such a class uses extra room of one largest transfer, outside the window.
 
 **Test.** `DelaysNoForwardedLargeReadOfAnotherVolume`, whose longest read fell from 189 ms to below 25 ms, and
-`LargeWritesPassForwardedBulkReadsInAFullCache`, whose longest write now takes 1.5 s.
+`LargeWritesPassForwardedBulkReadsInAFullCache`, whose longest write then took 1.5 s. [A later fix](forwarded-write-loses-its-turn.md) keeps the pause limit.
 
 **Cost and limits.** The owner buffers up to 4 MiB more for each shard. All delayed classes share that room. A limited volume's requests still
 hold the window until their first expiry, for at most 150 ms. Beside older firmware the earlier rule applies.
