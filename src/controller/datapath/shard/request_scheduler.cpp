@@ -5,6 +5,18 @@
 #include "controller/datapath/journal_pool/journal_pool.h"
 
 namespace dyad {
+namespace {
+
+// Each window of slices waits for the commit of the previous one. If commits wait for slow drives,
+// their sum would exceed a host's I/O timeout in every attempt. So the rest then starts at once.
+constexpr Duration max_journaled_slicing_duration = 25ms;
+
+bool is_slicing_late(const IoRequest& request, TimePoint now) {
+  return has_started_slices(request) &&
+         now - request.progress.admission_time >= max_journaled_slicing_duration;
+}
+
+}  // namespace
 
 RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> volumes) {
   if (std::ranges::none_of(volumes, &Volume::get_startable_classes)) {
@@ -100,8 +112,9 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
       .priority = selection.priority,
       .has_started_slices = has_started,
       // A handover waits for the rest of a write that has started.
-      .is_about_to_expire =
-          is_about_to_expire(request, round_.time) || !owner.is_accepting_requests(),
+      .is_about_to_expire = is_about_to_expire(request, round_.time) ||
+                            !owner.is_accepting_requests() ||
+                            (owner.is_journaling() && is_slicing_late(request, round_.time)),
       .volume_record_count = volume.get_log().get_record_count(),
       .is_volume_journaling = owner.is_journaling(),
       .is_journal_space_low = owner.is_journal_space_low(),
@@ -154,7 +167,10 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRe
     return write_classes;
   }
   RequestQueue& queue = volume.get_queue();
-  const IoRequest& request = *queue.get_requests(admission.request_class).front();
+  IoRequest& request = *queue.get_requests(admission.request_class).front();
+  if (!admission.has_started_slices) {
+    request.progress.admission_time = round_.time;
+  }
   if (!queue.try_claim_frames(request, round_.time)) {
     return make_class_mask(RequestClass::large_write);
   }
