@@ -1,5 +1,6 @@
 """The enclosure on blank or old files, and on a file system that fills up."""
 
+import json
 import shutil
 import subprocess
 
@@ -142,6 +143,31 @@ def test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes(lab, losses):
     command, _ = lab.write_job("read", "rw=read bs=128k")
     assert run_program(*command, HOST_FLAG, check=False).returncode != 0
     lab.wait_for_status(lambda status: has_warning(status, "blocks_lost"), "lost blocks")
+
+
+def test_blocks_without_a_checksum_are_lost_with_their_drive(lab):
+    lab.create(**ARRAY_OPTIONS | {"volume_size": "7MiB"}, format_level=2)
+    # One stripe has 64 blocks on each drive.
+    histories = [lab.run_job("unverified", "rw=write bs=128k size=6m", HOST_FLAG)]
+    lab.wait_until_writes_are_destaged(48)
+    lab.run_command("upgrade", "activate")
+    histories.append(lab.run_job("checksummed", "rw=write bs=128k offset=6m", HOST_FLAG))
+    lab.wait_until_writes_are_destaged(56)
+    lab.stop()
+    next(lab.directory.rglob("drive-10.img")).unlink()
+    accept_data_loss(lab)
+    lab.start()
+
+    command, history = lab.write_job(
+        "read", "rw=read bs=4k size=6m iodepth=8 continue_on_error=all"
+    )
+    run_program(*command, HOST_FLAG, check=False)
+    report = json.loads(
+        run_program(DYAD, "check", "--json", *histories, history, check=False).stdout
+    )
+    counts = {kind: count for kind, count in report["violation_counts"].items() if count > 0}
+    assert counts == {"host_error": 64}
+    verify_data(lab, lab.run_job("rewrite", "rw=write bs=128k", HOST_FLAG))
 
 
 def test_old_copy_is_refused_without_a_later_transaction_or_checkpoint(lab):

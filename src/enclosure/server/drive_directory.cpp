@@ -15,6 +15,7 @@
 #include "enclosure/server/forgotten_identifiers.h"
 #include "enclosure/server/forgotten_ranges.h"
 #include "enclosure/server/lmdb_store.h"
+#include "enclosure/server/replaced_drives.h"
 #include "enclosure/server/system_volume.h"
 #include "enclosure/server/write_count_file.h"
 
@@ -174,13 +175,16 @@ Status repair_drives(const MediaSpec& spec) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_formatted_directory(spec));
   ASSIGN_OR_RETURN(const auto store, LmdbStore::open(get_store_path(spec)));
   ASSIGN_OR_RETURN(const StoredState state, store->load_state());
-  ASSIGN_OR_RETURN(const std::vector<DriveRange> invalid_sectors,
-                   list_root_child_sectors(state.table));
+  ASSIGN_OR_RETURN(std::vector<DriveRange> invalid_sectors, list_root_child_sectors(state.table));
+  ASSIGN_OR_RETURN(const std::vector<DriveRange> flag_sectors,
+                   list_replacement_flag_sectors(state.table));
+  invalid_sectors.insert(invalid_sectors.end(), flag_sectors.begin(), flag_sectors.end());
   RETURN_IF_ERROR(format_replacement_drives(spec, store->get_identity(), invalid_sectors));
   ASSIGN_OR_RETURN(const auto files, open_drives(spec, store->get_identity()));
   const std::string counts_path = spec.directory + "/" + WriteCountFile::file_name;
   RETURN_IF_ERROR(remove_tree(counts_path));
   RETURN_IF_ERROR(sync_parent_directory(counts_path));
+  RETURN_IF_ERROR(record_replaced_drives(state.table, files));
   return clear_forgotten_ranges(state.table, files);
 }
 

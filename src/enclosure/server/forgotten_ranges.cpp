@@ -1,11 +1,8 @@
 #include "enclosure/server/forgotten_ranges.h"
 
-#include "common/base/checksum.h"
-#include "common/config/volume_edits.h"
 #include "common/format/checksum_table.h"
-#include "common/format/map_node.h"
+#include "enclosure/server/offline_volume.h"
 #include "enclosure/server/system_volume.h"
-#include "enclosure/server/transfer_buffers.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -16,15 +13,9 @@ bool needs_zero_state(PageState state) {
 }
 
 // Clears the range beyond the end of one volume. Each change is durable before the next begins.
-class TailEraser {
+class TailEraser : private OfflineVolume {
  public:
-  TailEraser(const wire::VolumeConfig& volume, std::span<const std::unique_ptr<DriveFile>> drives)
-      : drives_(drives),
-        size_bytes_(volume.size_bytes()),
-        checksum_seed_(compute_crc32c(view_bytes(volume.uuid()))),
-        data_{.journal_record_capacity = volume.journal_record_capacity(),
-              .extents = list_extents(volume.extents())},
-        metadata_{.extents = list_extents(volume.metadata_extents())} {}
+  using OfflineVolume::OfflineVolume;
 
   Status clear_tail() {
     if (!metadata_.extents.empty()) {
@@ -35,53 +26,11 @@ class TailEraser {
   }
 
  private:
-  Status execute_operation(DriveOperation& operation) {
-    DriveFile& drive = *drives_[operation.range.drive_index];
-    drive.execute(operation);
-    return operation.status == DriveStatus::ok
-               ? Status()
-               : make_error(StatusCode::kUnavailable, "cannot access {} at offset_bytes={}",
-                            drive.get_name(), operation.range.offset_bytes);
-  }
-
-  Status transfer_range(Opcode opcode, const DriveRange& range, AlignedPage& page) {
-    DriveOperation operation;
-    operation.opcode = opcode;
-    operation.range = range;
-    operation.output = MutableBytes(page.bytes).first(range.length_bytes);
-    operation.input = operation.output;
-    return execute_operation(operation);
-  }
-
-  template <typename Contents>
-  StatusOr<Contents> read_struct(const VolumeLayout& layout, uint64_t address) {
-    AlignedPage page{};
-    RETURN_IF_ERROR(
-        transfer_range(Opcode::read, layout.map_prefix(address, sizeof(Contents)), page));
-    Contents contents{};
-    std::memcpy(static_cast<void*>(&contents), page.bytes.data(), sizeof(contents));
-    return contents;
-  }
-
-  Status write_metadata(uint64_t address, Bytes sector) {
-    AlignedPage page{};
-    std::ranges::copy(sector, page.bytes.begin());
-    return transfer_range(Opcode::write_fua, metadata_.map_prefix(address, sector.size()), page);
-  }
-
   uint64_t get_last_page_index() const { return (size_bytes_ - 1) / page_bytes; }
 
   // `id` is on the path to the last page, so its address is in the extents that the store knows.
   Status clear_stored_node(MapNodeId id) {
-    std::optional<MapNode> newest;
-    for (uint32_t copy_index = 0; copy_index < map_copy_count; ++copy_index) {
-      ASSIGN_OR_RETURN(const MapNode copy,
-                       read_struct<MapNode>(metadata_, get_node_address(id, copy_index)));
-      if (copy.is_valid(checksum_seed_, id) &&
-          (!newest || copy.get_sequence() > newest->get_sequence())) {
-        newest = copy;
-      }
-    }
+    ASSIGN_OR_RETURN(const std::optional<MapNode> newest, read_node(id));
     if (newest) {
       return clear_node(id, *newest);
     }
@@ -93,7 +42,6 @@ class TailEraser {
   Status clear_node(MapNodeId id, MapNode node) {
     const uint32_t last_slot = id.get_slot(get_last_page_index());
     const PageState state = node.get_state(last_slot);
-    MapSequence sequence = node.get_sequence();
     bool has_changed = false;
     if (state == PageState::mixed) {
       RETURN_IF_ERROR(clear_stored_node(id.get_child(last_slot)));
@@ -101,7 +49,7 @@ class TailEraser {
                id.get_slot_pages(last_slot).contains(get_last_page_index() + 1)) {
       MapNode child{};
       child.reset_states(state);
-      child.seal(checksum_seed_, id.get_child(last_slot), sequence);
+      child.seal(checksum_seed_, id.get_child(last_slot), node.get_sequence());
       RETURN_IF_ERROR(clear_node(id.get_child(last_slot), child));
       has_changed = node.set_state(last_slot, PageState::mixed);
     }
@@ -110,12 +58,7 @@ class TailEraser {
         has_changed |= node.set_state(slot, PageState::zero);
       }
     }
-    ++sequence.update_count;
-    node.seal(checksum_seed_, id, sequence);
-    for (uint32_t copy_index = 0; has_changed && copy_index < map_copy_count; ++copy_index) {
-      RETURN_IF_ERROR(write_metadata(get_node_address(id, copy_index), view_struct(node)));
-    }
-    return {};
+    return has_changed ? write_node(id, node, Opcode::write_fua) : Status();
   }
 
   // The checksum of a short last page may cover forgotten sectors, which are about to be zeroed.
@@ -187,12 +130,6 @@ class TailEraser {
     }
     return {};
   }
-
-  const std::span<const std::unique_ptr<DriveFile>> drives_;
-  const uint64_t size_bytes_;
-  const uint32_t checksum_seed_;
-  const VolumeLayout data_;
-  const VolumeLayout metadata_;
 };
 
 }  // namespace

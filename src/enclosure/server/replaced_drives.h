@@ -1,0 +1,19 @@
+// A block without a checksum reads as whatever its drive holds, which on a replacement is zeros. So
+// the allocation map must list such blocks as lost before a controller starts.
+#pragma once
+
+#include "enclosure/server/drive_file.h"
+#include "enclosure/server/stored_state.h"
+
+namespace dyad::enclosure {
+
+// Returns one sector of each drive for each volume with metadata. A replacement drive gets ones in
+// them, which shows that record_replaced_drives has yet to handle it.
+StatusOr<std::vector<DriveRange>> list_replacement_flag_sectors(const ReservationTable& table);
+
+// Durably changes the `unverified` pages of flagged drives to `unknown`, and then clears the flags.
+// It can be repeated after an interruption.
+Status record_replaced_drives(const ReservationTable& table,
+                              std::span<const std::unique_ptr<DriveFile>> drives);
+
+}  // namespace dyad::enclosure
