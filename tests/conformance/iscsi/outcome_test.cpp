@@ -179,16 +179,23 @@ class LargeWriteOutcome : public CommandOutcome {
     options.transfer_limit_bytes = write_bytes;
     return options;
   }
+
+  const Exchange& forward_large_write() {
+    std::vector data(write_bytes, first_value);
+    for (size_t offset = 1; offset < write_bytes; offset += page_bytes) {
+      data[offset] = second_value;  // A page that repeats a pattern is mirrored without its data.
+    }
+    return host.submit_command(
+        Slot::b,
+        {.cdb = iscsi::make_block_cdb(0x8A, 0, write_bytes / sector_bytes), .data_out = data});
+  }
 };
 
 // Beside a small request, an owner can start a large write in slices.
 TEST_F(LargeWriteOutcome, ForwardedWriteSucceedsIfItsSessionEndsAfterItHasStarted) {
-  const std::vector data(write_bytes, first_value);
   ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
   array.impair_link(Link::mirror, {.delay = 2s}, {});
-  const Exchange& write = host.submit_command(
-      Slot::b,
-      {.cdb = iscsi::make_block_cdb(0x8A, 0, write_bytes / sector_bytes), .data_out = data});
+  const Exchange& write = forward_large_write();
   ASSERT_OK(array.run_for(50ms));
   for (const auto& connection : array.get_network().get_open_connections()) {
     const auto is_at_controller = [&](Connection::Side side) {
@@ -204,6 +211,18 @@ TEST_F(LargeWriteOutcome, ForwardedWriteSucceedsIfItsSessionEndsAfterItHasStarte
   array.heal();
   ASSERT_OK(array.wait_until_settled());
   EXPECT_EQ(wait_for_state(write), State::succeeded);
+}
+
+TEST_F(LargeWriteOutcome, KnownIssueForwardedWriteGetsBusyIfItsOwnerFailsWhileMirroringIt) {
+  ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
+  array.impair_link(Link::mirror, {.bytes_per_second = 4 * mib}, {});
+  const Exchange& write = forward_large_write();
+  ASSERT_OK(array.run_for(90ms));  // All records would take 125 ms.
+  array.cut_link(Link::mirror);
+  a.kill();
+  ASSERT_NE(wait_for_state(write), State::pending);
+  const bool is_busy = write.outcome == scsi::outcomes::busy;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_busy), "is_busy");
 }
 
 class KnownIssueOutcome : public CommandOutcome {};
