@@ -24,6 +24,8 @@ constexpr const char* previous_release_version = "0.1.0";
 constexpr const char* protocol_2_version = "0.2.0";
 // One whose major version is this one's offers format level 3. Others offer level 2.
 constexpr const char* level_3_version = "30.0.0";
+// This one offers level 3, but only mirror protocol 4.
+constexpr const char* protocol_4_version = "30.0.4";
 
 inline wire::FirmwareImage make_image(const std::string& version) {
   if (version.starts_with(previous_release_version)) {
@@ -34,7 +36,7 @@ inline wire::FirmwareImage make_image(const std::string& version) {
   }
   wire::FirmwareImage image =
       upgrade::make_manifest(version, 1, version.starts_with("30.") ? 3 : 2);
-  image.set_max_mirror_protocol(mirror_protocol_versions.max);
+  image.set_max_mirror_protocol(version == protocol_4_version ? 4 : mirror_protocol_versions.max);
   return image;
 }
 

@@ -26,10 +26,11 @@ ArrayOptions make_format_change_options(uint64_t seed, bool has_batteries) {
 
 // An array at level 2, whose firmware offers level 3.
 struct FormatScenario : IdleScenario {
-  explicit FormatScenario(uint64_t seed = 1, bool has_batteries = false)
+  explicit FormatScenario(uint64_t seed = 1, bool has_batteries = false,
+                          const char* version = level_3_version)
       : IdleScenario(make_format_change_options(seed, has_batteries)) {
     workload.remove_volume(unused_volume_id);
-    EXPECT_OK(complete_command(administrator.start_upgrade(level_3_version)));
+    EXPECT_OK(complete_command(administrator.start_upgrade(version)));
     workload.start();
   }
 
@@ -268,9 +269,11 @@ TEST(FormatChange, RollbackWithFailingLabelWritesRestoresTheJournal) {
 
 // A record for a failed drive holds the checkpoint, so only the journal can protect it.
 TEST(FormatChange, WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss) {
-  for (const bool is_paused : {false, true}) {
-    SCOPED_TRACE(fmt::format("is_paused={}", is_paused));
-    FormatScenario scenario;
+  for (const auto& [is_paused, version] :
+       {std::pair(false, level_3_version), std::pair(true, level_3_version),
+        std::pair(false, protocol_4_version), std::pair(true, protocol_4_version)}) {
+    SCOPED_TRACE(fmt::format("is_paused={} version={}", is_paused, version));
+    FormatScenario scenario(/*seed=*/1, /*has_batteries=*/false, version);
     SimulatedArray& array = scenario.array;
     Administrator& administrator = scenario.administrator;
     ASSERT_OK(scenario.complete_command(administrator.start_activation()));

@@ -1,4 +1,6 @@
 // Format level 3: the mode `journaled`, and the journal pool.
+#include <gtest/gtest-spi.h>
+
 #include "common/format/journal_pool_layout.h"
 #include "sim/array/home_faults.h"
 #include "sim/array/journal_media.h"
@@ -88,36 +90,80 @@ TEST(JournaledMode, BeginsAtActivation) {
   ASSERT_OK(scenario.verify_and_heal());
 }
 
-TEST(JournaledMode, ProtectsEarlierWritesForAFailedDrive) {
-  SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/false));
-  SimulatedArray& array = scenario.array;
-  Administrator& administrator = scenario.administrator;
-  ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(level_3_version)));
-  ASSERT_OK(array.wait_until_settled());
-  constexpr BlockAddress last_block{.volume_id = 1, .block_index = 199};
-  ASSERT_OK_AND_ASSIGN(const history::WriteId contents,
-                       scenario.write_blocks(last_block.block_index + 1));
-  // This leaves two parts of the last block's record live.
-  HostIo sector_io{OperationType::write, 1, last_block.block_index * page_bytes + 3 * sector_bytes,
-                   sector_bytes};
-  ASSERT_OK_AND_ASSIGN(const history::WriteId sector_contents, array.run_io(sector_io));
-  ASSERT_OK(administrator.wait_for_result(administrator.start_activation()));
-  ASSERT_OK(scenario.wait_for_mode(VolumeMode::journaled));
-  array.get_enclosure().get_storage_faults().failed_drive_index =
-      HomeFaults(array).locate_page(last_block).drive_index;
-  ASSERT_FALSE(scenario.is_complete_on_drives());
+// An activation begins the journal while the cache has records that wait for destage.
+class EarlierRecords : public testing::Test, protected SlowDestageScenario {
+ protected:
+  static constexpr BlockAddress last_block{.volume_id = 1, .block_index = 199};
 
-  ASSERT_OK(array.poll_until([&] { return scenario.is_complete_on_drives(); }, 30s));
-  scenario.cut_power_of_controllers();
-  array.heal();
-  ASSERT_OK(array.wait_until([&] { return array.is_redundant(); }, 30s));
-  sector_io.type = OperationType::read;
+  EarlierRecords() : SlowDestageScenario(make_options(factory_version, /*has_batteries=*/false)) {}
+
+  void SetUp() override {
+    ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(level_3_version)));
+    ASSERT_OK(array.wait_until_settled());
+    ASSERT_OK_AND_ASSIGN(block_contents, write_blocks(last_block.block_index + 1));
+  }
+
+  Status activate_journal() {
+    RETURN_IF_ERROR(administrator.wait_for_result(administrator.start_activation()));
+    return wait_for_mode(VolumeMode::journaled);
+  }
+
+  void fail_drive(const DriveRange& range) {
+    array.get_enclosure().get_storage_faults().failed_drive_index = range.drive_index;
+    ASSERT_FALSE(is_complete_on_drives());
+  }
+
+  StatusOr<history::WriteId> run_sector_io(OperationType type, uint32_t sector) {
+    return array.run_io(
+        {type, 1, last_block.block_index * page_bytes + sector * sector_bytes, sector_bytes});
+  }
+
+  Status lose_power_once_protected() {
+    RETURN_IF_ERROR(array.poll_until([&] { return is_complete_on_drives(); }, 30s));
+    cut_power_of_controllers();
+    array.heal();
+    return array.wait_until([&] { return array.is_redundant(); }, 30s);
+  }
+
+  history::WriteId block_contents{};
+};
+
+TEST_F(EarlierRecords, SurviveAPowerLossBesideTheirFailedDrive) {
+  // This leaves two parts of the last block's record live.
+  ASSERT_OK_AND_ASSIGN(const history::WriteId sector_contents,
+                       run_sector_io(OperationType::write, 3));
+  ASSERT_OK(activate_journal());
+  fail_drive(HomeFaults(array).locate_page(last_block));
+
+  ASSERT_OK(lose_power_once_protected());
   for (uint32_t sector = 0; sector < sectors_per_page; ++sector) {
-    sector_io.offset_bytes = last_block.block_index * page_bytes + sector * sector_bytes;
-    EXPECT_EQ(array.run_io(sector_io).value(), sector == 3 ? sector_contents : contents)
+    EXPECT_EQ(run_sector_io(OperationType::read, sector).value(),
+              sector == 3 ? sector_contents : block_contents)
         << "sector=" << sector;
   }
+}
+
+TEST_F(EarlierRecords, OverwriteNoConcurrentWrite) {
+  ASSERT_OK(activate_journal());
+  fail_drive(HomeFaults(array).locate_node(last_block, map_root.level, 0));
+  // These writes meet the copies, which are made in ascending order.
+  std::map<uint64_t, history::WriteId> contents_by_index;
+  for (uint64_t index = last_block.block_index; index > 0 && !is_complete_on_drives(); --index) {
+    ASSERT_OK_AND_ASSIGN(contents_by_index[index], array.write_block({1, index}));
+  }
+
+  ASSERT_OK(lose_power_once_protected());
+  for (const auto& [index, contents] : contents_by_index) {
+    expect_contents({1, index}, contents);
+  }
+}
+
+TEST_F(EarlierRecords, KnownIssueDiscardForAFailedDriveOfTheMapStaysUnprotected) {
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, 0}));
+  ASSERT_OK(activate_journal());
+  fail_drive(HomeFaults(array).locate_node(last_block, map_root.level, 0));
+  ASSERT_OK(array.run_for(30s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete_on_drives()), "is_complete_on_drives");
 }
 
 TEST(JournaledMode, EndsWithARollbackThatReleasesThePool) {
