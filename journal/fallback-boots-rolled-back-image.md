@@ -16,8 +16,11 @@ the good image if the other fails too. If the other one runs, the array converge
 now marks its request as a rollback, and the supervisor stores that image's ID and refuses it once the restored image has passed its trial.
 Inferring a rollback from a return to the fallback was rejected: the convergence after a crash loop looks the same.
 
-**Cost.** The controller stays down in those cases. The rolled-back image still boots if the restored one fails its trial, since that one may
-be unable to run, and under an older supervisor.
+**Third fix.** One crash of the restored image before its rejoin still brought back the rejected one, and discarded the restored one. It now gets the boots of a spare's image:
+three until it has loaded the configuration, and then eight in a row. `UndoesARollbackOnlyIfItsImageCannotRun` replaces the test that required the former behavior.
+
+**Cost.** The controller stays down in those cases. The rolled-back image still boots if the restored one cannot run, since only firmware can report that or fetch
+another image, and under an older supervisor.
 
 **Tests.** `ReturnsToConfirmedImageIfFallbackAlsoCrashesInLoop`, `test_image_on_trial_outlasts_an_external_boot_error`.
 For the second fix, `NeverFallsBackToARolledBackImageAfterTheTrial` and `test_rolled_back_image_does_not_replace_one_that_fails_verification`.

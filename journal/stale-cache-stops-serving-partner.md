@@ -16,5 +16,8 @@ holder is also what b sees when a is paused and the enclosure has started on an 
 
 **Tests.** `AbandonedHistory.RefusalDoesNotStopTheServingController` and `SkipCommitCountsWhenAConsistentDirectoryIsAccepted`, which failed before. The original case passes.
 
-**Open.** A new boot of a holds no volume, and file version 1 has no runs, so the refusal stands in both cases. It stays in the mailbox after b has stopped, and ends when b boots with a blank cache.
-That was checked on real processes, and is `AbandonedHistory.KnownIssue*` in `sim_test`.
+**Second fix.** A new boot of a holds no volume, so the refusal stopped it. But its cache file has the last `commit_count` that it used. A boot whose slot holds a volume now
+applies the same rule to that count. `RefusalDoesNotBlockTheNextBootOfTheServingController` was an expected failure before.
+
+**Open.** A spare's blank cache cannot tell this store from an old copy. At file version 1, `--accept-data-loss` skips no counts, and an enclosure of 1.2.0 keeps none. Skipping them there would
+also make b accept the store with its former cache, since no run shows the gap. In both cases the refusal ends when b boots with a blank cache. See `KnownIssue.StaleCache*` in `sim_test`.
