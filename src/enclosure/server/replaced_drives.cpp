@@ -16,6 +16,14 @@ uint64_t get_replacement_flag_address(const VolumeLayout& metadata, uint32_t dri
   return get_write_list_address(metadata, drive_index);
 }
 
+// A `damaged` page is still read if it matches its entry, as a page of zeros does.
+PageState get_lost_state(PageState state) {
+  if (state == PageState::unverified) {
+    return PageState::unknown;
+  }
+  return state == PageState::checksummed ? PageState::damaged : state;
+}
+
 class LossRecorder : private OfflineVolume {
  public:
   using OfflineVolume::OfflineVolume;
@@ -87,14 +95,15 @@ class LossRecorder : private OfflineVolume {
       const PageState state = node.get_state(slot);
       if (state == PageState::mixed) {
         RETURN_IF_ERROR(update_stored_node(id.get_child(slot)));
-      } else if (state == PageState::unverified && has_replaced_page(get_slot_pages(id, slot))) {
+      } else if (get_lost_state(state) != state && has_replaced_page(get_slot_pages(id, slot))) {
         if (id.level > 0) {
           MapNode child{};
           child.reset_states(state);
           child.seal(checksum_seed_, id.get_child(slot), node.get_sequence());
           RETURN_IF_ERROR(update_node(id.get_child(slot), child));
         }
-        has_changed |= node.set_state(slot, id.level > 0 ? PageState::mixed : PageState::unknown);
+        has_changed |=
+            node.set_state(slot, id.level > 0 ? PageState::mixed : get_lost_state(state));
       }
     }
     if (has_changed && id.level > 0) {

@@ -1,5 +1,6 @@
-// A block without a checksum reads as whatever its drive holds, which on a replacement is zeros. So
-// the allocation map must list such blocks as lost before a controller starts.
+// A replacement drive holds zeros, which a block without a checksum reads as, and a rollback
+// removes every checksum. So the allocation map must list the drive's blocks as lost before a
+// controller starts.
 #pragma once
 
 #include "enclosure/server/drive_file.h"
@@ -11,7 +12,7 @@ namespace dyad::enclosure {
 // them, which shows that record_replaced_drives has yet to handle it.
 StatusOr<std::vector<DriveRange>> list_replacement_flag_sectors(const ReservationTable& table);
 
-// Durably changes the `unverified` pages of flagged drives to `unknown`, and then clears the flags.
+// Durably lists the written pages of flagged drives as lost, and then clears the flags.
 // It can be repeated after an interruption.
 Status record_replaced_drives(const ReservationTable& table,
                               std::span<const std::unique_ptr<DriveFile>> drives);
