@@ -195,7 +195,7 @@ class Lab:
         )
 
     def wait_until_journal_pool_is_written(self, drive_directory):
-        """From then on, only volumes change the space that the drive files take."""
+        """From then on, only volumes change the space that the drive files take. Needs cores=1."""
         segment_bytes = 2 * self.get_status()["cache_bytes"]
         pool_bytes = segment_bytes + segment_bytes // 32
         wait_until(lambda: count_drive_bytes(drive_directory) >= pool_bytes, "the journal pool")

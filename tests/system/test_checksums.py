@@ -76,7 +76,7 @@ def test_corruption_of_migrated_data_is_a_media_error_until_the_block_is_written
 
 
 def test_discard_returns_its_drive_space(lab):
-    lab.create(volumes=1, volume_size="32MiB", cache_size="16MiB")
+    lab.create(volumes=1, volume_size="32MiB", cache_size="16MiB", cores=1)
     lab.wait_until_journal_pool_is_written(lab.directory)
     histories = [prefill_drives(lab, size_mib=32)]
     allocated_bytes = count_drive_bytes(lab.directory)

@@ -265,7 +265,7 @@ def test_journal_pool_is_not_preallocated_in_a_file_system_that_it_would_fill(la
 
 
 def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
-    sizes = {"volumes": 2, "volume_size": "128MiB", "cache_size": "16MiB"}
+    sizes = {"volumes": 2, "volume_size": "128MiB", "cache_size": "16MiB", "cores": 1}
     lab.create(**ARRAY_OPTIONS | sizes, drive_dir=small_disk)
     wait_until(lambda: any(small_disk.glob("*/reserve")), "the reserve")
     lab.wait_until_journal_pool_is_written(small_disk)
@@ -296,7 +296,8 @@ def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
 
 
 def test_batteries_are_ignored_once_the_cache_file_system_is_read_only(small_disk, lab):
-    lab.create(volumes=1, cache_size="8MiB", cache_dir=small_disk)
+    # Each core enlarges the cache files.
+    lab.create(volumes=1, cache_size="8MiB", cache_dir=small_disk, cores=1)
     lab.wait_for_status(lambda status: status["power_loss_protection"] == "battery", "the battery")
     run_program("mount", "-o", "remount,abort", small_disk)
     lab.wait_for_status(lambda status: status["power_loss_protection"] == "journal", "the journal")
