@@ -272,10 +272,10 @@ TEST(WriteThroughIntent, CostsNoWriteOfTheSecondTableCopy) {
 }
 
 // If the owner ends at that point, nothing can detect a corruption of the block.
-TEST(KnownIssue, WriteThroughExcludesItsBlocksFromTheirChecksums) {
+TEST(LargeSoloWrite, ExcludesNoBlockFromItsChecksum) {
   PageEntry entry{};
   read_entry_in_write_through(0, entry);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry.unverified_sectors, 0), "unverified_sectors");
+  EXPECT_EQ(entry.unverified_sectors, 0);
 }
 
 }  // namespace
