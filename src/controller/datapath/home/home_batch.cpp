@@ -262,25 +262,32 @@ void HomeBatch::write_covered_sectors(CommandGroup& commands, uint64_t page_inde
 
 Task<DriveStatus> HomeBatch::write_through(Bytes data) {
   const PageRange pages{entries_.front().page_index, entries_.back().page_index + 1};
-  AWAIT_OR_RETURN(check_write_through_pages(pages));
+  AWAIT_OR_RETURN(store_write_through_intents(pages));
   CommandGroup commands(context_, context_.foreground_drives, home_.get_target());
   commands.write(pages.first * page_bytes, data, Durability::force_unit_access);
   AWAIT_OR_RETURN(commands.wait_for_commands());
   co_return co_await store_final_entries();
 }
 
-// An interrupted write may leave a page torn, which no entry can tell from a corrupt one. So a page
-// that has an entry needs a record.
-Task<DriveStatus> HomeBatch::check_write_through_pages(PageRange pages) {
+Task<DriveStatus> HomeBatch::store_write_through_intents(PageRange pages) {
+  PageMetadata& metadata = home_.get_metadata();
+  std::vector<EntryUpdate> intents;
   for (std::vector<StateRun> runs; !pages.empty(); pages.first = runs.back().pages.end) {
-    AWAIT_OR_RETURN(home_.get_metadata().load_runs(pages, runs));
+    AWAIT_OR_RETURN(metadata.load_runs(pages, runs));
     for (const StateRun& run : runs) {
-      if (has_entry(run.state) || home_.get_lost_pages().overlaps(run.pages)) {
+      // An intent entry would make lost sectors readable, so such a write needs a record.
+      if (run.state == PageState::damaged || home_.get_lost_pages().overlaps(run.pages)) {
         co_return DriveStatus::media_error;
+      }
+      for (uint64_t index = run.pages.first; has_entry(run.state) && index < run.pages.end;
+           ++index) {
+        intents.push_back({index, metadata.get_checksums().make_entry(index, {}, all_sectors, 0)});
       }
     }
   }
-  co_return DriveStatus::ok;
+  // Without the first copy, the second can only cause a media error in an interrupted write.
+  // Writing it too would exceed the drives' rate under the reference load.
+  co_return co_await metadata.store_entries(intents, CopySelection::first_table_copy);
 }
 
 Task<DriveStatus> HomeBatch::store_final_entries() {

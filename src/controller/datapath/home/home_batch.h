@@ -52,7 +52,7 @@ class HomeBatch {
   Task<DriveStatus> merge_home_sectors(std::span<const uint64_t> page_indices);
   Task<DriveStatus> clear_bad_sectors(const HomePages::Page& stored);
   void write_covered_sectors(CommandGroup& commands, uint64_t page_index);
-  Task<DriveStatus> check_write_through_pages(PageRange pages);
+  Task<DriveStatus> store_write_through_intents(PageRange pages);
   Task<DriveStatus> store_final_entries();
 
   HomeStore& home_;
