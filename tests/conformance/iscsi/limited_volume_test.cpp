@@ -81,6 +81,29 @@ TEST_F(LimitedVolume, DelaysNoForwardedLargeReadOfAnotherVolume) {
   EXPECT_GE(limited_reads.measure_waits(2s).size(), 3);
 }
 
+TEST_F(LimitedVolume, IdenticalReadsKeepTheirTurns) {
+  constexpr uint32_t read_bytes = 32 * kib;
+  constexpr size_t queue_depth = 32;  // The limit allows that many reads in 500 ms.
+  for (const Slot slot : all_slots) {
+    std::vector<std::pair<const Exchange*, Duration>> reads(queue_depth);
+    Duration longest_wait{};
+    for (int step_index = 0; step_index < 3000; ++step_index) {
+      const Duration now = array.get_simulation().get_time();
+      for (auto& [read, start_time] : reads) {
+        if (read == nullptr || read->state == State::succeeded) {
+          read = &host.submit_command(
+              slot, {.cdb = iscsi::make_block_cdb(0x88, 0, read_bytes / sector_bytes)}, read_bytes);
+          start_time = now;
+        }
+        longest_wait = std::max(longest_wait, now - start_time);
+      }
+      ASSERT_OK(array.run_for(1ms));
+    }
+    EXPECT_LT(longest_wait / 1ms, 1000) << "slot index " << to_index(slot);
+    ASSERT_OK(array.run_for(1s));
+  }
+}
+
 TEST_F(LimitedVolume, HoldsNoBufferThatAnotherVolumeOfItsSessionNeeds) {
   for (int count = 0; count < 64; ++count) {
     start_large_read(0);

@@ -143,6 +143,18 @@ TEST_F(TakeoverPolicyTest, WaitsWithoutAMirrorSessionForAHostThatHasNoPath) {
   EXPECT_FALSE(should_adopt_after(1ms));
 }
 
+TEST_F(TakeoverPolicyTest, KeepsANeededAddressWithoutAMirrorSessionIfThePartnerCannotWithholdIt) {
+  adopt_address();
+  partner_.online = true;
+  partner_portals_.set_state(wire::PortalReport::FAILED);
+  local_report_.clear_host_paths();
+  EXPECT_TRUE(should_adopt_after(address_return_delay - 1ms));
+  local_report_.add_host_paths()->set_port_index(first_adopted_port_index);
+  EXPECT_TRUE(should_adopt_after(60s));
+  connect_partner();
+  EXPECT_FALSE(should_adopt());
+}
+
 TEST_F(TakeoverPolicyTest, AdoptsAnAddressAgainAfterTheServiceHasLostItsLease) {
   adopt_address();
   partner_.online = true;
