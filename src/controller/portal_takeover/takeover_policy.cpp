@@ -82,14 +82,12 @@ bool should_adopt(const ArrayView& view, const wire::PortalReply& network,
     return is_ready(view, Slot::a) && is_ready(view, Slot::b) && is_listening(view) &&
            ((view.mirror_connected && is_requested) || is_sole_survivor(view));
   }
-  const bool cannot_withhold =
-      portals.state() == wire::PortalReport::OFF || portals.state() == wire::PortalReport::FAILED;
   // Without a mirror session the partner serves no I/O, but a multipath host needs paths to it for
   // the next takeover. Hosts that use only adopted addresses would lose all their paths.
   const bool needs_standby_paths =
-      portals.state() == wire::PortalReport::READY && !is_adoption_needed_by_host(view);
-  const bool has_returned = partner.online && partner.report.serving() &&
-                            (view.mirror_connected || cannot_withhold || needs_standby_paths);
+      portals.state() != wire::PortalReport::STARTING && !is_adoption_needed_by_host(view);
+  const bool has_returned =
+      partner.online && partner.report.serving() && (view.mirror_connected || needs_standby_paths);
   return is_requested || !has_returned;
 }
 
@@ -110,8 +108,9 @@ TimePoint compute_move_time(const ArrayView& view, const AdoptionState& state,
   const TimePoint change_time = *entry.change_time;
   const bool are_both_running =
       view.mirror_connected || (view.enclosure_reachable && get_partner_view(view).online);
-  if (!are_both_running || !is_ready(view, get_partner(view.local_slot)) ||
-      (entry.is_adopted && !is_leased)) {
+  // A partner that cannot withhold an address gets it at once, but only if it can serve I/O.
+  const bool is_duplicate = view.mirror_connected && !is_ready(view, get_partner(view.local_slot));
+  if (!are_both_running || is_duplicate || (entry.is_adopted && !is_leased)) {
     return change_time;
   }
   // A host that has lost its only path has not shown yet that it needs the address.
