@@ -272,7 +272,7 @@ void Shard::submit_request(IoRequest& request, bool is_from_partner) {
                       : context_.reactor.get_time() -
                             std::min(request.transfer_wait, max_hold_duration - min_hold_duration);
   request.progress = {.arrival_time = arrival_time,
-                      .first_arrival_time = arrival_time,
+                      .first_arrival_time = context_.reactor.get_time() - request.prior_wait,
                       .is_from_partner = is_from_partner};
   (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
       is_from_partner ? 0 : 1;

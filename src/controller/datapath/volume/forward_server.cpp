@@ -10,7 +10,7 @@ namespace {
 constexpr uint32_t partner_index_count =
     max_forwarded_request_count + extra_reservation_request_count;
 constexpr size_t max_remembered_session_count = 16;
-constexpr Duration max_partner_wait = 1min;
+constexpr Duration max_prior_wait = 1min;
 
 bool has_valid_range(const ForwardRequest& message, uint32_t transfer_limit_bytes) {
   const uint64_t offset_bytes = message.offset_bytes;
@@ -79,7 +79,7 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   request.can_prove_liveness = message->can_prove_liveness != 0;
   request.proof[to_index(shard_.options.access.slot)] = {
       .boot_id = message->proof.boot_id, .time = TimePoint(Duration(message->proof.time_ns))};
-  request.partner_wait = Duration(std::min<uint64_t>(*age_ns, max_partner_wait.count()));
+  request.prior_wait = Duration(std::min<uint64_t>(*age_ns, max_prior_wait.count()));
   request.awaits_outcome = *request_id != 0;
   request.origin = &shard_.reactor;
   request.on_complete = [](IoRequest& completed) {

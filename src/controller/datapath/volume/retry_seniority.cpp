@@ -28,6 +28,10 @@ uint64_t hash_range_and_data(const IoRequest& request) {
   return mix_bits(hash_range(request) + compute_crc32c(data));
 }
 
+// Such a request has waited as long as one that has expired. It needs no entry, which an identical
+// request could take.
+bool carries_own_turn(const IoRequest& request) { return request.prior_wait >= max_hold_duration; }
+
 void insert_by_seniority(RequestList& requests, IoRequest& request) {
   const TimePoint first_time = request.progress.first_arrival_time;
   IoRequest* position = nullptr;
@@ -46,6 +50,9 @@ void insert_by_seniority(RequestList& requests, IoRequest& request) {
 void RetrySeniority::remember_request(const IoRequest& request, IoStatus status) {
   if (status == IoStatus::revoked) {
     return;  // A host that regains access sends a new command, which has no claim to this turn.
+  }
+  if (carries_own_turn(request) && status != IoStatus::proof_required) {
+    return;
   }
   entries_.resize(entry_count);
   store_entry(hash_range(request), request, false);
@@ -68,14 +75,10 @@ void RetrySeniority::store_entry(uint64_t hash, const IoRequest& request, bool i
 void RetrySeniority::enqueue_request(RequestList& requests, IoRequest& request) {
   TimePoint& arrival_time = request.progress.arrival_time;
   const std::optional<Entry> entry = take_entries(request);
-  // A request that the partner has held for as long as one that expires here counts as a retry.
-  const bool is_delayed = request.partner_wait >= max_hold_duration;
-  TimePoint& first_time = request.progress.first_arrival_time;
-  first_time = entry ? entry->first_arrival_time : arrival_time;
-  if (is_delayed) {
-    first_time = std::min(first_time, request.origin->get_time() - request.partner_wait);
+  if (!carries_own_turn(request)) {
+    request.progress.first_arrival_time = entry ? entry->first_arrival_time : arrival_time;
   }
-  if (!entry && !is_delayed) {
+  if (!entry && !carries_own_turn(request)) {
     requests.push_back(request);
     return;
   }

@@ -110,8 +110,8 @@ struct IoRequest : Job {
   // Whether the host can retry only on this controller, so that a write that has started waits out
   // an outage. It can change while the request waits. Null means false.
   const std::atomic<bool>* has_no_other_path = nullptr;
-  // For a request from the partner: the time since its host first sent it there.
-  Duration partner_wait{};
+  // The time since its first submission, here or at the partner. 0 if that is not known.
+  Duration prior_wait{};
 
   IoStatus status = IoStatus::ok;
   uint32_t miscompare_offset = 0;  // With `miscompare`: the index of the first byte that differs.

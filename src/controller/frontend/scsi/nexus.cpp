@@ -317,6 +317,7 @@ void Nexus::complete_or_submit(Task& task, const std::optional<Outcome>& outcome
   if (outcome && (outcome->is_good() || !try_defer_rejection(task, *outcome))) {
     transport_.complete_task(task, *outcome);
   } else {
+    task.first_submission_time = reactor_.get_time();
     submit_task(task);
   }
 }
@@ -346,6 +347,7 @@ void Nexus::submit_task(Task& task) {
   } else {
     non_idempotent_request_count_ += is_idempotent(task.command.type) ? 0 : 1;
     task.proof = proof_tracker_.get_proof();
+    task.prior_wait = reactor_.get_time() - task.first_submission_time;
     task.awaits_outcome = can_change_state(task);
     if (task.command.type == CommandType::reset) {  // Another reset does not abort it.
       task.access_generation = options_.catalog_source->get_access_generation();

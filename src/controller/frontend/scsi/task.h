@@ -42,6 +42,7 @@ struct Task : IoRequest {
   Buffer scratch;
 
   Nexus* nexus = nullptr;
+  TimePoint first_submission_time;  // Of its present volume request.
 
   // With plan.is_rejected: a failure that the host gets only if a current catalog agrees.
   struct Rejection {
