@@ -7,6 +7,6 @@ Found by an independent model that reviewed the fixes.
 **Cause.** The first fix for stale map copies required zeros on the drive below any node with an unreadable copy. A discarded block that is still
 allocated has other data.
 
-**Fix.** Only the node that gives the block's state counts. Its own discarded blocks still give media errors. See [stale-map-copy-reads-zeros.md](stale-map-copy-reads-zeros.md).
+**Fix.** Only the node that gives the block's state counts. Its own discarded blocks need a confirmation. See [stale-map-copy-reads-zeros.md](stale-map-copy-reads-zeros.md).
 
 **Test.** `FailedMapRootDrive.LeavesDiscardedBlocksReadable`.

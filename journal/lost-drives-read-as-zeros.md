@@ -13,7 +13,20 @@ finds the child destroyed, unless the other copy is valid or blank. This also ho
 
 **Cost.** After the loss of drives 2 and 3, a volume whose map was never written also gives media errors until it is written.
 
-**Limit.** An unverified block on a lost drive still reads as zeros.
+## Blocks without a checksum
+
+An `unverified` block on a lost drive still read as zeros, as after an activation until the scrub.
+
+**Fix.** `--accept-data-loss` edits the map: the replaced drive's `unverified` blocks become `unknown`, and its `checksummed` ones `damaged`. The replacement
+is formatted with ones in a write list of each volume, and they are cleared last, so a rerun after an interruption still knows the drive.
+
+**Test.** `test_blocks_without_a_checksum_are_lost_with_their_drive` found 64 lost writes without the fix, and finds 64 media errors with it.
+
+**Cost.** An unverified block that was never written gives a media error too, until it is written or discarded.
+
+**Open.** A volume without a stored map still reads zeros: `KnownIssue.BlockWithout*`. That is every volume below level 3, and one in the seconds after an activation.
+Below level 3 no fix is possible within the stored formats. A controller serves any sector that the enclosure returns, a blank sector is also a valid one,
+and neither the store nor a label of version 1 has a list of lost ranges. Refusing the replacement would lose the other 23 drives too.
 
 ## Interrupted replacements
 

@@ -18,11 +18,26 @@ Journaling the live records at a restart was rejected. The cache frees supersede
 **Limits.**
 
 - A partner below mirror protocol 5, such as 3f144f6, is never ready while a volume is `journaled`. Beside it, the old order and its gap remain.
-  `upgrade start` refuses to begin a downgrade from mixed firmware, so only a unit test covers this.
-- An activation, or the failure of a battery, starts the journal at `commit_lsn + 1`. Older records are unprotected until they are destaged, which a dead
-  drive prevents. `power_loss_protection` reads `none` meanwhile.
+  `upgrade start` refuses to begin a downgrade from mixed firmware, so this is rare. The gap ends with a pause, and returns with each attempt:
+  `KnownIssue.RollbackBelowMirrorProtocol5*`. The two transactions of such a partner cannot be changed.
 - The enclosure can still store a pending commit of level 2 just after both controllers have lost power. The array then boots at level 2, which does not
   survive that. The first form of the test showed this, by repairing the drive at the moment of the power loss.
 
 **Tests.** `WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss` fails without the fix. The reviewer's script passed 4 of 4 runs with it.
 `AnnouncedRollbackEndsTheJournalOnlyBesideAPartnerBelowMirrorProtocol4` was not run on the old code.
+
+## Writes that precede the journal
+
+An activation, a battery's failure or a withdrawal in the old order starts the journal at `commit_lsn + 1`. Older records were unprotected until they
+were destaged, which a dead drive prevents. This was suspected from reading. In the simulator, the volume was still not complete on the drives 30 s after an activation.
+
+**Fix.** While destage is stalled, `RecordRewriter` appends the live sectors of those records to the log again, up to 64 records in 10 ms. The copies have
+new, consecutive LSNs, so the objection above does not apply. A record waits while an uncommitted one overlaps it. After a drive error, a batch also ends
+at the start of the journal, so the checkpoint passes the superseded originals although the copies cannot be destaged.
+
+**Tests.** `EarlierRecords.SurviveAPowerLossBesideTheirFailedDrive` fails without the fix. `OverwriteNoConcurrentWrite` was added afterwards.
+
+**Cost.** The copies take journal space until the drive returns, so the stalled volume's writes wait earlier.
+
+**Open.** No copy is made in a ring, in a full cache or in a pool that is half used. Nor is a discard copied, because it would erase later writes. It is
+destaged, unless the failed drive has one of its map nodes: `EarlierRecords.KnownIssue*`.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -77,6 +78,16 @@ TEST(MetadataLayout, SecondTableCopiesShareNoAddressWithFirstOnesAndNoDriveWithT
     EXPECT_EQ(get_table_copy_address(smaller, size_bytes, get_entry_address(layout, 0), 1),
               std::nullopt);
   }
+}
+
+TEST(KnownIssue, TableCopiesShareADevice) {
+  constexpr uint64_t device_count = 12;
+  const VolumeLayout metadata{.extents = {{0, get_redundant_metadata_bytes(gib)}}};
+  const uint64_t first = get_entry_address({}, 0);
+  const uint64_t second = get_table_copy_address(metadata, gib, first, 1).value();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NE(get_drive_index(first) % device_count, get_drive_index(second) % device_count),
+      "device_count");
 }
 
 class ChecksumTable : public testing::Test {
