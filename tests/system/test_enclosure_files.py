@@ -190,6 +190,23 @@ def test_rollback_waits_for_the_blocks_of_a_replaced_drive(lab):
     assert status["format_level"] == 3
 
 
+def test_journal_segment_of_two_replaced_drives_is_reported_as_damage(lab):
+    lab.create(**ARRAY_OPTIONS, cores=1, no_battery=True)
+    lab.inject_fault("kill", "enclosure")
+    lab.inject_fault("power-loss", "both")
+    for name in ("drive-10.img", "drive-12.img"):  # A segment of one shard, and its index.
+        next(lab.directory.rglob(name)).unlink()
+    accept_data_loss(lab)
+    lab.inject_fault("restart", "enclosure")
+    lab.inject_fault("restart", "a")
+
+    status = lab.wait_for_status(
+        lambda status: status["state"] == "solo" or "damaged" in (status["cause"] or ""),
+        "a takeover or a damaged journal",
+    )
+    assert status["state"] == "offline"
+
+
 def test_old_copy_is_refused_without_a_later_transaction_or_checkpoint(lab):
     lab.create(**ARRAY_OPTIONS)
     lab.inject_fault("kill", "b")

@@ -175,10 +175,12 @@ Status repair_drives(const MediaSpec& spec) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_formatted_directory(spec));
   ASSIGN_OR_RETURN(const auto store, LmdbStore::open(get_store_path(spec)));
   ASSIGN_OR_RETURN(const StoredState state, store->load_state());
-  ASSIGN_OR_RETURN(std::vector<DriveRange> invalid_sectors, list_root_child_sectors(state.table));
-  ASSIGN_OR_RETURN(const std::vector<DriveRange> flag_sectors,
-                   list_replacement_flag_sectors(state.table));
-  invalid_sectors.insert(invalid_sectors.end(), flag_sectors.begin(), flag_sectors.end());
+  std::vector<DriveRange> invalid_sectors;
+  for (const auto list_sectors :
+       {list_root_child_sectors, list_replacement_flag_sectors, list_segment_header_sectors}) {
+    ASSIGN_OR_RETURN(const std::vector<DriveRange> sectors, list_sectors(state.table));
+    invalid_sectors.insert(invalid_sectors.end(), sectors.begin(), sectors.end());
+  }
   RETURN_IF_ERROR(format_replacement_drives(spec, store->get_identity(), invalid_sectors));
   ASSIGN_OR_RETURN(const auto files, open_drives(spec, store->get_identity()));
   const std::string counts_path = spec.directory + "/" + WriteCountFile::file_name;

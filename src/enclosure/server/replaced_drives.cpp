@@ -2,6 +2,8 @@
 
 #include <bitset>
 
+#include "common/config/volume_edits.h"
+#include "common/format/journal_pool_layout.h"
 #include "common/format/recovery_record.h"
 #include "enclosure/server/offline_volume.h"
 #include "enclosure/server/system_volume.h"
@@ -126,6 +128,27 @@ StatusOr<std::vector<DriveRange>> list_replacement_flag_sectors(const Reservatio
          ++drive_index) {
       sectors.push_back(
           metadata.map_prefix(get_replacement_flag_address(metadata, drive_index), sector_bytes));
+    }
+  }
+  return sectors;
+}
+
+StatusOr<std::vector<DriveRange>> list_segment_header_sectors(const ReservationTable& table) {
+  ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
+  std::vector<DriveRange> sectors;
+  for (const Slot slot : all_slots) {
+    const auto reservation = table.reservations.find(get_pool_half_id(slot));
+    if (!config.has_journal_pool() || reservation == table.reservations.end()) {
+      continue;
+    }
+    const JournalPoolLayout pool = get_journal_pool_layout(config);
+    const VolumeLayout half{.extents = reservation->second.extents};
+    for (uint32_t shard_index = 0; shard_index < pool.shard_count; ++shard_index) {
+      for (uint32_t index = 0; index < pool.segments_per_shard; ++index) {
+        const SegmentLocation location(pool, slot, shard_index, index);
+        sectors.push_back(half.map_prefix(location.get_segment_address(0), sector_bytes));
+        sectors.push_back(half.map_prefix(location.get_index_address(0), sector_bytes));
+      }
     }
   }
   return sectors;

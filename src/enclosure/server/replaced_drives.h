@@ -12,6 +12,10 @@ namespace dyad::enclosure {
 // them, which shows that record_replaced_drives has yet to handle it.
 StatusOr<std::vector<DriveRange>> list_replacement_flag_sectors(const ReservationTable& table);
 
+// Returns both header sectors of each journal segment. With ones in both, a replay knows that the
+// segment is lost. With zeros, it would look unused.
+StatusOr<std::vector<DriveRange>> list_segment_header_sectors(const ReservationTable& table);
+
 // Durably lists the written pages of flagged drives as lost, and then clears the flags.
 // It can be repeated after an interruption.
 Status record_replaced_drives(const ReservationTable& table,

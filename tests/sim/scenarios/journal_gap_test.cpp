@@ -181,6 +181,36 @@ TEST_F(SegmentDamage, StraySectorInASegmentThatWasNeverOpenedIsNoDamage) {
   expect_contents(last_block, contents_);
 }
 
+TEST_F(SegmentDamage, SegmentOnTwoReplacedDrivesIsDamageUntilItsVolumesAreRecovered) {
+  const JournalPoolLayout pool = get_journal_pool_layout(array.get_stored_config());
+  const VolumeLayout half{.extents = array.get_reservation(get_pool_half_id(Slot::b)).extents};
+  for (uint32_t shard_index = 0; shard_index < pool.shard_count; ++shard_index) {
+    const SegmentLocation location(pool, Slot::b, shard_index, 0);
+    for (const uint64_t address :
+         {location.get_segment_address(0), location.get_index_address(0)}) {
+      array.get_enclosure().get_media().drives.write_range(
+          half.map_prefix(address, sector_bytes), view_bytes(std::string(sector_bytes, '\xff')));
+    }
+  }
+  ASSERT_OK(boot_until_damage_report(*this));
+  ASSERT_OK(array.run_for(1s));
+  const ArrayView view = b.get_control_plane()->get_view();
+  administrator.submit_edit("accept data loss", [view](wire::ArrayConfig& config) {
+    for (wire::VolumeConfig& volume : *config.mutable_volumes()) {
+      volume.mutable_data_loss_consent()->set_epoch(view.volumes.at(volume.id()).epoch);
+      volume.mutable_data_loss_consent()->set_cache_id(view.controllers[1].report.cache_id());
+    }
+    return Status();
+  });
+  ASSERT_OK(array.wait_for_message("salvaged="));
+  ASSERT_OK(array.run_for(5s));
+  expect_contents(last_block, contents_);
+
+  b.cut_power();
+  b.start();
+  expect_contents(last_block, contents_);
+}
+
 TEST_F(SegmentDamage, ZeroedSegmentStartWaitsForItsUnreadableIndex) {
   zero_first_pages(headers_[0]);
   expect_last_block_after_outage(headers_[1].drive_index);

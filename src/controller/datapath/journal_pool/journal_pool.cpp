@@ -110,9 +110,15 @@ void JournalPool::on_entry(const PoolEntry& entry) {
 
 void JournalPool::on_segment_scanned(SegmentId id, const SegmentScanResult& result) {
   has_unreadable_segment_ |= !result.header;
-  if (Segment* segment = find_unscanned_segment(id);
-      segment != nullptr && result.header && !result.has_unread_groups) {
+  Segment* segment = find_unscanned_segment(id);
+  if (segment == nullptr) {
+    return;
+  }
+  if (result.header && !result.has_unread_groups) {
     allocator_.adopt_segment(*segment, *result.header, result.needs_headers);
+  } else if (result.is_destroyed && are_all_volumes_served_) {
+    allocator_.adopt_segment(*segment, {.volume_count = SegmentHeader::max_volume_count + 1},
+                             /*needs_headers=*/true);
   }
 }
 

@@ -26,6 +26,9 @@ class JournalPool : private PoolScanHandler {
   bool is_full() const { return has_scanned_ && writer_.is_out_of_space(); }
 
   void set_preallocates(bool is_enabled) { allocator_.set_preallocates(is_enabled); }
+  // While running controllers serve all volumes of the shard, the end of each log is known, so a
+  // destroyed segment hides none and can be reused.
+  void set_all_volumes_served(bool are_served) { are_all_volumes_served_ = are_served; }
   // The volume's records up to this LSN may share a segment of either half with deleted data.
   void set_erasure_lsn(VolumeId volume_id, Lsn lsn) { erasure_lsns_[volume_id] = lsn; }
   Lsn get_erasure_lsn(VolumeId volume_id) const {
@@ -63,6 +66,7 @@ class JournalPool : private PoolScanHandler {
   std::map<VolumeId, PoolReader*> scanning_readers_;
   bool has_unreadable_segment_ = false;  // In the present scan.
   bool has_scanned_ = false;
+  bool are_all_volumes_served_ = false;
   std::map<VolumeId, Lsn> erasure_lsns_;
   TimePoint rescan_time_ = TimePoint::min();
 };

@@ -16,6 +16,12 @@ bool has_nonzero_byte(Bytes data) {
          view_text(data.first(data.size() - 1)) != view_text(data.subspan(1));
 }
 
+bool starts_with_sector_of_ones(Bytes data) {
+  return !data.empty() && std::ranges::all_of(data.first(sector_bytes), [](std::byte value) {
+    return value == std::byte{0xff};
+  });
+}
+
 }  // namespace
 
 PoolScanner::PoolScanner(DriveQueue& queue, const PoolAssignment& pool, uint32_t shard_index,
@@ -191,6 +197,7 @@ void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
     scan.header = header;
   }
   scan.valid_header_count += header ? 1 : 0;
+  scan.replaced_header_count += starts_with_sector_of_ones(data) ? 1 : 0;
   (scan.step == Step::segment_header ? scan.is_segment_start_blank : scan.is_index_start_blank) =
       !data.empty() && !has_nonzero_byte(data.subspan(sector_bytes));
   if (scan.step == Step::segment_header) {
@@ -199,6 +206,9 @@ void PoolScanner::parse_header(SegmentScan& scan, Bytes data) {
     scan.nonce = scan.header->nonce;
     scan.step = Step::index;
     scan.offset = sector_bytes;
+  } else if (scan.replaced_header_count == 2) {
+    scan.step = Step::idle;
+    handler_.on_segment_scanned(scan.segment, {.is_destroyed = true});
   } else if (scan.valid_header_count < 2) {
     start_search(scan);
   } else {
@@ -370,8 +380,9 @@ void PoolScanner::end_scan(SegmentScan& scan) {
     result = make_search_result(scan);
     blank_segments_[to_index(scan.segment.slot)].needs_full_search |=
         scan.is_blank() && scan.search->has_segment_data;
-    may_have_missed_records_ |=
-        !result.header && (scan.has_unread_groups || scan.is_index_unreadable);
+    const bool has_failed_read = scan.has_unread_groups || scan.is_index_unreadable;
+    may_have_missed_records_ |= !result.header && has_failed_read;
+    result.is_destroyed = !result.header && !has_failed_read;
   } else if (scan.has_unread_groups) {
     unread_group_drives_.set(get_drive_index(scan));
     may_have_missed_records_ = true;

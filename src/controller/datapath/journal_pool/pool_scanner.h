@@ -39,6 +39,8 @@ struct SegmentScanResult {
   bool has_unread_groups = false;
   // Until the segment has valid headers, each scan must read its contents.
   bool needs_headers = false;
+  // It has no header although every read succeeded, so no later scan will find more.
+  bool is_destroyed = false;
 };
 
 class PoolScanHandler {
@@ -105,6 +107,7 @@ class PoolScanner : private DriveCompletionHandler {
     uint64_t address = 0;                 // Of the last read.
     std::optional<SegmentHeader> header;  // The newer valid one.
     uint32_t valid_header_count = 0;
+    uint32_t replaced_header_count = 0;  // A replacement drive has ones in their sectors.
     // Whether only zeros follow the header in its read.
     bool is_segment_start_blank = false;
     bool is_index_start_blank = false;

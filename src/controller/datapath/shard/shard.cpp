@@ -46,6 +46,11 @@ bool needs_partner_destage(const JournalPool* pool,
          });
 }
 
+bool is_volume_served(const std::unique_ptr<Volume>& volume) {
+  const VolumeAssignment& assignment = volume->get_assignment();
+  return assignment.role != VolumeRole::none && assignment.is_established();
+}
+
 bool are_writes_waiting_for_drives(const ShardContext& shard) {
   JournalPool* pool = shard.journal_pool;
   return pool != nullptr && (shard.cache.frames.is_exhausted() || pool->is_full() ||
@@ -122,6 +127,7 @@ void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
   }
   if (has_pool) {
     journal_pool_->set_preallocates(!volumes_.empty());
+    journal_pool_->set_all_volumes_served(std::ranges::all_of(volumes_, is_volume_served));
   } else {
     close_journal_pool();
   }
