@@ -24,6 +24,11 @@ Doing without write-through was tried again on the present admission, with `dyad
 --event-duration 19s --setting solo_write_through=false` on a 32-core VM. Hosts waited 7.1, 7.9 and 7.6 s in the crash, and 3.3 to 3.6 s
 [with it](table-sector-loses-64-blocks.md#cost). So the bug stays open: `KnownIssue.WriteThroughExcludesItsBlocksFromTheirChecksums` shows it.
 
+A third attempt kept the write-through only for blocks without a checksum, which need no intent. That closes the window, and is in the commit
+"Give a solo write of checksummed blocks a record". But in a full cache, a solo write of 512 KiB beside small writes then exceeded the pause limit of 2 s
+(`WriteStarvation.EachClassKeepsThePauseLimitInAFullCache/9`). The other simulator tests and 200 mixed-traffic seeds passed. It was reverted, since one
+failed controller causes that pause, while the bug needs both a second failure and a corruption of a block that no host retries.
+
 ## Test
 
 `LargeSoloWrite.GetsARecordWhileDestageIsNotUrgent`.
