@@ -1,5 +1,6 @@
 // An acknowledged record has its commit mark, so damage to it never looks torn.
 #include "common/format/journal_pool_layout.h"
+#include "sim/array/home_faults.h"
 #include "sim/scenarios/slow_destage_scenario.h"
 
 namespace dyad::sim {
@@ -124,6 +125,35 @@ TEST(JournalTailOfPool, RecordSurvivesAnOutageOfItsGroupDriveAndItsCommitMarkDri
     SCOPED_TRACE(drive_index);
     expect_records_after_outages(1, drive_index);
   }
+}
+
+TEST(JournalTailOfPool, ManyRecordsWithoutDataAreLostTogether) {
+  SlowDestageScenario scenario(
+      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
+  SimulatedArray& array = scenario.array;
+  constexpr BlockAddress last_block{.volume_id = 1, .block_index = 99};
+  HomeFaults faults(array);
+  faults.allow_all_losses();
+  array.get_enclosure().get_storage_faults().failing_extent =
+      array.get_reservation(1).extents.front();
+  ASSERT_OK(scenario.write_blocks(last_block.block_index + 1));
+  scenario.a.replace_with_spare(make_image(level_3_version));
+  scenario.b.replace_with_spare(make_image(level_3_version));
+  array.get_enclosure().kill();
+  for (const JournalSector& sector : list_journal_sectors(array)) {
+    if (sector.kind == JournalSector::data) {
+      damage_sector(array, sector, SectorDamage::zeros);
+    }
+  }
+  array.heal();
+
+  // Each record waits 2 s for the partner's copy.
+  ASSERT_OK(array.poll_until(
+      [&] {
+        return array.get_reservation(1).marker > last_block.block_index && array.is_redundant();
+      },
+      10s));
+  scenario.expect_contents(last_block, lost_contents);
 }
 
 }  // namespace
