@@ -8,6 +8,8 @@ namespace dyad {
 namespace {
 
 constexpr size_t max_background_load_count = 8;
+// Each load repeats a read and a repair request, whose queue at the partner is bounded.
+constexpr size_t max_shard_damaged_load_count = 1024;
 constexpr size_t max_background_step_count = 256;
 constexpr Duration retry_delay = 100ms;
 // Long enough for a partner that is just booting to join.
@@ -24,6 +26,18 @@ RecordLoader::RecordLoader(ShardContext& shard, VolumeLog& log, VolumeJournal& j
   }
 }
 
+RecordLoader::~RecordLoader() {
+  log_.on_data_missing = nullptr;
+  set_damaged_load_count(0);
+}
+
+void RecordLoader::set_damaged_load_count(size_t load_count) {
+  shard_.damaged_load_count -= damaged_load_count_;
+  damaged_load_count_ =
+      std::min(load_count, max_shard_damaged_load_count - shard_.damaged_load_count);
+  shard_.damaged_load_count += damaged_load_count_;
+}
+
 void RecordLoader::request_load(const CachedRecord& record) {
   if (loads_.try_emplace(record.descriptor.lsn, Load{.descriptor = record.descriptor}).second) {
     on_progress_();
@@ -31,8 +45,8 @@ void RecordLoader::request_load(const CachedRecord& record) {
 }
 
 bool RecordLoader::poll() {
-  for (size_t step = 0;
-       background_ && step < max_background_step_count && loads_.size() < max_background_load_count;
+  for (size_t step = 0; background_ && step < max_background_step_count &&
+                        loads_.size() < max_background_load_count + damaged_load_count_;
        ++step) {
     const CachedRecord* record = background_->get_next();
     if (record == nullptr || log_.is_complete()) {
@@ -44,6 +58,7 @@ bool RecordLoader::poll() {
       request_load(*record);
     }
   }
+  size_t damaged_count = 0;
   for (auto entry = loads_.begin(); entry != loads_.end();) {
     Load& load = entry->second;
     CachedRecord* record = log_.find_record(load.descriptor);
@@ -51,6 +66,7 @@ bool RecordLoader::poll() {
       entry = loads_.erase(entry);
       continue;
     }
+    damaged_count += load.failure_count > 0 && !record->has_journal_read_error ? 1 : 0;
     // A cutover to `mirrored` ends the journal's reads.
     load.is_reading_journal &= journal_.contains_record(load.descriptor.lsn);
     if (!load.is_reading_journal && shard_.reactor.get_time() >= load.retry_time) {
@@ -58,6 +74,7 @@ bool RecordLoader::poll() {
     }
     ++entry;
   }
+  set_damaged_load_count(damaged_count);
   DEBUG_ONLY(check_invariants());
   return background_ || !loads_.empty();
 }

@@ -13,7 +13,7 @@ class RecordLoader {
  public:
   RecordLoader(ShardContext& shard, VolumeLog& log, VolumeJournal& journal,
                Callback<void()> on_progress);
-  ~RecordLoader() { log_.on_data_missing = nullptr; }
+  ~RecordLoader();
 
   // Returns whether any load is outstanding.
   bool poll();
@@ -36,6 +36,7 @@ class RecordLoader {
   };
 
   void request_load(const CachedRecord& record);
+  void set_damaged_load_count(size_t load_count);
   void start_attempt(Load& load, CachedRecord& record);
   void ask_partner(Load& load);
   void receive_journal_data(const RecordDescriptor& descriptor, Finding finding, Bytes data);
@@ -46,6 +47,9 @@ class RecordLoader {
   Callback<void()> on_progress_;
   std::optional<LogCursor> background_;
   std::map<Lsn, Load> loads_;
+  // Of loads whose journal copy is damaged. They wait seconds for the partner, so they do not hold
+  // up the background loads, up to a limit for the shard.
+  size_t damaged_load_count_ = 0;
 };
 
 }  // namespace dyad

@@ -43,6 +43,7 @@ struct ShardContext {
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;
   Callback<void(ReservationChange)> store_reservations;
+  size_t damaged_load_count = 0;  // See RecordLoader.
 
   // Call it when `request` needs no further check for safety rule 12.
   void forget_suspect(const IoRequest& request) {
