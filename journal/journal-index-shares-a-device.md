@@ -1,0 +1,20 @@
+# A replaced device hid a journal segment and its index
+
+Found by an independent model that tested the loss of one of eight block devices.
+
+**Symptom.** After a power loss and `--accept-data-loss`, the array was redundant, and acknowledged writes for the healthy devices read as their older data.
+
+**Cause.** The index is on another drive than its segment, but several drives share a device. On a blank replacement, the segment looked unused.
+
+**Fix.** A replacement drive gets ones in the sector of each segment header. With ones in both, the segment counts as damage, so a replay waits for `volume recover`.
+Another layout would need a format level, and cannot help with two devices.
+
+That needed a second fix. A destroyed segment never got headers again, so every later replay on its shard needed another recovery. Its controller now reuses it once
+running controllers serve all volumes of the shard, because the end of each log is then known.
+
+**Rejected.** The enclosure could raise each volume's `journal_start_lsn`, which also demands a recovery. But that recovery would skip intact records.
+
+**Tests.** `SegmentOnTwoReplacedDrivesIsDamageUntilItsVolumesAreRecovered` and `test_journal_segment_of_two_replaced_drives_is_reported_as_damage`. The original case passes.
+
+**Cost.** Nothing shows whether the segment was in use, so the recovery is needed even if nothing was lost. With both caches intact and the array redundant before, it was not.
+Until the segment's controller has run, each further replay needs one too.
