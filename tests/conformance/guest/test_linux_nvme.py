@@ -84,7 +84,11 @@ def test_monitor_connects_a_controller_that_was_down_at_boot(guest, lab):
     guest.run_command(f"echo '{line}' >/etc/nvme/discovery.conf")
     lab.inject_fault("kill", "b")
     connect_all(guest, lab)
-    assert guest.run_command("cat /sys/class/nvme/*/state").split() == ["live"] * 2
+    # A stall of the emulated CPU can exceed the keep-alive timeout, and cause a reconnect.
+    wait_until(
+        lambda: guest.run_command("cat /sys/class/nvme/*/state").split() == ["live"] * 2,
+        "only the two associations with controller a",
+    )
     start_path_monitor(guest)
 
     lab.inject_fault("replace", "b")
