@@ -17,6 +17,22 @@ TEST(KnownIssue, WritesBeyondTheCacheAndTheDrivesExceedThePauseLimit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "pause limit of 2 s");
 }
 
+// A commit has two FUA writes in sequence, and the host times out after 250 ms.
+TEST(KnownIssue, SlowSyncsWithoutBatteriesExceedTheIoTimeoutInEachAttempt) {
+  ArrayOptions options{.initial_version = level_3_version};
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.battery_backed = false;
+  }
+  IdleScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.wait_until_settled());
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 130ms;
+  HostNode& host = array.get_hosts().front();
+  host.submit_io({.type = OperationType::write}, [](history::WriteId) {});
+  const Status status = array.wait_until([&] { return host.is_idle(); }, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "timeout after 3000 ms");
+}
+
 TEST(KnownIssue, HostThatSilentlyLosesTheOwnerWaitsWhileTheMirrorLinkIsDown) {
   ArrayOptions options{.initial_version = level_3_version};
   for (auto& host_options : options.hosts) {
