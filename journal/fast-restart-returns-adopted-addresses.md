@@ -11,5 +11,6 @@ A partner that cannot withhold its addresses got them back at once, even without
 
 **Test.** `KeepsANeededAddressWithoutAMirrorSessionIfThePartnerCannotWithholdIt`. With real processes and the loser's service stopped for 6 s, the longest gap between
 writes fell from over 25 s to 0.4 s. The tester's script passed 12 cuts, of which two had a refused connection.
+`test_holder_announces_the_return_to_a_machine_without_the_service` relied on the faulty return. It now repairs the mirror link to cause one, with the same assertions.
 
 **Cost and limits.** While that service is down, both machines answer for those addresses, so a host can reach the one that serves no I/O. The refused connection is still logged.

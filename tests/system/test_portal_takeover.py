@@ -290,11 +290,13 @@ def test_holder_announces_the_return_to_a_machine_without_the_service(lab, has_i
     with restart_a_without_its_addresses(lab, addresses["a"][1]):
         run_ip(lab, "hosts", "neighbor", "replace", *stale_entry)
         kill_portal_service(lab, "a")
+        lab.inject_fault("heal")  # b keeps the host's address until a has a mirror session.
         wait_until(lambda: list_node_addresses(lab, "b") == addresses["b"], "b's leases to end")
     wait_until(
         lambda: mac_addresses["a"] in run_ip(lab, "hosts", "neighbor", "show", *entry),
         "the host's neighbor entry to name a",
     )
+    wait_for_obstacle(lab, "a", "dyad-portals")
 
 
 @pytest.mark.parametrize("has_ipv6", [False, True], ids=["ipv4", "ipv6"])
