@@ -49,8 +49,7 @@ It was not measured on an idle machine.
 
 The audit with 8 jobs, beside four upgrade tests on one saturated disk, failed 30 of 400 cases. The 18 that were examined exceeded a pause limit, or twice
 waited 30 s for I/O; 14 of them had no batteries. An earlier build that already had this sync failed 1 of 400 with 6 jobs. With 2 jobs, `nobattery-mixed-kill_beside_bulk_writes`
-exceeded its limit in 3 of 4 runs, with waits of up to 2.1 s, and in 1 of 4 at 459ba90, with 1.2 s. This sync is only a suspect: the journal's backlog limit,
-the pool's reserve and deferred preallocation were not ruled out.
+exceeded its limit in 3 of 4 runs, with waits of up to 2.1 s, and in 1 of 4 at 459ba90, with 1.2 s. Those waits had [two older causes](large-writes-starve-on-slow-syncs.md), which longer commits make worse.
 
 ## Limits
 
