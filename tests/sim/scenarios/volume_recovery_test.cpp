@@ -22,7 +22,7 @@ class VolumeRecovery : public testing::TestWithParam<VolumeMode> {
     return scenario_.wait_for_mode(GetParam());
   }
 
-  Status submit_consent() {
+  Status accept_data_loss() {
     array_.heal();
     RETURN_IF_ERROR(array_.run_for(1s));
     const ArrayView view = scenario_.a.get_control_plane()->get_view();
@@ -34,11 +34,6 @@ class VolumeRecovery : public testing::TestWithParam<VolumeMode> {
       }
       return Status();
     });
-    return {};
-  }
-
-  Status accept_data_loss() {
-    RETURN_IF_ERROR(submit_consent());
     return array_.wait_until_settled();
   }
 
@@ -72,22 +67,6 @@ TEST_P(VolumeRecovery, KeepsJournaledWritesAndLaterOnes) {
   scenario_.a.kill();
   scenario_.b.start();
   scenario_.expect_contents(later_block, later_contents);
-}
-
-// After the cutover, only the checkpoint releases the abandoned records of a cache that reappears.
-TEST_P(VolumeRecovery, CutsOverOnlyOnceTheCheckpointHasPassedTheAbandonedRecords) {
-  ASSERT_OK(enter_mode_with_cache_only_records());
-  scenario_.cut_power_of_controllers();
-  ASSERT_OK(submit_consent());
-  const auto lists_one_cache = [&] {
-    const RecoveryRecord record = get_recovery_record(array_, 1);
-    return record.cache_ids[0] == record.cache_ids[1];
-  };
-  ASSERT_OK(array_.wait_until(lists_one_cache));
-  const Lsn journal_start_lsn = get_recovery_record(array_, 1).journal_start_lsn;
-
-  ASSERT_OK(array_.wait_until([&] { return !lists_one_cache(); }, 10s));
-  EXPECT_GE(array_.get_reservation(1).marker + 1, journal_start_lsn);
 }
 
 // Early builds of release 1.3.0 left this state after a recovery in the mode `journaled`.

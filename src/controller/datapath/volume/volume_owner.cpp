@@ -465,10 +465,7 @@ Milestone VolumeOwner::get_milestone() const {
                             journal_->get_sink().is_connected();
     // After a cutover, the recovery record no longer tells a new owner to replay the write lists.
     const bool needs_replay = home_.has_metadata() && home_.get_write_lists().needs_replay();
-    // Nor does it exclude a lost cache, so the checkpoint must release that one's records first. No
-    // cache has the ID 0.
-    const bool excludes_caches = assignment_.record.excludes_cache(0, log_.get_checkpoint_lsn());
-    return is_in_sync && !needs_replay && !excludes_caches ? Milestone::in_sync : Milestone::none;
+    return is_in_sync && !needs_replay ? Milestone::in_sync : Milestone::none;
   }
   if (get_mode() == VolumeMode::mirrored && journal_->is_active()) {
     return Milestone::journaling;
