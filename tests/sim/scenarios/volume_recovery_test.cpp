@@ -1,8 +1,24 @@
 // A recovery with accepted data loss, from each volume mode.
+#include "sim/array/home_faults.h"
 #include "sim/scenarios/slow_destage_scenario.h"
 
 namespace dyad::sim {
 namespace {
+
+Status restart_and_submit_consent(IdleScenario& scenario) {
+  scenario.array.heal();
+  RETURN_IF_ERROR(scenario.array.run_for(1s));
+  const ArrayView view = scenario.a.get_control_plane()->get_view();
+  EXPECT_EQ(view.volumes.at(1).state, RedundancyState::offline);
+  scenario.administrator.submit_edit("accept data loss", [view](wire::ArrayConfig& config) {
+    for (wire::VolumeConfig& volume : *config.mutable_volumes()) {
+      volume.mutable_data_loss_consent()->set_epoch(view.volumes.at(volume.id()).epoch);
+      volume.mutable_data_loss_consent()->set_cache_id(view.controllers[0].report.cache_id());
+    }
+    return Status();
+  });
+  return {};
+}
 
 class VolumeRecovery : public testing::TestWithParam<VolumeMode> {
  protected:
@@ -23,17 +39,7 @@ class VolumeRecovery : public testing::TestWithParam<VolumeMode> {
   }
 
   Status accept_data_loss() {
-    array_.heal();
-    RETURN_IF_ERROR(array_.run_for(1s));
-    const ArrayView view = scenario_.a.get_control_plane()->get_view();
-    EXPECT_EQ(view.volumes.at(1).state, RedundancyState::offline);
-    scenario_.administrator.submit_edit("accept data loss", [view](wire::ArrayConfig& config) {
-      for (wire::VolumeConfig& volume : *config.mutable_volumes()) {
-        volume.mutable_data_loss_consent()->set_epoch(view.volumes.at(volume.id()).epoch);
-        volume.mutable_data_loss_consent()->set_cache_id(view.controllers[0].report.cache_id());
-      }
-      return Status();
-    });
+    RETURN_IF_ERROR(restart_and_submit_consent(scenario_));
     return array_.wait_until_settled();
   }
 
@@ -67,6 +73,38 @@ TEST_P(VolumeRecovery, KeepsJournaledWritesAndLaterOnes) {
   scenario_.a.kill();
   scenario_.b.start();
   scenario_.expect_contents(later_block, later_contents);
+}
+
+TEST(LostCache, BringsNoWriteBackIfItReappearsAfterTheCutover) {
+  SlowDestageScenario scenario(
+      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.write_block({}));
+  scenario.b.kill();
+  const CacheImage lost_cache = scenario.b.get_cache().copy_file();
+  scenario.a.replace_with_spare(make_image(factory_version));
+  scenario.b.replace_with_spare(make_image(factory_version));
+  ASSERT_OK(restart_and_submit_consent(scenario));
+  ASSERT_OK(array.wait_until_settled());
+  // This state has no checkpoint yet, which waits for the destage of a later write.
+  constexpr BlockAddress later_block{.volume_id = 1, .block_index = 256};
+  EnclosureNode& enclosure_node = array.get_enclosure();
+  enclosure_node.get_storage_faults().failed_drive_index =
+      HomeFaults(array).locate_page(later_block).drive_index;
+  ASSERT_OK(array.write_block(later_block));
+  scenario.a.kill();
+  scenario.b.restore_cache(lost_cache);
+  enclosure_node.kill();
+  enclosure_node.get_media().state.table.reservations.at(1).marker = 0;
+  enclosure_node.start();
+  scenario.a.start();
+  ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
+
+  scenario.b.start();
+  ASSERT_OK(scenario.wait_for_mode(VolumeMode::mirrored));
+  scenario.a.kill();
+  ASSERT_EQ(array.get_reservation(1).marker, 0);
+  scenario.expect_contents({}, history::zero_contents);
 }
 
 // Early builds of release 1.3.0 left this state after a recovery in the mode `journaled`.
