@@ -93,7 +93,12 @@ void Volume::assume_role() {
     takeover_ = std::make_unique<VolumeTakeover>(shard_, log_, assignment_, on_progress);
   } else if (assignment_.role == VolumeRole::partner && assignment_.can_attach() && !receiver_ &&
              shard_.link != nullptr) {
-    receiver_.emplace(*shard_.link, log_, shard_.scrub_timer, get_epoch(), assignment_.record.mode);
+    discard_unlisted_records(log_, assignment_.record, shard_.cache.file.get_identity().cache_id);
+    is_role_pending_ = log_.is_releasing();
+    if (!is_role_pending_) {
+      receiver_.emplace(*shard_.link, log_, shard_.scrub_timer, get_epoch(),
+                        assignment_.record.mode);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #include "controller/datapath/volume/volume_takeover.h"
 
 #include "common/base/log.h"
+#include "controller/datapath/cache/log_cursor.h"
 #include "controller/datapath/journal/journal_replay.h"
 
 namespace dyad {
@@ -192,6 +193,16 @@ void discard_void_records(VolumeLog& log, const VolumeAssignment& assignment, Ca
         "volume {}: a recovery lost acknowledged writes, so this cache drops its records from "
         "lsn={} to lsn={} and needs a resync",
         log.get_volume_id(), assignment.checkpoint_lsn + 1, log.get_last_lsn());
+    log.invalidate();
+  }
+}
+
+void discard_unlisted_records(VolumeLog& log, const RecoveryRecord& record, CacheId cache_id) {
+  if (record.lists_cache(cache_id)) {
+    return;
+  }
+  const CachedRecord* first = LogCursor(log, 0).get_next();
+  if (first != nullptr && first->descriptor.lsn < record.journal_start_lsn) {
     log.invalidate();
   }
 }

@@ -70,4 +70,9 @@ class VolumeTakeover {
 // Removes from `log` what the takeovers in the assignment's recovery record did not keep.
 void discard_void_records(VolumeLog& log, const VolumeAssignment& assignment, CacheId cache_id);
 
+// Call it before `log` attaches to the owner. A cache that the record does not list may be a lost
+// one, whose writes a recovery has abandoned. So the resync must supply all that precedes the
+// journal.
+void discard_unlisted_records(VolumeLog& log, const RecoveryRecord& record, CacheId cache_id);
+
 }  // namespace dyad
