@@ -134,6 +134,8 @@ def test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes(lab, losses):
     lab.create(**ARRAY_OPTIONS)
     lab.run_job("write", "rw=write bs=128k", HOST_FLAG)
     lab.wait_until_writes_are_destaged(16)
+    # Otherwise the controller that stops last may take over, and vol1 then needs the lost journal.
+    lab.inject_fault("kill", "enclosure")
     lab.stop()
     for drive_indexes in losses:
         for drive_index in drive_indexes:
