@@ -10,6 +10,7 @@
 #include "common/format/recovery_record.h"
 #include "lab/array/enclosure_admin.h"
 #include "lab/scenario/access_probe.h"
+#include "lab/scenario/fill_rate_regulator.h"
 #include "lab/scenario/observer.h"
 
 namespace dyad::scenario {
@@ -154,21 +155,35 @@ class Player {
                          [&] { return get_time() >= end_time; });
   }
 
+  FillRateRegulator make_fill_rate_regulator() const {
+    const uint64_t throttled_rate = scenario_.array.cache_bytes / throttled_destage_seconds;
+    if (!scenario_.array.lacks_battery) {
+      return {throttled_rate, throttled_rate};
+    }
+    const auto journal_rate = static_cast<uint64_t>(
+        journaled_fill_rate_factor * static_cast<double>(launcher_.get_fill_bytes_per_second()));
+    // Below the configured rate, the drives might not journal the load itself.
+    return {std::min(std::max(drive_write_rate_, throttled_rate), journal_rate),
+            drive_write_rate_ + journal_rate};
+  }
+
   Status perform_action(const FillCache&, const Step& step) {
     RETURN_IF_ERROR(wait_for_fill_hosts());
     const uint64_t cache_bytes = scenario_.array.cache_bytes;
     const double target_bytes = fill_target_fraction * static_cast<double>(cache_bytes);
     observer_.get_current_event().pause_limit = failure_pause_limit;  // Slow drives are a fault.
-    const auto journal_rate = static_cast<uint64_t>(
-        journaled_fill_rate_factor * static_cast<double>(launcher_.get_fill_bytes_per_second()));
-    RETURN_IF_ERROR(lab::override_drive_write_rate(
-        array_, scenario_.array.lacks_battery ? drive_write_rate_ + journal_rate
-                                              : cache_bytes / throttled_destage_seconds));
+    FillRateRegulator regulator = make_fill_rate_regulator();
+    RETURN_IF_ERROR(lab::override_drive_write_rate(array_, regulator.get_rate()));
     RETURN_IF_ERROR(launcher_.start_cache_fill(fill_hosts_));
-    Status status = observe_until("the cache to fill", step.timeout, [&] {
+    Status status = observe_until("the cache to fill", step.timeout, [&]() -> StatusOr<bool> {
       const StatusOr<ArrayStatus>& sample = observer_.get_last_sample();
-      return launcher_.have_all_begun() && sample.ok() &&
-             static_cast<double>(sample->dirty_bytes) >= target_bytes;
+      if (!launcher_.have_all_begun() || !sample.ok()) {
+        return false;
+      }
+      if (regulator.add_sample(get_time(), sample->dirty_bytes)) {
+        RETURN_IF_ERROR(lab::override_drive_write_rate(array_, regulator.get_rate()));
+      }
+      return static_cast<double>(sample->dirty_bytes) >= target_bytes;
     });
     fill_hosts_.signal_children(SIGTERM);
     status.Update(lab::override_drive_write_rate(array_, drive_write_rate_));
