@@ -16,6 +16,13 @@ def set_secrets(lab, directory, secrets, check=True):
     return lab.run_command(*arguments, check=check)
 
 
+def list_arrays_for_discovery(guest):
+    """Returns the NQNs for which dyad-nvme-monitor would connect missing paths."""
+    monitor = "runpy.run_path('/usr/sbin/dyad-nvme-monitor')"
+    script = f"import runpy; print(*{monitor}['map_live_portals']())"
+    return guest.run_command(f'python3 -c "{script}"').split()
+
+
 @pytest.mark.parametrize("guest", ["6.12"], indirect=True)
 def test_only_matching_secrets_connect(guest, lab, tmp_path):
     lab.create(volumes=1)
@@ -30,15 +37,17 @@ def test_only_matching_secrets_connect(guest, lab, tmp_path):
     ]
     host_secret, controller_secret, other_secret = secrets
 
-    def connect_and_read(options):
+    def connect_and_read(options, expected_nqns=None):
         run_connect(guest, "connect", portal, f"--nqn={status['nqn']} -k 3600 {options}")
         wait_until(lambda: list_live_paths(guest), "a live path")
         guest.run_command(f"dd if={find_disk(guest, 1)} of=/dev/null bs=4k count=1 iflag=direct")
+        if expected_nqns is not None:
+            assert list_arrays_for_discovery(guest) == expected_nqns
         guest.run_command("nvme disconnect-all")
 
     set_secrets(lab, tmp_path, [host_secret, controller_secret])
-    connect_and_read(f"-S {host_secret}")
-    connect_and_read(f"-S {host_secret} -C {controller_secret}")
+    connect_and_read(f"-S {host_secret}", expected_nqns=[status["nqn"]])
+    connect_and_read(f"-S {host_secret} -C {controller_secret}", expected_nqns=[])
     assert "controller authenticated" in guest.run_command("dmesg")
     for options in ("", f"-S {other_secret}", f"-S {host_secret} -C {other_secret}"):
         with pytest.raises(RuntimeError, match="nvme connect"):
