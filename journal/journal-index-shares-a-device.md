@@ -18,3 +18,11 @@ running controllers serve all volumes of the shard, because the end of each log 
 
 **Cost.** Nothing shows whether the segment was in use, so the recovery is needed even if nothing was lost. With both caches intact and the array redundant before, it was not.
 Until the segment's controller has run, each further replay needs one too.
+
+## Firmware 3f144f6
+
+Found by an independent model that reviewed the fix. That firmware also takes the two headers for damage, but never rewrites them. With drives 8 and 10 replaced
+and one shard, each power loss left the volume offline until `volume recover`. The drives need not be replaced at the same time.
+
+One upgrade rewrites the headers: a later power loss needed no recovery, also after a return to 3f144f6. A marker that 3f144f6 ignores was rejected,
+because its replay would serve older data again. No test shows this, since the build has no image of 3f144f6.
