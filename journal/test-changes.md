@@ -375,6 +375,7 @@ An independent model that wrote none of these changes read them. One check is le
 | Simulator, `check_pause` | The seeds no longer excuse a mildly slow thread | Stricter | Its bug is fixed |
 | Audit, `replace_open_drive_files` | It requires the refusal if a count of an original has advanced, and forbids it otherwise | Stricter | No write succeeds after the renames now, so an exact copy can be current |
 | Lab's `fill-cache` | Without a battery, it raises the drives' rate for the fill, and waits for 97% as with one. The benchmark's event then requires a full cache | Stricter | The plateau proved no full cache. The drives are faster only during the fill. No test runs this combination. Of four runs with a crash at scale 0.01 on a shared 32-core VM, all filled the cache, and one waited 1,562 ms in the failback while the VM was saturated |
+| Lab's `fill-cache` | Without a battery, the raised rate falls again while dirty data does not grow | Yes | At a fixed rate, [the step never ended](fill-cache-never-ends-without-batteries.md) at larger scales |
 | `FormatChange` scenarios | Volume 2 has one more block, which the workload omits | Yes | The workload could overwrite the block that the power loss check reads back. Its own range is unchanged |
 | Three `NvmeGhostWrite` tests of new associations | Wait for 100 ms after the Connect | Yes | A Connect is now a proof, and these tests need a write without one. The assertions remain |
 | `JournalGap.LongGapInARingIsDamage` | Its body is a function | Yes | It has the same gaps and capacity |
