@@ -414,3 +414,21 @@ Each was an expected failure on real processes. Only the first three regression 
 | `write-and-checksum-both-lost` | `LostWritesOfABlockAndOfEitherCopyCauseAMediaError` |
 | `zeroed-map-nodes-revive-data` | `ZeroedMapRoot.WithAZeroedChildRevivesNoDiscardedData` |
 | `zeroed-segment-looks-unused` | `SegmentDamage.ContentsAfterTwoZeroedStartsAreDamage` |
+
+## Races in the system tests
+
+CI failed once in `test_isolated_holder_yields_to_a_machine_without_the_service`. The system tests were then read for races, and
+repeated on one or two cores of a 32-core VM, with and without competing processes. No limit or assertion changed.
+
+| Test | Race | Change |
+|---|---|---|
+| `signal_program`, `kill_portal_service` | `restart` returns before `dyad-portals` runs. The lowest process ID can also be a child's, once IDs wrap | They wait for exactly one such process, and for the killed service's exit |
+| `test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes` | In `lab down`, one controller may take over before it stops. The volume then needs its journal, and a segment on replaced drives now counts as damage. A forced takeover failed it every time | The enclosure stops first, so the volume stays `mirrored` |
+| Three tests that wait for a clean cache after a job | A report from before the job's last writes satisfied them (from reading) | `wait_until_writes_are_destaged` also counts the writes |
+| `test_monitor_connects_a_controller_that_was_down_at_boot` | A stalled guest reconnects, so a path is briefly not live (from reading) | It waits for the same states |
+| `test_discard_returns_its_drive_space`, `test_full_file_system_holds_writes_until_a_discard`, `test_batteries_are_ignored_once_the_cache_file_system_is_read_only` | None, but they failed on 32 cores: the sizes of the cache file and of the written journal pool depend on the core count | `cores=1`, as on CI's machine |
+
+`taskset` alone does not confine a lab, which counts the online CPUs and pins its threads. These runs also mounted a file with `0-1`
+over `/sys/devices/system/cpu/online`, in a private mount namespace.
+
+With one core shared with a busy loop, four audit cases exceeded their pause limits, while their Python client logged stalls of up to 0.39 s. The limits remain.
