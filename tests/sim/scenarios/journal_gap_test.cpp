@@ -211,6 +211,33 @@ TEST_F(SegmentDamage, SegmentOnTwoReplacedDrivesIsDamageUntilItsVolumesAreRecove
   expect_contents(last_block, contents_);
 }
 
+TEST_F(SegmentDamage, FreeSegmentSurvivesSuccessiveReplacementsOfItsDrives) {
+  const JournalPoolLayout pool = get_journal_pool_layout(array.get_stored_config());
+  const VolumeLayout half{.extents = array.get_reservation(get_pool_half_id(Slot::b)).extents};
+  SimulatedDrives& drives = array.get_enclosure().get_media().drives;
+  const std::string ones(sector_bytes, '\xff');
+  std::vector<DriveRange> index_headers;
+  for (uint32_t number = 0; number < pool.shard_count * pool.segments_per_shard; ++number) {
+    const SegmentLocation location(pool, Slot::b, number % pool.shard_count,
+                                   number / pool.shard_count);
+    index_headers.push_back(half.map_prefix(location.get_index_address(0), sector_bytes));
+    store_free_header(index_headers.back());
+    drives.write_range(half.map_prefix(location.get_segment_address(0), sector_bytes),
+                       view_bytes(ones));
+  }
+  b.start();
+  expect_contents(last_block, contents_);
+  ASSERT_OK(array.run_for(2s));
+
+  b.cut_power();
+  ASSERT_OK(array.run_for(100ms));
+  for (const DriveRange& header : index_headers) {
+    drives.write_range(header, view_bytes(ones));
+  }
+  b.start();
+  expect_contents(last_block, contents_);
+}
+
 TEST_F(SegmentDamage, ZeroedSegmentStartWaitsForItsUnreadableIndex) {
   zero_first_pages(headers_[0]);
   expect_last_block_after_outage(headers_[1].drive_index);
