@@ -359,7 +359,8 @@ SegmentScanResult PoolScanner::make_search_result(const SegmentScan& scan) {
     return {};
   }
   if (scan.header) {
-    return {.header = scan.header};
+    // Otherwise the replacement of its other drive would make a free segment look destroyed.
+    return {.header = scan.header, .needs_headers = scan.replaced_header_count > 0};
   }
   // Both headers are written before any group, and are never deallocated.
   const bool was_never_opened = search.is_index_hole && search.is_segment_header_hole;
