@@ -101,6 +101,7 @@ def test_failed_drive_fails_only_reads_whose_data_it_holds(lab, format_level):
     lab.create(**ARRAY_OPTIONS, volume_size="12MiB", format_level=format_level)
     prefill_history = lab.run_job("prefill", "rw=write bs=128k", *HOST_FLAGS)
     lab.wait_until_writes_are_destaged(4 * 12 * 8)
+    wait_until_destaged(lab)  # The restart also needs a redundant array.
     lab.inject_fault("restart", "both")  # Drops clean cached pages.
     lab.wait_until_balanced()
 

@@ -46,15 +46,32 @@ TEST_F(RollbackBesideLostBlock, VolumesOfBothControllersKeepTheirChecksums) {
   }
 }
 
+// The rollback drops the checksums, and is then withdrawn because a label cannot be written.
+Status withdraw_rollback_in_last_step(HomeScenario& scenario) {
+  RETURN_IF_ERROR(scenario.activate_level_3());
+  RETURN_IF_ERROR(scenario.write_home(tested_block));
+  scenario.array.get_enclosure().get_storage_faults().fails_last_label = true;
+  RETURN_IF_ERROR(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+  RETURN_IF_ERROR(scenario.array.run_for(1s));
+  return scenario.array.wait_for_message("the format level cannot fall now");
+}
+
+TEST(RollbackBesideFailedLabel, ScrubRestoresTheDroppedChecksums) {
+  HomeScenario scenario(make_home_options(2));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(withdraw_rollback_in_last_step(scenario));
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.pause_upgrade()));
+  ASSERT_OK(array.run_for(1s));  // A pending commit of level 2 expires in the enclosure.
+  array.get_enclosure().get_storage_faults().fails_last_label = false;
+  ASSERT_OK(array.run_for(3 * test_scrub_interval));
+  ASSERT_EQ(array.get_stored_config().format_level(), 3);
+  scenario.corrupt_block(tested_block);
+  EXPECT_EQ(array.read_block(tested_block).value(), lost_contents);
+}
+
 TEST(KnownIssue, RollbackThatCannotWriteTheLabelsHasDroppedTheChecksums) {
   HomeScenario scenario(make_home_options(2));
-  ASSERT_OK(scenario.activate_level_3());
-  ASSERT_OK(scenario.write_home(tested_block));
-  scenario.array.get_enclosure().get_storage_faults().fails_last_label = true;
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  ASSERT_OK(scenario.array.run_for(1s));
-  ASSERT_OK(scenario.array.wait_for_message("the format level cannot fall now"));
-
+  ASSERT_OK(withdraw_rollback_in_last_step(scenario));
   scenario.corrupt_block(tested_block);
   const history::WriteId contents = scenario.array.read_block(tested_block).value();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, lost_contents), "lost_contents");
