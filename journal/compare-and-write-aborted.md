@@ -48,6 +48,11 @@ If the owner has committed further records, and dies before any message about th
 Making the owner wait for an acknowledgement of `forward_start` does not help: if the link fails then, the partner cannot tell whether the announced LSN went to this
 command or to a later write. It needs the command's identity in the journal record, and so a format level.
 
+## A forced drain and a mirror cut
+
+An independent model saw ABORTED COMMAND for a forwarded COMPARE AND WRITE after a forced drain and one mirror cut. No fix was tried, and no test shows it.
+The likely cause is that a forwarded command waits [only 0.5 s](../docs/iscsi.md) for its outcome if its host can reach an owner that continues alone.
+
 ## A closed connection
 
 No fix is possible. A status belongs to its task, and the task to its session. At error recovery level 0, a closed connection ends the session, which is an

@@ -12,8 +12,7 @@ Another layout would need a format level, and cannot help with two devices.
 That needed a second fix. A destroyed segment never got headers again, so every later replay on its shard needed another recovery. Its controller now reuses it once
 running controllers serve all volumes of the shard, because the end of each log is then known.
 
-A reviewing model then replaced drives in successive repairs, and the fourth left the array offline. A free segment with one valid header had kept the ones in
-the other, so the later replacement of its second drive made it look destroyed. A scan now rewrites such headers (`FreeSegmentSurvivesSuccessiveReplacementsOfItsDrives`).
+The fix caused [a regression](successive-replacements-destroy-free-segment.md), which is fixed too.
 
 **Rejected.** The enclosure could raise each volume's `journal_start_lsn`, which also demands a recovery. But that recovery would skip intact records.
 

@@ -432,3 +432,30 @@ repeated on one or two cores of a 32-core VM, with and without competing process
 over `/sys/devices/system/cpu/online`, in a private mount namespace.
 
 With one core shared with a busy loop, four audit cases exceeded their pause limits, while their Python client logged stalls of up to 0.39 s. The limits remain.
+
+## The changes since 6220d46
+
+A model that wrote none of them read each change to `tests/` and `lab/` up to aea64c3. It ran only the tests that it changed, and no mutants.
+No seed or file in `scenarios/` changed, and no pause limit was raised. Every new test has an assertion that depends on the product.
+
+| Test | Change | As strict | Verdict |
+|---|---|---|---|
+| `ScrubRestoresTheChecksumsOfOtherVolumes` | None, but its rollback no longer drops the checksums, so it passes without a scrub | No | Restored by `RollbackBesideFailedLabel.ScrubRestoresTheDroppedChecksums` |
+| `test_failed_drive_fails_only_reads_whose_data_it_holds` | Its wait counts the writes, but no longer required `redundant` | No | Restored: it waits for both |
+| `HungDriveOfTheJournalPoolStopsAllWrites` | 350 writes must each take under 2 s, and one over 500 ms. The 3,000 writes remain an expected failure, with a timeout of 10 s | Yes | Accepted: the workload and its README row remain. The passing test checks the shared set-up. The bug is only partly fixed |
+| `UndoesARollbackWhoseImageFailsItsTrial` | It required the bug. Its replacement checks the primary after each exit, for three kinds of failure | Stricter | Accepted |
+| The enclosure fixture | `drain_timeout` is 1 h | Yes | Accepted: the existing tests keep the unbounded drain that they assert. `HungWrite` tests the expiry, and `HungDrive` the default of 500 ms |
+| `test_holder_announces_the_return_to_a_machine_without_the_service` | It heals the mirror link to cause the return | Yes | Accepted: the earlier return was the bug. The assertions remain, and a new one shows that the service is still down. No system test now has that announcement without a mirror session |
+| The slices tests | The data of the new `LargeWriteOutcome` repeats no pattern | Yes | Accepted: `InterruptedSlices` is as at 6220d46 |
+| `test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes` | The enclosure stops first | For the map | Accepted: the assertions remain. The outage that it avoids is real, and now has a README row |
+| `signal_program`, `kill_portal_service`, the other waits for a clean cache | They wait for more conditions | Yes | Accepted |
+| Three tests with `cores=1` | Their sizes depend on the core count | Yes | Accepted: no assertion changed |
+| `fill-cache` | Without a battery, the drives' rate varies, up to the former one | Yes | Accepted: 97%, the timeout and the pause limit remain, and so does the rate with a battery. Results without a battery are not comparable with earlier ones |
+| `drained-controller-holds-writes.sh` | Deleted with its bug | Yes, in the simulator | Accepted: two `AccessStates` tests require BUSY within 2 s. No test has real processes |
+| `AnnouncedRollbackEndsTheJournal*` | Protocols 5 and 4 replace 4 and 3 | Yes | Accepted: it checks both sides of the boundary. A new expected failure shows the gap at 4 |
+| Five more expected failures: a hung write, a withdrawn rollback, a stale node, a failed leaf drive, a stale cache | They must now pass | Stricter | Accepted: each remaining trigger has its own test |
+| `LargeWritesPassForwardedBulkReadsInAFullCache` | The limit is 1 s instead of 2 s | Stricter | Accepted |
+| `test_only_matching_secrets_connect`, `WriteForAFailedDrive*`, the helpers of `HomeScenario` | More assertions or cases, or moved code | Yes | Accepted |
+| Fuzzer, mirror targets | Adds protocol 5 | Yes | Accepted: each protocol gets a quarter of the inputs instead of a third |
+
+One new test depends on a race to detect its bug: `test_rollback_waits_for_the_blocks_of_a_replaced_drive` also passes if the scrub reports a block before the rollback begins.

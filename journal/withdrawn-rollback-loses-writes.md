@@ -24,7 +24,7 @@ Journaling the live records at a restart was rejected. The cache frees supersede
   survive that. The first form of the test showed this, by repairing the drive at the moment of the power loss.
 
 **Tests.** `WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss` fails without the fix. The reviewer's script passed 4 of 4 runs with it.
-`AnnouncedRollbackEndsTheJournalOnlyBesideAPartnerBelowMirrorProtocol4` was not run on the old code.
+`AnnouncedRollbackEndsTheJournalOnlyBesideAPartnerBelowMirrorProtocol5` was not run on the old code.
 
 ## Writes that precede the journal
 
