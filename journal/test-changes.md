@@ -435,7 +435,7 @@ With one core shared with a busy loop, four audit cases exceeded their pause lim
 
 ## The changes since 6220d46
 
-A model that wrote none of them read each change to `tests/` and `lab/` up to aea64c3. It ran only the tests that it changed, and no mutants.
+A model that wrote none of them read each change to `tests/` and `lab/` up to 5854bfb. It ran only the tests that it changed, and no mutants.
 No seed or file in `scenarios/` changed, and no pause limit was raised. Every new test has an assertion that depends on the product.
 
 | Test | Change | As strict | Verdict |
