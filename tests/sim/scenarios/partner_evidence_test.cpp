@@ -78,6 +78,37 @@ TEST_P(RecentCacheCopy, IsCompletedFromTheJournalWithoutBatteries) {
   scenario.expect_contents({volume_id, 2}, contents);
 }
 
+// The replay frees the cache's last record, because one that is only in the journal supersedes it.
+// So the cache file of b ends below the LSN that a has left in its mailbox.
+TEST(CacheAfterAReplay, IsNotQuarantinedAsAnOldCopy) {
+  constexpr BlockAddress last_address{.volume_id = 1, .block_index = 199};
+  SlowDestageScenario scenario(
+      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(scenario.write_blocks(last_address.block_index));
+  ASSERT_OK_AND_ASSIGN(const history::WriteId mirrored_contents, array.write_block({1, 198}));
+  ASSERT_OK(array.write_block(last_address));
+  scenario.a.kill();
+  scenario.b.kill();  // Before it learns that the last record is committed.
+  scenario.a.start();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId journaled_contents, array.write_block(last_address));
+  ASSERT_OK(array.run_for(200ms));
+  scenario.a.kill();
+  scenario.b.start();
+  ASSERT_OK(array.wait_until([&] {
+    return array.get_owner(1) == Slot::b &&
+           get_recovery_record(array, 1).get_established_epoch() == array.get_reservation(1).epoch;
+  }));
+  scenario.b.kill();
+  ASSERT_FALSE(scenario.is_complete_on_drives());
+
+  scenario.b.start();
+  ASSERT_OK(array.run_for(200ms));
+  ASSERT_EQ(array.get_simulation().count_messages("quarantining"), 0);
+  scenario.expect_contents({1, 198}, mirrored_contents);
+  scenario.expect_contents(last_address, journaled_contents);
+}
+
 TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefusesIt) {
   for (const char* version : {factory_version, level_3_version}) {
     IdleScenario scenario({.initial_version = version});
