@@ -7,6 +7,12 @@ namespace {
 constexpr Duration absent_partner_timeout = 500ms;
 constexpr Duration booting_partner_timeout = 1s;
 
+// A replay frees the cache's last records if records that are only in the journal supersede them.
+// The cache file then ends below evidence that the partner posted before that takeover.
+bool may_have_replayed_journal(const VolumeState& volume, Slot slot) {
+  return volume.record.has_journal() && volume.reservation.holder_slot == slot;
+}
+
 Status check_required_lsns(const ArrayState& state, const Observations& self,
                            const wire::ControllerReport& partner) {
   const wire::CacheEvidence& evidence = partner.cache_evidence();
@@ -14,7 +20,8 @@ Status check_required_lsns(const ArrayState& state, const Observations& self,
   for (int index = 0; index < entry_count; ++index) {
     const auto volume = state.volumes.find(evidence.volume_ids(index));
     if (volume == state.volumes.end() || !volume->second.record.lists_cache(self.cache_id) ||
-        !volume->second.record.lists_cache(partner.cache_id())) {
+        !volume->second.record.lists_cache(partner.cache_id()) ||
+        may_have_replayed_journal(volume->second, self.slot)) {
       continue;
     }
     const VolumeProgress& progress = self.progress.at(volume->first);
