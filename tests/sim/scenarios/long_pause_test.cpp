@@ -33,6 +33,24 @@ TEST(KnownIssue, SlowSyncsWithoutBatteriesExceedTheIoTimeoutInEachAttempt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "timeout after 3000 ms");
 }
 
+// The drive reads of an attempt that has timed out still use the link, and delay the next attempt.
+TEST(KnownIssue, SlowEnclosureLinkOfASoloOwnerExceedsTheIoTimeoutInEachAttempt) {
+  IdleScenario scenario({.network = {.max_delay = 17us, .window_bytes = 6 * kib},
+                         .shard_count = 1,
+                         .transfer_limit_bytes = 32 * kib});
+  SimulatedArray& array = scenario.array;
+  Administrator& administrator = scenario.administrator;
+  ASSERT_OK(administrator.wait_for_result(administrator.drain_controller(Slot::b)));
+  ASSERT_OK(array.run_for(500ms));
+  array.impair_link(Link::enclosure_a, {}, {.bytes_per_second = 512 * kib});
+  HostNode& host = array.get_hosts().front();
+  for (const VolumeId volume_id : {1, 2, 3, 4}) {
+    host.submit_io({OperationType::read, volume_id, 0, 128 * kib}, [](history::WriteId) {});
+  }
+  const Status status = array.wait_until([&] { return host.is_idle(); }, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "pause limit of 2 s");
+}
+
 TEST(KnownIssue, HostThatSilentlyLosesTheOwnerWaitsWhileTheMirrorLinkIsDown) {
   ArrayOptions options{.initial_version = level_3_version};
   for (auto& host_options : options.hosts) {
