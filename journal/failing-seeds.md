@@ -1,6 +1,8 @@
 # Seeds that exceed a pause limit
 
-Found by a model that ran the simulator after about 80 fixes. No run had a wrong answer or a crash.
+The current results are under [Seeds 1 to 100,000](#seeds-1-to-100000). Earlier sections describe earlier builds, whose seeds gave other runs.
+
+Found by a model that ran the simulator after about 80 fixes. No run of that build had a wrong answer or a crash.
 
 | Seeds 1 to 30,000 | Failed | Overloaded |
 |---|---|---|
@@ -79,7 +81,7 @@ outstanding is now due 2 s after the failure, or 1 s after its issue if that is 
 promise 4 states. Of the second row's 19 seeds, three overloaded ones pass with it. Tests: `Backlog.OfAFailureKeepsItsDeadlineAfterTheArrayHasSettled` and
 `Backlog.LimitIsOneSecondAfterAFailureThatLeftNone`.
 
-### Open
+### Failed seeds of that build
 
 These are the failed seeds of the last row. No fix was tried.
 
@@ -91,3 +93,27 @@ These are the failed seeds of the last row. No fix was tried.
 | 20971 | The owner loses 10% of the enclosure's packets while it recovers its volumes. In the second row's run of this seed, it was replaced after 1.9 s |
 
 After a power loss, a host's first connection attempt can also wait 1 s for TCP's retransmission, as in seed 6315 of a17c004.
+
+## Seeds 1 to 100,000
+
+On a 32-core VM, 22 seeds failed, all for a pause limit, 42 were overloaded, and 461 used over two thirds of a limit. Of seeds 1 to 30,000,
+six failed and six were overloaded. The longest excess of an overloaded seed was 1.55 s, in seed 37686.
+
+A seed ends at its first violation. So each of the 22 was run again in a debugger that skipped the report of a pause. In 20, every request then
+completed, and the data check passed. Seed 55350 passed it too once the workload's 10 s timeout was also skipped. **Seed 54735 had
+[lost data](replayed-cache-looks-old.md)**, which is fixed. The range was not run again after that fix, which changes only runs that would have quarantined a cache.
+
+The wait is that of the command that exceeded its limit most, which need not be the reported one. It counts from the issue or the latest fault, as the limit does,
+in steps of 10 ms. The limit is 2 s unless stated. The causes come from the traces, and no fix was tried for these.
+
+| Cause | Seed and wait |
+|---|---|
+| A cache of 64 KiB, syncs of up to 3 to 8 ms, and firmware with level 3. 20 to 49 checkpoints a second free too few frames for the 20 to 311 outstanding requests. Some request completes at least every 640 ms | 8321: 1.2 s and 31940: 1.4 s (limit 1 s); 75278: 2.1 s; 42925: 2.2 s; 3653: 2.4 s; 91617: 2.8 s; 7138: 3.2 s; 50732: 3.3 s; 15091 and 62846: 3.4 s; 6315: 3.6 s; 25379: 3.9 s; 59477: 4.1 s, with a slow thread too |
+| A solo owner has 128 requests outstanding, and its drives are at their cap of 2 MiB/s | 93668: 3.2 s |
+| The owner's enclosure link loses 10% of its packets | 62906: 2.01 s; 62696: 2.6 s |
+| A thread is up to 7 to 17 ms late in each iteration, below the 23 ms that cause a takeover | 37340 and 92348: 2.1 s; 46760: 2.3 s |
+| The same with 13 ms, a drained partner, five frames in a shard and a 6 KiB window. Hosts reset their paths after 250 ms, and one write needs 32 attempts | 93390: 7.6 s |
+| The partner is drained, and the enclosure link carries 512 KiB/s. Three reads of 32 KiB at a time exceed the 250 ms I/O timeout. The drive reads of failed attempts still use the link, so each retry fails too | 55350: 10 s without progress, which is as long as the fault lasted. Reads completed about 40 ms after the repair |
+
+`KnownIssue.SlowEnclosureLinkOfASoloOwnerExceedsTheIoTimeoutInEachAttempt` shows the last one. It needs a narrow range of rates: at 256 KiB/s, the
+drained partner takes over.
