@@ -109,6 +109,44 @@ TEST(CacheAfterAReplay, IsNotQuarantinedAsAnOldCopy) {
   scenario.expect_contents(last_address, journaled_contents);
 }
 
+// Here b is not the latest holder, so it compares the caches. But a was fenced and had to reboot
+// before it took the volume back, which cleared the evidence in its mailbox.
+TEST(CacheAfterAReplay, IsNotQuarantinedAfterThePartnerHasTakenTheVolumeBack) {
+  constexpr BlockAddress last_address{.volume_id = 1, .block_index = 299};
+  SlowDestageScenario scenario(
+      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+  SimulatedArray& array = scenario.array;
+  const auto wait_for_takeover = [&](Slot slot) {
+    return array.wait_until([&] {
+      return array.get_owner(1) == slot && get_recovery_record(array, 1).get_established_epoch() ==
+                                               array.get_reservation(1).epoch;
+    });
+  };
+  ASSERT_OK(scenario.write_blocks(last_address.block_index));
+  ASSERT_OK_AND_ASSIGN(const history::WriteId mirrored_contents, array.write_block({1, 298}));
+  ASSERT_OK(array.write_block(last_address));
+  scenario.a.kill();
+  scenario.b.kill();  // Before it learns that the last record is committed.
+  scenario.a.start();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId journaled_contents, array.write_block(last_address));
+  ASSERT_OK(array.run_for(200ms));
+  array.pause_controller(Slot::a);
+  scenario.b.start();
+  ASSERT_OK(wait_for_takeover(Slot::b));
+  scenario.b.kill();
+  scenario.a.resume();
+  ASSERT_OK(wait_for_takeover(Slot::a));
+  ASSERT_OK(array.run_for(100ms));
+  scenario.a.replace_with_spare(make_image(factory_version));
+  ASSERT_FALSE(scenario.is_complete_on_drives());
+
+  scenario.b.start();
+  ASSERT_OK(array.run_for(200ms));
+  ASSERT_EQ(array.get_simulation().count_messages("quarantining"), 0);
+  scenario.expect_contents({1, 298}, mirrored_contents);
+  scenario.expect_contents(last_address, journaled_contents);
+}
+
 TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefusesIt) {
   for (const char* version : {factory_version, level_3_version}) {
     IdleScenario scenario({.initial_version = version});
