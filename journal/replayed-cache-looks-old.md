@@ -15,9 +15,11 @@ allowed for it, but `CacheComparison` did not.
 
 **Wrong guess.** Skipping only unfinished takeovers is not enough: the records are loaded in the background, after the takeover.
 
-**Cost.** The partner's evidence no longer exposes a cache that is replaced by a recent copy after such a takeover. The other checks of safety rule 11 still apply.
+**Cost.** The partner's evidence no longer exposes a cache that is replaced by a recent copy after such a takeover, or after an eviction. The other checks of safety rule 11 still apply.
 
-**Open (from reading).** If the boot of a that posted the evidence survives, and takes the volume back before b restarts, b can still quarantine its cache.
-Then a has every record, and b is resynchronized.
+**Review.** A second model checked whether a could take the volume back with its evidence still posted, so that b would compare again. It cannot.
+The boot that wrote the journal's records loses the volume only by a fence, which ends the boot, or by a handover, whose cutover drops the evidence.
+The next boot of a clears the mailbox, and posts no evidence for a volume with a journal.
 
-**Test.** `CacheAfterAReplay.IsNotQuarantinedAsAnOldCopy`. It needs b to fail before it learns that the last mirrored record is committed.
+**Tests.** `CacheAfterAReplay.IsNotQuarantinedAsAnOldCopy`. It needs b to fail before it learns that the last mirrored record is committed.
+`IsNotQuarantinedAfterThePartnerHasTakenTheVolumeBack` covers the review's sequence, and has never failed.
