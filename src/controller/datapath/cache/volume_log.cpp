@@ -290,11 +290,10 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output) {
     }
     const size_t byte_count = sector_count * sector_bytes;
     if (record != nullptr) {
-      if (!verify_data(*record)) {
+      const size_t skipped_bytes = sector * sector_bytes - record->descriptor.get_data_offset();
+      if (!copy_verified_sectors(*record, skipped_bytes, output.first(byte_count))) {
         return {.data_state = record->data_state};
       }
-      const size_t skipped_bytes = sector * sector_bytes - record->descriptor.get_data_offset();
-      copy_sectors(*record, skipped_bytes, output.first(byte_count));
     } else if (zero_lsn != 0) {
       std::memset(output.data(), 0, byte_count);
     } else {

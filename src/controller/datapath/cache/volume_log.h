@@ -124,6 +124,14 @@ class VolumeLog {
   // Returns whether the record's data is present and matches its checksum. If not, it reports the
   // record to on_data_missing.
   bool verify_data(CachedRecord& record);
+  // Returns whether `output` has intact sectors. The verification follows the copy, so it also
+  // detects a corruption of the cache during the call.
+  bool copy_verified_sectors(CachedRecord& record, size_t skipped_bytes, MutableBytes output) {
+    if (record.data_state == DataState::present) {
+      copy_sectors(record, skipped_bytes, output);
+    }
+    return verify_data(record);
+  }
   Callback<void(const CachedRecord&)> on_data_missing;
   // Returns an LSN above which no record is unverified since the boot, or was found corrupt.
   Lsn get_last_suspect_lsn() const { return last_suspect_lsn_; }

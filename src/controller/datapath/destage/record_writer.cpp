@@ -203,6 +203,8 @@ void RecordWriter::write_adjacent_records() {
     const RecordDescriptor& descriptor = record->descriptor;
     const MutableBytes sectors = output.first(descriptor.get_data_bytes());
     log_.copy_sectors(*record, 0, sectors);
+    step.has_corrupt_copy |=
+        !descriptor.matches_data(sectors.first(descriptor.get_payload_bytes()));
     output = output.subspan(sectors.size());
     if (batch_ != nullptr) {
       // The table gets the checksum that was computed when the host's data arrived.
@@ -220,34 +222,34 @@ void RecordWriter::write_adjacent_records() {
 // a checkpoint can release them before this batch is durable.
 bool RecordWriter::add_partial_page(const CachedRecord& record) {
   const uint64_t page_index = record.descriptor.page_index;
-  auto latest_records = log_.find_latest_records(page_index);
+  const auto latest_records = log_.find_latest_records(page_index);
   if (std::ranges::count(latest_records, &record) == 0 || batch_->has_partial_page(page_index)) {
     advance_cursor();
     return true;
   }
-  for (const CachedRecord* previous = nullptr; CachedRecord * &latest : latest_records) {
+  PartialPage copy;
+  for (uint32_t sector = 0, end = 0; sector < sectors_per_page; sector = end) {
+    CachedRecord* latest = latest_records[sector];
+    while (end < sectors_per_page && latest_records[end] == latest) {
+      ++end;
+    }
     if (latest == nullptr || latest->descriptor.lsn <= batch_base_lsn_) {
-      latest = nullptr;
-    } else if (std::exchange(previous, latest) != latest && !is_abandoned(*latest) &&
-               !log_.verify_data(*latest)) {
+      continue;
+    }
+    const size_t offset = sector * sector_bytes;
+    copy.covered_sectors |= make_sector_mask(sector, end - sector);
+    if (is_abandoned(*latest)) {
+      copy.lost_sectors |= make_sector_mask(sector, end - sector);
+    } else if (!log_.copy_verified_sectors(*latest, offset - latest->descriptor.get_data_offset(),
+                                           {&copy.data[offset], end * sector_bytes - offset})) {
       missing_record_ = latest->descriptor;
       return false;
     }
   }
   PartialPage& page = batch_->add_partial_page(page_index);
-  for (uint32_t sector = 0; sector < sectors_per_page; ++sector) {
-    const CachedRecord* latest = latest_records[sector];
-    if (latest == nullptr) {
-      continue;
-    }
-    page.covered_sectors |= make_sector_mask(sector, 1);
-    if (is_abandoned(*latest)) {
-      page.lost_sectors |= make_sector_mask(sector, 1);
-    } else {
-      log_.copy_sectors(*latest, sector * sector_bytes - latest->descriptor.get_data_offset(),
-                        {&page.data[sector * sector_bytes], sector_bytes});
-    }
-  }
+  page.covered_sectors |= copy.covered_sectors;
+  page.lost_sectors = copy.lost_sectors;
+  page.data = copy.data;
   advance_cursor();
   return true;
 }
@@ -275,6 +277,9 @@ void RecordWriter::end_completed_steps() {
 
 void RecordWriter::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
   Step& step = steps_[tag / 2 % steps_.size()];
+  if (step.has_corrupt_copy && status == DriveStatus::ok) {
+    status = DriveStatus::disconnected;  // The destager writes the records again, once repaired.
+  }
   const bool is_write = tag % 2 == 1;
   const bool is_last_write = is_write && --step.write_count == 0;
   if (is_last_write) {

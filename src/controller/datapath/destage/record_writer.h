@@ -48,8 +48,9 @@ class RecordWriter : private DriveCompletionHandler {
   struct Step {
     Lsn last_lsn = 0;
     uint32_t record_count = 0;
-    uint32_t write_count = 0;    // In flight. While there are any, the step is in the window.
-    uint32_t command_count = 0;  // In flight, with deallocations.
+    uint32_t write_count = 0;       // In flight. While there are any, the step is in the window.
+    uint32_t command_count = 0;     // In flight, with deallocations.
+    bool has_corrupt_copy = false;  // A record changed between its verification and its copy.
   };
 
   bool can_take(const CachedRecord* record);

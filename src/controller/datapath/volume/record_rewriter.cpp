@@ -19,22 +19,22 @@ bool RecordRewriter::rewrite_next_record() {
   for (uint32_t sector = 0; sector < sectors_per_page; ++sector) {
     live_sectors |= latest_records[sector] == &record ? make_sector_mask(sector, 1) : 0;
   }
+  PageBuffer page;
   // The copy must not overwrite a later write.
-  if (live_sectors != 0 && ((live_sectors & find_uncommitted_sectors(descriptor.page_index)) != 0 ||
-                            !log_.verify_data(record))) {
+  if (live_sectors != 0 &&
+      ((live_sectors & find_uncommitted_sectors(descriptor.page_index)) != 0 ||
+       !log_.copy_verified_sectors(
+           record, 0, {&page[descriptor.get_data_offset()], descriptor.get_data_bytes()}))) {
     return false;
   }
   cursor_.advance();
   visit_sector_runs(live_sectors, [&](size_t offset, size_t length_bytes) {
-    PageBuffer sectors;
-    log_.copy_sectors(record, offset - descriptor.get_data_offset(),
-                      {sectors.data(), length_bytes});
     IoRequest request;
     request.operation = IoOperation::write;
     request.volume_id = descriptor.volume_id;
     request.offset_bytes = descriptor.page_index * page_bytes + offset;
     request.length_bytes = length_bytes;
-    request.data = sectors.data();
+    request.data = &page[offset];
     append_records(log_, assignment_.target.epoch, request, length_bytes,
                    assignment_.policy.allows_pattern_records());
   });

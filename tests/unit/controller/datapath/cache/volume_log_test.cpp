@@ -384,6 +384,23 @@ TEST(CacheFile, NeverServesCorruptData) {
   EXPECT_EQ(booted.log->read_sectors(0, sector).data_state, DataState::missing);
 }
 
+TEST(CacheFile, DetectsACorruptionDuringARead) {
+  BootedCache booted;
+  const std::string data = std::string(sector_bytes, 1) + std::string(page_bytes - sector_bytes, 2);
+  RecordDescriptor descriptor = make_write(1, 0);
+  descriptor.argument = compute_crc32c(view_bytes(data));
+  ASSERT_TRUE(booted.cache->frames.ensure_available(1));
+  booted.log->insert(descriptor, view_bytes(data));
+  booted.log->commit_through(1);
+  std::array<std::byte, sector_bytes> sector;
+  ASSERT_EQ(booted.log->read_sectors(0, sector).data_state, DataState::present);
+
+  // The output is the record's own second sector, so the copy itself corrupts the record.
+  const MutableBytes second_sector =
+      booted.medium.open()->subspan(booted.medium.memory.find(data) + sector_bytes, sector_bytes);
+  EXPECT_EQ(booted.log->read_sectors(0, second_sector).data_state, DataState::missing);
+}
+
 TEST(VolumeLog, CorruptRecordStaysSuspectUntilItIsRestoredOrSuperseded) {
   for (const Lsn replacement_lsn : {1, 2}) {
     BootedCache booted;
