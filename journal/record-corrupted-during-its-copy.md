@@ -1,0 +1,20 @@
+# A cached record was corrupted between its verification and its copy
+
+**Found by** the audit's `corrupt_live_cache_data`, which overwrites the cache file of a running controller. 3f144f6 has the same order of steps.
+
+**How it showed.** In one of 400 audit cases, a block gave a media error although the partner's copy was intact. In one of about 75 further runs of that
+scenario, at format level 2, a read returned corrupt data.
+
+**Cause (from reading).** Reads, destage and the rewriter verified a record in the cache, and then copied it. A corruption between the two steps
+reached the host or the drives. A whole block then mismatched its checksum at level 3. A partial one got a checksum of the corrupt data.
+
+**Fix.** `copy_verified_sectors` copies first. A corruption persists, so a record that is intact afterwards was intact during the copy. Destage must verify
+whole blocks before it sizes their command, so it also verifies its copy. On a mismatch the step counts as failed, and the records are repaired and written again.
+
+**Cost.** A second CRC32C for each destaged whole block. Its effect on throughput was not measured.
+
+**Tests.** `CacheFile.DetectsACorruptionDuringARead`. No test can interleave with destage, so a patched simulator corrupted every 300th copy
+of a whole block: 59 of seeds 1 to 150 failed without the check. With it, none returned wrong data, and two failed only the determinism check, which the patch's counter breaks.
+
+**A remaining failure of the scenario.** With `--seconds`, one repetition can corrupt a record in one cache, and the next one its other copy, since the scenario
+does not rewrite its extra volumes. Those blocks rightly give media errors. That happened in one run with the fix.
