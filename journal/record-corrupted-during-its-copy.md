@@ -18,3 +18,6 @@ of a whole block: 59 of seeds 1 to 150 failed without the check. With it, none r
 
 **A remaining failure of the scenario.** With `--seconds`, one repetition can corrupt a record in one cache, and the next one its other copy, since the scenario
 does not rewrite its extra volumes. Those blocks rightly give media errors. That happened in one run with the fix.
+
+**Open (from a reviewer's reading).** The journal's writers do not verify their copy. In solo no other copy exists, so a corruption between a record's insertion
+and its journal write loses it. At level 2, a corrupt block that destage wrote is also served if a recovery with data loss drops its record before the rewrite.
