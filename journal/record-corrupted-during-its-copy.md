@@ -2,7 +2,7 @@
 
 **Found by** the audit's `corrupt_live_cache_data`, which overwrites the cache file of a running controller. 3f144f6 has the same order of steps.
 
-**How it showed.** In one of 400 audit cases, a block gave a media error although the partner's copy was intact. In one of about 75 further runs of that
+**How it showed.** In one of 400 audit cases, a block gave a media error although the partner's copy was intact. In one of 108 further runs of that
 scenario, at format level 2, a read returned corrupt data.
 
 **Cause (from reading).** Reads, destage and the rewriter verified a record in the cache, and then copied it. A corruption between the two steps
@@ -17,7 +17,7 @@ whole blocks before it sizes their command, so it also verifies its copy. On a m
 of a whole block: 59 of seeds 1 to 150 failed without the check. With it, none returned wrong data, and two failed only the determinism check, which the patch's counter breaks.
 
 **A remaining failure of the scenario.** With `--seconds`, one repetition can corrupt a record in one cache, and the next one its other copy, since the scenario
-does not rewrite its extra volumes. Those blocks rightly give media errors. That happened in one run with the fix.
+does not rewrite its extra volumes. Those blocks rightly give media errors. That happened in one of 108 runs with the fix, and the others passed.
 
 **Open (from a reviewer's reading).** The journal's writers do not verify their copy. In solo no other copy exists, so a corruption between a record's insertion
 and its journal write loses it. At level 2, a corrupt block that destage wrote is also served if a recovery with data loss drops its record before the rewrite.
