@@ -19,7 +19,7 @@ A first attempt could lower the rate almost to zero. On the overloaded VM it did
 The minimum is now the configured rate, or the rate that journaling the fill needs if that is lower. A machine that cannot outrun destage at that minimum still times out:
 `restore` at scale 0.3 with `--cores 1` stayed 72 to 95% dirty for 80 s, until it was stopped.
 
-One run each on that VM, with `--no-battery --cores 2 --shared-cpus --scale 0.25`. Scale 1 was not measured again.
+One run each on that VM, with `--no-battery --cores 2 --shared-cpus --scale 0.25`.
 
 | Workload | First fill | Longest wait in a fill | In any other event | Longest wait of a small request |
 |---|---|---|---|---|
@@ -28,6 +28,12 @@ One run each on that VM, with `--no-battery --cores 2 --shared-cpus --scale 0.25
 | `logs` | 23 s | 9,407 ms | 5,516 ms | 9,407 ms |
 | `logs`, with its appends at depth 32 | 13 s | 161 ms | 78 ms | 63 ms |
 | `logs --no-fill` | | | 126 ms | 126 ms |
+
+At scale 1 on an idle 32-core VM, the first fill took 25 to 28 s for `reference` (three runs), 14 s for `restore` and 24 s for `logs` (one run each).
+All five runs kept every promise ([waits](../docs/performance.md#format-level-3)).
+
+On that VM's disk, at `--scale 0.14 --data-dir DISK`, one run began its second fill only after 211 s, and was stopped in it at 260 s. With batteries,
+the whole run took 66 s. This was not diagnosed.
 
 ## What remains
 
