@@ -156,7 +156,7 @@ had been revoked. f5c7d82 fixed both.
 The first fix of the renamed drives also failed their reads, and the audit reported 143 host errors. Since 483b89c only changes
 fail. The names are polled, so at level 2 a write-through or checkpoint within about 45 ms of the rename can still be lost.
 
-**The whole audit does not pass yet.** On a 32-core VM with the drives on one shared disk, image 83bf6d5417394520 and its
+**The first whole audit did not pass.** On a 32-core VM with the drives on one shared disk, image 83bf6d5417394520 and its
 level 3 twin passed 399 of 411 cases, with 2,903,969 commands and 23,306 preempts in those. No case reported wrong data, a host
 error or a fencing violation, but seven ended before their record was checked.
 
@@ -166,3 +166,17 @@ error or a fencing violation, but seven ended before their record was checked.
 | `nobattery`: both variants of `kill_beside_bulk_writes` | **Open.** The hosts with short timeouts had not completed their I/O 30 s after the kill |
 | Level 3: `replace_open_drive_files`, twice | The scenario was wrong: the enclosure rightly refuses the copies as old. It now requires that refusal, restores the originals and checks the data |
 | `revoke_and_resize_during_cut` with mixed hosts, three times | The scenario was wrong: it awaited iSCSI paths to a controller that reaches no volume |
+
+### The released code
+
+All runs were on a 32-core VM. The audit and the sanitizer run precede the last two fixes, 09995ca and 20c35f1.
+
+| Check | Result |
+|---|---|
+| The audit, with the disk to itself | 399 of 400 cases and 3,852,983 commands. The failure was a [bug](record-corrupted-during-its-copy.md), fixed since |
+| An independent model's recorded load, without batteries | 8 runs and 14 million sector reads, with no wrong read. One had a 16 s wait, the known issue of an [isolated controller](isolated-controller-holds-multipath-io.md) |
+| Campaigns of 96 cycles, with and without batteries | Both passed. The longest waits were 989 and 790 ms |
+| Seeds 1 to 100,000 | 21 exceed a pause limit and 42 are overloaded, which [fails the run](failing-seeds.md#seeds-1-to-100000) |
+| The testers' 154 scripts | 151 passed. `events-clock` lacked libfaketime, and `resize-extents` meets the limit of 64 extents. `takeover-disk-stall` waited 1,357 ms against its 500 beside other tests, and 240 ms in a second run on a quieter VM |
+| Ten of them with held commands, under AddressSanitizer | All passed |
+| Upgrades and rollbacks from 1.2.0 and 3f144f6 under load, with and without batteries | No data violation. Beside other tests, the rollback to 3f144f6 without batteries waited 3.6 s. Two further runs of it on a quieter VM waited under 0.1 s |

@@ -55,6 +55,9 @@ Their retries then wait together, and the resets continue. On the saturated disk
 At 6220d46, on the same overloaded VM, 18 of 400 cases failed, and none for wrong data. Sixteen exceeded a pause limit. One waited 60 s for its hosts' paths, and one
 had a query aborted by a second takeover. Nine of the 18, with that wait, came within the two minutes in which four writers saturated the disk.
 
+With both fixes, and the VM's disk to itself, the audit passed 399 of 400 cases, and none exceeded a pause limit. In a last side-by-side run of the bulk case on
+the busy VM's disk, 6220d46 failed 12 of 16 runs and waited up to 3.7 s. The fixed build failed none, and waited up to 1.04 s.
+
 ## Tests
 
 `OverdueLargeWriteNeedsTheDriveWindowButNotItsRate`, `JournalOverload.LargeWritesBesideAnotherShardsRestoreKeepThePauseLimit` and
