@@ -1,4 +1,4 @@
-"""Shows the README's known issues on real processes. Each case is expected to fail.
+"""Shows the bugs of docs/known-issues.md on real processes. Each case is expected to fail.
 
 A case exits with 0 if the product is right, 1 if the fault shows, and 2 if its set-up failed.
 """
