@@ -35,7 +35,7 @@ struct ArrayOptions {
   bool lacks_battery = false;
   IoBackend io_backend = IoBackend::automatic;
   // On a machine with enough CPUs, gives each reactor one of its own, on which it polls while it is
-  // busy (journal/dedicated-cpus.md).
+  // busy (journal/measurements/dedicated-cpus.md).
   bool has_dedicated_cpus = true;
 
   bool uses_link_proxy() const { return has_link_faults && !has_network_namespaces; }

@@ -1,5 +1,6 @@
 // A thread could not replace the relay process: a write to a frozen file system is uninterruptible,
-// so it would keep a killed or fenced controller's sockets and locks open (journal/log-relay.md).
+// so it would keep a killed or fenced controller's sockets and locks open
+// (journal/decisions/log-relay.md).
 #include "common/base/log_relay.h"
 
 #include <fcntl.h>

@@ -25,7 +25,8 @@ struct JournalPoolLayout {
   static constexpr uint32_t drives_per_half = drive_count / 2;
 
   // After a takeover, no segment is reused until the inherited cache has been destaged. The busiest
-  // shard can journal three times its share of the cache meanwhile (journal/pool-capacity.md).
+  // shard can journal three times its share of the cache meanwhile
+  // (journal/decisions/pool-capacity.md).
   static constexpr uint32_t cache_multiple = 3;
 
   // Returns a layout whose halves each hold at least cache_multiple times `cache_bytes`.

@@ -53,7 +53,7 @@ class EventLoop : public Reactor {
 
 // While its mean idle period is shorter than `max_spin`, the loop polls instead of sleeping. That
 // saves a wake-up per request and costs the idle CPU time, so use it only
-// when every loop has a core of its own (journal/event-loop.md).
+// when every loop has a core of its own (journal/decisions/event-loop.md).
 StatusOr<std::unique_ptr<EventLoop>> create_event_loop(IoBackend backend = IoBackend::automatic,
                                                        Duration max_spin = 0us);
 

@@ -3,7 +3,7 @@
 //
 // Time is counted in this controller's own ticks, and against the partner's mailbox only while the
 // enclosure answers. So neither a stall of this controller nor one of the enclosure makes the
-// partner suspect. journal/failure-detector.md explains the rules.
+// partner suspect. journal/decisions/failure-detector.md explains the rules.
 #pragma once
 
 #include <optional>

@@ -9,7 +9,7 @@ namespace dyad::enclosure {
 
 // Executes each FUA write as a plain write and then a sync of its drive, which concurrent writes
 // share. With RWF_DSYNC, a file system syncs once for each write, and those syncs take turns to
-// write the file's inode (journal/group-sync.md). It is thread-safe.
+// write the file's inode (journal/decisions/group-sync.md). It is thread-safe.
 class FuaWriter {
  public:
   // As Drives::submit, for an `operation` with the opcode write_fua.

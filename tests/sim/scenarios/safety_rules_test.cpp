@@ -1,5 +1,5 @@
 // Sequences that random faults reach too rarely. Each is the only defense of a safety rule's clause
-// (journal/mutations.md).
+// (journal/measurements/mutations.md).
 #include "common/format/volume_layout.h"
 #include "lab/history/sector_data.h"
 #include "sim/scenarios/scenario.h"

@@ -8,7 +8,8 @@
 namespace dyad {
 namespace {
 
-// Host requests wait while the reactor copies and sends a step (journal/longest-wait.md).
+// Host requests wait while the reactor copies and sends a step
+// (journal/measurements/longest-wait.md).
 constexpr uint32_t step_record_count = 16;
 constexpr size_t max_deallocating_discard_count = 64;
 // Deallocations leave this many of the connection's commands to the other volumes' writes.

@@ -1,6 +1,6 @@
 // CPU utilization alone cannot tell: batches grow with the load, so a thread is 90% busy at a
-// quarter of its capacity. The request rates must be high too. journal/solo-capacity.md has the
-// measurements behind each constant.
+// quarter of its capacity. The request rates must be high too.
+// journal/measurements/solo-capacity.md has the measurements behind each constant.
 #include "controller/management/upgrade/load_check.h"
 
 #include "controller/management/upgrade/assignment.h"

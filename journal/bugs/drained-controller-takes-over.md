@@ -11,7 +11,7 @@ operator would have powered it off.
 `reachable_path_count`. Forbidding the takeover entirely was rejected, because hosts would then wait beside a controller that could serve them.
 
 **Wrong step.** The first fix required an owner with no path at all. One host that was cut from the owner then waited indefinitely, which
-two [simulator seeds](failing-seeds.md) found. Its test asserted that wait. The test now gives the drained controller an extra path
+two [simulator seeds](../measurements/failing-seeds.md) found. Its test asserted that wait. The test now gives the drained controller an extra path
 instead, as in the symptom. Beside a partner that sends no `reachable_path_count`, the first rule still applies.
 
 **Tests.** `DrainedControllerTakesOverOnlyForAHostThatLacksTheOwner` and `DrainedControllerTakesOverFromAnOwnerWithNoHostPath`.

@@ -1,6 +1,6 @@
 # Tests that were weaker than they said
 
-Found by the [reviews of changed tests](test-changes.md). Measured on a busy 32-core VM.
+Found by the [reviews of changed tests](../decisions/test-changes.md). Measured on a busy 32-core VM.
 
 | Test | Change | Result |
 |---|---|---|
@@ -12,7 +12,7 @@ Found by the [reviews of changed tests](test-changes.md). Measured on a busy 32-
 | Benchmark | `--no-battery`. The fill does not throttle the drives then, since they also carry the journal | At `--scale=0.005 --events=none`, writes stopped for over 34 s after the fill, in 2 of 2 runs. At scale 0.02, a fill had not ended after 50 s. [Since fixed](journal-backlog-stops-writes.md) |
 
 Before the waiver, 8 of seeds 1 to 20,000 exceeded a pause limit and 7 were overloaded. Four had a slow thread, and one was not
-examined. Seeds 6490, 12233 and 13847 exceed it after an outage, like the [earlier ones](failing-seeds.md), which stay open.
+examined. Seeds 6490, 12233 and 13847 exceed it after an outage, like the [earlier ones](../measurements/failing-seeds.md), which stay open.
 
 ## The audit
 

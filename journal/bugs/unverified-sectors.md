@@ -15,7 +15,7 @@ states the window remains.
 | Rejected by reasoning | Why |
 |---|---|
 | Both the old and the new checksum in the intent | A power loss can tear the block, and would then cause a media error |
-| No write-through at level 3 | The journal alone [cannot sustain the reference load](trade-offs.md): hosts waited 4.4 s |
+| No write-through at level 3 | The journal alone [cannot sustain the reference load](../decisions/trade-offs.md): hosts waited 4.4 s |
 
 A complete fix needs a checksum for each sector of both versions, since a corrupt new block is otherwise the same as a torn one. The old sectors' checksums
 are stored nowhere, so each write-through would first have to read its blocks.

@@ -1,6 +1,6 @@
 # A drained controller and its partner fenced each other in turn
 
-Found by an independent model that reviewed the [takeover by a drained controller](failing-seeds.md), which caused it.
+Found by an independent model that reviewed the [takeover by a drained controller](../measurements/failing-seeds.md), which caused it.
 
 **Symptom.** With b drained, the mirror link cut and uneven host paths, the controllers restarted 19 times in 30 s.
 

@@ -173,8 +173,8 @@ All runs were on a 32-core VM. The audit and the sanitizer run precede the last 
 
 | Check | Result |
 |---|---|
-| The audit, with the disk to itself | 399 of 400 cases and 3,852,983 commands. The failure was a [bug](record-corrupted-during-its-copy.md), fixed since |
-| An independent model's recorded load, without batteries | 8 runs and 14 million sector reads, with no wrong read. One had a 16 s wait, the known issue of an [isolated controller](isolated-controller-holds-multipath-io.md) |
+| The audit, with the disk to itself | 399 of 400 cases and 3,852,983 commands. The failure was a [bug](../bugs/record-corrupted-during-its-copy.md), fixed since |
+| An independent model's recorded load, without batteries | 8 runs and 14 million sector reads, with no wrong read. One had a 16 s wait, the known issue of an [isolated controller](../bugs/isolated-controller-holds-multipath-io.md) |
 | Campaigns of 96 cycles, with and without batteries | Both passed. The longest waits were 989 and 790 ms |
 | Seeds 1 to 100,000 | 21 exceed a pause limit and 42 are overloaded, which [fails the run](failing-seeds.md#seeds-1-to-100000) |
 | The testers' 154 scripts | 151 passed. `events-clock` lacked libfaketime, and `resize-extents` meets the limit of 64 extents. `takeover-disk-stall` waited 1,357 ms against its 500 beside other tests, and 240 ms in a second run on a quieter VM |

@@ -1,6 +1,6 @@
 # A cache looked like an old copy after its own replay
 
-Found by a model that diagnosed the [failing seeds](failing-seeds.md#seeds-1-to-100000). Seed 54735, one of 100,000, reported only a pause.
+Found by a model that diagnosed the [failing seeds](../measurements/failing-seeds.md#seeds-1-to-100000). Seed 54735, one of 100,000, reported only a pause.
 It was not reproduced on the real programs. The cache comparison is newer than 3f144f6, so no release has the bug.
 
 **Symptom.** Both controllers failed in `mirrored`. Controller a recovered, and failed again before a checkpoint. Controller b took over, and was

@@ -30,7 +30,7 @@ One run each on that VM, with `--no-battery --cores 2 --shared-cpus --scale 0.25
 | `logs --no-fill` | | | 126 ms | 126 ms |
 
 At scale 1 on an idle 32-core VM, the first fill took 25 to 28 s for `reference` (three runs), 14 s for `restore` and 24 s for `logs` (one run each).
-All five runs kept every promise ([waits](../docs/performance.md#format-level-3)).
+All five runs kept every promise ([waits](../../docs/performance.md#format-level-3)).
 
 On that VM's disk, at `--scale 0.14 --data-dir DISK`, one run began its second fill only after 211 s, and was stopped in it at 260 s. With batteries,
 the whole run took 66 s. This was not diagnosed.
@@ -40,7 +40,7 @@ the whole run took 66 s. This was not diagnosed.
 `logs` appends 200 times a second at depth 1, so it falls behind while a commit takes over 5 ms, and a wait includes that backlog. Beside the fill's flood of writes,
 the array's 99th percentile was 17 to 28 ms, and its longest pause 196 ms. The backlog then drains in the following events. At scale 0.1 the longest wait was 156 ms.
 
-A smaller window for [flood writes](../docs/admission.md#budgets) might shorten these commits. It was not tried, since that window's minimum lets the backlog of an open-loop host drain after a takeover.
+A smaller window for [flood writes](../../docs/admission.md#budgets) might shorten these commits. It was not tried, since that window's minimum lets the backlog of an open-loop host drain after a takeover.
 
 ## Test
 

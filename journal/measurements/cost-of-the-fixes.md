@@ -2,7 +2,7 @@
 
 `dyad lab benchmark --cycles 1 --event-duration 2s --events none,crash,swap,hang,drain`, with batteries, on an idle 32-core VM with prefaulted memory.
 Each commit had three alternating runs with its own lab, and all kept every promise. The figures are each cycle's longest wait, in ms.
-"After" lacks two later fixes, whose cost is unmeasured: [the comparison of caches](replayed-cache-looks-old.md), and the verification of a cached record after its copy.
+"After" lacks two later fixes, whose cost is unmeasured: [the comparison of caches](../bugs/replayed-cache-looks-old.md), and the verification of a cached record after its copy.
 
 | Event | In memory (`--scale 1`), 3f144f6 | After | On ext4 (`--scale 0.14 --data-dir DISK`), 3f144f6 | After |
 |---|---|---|---|---|
@@ -23,12 +23,12 @@ The cause was not profiled. An earlier comparison, before the checksum table's s
 against 44 to 110 ms, and swaps of 38 to 105 ms against 13 to 66 ms. It used `--cycles 2 --events none,swap --event-duration 3s` and another VM.
 So the cost probably comes from those changes or later ones.
 
-The benchmark of 3f144f6 has no `--no-battery`, so [the figures without batteries](../docs/performance.md#format-level-3) have no counterpart.
-[journal-tail-damage-looks-torn.md](journal-tail-damage-looks-torn.md) has the cost of a write without batteries.
+The benchmark of 3f144f6 has no `--no-battery`, so [the figures without batteries](../../docs/performance.md#format-level-3) have no counterpart.
+[journal-tail-damage-looks-torn.md](../bugs/journal-tail-damage-looks-torn.md) has the cost of a write without batteries.
 
 ## Throughput
 
-[docs/throughput.md](../docs/throughput.md#against-earlier-versions) has op/s with the checksum table's second copy, the digests and the drives' sync counts. The medians of `destage/mixed` (17% lower) and of `peer/1x128`
+[docs/throughput.md](../../docs/throughput.md#against-earlier-versions) has op/s with the checksum table's second copy, the digests and the drives' sync counts. The medians of `destage/mixed` (17% lower) and of `peer/1x128`
 without batteries (37% lower) are well outside the old range. That of `peer/1x128` with batteries (10% lower) is just below it. No fix was measured by itself.
 
 At 459ba90, before those three changes, another machine gave 166,000 against 172,000 op/s for `peer/1x128`, and 97,000 against 102,000 without batteries. So most

@@ -1,6 +1,6 @@
 # Two old spares looked like a wrong certificate
 
-Known since [the secrets were sealed](sealed-secrets.md).
+Known since [the secrets were sealed](../decisions/sealed-secrets.md).
 
 **Cause.** Firmware before 1.3.0 presents the stored placeholder certificate, which the client refuses like any other.
 

@@ -21,4 +21,4 @@ through a restart of the enclosure was 350 ms.
 ## Later change
 
 This left a multipath host without `no_path_retry queue` with errors while a solo controller had no enclosure. Its I/O is now held too:
-see [not-ready-without-other-path.md](not-ready-without-other-path.md).
+see [not-ready-without-other-path.md](../bugs/not-ready-without-other-path.md).

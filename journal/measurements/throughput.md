@@ -1,7 +1,7 @@
 # The cost of an operation
 
 2027-01-08. The target is twice SPDK's mirrored op/s per core. The result is 1.3 to 1.9 times
-([figures](../docs/throughput.md)). The baseline already exceeded 1,000,000 op/s.
+([figures](../../docs/throughput.md)). The baseline already exceeded 1,000,000 op/s.
 
 ## What the first profile showed
 
@@ -79,7 +79,7 @@ took the peak from 757 to 450 MiB, which meets the target, and `sequential/write
 `destage/mixed` was lower in all three pairs, perhaps because of
 the smaller destage batches or the write window of a nearly full cache.
 
-**Release 1.2.0 against 1.1.0.** The [medians](../docs/throughput.md#against-earlier-versions) differ by -13 to +1%, and all ranges
+**Release 1.2.0 against 1.1.0.** The [medians](../../docs/throughput.md#against-earlier-versions) differ by -13 to +1%, and all ranges
 overlap. The CPU time at 1 x 128 looked higher: 4.6 to 4.7 us against 4.0 to 4.7. Five more alternating runs of the two images gave
 4.4 (4.1-4.7) against 4.5 us (4.2-5.1), so that was noise.
 

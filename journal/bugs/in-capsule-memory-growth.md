@@ -18,4 +18,4 @@ The growth was then 71 MiB in each of 20 runs, ten of them on one core.
 
 **Cost.** One submission entry for each receive. `io_benchmark echo` with 60 connections at depth 3 took 6.2, 6.1 and 4.8 µs
 of CPU per round trip on io_uring, and 6.5, 6.1 and 5.3 µs on epoll, alternately on a busy 2-core machine.
-[event-loop.md](event-loop.md) has the earlier figures.
+[event-loop.md](../decisions/event-loop.md) has the earlier figures.

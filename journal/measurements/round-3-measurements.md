@@ -26,7 +26,7 @@ lightly loaded arrays in memory ran beside it.
 | Level 3 | 11, 16 | 44, 385 | 140, 161 |
 
 Level 2 exceeds the 1 s limit. The suspected cause, not profiled: with O_DIRECT, destage and the ring's synchronous writes into
-sparse files saturate the disk, where 1.2.0 merged them in the page cache. That guess was wrong: see [group-sync.md](group-sync.md).
+sparse files saturate the disk, where 1.2.0 merged them in the page cache. That guess was wrong: see [group-sync.md](../decisions/group-sync.md).
 
 ## The survivor's memory
 

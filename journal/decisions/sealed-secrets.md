@@ -16,7 +16,7 @@ enclosure link in each transaction. A replaced controller kept the array secret,
 
 The stored form keeps a placeholder certificate and key. The first design left those fields empty, but release 1.2.0
 exits if its API cannot start, so such a spare would never have fetched newer firmware. The cost: if both controllers
-are such spares, `dyad status` reported a wrong certificate, until it [recognized the placeholder](old-spares-wrong-cause.md).
+are such spares, `dyad status` reported a wrong certificate, until it [recognized the placeholder](../bugs/old-spares-wrong-cause.md).
 
 Losing the array secret used to cost nothing, since a new one could be written. `dyad node reset-credentials` keeps that
 true for the volumes' data. The stored form marks which hosts had a secret, so that they end up locked out, not open.

@@ -1,6 +1,6 @@
 # Solo writes, resync order, dirty level and dedicated CPUs
 
-2027-01-08, commit e9400e2, on a 32-core VM at the [reference load](../docs/performance.md#method). Both sides of each
+2027-01-08, commit e9400e2, on a 32-core VM at the [reference load](../../docs/performance.md#method). Both sides of each
 choice exist behind a switch. The variants ran alternately, with one cycle per run, and each cell lists its runs in order.
 No run had a host error, a lost write or a stale read.
 
@@ -88,5 +88,5 @@ The resync order's command, with `--shared-cpus` instead of the setting.
 | Longest wait of the failback | 7, 11, 6 ms | 47, 92, 23 ms |
 | Resync | 1.5, 2.3, 1.4 s | 3.6, 3.6, 3.2 s |
 
-Shared CPUs keep every promise, and miss the 20 ms target in every run. [Dedicated CPUs](dedicated-cpus.md) stay the
+Shared CPUs keep every promise, and miss the 20 ms target in every run. [Dedicated CPUs](../measurements/dedicated-cpus.md) stay the
 default; they reserve 18 of the 32 CPUs.

@@ -47,5 +47,5 @@ utilizations must also add up to 75%, which keeps a much faster machine from war
 The first version had 0.55 and 125%, and missed nothing with one core. The four-core runs were its test, and it warned too
 late in four of the five. The final limits are fitted to all rows, so no independent run has tested them.
 
-One busy volume on several cores has [a rule of its own](load-check-misses-hot-volume.md). The check knows nothing about the
+One busy volume on several cores has [a rule of its own](../bugs/load-check-misses-hot-volume.md). The check knows nothing about the
 drives' bandwidth, and will warn late on a much slower CPU. Only a drain measures those.

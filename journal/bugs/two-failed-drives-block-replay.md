@@ -10,4 +10,4 @@ that was never used and one with the newest acknowledged write of any volume lea
 | Record each opening on a third drive | It is a new format, and an open segment on the two drives still blocks the replay |
 | Skip the half of a controller that has not journaled the volume | The recovery record does not say which slot had each epoch, and the other half is as likely to be hit |
 
-The volumes return with either drive, and [`volume recover`](../docs/runbooks.md#recover-a-volume) continues without them.
+The volumes return with either drive, and [`volume recover`](../../docs/runbooks.md#recover-a-volume) continues without them.

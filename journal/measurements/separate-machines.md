@@ -25,7 +25,7 @@ Four 4-core AMD EPYC VMs ran commit 0d90934, with drives and caches on ext4 and 
 user-space tunnel that shares their cores, with round trips of 2 ms or more.** Waits of up to 170 ms occurred with no fault, so
 these figures say little about the millisecond targets.
 
-The package was installed as in [install.md](../docs/install.md), with bundle files instead of `ssh`. The machines do not boot
+The package was installed as in [install.md](../../docs/install.md), with bundle files instead of `ssh`. The machines do not boot
 systemd, so `tests/package/systemctl` ran the units. The array had `cores = 2`, a 128 MiB cache and 96 volumes of 4 MiB. Four hosts
 issued 6,000 op/s of 4 KiB, 60% writes, two thirds of them skewed. A fifth read all volumes in a loop, so that a lost write would
 usually be read before it was overwritten. It could not keep its rate, and its waits are left out.

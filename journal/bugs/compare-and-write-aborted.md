@@ -51,7 +51,7 @@ command or to a later write. It needs the command's identity in the journal reco
 ## A forced drain and a mirror cut
 
 An independent model saw ABORTED COMMAND for a forwarded COMPARE AND WRITE after a forced drain and one mirror cut. No fix was tried, and no test shows it.
-The likely cause is that a forwarded command waits [only 0.5 s](../docs/iscsi.md) for its outcome if its host can reach an owner that continues alone.
+The likely cause is that a forwarded command waits [only 0.5 s](../../docs/iscsi.md) for its outcome if its host can reach an owner that continues alone.
 
 ## A closed connection
 

@@ -5,7 +5,7 @@ A model that had written none of the code reviewed commit 23a11c8. No person too
 ## Scope
 
 It read every C++ file in `src/` (38 modules, 58,500 lines) and followed one write and one takeover against
-[the architecture](../docs/architecture.md). It did not read the console's JavaScript or the packaging. Of `tests/`, it read the
+[the architecture](../../docs/architecture.md). It did not read the console's JavaScript or the packaging. Of `tests/`, it read the
 lab harness and one test file, and searched the rest for repeated helpers.
 
 | Check | Result |

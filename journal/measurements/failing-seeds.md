@@ -46,7 +46,7 @@ All seven are at level 3. Each completed at least 29 writes in its last second, 
 ## After the starvation fixes
 
 Of seeds 1 to 20,000, three exceed a pause limit: 6490, 12233 and 13847. Five more pass only because the seeds excuse a
-[slow solo owner](weakened-tests.md). None has a wrong answer.
+[slow solo owner](../bugs/weakened-tests.md). None has a wrong answer.
 
 ## After the fixes of lost data
 
@@ -67,7 +67,7 @@ in use. Now no shard starts a segment while writes wait on any shard, or for the
 erasure and a new pool's preallocation can finish that much later for each period of overload. Tests:
 `PoolPreallocation.PausesWhileWritesOfAnotherShardWait` and `OverloadedPoolErasure.YieldsToWaitingWritesForALimitedTime`.
 
-**A [drained controller](drained-controller-takes-over.md)** did not take over for a host that reached only it (seed 20057).
+**A [drained controller](../bugs/drained-controller-takes-over.md)** did not take over for a host that reached only it (seed 20057).
 
 **A retry lost its turn.** A host with a long keep-alive timeout gets no `busy` answer, so with an I/O timeout of 250 ms it resets its path.
 Its retries arrived while the earlier attempts were still queued, and started at the end. In seed 27576 of the second row, the run's first
@@ -101,7 +101,7 @@ six failed and six were overloaded. The longest excess of an overloaded seed was
 
 A seed ends at its first violation. So each of the 22 was run again in a debugger that skipped the report of a pause. In 20, every request then
 completed, and the data check passed. Seed 55350 passed it too once the workload's 10 s timeout was also skipped. **Seed 54735 had
-[lost data](replayed-cache-looks-old.md)**, which is fixed. The range was not run again after that fix, which changes only runs that would have quarantined a cache.
+[lost data](../bugs/replayed-cache-looks-old.md)**, which is fixed. The range was not run again after that fix, which changes only runs that would have quarantined a cache.
 
 The wait is that of the command that exceeded its limit most, which need not be the reported one. It counts from the issue or the latest fault, as the limit does,
 in steps of 10 ms. The limit is 2 s unless stated. The causes come from the traces, and no fix was tried for these.

@@ -15,7 +15,7 @@ places decided failure.
   would look like a fault.
 - A thread's tolerance is 23 ms. With 47 ms, a thread that was 40 ms late made writes wait 80 ms and was never left.
 - A starved owner that is solo was never left either, because the rule needed a synchronized cache, and such an owner may not even open
-  its side of a session. It is now taken over at [the same limit](slow-solo-owner.md) as a mirrored one.
+  its side of a session. It is now taken over at [the same limit](../bugs/slow-solo-owner.md) as a mirrored one.
 - A new joiner's proof first required a link with no stall at all. A resync's own traffic then delayed its end by 600 ms on a
   congested link. Only a joiner that has failed before has that requirement now.
 

@@ -1,6 +1,6 @@
 # `upgrade check` missed one hot volume
 
-Found in the [measurement](solo-capacity.md) of a solo controller's capacity.
+Found in the [measurement](../measurements/solo-capacity.md) of a solo controller's capacity.
 
 **Cause.** The check compared the total rate with all cores, but one shard serves a volume.
 

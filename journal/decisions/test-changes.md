@@ -336,7 +336,7 @@ An independent model that wrote none of these changes read them. It did not run 
 
 | Test | Change | As strict? | Why |
 |---|---|---|---|
-| Simulator, `check_pause` and `starve_reactor` | Mild slowdowns no longer end within 1 s. Seeds excuse any pause while a controller has one and the array is not redundant | Not then; stricter now | The exemption had no bound, and hid [a bug](slow-solo-owner.md). It has since been removed, and the slowdowns still last |
+| Simulator, `check_pause` and `starve_reactor` | Mild slowdowns no longer end within 1 s. Seeds excuse any pause while a controller has one and the array is not redundant | Not then; stricter now | The exemption had no bound, and hid [a bug](../bugs/slow-solo-owner.md). It has since been removed, and the slowdowns still last |
 | Audit, `replace_open_drive_files` | The enclosure may accept the copies at format level 3 | Not then; strict again now | The refusal depended on a race, and the test did not check that no change count advanced. It now does |
 | `limit-delays-other-volume.sh` | 2,240 writes instead of 640, on larger volumes | Yes, with another workload | The old load now passes. The case shows the remaining bug with the same limit |
 | Audit, `kill_during_resync` | A retry writes its backlog with fast drives | Yes, with another workload | The fault still requires an observed resync on slow drives |
@@ -361,11 +361,11 @@ An independent model that wrote none of these changes read them. One check is le
 
 | Test | Change | As strict? | Why |
 |---|---|---|---|
-| Simulator, `check_pause` | A command that is issued while one from before the end of a fault is outstanding is due 2 s after that fault, if that is later than 1 s after its issue | **No** | In [seed 986](failing-seeds.md), the array counted as settled with a backlog from a fault. By the author's count, three overloaded seeds pass only with the change. The new limit keeps the promise of 2 s after a failure, and affects only the first second after a fault. But it does not check that the command queues behind that backlog: a stuck read of another host now passes for up to 2 s. Two tests bound the rule |
+| Simulator, `check_pause` | A command that is issued while one from before the end of a fault is outstanding is due 2 s after that fault, if that is later than 1 s after its issue | **No** | In [seed 986](../measurements/failing-seeds.md), the array counted as settled with a backlog from a fault. By the author's count, three overloaded seeds pass only with the change. The new limit keeps the promise of 2 s after a failure, and affects only the first second after a fault. But it does not check that the command queues behind that backlog: a stuck read of another host now passes for up to 2 s. Two tests bound the rule |
 | `FormatChange.PauseAfterAnyTransactionOfARollbackRestoresTheJournal` | Sends the rollback and its pause to one controller, which alternates | Yes, with a **narrower** workload | The other controller may not know of the rollback yet, and then refuses the pause. The test no longer sends a pause there. Its assertions remain |
-| `DrainedControllerTakesOverOnlyFromAnOwnerWithNoHostPath` | Split in two. A host that is cut from the owner must now cause a takeover within 2 s, where it had to cause none | Yes, for **the new policy** | It asserted [an indefinite wait](drained-controller-takes-over.md). An extra path alone must still cause no takeover for 8 s |
+| `DrainedControllerTakesOverOnlyFromAnOwnerWithNoHostPath` | Split in two. A host that is cut from the owner must now cause a takeover within 2 s, where it had to cause none | Yes, for **the new policy** | It asserted [an indefinite wait](../bugs/drained-controller-takes-over.md). An extra path alone must still cause no takeover for 8 s |
 | `BlankHeadersBeforeContentsAreDamage`, `UnreadableSegmentMayFillAGapInTheCache` | Each also destroys the segment's first group before it expects damage | Yes, with **more damage** | The scan now searches such a segment. The first test requires the intact record for its old input. The second no longer has its old input |
-| `WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss`, which is new | After it failed, it waits for 1 s between the power loss and the drive's repair | Yes at level 3, with **other timing** | An immediate repair let [a pending commit of level 2](withdrawn-rollback-loses-writes.md) complete, and that level does not survive a power loss. No test has that sequence now |
+| `WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss`, which is new | After it failed, it waits for 1 s between the power loss and the drive's repair | Yes at level 3, with **other timing** | An immediate repair let [a pending commit of level 2](../bugs/withdrawn-rollback-loses-writes.md) complete, and that level does not survive a power loss. No test has that sequence now |
 | `ghost-write-with-long-keep-alive.sh` | Became `ghost-write-with-different-retry.sh`, without the identical retry | It is an expected failure for **the rest** of the bug | `test_delayed_write_is_refused_until_its_host_retries_it` has the old sequence. The case had left `make test`, and was put back after this review |
 
 ### As strict or stricter
@@ -375,7 +375,7 @@ An independent model that wrote none of these changes read them. One check is le
 | Simulator, `check_pause` | The seeds no longer excuse a mildly slow thread | Stricter | Its bug is fixed |
 | Audit, `replace_open_drive_files` | It requires the refusal if a count of an original has advanced, and forbids it otherwise | Stricter | No write succeeds after the renames now, so an exact copy can be current |
 | Lab's `fill-cache` | Without a battery, it raises the drives' rate for the fill, and waits for 97% as with one. The benchmark's event then requires a full cache | Stricter | The plateau proved no full cache. The drives are faster only during the fill. No test runs this combination. Of four runs with a crash at scale 0.01 on a shared 32-core VM, all filled the cache, and one waited 1,562 ms in the failback while the VM was saturated |
-| Lab's `fill-cache` | Without a battery, the raised rate falls again while dirty data does not grow | Yes | At a fixed rate, [the step never ended](fill-cache-never-ends-without-batteries.md) at larger scales |
+| Lab's `fill-cache` | Without a battery, the raised rate falls again while dirty data does not grow | Yes | At a fixed rate, [the step never ended](../bugs/fill-cache-never-ends-without-batteries.md) at larger scales |
 | `FormatChange` scenarios | Volume 2 has one more block, which the workload omits | Yes | The workload could overwrite the block that the power loss check reads back. Its own range is unchanged |
 | Three `NvmeGhostWrite` tests of new associations | Wait for 100 ms after the Connect | Yes | A Connect is now a proof, and these tests need a write without one. The assertions remain |
 | `JournalGap.LongGapInARingIsDamage` | Its body is a function | Yes | It has the same gaps and capacity |

@@ -16,4 +16,4 @@ The owner stamps each challenge with its own clock and boot ID, and the front en
 after the round trip. So forwarded writes need no common clock. A new owner has no history, which
 costs each association one round trip after a takeover or handover.
 
-The round trip is an asynchronous event, or [a retry](ghost-write-with-long-keep-alive.md) for a client that uses none.
+The round trip is an asynchronous event, or [a retry](../bugs/ghost-write-with-long-keep-alive.md) for a client that uses none.
