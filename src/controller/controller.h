@@ -11,8 +11,8 @@
 #include "common/io/reactor.h"
 #include "common/io/task.h"
 #include "controller/control_plane/control_plane.h"
+#include "controller/datapath/assignment/tuning.h"
 #include "controller/datapath/cache/cache_file.h"
-#include "controller/datapath/volume/tuning.h"
 #include "enclosure/client/enclosure_witness.h"
 
 namespace dyad {

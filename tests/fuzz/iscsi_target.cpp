@@ -2,7 +2,7 @@
 #include "controller/frontend/iscsi/target.h"
 
 #include "common/reservations/commands.h"
-#include "controller/datapath/volume/request_list.h"
+#include "controller/datapath/queue/request_list.h"
 #include "controller/frontend/iscsi/pdu.h"
 #include "controller/frontend/iscsi/text.h"
 #include "fuzz/environment.h"

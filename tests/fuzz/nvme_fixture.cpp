@@ -1,6 +1,6 @@
 #include "fuzz/nvme_fixture.h"
 
-#include "controller/datapath/volume/request_list.h"
+#include "controller/datapath/queue/request_list.h"
 #include "controller/frontend/nvme/target.h"
 #include "support/current_catalog_source.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/control_plane/control_plane.h"
-#include "controller/datapath/volume/volume_policy.h"
+#include "controller/datapath/assignment/volume_policy.h"
 #include "controller/failover/revocation_tracker.h"
 
 namespace dyad {

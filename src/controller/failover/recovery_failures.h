@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "controller/datapath/volume/assignment.h"
+#include "controller/datapath/assignment/assignment.h"
 #include "controller/failover/array_state.h"
 
 namespace dyad {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/datapath/volume/revocations.h"
+#include "controller/datapath/guards/revocations.h"
 #include "controller/failover/array_state.h"
 
 namespace dyad {

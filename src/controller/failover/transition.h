@@ -8,8 +8,8 @@
 #include <optional>
 #include <set>
 
+#include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/mirror/session_connector.h"
-#include "controller/datapath/volume/assignment.h"
 #include "controller/failover/array_state.h"
 
 namespace dyad {

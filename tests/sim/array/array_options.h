@@ -7,7 +7,7 @@
 #include "common/base/ids.h"
 #include "common/base/limits.h"
 #include "common/format/versions.h"
-#include "controller/datapath/volume/tuning.h"
+#include "controller/datapath/assignment/tuning.h"
 #include "lab/initiator/initiator_options.h"
 #include "sim/runtime/process.h"
 

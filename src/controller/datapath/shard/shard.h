@@ -5,10 +5,10 @@
 #pragma once
 
 #include "controller/datapath/cache/cache_scan.h"
+#include "controller/datapath/forwarding/forward_server.h"
 #include "controller/datapath/journal_pool/journal_pool.h"
 #include "controller/datapath/mirror/cache_scrubber.h"
 #include "controller/datapath/shard/request_scheduler.h"
-#include "controller/datapath/volume/forward_server.h"
 
 namespace dyad {
 
@@ -82,8 +82,8 @@ class Shard : private MirrorLinkHandler {
   std::unique_ptr<Timer> resume_timer_;  // It continues sliced work and paced requests.
   ShardContext context_;
   std::unique_ptr<JournalPool> journal_pool_;
-  Forwarder forwarder_{context_};
-  ForwardServer forward_server_{context_};
+  Forwarder forwarder_{context_.get_forwarding_context()};
+  ForwardServer forward_server_{context_.get_forwarding_context()};
   RequestScheduler scheduler_{context_, forwarder_};
   std::vector<std::unique_ptr<Volume>> volumes_;
   absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;

@@ -3,11 +3,11 @@
 #include "common/io/task.h"
 #include "common/link/channel.h"
 #include "controller/datapath/admission/admission_totals.h"
+#include "controller/datapath/assignment/assignment.h"
+#include "controller/datapath/assignment/shard_options.h"
 #include "controller/datapath/cache/frame_pool.h"
 #include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/datapath/mirror/link_gauge.h"
-#include "controller/datapath/volume/assignment.h"
-#include "controller/datapath/volume/shard_options.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {

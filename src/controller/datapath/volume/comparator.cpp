@@ -1,6 +1,6 @@
 #include "controller/datapath/volume/comparator.h"
 
-#include "controller/datapath/volume/request_list.h"
+#include "controller/datapath/queue/request_list.h"
 
 namespace dyad {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/cache/volume_log.h"
 #include "controller/datapath/home/home_reader.h"
-#include "controller/datapath/volume/assignment.h"
 #include "controller/datapath/volume/shard_context.h"
 
 namespace dyad {

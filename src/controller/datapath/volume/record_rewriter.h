@@ -1,7 +1,7 @@
 #pragma once
 
+#include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/cache/log_cursor.h"
-#include "controller/datapath/volume/assignment.h"
 
 namespace dyad {
 

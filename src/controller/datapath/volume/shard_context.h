@@ -1,17 +1,18 @@
 #pragma once
 
 #include "controller/datapath/admission/admission_policy.h"
+#include "controller/datapath/assignment/shard_options.h"
+#include "controller/datapath/assignment/volume_policy.h"
 #include "controller/datapath/cache/shard_cache.h"
 #include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/datapath/drive_io/drive_queue.h"
+#include "controller/datapath/forwarding/forwarding_context.h"
+#include "controller/datapath/guards/ghost_write_guard.h"
+#include "controller/datapath/guards/repeated_write_guard.h"
 #include "controller/datapath/home/home_context.h"
 #include "controller/datapath/mirror/mirror_link.h"
-#include "controller/datapath/volume/condition_log.h"
-#include "controller/datapath/volume/ghost_write_guard.h"
-#include "controller/datapath/volume/repeated_write_guard.h"
-#include "controller/datapath/volume/retry_seniority.h"
-#include "controller/datapath/volume/shard_options.h"
-#include "controller/datapath/volume/volume_policy.h"
+#include "controller/datapath/queue/condition_log.h"
+#include "controller/datapath/queue/retry_seniority.h"
 
 namespace dyad {
 
@@ -45,6 +46,7 @@ struct ShardContext {
   Callback<void(ReservationChange)> store_reservations;
   size_t damaged_load_count = 0;  // See RecordLoader.
 
+  ForwardingContext get_forwarding_context() { return {reactor, options, link, seniority}; }
   // Call it when `request` needs no further check for safety rule 12.
   void forget_suspect(const IoRequest& request) {
     ghost_write_guard.forget_suspect(request);

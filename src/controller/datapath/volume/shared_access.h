@@ -8,8 +8,8 @@
 //   enclosure has confirmed the epoch (safety rule 5).
 #pragma once
 
-#include "controller/datapath/volume/admission.h"
-#include "controller/datapath/volume/assignment.h"
+#include "controller/datapath/assignment/assignment.h"
+#include "controller/datapath/queue/admission.h"
 #include "controller/datapath/volume/comparator.h"
 #include "controller/datapath/volume/shard_context.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "controller/datapath/forwarding/forwarder.h"
 #include "controller/datapath/mirror/mirror_receiver.h"
-#include "controller/datapath/volume/forwarder.h"
-#include "controller/datapath/volume/request_queue.h"
+#include "controller/datapath/queue/request_queue.h"
 #include "controller/datapath/volume/volume_owner.h"
 #include "controller/datapath/volume/volume_takeover.h"
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/cache/log_cursor.h"
 #include "controller/datapath/journal/journal_reader.h"
 #include "controller/datapath/journal/journal_sink.h"
 #include "controller/datapath/journal/ring_space.h"
-#include "controller/datapath/volume/assignment.h"
 
 namespace dyad {
 

@@ -1,7 +1,7 @@
 #include "controller/datapath/volume/volume_owner.h"
 
+#include "controller/datapath/forwarding/forward_server.h"
 #include "controller/datapath/home/write_lists.h"
-#include "controller/datapath/volume/forward_server.h"
 #include "controller/datapath/volume/record_builder.h"
 
 namespace dyad {

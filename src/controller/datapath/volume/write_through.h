@@ -1,8 +1,8 @@
 #pragma once
 
+#include "controller/datapath/guards/revocations.h"
 #include "controller/datapath/home/home_writer.h"
-#include "controller/datapath/volume/request_list.h"
-#include "controller/datapath/volume/revocations.h"
+#include "controller/datapath/queue/request_list.h"
 
 namespace dyad {
 

@@ -1,4 +1,4 @@
-#include "controller/datapath/volume/retry_seniority.h"
+#include "controller/datapath/queue/retry_seniority.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/datapath/volume/forwarder.h"
+#include "controller/datapath/forwarding/forwarder.h"
 #include "controller/frontend/common/buffer_pool.h"
 
 namespace dyad {
@@ -8,7 +8,7 @@ namespace dyad {
 // The owner's end of forwarding: a front end whose host is the partner.
 class ForwardServer {
  public:
-  explicit ForwardServer(ShardContext& shard) : shard_(shard) {}
+  explicit ForwardServer(const ForwardingContext& shard) : shard_(shard) {}
 
   // Call it when a link has opened.
   void begin_session();
@@ -48,7 +48,7 @@ class ForwardServer {
   void expect_reply(ForwardedRequest& request, uint32_t partner_index);
   void send_reply(ForwardedRequest& request);
 
-  ShardContext& shard_;
+  const ForwardingContext shard_;
   BufferPool buffers_;
   IndexTable<ForwardedRequest> requests_;
   std::vector<TrackedOutcome> outcomes_;  // By the partner's request_index.

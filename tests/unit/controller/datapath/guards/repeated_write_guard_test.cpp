@@ -1,4 +1,4 @@
-#include "controller/datapath/volume/repeated_write_guard.h"
+#include "controller/datapath/guards/repeated_write_guard.h"
 
 #include <gtest/gtest.h>
 

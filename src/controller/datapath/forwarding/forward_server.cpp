@@ -1,4 +1,4 @@
-#include "controller/datapath/volume/forward_server.h"
+#include "controller/datapath/forwarding/forward_server.h"
 
 #include "common/reservations/commands.h"
 

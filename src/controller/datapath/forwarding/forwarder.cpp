@@ -1,4 +1,4 @@
-#include "controller/datapath/volume/forwarder.h"
+#include "controller/datapath/forwarding/forwarder.h"
 
 #include "common/base/check.h"
 

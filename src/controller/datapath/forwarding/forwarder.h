@@ -5,8 +5,8 @@
 #include <map>
 
 #include "common/base/index_table.h"
-#include "controller/datapath/volume/outstanding_forward.h"
-#include "controller/datapath/volume/shard_context.h"
+#include "controller/datapath/forwarding/forwarding_context.h"
+#include "controller/datapath/forwarding/outstanding_forward.h"
 
 namespace dyad {
 
@@ -19,14 +19,14 @@ constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
 
 // Mirror protocol 5 adds this much for the requests that the owner is likely to delay, so that they
 // neither hold the window nor wait for it.
-inline uint64_t get_extra_forwarded_bytes(const ShardContext& shard) {
+inline uint64_t get_extra_forwarded_bytes(const ForwardingContext& shard) {
   return shard.link->supports_extra_forwarding() ? shard.options.transfer_limit_bytes : 0;
 }
 
 // Returns whether the forwarding window can have `request_count` requests of `byte_count` bytes,
 // the last of which is an `operation`. Reservation commands have room beyond that of the writes
 // which they may have to stop.
-inline bool fits_forwarding_window(const ShardContext& shard, IoOperation operation,
+inline bool fits_forwarding_window(const ForwardingContext& shard, IoOperation operation,
                                    size_t request_count, uint64_t byte_count) {
   const uint32_t extra_count =
       is_reservation_operation(operation) && shard.link->supports_revocation()
@@ -42,7 +42,7 @@ inline bool fits_forwarding_window(const ShardContext& shard, IoOperation operat
 // Invariant: while the shard has a link, the owner owes a reply for every outstanding request.
 class Forwarder {
  public:
-  explicit Forwarder(ShardContext& shard) : shard_(shard) {}
+  explicit Forwarder(const ForwardingContext& shard) : shard_(shard) {}
 
   // The next three take the same `round_time` for one request.
   bool can_forward(const IoRequest& request, TimePoint round_time) const;
@@ -94,7 +94,7 @@ class Forwarder {
   TurnEnd& end_turn(const IoRequest& request, TimePoint now);
   IoRequest& remove_request(uint32_t request_index);
 
-  ShardContext& shard_;
+  const ForwardingContext shard_;
   IndexTable<OutstandingForward> requests_;
   std::map<LaneId, TurnEnd> turn_ends_;
   std::optional<Waiter> oldest_waiter_;

@@ -3,7 +3,7 @@
 
 #include "common/format/features.h"
 #include "common/reservations/state.h"
-#include "controller/datapath/volume/revocations.h"
+#include "controller/datapath/guards/revocations.h"
 
 namespace dyad {
 

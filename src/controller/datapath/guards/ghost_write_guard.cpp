@@ -1,9 +1,9 @@
-#include "controller/datapath/volume/ghost_write_guard.h"
+#include "controller/datapath/guards/ghost_write_guard.h"
 
 #include "common/base/limits.h"
 
 #include "common/base/check.h"
-#include "controller/datapath/volume/request_list.h"
+#include "controller/datapath/queue/request_list.h"
 
 namespace dyad {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/base/time.h"
 #include "common/format/versions.h"
-#include "controller/datapath/volume/tuning.h"
+#include "controller/datapath/assignment/tuning.h"
 #include "enclosure/client/access.h"
 
 namespace dyad {

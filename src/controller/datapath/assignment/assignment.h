@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "common/format/recovery_record.h"
+#include "controller/datapath/assignment/volume_policy.h"
 #include "controller/datapath/drive_io/drive_port.h"
 #include "controller/datapath/home/home_format.h"
 #include "controller/datapath/home/lost_pages.h"
-#include "controller/datapath/volume/volume_policy.h"
 
 namespace dyad {
 
@@ -89,19 +89,7 @@ struct CacheStatistics {
   uint64_t full_journal_pool_count = 0;  // Of shards.
   LostBlocks lost_blocks;
 
-  CacheStatistics& operator+=(const CacheStatistics& other) {
-    dirty_bytes += other.dirty_bytes;
-    single_copy_bytes += other.single_copy_bytes;
-    unjournaled_bytes += other.unjournaled_bytes;
-    read_count += other.read_count;
-    write_count += other.write_count;
-    resync_sent_bytes += other.resync_sent_bytes;
-    resync_remaining_bytes += other.resync_remaining_bytes;
-    stalled_volume_count += other.stalled_volume_count;
-    full_journal_pool_count += other.full_journal_pool_count;
-    lost_blocks += other.lost_blocks;
-    return *this;
-  }
+  CacheStatistics& operator+=(const CacheStatistics& other);
 };
 
 struct ShardReport {

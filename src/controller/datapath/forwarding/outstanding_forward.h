@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "controller/datapath/volume/assignment.h"
+#include "controller/datapath/assignment/assignment.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {

@@ -1,4 +1,4 @@
-#include "controller/datapath/volume/ghost_write_guard.h"
+#include "controller/datapath/guards/ghost_write_guard.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "controller/datapath/volume/retry_seniority.h"
+#include "controller/datapath/queue/retry_seniority.h"
 
 namespace dyad {
 

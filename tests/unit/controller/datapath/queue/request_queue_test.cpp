@@ -1,4 +1,4 @@
-#include "controller/datapath/volume/request_queue.h"
+#include "controller/datapath/queue/request_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
-#include "controller/datapath/volume/outstanding_forward.h"
+#include "controller/datapath/forwarding/outstanding_forward.h"
 
 #include "common/reservations/commands.h"
-#include "controller/datapath/volume/request_list.h"
+#include "controller/datapath/queue/request_list.h"
 
 namespace dyad {
 namespace {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "controller/datapath/volume/request_list.h"
+#include "controller/datapath/queue/request_list.h"
 
 namespace dyad {
 

@@ -1,0 +1,1 @@
+dyad_add_module(forwarding DEPENDS dyad_assignment dyad_mirror)

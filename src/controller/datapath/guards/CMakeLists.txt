@@ -1,0 +1,1 @@
+dyad_add_module(guards DEPENDS dyad_queue)

@@ -1,0 +1,1 @@
+dyad_add_module(queue DEPENDS dyad_admission dyad_frontend)
