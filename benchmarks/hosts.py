@@ -78,9 +78,3 @@ def write_volumes(program: Path, target: Lab | Peer, cpus: set[int]) -> None:
     with HostSet(program, target, cpus) as hosts:
         hosts.start_group(HostGroup(1, "rw=write bs=128k iodepth=32"))
         hosts.collect_summaries()
-
-
-def select_host_cpus(core_count: int) -> set[int]:
-    """Returns this process's CPUs without those that a lab dedicates to its reactors."""
-    cpus = os.sched_getaffinity(0)
-    return cpus - set(range(3 * core_count)) or cpus

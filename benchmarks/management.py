@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from command_line import add_lab_arguments, make_lab_options, run_program
-from hosts import HostSet, select_host_cpus
+from hosts import HostSet
 from targets import Lab, LabOptions, read_cpu_seconds, start_lab
 from workloads import CACHED_ARRAY, MIXED, SKEWED, ArraySpec, HostGroup
 
@@ -42,7 +42,7 @@ def read_controller_mib(lab: Lab) -> float:
 
 def start_hosts(lab: Lab, spec: ArraySpec, group: HostGroup) -> HostSet:
     program = lab.options.build_directory / "bin/dyad-host"
-    hosts = HostSet(program, lab, select_host_cpus(spec.core_count))
+    hosts = HostSet(program, lab, lab.select_host_cpus())
     hosts.start_group(group)
     return hosts
 

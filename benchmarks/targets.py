@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -87,6 +88,15 @@ class Lab:
             return self.portals
         is_owned_by_a = self.query_json("volume", "list")["volumes"][0]["owner"] == "a"
         return [self.portals[0 if is_owned_by_a == (paths == "owner") else -1]]
+
+    def select_host_cpus(self) -> set[int]:
+        """Returns this process's CPUs without those that the lab dedicates to its reactors."""
+        cpus = os.sched_getaffinity(0)
+        for node in ("a", "b", "enclosure"):
+            config = tomllib.loads((self.directory / f"{node}.toml").read_text())
+            if "first_cpu" in config:
+                cpus -= set(range(config["first_cpu"], config["first_cpu"] + config["cores"]))
+        return cpus or os.sched_getaffinity(0)
 
     def get_process_id(self, node: str) -> int:
         """For the nodes a and b, returns the supervisor's."""

@@ -15,7 +15,7 @@ from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from command_line import add_lab_arguments, make_lab_options, run_program
-from hosts import HostSet, select_host_cpus, write_volumes
+from hosts import HostSet, write_volumes
 from targets import Lab, Peer, start_lab
 from workloads import Workload, list_workloads
 
@@ -36,11 +36,10 @@ class Measurement:
 
 
 def measure_workload(
-    arguments: argparse.Namespace, workload: Workload, target: Lab | Peer
+    arguments: argparse.Namespace, workload: Workload, target: Lab | Peer, cpus: set[int]
 ) -> Measurement:
     ramp_seconds, seconds = arguments.ramp_seconds, arguments.seconds
     timing = f"time_based ramp_time={ramp_seconds * 1000:.0f}ms runtime={seconds * 1000:.0f}ms"
-    cpus = select_host_cpus(workload.array.core_count)
     with HostSet(arguments.host_program, target, cpus) as hosts:
         measured_indexes = hosts.start_group(workload.hosts, timing)
         if workload.background_hosts:
@@ -101,10 +100,10 @@ def run_workload(arguments: argparse.Namespace, workload: Workload, lab: Lab) ->
     runs: dict[str, list[Measurement]] = {target.name: [] for target in targets}
     for _, target in itertools.product(range(arguments.repeats), targets):
         if is_cached:
-            write_volumes(arguments.host_program, target, select_host_cpus(spec.core_count))
+            write_volumes(arguments.host_program, target, lab.select_host_cpus())
         if workload.starts_clean:
             lab.wait_until_clean()
-        measurement = measure_workload(arguments, workload, target)
+        measurement = measure_workload(arguments, workload, target, lab.select_host_cpus())
         runs[target.name].append(measurement)
         if arguments.output:
             with arguments.output.open("a") as output:
@@ -159,7 +158,7 @@ def main() -> None:
     print(ROW_FORMAT.format(*HEADINGS), flush=True)
     for spec, group in itertools.groupby(workloads, lambda workload: workload.array):
         with start_lab(make_lab_options(arguments), spec) as lab:
-            write_volumes(arguments.host_program, lab, select_host_cpus(spec.core_count))
+            write_volumes(arguments.host_program, lab, lab.select_host_cpus())
             lab.wait_until_clean()  # The first write of a drive block also allocates it.
             for workload in group:
                 run_workload(arguments, workload, lab)

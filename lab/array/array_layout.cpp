@@ -1,6 +1,8 @@
 #include "lab/array/array_layout.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include "common/base/file_tree.h"
 #include "common/config/profile.h"
@@ -12,6 +14,21 @@ namespace dyad::lab {
 namespace {
 
 constexpr uint64_t manifest_version = 1;
+
+StatusOr<CpuList> parse_cpu_list(std::string_view text) {
+  CpuList cpus;
+  const std::vector<std::string> fields = absl::StrSplit(std::string(text), ',');
+  for (const std::string& field : fields) {
+    uint32_t cpu = 0;
+    if (!absl::SimpleAtoi(field, &cpu) || cpu >= CPU_SETSIZE ||
+        (!cpus.empty() && cpu <= cpus.back())) {
+      return make_input_error("invalid CPU list '{}': expected ascending numbers below {}", text,
+                              CPU_SETSIZE);
+    }
+    cpus.push_back(cpu);
+  }
+  return cpus;
+}
 
 }  // namespace
 
@@ -92,6 +109,7 @@ StatusOr<ArrayLayout> load_manifest(const std::string& directory) {
       file.get_integer("first_port", 1, UINT16_MAX + 1 - PortBlock::port_count));
   layout.cache_directory = file.get_string("cache_directory");
   layout.drive_directory = file.get_string("drive_directory");
+  layout.cpus = file.get_parsed("cpus", parse_cpu_list, layout.cpus);
   layout.options = read_array_options(file.get_table("array"), {});
   RETURN_IF_ERROR(file.validate());
   return layout;
@@ -100,10 +118,10 @@ StatusOr<ArrayLayout> load_manifest(const std::string& directory) {
 Status save_manifest(const ArrayLayout& layout) {
   const std::string text = fmt::format(
       "# Written by 'dyad lab up'. Do not edit it.\n"
-      "format_version = {}\nfirst_port = {}\ncache_directory = {}\ndrive_directory = {}\n\n"
-      "[array]\n{}\n",
+      "format_version = {}\nfirst_port = {}\ncache_directory = {}\ndrive_directory = {}\n"
+      "cpus = \"{}\"\n\n[array]\n{}\n",
       manifest_version, layout.ports.first_port, format_toml_string(layout.cache_directory),
-      format_toml_string(layout.drive_directory),
+      format_toml_string(layout.drive_directory), absl::StrJoin(layout.cpus, ","),
       absl::StrJoin(format_array_options(layout.options), "\n"));
   return write_file_atomically(layout.get_path(manifest_file_name), text, 0644);
 }

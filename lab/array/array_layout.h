@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "common/base/cpu_affinity.h"
 #include "lab/array/array_options.h"
 #include "lab/array/port_block.h"
 
@@ -33,6 +34,8 @@ struct ArrayLayout {
   std::string directory;  // Canonical.
   ArrayOptions options;
   PortBlock ports;
+  // The affinity mask of the command that created the array. Every start of a node uses it.
+  CpuList cpus = list_allowed_cpus();
   // Absolute, or relative to `directory`.
   std::string cache_directory = "caches";
   std::string drive_directory = "drives";

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/cpu_affinity.h"
 #include "common/base/file_tree.h"
 #include "common/base/limits.h"
 #include "common/config/node_config.h"
@@ -18,16 +19,9 @@ bool is_build_image(std::string_view name) { return name == "current" || name ==
 
 }  // namespace
 
-uint32_t ArrayOptions::get_dedicated_cpu_count() const {
-  // The hosts and the control threads need a quarter of the CPUs.
-  return has_dedicated_cpus && std::max(4 * core_count, 8U) <= std::thread::hardware_concurrency()
-             ? 3 * core_count
-             : 0;
-}
-
 ArrayOptions make_default_options(uint32_t array_count) {
   // Each controller and the enclosure get a fifth of the CPUs, which leaves two fifths for hosts.
-  const uint32_t core_count = std::thread::hardware_concurrency() / (5 * array_count);
+  const uint32_t core_count = count_allowed_cpus() / (5 * array_count);
   return {.core_count = std::clamp(core_count, 1U, 8U),
           .firmware_path = get_firmware_path("current.img"),
           .has_dedicated_cpus = array_count == 1};

@@ -34,16 +34,14 @@ struct ArrayOptions {
   bool has_ipv6_portals = false;  // Only with network namespaces.
   bool lacks_battery = false;
   IoBackend io_backend = IoBackend::automatic;
-  // On a machine with enough CPUs, gives each reactor one of its own, on which it polls while it is
+  // In a lab with enough CPUs, gives each reactor one of its own, on which it polls while it is
   // busy (journal/measurements/dedicated-cpus.md).
   bool has_dedicated_cpus = true;
 
   bool uses_link_proxy() const { return has_link_faults && !has_network_namespaces; }
-  // Controller a's CPUs come first, then b's, then the enclosure's.
-  uint32_t get_dedicated_cpu_count() const;
 };
 
-// Sets the firmware path, and a core count for `array_count` arrays on this machine.
+// Sets the firmware path, and a core count for `array_count` arrays on this process's CPUs.
 ArrayOptions make_default_options(uint32_t array_count = 1);
 
 // An image is named by its path, or as "current" or "previous" for those of the build.

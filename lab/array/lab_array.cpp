@@ -5,6 +5,7 @@
 #include "common/base/file_tree.h"
 #include "common/base/network_namespace.h"
 #include "common/base/polling.h"
+#include "lab/array/cpu_plan.h"
 #include "lab/array/lab_network.h"
 #include "lab/array/log_reader.h"
 #include "lab/link_proxy/proxy_config.h"
@@ -30,6 +31,15 @@ std::vector<std::string> build_arguments(const ArrayLayout& layout, Node node,
                       get_program_path("dyad-portals")});
   }
   return arguments;
+}
+
+// The nodes of a scenario, which are tied to its runner, leave the other CPUs to its hosts.
+CpuList select_node_cpus(const ArrayLayout& layout, Node node, ProcessLifetime lifetime) {
+  const CpuPlan plan(layout);
+  if (node == Node::proxy) {
+    return plan.get_shared_cpus();
+  }
+  return lifetime == ProcessLifetime::tied_to_caller ? plan.get_service_cpus() : layout.cpus;
 }
 
 std::string get_request_path(const ArrayLayout& layout) {
@@ -80,7 +90,8 @@ Status LabArray::start_node_process(Node node, const std::string& config_path) c
   const ProcessSpec spec{.arguments = build_arguments(layout_, node, config_path),
                          .working_directory = layout_.directory,
                          .log_path = layout_.get_log_path(node),
-                         .dies_with_parent = lifetime_ == ProcessLifetime::tied_to_caller};
+                         .dies_with_parent = lifetime_ == ProcessLifetime::tied_to_caller,
+                         .cpus = select_node_cpus(layout_, node, lifetime_)};
   ASSIGN_OR_RETURN(const ProcessId id, start_process(spec));
   if (Status status = save_process_id(layout_.get_pid_path(node), id); !status.ok()) {
     signal_group(id, SIGKILL);

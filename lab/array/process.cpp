@@ -66,7 +66,7 @@ void execute_program(const ProcessSpec& spec, char* const* arguments, char* cons
       (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_id)) {
     return;
   }
-  if (spec.cpus.cpu_count > 0) {
+  if (!spec.cpus.empty()) {
     const cpu_set_t cpus = make_cpu_set(spec.cpus);
     ::sched_setaffinity(0, sizeof(cpus), &cpus);
   }

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "common/base/process_setup.h"
+#include "common/base/cpu_affinity.h"
 #include "common/base/status.h"
 #include "common/base/time.h"
 
@@ -35,7 +35,7 @@ struct ProcessSpec {
   std::string working_directory;
   std::string log_path;  // Standard output and standard error are appended to it.
   bool dies_with_parent = false;
-  CpuRange cpus;  // If it is empty, the process inherits its CPUs.
+  CpuList cpus;  // If it is empty, the process inherits its CPUs.
 };
 
 // Starts the leader of a new session and process group. It inherits no file descriptor.

@@ -16,6 +16,7 @@
 #include "common/config/node_config.h"
 #include "common/config/profile.h"
 #include "common/config/volume_edits.h"
+#include "lab/array/cpu_plan.h"
 #include "lab/array/lab_network.h"
 #include "lab/array/links.h"
 
@@ -77,12 +78,8 @@ Status apply_controller_settings(const std::string& path,
 
 Status write_node_configs(const ArrayLayout& layout) {
   const ArrayOptions& options = layout.options;
-  const bool has_dedicated_cpus = options.get_dedicated_cpu_count() > 0;
-  const Duration poll_duration = has_dedicated_cpus ? 300us : 0us;
-  const auto get_first_cpu = [&](size_t node_index) {
-    return has_dedicated_cpus ? std::optional<uint32_t>(node_index * options.core_count)
-                              : std::nullopt;
-  };
+  const CpuPlan cpu_plan(layout);
+  const Duration poll_duration = cpu_plan.has_dedicated_cpus() ? 300us : 0us;
   for (const Slot slot : all_slots) {
     const ControllerConfig config{
         .slot = slot,
@@ -95,7 +92,7 @@ Status write_node_configs(const ArrayLayout& layout) {
         .firmware_directory = ArrayLayout::get_firmware_directory(slot),
         .trusted_key_files = layout.list_trusted_key_paths(),
         .poll_duration = poll_duration,
-        .first_cpu = get_first_cpu(to_index(slot))};
+        .first_cpu = cpu_plan.get_first_reactor_cpu(to_node(slot))};
     RETURN_IF_ERROR(save_controller_config(layout.get_config_path(to_node(slot)), config));
     RETURN_IF_ERROR(apply_controller_settings(layout.get_config_path(to_node(slot)),
                                               options.controller_settings));
@@ -113,7 +110,7 @@ Status write_node_configs(const ArrayLayout& layout) {
                                 .io_backend = options.io_backend,
                                 .write_audit_file = std::string(write_audit_file_name),
                                 .poll_duration = poll_duration,
-                                .first_cpu = get_first_cpu(all_slots.size())});
+                                .first_cpu = cpu_plan.get_first_reactor_cpu(Node::enclosure)});
 }
 
 StatusOr<Credentials> write_credentials(const ArrayLayout& layout) {

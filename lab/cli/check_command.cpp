@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "common/base/cpu_affinity.h"
 #include "lab/history/checker.h"
 #include "lab/history/history_reader.h"
 
@@ -55,8 +56,7 @@ void add_check_command(const Command& program) {
   command.set_action([&paths](const GlobalOptions& options) -> Status {
     ASSIGN_OR_RETURN(const auto files, history::HistoryFiles::open(paths));
     ASSIGN_OR_RETURN(const auto result,
-                     check_histories(files.get_sources(),
-                                     {.thread_count = std::thread::hardware_concurrency()}));
+                     check_histories(files.get_sources(), {.thread_count = count_allowed_cpus()}));
     fmt::print("{}", format_result(result, options.json));
     return result.has_passed() ? Status()
                                : make_error(StatusCode::kDataLoss, "the check failed: {}",

@@ -5,8 +5,8 @@
 
 #include "common/base/file_tree.h"
 #include "common/base/limits.h"
+#include "lab/array/cpu_plan.h"
 #include "lab/history/history_reader.h"
-#include "lab/scenario/cpu_plan.h"
 
 namespace dyad::scenario {
 namespace {
@@ -15,8 +15,8 @@ namespace {
 constexpr uint64_t min_fill_seconds = 3;
 constexpr uint64_t max_fill_rate_per_host = 30'000;
 
-uint32_t get_auxiliary_host_count() {
-  return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+uint32_t count_auxiliary_hosts(const CpuList& cpus) {
+  return std::clamp(static_cast<uint32_t>(cpus.size()) / 4, 1U, 8U);
 }
 
 // At the array's limit, an auxiliary host shares its identity with a host of the load.
@@ -27,9 +27,10 @@ std::string get_host_nqn(size_t index) {
 }  // namespace
 
 std::vector<std::string> list_host_nqns(const Load& load) {
+  const uint32_t auxiliary_host_count = count_auxiliary_hosts(list_allowed_cpus());
   std::vector<std::string> nqns;
-  while (nqns.size() < std::min(load.host_count + get_auxiliary_host_count() + load.neighbor_count,
-                                max_host_count)) {
+  while (nqns.size() <
+         std::min(load.host_count + auxiliary_host_count + load.neighbor_count, max_host_count)) {
     nqns.push_back(get_host_nqn(nqns.size()));
   }
   return nqns;
@@ -37,11 +38,11 @@ std::vector<std::string> list_host_nqns(const Load& load) {
 
 Status HostLauncher::start_load(ChildGroup& group) {
   if (load_.neighbor_count > 0) {
-    RETURN_IF_ERROR(
-        start_hosts(group, {.name = "neighbor",
-                            .job_text = load_.neighbor_job_text,
-                            .first_load_index = load_.host_count + get_auxiliary_host_count(),
-                            .variables = {load_.neighbor_count, "STREAMS=1"}}));
+    RETURN_IF_ERROR(start_hosts(
+        group, {.name = "neighbor",
+                .job_text = load_.neighbor_job_text,
+                .first_load_index = load_.host_count + count_auxiliary_hosts(layout_.cpus),
+                .variables = {load_.neighbor_count, "STREAMS=1"}}));
   }
   HostRun run{.name = "load",
               .job_path = load_.job_path,
@@ -56,14 +57,14 @@ Status HostLauncher::start_load(ChildGroup& group) {
 
 // A skewed load overwrites its own dirty blocks, so a uniform writer does the filling.
 uint64_t HostLauncher::get_fill_bytes_per_second() const {
-  const uint64_t bytes_per_round = uint64_t{page_bytes} * get_auxiliary_host_count();
+  const uint64_t bytes_per_round = uint64_t{page_bytes} * count_auxiliary_hosts(layout_.cpus);
   return bytes_per_round *
          std::min(divide_round_up(layout_.options.cache_bytes, bytes_per_round * min_fill_seconds),
                   max_fill_rate_per_host);
 }
 
 Status HostLauncher::start_cache_fill(ChildGroup& group) {
-  const uint32_t host_count = get_auxiliary_host_count();
+  const uint32_t host_count = count_auxiliary_hosts(layout_.cpus);
   const uint64_t rate = get_fill_bytes_per_second() / page_bytes / host_count;
   return start_hosts(group,
                      {.name = "fill",
@@ -75,7 +76,7 @@ Status HostLauncher::start_cache_fill(ChildGroup& group) {
 Status HostLauncher::start_sequential_pass(ChildGroup& group, std::string_view direction) {
   ASSIGN_OR_RETURN(const std::vector<lab::VolumeSize> volumes, lab::list_volumes(layout_));
   HostRun run{.name = std::string(direction)};
-  run.variables.resize(std::min<size_t>(get_auxiliary_host_count(), volumes.size()));
+  run.variables.resize(std::min<size_t>(count_auxiliary_hosts(layout_.cpus), volumes.size()));
   uint64_t transfer_bytes = 128 * kib;
   pass_bytes_ = 0;
   for (size_t index = 0; index < volumes.size(); ++index) {
@@ -116,7 +117,7 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
     RETURN_IF_ERROR(write_file(job_path, run.job_text));
   }
   const uint64_t seed = next_seed_++;
-  const CpuPlan plan(layout_.options);
+  const lab::CpuPlan plan(layout_);
   last_path_stems_.clear();
   for (size_t index = 0; index < run.variables.size(); ++index) {
     const std::string& stem = last_path_stems_.emplace_back(fmt::format("{}-{}", prefix, index));
@@ -130,7 +131,8 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
         .variables = {run.variables[index]},
         .working_directory = output_directory_,
         .log_path = stem + ".log",
-        .cpus = run.first_load_index == 0 ? plan.get_load_host_cpus(index) : plan.auxiliary_hosts};
+        .cpus =
+            run.first_load_index == 0 ? plan.get_load_host_cpus(index) : plan.get_shared_cpus()};
     if (run.first_load_index) {
       std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));
     }

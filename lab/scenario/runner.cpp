@@ -3,15 +3,16 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "common/base/cpu_affinity.h"
 #include "common/base/file.h"
 #include "common/base/file_tree.h"
 #include "common/base/units.h"
 #include "common/image/image.h"
 #include "enclosure/server/write_audit_file.h"
+#include "lab/array/cpu_plan.h"
 #include "lab/array/failure_monitor.h"
 #include "lab/array/lab.h"
 #include "lab/history/history_reader.h"
-#include "lab/scenario/cpu_plan.h"
 
 namespace dyad::scenario {
 namespace {
@@ -71,7 +72,7 @@ Status check_data(const HistoryPaths& histories, const RunOptions& run_options, 
   ASSIGN_OR_RETURN(const auto files, open_histories(std::move(paths)));
   const uint64_t memory_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
   const history::CheckOptions options{
-      .thread_count = std::thread::hardware_concurrency(),
+      .thread_count = count_allowed_cpus(),
       .memory_limit_bytes = run_options.check_memory_bytes.value_or(memory_bytes / 4)};
   ASSIGN_OR_RETURN(report.history_check, history::check_histories(files.get_sources(), options));
   for (const history::Violation& violation : report.history_check->violations) {
@@ -147,13 +148,10 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
   lab::LabSpec spec{.directory = player_options.output_directory + "/array",
                     .lifetime = lab::ProcessLifetime::tied_to_caller};
   ASSIGN_OR_RETURN(spec.options, choose_array_options(scenario, report));
-  const CpuRange service_cpus = CpuPlan(spec.options).services;
-  if (service_cpus.cpu_count > 0) {
-    RETURN_IF_ERROR(bind_to_cpus(service_cpus));
-  }
   player_options.report_progress("starting the array in " + spec.directory);
   ASSIGN_OR_RETURN(const std::vector<lab::LabArray> arrays, lab::start_lab(spec));
   const lab::ArrayLayout& layout = arrays.front().get_layout();
+  RETURN_IF_ERROR(bind_to_cpus(lab::CpuPlan(layout).get_service_cpus()));
 
   lab::FailureMonitor monitor(layout);
   Recording recording;
@@ -167,9 +165,7 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
     return status;
   }
 
-  if (service_cpus.cpu_count > 0) {
-    RETURN_IF_ERROR(bind_to_cpus({0, std::thread::hardware_concurrency()}));
-  }
+  RETURN_IF_ERROR(bind_to_cpus(layout.cpus));
   player_options.report_progress("checking the histories");
   if (const auto& samples = recording.timeline.samples; !samples.empty()) {
     report.takeover_count =

@@ -5,8 +5,6 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -52,40 +50,6 @@ void prefault_heap(size_t byte_count) {
   for (auto& block : blocks) {
     block = std::make_unique_for_overwrite<std::byte[]>(mib);
     prefault_pages({block.get(), mib});
-  }
-}
-
-cpu_set_t make_cpu_set(CpuRange range) {
-  cpu_set_t cpus;
-  CPU_ZERO(&cpus);
-  for (uint32_t index = 0; index < range.cpu_count; ++index) {
-    CPU_SET(range.first_cpu + index, &cpus);
-  }
-  return cpus;
-}
-
-Status bind_to_cpus(CpuRange range) {
-  const cpu_set_t cpus = make_cpu_set(range);
-  return ::sched_setaffinity(0, sizeof(cpus), &cpus) == 0
-             ? Status()
-             : make_errno_error(fmt::format("cannot run on CPU {}", range.first_cpu));
-}
-
-StatusOr<FileDescriptor> claim_cpu(uint32_t cpu) {
-  // An abstract socket address is a lock that needs no file and ends with its process.
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format("dyad-cpu-{}", cpu).copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
-  FileDescriptor claim(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (::bind(claim.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
-    return make_errno_error(fmt::format("cannot claim CPU {}", cpu));
-  }
-  RETURN_IF_ERROR(bind_to_cpus({cpu, 1}));
-  return claim;
-}
-
-void unbind_thread() {
-  if (cpu_set_t cpus; ::sched_getaffinity(::getpid(), sizeof(cpus), &cpus) == 0) {
-    ::sched_setaffinity(0, sizeof(cpus), &cpus);
   }
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sched.h>
-
 #include <initializer_list>
 
 #include "common/base/bytes.h"
@@ -23,21 +21,6 @@ void retain_freed_memory();
 void prefault_pages(MutableBytes range);
 // Adds resident memory to the heap of the calling thread. It needs retain_freed_memory.
 void prefault_heap(size_t byte_count);
-
-struct CpuRange {
-  uint32_t first_cpu = 0;
-  uint32_t cpu_count = 0;
-};
-
-cpu_set_t make_cpu_set(CpuRange range);
-// Restricts the calling thread, and the threads and processes that it starts, to these CPUs.
-Status bind_to_cpus(CpuRange range);
-
-// Binds the calling thread to `cpu`, unless a thread of another array on this machine has claimed
-// it. The claim lasts while the result is open.
-StatusOr<FileDescriptor> claim_cpu(uint32_t cpu);
-// Gives the calling thread the CPUs of the main thread, instead of those that it inherited.
-void unbind_thread();
 
 // Lets a thread (0 is the caller), but not the threads that it starts, preempt busy ones, so that
 // overload delays neither heartbeats nor a takeover. It needs CAP_SYS_NICE or RLIMIT_RTPRIO. With

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "common/base/cpu_affinity.h"
 #include "common/base/file.h"
 #include "common/config/toml_table.h"
 
@@ -16,7 +17,7 @@ namespace {
 constexpr mode_t config_file_mode = 0644;
 
 uint32_t get_core_count(const TomlTable& file) {
-  const uint32_t default_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  const uint32_t default_count = std::clamp(count_allowed_cpus() / 2, 1U, 8U);
   return static_cast<uint32_t>(file.get_integer("cores", 1, max_core_count, default_count));
 }
 

@@ -20,7 +20,7 @@ struct ControllerConfig {
   std::string cache_file;
   // Unsynced stores to the cache file survive a power loss (safety rule 11).
   bool cache_battery_backed = false;
-  // The number of I/O reactors. A file that omits it gets half the machine's CPUs, from 1 to 8.
+  // The number of I/O reactors. A file that omits it gets half the process's CPUs, from 1 to 8.
   uint32_t cores = 1;
   IoBackend io_backend = IoBackend::automatic;
   Duration failure_timeout = default_failure_timeout;

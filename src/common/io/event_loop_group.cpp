@@ -1,8 +1,8 @@
 #include <pthread.h>
 
 #include "common/base/check.h"
+#include "common/base/cpu_affinity.h"
 #include "common/base/log.h"
-#include "common/base/process_setup.h"
 #include "common/io/event_loop.h"
 
 namespace dyad {

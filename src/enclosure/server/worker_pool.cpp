@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "common/base/cpu_affinity.h"
 #include "common/base/process_setup.h"
 
 namespace dyad::enclosure {
