@@ -1,0 +1,1 @@
+dyad_add_module(store_format DEPENDS dyad_format)

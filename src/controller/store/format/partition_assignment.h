@@ -1,0 +1,71 @@
+// What the failover coordinator tells a shard about a partition, and what the shard reports back.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/format/extent.h"
+#include "controller/store/format/geometry.h"
+#include "controller/store/format/map_entry.h"
+
+namespace dyad {
+
+// The ID of the partition's reservation, which no volume has.
+using PartitionId = VolumeId;
+
+// An AES-256-XTS key: two different AES keys.
+using FamilyKey = std::array<std::byte, 64>;
+
+// The same for all shards of both controllers.
+struct DriveDescription {
+  uint8_t device_index = 0;  // Drives of one device fail together (rule S3).
+  uint16_t incarnation = 0;  // Rises with each replacement.
+  bool is_failed = false;    // It gets no new units.
+
+  bool operator==(const DriveDescription&) const = default;
+};
+using DriveSet = std::array<DriveDescription, drive_count>;
+
+// Returns healthy drives that each are a device.
+constexpr DriveSet make_independent_drives() {
+  DriveSet drives;
+  for (uint8_t index = 0; index < drive_count; ++index) {
+    drives[index].device_index = index;
+  }
+  return drives;
+}
+
+// One epoch of one partition that this boot holds. Within an epoch, only `regions`, `drives` and
+// `may_grow` change.
+struct PartitionAssignment {
+  PartitionId id = 0;
+  Epoch epoch = 0;
+  uint64_t array_id = 0;  // From the array's UUID. It tells another array's roots from its own.
+  // The reservation's marker when the epoch began: a root with this sequence has been committed.
+  // It is 0 only while no data depends on any root.
+  uint64_t root_sequence_floor = 0;
+  StoreGeometry geometry;
+  Extent root_extent;
+  std::vector<Extent> regions;  // In the order granted.
+  DriveSet drives = make_independent_drives();
+  bool may_grow = false;  // The pool has a region that no partition holds.
+
+  bool operator==(const PartitionAssignment&) const = default;
+};
+
+struct PartitionProgress {
+  PartitionId id = 0;
+  Epoch epoch = 0;
+  bool is_open = false;  // It has committed a root in this epoch (rule S6).
+  // The partition asks for regions until it has this many. It asks ahead of need.
+  uint32_t requested_region_count = 0;
+  // Regions to which no root that could be chosen refers, and which it will not use in this epoch.
+  std::vector<Extent> returned_regions;
+  uint64_t used_bytes = 0;  // Of pages that count as live, without parity.
+  uint64_t free_bytes = 0;  // Of free segments and unused units, without parity.
+
+  bool operator==(const PartitionProgress&) const = default;
+};
+
+}  // namespace dyad

@@ -1,0 +1,1 @@
+dyad_add_module(store_runtime DEPENDS dyad_io dyad_store_format TEST_DEPENDS dyad_store_support)

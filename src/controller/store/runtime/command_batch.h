@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "controller/store/runtime/store_context.h"
+
+namespace dyad {
+
+// Drive commands that one task awaits together. They are numbered from 0, in the order submitted.
+// Destroying the batch cancels those that have not ended, so declare it after their buffers.
+class CommandBatch : private StoreCommandHandler {
+ public:
+  CommandBatch(StoreContext& context, DriveCause cause) : context_(context), cause_(cause) {}
+  CommandBatch(const CommandBatch&) = delete;
+  CommandBatch& operator=(const CommandBatch&) = delete;
+  ~CommandBatch() override;
+
+  uint32_t read(const DriveRange& range, MutableBytes destination);
+  uint32_t write(const DriveRange& range, Bytes source);
+  uint32_t deallocate(const DriveRange& range);
+  uint32_t confirm_epoch();
+  uint32_t advance_marker(uint64_t marker);
+
+  uint32_t get_pending_count() const { return pending_count_; }
+  uint32_t get_failed_count() const { return failed_count_; }
+  CommandResult get_result(uint32_t index) const { return commands_[index].result; }
+
+  // Resumes directly from the last completion. For any other predicate on the results, wait for the
+  // context's condition.
+  auto wait_for_all() {
+    struct Awaiter {
+      CommandBatch& batch;
+
+      bool await_ready() const { return batch.pending_count_ == 0; }
+      void await_suspend(std::coroutine_handle<> task) { batch.waiting_task_ = task; }
+      void await_resume() const {}
+    };
+    return Awaiter{*this};
+  }
+
+ private:
+  struct Entry {
+    StoreDrives::CommandId id = 0;
+    CommandResult result = CommandResult::pending;
+  };
+
+  uint32_t submit(StoreCommand command);
+  void on_command_result(uint32_t tag, CommandResult result) override;
+
+  StoreContext& context_;
+  const DriveCause cause_;
+  absl::InlinedVector<Entry, max_column_count> commands_;
+  uint32_t pending_count_ = 0;
+  uint32_t failed_count_ = 0;
+  std::coroutine_handle<> waiting_task_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,53 @@
+// What the parts of one epoch of one partition share. They all run on the shard's reactor.
+//
+// The store is written as coroutines. Destroying a task cancels it at any point, which is all that
+// a fence, a handover or an abandoned host read has to do. So a task keeps what it holds in objects
+// with destructors, and an owner declares its TaskGroup last.
+#pragma once
+
+#include <algorithm>
+
+#include "common/io/condition.h"
+#include "controller/store/format/partition_assignment.h"
+#include "controller/store/runtime/store_drives.h"
+
+namespace dyad {
+
+// How long to wait before commands that drives failed are tried again.
+constexpr Duration store_retry_delay = 20ms;
+
+// Why a task cannot continue until something outside the partition changes.
+enum class WaitCause : uint8_t {
+  failed_drives,     // More drives fail than the parity covers (rule S10).
+  no_space,          // No segment is free.
+  damaged_metadata,  // A root, or a page of the segment table, cannot be reconstructed.
+};
+constexpr size_t wait_cause_count = static_cast<size_t>(WaitCause::damaged_metadata) + 1;
+
+struct StoreContext {
+  Reactor& reactor;
+  StoreDrives& drives;
+  PartitionAssignment assignment;
+  // It is notified after every drive command, after each task that it has resumed, and after each
+  // change of the assignment. Any other change that a task may be waiting for must notify it.
+  Condition condition{reactor};
+  std::array<uint32_t, wait_cause_count> wait_counts{};
+
+  const StoreGeometry& get_geometry() const { return assignment.geometry; }
+  bool is_waiting_for(WaitCause cause) const { return wait_counts[static_cast<size_t>(cause)] > 0; }
+};
+
+// Names the cause of a task's wait in the status, for as long as it exists.
+class NamedWait {
+ public:
+  NamedWait(StoreContext& context, WaitCause cause)
+      : count_(++context.wait_counts[static_cast<size_t>(cause)]) {}
+  NamedWait(const NamedWait&) = delete;
+  NamedWait& operator=(const NamedWait&) = delete;
+  ~NamedWait() { --count_; }
+
+ private:
+  uint32_t& count_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,2 @@
+add_library(dyad_store_support STATIC EXCLUDE_FROM_ALL memory_drives.cpp memory_segment_pool.cpp)
+target_link_libraries(dyad_store_support PUBLIC dyad_sim_runtime dyad_store_runtime)
