@@ -2,7 +2,12 @@
 
 #include <cstdint>
 
+#include "common/base/bytes.h"
+
 namespace dyad {
+
+// The granularity of the controllers' extents, and the limit of one read or write of a drive.
+constexpr uint64_t stripe_unit_bytes = 256 * kib;
 
 // The same byte range on every drive.
 struct Extent {

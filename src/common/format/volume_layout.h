@@ -14,7 +14,6 @@
 
 namespace dyad {
 
-constexpr uint64_t stripe_unit_bytes = 256 * kib;
 constexpr uint64_t stripe_bytes = stripe_unit_bytes * drive_count;
 constexpr uint32_t descriptor_bytes = 32;
 // A journal's capacity is a multiple of this count, so that each area begins at a page.

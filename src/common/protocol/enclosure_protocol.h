@@ -5,7 +5,6 @@
 #include "common/base/limits.h"
 #include "common/base/time.h"
 #include "common/format/extent.h"
-#include "common/format/volume_layout.h"
 
 namespace dyad {
 

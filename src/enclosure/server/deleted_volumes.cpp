@@ -3,32 +3,30 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
-#include <set>
-
-#include "common/base/check.h"
-#include "common/base/log.h"
-#include "common/config/volume_edits.h"
-#include "enclosure/server/system_volume.h"
+#include "common/protocol/enclosure.pb.h"
 
 namespace dyad::enclosure {
 namespace {
 
-// Every ID up to `last_deleted_id` is deleted, except for `live_ids`.
-struct DeletionRecord {
-  VolumeId last_deleted_id = 0;
-  std::set<VolumeId> live_ids;
-
-  bool is_deleted(VolumeId id) const { return id <= last_deleted_id && !live_ids.contains(id); }
-};
+// Returns nullopt if `table` has no system volume, or if its value is not a configuration.
+std::optional<wire::VolumeInventory> find_volume_inventory(const ReservationTable& table) {
+  const auto system_volume = table.reservations.find(system_volume_id);
+  wire::VolumeInventory inventory;
+  if (system_volume == table.reservations.end() ||
+      !inventory.ParseFromString(system_volume->second.value)) {
+    return std::nullopt;
+  }
+  return inventory;
+}
 
 // Returns the differences between the ascending live IDs and then the last deleted one, as varints.
 // The result is empty if no volume was ever deleted.
-std::string encode_deletions(const wire::ArrayConfig& config) {
+std::string encode_deletions(const wire::VolumeInventory& inventory) {
   std::set<VolumeId> ids;
-  for (const wire::VolumeConfig& volume : config.volumes()) {
+  for (const wire::VolumeInventory::Volume& volume : inventory.volumes()) {
     ids.insert(volume.id());
   }
-  VolumeId last_deleted_id = config.last_volume_id();
+  VolumeId last_deleted_id = inventory.last_volume_id();
   while (ids.erase(last_deleted_id) > 0) {
     --last_deleted_id;
   }
@@ -43,6 +41,8 @@ std::string encode_deletions(const wire::ArrayConfig& config) {
   }
   return encoded;
 }
+
+}  // namespace
 
 std::vector<DeletionRecord> load_deletion_records(const Drives& drives) {
   std::vector<DeletionRecord> records(drive_count);
@@ -59,11 +59,9 @@ std::vector<DeletionRecord> load_deletion_records(const Drives& drives) {
   return records;
 }
 
-}  // namespace
-
 bool DeletionRecorder::request_record(const ReservationTable& table) {
   const std::string record =
-      encode_deletions(parse_system_volume(table).value_or(wire::ArrayConfig()));
+      encode_deletions(find_volume_inventory(table).value_or(wire::VolumeInventory()));
   if (record.empty() || record == durable_record_) {
     return true;
   }
@@ -85,16 +83,16 @@ bool DeletionRecorder::request_record(const ReservationTable& table) {
 }
 
 Status verify_deletions(const ReservationTable& table, const Drives& drives) {
-  const StatusOr<wire::ArrayConfig> config = parse_system_volume(table);
-  if (!config.ok() || !table.reservations.contains(system_volume_id)) {
+  const std::optional<wire::VolumeInventory> inventory = find_volume_inventory(table);
+  if (!inventory) {
     return {};
   }
   for (const DeletionRecord& record : load_deletion_records(drives)) {
     std::optional<VolumeId> deleted_id;
-    if (record.last_deleted_id > config->last_volume_id()) {
+    if (record.last_deleted_id > inventory->last_volume_id()) {
       deleted_id = record.last_deleted_id;
     }
-    for (const wire::VolumeConfig& volume : config->volumes()) {
+    for (const wire::VolumeInventory::Volume& volume : inventory->volumes()) {
       deleted_id = record.is_deleted(volume.id()) ? volume.id() : deleted_id;
     }
     if (deleted_id) {
@@ -105,29 +103,6 @@ Status verify_deletions(const ReservationTable& table, const Drives& drives) {
     }
   }
   return {};
-}
-
-std::vector<VolumeId> apply_deletions(const Drives& drives, ReservationTable& table) {
-  StatusOr<wire::ArrayConfig> config = parse_system_volume(table);
-  if (!config.ok() || !table.reservations.contains(system_volume_id)) {
-    return {};
-  }
-  std::vector<VolumeId> removed_ids;
-  for (const DeletionRecord& record : load_deletion_records(drives)) {
-    config->set_last_volume_id(std::max(config->last_volume_id(), record.last_deleted_id));
-    for (int index = config->volumes_size() - 1; index >= 0; --index) {
-      if (const wire::VolumeConfig volume = config->volumes(index);
-          record.is_deleted(volume.id())) {
-        log_warning("removing volume '{}', which was deleted after this copy of the store was made",
-                    volume.name());
-        CHECK(delete_volume(*config, volume.name(), /*force=*/true).ok());
-        table.reservations.erase(volume.id());
-        removed_ids.push_back(volume.id());
-      }
-    }
-  }
-  table.reservations.at(system_volume_id).value = config->SerializeAsString();
-  return removed_ids;
 }
 
 }  // namespace dyad::enclosure

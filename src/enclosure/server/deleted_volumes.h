@@ -4,10 +4,22 @@
 #pragma once
 
 #include <bitset>
+#include <set>
 
 #include "enclosure/server/storage.h"
 
 namespace dyad::enclosure {
+
+// Every ID up to `last_deleted_id` is deleted, except for `live_ids`.
+struct DeletionRecord {
+  VolumeId last_deleted_id = 0;
+  std::set<VolumeId> live_ids;
+
+  bool is_deleted(VolumeId id) const { return id <= last_deleted_id && !live_ids.contains(id); }
+};
+
+// Returns the record that each drive had when it was opened.
+std::vector<DeletionRecord> load_deletion_records(const Drives& drives);
 
 // Writes the record, on the control reactor.
 class DeletionRecorder {
@@ -29,8 +41,5 @@ class DeletionRecorder {
 
 // Fails with kFailedPrecondition if `table` lacks a deletion that a drive records.
 Status verify_deletions(const ReservationTable& table, const Drives& drives);
-
-// Applies the recorded deletions to `table`, and returns the reservations that it has removed.
-std::vector<VolumeId> apply_deletions(const Drives& drives, ReservationTable& table);
 
 }  // namespace dyad::enclosure

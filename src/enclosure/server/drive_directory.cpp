@@ -6,27 +6,15 @@
 
 #include "common/base/file_tree.h"
 #include "common/base/log.h"
-#include "common/config/volume_edits.h"
-#include "common/format/metadata_layout.h"
 #include "enclosure/server/block_devices.h"
-#include "enclosure/server/deleted_volumes.h"
-#include "enclosure/server/drive_labels.h"
 #include "enclosure/server/file_drives.h"
-#include "enclosure/server/forgotten_identifiers.h"
-#include "enclosure/server/forgotten_ranges.h"
 #include "enclosure/server/lmdb_store.h"
-#include "enclosure/server/replaced_drives.h"
-#include "enclosure/server/system_volume.h"
 #include "enclosure/server/write_count_file.h"
 
 namespace dyad::enclosure {
 namespace {
 
 constexpr uint64_t max_drive_bytes = 65536 * tib;
-// At file version 1, no label shows whether the store is old, or by how many transactions.
-constexpr uint64_t assumed_lost_commit_count = 1 << 16;
-// Nothing shows the age of a whole directory. A busy store commits about once per second.
-constexpr uint64_t skipped_commit_count = 1 << 22;
 
 bool is_missing(const std::string& path) {
   return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
@@ -112,35 +100,6 @@ Status end_formatting(const MediaSpec& spec) {
   return ::unlink(path.c_str()) == 0 ? sync_parent_directory(path) : Status();
 }
 
-StatusOr<FileDescriptor> lock_formatted_directory(const MediaSpec& spec) {
-  if (is_missing(get_store_path(spec))) {
-    return make_error(StatusCode::kNotFound,
-                      "{} is missing: mount the file system that holds it. Only for a new array, "
-                      "run 'dyad-enclosure --format'",
-                      get_store_path(spec));
-  }
-  return lock_file(spec.directory + "/lock");
-}
-
-// Returns the sectors with the copies of each map root's children. If they and the root are blank,
-// an owner takes the map for one that was never written. So on a replacement drive they must be
-// invalid instead.
-StatusOr<std::vector<DriveRange>> list_root_child_sectors(const ReservationTable& table) {
-  ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
-  std::vector<DriveRange> sectors;
-  for (const wire::VolumeConfig& volume : config.volumes()) {
-    const VolumeLayout metadata{.extents = list_extents(volume.metadata_extents())};
-    const uint32_t last_slot = map_root.get_slot((volume.size_bytes() - 1) / page_bytes);
-    for (uint32_t slot = 0; slot <= last_slot && !metadata.extents.empty(); ++slot) {
-      for (uint32_t copy_index = 0; copy_index < map_copy_count; ++copy_index) {
-        sectors.push_back(metadata.map_prefix(
-            get_node_address(map_root.get_child(slot), copy_index), sector_bytes));
-      }
-    }
-  }
-  return sectors;
-}
-
 // The file gets its name once it is complete, so an interruption leaves it missing.
 Status create_replacement_file(const std::string& path, const MediaIdentity& identity,
                                uint32_t drive_index, std::span<const DriveRange> invalid_sectors) {
@@ -170,55 +129,6 @@ Status format_replacement_drives(const MediaSpec& spec, const MediaIdentity& ide
   return {};
 }
 
-// Makes the drives fit the store.
-Status repair_drives(const MediaSpec& spec) {
-  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_formatted_directory(spec));
-  ASSIGN_OR_RETURN(const auto store, LmdbStore::open(get_store_path(spec)));
-  ASSIGN_OR_RETURN(const StoredState state, store->load_state());
-  std::vector<DriveRange> invalid_sectors;
-  for (const auto list_sectors :
-       {list_root_child_sectors, list_replacement_flag_sectors, list_segment_header_sectors}) {
-    ASSIGN_OR_RETURN(const std::vector<DriveRange> sectors, list_sectors(state.table));
-    invalid_sectors.insert(invalid_sectors.end(), sectors.begin(), sectors.end());
-  }
-  RETURN_IF_ERROR(format_replacement_drives(spec, store->get_identity(), invalid_sectors));
-  ASSIGN_OR_RETURN(const auto files, open_drives(spec, store->get_identity()));
-  const std::string counts_path = spec.directory + "/" + WriteCountFile::file_name;
-  RETURN_IF_ERROR(remove_tree(counts_path));
-  RETURN_IF_ERROR(sync_parent_directory(counts_path));
-  RETURN_IF_ERROR(record_replaced_drives(state.table, files));
-  return clear_forgotten_ranges(state.table, files);
-}
-
-// The lost commits get a run of their own, so a controller that has seen them still notices.
-void add_lost_run(StoreHistory& history, uint64_t run_id) {
-  history.runs.push_back({run_id, history.counters.commit_count + 1});
-}
-
-Status commit_and_wait(ReservationStore& store, const StateUpdate& update, EventLoop& loop) {
-  Status status;
-  store.commit_update(std::make_shared<StateUpdate>(update), loop, [&](Status result) {
-    status = std::move(result);
-    loop.stop();
-  });
-  loop.run();
-  return status;
-}
-
-StoreHistory adopt_label_counters(const StoredState& state, const Drives& drives, uint64_t run_id) {
-  StoreHistory history =
-      state.history.value_or(StoreHistory{.counters = {.base_generation = state.table.generation}});
-  StoreCounters& counters = history.counters;
-  counters.used_bytes = state.table.drive_bytes;
-  add_lost_run(history, run_id);
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    const LabelCounters label = drives.get_initial_counters(drive_index);
-    counters.change_counts[drive_index] = label.change_count;
-    counters.commit_count = std::max(counters.commit_count, label.commit_count);
-  }
-  return history;
-}
-
 }  // namespace
 
 Status format_drive_directory(const MediaSpec& spec) {
@@ -245,47 +155,41 @@ Status format_drive_directory(const MediaSpec& spec) {
   return end_formatting(spec);
 }
 
+StatusOr<LockedStore> open_locked_store(const MediaSpec& spec) {
+  if (is_missing(get_store_path(spec))) {
+    return make_error(StatusCode::kNotFound,
+                      "{} is missing: mount the file system that holds it. Only for a new array, "
+                      "run 'dyad-enclosure --format'",
+                      get_store_path(spec));
+  }
+  ASSIGN_OR_RETURN(FileDescriptor lock, lock_file(spec.directory + "/lock"));
+  ASSIGN_OR_RETURN(auto store, LmdbStore::open(get_store_path(spec)));
+  const MediaIdentity identity = store->get_identity();
+  return LockedStore{.lock = std::move(lock), .store = std::move(store), .identity = identity};
+}
+
+StatusOr<std::vector<std::unique_ptr<DriveFile>>> replace_lost_drives(
+    const MediaSpec& spec, const LockedStore& locked_store,
+    std::span<const DriveRange> invalid_sectors) {
+  RETURN_IF_ERROR(format_replacement_drives(spec, locked_store.identity, invalid_sectors));
+  ASSIGN_OR_RETURN(auto files, open_drives(spec, locked_store.identity));
+  const std::string counts_path = spec.directory + "/" + WriteCountFile::file_name;
+  RETURN_IF_ERROR(remove_tree(counts_path));
+  RETURN_IF_ERROR(sync_parent_directory(counts_path));
+  return files;
+}
+
 StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
                                               std::span<EventLoop* const> ring_loops) {
-  DriveDirectory directory;
-  ASSIGN_OR_RETURN(directory.lock, lock_formatted_directory(spec));
-  ASSIGN_OR_RETURN(auto store, LmdbStore::open(get_store_path(spec)));
-  ASSIGN_OR_RETURN(auto files, open_drives(spec, store->get_identity()));
+  ASSIGN_OR_RETURN(LockedStore locked_store, open_locked_store(spec));
+  ASSIGN_OR_RETURN(auto files, open_drives(spec, locked_store.identity));
   RETURN_IF_ERROR(end_formatting(spec));
-  directory.store = std::move(store);
+  DriveDirectory directory{.lock = std::move(locked_store.lock),
+                           .store = std::move(locked_store.store)};
   ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(spec.directory, O_RDONLY | O_DIRECTORY));
   ASSIGN_OR_RETURN(directory.drives,
                    make_file_drives(std::move(descriptor), std::move(files), ring_loops));
   return directory;
-}
-
-Status accept_old_files(const MediaSpec& spec) {
-  RETURN_IF_ERROR(repair_drives(spec));
-  ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
-  ASSIGN_OR_RETURN(const DriveDirectory directory, open_drive_directory(spec));
-  ASSIGN_OR_RETURN(const StoredState state, directory.store->load_state());
-  StateUpdate update{.history = state.history};
-  uint64_t lost_commit_count = assumed_lost_commit_count;
-  if (!verify_counters(state, *directory.drives).ok()) {
-    update.history = adopt_label_counters(state, *directory.drives, loop->generate_id());
-    lost_commit_count = update.history->counters.commit_count -
-                        (state.history ? state.history->counters.commit_count : 0);
-  } else if ((state.history || state.table.generation == 0) &&
-             verify_deletions(state.table, *directory.drives).ok()) {
-    log_info("the store in {} agrees with the drives", spec.directory);
-    if (!update.history) {
-      return {};
-    }
-    // A controller that serves this store can then tell that a position of the lost commits is
-    // past.
-    add_lost_run(*update.history, loop->generate_id());
-    update.history->counters.commit_count += skipped_commit_count;
-    return commit_and_wait(*directory.store, update, *loop);
-  }
-  ReservationTable table = state.table;
-  update.removed_volumes = apply_deletions(*directory.drives, table);
-  RETURN_IF_ERROR(skip_forgotten_identifiers(table, lost_commit_count, update));
-  return commit_and_wait(*directory.store, update, *loop);
 }
 
 std::string get_drive_path(const std::string& directory_path, uint32_t drive_index) {

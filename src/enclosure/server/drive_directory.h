@@ -2,6 +2,7 @@
 
 #include "common/base/file.h"
 #include "common/io/event_loop.h"
+#include "enclosure/server/drive_file.h"
 #include "enclosure/server/storage.h"
 
 namespace dyad::enclosure {
@@ -20,6 +21,13 @@ struct DriveDirectory {
   std::unique_ptr<Drives> drives;
 };
 
+// The store of a stopped enclosure, whose drives may be missing.
+struct LockedStore {
+  FileDescriptor lock;
+  std::unique_ptr<ReservationStore> store;
+  MediaIdentity identity;
+};
+
 // Creates blank drives and an empty store. It does nothing if the directory has a store, refuses
 // drives that hold data, and can be repeated after an interruption.
 Status format_drive_directory(const MediaSpec& spec);
@@ -28,9 +36,15 @@ Status format_drive_directory(const MediaSpec& spec);
 StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
                                               std::span<EventLoop* const> ring_loops = {});
 
-// Makes the store agree with the labels, so that a server accepts an old copy of either. It
-// first formats the drives whose files are missing or whose devices are blank.
-Status accept_old_files(const MediaSpec& spec);
+// Locks the directory, and opens only its store.
+StatusOr<LockedStore> open_locked_store(const MediaSpec& spec);
+
+// Formats each drive whose file is missing or whose device is blank, with ones in
+// `invalid_sectors`. Then it opens all drives, and durably removes `write-counts`. It can be
+// repeated after an interruption.
+StatusOr<std::vector<std::unique_ptr<DriveFile>>> replace_lost_drives(
+    const MediaSpec& spec, const LockedStore& locked_store,
+    std::span<const DriveRange> invalid_sectors);
 
 std::string get_drive_path(const std::string& directory_path, uint32_t drive_index);
 

@@ -4,7 +4,8 @@
 #include <bit>
 #include <vector>
 
-#include "common/format/volume_layout.h"
+#include "common/base/limits.h"
+#include "common/format/extent.h"
 
 namespace dyad::enclosure {
 

@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "admin/drive_repair/old_files.h"
 #include "unit/enclosure/server/enclosure_fixture.h"
 
 namespace dyad::enclosure {
@@ -103,7 +104,7 @@ TEST_P(LoopDevices, AreReplacedByABlankOneOnceTheLossIsAccepted) {
   }
   EXPECT_ERROR(try_start_enclosure(), "has no drive label");
   stop_enclosure();
-  ASSERT_OK(accept_old_files(media_spec_));
+  ASSERT_OK(drive_repair::accept_old_files(media_spec_));
   restart_enclosure();
   client.wait_for_connection(2);
   EXPECT_EQ(client.read_data(1, get_page_range(1)),
@@ -116,14 +117,15 @@ TEST_P(LoopDevices, AreFormattedAgainAfterAnInterruptedReplacement) {
   while (media_spec_.devices.size() < GetParam().device_count) {
     ASSERT_NO_FATAL_FAILURE(attach_device(open_file("/dev/loop-control", O_RDWR).value()));
   }
-  ASSERT_OK(accept_old_files(media_spec_));
+  ASSERT_OK(drive_repair::accept_old_files(media_spec_));
   // An interruption leaves the first signature, with is_formatting=1, and no label.
   const int device = devices_.back().get();
   ASSERT_EQ(::fallocate(device, FALLOC_FL_ZERO_RANGE, mib, loop_device_bytes - mib), 0);
-  EXPECT_ERROR(accept_old_files(media_spec_), "has no drive label");  // It may hold data.
+  EXPECT_ERROR(drive_repair::accept_old_files(media_spec_),
+               "has no drive label");  // It may hold data.
   ASSERT_EQ(::pwrite(device, "\1", 1, 16), 1);
   ASSERT_EQ(::fdatasync(device), 0);
-  EXPECT_OK(accept_old_files(media_spec_));
+  EXPECT_OK(drive_repair::accept_old_files(media_spec_));
   EXPECT_OK(try_start_enclosure());
 }
 

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "admin/drive_repair/old_files.h"
 #include "common/base/file_tree.h"
 #include "enclosure/server/drive_file.h"
 #include "enclosure/server/lmdb_database.h"
@@ -203,7 +204,7 @@ TEST_F(Media, RefuseADriveThatLacksACheckpointUntilTheLossIsAccepted) {
   write_label(old_label);
   EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
   stop_enclosure();
-  ASSERT_OK(accept_old_files(media_spec_));
+  ASSERT_OK(drive_repair::accept_old_files(media_spec_));
   EXPECT_OK(try_start_enclosure());
 }
 
@@ -222,7 +223,7 @@ TEST_F(Media, RefuseADriveThatLacksOnlyTheLastWrite) {
   write_label(old_label);
   EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
   stop_enclosure();
-  ASSERT_OK(accept_old_files(media_spec_));
+  ASSERT_OK(drive_repair::accept_old_files(media_spec_));
   EXPECT_OK(try_start_enclosure());
 }
 
@@ -252,7 +253,7 @@ TEST_F(Media, SkipCommitCountsWhenAConsistentDirectoryIsAccepted) {
     return summarize_state(open_drive_directory(media_spec_)->store->load_state().value());
   };
   const StorePosition position = read_summary().position;
-  ASSERT_OK(accept_old_files(media_spec_));
+  ASSERT_OK(drive_repair::accept_old_files(media_spec_));
   const StoreSummary summary = read_summary();
   EXPECT_OK(check_position_reached(position, summary));
   StorePosition lost_position = position;
@@ -273,7 +274,7 @@ TEST_F(Media, KeepTheOtherDrivesAfterTheLossOfOneIsAccepted) {
   ASSERT_OK(remove_tree(get_drive_path(directory_.get_path(), 1)));
   EXPECT_ERROR(try_start_enclosure(), "drive-01.img");
   stop_enclosure();
-  ASSERT_OK(accept_old_files(media_spec_));
+  ASSERT_OK(drive_repair::accept_old_files(media_spec_));
   restart_enclosure();
   client.wait_for_connection(2);
   EXPECT_EQ(client.read_data(1, get_page_range(1, 0)), make_page('x'));
@@ -298,7 +299,7 @@ TEST_F(Media, RefuseADriveFromBeforeARollbackAndASecondActivation) {
 TEST_F(Media, HaveANewGenerationAfterAnAcceptedLossAdvancesTheEpochs) {
   const ReservationTable old_table = read_table();
   stop_enclosure();
-  ASSERT_OK(accept_old_files(media_spec_));
+  ASSERT_OK(drive_repair::accept_old_files(media_spec_));
   restart_enclosure();
   const ReservationTable table = read_table();
   EXPECT_GT(table.reservations.at(1).epoch, old_table.reservations.at(1).epoch);

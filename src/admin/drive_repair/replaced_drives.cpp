@@ -1,14 +1,14 @@
-#include "enclosure/server/replaced_drives.h"
+#include "admin/drive_repair/replaced_drives.h"
 
 #include <bitset>
 
+#include "admin/drive_repair/offline_volume.h"
+#include "admin/drive_repair/system_volume.h"
 #include "common/config/volume_edits.h"
 #include "common/format/journal_pool_layout.h"
 #include "common/format/recovery_record.h"
-#include "enclosure/server/offline_volume.h"
-#include "enclosure/server/system_volume.h"
 
-namespace dyad::enclosure {
+namespace dyad::drive_repair {
 namespace {
 
 using FlagSector = std::array<std::byte, sector_bytes>;
@@ -56,7 +56,7 @@ class LossRecorder : private OfflineVolume {
 
  private:
   Status sync_drives() {
-    for (const std::unique_ptr<DriveFile>& drive : drives_) {
+    for (const std::unique_ptr<enclosure::DriveFile>& drive : drives_) {
       RETURN_IF_ERROR(drive->sync());
     }
     return {};
@@ -111,14 +111,33 @@ class LossRecorder : private OfflineVolume {
     if (has_changed && id.level > 0) {
       RETURN_IF_ERROR(sync_drives());  // Children are durable before their parent.
     }
-    return has_changed ? write_node(id, node, Opcode::write) : Status();
+    return has_changed ? write_node(id, node, enclosure::Opcode::write) : Status();
   }
 
   std::bitset<drive_count> replaced_drives_;
 };
 
-}  // namespace
+// Returns the sectors with the copies of each map root's children. If they and the root are blank,
+// an owner takes the map for one that was never written. So on a replacement drive they must be
+// invalid instead.
+StatusOr<std::vector<DriveRange>> list_root_child_sectors(const ReservationTable& table) {
+  ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
+  std::vector<DriveRange> sectors;
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    const VolumeLayout metadata{.extents = list_extents(volume.metadata_extents())};
+    const uint32_t last_slot = map_root.get_slot((volume.size_bytes() - 1) / page_bytes);
+    for (uint32_t slot = 0; slot <= last_slot && !metadata.extents.empty(); ++slot) {
+      for (uint32_t copy_index = 0; copy_index < map_copy_count; ++copy_index) {
+        sectors.push_back(metadata.map_prefix(
+            get_node_address(map_root.get_child(slot), copy_index), sector_bytes));
+      }
+    }
+  }
+  return sectors;
+}
 
+// Returns one sector of each drive for each volume with metadata. Ones in it show that
+// record_replaced_drives has yet to handle the drive.
 StatusOr<std::vector<DriveRange>> list_replacement_flag_sectors(const ReservationTable& table) {
   ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
   std::vector<DriveRange> sectors;
@@ -133,6 +152,8 @@ StatusOr<std::vector<DriveRange>> list_replacement_flag_sectors(const Reservatio
   return sectors;
 }
 
+// Returns both header sectors of each journal segment. With ones in both, a replay knows that the
+// segment is lost. With zeros, it would look unused.
 StatusOr<std::vector<DriveRange>> list_segment_header_sectors(const ReservationTable& table) {
   ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
   std::vector<DriveRange> sectors;
@@ -154,8 +175,20 @@ StatusOr<std::vector<DriveRange>> list_segment_header_sectors(const ReservationT
   return sectors;
 }
 
+}  // namespace
+
+StatusOr<std::vector<DriveRange>> list_invalid_sectors(const ReservationTable& table) {
+  std::vector<DriveRange> invalid_sectors;
+  for (const auto list_sectors :
+       {list_root_child_sectors, list_replacement_flag_sectors, list_segment_header_sectors}) {
+    ASSIGN_OR_RETURN(const std::vector<DriveRange> sectors, list_sectors(table));
+    invalid_sectors.insert(invalid_sectors.end(), sectors.begin(), sectors.end());
+  }
+  return invalid_sectors;
+}
+
 Status record_replaced_drives(const ReservationTable& table,
-                              std::span<const std::unique_ptr<DriveFile>> drives) {
+                              std::span<const std::unique_ptr<enclosure::DriveFile>> drives) {
   ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
   for (const wire::VolumeConfig& volume : config.volumes()) {
     const auto reservation = table.reservations.find(volume.id());
@@ -169,4 +202,4 @@ Status record_replaced_drives(const ReservationTable& table,
   return {};
 }
 
-}  // namespace dyad::enclosure
+}  // namespace dyad::drive_repair

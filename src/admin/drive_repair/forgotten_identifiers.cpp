@@ -1,10 +1,10 @@
-#include "enclosure/server/forgotten_identifiers.h"
+#include "admin/drive_repair/forgotten_identifiers.h"
 
 #include <set>
 
 #include "common/protocol/array_config.pb.h"
 
-namespace dyad::enclosure {
+namespace dyad::drive_repair {
 namespace {
 
 // There are few NSIDs, and only the first 256 have a default LUN that all hosts can address.
@@ -47,7 +47,7 @@ StatusOr<std::string> skip_config_identifiers(const std::string& encoded_config,
 }  // namespace
 
 Status skip_forgotten_identifiers(const ReservationTable& table, uint64_t lost_commit_count,
-                                  StateUpdate& update) {
+                                  enclosure::StateUpdate& update) {
   update.generation = table.generation + 1;  // A running controller then reads the table again.
   for (const auto& [volume_id, stored] : table.reservations) {
     Reservation& reservation = update.reservations[volume_id] = stored;
@@ -62,4 +62,4 @@ Status skip_forgotten_identifiers(const ReservationTable& table, uint64_t lost_c
   return {};
 }
 
-}  // namespace dyad::enclosure
+}  // namespace dyad::drive_repair

@@ -4,7 +4,7 @@
 #include "common/protocol/array_config.pb.h"
 #include "enclosure/server/stored_state.h"
 
-namespace dyad::enclosure {
+namespace dyad::drive_repair {
 
 // Returns the array's configuration, which is empty until the array has been created.
 inline StatusOr<wire::ArrayConfig> parse_system_volume(const ReservationTable& table) {
@@ -17,4 +17,4 @@ inline StatusOr<wire::ArrayConfig> parse_system_volume(const ReservationTable& t
   return config;
 }
 
-}  // namespace dyad::enclosure
+}  // namespace dyad::drive_repair

@@ -1,10 +1,10 @@
-#include "enclosure/server/forgotten_ranges.h"
+#include "admin/drive_repair/forgotten_ranges.h"
 
+#include "admin/drive_repair/offline_volume.h"
+#include "admin/drive_repair/system_volume.h"
 #include "common/format/checksum_table.h"
-#include "enclosure/server/offline_volume.h"
-#include "enclosure/server/system_volume.h"
 
-namespace dyad::enclosure {
+namespace dyad::drive_repair {
 namespace {
 
 // Returns whether a page in `state` needs more than zeros on its drive to read as zeros.
@@ -58,7 +58,7 @@ class TailEraser : private OfflineVolume {
         has_changed |= node.set_state(slot, PageState::zero);
       }
     }
-    return has_changed ? write_node(id, node, Opcode::write_fua) : Status();
+    return has_changed ? write_node(id, node, enclosure::Opcode::write_fua) : Status();
   }
 
   // The checksum of a short last page may cover forgotten sectors, which are about to be zeroed.
@@ -118,8 +118,8 @@ class TailEraser : private OfflineVolume {
       return {};
     }
     for (const DriveRange& range : data_.map_range(address, end_address - address)) {
-      DriveOperation operation;
-      operation.opcode = Opcode::deallocate;
+      enclosure::DriveOperation operation;
+      operation.opcode = enclosure::Opcode::deallocate;
       operation.range = range;
       while (operation.range.length_bytes > 0) {
         RETURN_IF_ERROR(execute_operation(operation));
@@ -135,7 +135,7 @@ class TailEraser : private OfflineVolume {
 }  // namespace
 
 Status clear_forgotten_ranges(const ReservationTable& table,
-                              std::span<const std::unique_ptr<DriveFile>> drives) {
+                              std::span<const std::unique_ptr<enclosure::DriveFile>> drives) {
   ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
   for (const wire::VolumeConfig& volume : config.volumes()) {
     RETURN_IF_ERROR(TailEraser(volume, drives).clear_tail());
@@ -143,4 +143,4 @@ Status clear_forgotten_ranges(const ReservationTable& table,
   return {};
 }
 
-}  // namespace dyad::enclosure
+}  // namespace dyad::drive_repair

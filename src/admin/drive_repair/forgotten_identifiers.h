@@ -5,11 +5,11 @@
 #include "common/base/status.h"
 #include "enclosure/server/stored_state.h"
 
-namespace dyad::enclosure {
+namespace dyad::drive_repair {
 
 // Adds to `update` the changes that advance each counter in `table` past the values that
 // `lost_commit_count` commits can have assigned.
 Status skip_forgotten_identifiers(const ReservationTable& table, uint64_t lost_commit_count,
-                                  StateUpdate& update);
+                                  enclosure::StateUpdate& update);
 
-}  // namespace dyad::enclosure
+}  // namespace dyad::drive_repair

@@ -6,13 +6,13 @@
 #include "enclosure/server/drive_file.h"
 #include "enclosure/server/transfer_buffers.h"
 
-namespace dyad::enclosure {
+namespace dyad::drive_repair {
 
 // Blocking access to one volume's data and metadata, for the repairs of a stopped enclosure.
 class OfflineVolume {
  public:
   OfflineVolume(const wire::VolumeConfig& volume,
-                std::span<const std::unique_ptr<DriveFile>> drives)
+                std::span<const std::unique_ptr<enclosure::DriveFile>> drives)
       : drives_(drives),
         size_bytes_(volume.size_bytes()),
         checksum_seed_(compute_crc32c(view_bytes(volume.uuid()))),
@@ -21,8 +21,8 @@ class OfflineVolume {
         metadata_{.extents = list_extents(volume.metadata_extents())} {}
 
  protected:
-  Status execute_operation(DriveOperation& operation) {
-    DriveFile& drive = *drives_[operation.range.drive_index];
+  Status execute_operation(enclosure::DriveOperation& operation) {
+    enclosure::DriveFile& drive = *drives_[operation.range.drive_index];
     drive.execute(operation);
     return operation.status == DriveStatus::ok
                ? Status()
@@ -30,8 +30,9 @@ class OfflineVolume {
                             drive.get_name(), operation.range.offset_bytes);
   }
 
-  Status transfer_range(Opcode opcode, const DriveRange& range, AlignedPage& page) {
-    DriveOperation operation;
+  Status transfer_range(enclosure::Opcode opcode, const DriveRange& range,
+                        enclosure::AlignedPage& page) {
+    enclosure::DriveOperation operation;
     operation.opcode = opcode;
     operation.range = range;
     operation.output = MutableBytes(page.bytes).first(range.length_bytes);
@@ -41,16 +42,17 @@ class OfflineVolume {
 
   template <typename Contents>
   StatusOr<Contents> read_struct(const VolumeLayout& layout, uint64_t address) {
-    AlignedPage page{};
-    RETURN_IF_ERROR(
-        transfer_range(Opcode::read, layout.map_prefix(address, sizeof(Contents)), page));
+    enclosure::AlignedPage page{};
+    RETURN_IF_ERROR(transfer_range(enclosure::Opcode::read,
+                                   layout.map_prefix(address, sizeof(Contents)), page));
     Contents contents{};
     std::memcpy(static_cast<void*>(&contents), page.bytes.data(), sizeof(contents));
     return contents;
   }
 
-  Status write_metadata(uint64_t address, Bytes sector, Opcode opcode = Opcode::write_fua) {
-    AlignedPage page{};
+  Status write_metadata(uint64_t address, Bytes sector,
+                        enclosure::Opcode opcode = enclosure::Opcode::write_fua) {
+    enclosure::AlignedPage page{};
     std::ranges::copy(sector, page.bytes.begin());
     return transfer_range(opcode, metadata_.map_prefix(address, sector.size()), page);
   }
@@ -70,7 +72,7 @@ class OfflineVolume {
   }
 
   // Writes both copies, with the sequence after that of `node`.
-  Status write_node(MapNodeId id, MapNode node, Opcode opcode) {
+  Status write_node(MapNodeId id, MapNode node, enclosure::Opcode opcode) {
     MapSequence sequence = node.get_sequence();
     ++sequence.update_count;
     node.seal(checksum_seed_, id, sequence);
@@ -80,11 +82,11 @@ class OfflineVolume {
     return {};
   }
 
-  const std::span<const std::unique_ptr<DriveFile>> drives_;
+  const std::span<const std::unique_ptr<enclosure::DriveFile>> drives_;
   const uint64_t size_bytes_;
   const uint32_t checksum_seed_;
   const VolumeLayout data_;
   const VolumeLayout metadata_;
 };
 
-}  // namespace dyad::enclosure
+}  // namespace dyad::drive_repair

@@ -5,11 +5,11 @@
 #include "enclosure/server/drive_file.h"
 #include "enclosure/server/stored_state.h"
 
-namespace dyad::enclosure {
+namespace dyad::drive_repair {
 
 // Makes everything beyond the end of each volume in `table` read as zeros, durably. It can be
 // repeated after an interruption.
 Status clear_forgotten_ranges(const ReservationTable& table,
-                              std::span<const std::unique_ptr<DriveFile>> drives);
+                              std::span<const std::unique_ptr<enclosure::DriveFile>> drives);
 
-}  // namespace dyad::enclosure
+}  // namespace dyad::drive_repair

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "admin/drive_repair/old_files.h"
 #include "common/base/crash_policy.h"
 #include "common/base/log.h"
 #include "common/base/log_relay.h"
@@ -112,7 +113,7 @@ int main(int argc, char** argv) {
   if (*format_flag) {
     status = enclosure::run_media_command(config_path, enclosure::format_drive_directory);
   } else if (*accept_flag) {
-    status = enclosure::run_media_command(config_path, enclosure::accept_old_files);
+    status = enclosure::run_media_command(config_path, dyad::drive_repair::accept_old_files);
   } else {
     status = enclosure::run_enclosure(config_path);
   }

@@ -1,0 +1,1 @@
+dyad_add_module(drive_repair DEPENDS dyad_config dyad_enclosure)
