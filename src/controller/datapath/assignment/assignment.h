@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "common/format/recovery_record.h"
+#include "controller/datapath/assignment/home_format.h"
+#include "controller/datapath/assignment/lost_blocks.h"
 #include "controller/datapath/assignment/volume_policy.h"
 #include "controller/datapath/drive_io/drive_port.h"
-#include "controller/datapath/home/home_format.h"
-#include "controller/datapath/home/lost_pages.h"
 
 namespace dyad {
 

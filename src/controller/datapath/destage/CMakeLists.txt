@@ -1,1 +1,1 @@
-dyad_add_module(destage DEPENDS dyad_home)
+dyad_add_module(destage DEPENDS dyad_backing_store)

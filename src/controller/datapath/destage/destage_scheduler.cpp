@@ -1,6 +1,8 @@
 #include "controller/datapath/destage/destage_scheduler.h"
 
-#include "controller/datapath/destage/volume_destager.h"
+#include <algorithm>
+
+#include "common/base/check.h"
 
 namespace dyad {
 namespace {
@@ -10,9 +12,6 @@ constexpr uint64_t min_window_record_count = 8;
 constexpr uint64_t max_window_record_count = 128;
 constexpr Duration rate_period = 100ms;
 constexpr Duration idle_delay = 1s;
-// A batch frees no frame until it is committed, so batches are short while writers need frames.
-constexpr Duration max_batch_age = 100ms;
-constexpr Duration nearly_full_max_batch_age = 20ms;
 // Hosts can keep a pool over half full indefinitely, so such shards go first for only a part of
 // each period.
 constexpr Duration precedence_period = 2s;
@@ -33,10 +32,11 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
     period_end_time_ = now + rate_period;
   }
   bool is_urgent = false;
-  for (VolumeDestager* volume : volumes_) {
-    DEBUG_ONLY(volume->check_invariants());
-    volume->track_time(now);
-    is_urgent |= volume->is_urgent() && !volume->is_stalled() && !volume->is_delayed();
+  for (Destager* destager : destagers_) {
+    DEBUG_ONLY(destager->check_invariants());
+    destager->track_time(now);
+    const DestageDemand demand = destager->get_demand();
+    is_urgent |= demand.is_urgent && demand.health.can_use_drives();
   }
   publish_state(is_urgent_, is_urgent, totals_.urgent_shard_count);
   publish_journal_pressure(is_urgent ? journal_pressure : JournalPressure::low);
@@ -47,20 +47,18 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
 
   bool is_dirty = false;
   selected_.clear();
-  for (VolumeDestager* volume : volumes_) {
-    is_dirty |= !volume->is_clean();
-    if (volume->is_clean() || now < volume->retry_time_) {
+  for (Destager* destager : destagers_) {
+    DestageDemand demand = destager->get_demand();
+    is_dirty |= demand.is_dirty;
+    if (!demand.is_dirty || now < demand.retry_time) {
       continue;
     }
-    // A stalled volume may be waiting for the space that a deallocation frees.
-    if (is_nearly_full && !volume->is_stalled()) {
-      volume->home_.get_context().nearly_full_time = now;
-    }
-    volume->start_checkpoint(now, is_nearly_full ? nearly_full_max_batch_age : max_batch_age);
-    const bool is_due = pressure != CachePressure::low || volume->drive_error_count_ > 0 ||
-                        now - volume->last_write_time_ >= idle_delay;
-    if ((volume->is_urgent() && has_turn) || (is_due && has_spare_bandwidth)) {
-      selected_.push_back(volume);
+    destager->start_checkpoint(now, pressure);
+    demand = destager->get_demand();  // A restart makes written records urgent again.
+    const bool is_due = pressure != CachePressure::low || demand.is_retrying ||
+                        now - demand.last_write_time >= idle_delay;
+    if ((demand.is_urgent && has_turn) || (is_due && has_spare_bandwidth)) {
+      selected_.push_back(destager);
     }
   }
   may_submit_ = true;
@@ -104,9 +102,9 @@ void DestageScheduler::poll() {
   for (size_t count = 0;
        count < selected_.size() && window_.record_count < get_window_record_count(); ++count) {
     turn_ = (turn_ + (is_turn_over_ ? 1 : 0)) % selected_.size();
-    VolumeDestager& volume = *selected_[turn_];
-    may_submit_ = volume.submit_records();
-    is_turn_over_ = !may_submit_ || volume.open_batch_ == nullptr;
+    const DestageStep step = selected_[turn_]->submit_records();
+    may_submit_ = step != DestageStep::incomplete;
+    is_turn_over_ = step != DestageStep::continues_turn;
     if (may_submit_) {
       // A later poll continues, so that host requests are served in between.
       if (window_.record_count == 0) {
@@ -121,12 +119,12 @@ void DestageScheduler::check_invariants() const {
   DCHECK(is_urgent_ || journal_pressure_ == JournalPressure::low);
   DCHECK_GE(totals_.urgent_shard_count.load(), is_urgent_ ? 1 : 0);
   DCHECK(get_highest_journal_pressure() >= journal_pressure_);
-  DCHECK_LE(selected_.size(), volumes_.size());
+  DCHECK_LE(selected_.size(), destagers_.size());
 }
 
-void DestageScheduler::remove_volume(VolumeDestager& volume) {
-  deselect_volume(volume);
-  std::erase(volumes_, &volume);
+void DestageScheduler::remove_destager(Destager& destager) {
+  deselect_destager(destager);
+  std::erase(destagers_, &destager);
   may_submit_ = true;
 }
 

@@ -5,21 +5,12 @@
 #include <vector>
 
 #include "common/io/reactor.h"
+#include "controller/datapath/destage/destager.h"
+#include "controller/datapath/journal/journal_pressure.h"
 
 namespace dyad {
 
-class VolumeDestager;
-
-enum class CachePressure : uint8_t { low, above_threshold, nearly_full };
-
-enum class JournalPressure : uint8_t {
-  low,
-  filling,         // Single-copy records keep the shard's pool from reusing its segments.
-  over_half_full,  // The shard's pool or its partner's, with records of the shard's volumes.
-  over_three_quarters_full,
-};
-
-// The home writes of all of a shard's volumes.
+// The destage writes of all of a shard's volumes.
 struct DestageWindow {
   uint64_t record_count = 0;  // In flight.
   uint64_t written_record_count = 0;
@@ -33,8 +24,7 @@ struct DestageTotals {
       pressure_shard_counts{};
 };
 
-// Decides which of a shard's volumes destage, and shares the drives among them in turn. A turn is
-// one step without metadata. With metadata it is a whole batch, whose pages share table writes.
+// Decides which of a shard's destagers run, and shares the drives among them in turn.
 //
 // Urgent records go first, on all shards, unless their volume cannot use the drives now. Other
 // records wait, so that overwrites are absorbed, until the cache passes its threshold or their
@@ -48,7 +38,7 @@ class DestageScheduler {
         poll_call_(poll_call),
         continue_timer_(reactor.create_timer([&poll_call] { poll_call.schedule(); })) {}
 
-  // Selects the volumes to destage and starts their checkpoints. Returns whether any is dirty.
+  // Selects the destagers and starts their checkpoints. Returns whether any is dirty.
   bool tick(TimePoint now, CachePressure pressure, JournalPressure journal_pressure);
   // Submits records while the window has room.
   void poll();
@@ -57,18 +47,22 @@ class DestageScheduler {
   bool is_journal_space_urgent() const {
     return get_highest_journal_pressure() >= JournalPressure::over_half_full;
   }
-  // Returns how many records the shard has written home. A later checkpoint frees their frames.
+  // Returns how many records the shard has written. A later checkpoint frees their frames.
   uint64_t get_written_record_count() const { return window_.written_record_count; }
+
+  // The rest is for the destagers.
+  void add_destager(Destager& destager) { destagers_.push_back(&destager); }
+  void remove_destager(Destager& destager);
+  // It lasts until the next tick.
+  void deselect_destager(Destager& destager) { std::erase(selected_, &destager); }
+  void end_turn() { is_turn_over_ = true; }
+  // Call it when a step leaves the window, or anything else lets a destager submit again.
+  void note_progress();
+  DestageWindow& get_window() { return window_; }
 
   void check_invariants() const;
 
  private:
-  friend class VolumeDestager;
-
-  void add_volume(VolumeDestager& volume) { volumes_.push_back(&volume); }
-  void remove_volume(VolumeDestager& volume);
-  void deselect_volume(VolumeDestager& volume) { std::erase(selected_, &volume); }
-  void note_progress();
   void publish_journal_pressure(JournalPressure journal_pressure);
   JournalPressure get_highest_journal_pressure() const;
   bool may_destage_urgent_records(TimePoint now) const;
@@ -77,8 +71,8 @@ class DestageScheduler {
   DestageTotals& totals_;
   DeferredCall& poll_call_;
   std::unique_ptr<Timer> continue_timer_;
-  std::vector<VolumeDestager*> volumes_;
-  std::vector<VolumeDestager*> selected_;
+  std::vector<Destager*> destagers_;
+  std::vector<Destager*> selected_;
   size_t turn_ = 0;
   bool is_turn_over_ = true;
   DestageWindow window_;

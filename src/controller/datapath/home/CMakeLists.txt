@@ -1,1 +1,1 @@
-dyad_add_module(home DEPENDS dyad_cache dyad_drive_io)
+dyad_add_module(home DEPENDS dyad_destage)

@@ -11,27 +11,6 @@ size_t get_max_command_count(size_t length_bytes) { return length_bytes / stripe
 
 }  // namespace
 
-void TaskRunner::start_task(HomeContext& context, Task<DriveStatus> task,
-                            Callback<void(DriveStatus)> on_done) {
-  DCHECK(!is_running());
-  on_done_ = std::move(on_done);
-  wrapper_.emplace(run_task(context, std::move(task))).start();
-  context.wake_tasks();
-}
-
-Task<> TaskRunner::run_task(HomeContext& context, Task<DriveStatus> task) {
-  bool has_suspended = false;
-  co_await context.wait_until([&] { return std::exchange(has_suspended, true); });
-  const DriveStatus status = co_await task;
-  // Only a suspended coroutine may be destroyed.
-  co_await await_callback([this, status](auto /*resume*/) { finish_task(status); });
-}
-
-void TaskRunner::finish_task(DriveStatus status) {
-  wrapper_.reset();
-  std::exchange(on_done_, nullptr)(status);
-}
-
 void CommandGroup::read(uint64_t offset_bytes, MutableBytes destination) {
   if (reserve_commands(get_max_command_count(destination.size()))) {
     command_count_ +=

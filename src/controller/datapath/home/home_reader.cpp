@@ -52,7 +52,7 @@ uint64_t get_chunk_bytes(const VolumeLayout& layout, uint64_t offset_bytes, uint
 
 }  // namespace
 
-HomeReader::HomeReader(HomeStore& home, HomeReadHandler& handler)
+HomeReader::HomeReader(HomeStore& home, StoreReadHandler& handler)
     : home_(home),
       handler_(handler),
       port_(home.get_context().foreground_drives, home.get_target(), *this) {
@@ -142,7 +142,7 @@ void HomeReader::resume_reads() {
 void HomeReader::resume_chunk(Chunk& chunk) {
   if (const auto outcome = verify_chunk(chunk)) {
     release_chunk(awaiting_metadata_.erase(chunk));
-    handler_.on_home_read(chunk.tag, *outcome);
+    handler_.on_store_read(chunk.tag, *outcome);
   }
 }
 
@@ -228,7 +228,7 @@ bool HomeReader::report_mismatch(const Chunk& chunk, uint64_t page_index) {
 
 void HomeReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*data*/) {
   if (tag % 2 == 0) {
-    handler_.on_home_read(tag, to_read_outcome(status));
+    handler_.on_store_read(tag, to_read_outcome(status));
     return;
   }
   Chunk& chunk = awaiting_data_.erase(chunks_[tag / 2]);
@@ -237,7 +237,7 @@ void HomeReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*d
     resume_chunk(chunk);
   } else {
     release_chunk(chunk);
-    handler_.on_home_read(chunk.tag, to_read_outcome(status));
+    handler_.on_store_read(chunk.tag, to_read_outcome(status));
   }
 }
 

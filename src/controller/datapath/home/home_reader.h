@@ -1,36 +1,20 @@
 #pragma once
 
+#include "controller/datapath/backing_store/store_reader.h"
 #include "controller/datapath/home/home_store.h"
 
 namespace dyad {
 
-enum class ReadOutcome : uint8_t {
-  ok,
-  raced,        // A home write overlapped the read, which must begin again at its cache lookup.
-  lost,         // A sector is unreadable or does not match its checksum.
-  unavailable,  // The connection or the epoch has ended.
-};
-
-class HomeReadHandler {
- public:
-  virtual ~HomeReadHandler() = default;
-  // It must neither start nor cancel reads.
-  virtual void on_home_read(uint64_t tag, ReadOutcome outcome) = 0;
-};
-
 // Reads and verifies sectors that the log does not cover. It reads data, entries and missing map
 // nodes in parallel, and allocates nothing in the steady state.
-class HomeReader : private DriveCompletionHandler {
+class HomeReader final : public StoreReader, private DriveCompletionHandler {
  public:
-  HomeReader(HomeStore& home, HomeReadHandler& handler);
+  HomeReader(HomeStore& home, StoreReadHandler& handler);
   ~HomeReader() override;
 
-  bool can_start_request() const { return port_.can_start_request(); }
-  // Call it in the same callback as the cache lookup, with an even `tag`. Returns how often the
-  // handler will be called: not at all if the sectors are known to be zeros.
-  uint32_t read(uint64_t offset_bytes, MutableBytes destination, uint64_t tag);
-  // No destination is written, and no handler called, for the reads in flight.
-  void cancel_reads();
+  bool can_start_request() const override { return port_.can_start_request(); }
+  uint32_t read(uint64_t offset_bytes, MutableBytes destination, uint64_t tag) override;
+  void cancel_reads() override;
 
   void check_invariants() const;
 
@@ -68,7 +52,7 @@ class HomeReader : private DriveCompletionHandler {
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
 
   HomeStore& home_;
-  HomeReadHandler& handler_;
+  StoreReadHandler& handler_;
   DrivePort port_;
   IndexTable<Chunk> chunks_;
   ChunkList awaiting_data_;

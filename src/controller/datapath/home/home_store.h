@@ -8,8 +8,8 @@
 // - Maintenance changes a page only while no batch has it, and no batch takes it meanwhile.
 #pragma once
 
+#include "controller/datapath/assignment/home_format.h"
 #include "controller/datapath/cache/volume_log.h"
-#include "controller/datapath/home/home_format.h"
 #include "controller/datapath/home/lost_pages.h"
 #include "controller/datapath/home/page_metadata.h"
 

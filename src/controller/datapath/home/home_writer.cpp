@@ -3,6 +3,12 @@
 #include "common/base/checksum.h"
 
 namespace dyad {
+namespace {
+
+// With metadata a write-through takes three FUA writes in series, and a record takes one.
+constexpr uint64_t min_preferred_write_bytes = 64 * kib;
+
+}  // namespace
 
 bool HomeWriter::can_write(uint64_t offset_bytes, uint64_t length_bytes) const {
   if (!port_.can_start_request()) {
@@ -12,6 +18,14 @@ bool HomeWriter::can_write(uint64_t offset_bytes, uint64_t length_bytes) const {
          (offset_bytes % page_bytes == 0 && length_bytes % page_bytes == 0 &&
           !home_.is_locked(
               {offset_bytes / page_bytes, (offset_bytes + length_bytes) / page_bytes}));
+}
+
+// An interrupted write-through leaves its pages unverified, and is answered `busy` if another write
+// overtakes it. So with metadata, or for a host with no other path, it is preferred only while
+// destage needs the bandwidth that it saves.
+bool HomeWriter::is_preferred(uint64_t length_bytes, bool has_other_path) const {
+  return (!home_.has_metadata() && has_other_path) ||
+         (length_bytes >= min_preferred_write_bytes && home_.get_context().is_destage_urgent());
 }
 
 uint32_t HomeWriter::write(uint64_t offset_bytes, Bytes data, uint64_t tag) {

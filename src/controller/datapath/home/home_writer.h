@@ -2,12 +2,13 @@
 
 #include <list>
 
+#include "controller/datapath/backing_store/store_writer.h"
 #include "controller/datapath/home/home_batch.h"
 
 namespace dyad {
 
-// Durably writes sectors that have no record. The caller keeps overlapping I/O away.
-class HomeWriter : private DriveCompletionHandler {
+// Writes sectors to their home extents with FUA.
+class HomeWriter final : public StoreWriter, private DriveCompletionHandler {
  public:
   HomeWriter(HomeStore& home, DriveCompletionHandler& handler)
       : home_(home),
@@ -15,11 +16,10 @@ class HomeWriter : private DriveCompletionHandler {
         port_(home.get_context().foreground_drives, home.get_target(), *this) {}
   ~HomeWriter() override { cancel_writes(); }
 
-  bool can_write(uint64_t offset_bytes, uint64_t length_bytes) const;
-  // Returns how often the handler will be called. `data` must stay valid until then.
-  uint32_t write(uint64_t offset_bytes, Bytes data, uint64_t tag);
-  // Call it only once the epoch or the foreground connection has ended.
-  void cancel_writes();
+  bool can_write(uint64_t offset_bytes, uint64_t length_bytes) const override;
+  bool is_preferred(uint64_t length_bytes, bool has_other_path) const override;
+  uint32_t write(uint64_t offset_bytes, Bytes data, uint64_t tag) override;
+  void cancel_writes() override;
 
  private:
   struct Job {

@@ -4,19 +4,9 @@
 #include <utility>
 
 #include "common/format/metadata_layout.h"
+#include "controller/datapath/assignment/lost_blocks.h"
 
 namespace dyad {
-
-// How many pages of some volumes are known to be lost, and the address of one of them.
-struct LostBlocks {
-  uint64_t count = 0;
-  VolumeId volume_id = 0;
-  uint64_t offset_bytes = 0;
-
-  LostBlocks& operator+=(const LostBlocks& other) {
-    return *this = count == 0 ? other : LostBlocks{count + other.count, volume_id, offset_bytes};
-  }
-};
 
 // The pages of a volume in which its present owner has found lost sectors. Reads never depend on
 // it: it serves reports and the rollback, and after a change of owner the scrub finds the pages

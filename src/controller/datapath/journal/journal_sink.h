@@ -20,6 +20,8 @@ class JournalSink {
   // Returns whether a drive has failed a write, or the next record waits for journal space.
   virtual bool has_been_rejected() const = 0;
   virtual bool is_connected() const = 0;
+  // See RecoveryRecord::uses_journal_pool.
+  virtual bool is_in_pool() const { return false; }
   // Returns whether a record appended now would be submitted without delay.
   virtual bool is_ready() const = 0;
   // Returns whether the log may grow to `last_lsn`.

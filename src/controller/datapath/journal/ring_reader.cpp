@@ -82,8 +82,8 @@ void RingReader::skip_known_holes() {
   }
 }
 
-JournalReader::CopyLocation RingReader::locate_copy(const RecordDescriptor& descriptor,
-                                                    size_t copy_index) {
+CopyReader::CopyLocation RingReader::locate_copy(const RecordDescriptor& descriptor,
+                                                 size_t copy_index) {
   return {.finding = copy_index == 0 ? Finding::intact : Finding::absent,
           .port = &port_,
           .address = port_.get_layout().get_journal_page_address(descriptor.lsn)};
@@ -111,7 +111,7 @@ void RingReader::read_descriptors() {
 
 void RingReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
   if (tag != descriptor_read_tag && tag != find_hole_tag) {
-    JournalReader::on_drive_completion(tag, status, data);
+    CopyReader::on_drive_completion(tag, status, data);
     return;
   }
   // The positions differ if start_scan was called during the command.

@@ -2,12 +2,12 @@
 
 #include <deque>
 
-#include "controller/datapath/journal/journal_reader.h"
+#include "controller/datapath/journal/copy_reader.h"
 
 namespace dyad {
 
 // Reads the journal in a volume's ring. A scan reads ahead only as far as a lookup needs.
-class RingReader final : public JournalReader {
+class RingReader final : public CopyReader {
  public:
   RingReader(DriveQueue& queue, const DriveTarget& target) : port_(queue, target, *this) {}
 

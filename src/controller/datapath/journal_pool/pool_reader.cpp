@@ -74,8 +74,8 @@ JournalReader::DescriptorLookup PoolReader::find_descriptor(Lsn lsn) {
   return {.finding = may_have_unread_mark ? Finding::corrupt : Finding::absent};
 }
 
-JournalReader::CopyLocation PoolReader::locate_copy(const RecordDescriptor& descriptor,
-                                                    size_t copy_index) {
+CopyReader::CopyLocation PoolReader::locate_copy(const RecordDescriptor& descriptor,
+                                                 size_t copy_index) {
   if (is_scanning_) {
     return {.finding = Finding::pending};
   }

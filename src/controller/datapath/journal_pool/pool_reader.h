@@ -1,13 +1,13 @@
 #pragma once
 
-#include "controller/datapath/journal/journal_reader.h"
+#include "controller/datapath/journal/copy_reader.h"
 #include "controller/datapath/journal_pool/journal_pool.h"
 
 namespace dyad {
 
 // Reads one volume's journal from both halves of the pool. It keeps what its scans found, so
 // the write path records no locations.
-class PoolReader final : public JournalReader {
+class PoolReader final : public CopyReader {
  public:
   PoolReader(JournalPool& pool, DriveQueue& queue, const VolumeLog& log,
              Callback<void()> on_progress);

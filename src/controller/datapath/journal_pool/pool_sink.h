@@ -30,6 +30,7 @@ class PoolSink final : public JournalSink {
     return writer_.get_drive_error_count() > initial_error_count_ || pool_.is_full();
   }
   bool is_connected() const override { return writer_.get_port().can_submit(1); }
+  bool is_in_pool() const override { return true; }
   bool is_ready() const override {
     return !writer_.is_retrying() && writer_.get_port().can_start_request() &&
            source_.log.get_last_lsn() - source_.durable_lsn < max_pending_record_count;

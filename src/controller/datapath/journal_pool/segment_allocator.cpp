@@ -157,6 +157,16 @@ bool SegmentAllocator::is_dead(Segment& segment) {
          segment.appends.submitted_block_count == 0;
 }
 
+JournalPressure SegmentAllocator::get_pressure() const {
+  if (closed_.size() > get_scanned_count() * 3 / 4) {
+    return JournalPressure::over_three_quarters_full;
+  }
+  if (closed_.size() > get_scanned_count() / 2) {
+    return JournalPressure::over_half_full;
+  }
+  return closed_.size() > get_retained_count() ? JournalPressure::filling : JournalPressure::low;
+}
+
 bool SegmentAllocator::is_exhausted_for(VolumeId volume_id) {
   const auto has_live_record = [&](const Segment* segment) {
     return std::ranges::any_of(

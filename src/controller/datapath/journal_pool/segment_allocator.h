@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "controller/datapath/journal/journal_pressure.h"
 #include "controller/datapath/journal_pool/pool_assignment.h"
 #include "controller/datapath/journal_pool/pool_format.h"
 #include "controller/datapath/journal_pool/segment.h"
@@ -49,6 +50,7 @@ class SegmentAllocator : private DriveCompletionHandler {
     return closed_.size() + unscanned_count_ + active_count_ + preallocating_count ==
            segments_.size();
   }
+  JournalPressure get_pressure() const;
   bool has_excess_segments() const { return closed_.size() > get_retained_count(); }
   bool is_over_half_full() const { return closed_.size() > get_scanned_count() / 2; }
   bool is_over_three_quarters_full() const { return closed_.size() > get_scanned_count() * 3 / 4; }

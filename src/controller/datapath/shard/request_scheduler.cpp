@@ -2,7 +2,6 @@
 #include "enclosure/client/enclosure_witness.h"
 
 #include "common/base/volume_scope.h"
-#include "controller/datapath/journal_pool/journal_pool.h"
 
 namespace dyad {
 namespace {
@@ -119,8 +118,7 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
       .is_volume_journaling = owner.is_journaling(),
       .is_journal_space_low = owner.is_journal_space_low(),
       .is_journal_backlogged = contains_class(write_classes, selection.request_class) &&
-                               owner.is_journaling() && shard_.journal_pool != nullptr &&
-                               shard_.journal_pool->get_writer().is_backlogged(),
+                               owner.get_journal().is_backlogged(),
       .is_volume_stalled = owner.is_stalled_for(request),
       .limiter = volume.get_limiter()};
   if (round_.is_flood_window_full && selection.request_class == RequestClass::large_write &&

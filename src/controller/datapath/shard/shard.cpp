@@ -10,61 +10,12 @@ constexpr Duration tick_interval = 10ms;
 constexpr Duration exhausted_tick_interval = 2ms;
 constexpr size_t scrub_slice_record_count = 128;
 
-HomeOptions make_home_options(const ShardOptions& options) {
-  const Tuning& tuning = options.tuning;
-  return {.metadata_cache_bytes = tuning.metadata_cache_bytes / options.shard_count,
-          .scrub_bytes_per_second = tuning.drive_scrub_bytes_per_second / options.shard_count,
-          .scrub_interval = tuning.drive_scrub_interval};
-}
-
-JournalPressure get_journal_pressure(const JournalPool* pool, const MirrorLink* link,
-                                     bool has_single_copy_data) {
-  if (pool == nullptr) {
-    return JournalPressure::low;
-  }
-  const SegmentAllocator& allocator = pool->get_allocator();
-  if (allocator.is_over_three_quarters_full()) {
-    return JournalPressure::over_three_quarters_full;
-  }
-  if (allocator.is_over_half_full() ||
-      (link != nullptr && link->does_partner_need_journal_space())) {
-    return JournalPressure::over_half_full;
-  }
-  return has_single_copy_data && allocator.has_excess_segments() ? JournalPressure::filling
-                                                                 : JournalPressure::low;
-}
-
-// After a handover, only the new owner's destage frees the segments that the previous one wrote.
-bool needs_partner_destage(const JournalPool* pool,
-                           std::span<const std::unique_ptr<Volume>> volumes) {
-  return pool != nullptr && pool->get_allocator().is_over_half_full() &&
-         std::ranges::any_of(volumes, [&](const auto& volume) {
-           const VolumeLog& log = volume->get_log();
-           return volume->get_owner() == nullptr &&
-                  pool->get_allocator().get_urgent_lsn(log.get_volume_id()) >
-                      log.get_checkpoint_lsn();
-         });
-}
-
-bool is_volume_served(const std::unique_ptr<Volume>& volume) {
-  const VolumeAssignment& assignment = volume->get_assignment();
-  return assignment.role != VolumeRole::none && assignment.is_established();
-}
-
-bool are_writes_waiting_for_drives(const ShardContext& shard) {
-  JournalPool* pool = shard.journal_pool;
-  return pool != nullptr && (shard.cache.frames.is_exhausted() || pool->is_full() ||
-                             pool->get_writer().is_backlogged() ||
-                             (shard.link != nullptr && shard.link->does_partner_need_space()));
-}
-
 }  // namespace
 
 Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
              const CacheFile& file, FramePool& pool, DestageTotals& destage_totals,
              AdmissionTotals& admission_totals, ShardEvents events)
-    : shard_index_(shard_index),
-      events_(std::move(events)),
+    : events_(std::move(events)),
       poll_call_(reactor.create_deferred_call([this] {
         poll();
         start_tick_timer();
@@ -80,10 +31,16 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                                   *poll_call_},
                .background_drives{reactor, options.access, shard_index, DrivePriority::background,
                                   *poll_call_},
-               .home{reactor, context_.foreground_drives, context_.background_drives,
-                     destage_totals.urgent_shard_count, make_home_options(options)},
                .destage{reactor, destage_totals, *poll_call_},
-               .admission_totals = admission_totals} {
+               .admission_totals = admission_totals},
+      home_storage_({.reactor = reactor,
+                     .foreground_drives = context_.foreground_drives,
+                     .background_drives = context_.background_drives,
+                     .destage = context_.destage,
+                     .destage_totals = destage_totals,
+                     .write_wait_time = admission_totals.write_wait_time,
+                     .volumes = *this},
+                    options, shard_index) {
   start_cleanup_slice();
   context_.store_reservations = std::move(events_.store_reservations);
   context_.foreground_drives.set_request_byte_limit(uint64_t{2} * options.transfer_limit_bytes);
@@ -107,70 +64,34 @@ void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
       remove_volume(std::move(volume));
     }
   }
-  if (std::erase(volumes_, nullptr) > 0 && journal_pool_ != nullptr) {
-    for (const auto& volume : volumes_) {
-      journal_pool_->set_erasure_lsn(volume->get_log().get_volume_id(),
-                                     volume->get_log().get_last_lsn());
-    }
+  if (std::erase(volumes_, nullptr) > 0) {
+    storage_.note_deleted_volumes();
   }
-  // The pool outlives the volumes' sinks and readers. A shard with no volume keeps its pool.
-  const bool has_pool =
-      assignments.empty() ? journal_pool_ != nullptr : assignments.front().journal_pool != nullptr;
-  if (has_pool && !assignments.empty()) {
-    open_journal_pool(*assignments.front().journal_pool);
-  }
+  storage_.prepare_assignments(assignments);
   for (VolumeAssignment& assignment : assignments) {
     Volume* volume = find_volume(assignment.target.volume_id);
     volume = volume != nullptr ? volume : &add_volume(assignment);
     volume->announced_milestone = Milestone::none;
     volume->apply_assignment(std::move(assignment));
   }
-  if (has_pool) {
-    journal_pool_->set_preallocates(!volumes_.empty());
-    journal_pool_->set_all_volumes_served(std::ranges::all_of(volumes_, is_volume_served));
-  } else {
-    close_journal_pool();
-  }
+  storage_.finish_assignments();
   resolve_interrupted_requests();
   scrub_records();
 }
 
-// The segments of a shard with no volume may still have to be erased.
 void Shard::assign_journal_pool(const PoolAssignment* assignment) {
   if (!volumes_.empty()) {
     return;
   }
+  home_storage_.assign_journal_pool(assignment);
   if (assignment != nullptr) {
-    open_journal_pool(*assignment);
     poll_call_->schedule();
-  } else {
-    close_journal_pool();
   }
-}
-
-void Shard::close_journal_pool() {
-  context_.journal_pool = nullptr;
-  journal_pool_.reset();
-}
-
-void Shard::open_journal_pool(const PoolAssignment& assignment) {
-  if (journal_pool_ != nullptr &&
-      journal_pool_->get_assignment().get_own_half().epoch == assignment.get_own_half().epoch) {
-    return;
-  }
-  const auto is_live = [this](const LsnRange& range) {
-    const Volume* volume = find_volume(range.volume_id);
-    return volume != nullptr && volume->may_replay(range.epoch, range.first_lsn, range.last_lsn);
-  };
-  journal_pool_ = std::make_unique<JournalPool>(
-      context_.reactor, context_.foreground_drives, context_.background_drives, assignment,
-      shard_index_, is_live, context_.admission_totals.write_wait_time);
-  context_.journal_pool = journal_pool_.get();
 }
 
 Volume& Shard::add_volume(const VolumeAssignment& assignment) {
   Volume& volume = *volumes_.emplace_back(std::make_unique<Volume>(
-      context_, assignment, [this](Volume& active) { activate_volume(active); }));
+      context_, storage_, assignment, [this](Volume& active) { activate_volume(active); }));
   volumes_by_id_[assignment.target.volume_id] = &volume;
   cache_scrubber_.add_log(volume.get_log());
   if (const auto attach = early_attaches_.extract(assignment.target.volume_id)) {
@@ -193,10 +114,21 @@ Volume* Shard::find_volume(VolumeId volume_id) const {
   return entry != volumes_by_id_.end() ? entry->second : nullptr;
 }
 
+VolumeDirectory::Entry Shard::get_entry(size_t index) const {
+  Volume& volume = *volumes_[index];
+  return {.log = volume.get_log(),
+          .assignment = volume.get_assignment(),
+          .has_owner = volume.get_owner() != nullptr};
+}
+
+bool Shard::may_replay(VolumeId volume_id, Epoch epoch, Lsn first_lsn, Lsn last_lsn) const {
+  const Volume* volume = find_volume(volume_id);
+  return volume != nullptr && volume->may_replay(epoch, first_lsn, last_lsn);
+}
+
 ShardReport Shard::make_report() {
   ShardReport report{.statistics = totals_};
-  report.statistics.full_journal_pool_count =
-      journal_pool_ != nullptr && journal_pool_->is_full() ? 1 : 0;
+  report.statistics.full_journal_pool_count = storage_.is_journal_full() ? 1 : 0;
   if (context_.link != nullptr) {
     report.statistics.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
   }
@@ -327,14 +259,9 @@ void Shard::poll() {
   poll_active_volumes();
   polled_volumes_.clear();
   resolve_interrupted_requests();
-  if (journal_pool_ != nullptr) {
-    journal_pool_->poll();
-  }
+  storage_.poll();
   context_.destage.poll();
-  if (are_writes_waiting_for_drives(context_)) {
-    context_.admission_totals.write_wait_time.store(context_.reactor.get_time(),
-                                                    std::memory_order_relaxed);
-  }
+  storage_.finish_poll(is_any_cache_exhausted());
 
   if (MirrorLink* link = context_.link.get()) {
     RequestList& reads = context_.unconfirmed_reads;
@@ -427,20 +354,15 @@ void Shard::tick() {
   }
   const AdmissionSample sample = sample_volumes();
   const bool has_demand = context_.admission.tick(sample, now);
-  const bool is_dirty = context_.destage.tick(
-      now, get_cache_pressure(),
-      get_journal_pressure(journal_pool_.get(), context_.link.get(), sample.has_single_copy_data));
-  const bool is_pool_busy = journal_pool_ != nullptr && journal_pool_->tick();
+  const bool is_dirty = context_.destage.tick(now, get_cache_pressure(),
+                                              get_journal_pressure(sample.has_single_copy_data));
+  const bool is_storage_busy = storage_.tick();
   if (context_.link != nullptr) {
-    context_.link->set_needs_journal_space(needs_partner_destage(journal_pool_.get(), volumes_));
+    context_.link->set_needs_journal_space(storage_.needs_partner_destage());
   }
   poll();
-  if (journal_pool_ != nullptr) {
-    // Preallocation delays destage on the background connection, so it pauses while writes wait
-    // for frames. Their volumes are active, so a later tick resumes it.
-    journal_pool_->set_preallocates(!volumes_.empty() && !context_.cache.frames.is_exhausted());
-  }
-  if (is_isolated_ || is_trimming || is_pool_busy || is_dirty || has_demand ||
+  storage_.finish_tick(context_.cache.frames.is_exhausted());
+  if (is_isolated_ || is_trimming || is_storage_busy || is_dirty || has_demand ||
       !active_volumes_.empty() || !context_.cache.frames.is_mirror_reserve_full() ||
       forwarder_.has_interrupted_requests()) {
     start_tick_timer();
@@ -470,14 +392,26 @@ AdmissionSample Shard::sample_volumes() const {
   return sample;
 }
 
+// Returns the pressure that destage on this controller can relieve. A journal that is only filling
+// counts while it has single-copy records, and the partner's journal counts if it asks for destage.
+JournalPressure Shard::get_journal_pressure(bool has_single_copy_data) const {
+  const JournalPressure pressure = storage_.get_journal_pressure();
+  if (context_.link != nullptr && context_.link->does_partner_need_journal_space()) {
+    return std::max(pressure, JournalPressure::over_half_full);
+  }
+  return pressure == JournalPressure::filling && !has_single_copy_data ? JournalPressure::low
+                                                                       : pressure;
+}
+
+bool Shard::is_any_cache_exhausted() const {
+  return context_.cache.frames.is_exhausted() ||
+         (context_.link != nullptr && context_.link->does_partner_need_space());
+}
+
 CachePressure Shard::get_cache_pressure() const {
-  const FrameAllocator& frames = context_.cache.frames;
   const uint32_t usage_percent = context_.cache.get_usage_percent();
   const size_t free_frame_count = context_.cache.pool.get_free_count();
-  const bool does_partner_need_space =
-      context_.link != nullptr && context_.link->does_partner_need_space();
-  if (frames.is_exhausted() || does_partner_need_space ||
-      context_.admission.is_nearly_full(free_frame_count)) {
+  if (is_any_cache_exhausted() || context_.admission.is_nearly_full(free_frame_count)) {
     return CachePressure::nearly_full;
   }
   return usage_percent >= context_.options.tuning.destage_threshold_percent ||

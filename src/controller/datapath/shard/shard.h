@@ -6,7 +6,7 @@
 
 #include "controller/datapath/cache/cache_scan.h"
 #include "controller/datapath/forwarding/forward_server.h"
-#include "controller/datapath/journal_pool/journal_pool.h"
+#include "controller/datapath/home_storage/home_shard_storage.h"
 #include "controller/datapath/mirror/cache_scrubber.h"
 #include "controller/datapath/shard/request_scheduler.h"
 
@@ -19,7 +19,7 @@ struct ShardEvents {
   Callback<void(ReservationChange)> store_reservations;
 };
 
-class Shard : private MirrorLinkHandler {
+class Shard : private MirrorLinkHandler, private VolumeDirectory {
  public:
   Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index, const CacheFile& file,
         FramePool& pool, DestageTotals& destage_totals, AdmissionTotals& admission_totals,
@@ -47,8 +47,9 @@ class Shard : private MirrorLinkHandler {
   Volume& add_volume(const VolumeAssignment& assignment);
   void remove_volume(std::unique_ptr<Volume> volume);
   Volume* find_volume(VolumeId volume_id) const;
-  void open_journal_pool(const PoolAssignment& assignment);
-  void close_journal_pool();
+  size_t get_volume_count() const override { return volumes_.size(); }
+  Entry get_entry(size_t index) const override;
+  bool may_replay(VolumeId volume_id, Epoch epoch, Lsn first_lsn, Lsn last_lsn) const override;
   void activate_volume(Volume& volume);
   void route_request(IoRequest& request);
   void resolve_interrupted_requests();
@@ -60,6 +61,8 @@ class Shard : private MirrorLinkHandler {
   void poll_active_volumes();
   void tick();
   AdmissionSample sample_volumes() const;
+  JournalPressure get_journal_pressure(bool has_single_copy_data) const;
+  bool is_any_cache_exhausted() const;
   CachePressure get_cache_pressure() const;
   void start_tick_timer();
   void scrub_records();
@@ -74,14 +77,14 @@ class Shard : private MirrorLinkHandler {
   Status receive_forwarded(MirrorMessage type, Bytes body);
   void on_link_failure(const Status& cause) override;
 
-  const uint32_t shard_index_;
   ShardEvents events_;
   std::unique_ptr<DeferredCall> poll_call_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> scrub_timer_;
   std::unique_ptr<Timer> resume_timer_;  // It continues sliced work and paced requests.
   ShardContext context_;
-  std::unique_ptr<JournalPool> journal_pool_;
+  HomeShardStorage home_storage_;
+  ShardStorage& storage_ = home_storage_;
   Forwarder forwarder_{context_.get_forwarding_context()};
   ForwardServer forward_server_{context_.get_forwarding_context()};
   RequestScheduler scheduler_{context_, forwarder_};

@@ -1,1 +1,1 @@
-dyad_add_module(volume DEPENDS dyad_destage dyad_forwarding dyad_journal_pool)
+dyad_add_module(volume DEPENDS dyad_destage dyad_forwarding)

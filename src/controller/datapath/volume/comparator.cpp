@@ -1,5 +1,6 @@
 #include "controller/datapath/volume/comparator.h"
 
+#include "common/format/checksum_table.h"
 #include "controller/datapath/queue/request_list.h"
 
 namespace dyad {
@@ -48,7 +49,7 @@ void Comparator::note_started_write(TimePoint now) {
 
 void Comparator::discard_snapshot() {
   if (std::exchange(snapshot_, {}).pending_read_count > 0) {
-    reader_.cancel_reads();
+    reader_->cancel_reads();
   }
 }
 
@@ -57,7 +58,7 @@ bool Comparator::take_snapshot(const IoRequest& request) {
   // Only committed records are readable.
   const bool may_have_uncommitted_record =
       log_.get_commit_lsn() < lock_.last_lsn && log_.may_overlap(request.offset_bytes / page_bytes);
-  if (may_have_uncommitted_record || !reader_.can_start_request()) {
+  if (may_have_uncommitted_record || !reader_->can_start_request()) {
     return false;
   }
   const PageLookup lookup =
@@ -72,13 +73,13 @@ bool Comparator::take_snapshot(const IoRequest& request) {
   const uint64_t page_offset_bytes = round_down(request.offset_bytes, page_bytes);
   visit_sector_runs(lookup.uncached_sectors, [&](size_t offset_in_page, size_t length_bytes) {
     const uint64_t offset_bytes = page_offset_bytes + offset_in_page;
-    snapshot_.pending_read_count += reader_.read(
+    snapshot_.pending_read_count += reader_->read(
         offset_bytes, {&contents_[offset_bytes - request.offset_bytes], length_bytes}, 0);
   });
   return true;
 }
 
-void Comparator::on_home_read(uint64_t /*tag*/, ReadOutcome outcome) {
+void Comparator::on_store_read(uint64_t /*tag*/, ReadOutcome outcome) {
   --snapshot_.pending_read_count;
   if (outcome == ReadOutcome::raced) {
     snapshot_.is_raced = true;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "common/base/check.h"
+#include "controller/datapath/backing_store/backing_store.h"
 #include "controller/datapath/cache/volume_log.h"
-#include "controller/datapath/home/home_reader.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {
@@ -12,9 +12,10 @@ namespace dyad {
 //
 // Invariant: the snapshot is complete or being read, and no overlapping write has started since it
 // was taken. It refers to no request, so the request may leave the queue at any time.
-class Comparator : private HomeReadHandler {
+class Comparator : private StoreReadHandler {
  public:
-  Comparator(VolumeLog& log, HomeStore& home) : log_(log), reader_(home, *this) {}
+  Comparator(VolumeLog& log, BackingStore& store)
+      : log_(log), reader_(store.create_reader(*this)) {}
 
   // Returns whether `request` must wait for another request's comparison.
   bool blocks_write(const IoRequest& request, TimePoint now) const;
@@ -48,10 +49,10 @@ class Comparator : private HomeReadHandler {
 
   void discard_snapshot();
   bool take_snapshot(const IoRequest& request);
-  void on_home_read(uint64_t tag, ReadOutcome outcome) override;
+  void on_store_read(uint64_t tag, ReadOutcome outcome) override;
 
   VolumeLog& log_;
-  HomeReader reader_;
+  const std::unique_ptr<StoreReader> reader_;
   RangeLock lock_;
   Snapshot snapshot_;
   std::array<std::byte, page_bytes> contents_{};

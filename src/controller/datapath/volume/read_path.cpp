@@ -9,7 +9,7 @@ constexpr size_t max_overlap_check_count = 64;
 
 }  // namespace
 
-ReadPath::ReadPath(ShardContext& shard, VolumeLog& log, HomeStore& home,
+ReadPath::ReadPath(ShardContext& shard, VolumeLog& log, BackingStore& store,
                    const VolumeAssignment& assignment, const RequestList& blocking_writes,
                    Callback<void()> on_progress)
     : shard_(shard),
@@ -18,7 +18,7 @@ ReadPath::ReadPath(ShardContext& shard, VolumeLog& log, HomeStore& home,
       blocking_writes_(blocking_writes),
       on_progress_(std::move(on_progress)),
       port_(shard.foreground_drives, assignment.target, *this),
-      reader_(home, *this) {}
+      reader_(store.create_reader(*this)) {}
 
 void ReadPath::start_read(IoRequest& request) {
   request.progress.issued_bytes = 0;
@@ -26,7 +26,7 @@ void ReadPath::start_read(IoRequest& request) {
 }
 
 void ReadPath::resume_queued_reads() {
-  while (!queued_.empty() && reader_.can_start_request()) {
+  while (!queued_.empty() && reader_->can_start_request()) {
     continue_read(queued_.pop_front());
   }
 }
@@ -57,7 +57,7 @@ bool ReadPath::poll() {
 
 void ReadPath::abandon_requests() {
   port_.cancel_completions();
-  reader_.cancel_reads();
+  reader_->cancel_reads();
   raced_.clear();
   for (RequestList* requests : {&queued_, &stalled_, &in_flight_, &unconfirmed_}) {
     complete_requests(*requests, IoStatus::busy);
@@ -71,7 +71,7 @@ bool ReadPath::conflicts_with(const IoRequest& write) const {
 
 void ReadPath::continue_read(IoRequest& request) {
   if (!gather_sectors(request) || !confirm_epoch(request)) {
-    (reader_.can_start_request() ? stalled_ : queued_).push_back(request);
+    (reader_->can_start_request() ? stalled_ : queued_).push_back(request);
   }
 }
 
@@ -100,7 +100,7 @@ bool ReadPath::gather_page(IoRequest& request, Run& run) {
     return true;
   }
   if (lookup.data_state == DataState::missing ||
-      (lookup.uncached_sectors != 0 && !reader_.can_start_request())) {
+      (lookup.uncached_sectors != 0 && !reader_->can_start_request())) {
     return false;
   }
   for (SectorMask sectors = lookup.uncached_sectors; sectors != 0; sectors &= sectors - 1) {
@@ -118,8 +118,8 @@ bool ReadPath::gather_page(IoRequest& request, Run& run) {
 void ReadPath::read_from_drives(IoRequest& request, const Run& run) {
   if (run.length_bytes > 0) {
     const uint32_t command_count =
-        reader_.read(request.offset_bytes + run.start_bytes,
-                     {request.data + run.start_bytes, run.length_bytes}, to_drive_tag(request));
+        reader_->read(request.offset_bytes + run.start_bytes,
+                      {request.data + run.start_bytes, run.length_bytes}, to_drive_tag(request));
     request.progress.drive_command_count += command_count;
     request.progress.has_drive_command |= command_count > 0;
   }
@@ -174,7 +174,7 @@ void ReadPath::on_drive_completion(uint64_t tag, DriveStatus status, Bytes /*dat
   complete_confirmed_reads(tag, status == DriveStatus::ok ? IoStatus::ok : IoStatus::busy);
 }
 
-void ReadPath::on_home_read(uint64_t tag, ReadOutcome outcome) {
+void ReadPath::on_store_read(uint64_t tag, ReadOutcome outcome) {
   IoRequest& request = from_drive_tag(tag);
   if (outcome == ReadOutcome::raced) {
     raced_.push_back(&request);

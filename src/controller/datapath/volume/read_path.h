@@ -1,8 +1,8 @@
 #pragma once
 
 #include "controller/datapath/assignment/assignment.h"
+#include "controller/datapath/backing_store/backing_store.h"
 #include "controller/datapath/cache/volume_log.h"
-#include "controller/datapath/home/home_reader.h"
 #include "controller/datapath/volume/shard_context.h"
 
 namespace dyad {
@@ -12,11 +12,12 @@ namespace dyad {
 // A page's cached sectors are copied before the rest is read from the drives, so a concurrent
 // checkpoint cannot take them away. No read completes without a round trip, begun after it arrived,
 // that confirms the epoch: its own drive command, or else a probe of the second sink.
-class ReadPath : private DriveCompletionHandler, private HomeReadHandler {
+class ReadPath : private DriveCompletionHandler, private StoreReadHandler {
  public:
   // A read waits while it overlaps one of `blocking_writes`.
-  ReadPath(ShardContext& shard, VolumeLog& log, HomeStore& home, const VolumeAssignment& assignment,
-           const RequestList& blocking_writes, Callback<void()> on_progress);
+  ReadPath(ShardContext& shard, VolumeLog& log, BackingStore& store,
+           const VolumeAssignment& assignment, const RequestList& blocking_writes,
+           Callback<void()> on_progress);
 
   // It first waits for the commit of the LSN in request.progress.awaited_sequence.
   void start_read(IoRequest& request);
@@ -48,7 +49,7 @@ class ReadPath : private DriveCompletionHandler, private HomeReadHandler {
   bool confirm_epoch(IoRequest& request);
   void finish_read(IoRequest& request);
   void complete_confirmed_reads(uint64_t tag, IoStatus status);
-  void on_home_read(uint64_t tag, ReadOutcome outcome) override;
+  void on_store_read(uint64_t tag, ReadOutcome outcome) override;
   void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override;
 
   ShardContext& shard_;
@@ -57,14 +58,14 @@ class ReadPath : private DriveCompletionHandler, private HomeReadHandler {
   const RequestList& blocking_writes_;
   Callback<void()> on_progress_;
   DrivePort port_;  // For confirmations.
-  HomeReader reader_;
+  const std::unique_ptr<StoreReader> reader_;
   // These two are not fully issued, and may have drive commands in flight.
   RequestList queued_;       // They wait for room in the drive queue.
   RequestList stalled_;      // They wait for a record's data or for a blocking write.
   RequestList in_flight_;    // Fully issued.
   RequestList unconfirmed_;  // Cache hits, which share one confirm_epoch command per poll.
   uint64_t next_confirmation_tag_ = 1;
-  // A home write overlapped these, so they begin again once their commands have completed.
+  // The store changed under these, so they begin again once their commands have completed.
   std::vector<const IoRequest*> raced_;
 };
 

@@ -9,14 +9,11 @@
 #include "controller/datapath/forwarding/forwarding_context.h"
 #include "controller/datapath/guards/ghost_write_guard.h"
 #include "controller/datapath/guards/repeated_write_guard.h"
-#include "controller/datapath/home/home_context.h"
 #include "controller/datapath/mirror/mirror_link.h"
 #include "controller/datapath/queue/condition_log.h"
 #include "controller/datapath/queue/retry_seniority.h"
 
 namespace dyad {
-
-class JournalPool;
 
 // What the volumes of one shard share. Only the shard's reactor touches it.
 struct ShardContext {
@@ -26,7 +23,6 @@ struct ShardContext {
   ShardCache cache;
   DriveQueue foreground_drives;  // Reads, the journal and write-through.
   DriveQueue background_drives;  // Destage and checkpoints.
-  HomeContext home;
   DestageScheduler destage;
   AdmissionTotals& admission_totals;
   AdmissionPolicy admission{admission_totals,
@@ -40,7 +36,6 @@ struct ShardContext {
   RetrySeniority seniority;
   ConditionLog conditions;
   std::unique_ptr<MirrorLink> link;
-  JournalPool* journal_pool = nullptr;  // Null unless the assignments have one.
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;
   Callback<void(ReservationChange)> store_reservations;

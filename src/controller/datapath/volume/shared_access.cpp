@@ -32,7 +32,7 @@ IoStatus to_io_status(ReservationOutcome outcome) {
 
 }  // namespace
 
-SharedAccess::SharedAccess(ShardContext& shard, VolumeLog& log, HomeStore& home,
+SharedAccess::SharedAccess(ShardContext& shard, VolumeLog& log, BackingStore& store,
                            const VolumeAssignment& assignment,
                            const RequestList& write_through_requests, Callback<void()> on_progress)
     : shard_(shard),
@@ -41,7 +41,7 @@ SharedAccess::SharedAccess(ShardContext& shard, VolumeLog& log, HomeStore& home,
       write_through_requests_(write_through_requests),
       on_progress_(std::move(on_progress)),
       port_(shard.foreground_drives, assignment.target, *this),
-      comparator_(log, home) {}
+      comparator_(log, store) {}
 
 bool SharedAccess::check_read(IoRequest& request) {
   if (request.operation == IoOperation::report_reservations) {

@@ -17,7 +17,7 @@ namespace dyad {
 
 class SharedAccess : private DriveCompletionHandler {
  public:
-  SharedAccess(ShardContext& shard, VolumeLog& log, HomeStore& home,
+  SharedAccess(ShardContext& shard, VolumeLog& log, BackingStore& store,
                const VolumeAssignment& assignment, const RequestList& write_through_requests,
                Callback<void()> on_progress);
 

@@ -9,9 +9,10 @@ constexpr Duration quarantine_duration = 10min;
 
 }  // namespace
 
-Volume::Volume(ShardContext& shard, const VolumeAssignment& assignment,
+Volume::Volume(ShardContext& shard, ShardStorage& shard_storage, const VolumeAssignment& assignment,
                Callback<void(Volume&)> request_poll)
     : shard_(shard),
+      shard_storage_(shard_storage),
       request_poll_(std::move(request_poll)),
       log_(shard.cache, assignment.target.volume_id, assignment.volume_index) {
   if (std::ranges::count(shard.options.quarantined_volume_ids, log_.get_volume_id()) == 0) {
@@ -65,6 +66,7 @@ void Volume::end_role() {
   queue_.interrupt_partly_written_requests();
   owner_.reset();
   takeover_.reset();
+  storage_.reset();
   receiver_.reset();
 }
 
@@ -80,17 +82,20 @@ void Volume::assume_role() {
     return;
   }
   const auto on_progress = [this] { request_poll_(*this); };
+  if (assignment_.role == VolumeRole::owner && storage_ == nullptr) {
+    storage_ = shard_storage_.open_volume(log_, assignment_, on_progress);
+  }
   if (owner_ != nullptr) {
     owner_->update_mode();
   } else if (assignment_.role == VolumeRole::owner && assignment_.is_established()) {
     auto journal = takeover_ != nullptr
                        ? takeover_->finish()
-                       : std::make_unique<VolumeJournal>(shard_, log_, assignment_, on_progress);
+                       : std::make_unique<VolumeJournal>(*storage_, log_, assignment_);
     takeover_.reset();
-    owner_ = std::make_unique<VolumeOwner>(shard_, log_, assignment_, offered_writes_,
+    owner_ = std::make_unique<VolumeOwner>(shard_, *storage_, log_, assignment_, offered_writes_,
                                            std::move(journal), on_progress);
   } else if (assignment_.role == VolumeRole::owner && takeover_ == nullptr) {
-    takeover_ = std::make_unique<VolumeTakeover>(shard_, log_, assignment_, on_progress);
+    takeover_ = std::make_unique<VolumeTakeover>(shard_, *storage_, log_, assignment_, on_progress);
   } else if (assignment_.role == VolumeRole::partner && assignment_.can_attach() && !receiver_ &&
              shard_.link != nullptr) {
     discard_unlisted_records(log_, assignment_.record, shard_.cache.file.get_identity().cache_id);
@@ -266,6 +271,7 @@ bool Volume::poll() {
 
 void Volume::check_invariants() const {
   DCHECK(owner_ == nullptr || takeover_ == nullptr);
+  DCHECK_EQ(storage_ != nullptr, owner_ != nullptr || takeover_ != nullptr);
   DCHECK(!receiver_ || (owner_ == nullptr && takeover_ == nullptr));
   DCHECK(owner_ != nullptr || !queue_.has_started_write());
   log_.check_invariants();
@@ -304,10 +310,11 @@ VolumeProgress Volume::get_progress() const {
           std::max({assignment_.policy.format_level, recovery_record_level,
                     has_patterns ? get_feature_level(Feature::pattern_records) : 0}),
       .needs_home_conversion = owner_ != nullptr
-                                   ? !owner_->is_home_converted()
+                                   ? owner_->get_store_status().needs_home_conversion
                                    : record.has_home_map && assignment_.role != VolumeRole::partner,
-      .requested_home_map =
-          owner_ != nullptr ? std::optional(owner_->needs_home_map()) : std::nullopt};
+      .requested_home_map = owner_ != nullptr
+                                ? std::optional(owner_->get_store_status().needs_home_map)
+                                : std::nullopt};
   if (takeover_ != nullptr || owner_ != nullptr) {
     progress.is_journaling_to_pool =
         (owner_ != nullptr ? owner_->get_journal() : takeover_->get_journal()).is_in_pool();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/datapath/backing_store/shard_storage.h"
 #include "controller/datapath/forwarding/forwarder.h"
 #include "controller/datapath/mirror/mirror_receiver.h"
 #include "controller/datapath/queue/request_queue.h"
@@ -13,7 +14,7 @@ namespace dyad {
 class Volume {
  public:
   // `request_poll` makes the shard call poll soon.
-  Volume(ShardContext& shard, const VolumeAssignment& assignment,
+  Volume(ShardContext& shard, ShardStorage& shard_storage, const VolumeAssignment& assignment,
          Callback<void(Volume&)> request_poll);
 
   VolumeLog& get_log() { return log_; }
@@ -76,6 +77,7 @@ class Volume {
   void route_to_partner(RequestList& requests, Forwarder& forwarder);
 
   ShardContext& shard_;
+  ShardStorage& shard_storage_;
   Callback<void(Volume&)> request_poll_;
   VolumeAssignment assignment_;
   VolumeLog log_;
@@ -87,6 +89,7 @@ class Volume {
   std::unique_ptr<Timer> quarantine_timer_;  // Until it fires, the volume takes no role here.
   bool is_role_pending_ = false;             // The next role waits for the log to end a release.
   std::optional<VolumeLsn> attach_;
+  std::unique_ptr<VolumeStorage> storage_;  // It exists while the takeover or the owner does.
   std::unique_ptr<VolumeTakeover> takeover_;
   std::unique_ptr<VolumeOwner> owner_;
   std::optional<MirrorReceiver> receiver_;

@@ -1,30 +1,27 @@
 #pragma once
 
 #include "controller/datapath/assignment/assignment.h"
+#include "controller/datapath/backing_store/volume_storage.h"
 #include "controller/datapath/cache/log_cursor.h"
-#include "controller/datapath/journal/journal_reader.h"
-#include "controller/datapath/journal/journal_sink.h"
-#include "controller/datapath/journal/ring_space.h"
 
 namespace dyad {
 
-struct ShardContext;
-
-// A volume's journal during one epoch of ownership, from the takeover on. It hides the journal's
-// format, and is active while commits wait for the journal.
+// A volume's journal during one epoch of ownership, from the takeover on. It is active while
+// commits wait for the journal.
 class VolumeJournal {
  public:
-  VolumeJournal(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-                std::function<void()> on_progress);
+  VolumeJournal(VolumeStorage& storage, VolumeLog& log, const VolumeAssignment& assignment)
+      : storage_(storage), log_(log), assignment_(assignment) {}
 
   // Begins to journal the records above commit_lsn, unless the journal is active.
   void start();
   void stop();
   bool is_active() const { return sink_ != nullptr; }
-  // Returns whether it writes to the pool instead of the ring, or nullopt if it is not active.
+  // Returns whether it writes to the journal pool, or nullopt if it is not active.
   std::optional<bool> is_in_pool() const {
-    return is_active() ? std::optional(is_in_pool_) : std::nullopt;
+    return is_active() ? std::optional(sink_->is_in_pool()) : std::nullopt;
   }
+  bool is_backlogged() const { return is_active() && storage_.is_journal_backlogged(); }
   // The journal must be active.
   JournalSink& get_sink() const { return *sink_; }
 
@@ -38,7 +35,7 @@ class VolumeJournal {
 
   // Submits writes and reads. Returns whether some are left.
   bool poll();
-  // Periodic work. If `may_trim`, it returns whether a deallocation of the ring is under way.
+  // Periodic work. If `may_trim`, it returns whether a deallocation of the journal is under way.
   bool tick(bool may_trim);
 
   // Returns the LSN up to which destage should go first, for redundancy or for journal space.
@@ -49,13 +46,10 @@ class VolumeJournal {
   void check_invariants() const;
 
  private:
-  ShardContext& shard_;
+  VolumeStorage& storage_;
   VolumeLog& log_;
   const VolumeAssignment& assignment_;
-  std::function<void()> on_progress_;
-  RingSpace ring_space_;
   std::unique_ptr<JournalSink> sink_;
-  bool is_in_pool_ = false;
   std::unique_ptr<JournalReader> reader_;
   std::optional<LogCursor> first_journaled_;
 };

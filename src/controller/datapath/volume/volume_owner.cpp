@@ -1,7 +1,7 @@
 #include "controller/datapath/volume/volume_owner.h"
 
+#include "common/format/metadata_layout.h"
 #include "controller/datapath/forwarding/forward_server.h"
-#include "controller/datapath/home/write_lists.h"
 #include "controller/datapath/volume/record_builder.h"
 
 namespace dyad {
@@ -12,17 +12,11 @@ namespace {
 constexpr Duration stall_check_duration = 500ms;
 constexpr size_t max_rewritten_record_count = 64;  // In one tick.
 
-// Overwriting an unreadable record or block is what lets the checkpoint pass it.
-bool overlaps_record(uint64_t offset_bytes, uint64_t length_bytes, const CachedRecord* record) {
-  return record != nullptr && PageRange{offset_bytes / page_bytes,
-                                        divide_round_up(offset_bytes + length_bytes, page_bytes)}
-                                  .contains(record->descriptor.page_index);
-}
-
 }  // namespace
 
-VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-                         RequestList& queued_writes, std::unique_ptr<VolumeJournal> journal,
+VolumeOwner::VolumeOwner(ShardContext& shard, VolumeStorage& storage, VolumeLog& log,
+                         const VolumeAssignment& assignment, RequestList& queued_writes,
+                         std::unique_ptr<VolumeJournal> journal,
                          const std::function<void()>& on_progress)
     : shard_(shard),
       log_(log),
@@ -32,15 +26,14 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
       ownership_time_(assignment.target.epoch == first_epoch ? GhostWriteGuard::never
                                                              : shard.reactor.get_time()),
       journal_(std::move(journal)),
-      home_(shard.home, log, assignment.target, assignment.home_format),
-      write_through_(home_, assignment.policy.revocations, queued_writes, on_progress),
-      reads_(shard, log, home_, assignment, write_through_.get_requests(), on_progress),
-      loader_(shard, log, *journal_, on_progress),
-      destager_(shard.destage, home_, log, [this] {
+      store_(storage.create_store([this] {
         if (sender_) {
           sender_->send_position();
         }
-      }) {
+      })),
+      write_through_(*store_, assignment.policy.revocations, queued_writes, on_progress),
+      reads_(shard, log, *store_, assignment, write_through_.get_requests(), on_progress),
+      loader_(shard, log, *journal_, on_progress) {
   // Without a takeover's journal, the mode's sinks hold the records of earlier epochs.
   log_.commit_through(journal_->is_active() ? journal_->get_sink().get_marked_lsn()
                                             : assignment.get_inherited_lsn());
@@ -49,7 +42,7 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssign
 
 SharedAccess& VolumeOwner::get_shared_access() {
   if (shared_access_ == nullptr) {
-    shared_access_ = std::make_unique<SharedAccess>(shard_, log_, home_, assignment_,
+    shared_access_ = std::make_unique<SharedAccess>(shard_, log_, *store_, assignment_,
                                                     write_through_.get_requests(), on_progress_);
   }
   return *shared_access_;
@@ -63,7 +56,7 @@ void VolumeOwner::update_mode() {
 }
 
 void VolumeOwner::apply_mode() {
-  home_.update_format();
+  store_->follow_assignment();
   if (const uint64_t generation = assignment_.policy.revocations.get_last_generation();
       std::exchange(barrier_generation_, generation) != generation) {
     barrier_lsn_ = log_.get_last_lsn();
@@ -312,7 +305,7 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
     return false;
   }
   // A stall may show only later, or never if a drive hangs, so a lagging checkpoint counts as one.
-  const bool is_stalled = destager_.is_stalled() || loader_.has_failed_load() ||
+  const bool is_stalled = store_->get_destage_health().is_stalled || loader_.has_failed_load() ||
                           (is_journaling() && journal_->get_sink().is_shared_space_reserved());
   const bool prolongs_stall = is_stalled && !may_end_stall(request);
   if (journal_->is_active() && !journal_->get_sink().has_space(last_lsn, prolongs_stall)) {
@@ -332,15 +325,20 @@ bool VolumeOwner::may_end_stall(const IoRequest& request) const {
   }
   const uint64_t end_offset = request.offset_bytes + request.length_bytes;
   const uint64_t first_index = divide_round_up(request.offset_bytes, page_bytes);
-  const uint64_t end_index =
-      end_offset == assignment_.target.size_bytes ? home_.get_pages().end : end_offset / page_bytes;
+  const uint64_t end_index = end_offset == assignment_.target.size_bytes
+                                 ? divide_round_up(end_offset, page_bytes)
+                                 : end_offset / page_bytes;
   return first_index < end_index &&
          overlaps_stall_cause(first_index * page_bytes, (end_index - first_index) * page_bytes);
 }
 
+// Overwriting an unreadable record or block is what lets the checkpoint pass it.
 bool VolumeOwner::overlaps_stall_cause(uint64_t offset_bytes, uint64_t length_bytes) const {
+  const std::optional<uint64_t> page_index = store_->get_destage_health().unreadable_page_index;
+  const PageRange pages{offset_bytes / page_bytes,
+                        divide_round_up(offset_bytes + length_bytes, page_bytes)};
   return loader_.is_loading_range(offset_bytes, length_bytes) ||
-         overlaps_record(offset_bytes, length_bytes, destager_.find_unreadable_record());
+         (page_index && pages.contains(*page_index));
 }
 
 bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
@@ -348,7 +346,7 @@ bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
   // cache.
   const bool may_stall =
       log_.has_corrupt_records() && contains_class(bulk_classes, get_class(request));
-  if (!destager_.is_stalled() && !destager_.is_delayed() && !may_stall) {
+  if (store_->get_destage_health().can_use_drives() && !may_stall) {
     return false;
   }
   return !overlaps_stall_cause(request.offset_bytes, request.length_bytes);
@@ -421,14 +419,14 @@ bool VolumeOwner::tick(bool may_trim) {
     urgent_lsn = std::max(urgent_lsn, log_.get_last_pattern_lsn());  // A rollback waits for them.
   }
   const TimePoint now = shard_.reactor.get_time();
-  if (destager_.is_stalled()) {
+  if (store_->get_destage_health().is_stalled) {
     stall_check_end_time_ = now + stall_check_duration;
     rewrite_unjournaled_records();
   } else if (now < stall_check_end_time_) {
     urgent_lsn = log_.get_last_lsn();
   }
-  destager_.set_urgent_lsn(urgent_lsn);
-  destager_.set_partner_attached(is_partner_attached());
+  store_->set_destage_goal(
+      {.urgent_lsn = urgent_lsn, .is_partner_attached = is_partner_attached()});
   return journal_->tick(may_trim);
 }
 
@@ -463,9 +461,7 @@ Milestone VolumeOwner::get_milestone() const {
     const bool is_in_sync = sender_ && sender_->is_in_sync() &&
                             write_through_.get_requests().empty() &&
                             journal_->get_sink().is_connected();
-    // After a cutover, the recovery record no longer tells a new owner to replay the write lists.
-    const bool needs_replay = home_.has_metadata() && home_.get_write_lists().needs_replay();
-    return is_in_sync && !needs_replay ? Milestone::in_sync : Milestone::none;
+    return is_in_sync && !store_->get_status().is_recovering ? Milestone::in_sync : Milestone::none;
   }
   if (get_mode() == VolumeMode::mirrored && journal_->is_active()) {
     return Milestone::journaling;
@@ -487,9 +483,11 @@ CacheStatistics VolumeOwner::get_statistics() const {
           .single_copy_bytes = single_copy_count * page_bytes,
           .unjournaled_bytes = unjournaled_count * page_bytes,
           .resync_remaining_bytes = unsent_count * page_bytes,
-          .stalled_volume_count =
-              destager_.is_stalled() || shard_.reactor.get_time() < stall_check_end_time_ ? 1U : 0U,
-          .lost_blocks = home_.get_lost_pages().summarize_pages()};
+          .stalled_volume_count = store_->get_destage_health().is_stalled ||
+                                          shard_.reactor.get_time() < stall_check_end_time_
+                                      ? 1U
+                                      : 0U,
+          .lost_blocks = store_->get_status().lost_blocks};
 }
 
 }  // namespace dyad

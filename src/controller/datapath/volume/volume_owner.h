@@ -8,7 +8,6 @@
 
 #include <deque>
 
-#include "controller/datapath/destage/volume_destager.h"
 #include "controller/datapath/mirror/mirror_sender.h"
 #include "controller/datapath/volume/read_path.h"
 #include "controller/datapath/volume/record_loader.h"
@@ -22,9 +21,9 @@ namespace dyad {
 class VolumeOwner {
  public:
   // `journal` is active only if it continues a takeover's.
-  VolumeOwner(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-              RequestList& queued_writes, std::unique_ptr<VolumeJournal> journal,
-              const std::function<void()>& on_progress);
+  VolumeOwner(ShardContext& shard, VolumeStorage& storage, VolumeLog& log,
+              const VolumeAssignment& assignment, RequestList& queued_writes,
+              std::unique_ptr<VolumeJournal> journal, const std::function<void()>& on_progress);
 
   // Follows a change of the assignment within the epoch.
   void update_mode();
@@ -62,8 +61,7 @@ class VolumeOwner {
   void abandon_requests(AbandonScope scope);
 
   Milestone get_milestone() const;
-  bool needs_home_map() const { return home_.needs_map(); }
-  bool is_home_converted() const { return home_.is_converted(); }
+  StoreStatus get_store_status() const { return store_->get_status(); }
   CacheStatistics get_statistics() const;
 
   void check_invariants() const;
@@ -124,11 +122,10 @@ class VolumeOwner {
   uint64_t barrier_generation_ = 0;
   const std::unique_ptr<VolumeJournal> journal_;
   std::optional<MirrorSender> sender_;
-  HomeStore home_;
+  const std::unique_ptr<BackingStore> store_;
   WriteThrough write_through_;
   ReadPath reads_;
   RecordLoader loader_;
-  VolumeDestager destager_;
   RecordRewriter rewriter_{log_, assignment_};
   std::unique_ptr<SharedAccess> shared_access_;
 };

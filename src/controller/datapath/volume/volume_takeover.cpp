@@ -14,7 +14,7 @@ constexpr Duration frame_timeout = 2s;
 
 }  // namespace
 
-VolumeTakeover::VolumeTakeover(ShardContext& shard, VolumeLog& log,
+VolumeTakeover::VolumeTakeover(ShardContext& shard, VolumeStorage& storage, VolumeLog& log,
                                const VolumeAssignment& assignment,
                                const std::function<void()>& on_progress)
     : shard_(shard),
@@ -25,7 +25,7 @@ VolumeTakeover::VolumeTakeover(ShardContext& shard, VolumeLog& log,
       skips_damaged_records_(!assignment.record.has_partner() &&
                              assignment.may_skip_damaged_records),
       slice_timer_(shard.reactor.create_timer(on_progress)),
-      journal_(std::make_unique<VolumeJournal>(shard, log, assignment, on_progress)) {}
+      journal_(std::make_unique<VolumeJournal>(storage, log, assignment)) {}
 
 VolumeTakeover::~VolumeTakeover() = default;
 

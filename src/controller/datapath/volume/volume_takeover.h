@@ -20,8 +20,8 @@ class JournalReplay;
 // serves once it has committed them.
 class VolumeTakeover {
  public:
-  VolumeTakeover(ShardContext& shard, VolumeLog& log, const VolumeAssignment& assignment,
-                 const std::function<void()>& on_progress);
+  VolumeTakeover(ShardContext& shard, VolumeStorage& storage, VolumeLog& log,
+                 const VolumeAssignment& assignment, const std::function<void()>& on_progress);
   ~VolumeTakeover();
 
   // Returns whether there is more to do.

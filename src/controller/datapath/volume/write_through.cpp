@@ -7,8 +7,6 @@ namespace {
 
 // Bounds the cost of the overlap checks.
 constexpr size_t max_request_count = 64;
-// With metadata a write-through takes three FUA writes in series, and a record takes one.
-constexpr uint64_t min_preferred_write_bytes = 64 * kib;
 
 void require_record(IoRequest& request) {
   request.progress.requires_record = true;
@@ -18,28 +16,25 @@ void require_record(IoRequest& request) {
 }  // namespace
 
 bool WriteThrough::can_start(const IoRequest& request) const {
-  return request.operation == IoOperation::write && !request.progress.requires_record &&
-         requests_.size() < max_request_count &&
-         writer_.can_write(request.offset_bytes, request.length_bytes);
+  return writer_ != nullptr && request.operation == IoOperation::write &&
+         !request.progress.requires_record && requests_.size() < max_request_count &&
+         writer_->can_write(request.offset_bytes, request.length_bytes);
 }
 
-// An interrupted write-through leaves its pages unverified, and is answered `busy` if another write
-// overtakes it. So with metadata, or for a host with no other path, it is preferred only while
-// destage needs the bandwidth that it saves.
 bool WriteThrough::is_preferred(const IoRequest& request) const {
-  return (!home_.has_metadata() && !has_no_other_path(request)) ||
-         (request.length_bytes >= min_preferred_write_bytes &&
-          home_.get_context().is_destage_urgent());
+  return writer_->is_preferred(request.length_bytes, !has_no_other_path(request));
 }
 
 void WriteThrough::start_write(IoRequest& request) {
   requests_.push_back(request);
-  request.progress.drive_command_count = writer_.write(
+  request.progress.drive_command_count = writer_->write(
       request.offset_bytes, {request.data, request.length_bytes}, to_drive_tag(request));
 }
 
 void WriteThrough::abandon_requests(AbandonScope scope) {
-  writer_.cancel_writes();
+  if (writer_ != nullptr) {
+    writer_->cancel_writes();
+  }
   while (!requests_.empty()) {
     IoRequest& request = requests_.pop_front();
     if (should_abandon(request, scope)) {

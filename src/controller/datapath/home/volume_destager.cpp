@@ -1,4 +1,4 @@
-#include "controller/datapath/destage/volume_destager.h"
+#include "controller/datapath/home/volume_destager.h"
 
 #include "common/base/log.h"
 #include "common/base/volume_scope.h"
@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration max_deallocation_delay = 20ms;
 constexpr Duration partner_repair_timeout = 2s;
+// A batch frees no frame until it is committed, so batches are short while writers need frames.
+constexpr Duration max_batch_age = 100ms;
+constexpr Duration nearly_full_max_batch_age = 20ms;
 
 // Returns whether `condition` has held for `duration`. `start_time` keeps the state between calls.
 bool has_held_for(bool condition, Duration duration, TimePoint now,
@@ -24,21 +27,36 @@ VolumeDestager::VolumeDestager(DestageScheduler& scheduler, HomeStore& home, Vol
       home_(home),
       log_(log),
       on_checkpoint_(std::move(on_checkpoint)),
-      writer_(home, log, scheduler.window_,
+      writer_(home, log, scheduler.get_window(),
               [this](DriveStatus status) { handle_progress(status); }),
       checkpoint_commands_(home.get_context(), home.get_context().background_drives,
                            home.get_target()),
       durable_lsn_(log.get_checkpoint_lsn()),
       write_loss_count_(checkpoint_commands_.get_write_loss_count()),
       has_metadata_(home.has_metadata()) {
-  scheduler_.add_volume(*this);
+  scheduler_.add_destager(*this);
 }
 
-VolumeDestager::~VolumeDestager() { scheduler_.remove_volume(*this); }
+VolumeDestager::~VolumeDestager() { scheduler_.remove_destager(*this); }
 
-bool VolumeDestager::is_stalled() const {
-  return drive_error_count_ > 0 || find_unreadable_record() != nullptr ||
-         (home_.has_metadata() && home_.get_write_lists().has_replay_failed());
+DestageHealth VolumeDestager::get_health() const {
+  const CachedRecord* record = find_unreadable_record();
+  return {.is_stalled = drive_error_count_ > 0 || record != nullptr ||
+                        (home_.has_metadata() && home_.get_write_lists().has_replay_failed()),
+          .is_delayed = is_delayed_,
+          .unreadable_page_index = record != nullptr
+                                       ? std::optional<uint64_t>(record->descriptor.page_index)
+                                       : std::nullopt};
+}
+
+DestageDemand VolumeDestager::get_demand() const {
+  return {
+      .is_dirty = log_.get_checkpoint_lsn() != log_.get_last_lsn(),
+      .is_urgent = writer_.get_completed_lsn() < std::min(goal_.urgent_lsn, log_.get_commit_lsn()),
+      .is_retrying = drive_error_count_ > 0,
+      .health = get_health(),
+      .last_write_time = last_write_time_,
+      .retry_time = retry_time_};
 }
 
 const CachedRecord* VolumeDestager::find_unreadable_record() const {
@@ -69,16 +87,22 @@ void VolumeDestager::track_time(TimePoint now) {
                           writer_.awaits_deallocation();
   is_delayed_ = has_held_for(is_waiting, max_deallocation_delay, now, delay_start_time_);
   writer_.set_abandons_corrupt_records(
-      has_held_for(is_partner_attached_, partner_repair_timeout, now, attach_time_));
+      has_held_for(goal_.is_partner_attached, partner_repair_timeout, now, attach_time_));
 }
 
-void VolumeDestager::start_checkpoint(TimePoint now, Duration max_batch_age) {
+void VolumeDestager::start_checkpoint(TimePoint now, CachePressure pressure) {
   const VolumeScope scope(log_.get_volume_id());
+  const bool is_nearly_full = pressure == CachePressure::nearly_full;
+  // A stalled volume may be waiting for the space that a deallocation frees.
+  if (is_nearly_full && !get_health().is_stalled) {
+    home_.get_context().nearly_full_time = now;
+  }
   if (!restart_if_needed()) {
     return;
   }
   if (open_batch_ != nullptr) {
-    should_close_batch_ |= now - open_batch_time_ >= max_batch_age;
+    should_close_batch_ |=
+        now - open_batch_time_ >= (is_nearly_full ? nearly_full_max_batch_age : max_batch_age);
   } else if (!has_metadata_ && closed_batch_ == nullptr && !checkpoint_runner_.is_running() &&
              writer_.get_completed_lsn() > durable_lsn_) {
     closed_batch_ = std::make_unique<HomeBatch>(home_);
@@ -87,8 +111,15 @@ void VolumeDestager::start_checkpoint(TimePoint now, Duration max_batch_age) {
   continue_checkpoint();
 }
 
-bool VolumeDestager::submit_records() {
+DestageStep VolumeDestager::submit_records() {
   const VolumeScope scope(log_.get_volume_id());
+  if (!submit_step()) {
+    return DestageStep::incomplete;
+  }
+  return open_batch_ != nullptr ? DestageStep::continues_turn : DestageStep::ends_turn;
+}
+
+bool VolumeDestager::submit_step() {
   // A commit reads and writes its partial pages, so no later write of them may be under way.
   if (!restart_if_needed() || !writer_.can_start_step() ||
       (closed_batch_ != nullptr && closed_batch_->has_partial_pages())) {
@@ -130,7 +161,7 @@ bool VolumeDestager::open_batch() {
 }
 
 void VolumeDestager::close_batch() {
-  scheduler_.is_turn_over_ = true;
+  scheduler_.end_turn();
   should_close_batch_ = false;
   closed_batch_lsn_ = writer_.get_submitted_lsn();
   closed_batch_ = std::move(open_batch_);
@@ -184,7 +215,7 @@ void VolumeDestager::handle_progress(DriveStatus status) {
     }
     needs_restart_ = true;
     retry_time_ = home_.get_context().reactor.get_time() + drive_retry_delay;
-    scheduler_.deselect_volume(*this);
+    scheduler_.deselect_destager(*this);
   }
   if (restart_if_needed() && status == DriveStatus::ok) {
     continue_checkpoint();

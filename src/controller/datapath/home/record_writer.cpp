@@ -1,4 +1,4 @@
-#include "controller/datapath/destage/record_writer.h"
+#include "controller/datapath/home/record_writer.h"
 
 #include "common/base/check.h"
 #include "common/base/checksum.h"

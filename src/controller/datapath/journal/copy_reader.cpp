@@ -1,14 +1,14 @@
-#include "controller/datapath/journal/journal_reader.h"
+#include "controller/datapath/journal/copy_reader.h"
 
 #include "common/base/volume_scope.h"
 
 namespace dyad {
 
-void JournalReader::request_data(const RecordDescriptor& descriptor) {
+void CopyReader::request_data(const RecordDescriptor& descriptor) {
   reads_.try_emplace(descriptor.lsn, DataRead{.descriptor = descriptor});
 }
 
-bool JournalReader::poll() {
+bool CopyReader::poll() {
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     DataRead& read = (entry++)->second;  // submit_read may erase it.
     if (!read.is_submitted) {
@@ -18,7 +18,7 @@ bool JournalReader::poll() {
   return !reads_.empty();
 }
 
-void JournalReader::submit_read(DataRead& read) {
+void CopyReader::submit_read(DataRead& read) {
   if (read.descriptor.get_payload_bytes() == 0) {
     complete_read(read.descriptor, Finding::intact, {});
     return;
@@ -37,7 +37,7 @@ void JournalReader::submit_read(DataRead& read) {
   }
 }
 
-void JournalReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
+void CopyReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) {
   DataRead& read = reads_.at(tag);
   const VolumeScope scope(read.descriptor.volume_id);  // All volumes share the ports of the pool.
   read.is_submitted = false;
@@ -53,7 +53,7 @@ void JournalReader::on_drive_completion(uint64_t tag, DriveStatus status, Bytes 
   }
 }
 
-void JournalReader::complete_read(RecordDescriptor descriptor, Finding finding, Bytes data) {
+void CopyReader::complete_read(RecordDescriptor descriptor, Finding finding, Bytes data) {
   reads_.erase(descriptor.lsn);
   if (on_data) {
     on_data(descriptor, finding, data);

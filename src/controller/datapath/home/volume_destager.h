@@ -5,47 +5,38 @@
 // A RecordWriter submits records to the open batch. The batch is closed and, once its commands have
 // completed, committed, while the next one fills. Then its last LSN is persisted as the checkpoint.
 // Without metadata no batch is open, and each tick closes an empty one at completed_lsn.
+//
+// A turn is one step without metadata. With metadata it is a batch, whose pages share table writes.
 #pragma once
 
-#include "controller/datapath/destage/record_writer.h"
+#include "controller/datapath/backing_store/backing_store.h"
+#include "controller/datapath/home/record_writer.h"
 #include "controller/datapath/home/write_lists.h"
 
 namespace dyad {
 
-class VolumeDestager {
+class VolumeDestager final : public Destager {
  public:
   VolumeDestager(DestageScheduler& scheduler, HomeStore& home, VolumeLog& log,
                  Callback<void()> on_checkpoint);
   VolumeDestager(const VolumeDestager&) = delete;
   VolumeDestager& operator=(const VolumeDestager&) = delete;
-  ~VolumeDestager();
+  ~VolumeDestager() override;
 
-  // The records up to `lsn` go before those of other volumes, however empty the cache is.
-  void set_urgent_lsn(Lsn lsn) { urgent_lsn_ = lsn; }
-  // A corrupt record counts as lost only once an attached partner has had time to repair it.
-  void set_partner_attached(bool is_attached) { is_partner_attached_ = is_attached; }
-  // Returns whether a drive error or an unreadable record keeps the checkpoint from advancing.
-  bool is_stalled() const;
-  // Returns whether the checkpoint waits for a slow deallocation.
-  bool is_delayed() const { return is_delayed_; }
-  // Returns a record that stalls the checkpoint until a host overwrites its page, or null.
-  const CachedRecord* find_unreadable_record() const;
+  void set_goal(const DestageGoal& goal) { goal_ = goal; }
+  DestageHealth get_health() const;
 
-  void check_invariants() const;
+  void track_time(TimePoint now) override;
+  DestageDemand get_demand() const override;
+  void start_checkpoint(TimePoint now, CachePressure pressure) override;
+  DestageStep submit_records() override;
+  void check_invariants() const override;
 
  private:
-  friend class DestageScheduler;
-
-  bool is_urgent() const {
-    return writer_.get_completed_lsn() < std::min(urgent_lsn_, log_.get_commit_lsn());
-  }
-  bool is_clean() const { return log_.get_checkpoint_lsn() == log_.get_last_lsn(); }
-  void track_time(TimePoint now);
-  // Closes the open batch if it is older than `max_batch_age`, and continues the checkpoint.
-  void start_checkpoint(TimePoint now, Duration max_batch_age);
+  // Returns a record that stalls the checkpoint until a host overwrites its page, or null.
+  const CachedRecord* find_unreadable_record() const;
   // Returns whether it submitted a full step of records.
-  bool submit_records();
-
+  bool submit_step();
   // Returns false if no record may be written yet.
   bool open_batch();
   void close_batch();
@@ -72,7 +63,7 @@ class VolumeDestager {
   TaskRunner commit_runner_;
   TaskRunner checkpoint_runner_;
   Lsn durable_lsn_;
-  Lsn urgent_lsn_ = 0;
+  DestageGoal goal_;
 
   // The conditions under which the records above durable_lsn were submitted.
   uint64_t write_loss_count_;
@@ -89,7 +80,6 @@ class VolumeDestager {
   std::optional<TimePoint> delay_start_time_;
   std::optional<TimePoint> attach_time_;
   bool is_delayed_ = false;
-  bool is_partner_attached_ = false;
 };
 
 }  // namespace dyad

@@ -1,0 +1,1 @@
+dyad_add_module(backing_store DEPENDS dyad_assignment dyad_journal)

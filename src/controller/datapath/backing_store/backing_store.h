@@ -1,0 +1,56 @@
+// Where one volume's blocks are once they have left its log, during one epoch of ownership.
+//
+// Invariants:
+// - While the store exists, a Destager moves the log's committed records into it, and no others.
+// - The store persists a checkpoint before it releases the log's records up to it (safety rule 3).
+// - A read returns each sector as of the checkpoint or later, or a ReadOutcome other than `ok`.
+// - Once the store is destroyed, nothing refers to the log or the assignment.
+#pragma once
+
+#include <memory>
+
+#include "controller/datapath/assignment/lost_blocks.h"
+#include "controller/datapath/backing_store/destage_health.h"
+#include "controller/datapath/backing_store/store_reader.h"
+#include "controller/datapath/backing_store/store_writer.h"
+#include "controller/datapath/drive_io/drive_queue.h"
+
+namespace dyad {
+
+struct StoreStatus {
+  // The store must finish a recovery before a cutover, after which no owner would repeat it.
+  bool is_recovering = false;
+  // The value of RecoveryRecord::has_home_map that the store has prepared.
+  bool needs_home_map = false;
+  // A rollback below format level 3 has work left here, beyond retiring the map.
+  bool needs_home_conversion = false;
+  LostBlocks lost_blocks;
+};
+
+// What an owner asks of destage, at each tick.
+struct DestageGoal {
+  // The records up to this LSN go before those of other volumes, however empty the cache is.
+  Lsn urgent_lsn = 0;
+  // A corrupt record counts as lost only once an attached partner has had time to repair it.
+  bool is_partner_attached = false;
+};
+
+class BackingStore {
+ public:
+  virtual ~BackingStore() = default;
+
+  // Follows a change of the volume's assignment within the epoch.
+  virtual void follow_assignment() = 0;
+
+  // Readers and writers must not outlive the store.
+  virtual std::unique_ptr<StoreReader> create_reader(StoreReadHandler& handler) = 0;
+  // Returns null if the store has no write-through.
+  virtual std::unique_ptr<StoreWriter> create_writer(DriveCompletionHandler& handler) = 0;
+
+  virtual void set_destage_goal(const DestageGoal& goal) = 0;
+  // It runs for each write, so it must be cheap.
+  virtual DestageHealth get_destage_health() const = 0;
+  virtual StoreStatus get_status() const = 0;
+};
+
+}  // namespace dyad

@@ -1,0 +1,1 @@
+dyad_add_module(home_storage DEPENDS dyad_home dyad_journal_pool)
