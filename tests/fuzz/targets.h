@@ -23,6 +23,7 @@ bool fuzz_mirror_session(Input& input);
 bool fuzz_nvme(Input& input);
 bool fuzz_nvme_authentication(Input& input);
 bool fuzz_recovery_record(Input& input);
+bool fuzz_stripe_summary(Input& input);
 
 struct Target {
   std::string_view name;
@@ -43,6 +44,7 @@ constexpr std::array all_targets{Target{"cache_file", fuzz_cache_file},
                                  Target{"mirror_session", fuzz_mirror_session},
                                  Target{"nvme", fuzz_nvme},
                                  Target{"nvme_authentication", fuzz_nvme_authentication},
-                                 Target{"recovery_record", fuzz_recovery_record}};
+                                 Target{"recovery_record", fuzz_recovery_record},
+                                 Target{"stripe_summary", fuzz_stripe_summary}};
 
 }  // namespace dyad::fuzz

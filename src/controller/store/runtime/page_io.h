@@ -30,6 +30,7 @@ class PageBatch {
 
   MutableBytes get_pages(size_t first_index, size_t page_count) const;
   const MapKey& get_key(size_t index) const { return keys_[index]; }
+  std::span<const MapKey> get_keys() const { return keys_; }
   // Valid once the batch has been written.
   const BlockPointer& get_pointer(size_t index) const { return pointers_[index]; }
 
@@ -65,6 +66,10 @@ struct PageRead {
   // The result: every drive answered, and no combination of columns has the checksum.
   bool is_lost = false;
 };
+
+inline bool has_expected_checksum(const PageRead& read) {
+  return compute_page_checksum(read.destination) == read.pointer.checksum;
+}
 
 class PageReader {
  public:

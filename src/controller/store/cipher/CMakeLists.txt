@@ -1,0 +1,1 @@
+dyad_add_module(store_cipher DEPENDS dyad_store_format OpenSSL::Crypto TEST_DEPENDS dyad_sim_runtime)

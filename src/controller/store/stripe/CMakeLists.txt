@@ -1,0 +1,3 @@
+dyad_add_module(stripe DEPENDS dyad_store_runtime TEST_DEPENDS dyad_store_support)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+target_link_libraries(dyad_stripe PRIVATE PkgConfig::isal)

@@ -1,0 +1,70 @@
+#include "controller/store/stripe/stripe_image.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "common/base/work_meter.h"
+#include "controller/store/stripe/erasure_code.h"
+
+namespace dyad {
+namespace {
+
+// Returns what is left of `output`.
+MutableBytes write_summary_pages(BlockAddress segment, StripeShape shape,
+                                 std::span<const MapKey> keys, PrecedingSummaries& summaries,
+                                 MutableBytes output) {
+  const auto key_count = static_cast<uint32_t>(keys.size());
+  for (uint32_t first_index = 0, page_index = key_count; first_index < key_count; ++page_index) {
+    const SummaryHeader header{
+        .stripe = shape,
+        .first_page_index = first_index,
+        .key_count = std::min(key_count - first_index, max_summary_key_count),
+        .preceding = summaries};
+    const MutableBytes page = output.first(page_bytes);
+    encode_summary_page(header, keys.subspan(first_index, header.key_count), page);
+    std::shift_right(summaries.begin(), summaries.end(), 1);
+    summaries[0] = {shape.get_address(segment, page_index), compute_page_checksum(page)};
+    first_index += header.key_count;
+    output = output.subspan(page_bytes);
+  }
+  return output;
+}
+
+}  // namespace
+
+StripeImage::StripeImage(const SegmentLayout& layout, StripeShape shape, PageBatch& batch,
+                         PageSpan pages, PrecedingSummaries& summaries) {
+  CHECK_LE(pages.page_count, count_fitting_pages(shape.row_count * layout.data_width));
+  const BlockAddress segment = layout.get_address(0, 0);
+  for (uint32_t index = 0; index < pages.page_count; ++index) {
+    const Bytes page = batch.get_pages(pages.first_index + index, 1);
+    batch.set_pointer(pages.first_index + index,
+                      {shape.get_address(segment, index), compute_page_checksum(page)});
+  }
+  charge_work(page_copy_cost * pages.page_count);
+
+  const Bytes data = batch.get_pages(pages.first_index, pages.page_count);
+  const size_t fragment_bytes = size_t{shape.row_count} * page_bytes;
+  const size_t shared_bytes = round_down(data.size(), fragment_bytes);
+  const size_t buffer_bytes = layout.get_column_count() * fragment_bytes - shared_bytes;
+  buffer_ = std::make_unique_for_overwrite<std::byte[]>(buffer_bytes);
+  const MutableBytes buffer(buffer_.get(), buffer_bytes);
+  const MutableBytes parity = buffer.last(layout.parity_count * fragment_bytes);
+  const MutableBytes summary(std::ranges::copy(data.subspan(shared_bytes), buffer.begin()).out,
+                             parity.begin());
+  const auto keys = batch.get_keys().subspan(pages.first_index, pages.page_count);
+  std::ranges::fill(write_summary_pages(segment, shape, keys, summaries, summary), std::byte{});
+
+  for (uint32_t column = 0; column < layout.get_column_count(); ++column) {
+    const size_t offset_bytes = column * fragment_bytes;
+    fragments_[column] = offset_bytes < shared_bytes
+                             ? data.subspan(offset_bytes, fragment_bytes)
+                             : Bytes(buffer.subspan(offset_bytes - shared_bytes, fragment_bytes));
+  }
+  if (!parity.empty()) {
+    compute_parity(std::span(fragments_).first(layout.data_width), parity.first(fragment_bytes),
+                   parity.last(fragment_bytes));
+  }
+}
+
+}  // namespace dyad

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "controller/store/runtime/page_io.h"
+#include "controller/store/runtime/store_context.h"
+
+namespace dyad {
+
+// Reads the pages of every stream that has whole rows. A healthy page costs one command, and no
+// read of its row. Pointers are stored input, so one that names no page is only lost.
+class StripeReader final : public PageReader {
+ public:
+  StripeReader(StoreContext& context, SegmentPool& pool) : context_(context), pool_(pool) {}
+
+  Task<> read_pages(std::span<PageRead> reads, DriveCause cause) override;
+  Task<bool> read_summary(SegmentContents contents, std::vector<SummaryEntry>& entries) override;
+
+ private:
+  // Returns nullopt unless `address` is a page in a data column of a segment in use.
+  std::optional<SegmentLayout> find_layout(BlockAddress address) const;
+  // Returns the first elements of `reads` that one command can read.
+  std::span<PageRead> take_run(std::span<PageRead> reads) const;
+
+  StoreContext& context_;
+  SegmentPool& pool_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,42 @@
+#include "controller/store/stripe/summary_page.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+
+namespace dyad {
+namespace {
+
+bool is_valid_header(const SummaryHeader& header) {
+  const StripeShape& stripe = header.stripe;
+  return header.magic == SummaryHeader::expected_magic && header.key_count > 0 &&
+         header.key_count <= max_summary_key_count &&
+         uint64_t{stripe.first_row} + stripe.row_count <= max_unit_bytes / page_bytes &&
+         uint64_t{header.first_page_index} + header.key_count < stripe.row_count * max_data_width;
+}
+
+}  // namespace
+
+void encode_summary_page(const SummaryHeader& header, std::span<const MapKey> keys,
+                         MutableBytes page) {
+  DCHECK(is_valid_header(header) && keys.size() == header.key_count);
+  auto position = std::ranges::copy(view_struct(header), page.begin()).out;
+  position = std::ranges::copy(std::as_bytes(keys), position).out;
+  std::fill(position, page.end(), std::byte{});
+}
+
+std::optional<PrecedingSummaries> decode_summary_page(Bytes page, BlockAddress address,
+                                                      std::vector<SummaryEntry>& entries) {
+  CHECK_EQ(page.size(), page_bytes);
+  const auto header = *take_struct<SummaryHeader>(page);
+  if (!is_valid_header(header)) {
+    return std::nullopt;
+  }
+  for (uint32_t index = 0; index < header.key_count; ++index) {
+    entries.push_back({*take_struct<MapKey>(page),
+                       header.stripe.get_address(address, header.first_page_index + index)});
+  }
+  return header.preceding;
+}
+
+}  // namespace dyad
