@@ -15,7 +15,13 @@ bool fuzz_stripe_summary(Input& input) {
                              .key_count = key_count};
   std::array<std::byte, page_bytes> page;
   encode_summary_page(header, keys, page);
-  input.mutate_bytes(std::span(page).first(offsetof(SummaryHeader, reserved)));
+  const SummaryHeader stored_header{
+      .magic = input.mutate_number(header.magic),
+      .stripe = {input.mutate_number(header.stripe.first_row),
+                 input.mutate_number(header.stripe.row_count)},
+      .first_page_index = input.mutate_number(header.first_page_index),
+      .key_count = input.mutate_number(key_count)};
+  std::ranges::copy(view_struct(stored_header), page.begin());
 
   std::vector<SummaryEntry> entries;
   const bool is_accepted = decode_summary_page(page, {.segment_id = 7}, entries).has_value();
