@@ -23,7 +23,7 @@ bool BadSectorDetector::confirm_bad_block(StoredBlock block) {
   }
   if (!runner_.is_running()) {
     runner_.start_task(context_, test_suspects(),
-                       [this](DriveStatus /*status*/) { context_.wake_tasks(); });
+                       [this](DriveStatus /*status*/) { context_.notify(); });
   }
   return false;
 }

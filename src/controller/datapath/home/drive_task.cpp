@@ -85,7 +85,7 @@ void CommandGroup::on_drive_completion(uint64_t tag, DriveStatus status, Bytes d
   }
   status_ = combine_statuses(status_, status);
   if (--command_count_ == 0) {
-    context_.wake_tasks();
+    context_.notify();
   }
 }
 

@@ -5,7 +5,8 @@ namespace dyad {
 HomeContext::HomeContext(Reactor& shard_reactor, DriveQueue& foreground, DriveQueue& background,
                          const std::atomic<int>& urgent_shard_count,
                          const HomeOptions& home_options)
-    : TaskScheduler(shard_reactor),
+    : Condition(shard_reactor),
+      reactor(shard_reactor),
       foreground_drives(foreground),
       background_drives(background),
       options(home_options),

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "controller/datapath/drive_io/drive_port.h"
-#include "controller/datapath/drive_io/task_scheduler.h"
+#include "controller/datapath/drive_io/task_runner.h"
 #include "controller/datapath/home/metadata_cache.h"
 
 namespace dyad {
@@ -15,8 +15,8 @@ struct HomeOptions {
   Duration scrub_interval{};  // From the end of a pass over a volume to the start of the next.
 };
 
-// What the home stores of one shard share. It also runs their coroutines.
-class HomeContext : public TaskScheduler {
+// What the home stores of one shard share. It is also the condition that their tasks wait on.
+class HomeContext : public Condition {
  public:
   // `urgent_shard_count` is that of DestageScheduler.
   HomeContext(Reactor& shard_reactor, DriveQueue& foreground, DriveQueue& background,
@@ -24,6 +24,7 @@ class HomeContext : public TaskScheduler {
 
   bool is_destage_urgent() const { return urgent_shard_count_ > 0; }
 
+  Reactor& reactor;
   // All metadata commands use the foreground connection, which keeps overlapping ones in order.
   DriveQueue& foreground_drives;
   DriveQueue& background_drives;

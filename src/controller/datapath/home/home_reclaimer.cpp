@@ -35,7 +35,7 @@ Task<DriveStatus> HomeReclaimer::run_step() {
   context_.is_reclaiming = true;
   const absl::Cleanup end_step = [this] {
     context_.is_reclaiming = false;
-    context_.wake_tasks();
+    context_.notify();
   };
 
   const PageState new_state =

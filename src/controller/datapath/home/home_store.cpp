@@ -93,7 +93,7 @@ bool HomeStore::has_pending_write(PageRange pages) const {
 void HomeStore::note_ended_write() {
   if (!locked_pages_.empty()) {
     has_write_ended_ = true;
-    context_.wake_tasks();
+    context_.notify();
   }
 }
 

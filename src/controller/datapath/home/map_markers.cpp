@@ -85,7 +85,7 @@ void MapMarkers::update_suspect(uint64_t first_page_index, bool is_suspect) {
                                       : state_.suspects.erase(first_page_index) > 0;
   if (has_changed && is_idle()) {
     runner_.start_task(context_, store_markers(),
-                       [this](DriveStatus /*status*/) { context_.wake_tasks(); });
+                       [this](DriveStatus /*status*/) { context_.notify(); });
   }
 }
 

@@ -46,7 +46,7 @@ MetadataIo::~MetadataIo() {
   while (!busy_sectors_.empty()) {
     context_.cache.unpin_sector(busy_sectors_.pop_front());
   }
-  context_.wake_tasks();
+  context_.notify();
 }
 
 void MetadataIo::drop_sectors() {
@@ -354,7 +354,7 @@ void MetadataIo::end_commands(MetadataSector& sector) {
   const SectorPin pin(context_.cache, sector);
   context_.cache.unpin_sector(busy_sectors_.erase(sector));
   --context_.busy_sector_count;
-  context_.wake_tasks();
+  context_.notify();
 
   const bool was_loading = sector.state == SectorState::loading;
   const bool was_reading = std::exchange(sector.is_reading, false);
@@ -412,7 +412,7 @@ void MetadataIo::finish_node_read(MetadataSector& sector) {
   } else if (id.is_root() && sector.has_blank_copy) {
     root_runner_.start_task(context_, rebuild_root({context_.cache, sector}),
                             [this](DriveStatus /*status*/) {
-                              context_.wake_tasks();
+                              context_.notify();
                               observer_.on_sector_loaded();
                             });
   } else {

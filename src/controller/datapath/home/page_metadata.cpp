@@ -168,7 +168,7 @@ Task<DriveStatus> PageMetadata::update_map(std::span<const StateRun> changes) {
   is_updating_map_ = true;
   const absl::Cleanup end_update = [this] {
     is_updating_map_ = false;
-    context_.wake_tasks();
+    context_.notify();
   };
 
   charge_work(record_visit_cost * std::ssize(changes));
