@@ -67,6 +67,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
 }
 
 void DestageScheduler::publish_journal_pressure(JournalPressure journal_pressure) {
+  DCHECK(journal_pressure < JournalPressure::exhausted);
   const auto new_level = static_cast<size_t>(journal_pressure);
   const auto old_level = static_cast<size_t>(std::exchange(journal_pressure_, journal_pressure));
   for (size_t level = std::min(old_level, new_level); level < std::max(old_level, new_level);

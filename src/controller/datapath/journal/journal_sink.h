@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/base/ids.h"
+#include "controller/datapath/journal/journal_pressure.h"
 
 namespace dyad {
 
@@ -26,11 +27,8 @@ class JournalSink {
   virtual bool is_ready() const = 0;
   // Returns whether the log may grow to `last_lsn`.
   virtual bool has_space(Lsn last_lsn, bool is_checkpoint_stalled) const = 0;
-  // Returns whether little is left of journal space that volumes share. Destage is then freeing it.
-  virtual bool is_shared_space_low() const { return false; }
-  virtual bool is_shared_space_half_used() const { return false; }
-  // Returns whether the rest of that space is for other volumes, since this one's checkpoint lags.
-  virtual bool is_shared_space_reserved() const { return false; }
+  // A journal with space of its own has no pressure.
+  virtual JournalPressure get_pressure() const { return JournalPressure::low; }
 
   // Submits new records. Returns whether some are left for a later call, or are unmarked.
   virtual bool poll() = 0;

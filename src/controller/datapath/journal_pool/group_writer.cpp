@@ -91,7 +91,7 @@ void GroupWriter::write_indexes() {
   // Each index write takes at least one block, so small ones fill the index while most of the
   // segment is unused. While segments are scarce, their entries wait for more, or for the next
   // tick.
-  if (active_ != nullptr && allocator_.is_over_half_full() &&
+  if (active_ != nullptr && allocator_.get_pressure() >= JournalPressure::over_half_full &&
       is_index_fuller_than_segment(*active_, layout_)) {
     return;
   }

@@ -21,7 +21,6 @@ class JournalPool : private PoolScanHandler {
   uint32_t get_shard_index() const { return shard_index_; }
   GroupWriter& get_writer() { return writer_; }
   const SegmentAllocator& get_allocator() const { return allocator_; }
-  bool is_exhausted_for(VolumeId volume_id) { return allocator_.is_exhausted_for(volume_id); }
   // Returns whether new records must wait for a checkpoint.
   bool is_full() const { return has_scanned_ && writer_.is_out_of_space(); }
 

@@ -37,17 +37,11 @@ class PoolSink final : public JournalSink {
   }
   // A volume that cannot checkpoint would keep every further segment that it wrote to.
   bool has_space(Lsn /*last_lsn*/, bool is_checkpoint_stalled) const override {
-    return !pool_.is_full() &&
-           !(is_checkpoint_stalled && pool_.get_allocator().has_excess_segments());
+    return !pool_.is_full() && !(is_checkpoint_stalled &&
+                                 pool_.get_allocator().get_pressure() >= JournalPressure::filling);
   }
-  bool is_shared_space_half_used() const override {
-    return pool_.get_allocator().is_over_half_full();
-  }
-  bool is_shared_space_low() const override {
-    return pool_.get_allocator().is_over_three_quarters_full();
-  }
-  bool is_shared_space_reserved() const override {
-    return pool_.is_exhausted_for(source_.log.get_volume_id());
+  JournalPressure get_pressure() const override {
+    return pool_.get_allocator().get_volume_pressure(source_.log.get_volume_id());
   }
 
   bool poll() override {

@@ -18,7 +18,7 @@ struct LsnRange {
 };
 
 // Returns whether a replay may need a part of the range. Once false, it stays false.
-using LivenessTest = Callback<bool(const LsnRange&)>;
+using LivenessTest = Callback<bool(const LsnRange&) const>;
 
 struct GroupSource;
 

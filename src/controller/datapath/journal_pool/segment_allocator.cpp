@@ -167,14 +167,16 @@ JournalPressure SegmentAllocator::get_pressure() const {
   return closed_.size() > get_retained_count() ? JournalPressure::filling : JournalPressure::low;
 }
 
-bool SegmentAllocator::is_exhausted_for(VolumeId volume_id) {
+JournalPressure SegmentAllocator::get_volume_pressure(VolumeId volume_id) const {
   const auto has_live_record = [&](const Segment* segment) {
     return std::ranges::any_of(
         std::ranges::equal_range(segment->ranges, volume_id, {}, &LsnRange::volume_id),
         [this](const LsnRange& range) { return is_live_(range); });
   };
-  return is_using_reserve() &&
-         std::ranges::any_of(std::span(closed_).first(get_unreserved_count()), has_live_record);
+  const bool is_exhausted =
+      is_using_reserve() &&
+      std::ranges::any_of(std::span(closed_).first(get_unreserved_count()), has_live_record);
+  return is_exhausted ? JournalPressure::exhausted : get_pressure();
 }
 
 void SegmentAllocator::mark_urgent_segments() {

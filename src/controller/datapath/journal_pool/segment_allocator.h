@@ -51,12 +51,9 @@ class SegmentAllocator : private DriveCompletionHandler {
            segments_.size();
   }
   JournalPressure get_pressure() const;
-  bool has_excess_segments() const { return closed_.size() > get_retained_count(); }
-  bool is_over_half_full() const { return closed_.size() > get_scanned_count() / 2; }
-  bool is_over_three_quarters_full() const { return closed_.size() > get_scanned_count() * 3 / 4; }
-  // Returns whether only the reserve is left, which is a sixteenth of the segments, and the volume
-  // keeps an older segment from being freed.
-  bool is_exhausted_for(VolumeId volume_id);
+  // It is `exhausted` if only the reserve is left, which is a sixteenth of the segments, and the
+  // volume keeps an older segment from being freed.
+  JournalPressure get_volume_pressure(VolumeId volume_id) const;
   bool has_unscanned_segments() const { return unscanned_count_ > 0; }
   // Returns the LSN up to which the volume's checkpoint would help to free the oldest segments.
   Lsn get_urgent_lsn(VolumeId volume_id) const;

@@ -116,7 +116,8 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
                             (owner.is_journaling() && is_slicing_late(request, round_.time)),
       .volume_record_count = volume.get_log().get_record_count(),
       .is_volume_journaling = owner.is_journaling(),
-      .is_journal_space_low = owner.is_journal_space_low(),
+      .is_journal_space_low =
+          owner.get_journal().get_pressure() >= JournalPressure::over_three_quarters_full,
       .is_journal_backlogged = contains_class(write_classes, selection.request_class) &&
                                owner.get_journal().is_backlogged(),
       .is_volume_stalled = owner.is_stalled_for(request),

@@ -21,6 +21,9 @@ class VolumeJournal {
   std::optional<bool> is_in_pool() const {
     return is_active() ? std::optional(sink_->is_in_pool()) : std::nullopt;
   }
+  JournalPressure get_pressure() const {
+    return is_active() ? sink_->get_pressure() : JournalPressure::low;
+  }
   bool is_backlogged() const { return is_active() && storage_.is_journal_backlogged(); }
   // The journal must be active.
   JournalSink& get_sink() const { return *sink_; }

@@ -304,10 +304,8 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
   if (journal_->is_active() && !journal_->get_sink().is_ready()) {
     return false;
   }
-  // A stall may show only later, or never if a drive hangs, so a lagging checkpoint counts as one.
-  const bool is_stalled = store_->get_destage_health().is_stalled || loader_.has_failed_load() ||
-                          (is_journaling() && journal_->get_sink().is_shared_space_reserved());
-  const bool prolongs_stall = is_stalled && !may_end_stall(request);
+  const DestageHealth health = get_destage_health();
+  const bool prolongs_stall = health.retains_journal_space() && !may_end_stall(health, request);
   if (journal_->is_active() && !journal_->get_sink().has_space(last_lsn, prolongs_stall)) {
     shard_.conditions.report_condition(ConditionLog::journal_full, request.volume_id,
                                        shard_.reactor.get_time());
@@ -316,25 +314,36 @@ bool VolumeOwner::has_log_space(const IoRequest& request, size_t record_count) c
   return true;
 }
 
+DestageHealth VolumeOwner::get_destage_health() const {
+  DestageHealth health = store_->get_destage_health();
+  health.has_corrupt_records = log_.has_corrupt_records();
+  health.has_failed_load = loader_.has_failed_load();
+  health.is_journal_exhausted = journal_->get_pressure() == JournalPressure::exhausted;
+  health.was_recently_stalled =
+      stall_check_end_time_ && shard_.reactor.get_time() < *stall_check_end_time_;
+  return health;
+}
+
 // Any discard may end the stall, and so may a write of one sector. But each keeps its segment, so
 // once the pool is half used, only a request that replaces a whole page of the cause counts.
-bool VolumeOwner::may_end_stall(const IoRequest& request) const {
-  if (!is_journaling() || !journal_->get_sink().is_shared_space_half_used()) {
+bool VolumeOwner::may_end_stall(const DestageHealth& health, const IoRequest& request) const {
+  if (journal_->get_pressure() < JournalPressure::over_half_full) {
     return get_class(request) == RequestClass::zero ||
-           overlaps_stall_cause(request.offset_bytes, request.length_bytes);
+           overlaps_stall_cause(health, request.offset_bytes, request.length_bytes);
   }
   const uint64_t end_offset = request.offset_bytes + request.length_bytes;
   const uint64_t first_index = divide_round_up(request.offset_bytes, page_bytes);
   const uint64_t end_index = end_offset == assignment_.target.size_bytes
                                  ? divide_round_up(end_offset, page_bytes)
                                  : end_offset / page_bytes;
-  return first_index < end_index &&
-         overlaps_stall_cause(first_index * page_bytes, (end_index - first_index) * page_bytes);
+  return first_index < end_index && overlaps_stall_cause(health, first_index * page_bytes,
+                                                         (end_index - first_index) * page_bytes);
 }
 
 // Overwriting an unreadable record or block is what lets the checkpoint pass it.
-bool VolumeOwner::overlaps_stall_cause(uint64_t offset_bytes, uint64_t length_bytes) const {
-  const std::optional<uint64_t> page_index = store_->get_destage_health().unreadable_page_index;
+bool VolumeOwner::overlaps_stall_cause(const DestageHealth& health, uint64_t offset_bytes,
+                                       uint64_t length_bytes) const {
+  const std::optional<uint64_t> page_index = health.unreadable_page_index;
   const PageRange pages{offset_bytes / page_bytes,
                         divide_round_up(offset_bytes + length_bytes, page_bytes)};
   return loader_.is_loading_range(offset_bytes, length_bytes) ||
@@ -342,14 +351,9 @@ bool VolumeOwner::overlaps_stall_cause(uint64_t offset_bytes, uint64_t length_by
 }
 
 bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
-  // A corrupt record counts as unreadable only after seconds, in which a flood would fill the
-  // cache.
-  const bool may_stall =
-      log_.has_corrupt_records() && contains_class(bulk_classes, get_class(request));
-  if (store_->get_destage_health().can_use_drives() && !may_stall) {
-    return false;
-  }
-  return !overlaps_stall_cause(request.offset_bytes, request.length_bytes);
+  const DestageHealth health = get_destage_health();
+  return health.blocks_request(contains_class(bulk_classes, get_class(request))) &&
+         !overlaps_stall_cause(health, request.offset_bytes, request.length_bytes);
 }
 
 bool VolumeOwner::reserve_cache_space(size_t record_count) {
@@ -367,7 +371,8 @@ bool VolumeOwner::can_rewrite_record() {
   const Lsn last_lsn = log_.get_last_lsn() + record_count;
   const JournalSink& sink = journal_->get_sink();
   return last_lsn - log_.get_commit_lsn() <= JournalSink::max_pending_record_count &&
-         sink.is_ready() && sink.has_space(last_lsn, sink.is_shared_space_half_used()) &&
+         sink.is_ready() &&
+         sink.has_space(last_lsn, sink.get_pressure() >= JournalPressure::over_half_full) &&
          reserve_cache_space(record_count);
 }
 
@@ -418,12 +423,13 @@ bool VolumeOwner::tick(bool may_trim) {
   if (!assignment_.policy.allows_pattern_records()) {
     urgent_lsn = std::max(urgent_lsn, log_.get_last_pattern_lsn());  // A rollback waits for them.
   }
-  const TimePoint now = shard_.reactor.get_time();
-  if (store_->get_destage_health().is_stalled) {
-    stall_check_end_time_ = now + stall_check_duration;
+  if (const DestageHealth health = get_destage_health(); health.is_stalled) {
+    stall_check_end_time_ = shard_.reactor.get_time() + stall_check_duration;
     rewrite_unjournaled_records();
-  } else if (now < stall_check_end_time_) {
+  } else if (health.was_recently_stalled) {
     urgent_lsn = log_.get_last_lsn();
+  } else {
+    stall_check_end_time_.reset();
   }
   store_->set_destage_goal(
       {.urgent_lsn = urgent_lsn, .is_partner_attached = is_partner_attached()});
@@ -483,10 +489,7 @@ CacheStatistics VolumeOwner::get_statistics() const {
           .single_copy_bytes = single_copy_count * page_bytes,
           .unjournaled_bytes = unjournaled_count * page_bytes,
           .resync_remaining_bytes = unsent_count * page_bytes,
-          .stalled_volume_count = store_->get_destage_health().is_stalled ||
-                                          shard_.reactor.get_time() < stall_check_end_time_
-                                      ? 1U
-                                      : 0U,
+          .stalled_volume_count = get_destage_health().is_reported_stalled() ? 1U : 0U,
           .lost_blocks = store_->get_status().lost_blocks};
 }
 

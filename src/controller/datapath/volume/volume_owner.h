@@ -40,9 +40,6 @@ class VolumeOwner {
     return shared_access_ != nullptr && shared_access_->has_pending_change();
   }
   bool is_journaling() const { return journal_->is_active(); }
-  bool is_journal_space_low() const {
-    return is_journaling() && journal_->get_sink().is_shared_space_low();
-  }
   // Returns whether the volume cannot destage, and `request` would not change that.
   bool is_stalled_for(const IoRequest& request) const;
   void start_read(IoRequest& request);
@@ -84,8 +81,10 @@ class VolumeOwner {
   void add_read_barrier(const IoRequest& write, Lsn lsn);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;
-  bool may_end_stall(const IoRequest& request) const;
-  bool overlaps_stall_cause(uint64_t offset_bytes, uint64_t length_bytes) const;
+  DestageHealth get_destage_health() const;
+  bool may_end_stall(const DestageHealth& health, const IoRequest& request) const;
+  bool overlaps_stall_cause(const DestageHealth& health, uint64_t offset_bytes,
+                            uint64_t length_bytes) const;
   bool reserve_cache_space(size_t record_count);
   bool can_rewrite_record();
   void rewrite_unjournaled_records();
@@ -105,7 +104,7 @@ class VolumeOwner {
     TimePoint start_time;
   };
   std::deque<BulkSlice> uncommitted_slices_;
-  TimePoint stall_check_end_time_ = TimePoint::min();
+  std::optional<TimePoint> stall_check_end_time_;  // Mostly empty, so that writes read no clock.
   RequestList uncommitted_writes_;
   // Uncommitted records whose host may already take their command for ended: an abandoned write,
   // the slices of an unfinished one, or a compare-and-write. A later read of the range waits for
