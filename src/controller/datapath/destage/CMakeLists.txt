@@ -1,1 +1,1 @@
-dyad_add_module(destage DEPENDS dyad_backing_store)
+dyad_add_module(destage DEPENDS dyad_backing_store TEST_DEPENDS dyad_fuzz)
