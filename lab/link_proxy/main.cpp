@@ -1,11 +1,10 @@
-// dyad-link-proxy: carries the links of a lab array, each on its own thread.
+// dyad-link-proxy: carries the links of a lab array, each on its own threads.
 #include <unistd.h>
 
-#include <latch>
-
+#include "common/base/cpu_affinity.h"
 #include "common/base/file.h"
 #include "common/base/log.h"
-#include "common/io/event_loop.h"
+#include "lab/link_proxy/link_workers.h"
 #include "lab/link_proxy/proxy_config.h"
 
 namespace dyad::link_proxy {
@@ -15,24 +14,15 @@ constexpr std::string_view usage =
     "Usage: dyad-link-proxy CONFIG\n"
     "Forwards the TCP links of a lab array. 'dyad lab up --link-faults' starts it.\n";
 
-struct NamedLink {
-  std::string name;
-  Reactor* reactor;
-  std::unique_ptr<ProxiedLink> link;
-};
+using Links = std::map<std::string, std::unique_ptr<LinkWorkers>>;
 
-Status apply_request(const std::string& request_path, const std::vector<NamedLink>& links) {
+Status apply_request(const std::string& request_path, const Links& links) {
   ASSIGN_OR_RETURN(const std::string request, read_file(request_path, kib));
-  std::latch applied(std::ssize(links));
-  for (const NamedLink& entry : links) {
-    entry.reactor->post([&] {
-      if (request == heal_request || request == entry.name) {
-        entry.link->set_cut(request != heal_request);
-      }
-      applied.count_down();
-    });
+  for (const auto& [name, link] : links) {
+    if (request == heal_request || request == name) {
+      link->set_cut(request != heal_request);
+    }
   }
-  applied.wait();
   log_info("proxy: {}", request == heal_request ? "all links are up" : "cut link " + request);
   return ::unlink(request_path.c_str()) == 0 ? Status()
                                              : make_errno_error("cannot remove " + request_path);
@@ -47,25 +37,19 @@ Status run_proxy(const std::string& config_path) {
   ::sigprocmask(SIG_BLOCK, &signals, nullptr);
 
   ASSIGN_OR_RETURN(const ProxyConfig config, load_proxy_config(config_path));
-  ASSIGN_OR_RETURN(const auto loops,
-                   EventLoopGroup::create("link", config.size(), IoBackend::automatic));
-  std::vector<NamedLink> links;
+  // The reference load keeps about three links busy: both host links and the mirror.
+  const size_t thread_count = std::clamp(count_allowed_cpus() / 3, 1U, 4U);
+  Links links;
   for (const auto& [name, routes] : config) {
-    Reactor& reactor = loops->get_loop(links.size());
-    links.push_back({name, &reactor, std::make_unique<ProxiedLink>(reactor)});
-    for (const Route& route : routes) {
-      RETURN_IF_ERROR(links.back().link->add_route(route).status());
-    }
+    ASSIGN_OR_RETURN(links[name], LinkWorkers::start(name, routes, thread_count));
   }
 
-  loops->start();
   for (int signal_number = request_signal; signal_number == request_signal;
        ::sigwait(&signals, &signal_number)) {
     if (const Status status = apply_request(get_request_path(config_path), links); !status.ok()) {
       log_warning("proxy: {}", get_message(status));
     }
   }
-  loops->stop();
   return {};
 }
 

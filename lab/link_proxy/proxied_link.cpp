@@ -99,13 +99,9 @@ class ProxiedLink::Connection {
 ProxiedLink::ProxiedLink(Reactor& reactor) : reactor_(reactor) {}
 ProxiedLink::~ProxiedLink() = default;
 
-StatusOr<Endpoint> ProxiedLink::add_route(const Route& route) {
-  auto on_accept = [this, target = route.target](std::unique_ptr<Socket> socket) {
-    const auto position = connections_.emplace(connections_.end(), *this, target);
-    position->start(position, std::move(socket));
-  };
-  ASSIGN_OR_RETURN(auto listener, reactor_.listen(route.listen, std::move(on_accept)));
-  return listeners_.emplace_back(std::move(listener))->get_endpoint();
+void ProxiedLink::add_connection(std::unique_ptr<Socket> socket, const Endpoint& target) {
+  const auto position = connections_.emplace(connections_.end(), *this, target);
+  position->start(position, std::move(socket));
 }
 
 void ProxiedLink::set_cut(bool is_cut) {

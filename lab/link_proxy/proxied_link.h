@@ -27,8 +27,8 @@ class ProxiedLink {
   explicit ProxiedLink(Reactor& reactor);
   ~ProxiedLink();
 
-  // Returns the listening address, which differs from route.listen if that has port 0.
-  StatusOr<Endpoint> add_route(const Route& route);
+  // Connects an accepted `socket` to `target`.
+  void add_connection(std::unique_ptr<Socket> socket, const Endpoint& target);
   void set_cut(bool is_cut);
   size_t get_connection_count() const { return connections_.size(); }
 
@@ -37,7 +37,6 @@ class ProxiedLink {
 
   Reactor& reactor_;
   bool is_cut_ = false;
-  std::vector<std::unique_ptr<Listener>> listeners_;
   std::list<Connection> connections_;
 };
 

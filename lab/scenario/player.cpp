@@ -67,9 +67,14 @@ class Player {
     }
     RETURN_IF_ERROR(start_load());
     PressureMeter cpu_pressure({"cpu"});
+    std::optional<ThreadLoadMonitor> proxy_monitor;
+    for (const lab::ProcessId& proxy : array_.list_leaders(std::array{lab::Node::proxy})) {
+      proxy_monitor.emplace(proxy.pid);
+    }
     Status status = play_steps(scenario_.steps);
     recording_.timeline.end_time = get_time();
     recording_.cpu_pressure_percent = cpu_pressure.read_percentage();
+    recording_.proxy_load = proxy_monitor ? proxy_monitor->get_peak_load() : std::nullopt;
     status.Update(stop_load());
     status.Update(wait_for_fill_hosts());
     RETURN_IF_ERROR(status);

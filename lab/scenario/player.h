@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/scenario/host_launcher.h"
+#include "lab/scenario/thread_load_monitor.h"
 #include "lab/scenario/timeline.h"
 
 namespace dyad::scenario {
@@ -11,6 +12,7 @@ struct Recording {
   Timeline timeline;
   HistoryPaths histories;
   std::optional<double> cpu_pressure_percent;  // During the steps.
+  std::optional<ThreadLoad> proxy_load;        // The same.
 };
 
 struct PlayerOptions {

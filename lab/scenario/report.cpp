@@ -156,6 +156,13 @@ std::string format_checks(const Report& report) {
     text += fmt::format("CPU pressure: tasks waited for a CPU {:.0f}% of the time\n",
                         *report.cpu_pressure_percent);
   }
+  if (const auto& load = report.proxy_load) {
+    text += fmt::format(
+        "Link proxy: {}; thread {} ran {:.0f}% and waited for a CPU {:.0f}% of the busiest {}\n",
+        load->is_saturated() ? "SATURATED, so it limited this run" : "not saturated",
+        load->thread_name, load->running_percent, load->waiting_percent,
+        format_time(ThreadLoad::interval));
+  }
   return text + fmt::format("Takeovers: {}\nSeed: {}\n", format_takeovers(report), report.seed);
 }
 
@@ -195,6 +202,13 @@ Json build_summary_json(const EventSummary& summary) {
           {"median_p99_ms", to_json_milliseconds(get_median(summary.p99_waits))},
           {"median_resync_ms", to_json_milliseconds(get_median(summary.resync_times))},
           {"worst_resync_ms", to_json_milliseconds(get_maximum(summary.resync_times))}};
+}
+
+Json build_thread_load_json(const ThreadLoad& load) {
+  return {{"saturated", load.is_saturated()},
+          {"thread", load.thread_name},
+          {"running_percent", load.running_percent},
+          {"waiting_percent", load.waiting_percent}};
 }
 
 Json build_history_json(const history::CheckResult& check) {
@@ -250,6 +264,7 @@ std::string format_report_json(const Report& report) {
       {"directory", report.kept_directory.empty() ? Json() : Json(report.kept_directory)},
       {"takeover_count", report.takeover_count},
       {"cpu_pressure_percent", to_json_number(report.cpu_pressure_percent)},
+      {"link_proxy", report.proxy_load ? build_thread_load_json(*report.proxy_load) : Json()},
       {"write_audit_record_count", to_json_number(report.audit_record_count)},
       {"history", report.history_check ? build_history_json(*report.history_check) : Json()},
       {"events", Json::array()},

@@ -3,6 +3,7 @@
 
 #include "lab/history/checker.h"
 #include "lab/scenario/event_analysis.h"
+#include "lab/scenario/thread_load_monitor.h"
 
 namespace dyad::scenario {
 
@@ -12,6 +13,7 @@ struct Report {
   std::vector<EventResult> events;
   uint64_t takeover_count = 0;
   std::optional<double> cpu_pressure_percent;
+  std::optional<ThreadLoad> proxy_load;  // The peak of the link proxy's threads.
   std::optional<history::CheckResult> history_check;
   std::optional<uint64_t> audit_record_count;  // Set if the write audit passed.
   std::vector<std::string> notes;

@@ -172,6 +172,7 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
         samples.back().status.takeover_count - samples.front().status.takeover_count;
   }
   report.cpu_pressure_percent = recording.cpu_pressure_percent;
+  report.proxy_load = recording.proxy_load;
   add_failure(check_data(recording.histories, options, report), report);
   add_failure(check_write_audit(layout, report), report);
   add_failure(check_pauses(recording, options, report), report);

@@ -174,3 +174,11 @@ def test_killed_run_leaves_no_process(tmp_path):
         process.kill()
     wait_until(lambda: not list_processes(tmp_path), "all processes to exit")
     lab.stop("--remove")
+
+
+def test_report_names_the_busiest_proxy_thread(tmp_path):
+    settings = SETTINGS.replace("[array]", "[array]\nlink_faults = true")
+    command = write_scenario(tmp_path, '{ do = "run 2s" }', settings)
+    proxy_load = json.loads(run_program(*command, "--no-pause-limits").stdout)["link_proxy"]
+    assert proxy_load["thread"].startswith(("hosts-", "mirror-", "enclosure-"))
+    assert proxy_load["running_percent"] + proxy_load["waiting_percent"] > 0

@@ -2,23 +2,12 @@
 
 #include <deque>
 
+#include "peer.h"
 #include "support/run_until.h"
 #include "support/status_assertions.h"
 
 namespace dyad::link_proxy {
 namespace {
-
-struct Peer final : StreamHandler {
-  size_t on_receive(Bytes input) override {
-    received.append(view_text(input));
-    return input.size();
-  }
-  void on_close(const Status&) override { is_closed = true; }
-
-  std::unique_ptr<Stream> stream;
-  std::string received;
-  bool is_closed = false;
-};
 
 class ProxiedLinkTest : public ::testing::Test {
  protected:
@@ -28,7 +17,12 @@ class ProxiedLinkTest : public ::testing::Test {
       Peer& server = servers_.emplace_back();
       server.stream = loop_->adopt(std::move(socket), server);
     }));
-    ASSERT_OK_AND_ASSIGN(endpoint_, link_.add_route({any_port, listener_->get_endpoint()}));
+    ASSERT_OK_AND_ASSIGN(proxy_listener_,
+                         loop_->listen(any_port, [this](std::unique_ptr<Socket> socket) {
+                           link_.add_connection(std::move(socket), target_);
+                         }));
+    target_ = listener_->get_endpoint();
+    endpoint_ = proxy_listener_->get_endpoint();
     client_.stream = loop_->connect(endpoint_, client_);
     ASSERT_OK(run_until(*loop_, [&] { return servers_.size() == 1; }));
   }
@@ -41,6 +35,8 @@ class ProxiedLinkTest : public ::testing::Test {
   std::unique_ptr<EventLoop> loop_ = create_event_loop().value();
   ProxiedLink link_{*loop_};
   std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Listener> proxy_listener_;
+  Endpoint target_;
   Endpoint endpoint_;
   Peer client_;
   std::deque<Peer> servers_;
