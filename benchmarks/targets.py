@@ -1,16 +1,18 @@
 """The systems that the benchmarks measure: a lab array, or a peer that someone else started."""
 
+import http.client
 import json
 import os
 import re
 import signal
+import ssl
 import subprocess
 import sys
 import tempfile
 import time
 import tomllib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -24,12 +26,14 @@ def get_host_nqn(host_index: int) -> str:
     return f"nqn.2025-01.example.dyad:host-{host_index}"
 
 
-def wait_until(condition: Callable[[], bool], description: str, timeout: float = 120) -> None:
+def wait_until(
+    condition: Callable[[], bool], description: str, timeout: float = 120, interval: float = 0.002
+) -> None:
     deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"waited {timeout} s for {description}")
-        time.sleep(0.002)
+        time.sleep(interval)
 
 
 def read_cpu_seconds(process_ids: Sequence[int]) -> float:
@@ -136,6 +140,28 @@ class Lab:
 
     def wait_until_clean(self) -> None:
         wait_until(lambda: not self.query_json("status")["dirty_bytes"], "the destage")
+
+    def read_metrics(self, slot: str) -> str:
+        profile = tomllib.loads((self.directory / "profile.toml").read_text())
+        token = (self.directory / profile["token_file"]).read_text().strip()
+        context = ssl.create_default_context(cafile=self.directory / profile["certificate_file"])
+        address = profile["controller"][slot]["management_address"]
+        with closing(http.client.HTTPSConnection(address, context=context, timeout=60)) as client:
+            client.request("GET", "/metrics", headers={"Authorization": f"Bearer {token}"})
+            response = client.getresponse()
+            if response.status != http.client.OK:
+                raise ConnectionError(f"GET /metrics on {address} returned {response.status}")
+            return response.read().decode()
+
+    def wait_until_preallocated(self) -> None:
+        """Releases before 2.0.0 lack the metric, so it does not wait for them."""
+        pattern = re.compile(r"^dyad_preallocating_shards\S* [1-9]", re.MULTILINE)
+        wait_until(
+            lambda: not any(pattern.search(self.read_metrics(slot)) for slot in "ab"),
+            "the preallocation of the journal pool",
+            timeout=600,
+            interval=0.1,
+        )
 
 
 @contextmanager

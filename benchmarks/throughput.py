@@ -160,6 +160,7 @@ def main() -> None:
         with start_lab(make_lab_options(arguments), spec) as lab:
             write_volumes(arguments.host_program, lab, lab.select_host_cpus())
             lab.wait_until_clean()  # The first write of a drive block also allocates it.
+            lab.wait_until_preallocated()
             for workload in group:
                 run_workload(arguments, workload, lab)
 

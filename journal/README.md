@@ -36,6 +36,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Idle loops count as iowait](decisions/idle-iowait.md)
 - [The iSCSI front end](decisions/iscsi-front-end.md)
 - [The mode `journaled` and the journal pool](decisions/journal-pool.md)
+- [The lab's CPUs and the link proxy's limit](decisions/lab-cpu-placement.md)
 - [The Linux guest and the host settings](decisions/linux-guest.md)
 - [The live cache](decisions/live-cache.md)
 - [A log that cannot stall a service](decisions/log-relay.md)

@@ -313,6 +313,7 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_single_copy_bytes(statistics_.single_copy_bytes);
   report.set_unjournaled_bytes(statistics_.unjournaled_bytes);
   report.set_stalled_volume_count(statistics_.stalled_volume_count);
+  report.set_preallocating_shard_count(statistics_.preallocating_shard_count);
   report.set_lost_block_count(statistics_.lost_blocks.count);
   report.set_lost_block_volume_id(statistics_.lost_blocks.volume_id);
   report.set_lost_block_offset_bytes(statistics_.lost_blocks.offset_bytes);

@@ -12,6 +12,7 @@ CacheStatistics& CacheStatistics::operator+=(const CacheStatistics& other) {
   resync_remaining_bytes += other.resync_remaining_bytes;
   stalled_volume_count += other.stalled_volume_count;
   full_journal_pool_count += other.full_journal_pool_count;
+  preallocating_shard_count += other.preallocating_shard_count;
   lost_blocks += other.lost_blocks;
   return *this;
 }

@@ -87,6 +87,7 @@ struct CacheStatistics {
   uint64_t resync_remaining_bytes = 0;
   uint64_t stalled_volume_count = 0;
   uint64_t full_journal_pool_count = 0;  // Of shards.
+  uint64_t preallocating_shard_count = 0;
   LostBlocks lost_blocks;
 
   CacheStatistics& operator+=(const CacheStatistics& other);

@@ -48,6 +48,8 @@ class ShardStorage {
   virtual JournalPressure get_journal_pressure() const = 0;
   // Returns whether new records must wait for a checkpoint.
   virtual bool is_journal_full() const = 0;
+  // Returns whether background writes that preallocate or erase space are under way or due.
+  virtual bool is_preallocating() const { return false; }
   // Returns whether journal space is scarce here, and only the partner's destage can free some.
   virtual bool needs_partner_destage() const = 0;
 

@@ -37,6 +37,9 @@ class HomeShardStorage final : public ShardStorage {
   void finish_assignments() override;
   JournalPressure get_journal_pressure() const override;
   bool is_journal_full() const override { return pool_ != nullptr && pool_->is_full(); }
+  bool is_preallocating() const override {
+    return pool_ != nullptr && pool_->get_allocator().is_preallocating();
+  }
   bool needs_partner_destage() const override;
   void poll() override;
   bool tick() override { return pool_ != nullptr && pool_->tick(); }

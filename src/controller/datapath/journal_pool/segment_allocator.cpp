@@ -267,6 +267,13 @@ void SegmentAllocator::set_preallocates(bool is_enabled) {
   }
 }
 
+bool SegmentAllocator::is_preallocating() const {
+  // Between two segments, the first one's header writes precede the timer.
+  return has_unscanned_segments() || preallocation_.segment != nullptr ||
+         preallocation_timer_->is_pending() ||
+         std::ranges::find(segments_, Segment::State::freeing, &Segment::state) != segments_.end();
+}
+
 // A full file system stops all writes, and preallocation only makes them faster. Every shard of
 // both halves needs about as much as this one, and a margin must remain.
 bool SegmentAllocator::has_space_to_preallocate(size_t segment_count) const {

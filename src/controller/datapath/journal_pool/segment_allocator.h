@@ -37,6 +37,8 @@ class SegmentAllocator : private DriveCompletionHandler {
 
   // While it is disabled, segments are written only to erase them.
   void set_preallocates(bool is_enabled);
+  // Returns whether a preallocation or an erasure is under way or due.
+  bool is_preallocating() const;
   // Starts to open free segments, until enough are ready.
   void poll();
   // Frees the closed segments that are dead, and finds the urgent ones. Returns whether it should

@@ -129,6 +129,7 @@ bool Shard::may_replay(VolumeId volume_id, Epoch epoch, Lsn first_lsn, Lsn last_
 ShardReport Shard::make_report() {
   ShardReport report{.statistics = totals_};
   report.statistics.full_journal_pool_count = storage_.is_journal_full() ? 1 : 0;
+  report.statistics.preallocating_shard_count = storage_.is_preallocating() ? 1 : 0;
   if (context_.link != nullptr) {
     report.statistics.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
   }

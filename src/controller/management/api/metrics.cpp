@@ -161,6 +161,8 @@ void add_controller_metrics(MetricWriter& writer, const ArrayView& view) {
                     report.single_copy_bytes());
   writer.add_metric("destage_stalled_volumes", "Owned volumes whose destage fails.",
                     report.stalled_volume_count());
+  writer.add_metric("preallocating_shards", "Shards that preallocate or erase the journal pool.",
+                    report.preallocating_shard_count());
   writer.add_metric("lost_blocks", "4 KiB blocks of owned volumes that are known to be lost.",
                     report.lost_block_count());
   writer.add_metric("resync_sent_bytes_total", "Data that resyncs have sent to the partner.",
