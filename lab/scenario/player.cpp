@@ -37,9 +37,7 @@ Duration get_pass_timeout(const Scenario& scenario) {
 
 StatusOr<uint32_t> count_solo_volumes(const lab::LabArray& array) {
   ASSIGN_OR_RETURN(ReservationTable table, lab::read_reservation_table(array));
-  std::erase_if(table.reservations, [](const auto& entry) {
-    return entry.first == system_volume_id || is_pool_half(entry.first);
-  });
+  std::erase_if(table.reservations, [](const auto& entry) { return !is_volume(entry.first); });
   uint32_t solo_count = 0;
   for (const auto& [volume_id, reservation] : table.reservations) {
     ASSIGN_OR_RETURN(const RecoveryRecord record, decode_recovery_record(reservation.value));

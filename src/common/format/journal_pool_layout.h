@@ -6,17 +6,10 @@
 // Each shard has the same fixed segments in both halves. A segment's index is on another drive.
 #pragma once
 
+#include "common/format/reservation_ids.h"
 #include "common/format/volume_layout.h"
 
 namespace dyad {
-
-// The halves' reservations have the two highest IDs.
-constexpr VolumeId max_volume_id = UINT32_MAX - 2;
-
-constexpr VolumeId get_pool_half_id(Slot slot) {
-  return max_volume_id + 1 + static_cast<VolumeId>(slot);
-}
-constexpr bool is_pool_half(VolumeId id) { return id > max_volume_id; }
 
 struct JournalPoolLayout {
   static constexpr uint32_t min_segment_bytes = 32 * kib;

@@ -377,7 +377,7 @@ void EnclosureNode::store_update(const enclosure::StateUpdate& update) {
   ++storage_step_count_;
   enclosure::apply_update(update, media_.state);
   for (const auto& [volume_id, reservation] : update.reservations) {
-    if (volume_id != system_volume_id && !is_pool_half(volume_id)) {
+    if (is_volume(volume_id)) {
       trace_reservation(volume_id);
     }
   }

@@ -1,1 +1,1 @@
-dyad_add_module(assignment DEPENDS dyad_drive_io dyad_guards)
+dyad_add_module(assignment DEPENDS dyad_drive_io dyad_guards dyad_store_runtime)

@@ -17,4 +17,17 @@ CacheStatistics& CacheStatistics::operator+=(const CacheStatistics& other) {
   return *this;
 }
 
+ShardReport& ShardReport::operator+=(const ShardReport& other) {
+  volumes.insert(volumes.end(), other.volumes.begin(), other.volumes.end());
+  statistics += other.statistics;
+  partitions.insert(partitions.end(), other.partitions.begin(), other.partitions.end());
+  for (size_t cause = 0; cause < drive_cause_count; ++cause) {
+    store_traffic[cause].read_count += other.store_traffic[cause].read_count;
+    store_traffic[cause].read_bytes += other.store_traffic[cause].read_bytes;
+    store_traffic[cause].write_count += other.store_traffic[cause].write_count;
+    store_traffic[cause].write_bytes += other.store_traffic[cause].write_bytes;
+  }
+  return *this;
+}
+
 }  // namespace dyad

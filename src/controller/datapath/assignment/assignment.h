@@ -11,6 +11,8 @@
 #include "controller/datapath/assignment/lost_blocks.h"
 #include "controller/datapath/assignment/volume_policy.h"
 #include "controller/datapath/drive_io/drive_port.h"
+#include "controller/store/format/partition_assignment.h"
+#include "controller/store/runtime/store_drives.h"
 
 namespace dyad {
 
@@ -22,8 +24,21 @@ enum class VolumeRole : uint8_t {
   partner,  // The other end of the mirror session holds it.
 };
 
+// Where a volume is in the store of format level 4. It does not depend on the volume's role.
+struct StorePlacement {
+  PartitionId partition_id = 0;  // On the volume's shard.
+  FamilyId family_id = 0;
+  VersionId version_id = 0;
+  FamilyKey key{};
+
+  bool operator==(const StorePlacement&) const = default;
+};
+
 struct VolumeAssignment {
   DriveTarget target;
+  // With a value, the volume has no extents, `home_format` or `journal_pool`. It then has the role
+  // `owner` only together with a PartitionAssignment of its partition (rule S1).
+  std::optional<StorePlacement> store;
   HomeFormat home_format;
   uint32_t volume_index = 0;
   Lsn checkpoint_lsn = 0;
@@ -96,6 +111,10 @@ struct CacheStatistics {
 struct ShardReport {
   std::vector<VolumeProgress> volumes;
   CacheStatistics statistics;
+  std::vector<PartitionProgress> partitions;  // Those of the last assignment.
+  DriveTrafficByCause store_traffic{};        // Since the boot.
+
+  ShardReport& operator+=(const ShardReport& other);
 };
 
 }  // namespace dyad

@@ -1,7 +1,7 @@
 #include "controller/datapath/drive_io/drive_queue.h"
 #include "common/base/check.h"
 #include "common/base/volume_scope.h"
-#include "common/format/journal_pool_layout.h"
+#include "common/format/reservation_ids.h"
 
 namespace dyad {
 namespace {
@@ -94,7 +94,7 @@ void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status,
   busy_route_count_ -= route.command_count == 0 ? 1 : 0;
   route.in_flight_bytes -= command.transfer_bytes;
   if (route.cancel_count == command.cancel_count) {
-    const VolumeScope scope(is_pool_half(command.volume_id) ? 0 : command.volume_id);
+    const VolumeScope scope(is_volume(command.volume_id) ? command.volume_id : 0);
     std::copy_n(data.data(), std::min(data.size(), command.destination.size()),
                 command.destination.data());
     route.handler->on_drive_completion(command.tag, status, data);

@@ -57,7 +57,7 @@ bool JournalPool::tick() {
 
 void JournalPool::start_scan() {
   scanning_readers_ = std::exchange(waiting_readers_, {});
-  std::vector<SegmentId> segments;
+  std::vector<PoolSegmentId> segments;
   for (const Slot slot : all_slots) {
     for (uint32_t index = 0; index < assignment_.layout.segments_per_shard; ++index) {
       if (!scanning_readers_.empty() || find_unscanned_segment({slot, index}) != nullptr) {
@@ -89,7 +89,7 @@ void JournalPool::end_scan() {
   }
 }
 
-Segment* JournalPool::find_unscanned_segment(SegmentId id) {
+Segment* JournalPool::find_unscanned_segment(PoolSegmentId id) {
   Segment& segment = allocator_.get_segments()[id.index];
   return id.slot == assignment_.slot && segment.state == Segment::State::unscanned ? &segment
                                                                                    : nullptr;
@@ -108,7 +108,7 @@ void JournalPool::on_entry(const PoolEntry& entry) {
   }
 }
 
-void JournalPool::on_segment_scanned(SegmentId id, const SegmentScanResult& result) {
+void JournalPool::on_segment_scanned(PoolSegmentId id, const SegmentScanResult& result) {
   has_unreadable_segment_ |= !result.header;
   Segment* segment = find_unscanned_segment(id);
   if (segment == nullptr) {

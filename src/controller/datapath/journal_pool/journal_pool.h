@@ -50,9 +50,9 @@ class JournalPool : private PoolScanHandler {
  private:
   void start_scan();
   void end_scan();
-  Segment* find_unscanned_segment(SegmentId id);
+  Segment* find_unscanned_segment(PoolSegmentId id);
   void on_entry(const PoolEntry& entry) override;
-  void on_segment_scanned(SegmentId id, const SegmentScanResult& result) override;
+  void on_segment_scanned(PoolSegmentId id, const SegmentScanResult& result) override;
 
   Reactor& reactor_;
   DriveQueue& drives_;

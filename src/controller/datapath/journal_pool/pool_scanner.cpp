@@ -25,7 +25,7 @@ bool starts_with_sector_of_ones(Bytes data) {
 }  // namespace
 
 PoolScanner::PoolScanner(DriveQueue& queue, const PoolAssignment& pool, uint32_t shard_index,
-                         std::vector<SegmentId> segments, PoolScanHandler& handler)
+                         std::vector<PoolSegmentId> segments, PoolScanHandler& handler)
     : layout_(pool.layout),
       shard_index_(shard_index),
       handler_(handler),

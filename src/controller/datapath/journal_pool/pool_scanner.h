@@ -8,17 +8,17 @@
 
 namespace dyad {
 
-struct SegmentId {
+struct PoolSegmentId {
   Slot slot = Slot::a;
   uint32_t index = 0;  // Among the shard's segments in that half.
 
-  bool operator==(const SegmentId&) const = default;
+  bool operator==(const PoolSegmentId&) const = default;
 };
 
 // A record or a commit mark that a scan has found. A scan may report one several times.
 struct PoolEntry {
   RecordDescriptor descriptor{};
-  SegmentId segment;
+  PoolSegmentId segment;
   uint32_t data_offset = 0;
   RecordDigest digest = 0;
   bool is_indexed = false;
@@ -47,7 +47,7 @@ class PoolScanHandler {
  public:
   virtual ~PoolScanHandler() = default;
   virtual void on_entry(const PoolEntry& entry) = 0;
-  virtual void on_segment_scanned(SegmentId segment, const SegmentScanResult& result) = 0;
+  virtual void on_segment_scanned(PoolSegmentId segment, const SegmentScanResult& result) = 0;
 };
 
 // Finds the records of a shard's segments. For each segment it reads both headers, then the index
@@ -67,7 +67,7 @@ class PoolScanner : private DriveCompletionHandler {
   static constexpr uint32_t window_bytes = mib;
 
   PoolScanner(DriveQueue& queue, const PoolAssignment& pool, uint32_t shard_index,
-              std::vector<SegmentId> segments, PoolScanHandler& handler);
+              std::vector<PoolSegmentId> segments, PoolScanHandler& handler);
 
   // Submits reads. Returns false once every segment has been scanned.
   bool poll();
@@ -102,7 +102,7 @@ class PoolScanner : private DriveCompletionHandler {
 
   struct SegmentScan {
     Step step = Step::idle;
-    SegmentId segment;
+    PoolSegmentId segment;
     bool is_submitted = false;
     uint64_t address = 0;                 // Of the last read.
     std::optional<SegmentHeader> header;  // The newer valid one.
@@ -163,9 +163,9 @@ class PoolScanner : private DriveCompletionHandler {
   const uint32_t shard_index_;
   PoolScanHandler& handler_;
   std::array<DrivePort, 2> ports_;
-  std::vector<SegmentId> remaining_segments_;
+  std::vector<PoolSegmentId> remaining_segments_;
   std::array<BlankSegments, 2> blank_segments_;
-  std::vector<SegmentId> remaining_searches_;  // Of postponed segments.
+  std::vector<PoolSegmentId> remaining_searches_;  // Of postponed segments.
   std::array<SegmentScan, 16> scans_;
   TimePoint retry_time_ = TimePoint::min();
   bool may_have_missed_records_ = false;

@@ -28,6 +28,10 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   // Takes the shard's frames and its volumes' records from the scan, before any assignment.
   void adopt_cache(CacheScan& scan, uint32_t shard_index,
                    const std::vector<VolumeAssignment>& assignments);
+  // The shard's partitions that this boot holds. apply_assignments follows in the same callback.
+  void assign_partitions(std::vector<PartitionAssignment> partitions) {
+    partition_assignments_ = std::move(partitions);
+  }
   // Volumes that are not in `assignments` have been deleted.
   void apply_assignments(std::vector<VolumeAssignment> assignments);
   void assign_journal_pool(const PoolAssignment* assignment);
@@ -97,6 +101,7 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   // For volumes that the partner has learned of first.
   std::map<VolumeId, VolumeLsn> early_attaches_;
   std::deque<RecordDescriptor> repair_requests_;
+  std::vector<PartitionAssignment> partition_assignments_;
   CacheStatistics totals_;
   bool is_isolated_ = false;
 };

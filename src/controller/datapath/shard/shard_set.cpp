@@ -99,10 +99,17 @@ std::vector<std::vector<VolumeAssignment>> ShardSet::split_assignments(
   return parts;
 }
 
-void ShardSet::apply_assignments(std::vector<VolumeAssignment> assignments) {
+void ShardSet::apply_assignments(std::vector<VolumeAssignment> assignments,
+                                 std::vector<PartitionAssignment> partitions) {
   auto parts = std::make_shared<std::vector<std::vector<VolumeAssignment>>>(
       split_assignments(std::move(assignments)));
-  run_on_shards([this, parts](uint32_t shard_index) {
+  auto partition_parts =
+      std::make_shared<std::vector<std::vector<PartitionAssignment>>>(options_.shard_count);
+  for (PartitionAssignment& partition : partitions) {
+    (*partition_parts)[get_shard_index(partition.id)].push_back(std::move(partition));
+  }
+  run_on_shards([this, parts, partition_parts](uint32_t shard_index) {
+    shards_[shard_index]->assign_partitions(std::move((*partition_parts)[shard_index]));
     shards_[shard_index]->apply_assignments(std::move((*parts)[shard_index]));
   });
 }
@@ -121,8 +128,7 @@ void ShardSet::collect_report(Callback<void(ShardReport)> on_collected) {
   run_on_shards(report_part, [parts, on_collected = std::move(on_collected)]() mutable {
     ShardReport report;
     for (const ShardReport& part : *parts) {
-      report.volumes.insert(report.volumes.end(), part.volumes.begin(), part.volumes.end());
-      report.statistics += part.statistics;
+      report += part;
     }
     on_collected(std::move(report));
   });

@@ -31,7 +31,9 @@ class ShardSet : public VolumeService {
 
   // Starts the shards, with the records that the cache file holds. `assignments` ascend by ID.
   Task<> recover_cache(std::vector<VolumeAssignment> assignments);
-  void apply_assignments(std::vector<VolumeAssignment> assignments);
+  // `partitions` are those that this boot holds. A shard gets both in one callback.
+  void apply_assignments(std::vector<VolumeAssignment> assignments,
+                         std::vector<PartitionAssignment> partitions = {});
   // Gives the pool, or null, to the shards that have no volume and so no assignment.
   void assign_journal_pool(std::shared_ptr<const PoolAssignment> assignment);
   // The report shows the effect of every earlier call. Its volumes are in no particular order.

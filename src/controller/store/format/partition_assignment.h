@@ -4,15 +4,12 @@
 #include <array>
 #include <vector>
 
-#include "common/base/ids.h"
 #include "common/format/extent.h"
-#include "controller/store/format/geometry.h"
+#include "common/format/reservation_ids.h"
+#include "common/format/store_geometry.h"
 #include "controller/store/format/map_entry.h"
 
 namespace dyad {
-
-// The ID of the partition's reservation, which no volume has.
-using PartitionId = VolumeId;
 
 // An AES-256-XTS key: two different AES keys.
 using FamilyKey = std::array<std::byte, 64>;
@@ -36,13 +33,13 @@ constexpr DriveSet make_independent_drives() {
   return drives;
 }
 
-// One epoch of one partition that this boot holds. Within an epoch, only `regions`, `drives` and
-// `may_grow` change.
+// One epoch of one partition that this boot holds. Within an epoch, `id`, `epoch`, `array_id`,
+// `geometry` and `root_extent` do not change.
 struct PartitionAssignment {
   PartitionId id = 0;
   Epoch epoch = 0;
   uint64_t array_id = 0;  // From the array's UUID. It tells another array's roots from its own.
-  // The reservation's marker when the epoch began: a root with this sequence has been committed.
+  // The reservation's marker: a root with this sequence has been committed.
   // It is 0 only while no data depends on any root.
   uint64_t root_sequence_floor = 0;
   StoreGeometry geometry;
@@ -50,6 +47,11 @@ struct PartitionAssignment {
   std::vector<Extent> regions;  // In the order granted.
   DriveSet drives = make_independent_drives();
   bool may_grow = false;  // The pool has a region that no partition holds.
+  // Regions that other partitions have asked for, and that the pool lacks. While it is above 0, the
+  // partition returns as many as it can spare, and otherwise none.
+  uint32_t pool_shortage_region_count = 0;
+  // Ascending. Every other family has been deleted, possibly while the partition had no holder.
+  std::vector<FamilyId> family_ids;
 
   bool operator==(const PartitionAssignment&) const = default;
 };
@@ -60,7 +62,8 @@ struct PartitionProgress {
   bool is_open = false;  // It has committed a root in this epoch (rule S6).
   // The partition asks for regions until it has this many. It asks ahead of need.
   uint32_t requested_region_count = 0;
-  // Regions to which no root that could be chosen refers, and which it will not use in this epoch.
+  // Regions to which no root that could be chosen refers, and which it will not use. Each is listed
+  // until an assignment lacks it. A later assignment may grant it again.
   std::vector<Extent> returned_regions;
   uint64_t used_bytes = 0;  // Of pages that count as live, without parity.
   uint64_t free_bytes = 0;  // Of free segments and unused units, without parity.

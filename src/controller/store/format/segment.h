@@ -4,8 +4,8 @@
 #include <array>
 
 #include "common/format/extent.h"
+#include "common/format/store_geometry.h"
 #include "controller/store/format/block_pointer.h"
-#include "controller/store/format/geometry.h"
 
 namespace dyad {
 
@@ -50,14 +50,7 @@ struct SegmentLayout {
             length_bytes};
   }
   // Checks the range of every field of a layout that was read from the drives.
-  bool is_well_formed() const {
-    bool are_drives_valid = true;
-    for (const AllocationUnit& unit : units) {
-      are_drives_valid &= unit.drive_index < drive_count;
-    }
-    return id != 0 && id <= max_segment_id && data_width >= 1 && data_width <= max_data_width &&
-           (parity_count == 0 || parity_count == max_parity_count) && are_drives_valid;
-  }
+  bool is_well_formed() const;
 
   bool operator==(const SegmentLayout&) const = default;
 };

@@ -4,7 +4,7 @@
 
 #include <bitset>
 
-#include "controller/store/format/geometry.h"
+#include "common/format/store_geometry.h"
 
 namespace dyad {
 

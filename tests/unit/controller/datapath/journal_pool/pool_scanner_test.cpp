@@ -57,7 +57,7 @@ class PoolScannerTest : public testing::Test, private PoolScanHandler {
   }
 
   void scan_pool() {
-    std::vector<SegmentId> segments;
+    std::vector<PoolSegmentId> segments;
     for (const Slot slot : all_slots) {
       for (uint32_t index = 0; index < layout.segments_per_shard; ++index) {
         segments.push_back({slot, index});
@@ -82,7 +82,7 @@ class PoolScannerTest : public testing::Test, private PoolScanHandler {
   void on_entry(const PoolEntry& entry) override {
     indexes_with_entries_.insert(entry.segment.index);
   }
-  void on_segment_scanned(SegmentId /*segment*/, const SegmentScanResult& result) override {
+  void on_segment_scanned(PoolSegmentId /*segment*/, const SegmentScanResult& result) override {
     usable_segment_count_ += result.header ? 1 : 0;
   }
 

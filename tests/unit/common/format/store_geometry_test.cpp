@@ -1,4 +1,4 @@
-#include "controller/store/format/geometry.h"
+#include "common/format/store_geometry.h"
 
 #include <gtest/gtest.h>
 
