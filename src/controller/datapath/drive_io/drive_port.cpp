@@ -19,9 +19,22 @@ bool DrivePort::is_space_exhausted() const {
   return witness && witness->is_space_exhausted();
 }
 
+void DrivePort::read_range(const DriveRange& range, uint64_t tag) {
+  queue_.client_->read(register_command({.tag = tag, .transfer_bytes = range.length_bytes}), range);
+}
+
+MutableBytes DrivePort::begin_range_write(const DriveRange& range, Durability durability,
+                                          uint64_t tag) {
+  return queue_.client_->write(register_command({.tag = tag, .transfer_bytes = range.length_bytes}),
+                               range, durability);
+}
+
+void DrivePort::deallocate_range(const DriveRange& range, uint64_t tag) {
+  queue_.client_->deallocate(register_command({.tag = tag}), range);
+}
+
 void DrivePort::read(uint64_t address, uint64_t length_bytes, uint64_t tag) {
-  queue_.client_->read(register_command({.tag = tag, .transfer_bytes = length_bytes}),
-                       get_layout().map_prefix(address, length_bytes));
+  read_range(get_layout().map_prefix(address, length_bytes), tag);
 }
 
 uint32_t DrivePort::read_into(uint64_t address, MutableBytes destination, uint64_t tag) {
@@ -38,9 +51,7 @@ uint32_t DrivePort::read_into(uint64_t address, MutableBytes destination, uint64
 
 MutableBytes DrivePort::begin_write(uint64_t address, uint64_t length_bytes, Durability durability,
                                     uint64_t tag) {
-  const DriveRange range = get_layout().map_prefix(address, length_bytes);
-  return queue_.client_->write(register_command({.tag = tag, .transfer_bytes = range.length_bytes}),
-                               range, durability);
+  return begin_range_write(get_layout().map_prefix(address, length_bytes), durability, tag);
 }
 
 uint32_t DrivePort::write(uint64_t address, Bytes data, Durability durability, uint64_t tag) {
@@ -57,7 +68,7 @@ uint32_t DrivePort::write(uint64_t address, Bytes data, Durability durability, u
 uint32_t DrivePort::deallocate(uint64_t address, uint64_t length_bytes, uint64_t tag) {
   const std::vector<DriveRange> ranges = get_layout().map_range(address, length_bytes);
   for (const DriveRange& range : ranges) {
-    queue_.client_->deallocate(register_command({.tag = tag}), range);
+    deallocate_range(range, tag);
   }
   return static_cast<uint32_t>(ranges.size());
 }

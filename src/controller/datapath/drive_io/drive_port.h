@@ -46,6 +46,11 @@ class DrivePort {
   // Drops the completions of the commands in flight.
   void cancel_completions() { ++queue_.routes_[route_index_].cancel_count; }
 
+  // These three take a range of a drive instead of an address.
+  void read_range(const DriveRange& range, uint64_t tag);
+  MutableBytes begin_range_write(const DriveRange& range, Durability durability, uint64_t tag);
+  void deallocate_range(const DriveRange& range, uint64_t tag);
+
   // Reads a range within one stripe unit, whose data goes to the handler.
   void read(uint64_t address, uint64_t length_bytes, uint64_t tag);
   uint32_t read_into(uint64_t address, MutableBytes destination, uint64_t tag);
