@@ -11,14 +11,17 @@ Linux 7.3 they stayed inside it.
 **Proxy.** Each link has up to four threads, on all CPUs that no reactor owns. Links share no thread, so host traffic cannot queue ahead of
 heartbeats. A thread counts as saturated by its running time plus its run queue wait: on a busy machine, running time alone hides a starved proxy.
 
-Single runs on 8 shared CPUs of a 32-core VM with a load average near 60, with 8 hosts, `cores = 1` and two threads for each link:
+Runs of 3.5 s at an offered 150,000 op/s, on 8 shared CPUs of a 32-core VM with a load average of 15 to 27, with `cores = 2` and two
+threads for each link:
 
-| Offered op/s | Busiest thread: running | Waiting | Longest host wait |
+| Hosts | Proxy | Busiest thread: running + waiting | p99 |
 |---|---|---|---|
-| 30,000 | 28% | 50% | 23 ms |
-| 150,000 | 21% | 44% | 1,785 ms |
+| 8 | No | | 9 ms, 6 ms |
+| 8 | Yes | 36 + 49%, 31 + 51%, 25 + 63%, 33 + 58% | 747, 705, 570, 415 ms |
+| 60 | Yes | 29 + 64% | 2,147 ms |
 
-The second run did not sustain its rate, and no proxy thread was saturated. Whether the proxy carries 150,000 op/s on an idle machine
+The first threshold, 90%, was a wrong guess: it missed three of these five runs, so it is 70%. The proxy lacked CPUs, not threads.
+One connection at depth 128 passed 122,000 op/s (worst of two: 119,000). Whether the proxy carries the reference load on 32 idle CPUs
 is not measured, and neither is the gain over one thread.
 
 **Preallocation.** Waiting for the drive files to reach a size would repeat the allocator's rules for shards, levels and free space in the

@@ -159,7 +159,7 @@ std::string format_checks(const Report& report) {
   if (const auto& load = report.proxy_load) {
     text += fmt::format(
         "Link proxy: {}; thread {} ran {:.0f}% and waited for a CPU {:.0f}% of the busiest {}\n",
-        load->is_saturated() ? "SATURATED, so it limited this run" : "not saturated",
+        load->is_saturated() ? "SATURATED, so the waits include its queue" : "not saturated",
         load->thread_name, load->running_percent, load->waiting_percent,
         format_time(ThreadLoad::interval));
   }

@@ -21,7 +21,8 @@ struct ThreadLoad {
   double waiting_percent = 0;  // For a CPU.
 
   double get_busy_percent() const { return running_percent + waiting_percent; }
-  bool is_saturated() const { return get_busy_percent() >= 90; }
+  // A thread that limits a pipeline still sleeps at times (journal/decisions/lab-cpu-placement.md).
+  bool is_saturated() const { return get_busy_percent() >= 70; }
 };
 
 // Samples the scheduler's statistics in the background, until it is destroyed.

@@ -22,15 +22,15 @@ TEST(ThreadLoadMonitor, FindsAThreadThatNeverSleeps) {
     return monitor.get_peak_load().value_or(ThreadLoad()).is_saturated();
   };
   ASSERT_OK(wait_until("saturation", 60s, is_saturated, ThreadLoad::interval));
-  EXPECT_THAT(
-      format_report({.proxy_load = monitor.get_peak_load()}),
-      ::testing::HasSubstr("Link proxy: SATURATED, so it limited this run; thread spinner"));
+  EXPECT_THAT(format_report({.proxy_load = monitor.get_peak_load()}),
+              ::testing::HasSubstr(
+                  "Link proxy: SATURATED, so the waits include its queue; thread spinner"));
 }
 
 TEST(ThreadLoadMonitor, ReportsSaturationOnlyForAThreadThatRarelySleeps) {
-  EXPECT_THAT(format_report({.proxy_load = ThreadLoad{"mirror-0", 60, 20}}),
+  EXPECT_THAT(format_report({.proxy_load = ThreadLoad{"mirror-0", 30, 30}}),
               ::testing::HasSubstr("Link proxy: not saturated"));
-  EXPECT_THAT(format_report_json({.proxy_load = ThreadLoad{"mirror-0", 60, 35}}),
+  EXPECT_THAT(format_report_json({.proxy_load = ThreadLoad{"mirror-0", 31, 51}}),
               ::testing::HasSubstr("\"saturated\": true"));
 }
 
