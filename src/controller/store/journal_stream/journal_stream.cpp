@@ -1,0 +1,91 @@
+#include "controller/store/journal_stream/journal_stream.h"
+
+#include "controller/store/journal_stream/stream_reader.h"
+#include "controller/store/journal_stream/stream_sink.h"
+#include "controller/store/journal_stream/summary_writer.h"
+
+namespace dyad {
+namespace {
+
+// About what the groups in flight hold. A write that has records cannot be withdrawn, so further
+// ones wait for admission instead.
+constexpr uint64_t max_stream_backlog_record_count = 2048;
+// A page's record takes up to two pages on each of three columns. Only the data columns count.
+constexpr uint64_t max_record_segment_bytes = 6 * page_bytes;
+
+}  // namespace
+
+struct JournalStream::Parts {
+  Parts(StoreContext& context, SegmentPool& pool, RootCommitter& root, ReplayTest may_replay,
+        const JournalStreamOptions& options)
+      : segments(context, pool, root, options),
+        reclaimer(segments, appender, copy_appender, reader, loader, std::move(may_replay)) {}
+
+  journal_stream::SegmentList segments;
+  journal_stream::GroupReader reader{segments};
+  journal_stream::IndexLoader loader{segments, reader};
+  journal_stream::GroupAppender appender{segments, /*is_for_copies=*/false};
+  journal_stream::GroupAppender copy_appender{segments, /*is_for_copies=*/true};
+  journal_stream::SummaryWriter summary_writer{segments, appender, copy_appender};
+  journal_stream::SegmentReclaimer reclaimer;
+};
+
+JournalStream::JournalStream(StoreContext& context, SegmentPool& pool, RootCommitter& root,
+                             ReplayTest may_replay, const JournalStreamOptions& options)
+    : parts_(std::make_unique<Parts>(context, pool, root, std::move(may_replay), options)) {}
+
+JournalStream::~JournalStream() = default;
+
+std::unique_ptr<JournalSink> JournalStream::create_sink(VolumeLog& log, FamilyCipher& cipher,
+                                                        Callback<void()> on_progress) {
+  return std::make_unique<journal_stream::StreamSink>(parts_->appender, parts_->reclaimer, log,
+                                                      cipher, std::move(on_progress));
+}
+
+std::unique_ptr<JournalReader> JournalStream::create_reader(const VolumeLog& log,
+                                                            FamilyCipher& cipher,
+                                                            Callback<void()> on_progress) {
+  return std::make_unique<journal_stream::StreamReader>(
+      parts_->segments, parts_->loader, parts_->reader, log, cipher, std::move(on_progress));
+}
+
+void JournalStream::note_checkpoint() { parts_->reclaimer.request_sweep(); }
+
+uint64_t JournalStream::get_length_bytes() const {
+  return parts_->segments.count_used_segments() * parts_->segments.get_segment_bytes();
+}
+
+JournalPressure JournalStream::get_pressure() const { return parts_->reclaimer.get_pressure(); }
+
+bool JournalStream::is_full() const { return parts_->reclaimer.is_full(); }
+
+bool JournalStream::is_backlogged() const {
+  return parts_->appender.get_pending_record_count() >= max_stream_backlog_record_count;
+}
+
+Lsn JournalStream::get_urgent_lsn(VolumeId volume_id) const {
+  return parts_->reclaimer.get_urgent_lsn(volume_id);
+}
+
+uint32_t JournalStream::get_needed_segment_count() const {
+  const journal_stream::SegmentList& segments = parts_->segments;
+  const uint64_t pending_count =
+      divide_round_up(parts_->appender.get_pending_record_count() * max_record_segment_bytes,
+                      segments.get_segment_bytes());
+  constexpr uint32_t copy_count = 1;
+  return pending_count + copy_count + 2 * segments.options.frontier_segment_count -
+         segments.get_frontier_count();
+}
+
+JournalStreamStatistics JournalStream::get_statistics() const {
+  JournalStreamStatistics statistics = parts_->appender.get_statistics();
+  statistics.copied_record_count = parts_->reclaimer.get_copied_record_count();
+  return statistics;
+}
+
+void JournalStream::check_invariants() const {
+  parts_->segments.check_invariants();
+  parts_->appender.check_invariants();
+}
+
+}  // namespace dyad

@@ -1,0 +1,71 @@
+// The journal of one epoch of one partition, which all its volumes share. See docs/store.md.
+//
+// Invariants:
+// - A group is written only to a segment that this object allocated, and that a durable root names
+//   (S2, S6). So opening needs no scan, and the first groups wait only for the first root.
+// - A record is durable once every fragment of its group and of all earlier groups is (S4).
+// - A segment is released only when no replay needs its records, or they were copied forward (S5).
+#pragma once
+
+#include <memory>
+
+#include "controller/datapath/cache/volume_log.h"
+#include "controller/datapath/journal/journal_pressure.h"
+#include "controller/datapath/journal/journal_reader.h"
+#include "controller/datapath/journal/journal_sink.h"
+#include "controller/store/cipher/family_cipher.h"
+#include "controller/store/journal_stream/journal_options.h"
+#include "controller/store/runtime/root_committer.h"
+#include "controller/store/runtime/segment_pool.h"
+#include "controller/store/runtime/store_context.h"
+
+namespace dyad {
+
+struct JournalStreamStatistics {
+  uint64_t record_count = 0;  // That sinks made durable.
+  uint64_t group_count = 0;
+  uint64_t failed_group_count = 0;
+  uint64_t copied_record_count = 0;
+};
+
+class JournalStream {
+ public:
+  // Call it once the root is chosen and `pool` can allocate. It publishes a new frontier and
+  // commits a root, which the caller's commit_root shares. It needs no poll and no tick.
+  JournalStream(StoreContext& context, SegmentPool& pool, RootCommitter& root,
+                ReplayTest may_replay, const JournalStreamOptions& options = {});
+  ~JournalStream();
+
+  // The result must not outlive this object, `log` or `cipher`. A volume has at most one sink.
+  std::unique_ptr<JournalSink> create_sink(VolumeLog& log, FamilyCipher& cipher,
+                                           Callback<void()> on_progress);
+  std::unique_ptr<JournalReader> create_reader(const VolumeLog& log, FamilyCipher& cipher,
+                                               Callback<void()> on_progress);
+
+  // Call it when may_replay has turned false for some records, as after a checkpoint or a deletion.
+  // Their segments are otherwise released up to 100 ms later.
+  void note_checkpoint();
+
+  // Of the segments that have groups, without parity.
+  uint64_t get_length_bytes() const;
+  JournalPressure get_pressure() const;
+  // Returns whether new records must wait for a checkpoint.
+  bool is_full() const;
+  // Returns whether so many records wait for the drives that new writes should wait too.
+  bool is_backlogged() const;
+  // Returns the LSN up to which destage should take the volume's records first, or 0.
+  Lsn get_urgent_lsn(VolumeId volume_id) const;
+  // Returns how many more segments it may allocate if no further write is admitted: for the records
+  // that wait, a copy forward, and the frontier of the next holder (S9).
+  uint32_t get_needed_segment_count() const;
+  JournalStreamStatistics get_statistics() const;
+
+  void check_invariants() const;
+
+ private:
+  struct Parts;
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace dyad

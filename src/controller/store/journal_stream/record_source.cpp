@@ -1,0 +1,110 @@
+#include "controller/store/journal_stream/record_source.h"
+
+#include "common/base/check.h"
+#include "common/base/volume_scope.h"
+
+namespace dyad::journal_stream {
+namespace {
+
+// Returns the checksum of the encrypted data.
+uint64_t encrypt_record(RecordSource& source, const CachedRecord& record, GroupImage& image,
+                        uint32_t payload_offset) {
+  const Bytes data = source.log.get_data(record);
+  const MutableBytes part = image.get_payload_part(payload_offset);
+  const bool is_split = part.size() < data.size();
+  std::array<std::byte, page_bytes> buffer;
+  const MutableBytes ciphertext = (is_split ? MutableBytes(buffer) : part).first(data.size());
+  source.cipher.encrypt(record.descriptor.get_volume_offset(), data, ciphertext);
+  if (is_split) {
+    image.write_payload(payload_offset, ciphertext);
+  }
+  charge_work(page_copy_cost);
+  return compute_crc64(ciphertext);
+}
+
+}  // namespace
+
+void RecordSelection::take_records(std::deque<RecordSource*>& queue, uint32_t capacity_bytes,
+                                   uint32_t max_listing_bytes) {
+  for (bool has_room = true; has_room && !queue.empty();) {
+    RecordSource& source = *queue.front();
+    const size_t run_count = runs_.size();
+    has_room = take_run(source, capacity_bytes, max_listing_bytes);
+    if (runs_.size() > run_count) {
+      queue.pop_front();
+      source.is_queued = source.submitted_lsn < source.queued_lsn;
+      if (source.is_queued) {
+        queue.push_back(&source);
+      }
+    }
+  }
+}
+
+bool RecordSelection::take_run(RecordSource& source, uint32_t capacity_bytes,
+                               uint32_t max_listing_bytes) {
+  const auto has_room = [&](uint32_t added_listing_bytes, uint32_t added_data_bytes) {
+    return listing_bytes_ + added_listing_bytes <= max_listing_bytes &&
+           get_payload_bytes() + added_listing_bytes + added_data_bytes <= capacity_bytes;
+  };
+  const auto find_next_record = [&] {
+    return source.submitted_lsn < source.queued_lsn ? source.submitted.get_next() : nullptr;
+  };
+  const CachedRecord* record = find_next_record();
+  if (!has_room(sizeof(RunHeader) + sizeof(StoredRecord),
+                record != nullptr ? record->descriptor.get_payload_bytes() : 0)) {
+    return false;
+  }
+  source.submitted_epoch = record != nullptr ? record->descriptor.epoch : source.submitted_epoch;
+  source.has_recent_run = true;
+  listing_bytes_ += sizeof(RunHeader);
+  runs_.push_back({&source,
+                   {.volume_id = source.log.get_volume_id(),
+                    .epoch = source.submitted_epoch,
+                    .first_lsn = source.submitted_lsn + 1,
+                    .commit_lsn = source.log.get_commit_lsn()}});
+  for (; record != nullptr && record->descriptor.epoch == source.submitted_epoch;
+       record = find_next_record()) {
+    if (!has_room(sizeof(StoredRecord), record->descriptor.get_payload_bytes())) {
+      return false;
+    }
+    CHECK_EQ(record->descriptor.lsn, source.submitted_lsn + 1);
+    records_.push_back(record);
+    ++runs_.back().header.record_count;
+    listing_bytes_ += sizeof(StoredRecord);
+    data_bytes_ += record->descriptor.get_payload_bytes();
+    ++source.submitted_lsn;
+    source.submitted.advance();
+  }
+  return true;
+}
+
+void RecordSelection::clear() {
+  runs_.clear();
+  records_.clear();
+  listing_bytes_ = 0;
+  data_bytes_ = 0;
+}
+
+std::string RecordSelection::encode_records(GroupImage& image) {
+  std::string listing;
+  listing.reserve(listing_bytes_);
+  uint32_t payload_offset = listing_bytes_;
+  auto next_record = records_.begin();
+  for (const auto& [source, header] : runs_) {
+    const VolumeScope scope(header.volume_id);
+    append_struct(listing, header);
+    for (uint32_t index = 0; index < header.record_count; ++index) {
+      const CachedRecord& record = **next_record++;
+      StoredRecord stored = encode_descriptor(record.descriptor, source->cipher);
+      if (stored.get_payload_bytes() > 0) {
+        stored.payload_offset = payload_offset;
+        stored.checksum = encrypt_record(*source, record, image, payload_offset);
+        payload_offset += stored.get_payload_bytes();
+      }
+      append_struct(listing, stored);
+    }
+  }
+  return listing;
+}
+
+}  // namespace dyad::journal_stream

@@ -1,0 +1,73 @@
+// Releases the segments that no replay needs, and decides how the others become free (S5).
+//
+// Destage is asked first, for the records of the oldest segments. If a volume's checkpoint stands
+// still while the journal is mostly dead, its records are copied forward instead.
+#pragma once
+
+#include "controller/store/journal_stream/index_loader.h"
+#include "controller/store/journal_stream/record_copier.h"
+
+namespace dyad::journal_stream {
+
+class SegmentReclaimer {
+ public:
+  SegmentReclaimer(SegmentList& segments, GroupAppender& appender, GroupAppender& copy_appender,
+                   GroupReader& reader, const IndexLoader& loader, ReplayTest may_replay);
+
+  void request_sweep();
+
+  JournalPressure get_pressure() const;
+  bool is_full() const;
+  Lsn get_urgent_lsn(VolumeId volume_id) const;
+  uint64_t get_copied_record_count() const { return copier_.get_copied_record_count(); }
+
+ private:
+  struct VolumeUsage {
+    Lsn first_live_lsn = UINT64_MAX;
+    TimePoint progress_time;  // Since then, destage has been urgent and first_live_lsn the same.
+    Lsn urgent_lsn = 0;
+  };
+
+  struct SegmentUsage {
+    SegmentHandle segment;
+    std::map<VolumeId, Lsn> last_live_lsns;
+    uint64_t live_bytes = 0;
+  };
+
+  struct Usage {
+    std::vector<SegmentUsage> segments;  // The closed ones, oldest first.
+    std::map<VolumeId, VolumeUsage> volumes;
+    uint64_t live_bytes = 0;
+  };
+
+  // Returns the used segments, less those that offline volumes keep.
+  uint32_t count_charged_segments() const;
+  Task<> sweep_repeatedly();
+  Task<Usage> measure_usage();
+  SegmentUsage measure_segment(const SegmentHandle& segment, Usage& usage) const;
+  void release_dead_segments(Usage& usage);
+  // Returns how many closed segments the live records may keep.
+  size_t get_dense_segment_count(const Usage& usage) const;
+  void update_volumes(Usage& usage);
+  void count_offline_segments(const Usage& usage);
+  void start_copy(const Usage& usage);
+  bool is_stalled(VolumeId volume_id) const;
+  Task<> copy_forward(SegmentHandle segment);
+
+  SegmentList& segments_;
+  GroupAppender& appender_;
+  GroupAppender& copy_appender_;
+  const IndexLoader& loader_;
+  const ReplayTest may_replay_;
+  RecordCopier copier_;
+  std::map<VolumeId, VolumeUsage> volumes_;  // As of the last sweep.
+  uint32_t offline_segment_count_ = 0;
+  // The result of SegmentList::count_used_segments, and the index version for which it holds.
+  mutable std::pair<uint32_t, uint64_t> used_segment_count_{};
+  bool is_sweep_due_ = true;
+  const std::unique_ptr<Timer> sweep_timer_;
+  TaskGroup copies_;
+  TaskGroup tasks_;
+};
+
+}  // namespace dyad::journal_stream
