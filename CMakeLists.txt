@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(dyad VERSION 1.3.0 LANGUAGES CXX)
+project(dyad VERSION 2.0.0 LANGUAGES CXX)
 
 set(DYAD_FIRMWARE_VERSION "" CACHE STRING "Overrides the version that the programs report")
 set(DYAD_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")

@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 DYAD := build/bin/dyad
 
 .PHONY: build firmware package demo benchmark fuzz lint clean
-.PHONY: test build-tests test-firmware test-known-issues test-asan test-tsan test-systemd
+.PHONY: test build-tests test-known-issues test-asan test-tsan test-systemd
 .NOTPARALLEL:
 
 # Puts the programs in build/bin/.
@@ -33,17 +33,13 @@ build-tests: build
 	scripts/install-packages scripts/packages-test.txt
 	ninja -C build unit_tests
 
-# Also writes build/firmware/level-1.img, for the tests of format and protocol changes.
-test-firmware: build
-	scripts/build-firmware --level-1
-
 # Example: make test PYTEST_FLAGS="-k cut"
-test: build-tests test-firmware
+test: build-tests firmware
 	ctest --test-dir build --output-on-failure --no-tests=error --parallel $(shell nproc)
 	$(PYTHON) -m pytest $(PYTEST_FLAGS)
 
 # Runs the case of every known issue, including the slow ones. It needs root.
-test-known-issues: build-tests test-firmware
+test-known-issues: build-tests firmware
 	$(PYTHON) -m pytest -m '' tests/known_issues
 
 # Runs the unit, fuzz and simulator tests under AddressSanitizer and UndefinedBehaviorSanitizer.

@@ -11,9 +11,15 @@ SIGNING_KEY = BUILD_DIRECTORY / "keys/signing-key.pem"
 NEW_VERSION = "99.0.0"
 
 
-def pack_image(directory, program=CONTROLLER, key=SIGNING_KEY, describing_program=CONTROLLER):
+def pack_image(
+    directory,
+    program=CONTROLLER,
+    key=SIGNING_KEY,
+    describing_program=CONTROLLER,
+    version=NEW_VERSION,
+):
     image = directory / "new.img"
-    flags = ["--describe-with", describing_program, "--firmware-version", NEW_VERSION]
+    flags = ["--describe-with", describing_program, "--firmware-version", version]
     run_program(DYAD_IMAGE, "pack", program, "--key", key, "-o", image, *flags)
     return image
 
@@ -42,6 +48,15 @@ def make_untrusted_image(directory):
 def make_too_new_image(directory):
     body = f"'{CONTROLLER}' --describe | sed -E 's/(format_level.:)[0-9]+/\\199/g'"
     return pack_image(directory, describing_program=write_script(directory, body))
+
+
+def make_outdated_image(directory, max_format_level):
+    """Returns an image that declares, and so reads, no format level above max_format_level."""
+    directory = directory / f"level-{max_format_level}"
+    directory.mkdir()
+    substitution = f"s/(max_format_level.:)[0-9]+/\\1{max_format_level}/"
+    script = write_script(directory, f"'{CONTROLLER}' --describe | sed -E '{substitution}'")
+    return pack_image(directory, describing_program=script, version="0.1.0")
 
 
 def make_crashing_image(directory):

@@ -16,8 +16,6 @@ DYAD_IMAGE = BUILD_DIRECTORY / "bin/dyad-image"
 CURRENT_IMAGE = BUILD_DIRECTORY / "firmware/current.img"
 PREVIOUS_IMAGE = BUILD_DIRECTORY / "firmware/previous.img"
 PREVIOUS_PROGRAM_DIRECTORY = BUILD_DIRECTORY / "previous/bin"
-# The newest release that has only format level 1 and mirror protocol 1.
-LEVEL_1_IMAGE = BUILD_DIRECTORY / "firmware/level-1.img"
 SMALL_ARRAY_OPTIONS = {"volumes": 4, "volume_size": "16MiB", "cache_size": "64MiB"}
 
 

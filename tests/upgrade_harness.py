@@ -3,9 +3,7 @@
 import json
 from contextlib import contextmanager
 
-import pytest
-
-from lab_harness import DYAD, LEVEL_1_IMAGE, PREVIOUS_IMAGE, run_program
+from lab_harness import DYAD, run_program
 
 ARRAY_OPTIONS = {"volume_size": "1MiB", "block_size": 512, "cache_size": "16MiB"}
 # At format level 2, zeroing a part of a page writes a pattern record.
@@ -14,16 +12,6 @@ LOAD_JOBS = """
     [trim] rw=randtrim bsrange=512-16k rate_iops=20 time_based runtime=1h
     [zeroes] rw=randwrite write_mode=zeroes bsrange=512-8k rate_iops=100 fsync=16
 """
-
-needs_level_1_image = pytest.mark.skipif(
-    not LEVEL_1_IMAGE.exists(),
-    reason="level-1.img does not exist: run `make test-firmware` in a clone with the full history",
-)
-parametrize_old_image = pytest.mark.parametrize(
-    "old_image",
-    [PREVIOUS_IMAGE, pytest.param(LEVEL_1_IMAGE, marks=needs_level_1_image)],
-    ids=lambda image: image.stem,
-)
 
 
 def get_versions(status):

@@ -8,17 +8,16 @@ from pathlib import Path
 
 import pytest
 
+from firmware_images import make_outdated_image
 from lab_harness import (
     BUILD_DIRECTORY,
     DYAD,
-    LEVEL_1_IMAGE,
     SOURCE_DIRECTORY,
     Lab,
     run_program,
     wait_until,
 )
 from package.machine import CONTROLLER_UNIT, ENCLOSURE_UNIT, Machine, MachineUnavailableError
-from upgrade_harness import needs_level_1_image
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
 HOST_FLAG = f"--host-nqn={HOST_NQN}"
@@ -220,10 +219,10 @@ def test_initialization_refuses_a_tmpfs(array):
     array.initialize()
 
 
-@needs_level_1_image
-def test_initialization_refuses_firmware_that_cannot_read_the_format_level(array, package):
+def test_initialization_refuses_firmware_that_cannot_read_the_level(array, package, tmp_path):
     machine = array.machines["a"]
-    shutil.copyfile(LEVEL_1_IMAGE, machine.get_path("/usr/lib/dyad/firmware/current.img"))
+    image = make_outdated_image(tmp_path, max_format_level=2)
+    shutil.copyfile(image, machine.get_path("/usr/lib/dyad/firmware/current.img"))
     error = get_error(run_program(DYAD, "init", array.file, "--timeout=0s", check=False))
     assert "cannot read the new array's format level 3" in error
     assert not machine.get_path("/etc/dyad/secret").exists()
@@ -349,19 +348,22 @@ def test_repeated_enrollment_rotates_the_secret_after_a_timeout(array):
     assert (array.directory / "secret").read_text() != secret
 
 
-def test_firmware_is_reinstalled_beside_a_spare_that_cannot_read_the_format_level(array):
+def test_firmware_is_reinstalled_beside_a_spare_that_cannot_read_the_format_level(array, tmp_path):
+    image_path = "/usr/lib/dyad/firmware/outdated.img"
+    image = make_outdated_image(tmp_path, max_format_level=2)
+    shutil.copyfile(image, array.machines["b"].get_path(image_path))
     array.initialize()
     array.run_command("shutdown")
     script = f"""systemctl stop {CONTROLLER_UNIT}
         rm -r /var/lib/dyad/firmware/*
         setpriv --reuid dyad --regid dyad --clear-groups dyad-supervisor \\
-            --config /etc/dyad/controller.toml --install /usr/lib/dyad/firmware/previous.img
+            --config /etc/dyad/controller.toml --install {image_path}
         systemctl start {CONTROLLER_UNIT}"""
     array.machines["a"].run_program("systemctl", "stop", CONTROLLER_UNIT)
     array.machines["b"].run_program("sh", "-ec", script)
     wait_until(
-        lambda: "too old for the array's format" in array.run_command("status", check=False).stderr,
-        "the spare's certificate",
+        lambda: "cannot read format level 3" in array.run_command("status", check=False).stdout,
+        "the spare's status",
     )
     array.machines["a"].run_program("rm", "-r", "/var/lib/dyad/firmware")
     run_program(DYAD, "enroll", array.file, "a", "--timeout=60s")

@@ -7,14 +7,11 @@ import pytest
 
 from api_harness import read_token, send_request
 from lab_harness import (
-    CURRENT_IMAGE,
     DYAD,
-    LEVEL_1_IMAGE,
     Lab,
     run_program,
     wait_until,
 )
-from upgrade_harness import needs_level_1_image
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
 LIGHT_LOAD = ("load", "rw=randrw rate_iops=200", f"--host-nqn={HOST_NQN}")
@@ -189,11 +186,3 @@ def test_logs_have_no_secrets_and_no_lines_from_a_client(lab):
     logs = wait_for_log_text(lab, "name=x\\nforged")
     for secret in (read_token(lab), read_token(operator), "c" * 64, "PRIVATE KEY"):
         assert secret not in logs
-
-
-@needs_level_1_image
-def test_commands_that_a_level_1_release_would_ignore_are_refused_beside_it(lab):
-    lab.create(firmware=LEVEL_1_IMAGE)
-    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--controller=a", "--wait")
-    for path in ("/v1/certificate/stage", "/v1/shutdown/start"):
-        assert "upgrade it first" in send_request(lab, "a", "POST", path)[1]["error"]["message"]

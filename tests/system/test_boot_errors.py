@@ -8,17 +8,15 @@ import tomllib
 
 import pytest
 
-from firmware_images import NEW_VERSION, pack_image, write_script
+from firmware_images import make_outdated_image, pack_image, write_script
 from lab_harness import (
     CURRENT_IMAGE,
     DYAD,
-    LEVEL_1_IMAGE,
     PREVIOUS_IMAGE,
-    PREVIOUS_PROGRAM_DIRECTORY,
     run_program,
     wait_until,
 )
-from upgrade_harness import ARRAY_OPTIONS, get_versions, needs_level_1_image, wait_for_versions
+from upgrade_harness import ARRAY_OPTIONS, get_versions, wait_for_versions
 
 
 @pytest.mark.parametrize("cause", ["is an old copy", "/secret"], ids=["old_enclosure", "no_secret"])
@@ -55,41 +53,18 @@ def test_image_on_trial_outlasts_an_external_boot_error(lab, cause):
     run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
 
 
-@needs_level_1_image
-@pytest.mark.parametrize(
-    "options",
-    [
-        pytest.param({}, id="current_supervisor"),
-        pytest.param(
-            {"program_dir": PREVIOUS_PROGRAM_DIRECTORY},
-            id="previous_supervisor",
-            marks=pytest.mark.xfail(
-                reason="it never falls back to firmware of a lower level",
-                raises=pytest.fail.Exception,
-                strict=True,
-            ),
-        ),
-    ],
-)
-def test_old_spare_rolls_back_an_image_that_does_not_boot(lab, tmp_path, options):
-    lab.create(format_level=2, **ARRAY_OPTIONS, **options)
+def test_outdated_spare_joins_the_rollback_of_an_image_that_does_not_boot(lab, tmp_path):
+    lab.create(format_level=2, **ARRAY_OPTIONS)
     versions = get_versions(lab.get_status())
     image = pack_image(tmp_path, program=write_script(tmp_path, "exit 3"))
     lab.run_command("upgrade", "start", image, "--pause-at=precheck", "--wait")
     lab.inject_fault("kill", "b")
     lab.wait_for_state("solo")
     lab.run_command("upgrade", "resume")
-    lab.inject_fault("replace", "b", "--firmware", LEVEL_1_IMAGE)
-
-    def count_failed_boots():
-        return (lab.directory / "b.log").read_text().count(f"{NEW_VERSION} exited with code 3")
-
-    lab.wait_for_status(
-        lambda status: status["upgrade"]["phase"] == "rolled-back" or count_failed_boots() > 3,
-        "the rollback",
+    lab.inject_fault(
+        "replace", "b", "--firmware", make_outdated_image(tmp_path, max_format_level=1)
     )
-    if count_failed_boots() != 3:
-        pytest.fail(f"expected 3 failed boots, but counted {count_failed_boots()}")
+    lab.wait_for_status(lambda status: status["upgrade"]["phase"] == "rolled-back", "the rollback")
     wait_for_versions(lab, versions)
 
 

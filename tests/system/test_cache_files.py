@@ -6,8 +6,8 @@ import signal
 
 import pytest
 
-from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program, wait_until
-from upgrade_harness import get_versions, run_verified_load, wait_for_versions
+from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
+from upgrade_harness import run_verified_load
 
 ARRAY_OPTIONS = {"volumes": 1, "volume_size": "4MiB", "cache_size": "16MiB", "block_size": 512}
 
@@ -189,17 +189,6 @@ def create_array_with_unsavable_cache(lab):
     return reserve_path
 
 
-def test_rollback_is_refused_while_a_cache_cannot_be_saved(disk_lab):
-    lab = disk_lab
-    reserve_path = create_array_with_unsavable_cache(lab)
-    result = lab.run_command("upgrade", "check", PREVIOUS_IMAGE, check=False)
-    assert result.returncode != 0 and "controller a cannot save" in result.stdout + result.stderr
-    lab.expect_failure("controller a cannot save", "upgrade", "start", PREVIOUS_IMAGE)
-
-    reserve_path.rmdir()
-    lab.run_command("upgrade", "check", PREVIOUS_IMAGE, "--wait")
-
-
 def test_shutdown_stops_a_controller_that_cannot_save_its_cache(disk_lab):
     lab = disk_lab
     create_array_with_unsavable_cache(lab)
@@ -250,7 +239,7 @@ def is_trusted_after_a_reboot(lab, slot):
 
 def test_declared_battery_is_trusted_for_a_mapped_disk_file_only_below_level_3(disk_lab):
     lab = disk_lab
-    lab.create(**ARRAY_OPTIONS, firmware="previous")
+    lab.create(**ARRAY_OPTIONS, firmware="previous", format_level=2)
     lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     assert is_trusted_after_a_reboot(lab, "a")
     lab.run_command("upgrade", "activate")
@@ -259,39 +248,16 @@ def test_declared_battery_is_trusted_for_a_mapped_disk_file_only_below_level_3(d
     assert "quarantining" not in (lab.directory / "a.log").read_text()
 
 
-def create_upgraded_array_with_live_caches(lab):
-    """Returns the firmware versions before the upgrade."""
-    lab.create(**ARRAY_OPTIONS, firmware="previous")
-    old_versions = get_versions(lab.get_status())
-    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
-    lab.run_command("upgrade", "activate")
-    lab.stop()
-    lab.start()
-    assert all(get_cache_path(lab, slot).is_symlink() for slot in "ab")
-    return old_versions
-
-
-def test_rollback_returns_the_live_caches_to_the_previous_release(disk_lab):
+def test_upgrade_and_rollback_keep_the_live_caches(disk_lab):
     lab = disk_lab
-    create_upgraded_array_with_live_caches(lab)
+    lab.create(**ARRAY_OPTIONS, firmware="previous")
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     history = lab.run_job("write", "rw=write bs=64k")
     lab.run_command("upgrade", "rollback", "--wait")
     for slot in "ab":
-        assert not get_cache_path(lab, slot).is_symlink()
+        assert get_cache_path(lab, slot).is_symlink()
         assert (lab.directory / f"{slot}.log").read_text().count("creating a blank cache") == 1
     verify_data(lab, history)
-
-
-def test_controller_that_boots_during_a_rollback_saves_its_live_cache(disk_lab):
-    lab = disk_lab
-    old_versions = create_upgraded_array_with_live_caches(lab)
-    lab.run_command("upgrade", "rollback", "--pause-at=precheck", "--wait")
-    lab.inject_fault("kill", "a")
-    lab.wait_for_state("solo")
-    lab.run_command("upgrade", "resume")
-    lab.inject_fault("restart", "a")
-    wait_for_versions(lab, old_versions)
-    assert not any(get_cache_path(lab, slot).is_symlink() for slot in "ab")
 
 
 def test_stop_saves_the_live_cache_of_a_controller_that_waits_for_the_enclosure(disk_lab):

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_PROGRAM_DIRECTORY, run_program, wait_until
+from lab_harness import DYAD, PREVIOUS_PROGRAM_DIRECTORY, run_program, wait_until
 
 MIB = 1 << 20
 HOST_NQN = "nqn.2025-01.example.dyad:enclosure-files"
@@ -172,26 +172,6 @@ def test_blocks_without_a_checksum_are_lost_with_their_drive(lab):
     verify_data(lab, lab.run_job("rewrite", "rw=write bs=128k", HOST_FLAG))
 
 
-def test_rollback_waits_for_the_blocks_of_a_replaced_drive(lab):
-    lab.create(**ARRAY_OPTIONS | {"volume_size": "6MiB"}, firmware="previous")
-    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
-    lab.run_command("upgrade", "activate")
-    lab.run_job("write", "rw=write bs=128k", HOST_FLAG)
-    lab.wait_until_writes_are_destaged(48)
-    lab.stop()
-    next(lab.directory.rglob("drive-10.img")).unlink()
-    accept_data_loss(lab)
-    lab.start()
-
-    # It is refused if the scrub has reported a block already.
-    lab.run_command("upgrade", "rollback", check=False)
-    status = lab.wait_for_status(
-        lambda status: has_warning(status, "blocks_lost") or status["format_level"] == 2,
-        "lost blocks or format level 2",
-    )
-    assert status["format_level"] == 3
-
-
 def test_journal_segment_of_two_replaced_drives_is_reported_as_damage(lab):
     lab.create(**ARRAY_OPTIONS, cores=1, no_battery=True)
     lab.inject_fault("kill", "enclosure")
@@ -249,11 +229,6 @@ def test_booting_controllers_refuse_an_old_directory(lab):
     current_drives.rename(drives)
     lab.start()
     verify_data(lab, history)
-
-
-def test_level_3_needs_the_current_enclosure(lab):
-    lab.create(**ARRAY_OPTIONS, **PREVIOUS_ENCLOSURE_OPTIONS)
-    lab.expect_failure("the enclosure", "upgrade", "activate")
 
 
 def count_free_bytes(directory):

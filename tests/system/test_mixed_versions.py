@@ -1,4 +1,4 @@
-"""An older release's controller, enclosure and supervisor beside the current ones."""
+"""The previous release's controller, enclosure and supervisor beside the current ones."""
 
 import json
 import re
@@ -12,7 +12,6 @@ from lab_harness import (
     BUILD_DIRECTORY,
     CURRENT_IMAGE,
     DYAD,
-    LEVEL_1_IMAGE,
     PREVIOUS_IMAGE,
     PREVIOUS_PROGRAM_DIRECTORY,
     run_program,
@@ -20,8 +19,6 @@ from lab_harness import (
 from upgrade_harness import (
     ARRAY_OPTIONS,
     get_versions,
-    needs_level_1_image,
-    parametrize_old_image,
     run_verified_load,
     wait_for_versions,
 )
@@ -33,8 +30,7 @@ parametrize_mixed_array = pytest.mark.parametrize(
     [
         pytest.param({"firmware": PREVIOUS_IMAGE}, "a", id="previous-a"),
         pytest.param(PREVIOUS_PACKAGE_OPTIONS, "b", id="previous-b-with-previous-package"),
-        pytest.param({"firmware": LEVEL_1_IMAGE}, "a", id="level-1-a", marks=needs_level_1_image),
-        pytest.param({"firmware": LEVEL_1_IMAGE}, "b", id="level-1-b", marks=needs_level_1_image),
+        pytest.param({"firmware": PREVIOUS_IMAGE, "format_level": 2}, "b", id="level-2-b"),
     ],
 )
 
@@ -67,13 +63,6 @@ def run_mixed_array(lab, old_options, new_slot):
 def refuse_substitute_image():
     if read_manifest(PREVIOUS_IMAGE)["substitute"]:
         pytest.skip("previous.img is a substitute: copy the real release's image over it")
-
-
-@needs_level_1_image
-def test_level_1_image_has_an_older_mirror_protocol_and_format_level():
-    old, current = read_manifest(LEVEL_1_IMAGE), read_manifest(CURRENT_IMAGE)
-    for key in ("max_mirror_protocol", "max_format_level"):
-        assert current[key] > old[key]
 
 
 @parametrize_mixed_array
@@ -126,10 +115,10 @@ def test_each_version_applies_the_configuration_changes_of_the_other(lab, old_op
 
 def test_current_firmware_runs_under_the_previous_enclosure_and_supervisor(lab):
     old, new = (read_manifest(image)["version"] for image in (PREVIOUS_IMAGE, CURRENT_IMAGE))
-    lab.create(**PREVIOUS_PACKAGE_OPTIONS, **ARRAY_OPTIONS)
+    lab.create(**PREVIOUS_PACKAGE_OPTIONS, format_level=2, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
-        lab.expect_failure("the enclosure runs release 1.2.0", "upgrade", "activate")
+        lab.run_command("upgrade", "activate")
         for node in ("enclosure", "a", "b"):
             lab.inject_fault("restart", node)
             wait_for_versions(lab, [new, new])
@@ -141,7 +130,6 @@ def test_current_firmware_runs_under_the_previous_enclosure_and_supervisor(lab):
         wait_for_versions(lab, [old, old])
 
 
-@needs_level_1_image
 def test_objects_of_one_version_are_changed_and_deleted_by_the_other(lab):
     def create_objects(name):
         lab.run_command("volume", "create", name, "--size=1MiB")
@@ -159,7 +147,7 @@ def test_objects_of_one_version_are_changed_and_deleted_by_the_other(lab):
         lab.run_command("volume", "delete", name, "--force")
         lab.run_command("host", "remove", name)
 
-    lab.create(firmware=LEVEL_1_IMAGE, **ARRAY_OPTIONS)
+    lab.create(firmware=PREVIOUS_IMAGE, format_level=1, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         oldest_history = create_objects("oldest")
         for command in [["start", CURRENT_IMAGE, "--wait"], ["activate"], ["rollback", "--wait"]]:
@@ -169,20 +157,9 @@ def test_objects_of_one_version_are_changed_and_deleted_by_the_other(lab):
         change_and_delete_objects("oldest", oldest_history)
 
 
-@needs_level_1_image
-def test_downgrade_lowers_the_format_level_of_a_new_array(lab):
-    lab.create(**ARRAY_OPTIONS)
-    with run_verified_load(lab):
-        lab.run_command("upgrade", "start", LEVEL_1_IMAGE, "--wait")
-        status = wait_for_versions(lab, [read_manifest(LEVEL_1_IMAGE)["version"]] * 2)
-        assert status["format_level"] == 1
-        lab.wait_for_writes(50)
-        lab.run_command("upgrade", "rollback", "--wait")
-
-
-@parametrize_old_image
-def test_current_version_opens_the_dirty_cache_of_an_older_one(lab, old_image):
-    lab.create(firmware=old_image, **ARRAY_OPTIONS)
+@pytest.mark.parametrize("format_level", [1, 2, 3])
+def test_current_version_opens_the_dirty_cache_of_the_previous_one(lab, format_level):
+    lab.create(firmware=PREVIOUS_IMAGE, format_level=format_level, **ARRAY_OPTIONS)
     lab.run_command("host", "add", "db", "--nqn=nqn.2030-01.example:db")
     lab.run_command("host", "map", "db", "--all")
     run_program(DYAD, "lab", "drive-rate", lab.directory, "100KB")

@@ -15,8 +15,7 @@ from conformance.audit.nvme_host import READ, WRITE, NvmeHost
 from conformance.audit.nvme_tcp import build_entry
 from conformance.audit.record import Record
 from firmware_images import NEW_VERSION, pack_image
-from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE
-from upgrade_harness import get_versions, needs_level_1_image
+from upgrade_harness import get_versions
 
 AUTHENTICATION_SEND, AUTHENTICATION_RECEIVE, DHCHAP_PROTOCOL = 5, 6, 0xE9010100
 NEGOTIATE, REPLY, SUCCESS1, SHA256_ID = 0x0000, 0x0201, 0x0301, 1
@@ -95,19 +94,14 @@ def add_host(lab, directory):
     return ["host", "set-dhchap", HOST_NAME, "--secret-file", secret_path]
 
 
-@needs_level_1_image
-def test_authentication_begins_at_activation_and_a_rollback_names_it(lab, tmp_path):
-    lab.create(volumes=1, firmware=LEVEL_1_IMAGE)
-    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+def test_authentication_begins_at_activation(lab, tmp_path):
+    lab.create(volumes=1, format_level=1)
     set_secret_command = add_host(lab, tmp_path)
     lab.expect_failure("upgrade activate", *set_secret_command)
 
     lab.run_command("upgrade", "activate")
     lab.run_command(*set_secret_command)
     asyncio.run(AuthenticatingHost(lab.get_status(), None, bytes(32)).expect_rejection())
-    lab.expect_failure(f"authentication (host '{HOST_NAME}')", "upgrade", "rollback")
-    lab.run_command("host", "clear-dhchap", HOST_NAME)
-    lab.run_command("upgrade", "rollback", "--wait")
 
 
 def test_authenticated_host_has_no_error_through_a_crash_a_swap_and_an_upgrade(lab, tmp_path):

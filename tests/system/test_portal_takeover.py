@@ -413,8 +413,8 @@ def test_service_starts_without_a_writable_socket_directory(lab):
             service.terminate()
 
 
-def test_takeover_lasts_from_activation_to_rollback(lab):
-    lab.create(network_namespaces=True, firmware=PREVIOUS_IMAGE)
+def test_takeover_begins_at_activation_and_outlasts_a_rollback(lab):
+    lab.create(network_namespaces=True, firmware=PREVIOUS_IMAGE, format_level=2)
     with run_stock_host(lab, RECONNECT_FLAG) as summary:
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
         assert "no takeover: it needs format level 3" in lab.run_command("status").stdout

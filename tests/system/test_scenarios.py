@@ -12,13 +12,11 @@ from lab_harness import (
     BUILD_DIRECTORY,
     DYAD,
     DYAD_IMAGE,
-    LEVEL_1_IMAGE,
     PREVIOUS_IMAGE,
     SOURCE_DIRECTORY,
     list_processes,
     run_program,
 )
-from upgrade_harness import needs_level_1_image
 
 SCENARIO_PATHS = sorted(SOURCE_DIRECTORY.glob("scenarios/*.toml"))
 # A sanitizer build needs DYAD_RUN_FLAGS=--no-pause-limits.
@@ -34,12 +32,11 @@ def test_scenario_keeps_every_promise(path, tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
-@needs_level_1_image
-def test_activation_and_rollback_of_a_format_level_keep_every_promise(tmp_path):
+def test_activation_of_a_format_level_and_a_rollback_keep_every_promise(tmp_path):
     path = shutil.copytree(SOURCE_DIRECTORY / "scenarios", tmp_path / "scenarios") / "rollback.toml"
     text = path.read_text()
     assert 'firmware = "previous"' in text
-    path.write_text(text.replace('"previous"', json.dumps(str(LEVEL_1_IMAGE))))
+    path.write_text(text.replace('"previous"', '"previous"\narray.format_level = 1'))
 
     result = run_program(DYAD, "lab", "run", path, "--directory", tmp_path, *RUN_FLAGS)
 

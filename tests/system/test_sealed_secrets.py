@@ -48,7 +48,7 @@ def run_node_command(lab, *arguments, check=True):
 
 
 def test_secrets_survive_activation_a_rotation_an_old_spare_and_a_rollback(lab, tmp_path):
-    lab.create(firmware=PREVIOUS_IMAGE, host_iqn=HOST_IQN, **ARRAY_OPTIONS)
+    lab.create(firmware=PREVIOUS_IMAGE, format_level=2, host_iqn=HOST_IQN, **ARRAY_OPTIONS)
     first_secret = set_chap_secret(lab)
     assert is_in_store(lab, first_secret)
     lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")

@@ -11,16 +11,16 @@ from firmware_images import (
     NEW_VERSION,
     make_corrupt_image,
     make_crashing_image,
+    make_outdated_image,
     make_too_new_image,
     make_untrusted_image,
     pack_image,
     write_script,
 )
-from lab_harness import CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, PREVIOUS_IMAGE, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program, wait_until
 from upgrade_harness import (
     ARRAY_OPTIONS,
     get_versions,
-    needs_level_1_image,
     run_verified_load,
     wait_for_versions,
 )
@@ -138,8 +138,7 @@ def test_machine_failures_and_spares_keep_the_new_firmware(lab, old_version, tmp
     assert get_versions(lab.get_status()) == [old_version] * 2
 
 
-@needs_level_1_image
-def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab):
+def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab, tmp_path):
     def replace_controllers(image):
         versions = get_versions(lab.get_status())
         for slot in "ab":
@@ -148,29 +147,30 @@ def test_spare_of_the_other_release_gets_the_firmware_of_the_array(lab):
             lab.inject_fault("replace", slot, "--firmware", image)
             wait_for_versions(lab, versions)
 
-    lab.create(firmware=LEVEL_1_IMAGE, **ARRAY_OPTIONS)
+    lab.create(firmware=PREVIOUS_IMAGE, format_level=2, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         replace_controllers(CURRENT_IMAGE)
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
         lab.run_command("upgrade", "activate")
-        replace_controllers(LEVEL_1_IMAGE)  # These cannot read the format level.
+        replace_controllers(PREVIOUS_IMAGE)
+        replace_controllers(make_outdated_image(tmp_path, max_format_level=2))
         lab.run_command("upgrade", "rollback", "--wait")
 
 
-@needs_level_1_image
-def test_status_names_firmware_that_cannot_read_the_format_level(lab):
+def test_status_names_firmware_that_cannot_read_the_format_level(lab, tmp_path):
     def wait_for_cause(slot):
         pattern = rf"Controller {slot} runs firmware \S+, which cannot read format level 2"
         return lab.wait_for_status(lambda status: re.search(pattern, status["cause"]), pattern)
 
-    lab.create(**ARRAY_OPTIONS, format_level=2)  # At level 3, old firmware has no TLS key.
+    lab.create(**ARRAY_OPTIONS, format_level=2)
+    outdated_image = make_outdated_image(tmp_path, max_format_level=1)
     versions = get_versions(lab.get_status())
     history = lab.run_job("write", "rw=write bs=64k")
     lab.wait_until_hosts_have_left()
     lab.run_command("shutdown")
     lab.inject_fault("kill", "both")
     for slot in "ab":
-        lab.inject_fault("replace", slot, "--firmware", LEVEL_1_IMAGE)
+        lab.inject_fault("replace", slot, "--firmware", outdated_image)
         status = wait_for_cause(slot)
         assert status["state"] == "offline"
         assert "newer firmware" in status["remedy"]
@@ -178,16 +178,6 @@ def test_status_names_firmware_that_cannot_read_the_format_level(lab):
     lab.inject_fault("replace", "a", "--firmware", CURRENT_IMAGE)
     assert wait_for_versions(lab, versions)["cause"] == ""
     run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=128k"))
-
-
-def test_status_names_old_firmware_that_cannot_decrypt_the_certificate(lab):
-    lab.create(**ARRAY_OPTIONS)
-    lab.run_command("shutdown")
-    lab.inject_fault("kill", "both")
-    for slot in "ab":
-        lab.inject_fault("replace", slot, "--firmware", PREVIOUS_IMAGE)
-    cause = "its firmware is too old for the array's format level"
-    wait_until(lambda: lab.run_command("status", check=False).stderr.count(cause) == 2, cause)
 
 
 def test_check_names_each_obstacle_and_its_remedy(lab, old_version, tmp_path):

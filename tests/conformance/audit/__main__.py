@@ -9,7 +9,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-from lab_harness import CURRENT_IMAGE, DYAD_IMAGE, LEVEL_1_IMAGE, PREVIOUS_IMAGE, run_program
+from lab_harness import CURRENT_IMAGE, DYAD_IMAGE, PREVIOUS_IMAGE, run_program
 
 from .audited_array import PROFILES
 from .catalog import SCENARIOS
@@ -44,9 +44,9 @@ def list_cases(arguments):
 
 
 def check_images():
-    for image in (LEVEL_1_IMAGE, PREVIOUS_IMAGE, CURRENT_IMAGE):
+    for image in (PREVIOUS_IMAGE, CURRENT_IMAGE):
         if not image.exists():
-            sys.exit(f"error: {image} does not exist; run `make test-firmware`")
+            sys.exit(f"error: {image} does not exist; run `make firmware`")
         manifest = json.loads(run_program(DYAD_IMAGE, "inspect", image).stdout)
         if manifest["substitute"]:
             sys.exit(f"error: {image} is a substitute; build it in a clone with the full history")

@@ -6,7 +6,7 @@ import random
 import re
 import time
 
-from lab_harness import DYAD, LEVEL_1_IMAGE, run_program, wait_until
+from lab_harness import DYAD, run_program, wait_until
 
 from .checker import check_record, list_waits
 from .cluster import MEMBER_COUNT, Cluster, get_member_settings
@@ -44,7 +44,7 @@ class AuditedArray:
         """
         defaults = {"volumes": 2, "volume_size": "4MiB", "cache_size": "16MiB", "link_faults": True}
         has_nvme = NvmeHost in self.host_types
-        has_iscsi = IscsiHost in self.host_types and options.get("firmware") != LEVEL_1_IMAGE
+        has_iscsi = IscsiHost in self.host_types and options.get("format_level") != 1
         hosts = [(NvmeHost, *entry) for entry in NVME_HOSTS.items()] if has_nvme else []
         hosts += self.list_level_2_hosts() if has_iscsi else []
         for host_type, name, _ in hosts:

@@ -14,8 +14,7 @@ class Scenario:
     function: Callable
     modes: tuple[str, ...]
     profiles: tuple[str, ...]
-    # It starts on level-1.img, or on previous.img if it has iSCSI hosts, which need format level 2.
-    needs_older_firmware: bool
+    needs_older_firmware: bool  # It starts on previous.img.
     expected_violation: str | None
     is_repeatable: bool
     lab_options: dict

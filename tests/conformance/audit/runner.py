@@ -9,7 +9,7 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from lab_harness import LEVEL_1_IMAGE, PREVIOUS_IMAGE, Lab
+from lab_harness import PREVIOUS_IMAGE, Lab
 
 from .audited_array import PROFILES, AuditedArray
 from .catalog import SCENARIOS
@@ -53,7 +53,7 @@ def run_case(case, lab, output_directory, **lab_options):
     scenario = SCENARIOS[case.scenario_name]
     lab_options |= PROFILES[case.profile]
     if scenario.needs_older_firmware:
-        lab_options["firmware"] = LEVEL_1_IMAGE if case.mode == "nvme" else PREVIOUS_IMAGE
+        lab_options["firmware"] = PREVIOUS_IMAGE
     with open_array(lab, case, output_directory) as array:
         array.start(**lab_options | scenario.lab_options)
         deadline = time.monotonic() + case.min_duration

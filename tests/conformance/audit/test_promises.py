@@ -4,17 +4,12 @@ import os
 
 import pytest
 
-from upgrade_harness import needs_level_1_image
-
 from .catalog import SCENARIOS
 from .runner import Case, run_case
 
 HAS_PAUSE_LIMITS = "--no-pause-limits" not in os.environ.get("DYAD_RUN_FLAGS", "")
 CASES = [
-    pytest.param(
-        Case(name, "nvme", "1", has_pause_limits=HAS_PAUSE_LIMITS),
-        marks=[needs_level_1_image] if scenario.needs_older_firmware else [],
-    )
+    Case(name, "nvme", "1", has_pause_limits=HAS_PAUSE_LIMITS)
     for name, scenario in SCENARIOS.items()
     if "nvme" in scenario.modes and "level3" in scenario.profiles
 ]

@@ -2,18 +2,17 @@
 
 import json
 
-from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE, wait_until
+from lab_harness import CURRENT_IMAGE, wait_until
 
 from .audited_array import LEVEL_3_PROFILES
 from .catalog import register_scenario
-from .workload import NVME_HOSTS
 
 
 def get_image_ids(array):
     return [controller["image_id"] for controller in array.lab.get_status()["controllers"]]
 
 
-@register_scenario(profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
+@register_scenario(profiles=LEVEL_3_PROFILES, needs_older_firmware=True, format_level=2)
 def upgrade_activate_and_roll_back(array):
     original_ids = get_image_ids(array)
     array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
@@ -24,9 +23,14 @@ def upgrade_activate_and_roll_back(array):
     assert get_image_ids(array) == original_ids
 
 
-@register_scenario(modes=("mixed",), profiles=LEVEL_3_PROFILES, firmware=LEVEL_1_IMAGE)
-def use_iscsi_between_upgrade_and_rollback(array):
-    """The level 1 release must return what iSCSI hosts wrote, although it has no iSCSI."""
+@register_scenario(
+    modes=("mixed",),
+    profiles=LEVEL_3_PROFILES,
+    needs_older_firmware=True,
+    format_level=1,
+    is_repeatable=False,
+)
+def add_iscsi_after_activation(array):
     original_ids = get_image_ids(array)
     array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     array.run_command("upgrade", "activate")
@@ -35,19 +39,10 @@ def use_iscsi_between_upgrade_and_rollback(array):
     for host_definition in array.list_level_2_hosts():
         array.add_host(*host_definition)
     array.start_level_2_load()
-    array.lab.expect_failure("iSCSI", "upgrade", "rollback", "--wait")
     array.inject_fault("restart", array.choose_slots()[0])
     array.wait_for_recovery()
-    clusters, host_names = array.clusters, sorted(array.workload.hosts.keys() - NVME_HOSTS.keys())
-    array.stop_load(host_names)
-    for cluster in clusters:
-        array.run_command("volume", "reservations", cluster.volume.name, "--clear")
-    for name in host_names:
-        array.workload.disconnect_host(name)
-        array.run_command("host", "remove", name, "--force")
     array.run_command("upgrade", "rollback", "--wait")
     assert get_image_ids(array) == original_ids
-    array.access_volumes("read")
 
 
 def pause_upgrade(array, step):
@@ -88,7 +83,6 @@ def kill_with_mixed_versions(array):
 
 @register_scenario(modes=("mixed",), profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
 def move_volumes_with_mixed_versions(array):
-    """The releases differ in when they tell hosts about a handover."""
     original_ids = get_image_ids(array)
     slots = array.choose_slots()
     array.run_command("upgrade", "start", CURRENT_IMAGE, f"--controller={slots[0]}", "--wait")

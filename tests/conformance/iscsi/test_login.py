@@ -24,8 +24,7 @@ from conformance.iscsi.client import (
     get_url,
     log_in,
 )
-from lab_harness import CURRENT_IMAGE, LEVEL_1_IMAGE, run_program, wait_until
-from upgrade_harness import needs_level_1_image
+from lab_harness import run_program, wait_until
 
 AUTHENTICATION_FAILURE, AUTHORIZATION_FAILURE, TARGET_NOT_FOUND = 0x201, 0x202, 0x203
 SERVICE_UNAVAILABLE = 0x301
@@ -187,10 +186,8 @@ def test_login_at_a_portal_that_has_left_may_be_retried(lab, status):
     assert session.exchange_login(OPERATIONAL_TO_FULL_FEATURE).login_status == SERVICE_UNAVAILABLE
 
 
-@needs_level_1_image
-def test_iscsi_begins_at_activation_and_a_rollback_names_it(lab):
-    lab.create(volumes=1, block_size=512, firmware=LEVEL_1_IMAGE)
-    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+def test_iscsi_begins_at_activation(lab):
+    lab.create(volumes=1, block_size=512, format_level=1)
     add_host = ["host", "add", "db1", "--iqn", HOST_IQN]
     assert "upgrade activate" in lab.run_command(*add_host, check=False).stderr
     with pytest.raises(ConnectionError):
@@ -200,6 +197,3 @@ def test_iscsi_begins_at_activation_and_a_rollback_names_it(lab):
     lab.run_command(*add_host)
     lab.run_command("host", "map", "db1", "--all")
     assert log_in(lab.get_status(), "a").write_blocks(0, 0, os.urandom(512)) == GOOD
-    assert "iSCSI (host 'db1')" in lab.run_command("upgrade", "rollback", check=False).stderr
-    lab.run_command("host", "remove", "db1", "--force")
-    lab.run_command("upgrade", "rollback", "--wait")

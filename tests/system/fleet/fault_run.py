@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from firmware_images import make_crashing_image, read_manifest
-from lab_harness import CURRENT_IMAGE, DYAD, LEVEL_1_IMAGE, Lab, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, Lab, run_program, wait_until
 from system.fleet.fleet_commands import Fleet, read_events
 
 ARRAY_OPTIONS = {"volumes": 96, "volume_size": "128KiB", "cache_size": "8MiB", "cores": 1}
@@ -123,7 +123,7 @@ class FaultRun:
         result["activation"] = {"seconds": self.fleet.run_json("activate")["duration_seconds"]}
         self.check_firmware(CURRENT_IMAGE)
         result["rollback"] = self.run_with_faults("rollback")
-        self.check_firmware(LEVEL_1_IMAGE)
+        self.check_firmware(PREVIOUS_IMAGE)
         return result
 
     def check_firmware(self, image):
@@ -134,7 +134,9 @@ class FaultRun:
 
     def run_and_verify(self):
         """Creates the lab, and returns the measurements. The caller stops the lab."""
-        self.lab.start(arrays=len(self.labs), firmware=LEVEL_1_IMAGE, **ARRAY_OPTIONS)
+        self.lab.start(
+            arrays=len(self.labs), firmware=PREVIOUS_IMAGE, format_level=2, **ARRAY_OPTIONS
+        )
         with run_loads(self.labs) as summaries:
             result = self.run_operations()
         map_in_parallel(verify_data, self.labs.values())

@@ -11,7 +11,6 @@ from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, Lab, wait_until
 from system.fleet.fault_run import FaultRun
 from system.fleet.fleet_commands import Fleet
 from system.fleet.simulated_endpoints import run_simulation
-from upgrade_harness import needs_level_1_image
 
 
 @pytest.fixture
@@ -28,7 +27,6 @@ def list_phases(fleet):
     return [status["upgrade"]["phase"] for status in fleet.list_statuses()]
 
 
-@needs_level_1_image
 def test_upgrade_and_rollback_under_load_and_kills_lose_nothing(lab):
     result = FaultRun(lab.directory, array_count=3, seed=1).run_and_verify()
     assert result["operations"] > 0
