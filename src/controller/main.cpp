@@ -163,18 +163,11 @@ Status run_with_progress(const std::function<Status()>& operation,
   return result.get();
 }
 
-// A lower level applies from its announcement, because older firmware may boot right after it.
-bool uses_live_cache(const ControlPlane& control_plane) {
-  const auto config = control_plane.get_view().config;
-  const uint32_t pending_level = config->upgrade().pending_format_level();
-  return has_feature(config->format_level(), Feature::saved_cache) &&
-         (pending_level == 0 || has_feature(pending_level, Feature::saved_cache));
-}
-
 // The cache moves only at a boot. But whether a reboot is trusted to keep it changes at once.
 void apply_format_level(const ControlPlane& control_plane, const Controller& controller,
                         MappedCacheMedium& medium) {
-  if (medium.set_live_cache_enabled(uses_live_cache(control_plane))) {
+  const uint32_t level = control_plane.get_view().config->format_level();
+  if (medium.set_live_cache_enabled(has_feature(level, Feature::saved_cache))) {
     if (const std::optional<CacheFile> file = controller.get_cache_file()) {
       file->get_header().set_retention_id(medium.get_retention_id());
     }
@@ -216,20 +209,8 @@ Status run_controller(const std::string& config_path,
     control_loop->stop();
   };
   medium->on_displaced = [&] { stop_orderly("the loss of the cache's path", restart_exit_code); };
-  const ControlPlane* attached_control_plane = nullptr;
   std::unique_ptr<Controller> controller;
-  const auto has_live_cache = [&, was_live_at_boot = medium->get_storage().is_live()] {
-    return controller->get_cache_file() ? medium->is_live() : was_live_at_boot;
-  };
-  bool does_next_image_need_saved_cache = false;
-  const auto restart_controller = [&] {
-    if (has_live_cache() && !uses_live_cache(*attached_control_plane)) {
-      does_next_image_need_saved_cache = true;
-      stop_orderly("a restart after the format level was lowered", restart_exit_code);
-    } else {
-      exit_process(absl::AbortedError("booting another image"));
-    }
-  };
+  const auto restart_controller = [] { exit_process(absl::AbortedError("booting another image")); };
   ASSIGN_OR_RETURN(
       const auto platform,
       upgrade::LocalPlatform::open(*control_loop, {.firmware_directory = config.firmware_directory,
@@ -240,13 +221,9 @@ Status run_controller(const std::string& config_path,
         run_with_progress([&] { return convert_to_boot_retry(error, boot_state); }, *platform));
   };
   ListenRetrier listen_retrier(*control_loop);
-  upgrade::Agent agent(
-      listen_retrier, *platform,
-      {.secret = options.secret,
-       .get_busy_time = [&] { return io_loops->get_busy_time(); },
-       .get_cache_format_level =
-           [&] { return has_live_cache() ? get_feature_level(Feature::saved_cache) : 0; },
-       .can_save_cache = [&] { return medium->can_save_cache(); }});
+  upgrade::Agent agent(listen_retrier, *platform, {.secret = options.secret, .get_busy_time = [&] {
+                                                     return io_loops->get_busy_time();
+                                                   }});
   const auto monitor = telemetry::Monitor::create(
       {.slot = config.slot,
        .firmware_version = agent.get_firmware_report().version(),
@@ -280,7 +257,6 @@ Status run_controller(const std::string& config_path,
         !status.ok()) {
       retry_boot(status);
     }
-    attached_control_plane = &control_plane;
     apply_format_level(control_plane, *controller, *medium);
     control_plane.add_observer([&] { apply_format_level(control_plane, *controller, *medium); });
     prefault_loops(*io_loops, config.cores, control_plane.get_view().config->cache_bytes());
@@ -342,8 +318,7 @@ Status run_controller(const std::string& config_path,
     exit_process({}, exit_code);
   }
   const Status cause = boot_failure.ok() ? close_status : boot_failure;
-  // A retry exits with restart_exit_code, on which the supervisor would boot the next image.
-  if (!cause.ok() && !is_decoding_error(cause) && !does_next_image_need_saved_cache) {
+  if (!cause.ok() && !is_decoding_error(cause)) {
     retry_boot(cause);
   }
   exit_process(cause, exit_code);

@@ -53,8 +53,7 @@ void ChannelPeer::adopt_channel(Reactor& reactor, DetachedChannel detached) {
 
 DetachedChannel ChannelPeer::open_mirror_channel(Environment& environment) {
   const Endpoint endpoint = environment.allocate_endpoint();
-  ChannelOptions options = make_channel_options(LinkService::mirror);
-  options.versions.max = max_mirror_protocol;
+  const ChannelOptions options = make_channel_options(LinkService::mirror);
   DetachedChannel other_end;
   const auto acceptor =
       ChannelAcceptor::listen(environment.get_reactor(), endpoint, options,

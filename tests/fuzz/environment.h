@@ -68,7 +68,6 @@ struct ChannelPeer final : ChannelHandler {
   }
 
   std::unique_ptr<Channel> channel;
-  uint16_t max_mirror_protocol = mirror_protocol_versions.max;
   std::deque<Message> received;
   bool is_open = false;
 };

@@ -15,9 +15,6 @@ class FaultyController {
   FaultyController(Input& input, ShardFixture& fixture, VolumeRole shard_role)
       : input_(input), fixture_(fixture), is_owner_(shard_role == VolumeRole::partner) {
     fixture.assignment.policy.format_level = 1 + input.take_index(2);
-    peer_.max_mirror_protocol =
-        input.choose_value({revocation_mirror_protocol, shared_access_mirror_protocol,
-                            outcome_tracking_mirror_protocol, extra_forwarding_mirror_protocol});
     fixture.open_link(peer_, shard_role);
     exchange_messages(round_trip_duration);
     is_resyncing_ = is_owner_ && fixture.assignment.record.mode == VolumeMode::solo;
@@ -152,19 +149,11 @@ class FaultyController {
         .can_prove_liveness = input_.choose_value<uint16_t>({0, 1}),
         .keep_alive_remaining_ns = input_.mutate_number<uint64_t>(100'000'000),
         .proof = {shard_boot_id,
-                  input_.mutate_number(get_time_ns() - input_.take_index(2) * 5'000'000L)}};
-    const ExtendedForwardRequest extended{message, input_.take_index(2)};
-    if (peer_.max_mirror_protocol >= outcome_tracking_mirror_protocol) {
-      const TrackedForwardRequest tracked{{extended}, input_.take_index(3)};
-      return peer_.max_mirror_protocol >= extra_forwarding_mirror_protocol
-                 ? encode_message(
-                       AgedForwardRequest{tracked, input_.mutate_number<uint64_t>(200'000'000)},
-                       generate_payload(request))
-                 : encode_message(tracked, generate_payload(request));
-    }
-    return peer_.max_mirror_protocol >= revocation_mirror_protocol
-               ? encode_message(RevocableForwardRequest{extended}, generate_payload(request))
-               : encode_message(extended, generate_payload(request));
+                  input_.mutate_number(get_time_ns() - input_.take_index(2) * 5'000'000L)},
+        .initiator_port_id = input_.take_index(2),
+        .request_id = input_.take_index(3),
+        .age_ns = input_.mutate_number<uint64_t>(200'000'000)};
+    return encode_message(message, generate_payload(request));
   }
 
   IoRequest generate_forwarded_operation() {

@@ -1,6 +1,6 @@
 #include <thread>
 
-#include "admin/api_client/multipath_check.h"
+#include "admin/api_client/upgrade_path.h"
 #include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
 #include "common/base/file.h"
@@ -16,7 +16,6 @@ struct RollOptions {
   std::optional<Slot> slot;
   std::string pause_step;
   bool wait = false;
-  bool assumes_multipath = false;
   Duration timeout{};
 };
 
@@ -125,26 +124,16 @@ Status finish_roll(ArraySession& session, const RollOptions& options, const Json
 }
 
 // Returns the obstacles that the array's own firmware does not report.
-StatusOr<upgrade::Obstacles> find_client_obstacles(ArraySession& session,
-                                                   const RollOptions& options) {
-  upgrade::Obstacles obstacles;
-  // A session that has just ended is still in the partner's last report.
-  for (const Duration delay : {Duration(), Duration(500ms)}) {
-    std::this_thread::sleep_for(delay);
-    ASSIGN_OR_RETURN(const Json status, session.client.get_document("/v1/status"));
-    obstacles = api::find_multipath_obstacles(status, options.slot);
-    if (obstacles.empty() || options.assumes_multipath) {
-      return upgrade::Obstacles();
-    }
-  }
-  return obstacles;
+StatusOr<upgrade::Obstacles> find_client_obstacles(ArraySession& session) {
+  ASSIGN_OR_RETURN(const Json status, session.client.get_document("/v1/status"));
+  return api::find_upgrade_path_obstacles(status);
 }
 
 StatusOr<Json> request_check(ArraySession& session, const RollOptions& options,
                              const std::string& image) {
   ASSIGN_OR_RETURN(Json report,
                    session.client.send_change("POST", build_roll_path("check", options), image));
-  ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, find_client_obstacles(session, options));
+  ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, find_client_obstacles(session));
   for (const auto& [code, cause, remedy] : obstacles) {
     report["obstacles"].push_back({{"code", code}, {"cause", cause}, {"remedy", remedy}});
     report["ready"] = false;
@@ -174,7 +163,7 @@ Status check_upgrade(ArraySession& session, const RollOptions& options, const st
 }
 
 Status start_upgrade(ArraySession& session, const RollOptions& options, const std::string& image) {
-  ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, find_client_obstacles(session, options));
+  ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, find_client_obstacles(session));
   if (!obstacles.empty()) {
     return make_error(StatusCode::kFailedPrecondition, "{} ({})", obstacles.front().cause,
                       obstacles.front().remedy);
@@ -218,12 +207,9 @@ void set_roll_action(const Command& command, const std::string& wait_description
 void set_image_action(const Command& command, const std::string& wait_description,
                       Status (*action)(ArraySession&, const RollOptions&, const std::string&)) {
   const std::string& image_path = command.add_argument("IMAGE", "A signed firmware image");
-  const bool& assumes_multipath =
-      command.add_flag("--assume-multipath",
-                       "Every iSCSI host has a multipath layer, as firmware before 1.3.0 needs");
+  command.add_flag("--assume-multipath", "Has no effect");
   set_roll_action(command, wait_description,
-                  [&, action](ArraySession& session, RollOptions options) {
-                    options.assumes_multipath = assumes_multipath;
+                  [&, action](ArraySession& session, const RollOptions& options) {
                     const auto image = read_file(image_path, image::max_image_bytes);
                     return image.ok() ? action(session, options, *image) : image.status();
                   });

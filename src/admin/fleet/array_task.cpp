@@ -75,7 +75,7 @@ std::string format_obstacles(const RolloutOptions& options, const upgrade::Obsta
 // Returns why the array must not start, although its own check may pass.
 std::string find_client_refusal(const RolloutOptions& options, const Snapshot& snapshot) {
   std::string downgrade = find_downgrade(options, snapshot);
-  if (!downgrade.empty() || options.operation != Operation::upgrade || options.assumes_multipath) {
+  if (!downgrade.empty() || options.operation != Operation::upgrade) {
     return downgrade;
   }
   return format_obstacles(options, snapshot.client_obstacles);

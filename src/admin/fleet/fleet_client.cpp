@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "admin/api_client/multipath_check.h"
 #include "admin/api_client/offline_status.h"
+#include "admin/api_client/upgrade_path.h"
 #include "common/base/check.h"
 #include "common/base/process_setup.h"
 
@@ -57,10 +57,10 @@ StatusOr<Snapshot> query_snapshot(api::Client& client) try {
   const auto accept_any = [](const Json&) { return true; };
   ASSIGN_OR_RETURN(const Json status, client.wait_until("/v1/status", accept_any, query_timeout));
   ASSIGN_OR_RETURN(Snapshot snapshot, parse_snapshot(status));
-  snapshot.client_obstacles = api::find_multipath_obstacles(status);
+  snapshot.client_obstacles = api::find_upgrade_path_obstacles(status);
   return snapshot;
 } catch (const Json::exception& error) {
-  return make_error(StatusCode::kInternal, "the array sent unexpected host paths: {}",
+  return make_error(StatusCode::kInternal, "the array sent an unexpected upgrade status: {}",
                     error.what());
 }
 

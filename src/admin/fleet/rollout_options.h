@@ -39,7 +39,6 @@ struct RolloutOptions {
   std::optional<Duration> max_pause;
   std::optional<Duration> max_latency;
   bool ignores_load = false;
-  bool assumes_multipath = false;
   bool ignores_earlier_regression = false;
   bool allows_downgrade = false;
 

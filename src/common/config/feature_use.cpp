@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "common/config/luns.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 #include "common/reservations/state.h"
@@ -60,9 +59,9 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
                           [](const wire::HostConfig& host) { return !host.luns().empty(); });
     case Feature::stable_port_indexes:
       return list_controllers_with_port_gaps(config);
-    case Feature::pattern_records:    // A checkpoint removes them.
-    case Feature::compare_and_write:  // It leaves no state.
-    case Feature::page_checksums:     // A rollback converts each feature of level 3.
+    case Feature::pattern_records:  // The configuration shows no use of these.
+    case Feature::compare_and_write:
+    case Feature::page_checksums:
     case Feature::journaled_mode:
     case Feature::journal_pool:
     case Feature::enclosure_counters:
@@ -107,7 +106,7 @@ Status check_new_feature_use(const wire::ArrayConfig& before, const wire::ArrayC
   return {};
 }
 
-Status convert_config_to_level(wire::ArrayConfig& config, uint32_t level) {
+Status check_features_unused(const wire::ArrayConfig& config, uint32_t level) {
   std::string uses;
   for (const FeatureDefinition& definition : feature_definitions) {
     const Users users =
@@ -120,14 +119,6 @@ Status convert_config_to_level(wire::ArrayConfig& config, uint32_t level) {
   if (!uses.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "format level {} lacks features that are in use: {}", level, uses);
-  }
-  if (!has_feature(level, Feature::mapping_luns)) {
-    defer_nsids_of_reserved_luns(config);
-  }
-  if (!has_feature(level, Feature::host_reservations)) {
-    for (wire::VolumeConfig& volume : *config.mutable_volumes()) {
-      volume.clear_host_reservations();
-    }
   }
   return {};
 }

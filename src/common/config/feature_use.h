@@ -12,7 +12,7 @@ uint32_t get_usable_format_level(const wire::ArrayConfig& config);
 // Refuses the change from `before` to `after` if it begins a use of a feature that is not usable.
 Status check_new_feature_use(const wire::ArrayConfig& before, const wire::ArrayConfig& after);
 
-// Rewrites `config` for `level`, or names each feature in use that `level` lacks.
-Status convert_config_to_level(wire::ArrayConfig& config, uint32_t level);
+// Names each feature in use that `level` lacks.
+Status check_features_unused(const wire::ArrayConfig& config, uint32_t level);
 
 }  // namespace dyad

@@ -314,25 +314,6 @@ Status check_no_address_reuse(const wire::ArrayConfig& before, const wire::Array
   return check_no_nsid_reuse(before, after);
 }
 
-void defer_nsids_of_reserved_luns(wire::ArrayConfig& config) {
-  LunSet luns;
-  for (const wire::LunHistory& history : config.lun_histories()) {
-    luns |= list_reserved_luns(history, config.last_volume_id() + 1);
-  }
-  for (const wire::VolumeConfig& volume : config.volumes()) {
-    luns.reset(get_default_lun(volume));
-  }
-  auto& nsids = *config.mutable_released_nsids();
-  for (const uint32_t nsid : nsids) {
-    luns.reset(nsid - 1);
-  }
-  for (uint32_t lun = 0; lun < luns.size(); ++lun) {
-    if (luns[lun]) {
-      nsids.Add(lun + 1);
-    }
-  }
-}
-
 Status validate_lun_histories(const wire::ArrayConfig& config) {
   for (const wire::LunHistory& history : config.lun_histories()) {
     for (const wire::ReleasedLun& release : history.released_luns()) {

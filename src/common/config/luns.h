@@ -52,10 +52,6 @@ void replace_iscsi_initiator(wire::ArrayConfig& config, wire::HostConfig& host,
 // has recently released.
 Status check_no_address_reuse(const wire::ArrayConfig& before, const wire::ArrayConfig& after);
 
-// Below format level 3, every LUN is a default one. So this adds each unused NSID whose default LUN
-// is reserved to released_nsids, which older firmware assigns last too.
-void defer_nsids_of_reserved_luns(wire::ArrayConfig& config);
-
 Status validate_lun_histories(const wire::ArrayConfig& config);
 Status validate_luns(const wire::ArrayConfig& config, const wire::HostConfig& host);
 

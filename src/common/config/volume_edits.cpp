@@ -4,7 +4,6 @@
 #include <bitset>
 
 #include "common/base/units.h"
-#include "common/config/feature_use.h"
 #include "common/config/luns.h"
 #include "common/config/names.h"
 #include "common/format/features.h"
@@ -254,9 +253,6 @@ Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const Volu
   volume.set_journal_record_capacity(
       spec.journal_record_capacity.value_or(choose_journal_record_capacity(config.cache_bytes())));
   RETURN_IF_ERROR(allocate_extents(config, drive_bytes, volume));
-  // During a rollback the volume starts without a home map. It gets one if that is withdrawn.
-  volume.set_predates_map(!volume.metadata_extents().empty() &&
-                          !has_feature(get_usable_format_level(config), Feature::page_checksums));
 
   volume.set_nsid(allocate_nsid(config));
   config.set_last_volume_id(volume.id());
@@ -286,45 +282,13 @@ Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
   std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
   auto volumes = config.volumes();
   for (wire::VolumeConfig& volume : volumes) {
-    if (!has_feature(format_level, Feature::page_checksums)) {
-      volume.clear_metadata_extents();
-      volume.clear_predates_map();
-    } else if (volume.metadata_extents().empty()) {
+    if (has_feature(format_level, Feature::page_checksums) && volume.metadata_extents().empty()) {
       volume.set_predates_map(true);
       RETURN_IF_ERROR(grow_metadata_extents(volume, free_extents));
     }
   }
   *config.mutable_volumes() = std::move(volumes);
-  if (!has_feature(format_level, Feature::journal_pool)) {
-    config.clear_journal_pool();
-  }
   return {};
-}
-
-std::optional<wire::ArrayConfig> allocate_table_copies(const wire::ArrayConfig& config,
-                                                       uint64_t drive_bytes) {
-  const auto lacks_copy = [](const wire::VolumeConfig& volume) {
-    return !volume.metadata_extents().empty() &&
-           get_extent_bytes(volume.metadata_extents()) <
-               get_redundant_metadata_bytes(volume.size_bytes());
-  };
-  if (!has_feature(get_usable_format_level(config), Feature::page_checksums) ||
-      std::ranges::none_of(config.volumes(), lacks_copy)) {
-    return std::nullopt;
-  }
-  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
-  std::optional<wire::ArrayConfig> result;
-  for (int index = 0; index < config.volumes_size(); ++index) {
-    if (!lacks_copy(config.volumes(index))) {
-      continue;
-    }
-    wire::VolumeConfig volume = config.volumes(index);
-    if (!grow_metadata_extents(volume, free_extents).ok()) {
-      break;
-    }
-    *(result ? *result : result.emplace(config)).mutable_volumes(index) = std::move(volume);
-  }
-  return result;
 }
 
 std::optional<wire::JournalPoolConfig> allocate_journal_pool(const wire::ArrayConfig& config,

@@ -58,14 +58,9 @@ Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const Volu
 Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::string_view name,
                      uint64_t size_bytes);
 
-// Gives every volume the metadata extents that `format_level` needs, or takes them away.
+// Gives every volume the metadata extents that `format_level` needs.
 Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
                                 uint32_t format_level);
-
-// Earlier firmware left no room for the second copy of a volume's checksum table. Returns `config`
-// with that room for as many volumes as the free space allows, or nullopt if none gets any.
-std::optional<wire::ArrayConfig> allocate_table_copies(const wire::ArrayConfig& config,
-                                                       uint64_t drive_bytes);
 
 // Returns a journal pool in free space, or nullopt if there is not enough.
 std::optional<wire::JournalPoolConfig> allocate_journal_pool(const wire::ArrayConfig& config,

@@ -115,7 +115,6 @@ class Medium final : public MappedCacheMedium {
     return retention_id == boot_hash_;
   }
   bool can_use_battery() const override { return can_use_battery_; }
-  bool can_save_cache() const override { return can_save_; }
   Status sync() override { return file_ ? file_->sync() : Status(); }
 
   Status save_cache() override {

@@ -24,8 +24,6 @@ class MappedCacheMedium : public CacheMedium {
   // Leaves the mapped cache as a regular file at its path, if it is live or displaced. A file that
   // has displaced it is quarantined. It blocks, and no access to the mapping may follow.
   virtual Status save_cache() = 0;
-  // Returns false while save_cache lacks its directory or its disk space.
-  virtual bool can_save_cache() const = 0;
 
   // Runs on the control reactor once another program has removed or replaced the mapped file. Its
   // contents would not survive this process, which must therefore stop and call save_cache.

@@ -1,7 +1,7 @@
 // An authenticated, version-negotiated connection that carries typed messages. The mirror,
 // enclosure and image links all use it. The handshake's format never changes between versions.
 //
-// From enclosure protocol 2 and mirror protocol 3 on, each frame has a CRC32C. A mismatch closes
+// Except in enclosure protocol 1, each frame has a CRC32C. A mismatch closes
 // the channel with kDataLoss, and the frame is not delivered.
 #pragma once
 

@@ -47,10 +47,8 @@ struct LinkProgress {
 
 // The sender's writes wait for frames, perhaps for the receiver's destage.
 constexpr uint64_t cache_space_flag = 1;
-// Protocol 4 adds this flag: the sender's journal pool is over half full, and has records of the
-// receiver's volumes.
+// The sender's journal pool is over half full, and has records of the receiver's volumes.
 constexpr uint64_t journal_space_flag = 2;
-constexpr uint16_t journal_space_mirror_protocol = 4;
 
 struct VolumeLsn {
   VolumeId volume_id;
@@ -83,33 +81,14 @@ struct ForwardRequest {
   uint16_t can_prove_liveness;
   uint64_t keep_alive_remaining_ns;
   WireClockStamp proof;  // On the owner's clock.
-};
-
-// Protocol 2 adds pattern records, the operations and statuses of format level 2, and this header
-// of forward_request. A reply with the status `miscompare` carries the offset, as uint32_t.
-constexpr uint16_t shared_access_mirror_protocol = 2;
-
-struct ExtendedForwardRequest {
-  ForwardRequest request;
   uint64_t initiator_port_id;
-};
-
-// Protocol 3 adds the status `revoked`, generation probes, and this header of forward_request.
-constexpr uint16_t revocation_mirror_protocol = 3;
-
-struct RevocableForwardRequest {
-  ExtendedForwardRequest request;
   uint64_t access_generation;
+  // Unique within the session. 0: the outcome is not tracked. With it, forward_start and
+  // forward_query tell the partner what became of a request whose session ended before its reply.
+  uint64_t request_id;
+  uint64_t age_ns;  // The time since its host first sent it.
 };
-
-// Protocol 4 adds forward_start, forward_query, and this header of forward_request. They tell the
-// partner what became of a request whose session ended before its reply.
-constexpr uint16_t outcome_tracking_mirror_protocol = 4;
-
-struct TrackedForwardRequest {
-  RevocableForwardRequest request;
-  uint64_t request_id;  // Unique within the session. 0: the outcome is not tracked.
-};
+static_assert(sizeof(ForwardRequest) == 96);
 
 // A tracked write, or one of its slices, has its records.
 struct ForwardStart {
@@ -126,21 +105,11 @@ struct ForwardQuery {
   uint64_t request_id;
 };
 
+// With the status `miscompare`, the offset follows as uint32_t.
 struct ForwardReply {
   uint32_t request_index;
   uint32_t status;
   WireClockStamp challenge;
-};
-
-// Protocol 5 adds the next header of forward_request. An owner accepts more forwarded bytes, and
-// may challenge a write of a host that cannot be probed, whose retry the front end then takes as
-// the proof.
-constexpr uint16_t extra_forwarding_mirror_protocol = 5;
-constexpr uint16_t retry_proof_mirror_protocol = 5;
-
-struct AgedForwardRequest {
-  TrackedForwardRequest request;
-  uint64_t age_ns;  // The time since its host first sent it.
 };
 
 }  // namespace dyad

@@ -1,6 +1,5 @@
 #include "controller/failover/array_state.h"
 
-#include "common/config/feature_use.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
@@ -28,20 +27,13 @@ Status decode_pool_halves(ReservationTable& table, ArrayState& state) {
   return {};
 }
 
-// Early builds of release 1.3.0 could lower the format level in the transaction that followed the
-// creation of a volume with a home map. New extents read as zeros, so that volume needs no map.
-StatusOr<VolumeState> decode_volume(const wire::VolumeConfig& config, Reservation reservation,
-                                    uint32_t format_level) {
+StatusOr<VolumeState> decode_volume(const wire::VolumeConfig& config, Reservation reservation) {
   ASSIGN_OR_RETURN(RecoveryRecord record, decode_recovery_record(reservation.value));
-  const bool lacks_metadata = record.has_home_map && config.metadata_extents().empty();
-  if (lacks_metadata && has_feature(format_level, Feature::page_checksums)) {
+  if (record.has_home_map && config.metadata_extents().empty()) {
     return make_input_error("volume {} has a home map, but no metadata_extents", config.id());
   }
-  record.has_home_map &= !lacks_metadata;
-  return VolumeState{.config = &config,
-                     .reservation = std::move(reservation),
-                     .record = std::move(record),
-                     .is_record_repaired = lacks_metadata};
+  return VolumeState{
+      .config = &config, .reservation = std::move(reservation), .record = std::move(record)};
 }
 
 ReservationTable apply_transaction(const ArrayState& state,
@@ -69,7 +61,7 @@ Status check_stored_formats(const ArrayState& state) {
     return make_input_error("format level {} has no journal pool", level);
   }
   for (const auto& [volume_id, volume] : state.volumes) {
-    if (volume.is_record_repaired || volume.record.get_format_level() > level) {
+    if (volume.record.get_format_level() > level) {
       return make_input_error("format level {} cannot store the recovery record of volume {}",
                               level, volume_id);
     }
@@ -103,10 +95,8 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
   }
   for (const wire::VolumeConfig& config : state.config->volumes()) {
     if (auto reservation = table.reservations.extract(config.id())) {
-      ASSIGN_OR_RETURN(VolumeState volume, decode_volume(config, std::move(reservation.mapped()),
-                                                         state.config->format_level()));
+      ASSIGN_OR_RETURN(VolumeState volume, decode_volume(config, std::move(reservation.mapped())));
       state.holder_change_count += volume.reservation.epoch - first_epoch;
-      state.has_home_map |= volume.record.has_home_map;
       state.volumes[config.id()] = std::move(volume);
     }
   }
@@ -122,10 +112,6 @@ Status check_transaction_result(const ArrayState& state, const ReservationTransa
   return status.ok() ? status
                      : make_input_error("no controller could boot after this change: {}",
                                         get_message(status));
-}
-
-uint32_t get_journal_format_level(const ArrayState& state) {
-  return state.has_home_map ? state.config->format_level() : get_usable_format_level(*state.config);
 }
 
 Slot get_target_slot(const wire::ArrayConfig& config, const wire::VolumeConfig& volume) {

@@ -16,8 +16,6 @@ struct VolumeState {
   const wire::VolumeConfig* config = nullptr;
   Reservation reservation;  // Its value is decoded into `record`.
   RecoveryRecord record;
-  // `record` lacks a home map that the stored value has, although the format level has none.
-  bool is_record_repaired = false;
 
   Lsn get_checkpoint_lsn() const { return reservation.marker; }
   bool is_held_by(BootId boot_id) const { return reservation.holder_boot_id == boot_id; }
@@ -38,7 +36,6 @@ struct ArrayState {
   std::map<VolumeId, VolumeState> volumes;
   uint64_t holder_change_count = 0;        // Of `volumes`, since each was created.
   std::array<Reservation, 2> pool_halves;  // Of the journal pool, by slot. Without one, unheld.
-  bool has_home_map = false;               // In any of `volumes`.
 
   bool holds_pool_half(BootId boot_id) const {
     return config->has_journal_pool() &&
@@ -54,10 +51,6 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
 // from the state that `transaction` would store.
 Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
                                 SecretSealer sealer);
-
-// Returns the level for new uses of the journal pool, and for `journaled` beside a partner below
-// mirror protocol 5. A rollback ends them last: the removal of home maps can take long, or wait.
-uint32_t get_journal_format_level(const ArrayState& state);
 
 // Returns the controller that should own the volume while both are in sync.
 Slot get_target_slot(const wire::ArrayConfig& config, const wire::VolumeConfig& volume);

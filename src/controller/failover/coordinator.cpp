@@ -209,18 +209,11 @@ Task<Observations> Coordinator::collect_observations() {
   feed_.note_statistics(statistics_);
   Observations observations = observe();
   observations.volume_ids_to_fence = list_volumes_to_fence();
-  record_format_level_ =
-      store_.get_state().config->has_journal_pool() && is_pool_in_use(store_.get_state())
-          ? get_feature_level(Feature::journal_pool)
-          : 0;
+  record_format_level_ = 0;
   for (const VolumeProgress& progress : report.volumes) {
     record_format_level_ = std::max(record_format_level_, progress.record_format_level);
     observations.progress[progress.volume_id] = progress;
   }
-  const bool is_converted =
-      store_.get_state().has_home_map &&
-      std::ranges::none_of(report.volumes, &VolumeProgress::needs_home_conversion);
-  converted_generation_ = is_converted ? std::get<0>(assigned_) : 0;
   recovery_failures_.update(store_.get_state(), report, reactor_.get_time());
   const wire::ControllerReport* session_report =
       get_session() != nullptr ? get_session()->get_partner_report() : nullptr;
@@ -245,10 +238,6 @@ Transition Coordinator::plan_setup() const {
   // The volumes of a newly initialized array have no reservations yet.
   if (transition.is_empty() && std::ssize(state.volumes) < state.config->volumes_size()) {
     return plan_config_change(state, observe(), *state.config, options_.initial_lsn);
-  }
-  if (const auto config = allocate_table_copies(*state.config, state.drive_bytes);
-      config && transition.is_empty()) {
-    return plan_config_change(state, observe(), *config, options_.initial_lsn);
   }
   return transition;
 }
@@ -324,8 +313,7 @@ void Coordinator::adopt_new_state() {
 bool Coordinator::assign_volumes() {
   const bool may_hand_over = partnership_->is_stable();
   const std::tuple inputs(store_.get_state().generation, partnership_->get_session_id(),
-                          may_hand_over, do_both_have_batteries(), may_retire_maps(),
-                          sum_unannounced_checkpoints());
+                          may_hand_over, do_both_have_batteries(), sum_unannounced_checkpoints());
   if (std::exchange(assigned_, inputs) == inputs) {
     return false;
   }
@@ -368,8 +356,7 @@ Task<> Coordinator::announce_state() {
       advance_access_generation();
       applied_generation_ = generation;
     }
-    if (const std::tuple inputs(assigned_generation_, applied_generation_, converted_generation_,
-                                session_id);
+    if (const std::tuple inputs(assigned_generation_, applied_generation_, session_id);
         std::exchange(reported_, inputs) != inputs) {
       exchange_reports();
     }

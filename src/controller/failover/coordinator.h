@@ -103,7 +103,6 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void check_shards();
   void refresh_checkpoints_if_awaited();
   bool do_both_have_batteries() const;
-  bool may_retire_maps() const;
   Observations observe() const;
   wire::ControllerReport make_report() const;
   void exchange_reports();
@@ -148,13 +147,12 @@ class Coordinator : public ControlPlane, public CatalogSource {
   bool is_listening_ = false;
 
   // What the shards, the front end, the partner and the observers were last told.
-  std::tuple<uint64_t, SessionId, bool, bool, bool, Lsn> assigned_;
+  std::tuple<uint64_t, SessionId, bool, bool, Lsn> assigned_;
   std::tuple<std::shared_ptr<const wire::ArrayConfig>, uint64_t, SessionId> cataloged_;
-  std::tuple<uint64_t, uint64_t, uint64_t, SessionId> reported_;
+  std::tuple<uint64_t, uint64_t, SessionId> reported_;
   std::tuple<uint64_t, uint64_t, SessionId, BootId> observed_;
   uint64_t assigned_generation_ = 0;
   uint64_t applied_generation_ = 0;
-  uint64_t converted_generation_ = 0;  // See wire::ControllerReport.
 
   CacheStatistics statistics_;
   uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.

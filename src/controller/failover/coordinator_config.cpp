@@ -17,7 +17,7 @@ void Coordinator::update_config(ConfigMutation mutation, Callback<void(Status)> 
 // The periodic heartbeat also answers the request, in case the partner is slow.
 void Coordinator::confirm_config(Callback<void(Status)> on_done) {
   confirmations_.add_request(std::move(on_done), reactor_.get_time() + confirmation_timeout);
-  if (MirrorSession* session = get_session(); session != nullptr && session->can_probe()) {
+  if (MirrorSession* session = get_session(); session != nullptr && session->is_open()) {
     session->probe_generation(
         std::bind_front(&Coordinator::record_round_trip, this, confirmations_.get_last_sequence()));
   } else {
@@ -31,8 +31,8 @@ void Coordinator::record_round_trip(uint64_t sequence, uint64_t generation) {
 }
 
 void Coordinator::expire_confirmations() {
-  const bool can_confirm = detector_.is_enclosure_reachable() ||
-                           (get_session() != nullptr && get_session()->can_probe());
+  const bool can_confirm =
+      detector_.is_enclosure_reachable() || (get_session() != nullptr && get_session()->is_open());
   confirmations_.expire_requests(can_confirm ? reactor_.get_time() : TimePoint::max());
   confirmations_.check_invariants();
 }

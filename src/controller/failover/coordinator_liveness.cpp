@@ -12,9 +12,6 @@
 namespace dyad {
 namespace {
 
-// A partner below this protocol reports no converted_generation, and retires each map by itself.
-constexpr uint16_t converted_generation_mirror_protocol = 5;
-
 constexpr Duration checkpoint_refresh_interval = 400ms;
 // The last controller has no partner to send its hosts to, so it outlasts two of TCP's
 // retransmissions (200 and 400 ms) before it reports its paths as inaccessible.
@@ -251,18 +248,6 @@ bool Coordinator::do_both_have_batteries() const {
   return report.boot_id() == session->get_peer().boot_id && !report.lacks_battery();
 }
 
-// Every change of owner is a new generation, so two reports of one generation cover all volumes.
-bool Coordinator::may_retire_maps() const {
-  const uint64_t generation = store_.get_state().generation;
-  const MirrorSession* session = get_session();
-  if (session == nullptr || converted_generation_ != generation) {
-    return false;
-  }
-  const wire::ControllerReport* report = session->get_partner_report();
-  return session->get_peer().protocol_version < converted_generation_mirror_protocol ||
-         (report != nullptr && report->converted_generation() == generation);
-}
-
 Observations Coordinator::observe() const {
   const EnclosureAccess& access = options_.shard_options.access;
   const ArrayState& state = store_.get_state();
@@ -280,7 +265,6 @@ Observations Coordinator::observe() const {
   observations.unrecoverable_volume_ids =
       recovery_failures_.list_deferred_volumes(reactor_.get_time());
   observations.do_both_have_batteries = do_both_have_batteries();
-  observations.may_retire_maps = may_retire_maps();
   return observations;
 }
 
@@ -293,7 +277,6 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_awaits_store_commit(cache_monitor_ && !cache_monitor_->accepts_writes());
   report.set_assigned_generation(assigned_generation_);
   report.set_applied_generation(applied_generation_);
-  report.set_converted_generation(converted_generation_);
   for (const HostPath& path :
        is_listening_ ? front_end_->list_host_paths() : std::vector<HostPath>()) {
     wire::HostPath& added = *report.add_host_paths();

@@ -1,7 +1,6 @@
 #include "controller/failover/host_reservation_store.h"
 
 #include "common/base/check.h"
-#include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 
 namespace dyad {
@@ -29,9 +28,7 @@ IoStatus apply_change(const ArrayView& view, wire::ArrayConfig& config,
   if (volume->host_reservations() != change.expected_state) {
     return IoStatus::busy;  // An administrator has cleared the reservations.
   }
-  // While a rollback waits, hosts can still remove the registrations that hold it up.
-  if (!has_feature(get_usable_format_level(config), Feature::host_reservations) &&
-      get_host_reservations(*volume).registrations.empty()) {
+  if (!has_feature(config.format_level(), Feature::host_reservations)) {
     return IoStatus::unsupported;
   }
   volume->set_host_reservations(change.new_state);

@@ -7,7 +7,7 @@ namespace dyad {
 namespace {
 
 bool is_pool_enabled(const ArrayState& state) {
-  return has_feature(get_journal_format_level(state), Feature::journal_pool);
+  return has_feature(state.config->format_level(), Feature::journal_pool);
 }
 
 Reservation& change_half_holder(const ArrayState& state, Slot slot, BootId boot_id,
@@ -20,30 +20,18 @@ Reservation& change_half_holder(const ArrayState& state, Slot slot, BootId boot_
   return half;
 }
 
-// Stores `config`, and gives the halves its pool's extents. A released half keeps its reservation,
-// with no extent, so that its epoch never falls.
+// Stores `config`, and gives the halves its pool's extents. A half that release 1.3.0 has released
+// still has its reservation, so its epoch never falls.
 void store_pool(const ArrayState& state, const wire::ArrayConfig& config, Transition& transition) {
   add_config(transition, state, config);
   for (const Slot slot : all_slots) {
     Reservation& half = change_half_holder(state, slot, 0, transition);
-    half.extents.clear();
-    if (config.has_journal_pool()) {
-      const wire::ExtentConfig& extent = config.journal_pool().extents(static_cast<int>(slot));
-      half.extents.push_back({extent.offset_bytes(), extent.length_bytes()});
-    }
+    const wire::ExtentConfig& extent = config.journal_pool().extents(static_cast<int>(slot));
+    half.extents = {{extent.offset_bytes(), extent.length_bytes()}};
   }
 }
 
 }  // namespace
-
-// A takeover may be journaling to the pool before its recovery record says so. A `journaled` volume
-// does not count, because it leaves the pool in the transaction that releases it.
-bool is_pool_in_use(const ArrayState& state) {
-  return std::ranges::any_of(state.volumes, [](const auto& entry) {
-    const RecoveryRecord& record = entry.second.record;
-    return (record.uses_journal_pool && !record.has_partner()) || !entry.second.is_established();
-  });
-}
 
 Transition plan_pool_change(const ArrayState& state) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
@@ -57,14 +45,6 @@ Transition plan_pool_change(const ArrayState& state) {
     }
   }
   return transition;
-}
-
-void add_pool_release(const ArrayState& state, const wire::ArrayConfig& config,
-                      Transition& transition) {
-  if (state.config->has_journal_pool() && !config.has_journal_pool()) {
-    store_pool(state, config, transition);
-    transition.volume_counts[Transition::pool_removed] = 1;
-  }
 }
 
 Transition plan_pool_claim(const ArrayState& state, const Observations& observations) {

@@ -9,15 +9,8 @@
 
 namespace dyad {
 
-bool is_pool_in_use(const ArrayState& state);
-
 // Plans the creation of the pool. The result is empty if that is not due.
 Transition plan_pool_change(const ArrayState& state);
-
-// Adds the release of the pool, if `config` lacks it. That happens only as the format level falls:
-// a new pool needs every drive, so a withdrawn rollback must find the old one.
-void add_pool_release(const ArrayState& state, const wire::ArrayConfig& config,
-                      Transition& transition);
 
 // Plans this boot's claim of its half. Unless the result is empty, it must precede any failover.
 Transition plan_pool_claim(const ArrayState& state, const Observations& observations);

@@ -37,15 +37,11 @@ VolumePolicy make_policy(const wire::ArrayConfig& config, const wire::VolumeConf
           .revocations = revocations};
 }
 
-HomeFormat make_home_format(const wire::ArrayConfig& config, const VolumeState& volume,
-                            const Observations& observations) {
+HomeFormat make_home_format(const VolumeState& volume) {
   return {.metadata_extents = list_extents(volume.config->metadata_extents()),
           .checksum_seed = compute_crc32c(view_bytes(volume.config->uuid())),
           .predates_map = volume.config->predates_map(),
           .has_map = volume.record.has_home_map,
-          .should_have_map = !volume.config->metadata_extents().empty() &&
-                             has_feature(get_usable_format_level(config), Feature::page_checksums),
-          .may_retire_map = observations.may_retire_maps,
           .unjournaled_lsn =
               volume.record.has_journal() ? volume.record.journal_start_lsn - 1 : UINT64_MAX,
           // No cache has the ID 0.
@@ -158,7 +154,7 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
                    .size_bytes = volume.config->size_bytes(),
                    .layout = {.journal_record_capacity = volume.config->journal_record_capacity(),
                               .extents = list_extents(volume.config->extents())}},
-        .home_format = make_home_format(*state.config, volume, observations),
+        .home_format = make_home_format(volume),
         .volume_index = volume.config->nsid() - 1,
         .checkpoint_lsn = volume.get_checkpoint_lsn(),
         .record = volume.record,

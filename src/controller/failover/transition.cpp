@@ -60,43 +60,6 @@ bool ends_before_journal(const VolumeState& volume, const VolumeProgress& progre
          missing_record_count <= max_log_record_count;
 }
 
-// Early builds of release 1.3.0 recovered a `journaled` volume with LSNs below journal_start_lsn,
-// where no replay looks. Its owner lowers that value to its log's position. Returns nullopt for any
-// other volume.
-std::optional<VolumeState> repair_journal_start(const VolumeState& volume,
-                                                const VolumeProgress& progress,
-                                                const Observations& self) {
-  const RecoveryRecord& record = volume.record;
-  const Lsn next_lsn = std::max({progress.commit_lsn + 1, volume.get_checkpoint_lsn() + 1,
-                                 record.epoch_starts.back().first_lsn});
-  if (!volume.is_held_by(self.boot_id) || !volume.is_established() || progress.is_cache_damaged ||
-      !record.has_journal() || next_lsn >= record.journal_start_lsn) {
-    return std::nullopt;
-  }
-  VolumeState repaired = volume;
-  repaired.record.journal_start_lsn = next_lsn;
-  if (!record.has_partner()) {
-    repaired.record.cache_ids = {self.cache_id, 0};  // An evicted cache lacks the later records.
-  }
-  return repaired;
-}
-
-// From this mirror protocol on, a partner is ready for a lower format level while volumes are
-// `journaled`. An earlier one waits until their owners have ended that mode.
-constexpr uint16_t atomic_lowering_mirror_protocol = 5;
-
-// The transaction that lowers the format level also ends `journaled`, whoever owns the volume, so a
-// withdrawn rollback leaves no gap in the journal. That is safe before the owner learns of it: its
-// commits already wait for both caches.
-VolumeState convert_mode_to_level(VolumeState volume, const Observations& self, uint32_t level) {
-  if (!has_feature(level, Feature::journaled_mode) &&
-      volume.is_mirrored_in(self.get_session_id())) {
-    volume.record.mode = VolumeMode::mirrored;
-    volume.record.uses_journal_pool = false;
-  }
-  return volume;
-}
-
 class FailoverPlanner {
  public:
   FailoverPlanner(const ArrayState& state, const Observations& observations)
@@ -147,8 +110,8 @@ class FailoverPlanner {
         paired_mode_ == VolumeMode::mirrored) {
       return Transition::journaling_ended;
     }
-    if (progress.requested_home_map == !volume.record.has_home_map) {
-      return Transition::home_map_changed;
+    if (progress.can_enable_home_map && !volume.record.has_home_map) {
+      return Transition::home_map_enabled;
     }
     return std::nullopt;
   }
@@ -190,8 +153,8 @@ class FailoverPlanner {
       case Transition::journaling_ended:
         change_mode(volume, VolumeMode::mirrored, progress);
         break;
-      case Transition::home_map_changed:
-        volume.record.has_home_map = !volume.record.has_home_map;
+      case Transition::home_map_enabled:
+        volume.record.has_home_map = true;
         break;
       case Transition::handed_over:
         assign_to_partner(volume, self_);
@@ -282,10 +245,10 @@ void add_config(Transition& transition, const ArrayState& state, const wire::Arr
 
 std::string describe_transition(const Transition& transition) {
   constexpr std::array<const char*, Transition::step_count> names{
-      "created",      "deleted",           "fenced",           "recovered",
-      "salvaged",     "released",          "evicted",          "cut_over",
-      "handed_over",  "journaling_began",  "journaling_ended", "home_map_changed",
-      "pool_created", "pool_half_claimed", "pool_removed"};
+      "created",      "deleted",          "fenced",           "recovered",
+      "salvaged",     "released",         "evicted",          "cut_over",
+      "handed_over",  "journaling_began", "journaling_ended", "home_map_enabled",
+      "pool_created", "pool_half_claimed"};
   std::string text;
   for (size_t step = 0; step < names.size(); ++step) {
     if (transition.volume_counts[step] > 0) {
@@ -297,11 +260,8 @@ std::string describe_transition(const Transition& transition) {
 }
 
 VolumeMode choose_paired_mode(const ArrayState& state, const Observations& observations) {
-  const bool is_lowering_atomic = observations.session && observations.session->protocol_version >=
-                                                              atomic_lowering_mirror_protocol;
-  const uint32_t level =
-      is_lowering_atomic ? state.config->format_level() : get_journal_format_level(state);
-  return has_feature(level, Feature::journaled_mode) && !observations.do_both_have_batteries
+  return has_feature(state.config->format_level(), Feature::journaled_mode) &&
+                 !observations.do_both_have_batteries
              ? VolumeMode::journaled
              : VolumeMode::mirrored;
 }
@@ -309,21 +269,14 @@ VolumeMode choose_paired_mode(const ArrayState& state, const Observations& obser
 Transition plan_failover(const ArrayState& state, const Observations& observations) {
   const FailoverPlanner planner(state, observations);
   Transition transition{.transaction = {.expected_generation = state.generation}};
-  for (const auto& [volume_id, stored] : state.volumes) {
+  for (const auto& [volume_id, volume] : state.volumes) {
     const VolumeProgress& progress = observations.progress.at(volume_id);
-    const std::optional<VolumeState> repaired =
-        repair_journal_start(stored, progress, observations);
-    const VolumeState& volume = repaired ? *repaired : stored;
     if (const auto step = planner.choose_step(volume, progress)) {
       add_update(transition, volume_id, planner.apply_step(*step, volume, progress));
       ++transition.volume_counts[*step];
       if (!volume.is_held_by(observations.boot_id)) {
         revoke_pool_half(state, volume.reservation.holder_boot_id, transition);
       }
-    } else if (repaired || volume.is_record_repaired) {
-      add_update(transition, volume_id, volume);
-      ++transition
-            .volume_counts[repaired ? Transition::journaling_began : Transition::home_map_changed];
     }
   }
   if (transition.volume_counts[Transition::fenced] > 0) {
@@ -338,7 +291,6 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
                               const wire::ArrayConfig& config, Lsn initial_lsn) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
   add_config(transition, state, config);
-  add_pool_release(state, config, transition);
 
   std::set<VolumeId> configured_ids;
   for (const wire::VolumeConfig& volume_config : config.volumes()) {
@@ -346,12 +298,10 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
     std::vector<Extent> extents = list_volume_extents(volume_config);
     const auto existing = state.volumes.find(volume_config.id());
     const bool is_new = existing == state.volumes.end();
-    VolumeState volume = convert_mode_to_level(
+    VolumeState volume =
         is_new ? create_volume(state, config, volume_config, observations, initial_lsn)
-               : existing->second,
-        observations, config.format_level());
-    if (is_new || volume.reservation.extents != extents ||
-        volume.record != existing->second.record) {
+               : existing->second;
+    if (is_new || volume.reservation.extents != extents) {
       volume.reservation.extents = std::move(extents);
       add_update(transition, volume_config.id(), std::move(volume));
       transition.volume_counts[Transition::created] += is_new ? 1 : 0;

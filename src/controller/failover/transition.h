@@ -35,7 +35,6 @@ struct Observations {
   std::set<VolumeId> volume_ids_to_fence;
   // This controller's cache and that of the session's peer survive a power loss.
   bool do_both_have_batteries = false;
-  bool may_retire_maps = false;  // See HomeFormat.
 
   SessionId get_session_id() const { return session ? session->session_id : 0; }
 };
@@ -53,10 +52,9 @@ struct Transition {
     handed_over,
     journaling_began,
     journaling_ended,
-    home_map_changed,
+    home_map_enabled,
     pool_created,
     pool_half_claimed,
-    pool_removed,
     step_count
   };
 

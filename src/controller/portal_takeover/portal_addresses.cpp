@@ -1,12 +1,10 @@
 #include "controller/portal_takeover/portal_addresses.h"
 
-#include "common/config/feature_use.h"
 #include "common/portal_service/ip_address.h"
 
 namespace dyad {
 namespace {
 
-// Release 1.2.0, which reads up to level 2, knows nothing of adopted addresses.
 constexpr uint32_t portal_takeover_format_level = 3;
 
 std::vector<wire::PortConfig> list_portals(const wire::SlotConfig& slot) {
@@ -44,7 +42,7 @@ std::string normalize_address(const std::string& host) {
 
 StatusOr<PortalAddresses> list_portal_addresses(const wire::ArrayConfig& config, Slot local_slot,
                                                 const Endpoint& enclosure) {
-  if (get_usable_format_level(config) < portal_takeover_format_level) {
+  if (config.format_level() < portal_takeover_format_level) {
     return make_input_error("it needs format level {}", portal_takeover_format_level);
   }
   AddressSet other_addresses{normalize_address(enclosure.host)};

@@ -82,17 +82,6 @@ void DriveLabels::record_commit_count(uint64_t commit_count, Callback<void(Statu
   request_write(candidates[1], waiter);
 }
 
-void DriveLabels::clear_counters(Callback<void(Status)> on_done) {
-  commit_count_ = 0;
-  const auto waiter = std::make_shared<Waiter>(Waiter{.on_done = std::move(on_done)});
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    // Even a write that fails may have cleared the label.
-    labels_[drive_index].durable = labels_[drive_index].next = {};
-    request_write(drive_index, waiter);
-  }
-  waiter->finish_write({});
-}
-
 void DriveLabels::request_write(uint32_t drive_index, const std::shared_ptr<Waiter>& waiter) {
   ++waiter->pending_count;
   labels_[drive_index].next.commit_count = commit_count_;
@@ -115,8 +104,7 @@ void DriveLabels::finish_write(uint32_t drive_index, const LabelCounters& counte
                                const Status& status) {
   Label& label = labels_[drive_index];
   label.has_failed = !status.ok();
-  const bool is_being_cleared = counters.change_count > label.next.change_count;
-  if (status.ok() && !is_being_cleared) {
+  if (status.ok()) {
     label.durable = counters;
   }
   const Waiters waiters = std::exchange(label.current_waiters, {});

@@ -23,8 +23,6 @@ class DriveLabels {
   void advance_change_counts(Callback<void()> on_done);
   // Succeeds once one label has `commit_count`. It writes two, so that no one drive delays it.
   void record_commit_count(uint64_t commit_count, Callback<void(Status)> on_done);
-  // Restores version 1 on all drives. The store must not record any change_count.
-  void clear_counters(Callback<void(Status)> on_done);
 
  private:
   // A caller that waits for the writes of several labels.
@@ -41,7 +39,7 @@ class DriveLabels {
   struct Label {
     LabelCounters durable;
     LabelCounters next;             // What the next write stores.
-    uint64_t max_change_count = 0;  // Counting resumes from it after clear_counters.
+    uint64_t max_change_count = 0;  // The next advance exceeds it.
     bool has_failed = false;
     Waiters current_waiters;  // Not empty while a write is in flight.
     Waiters next_waiters;

@@ -106,24 +106,13 @@ uint64_t get_last_run_id(const std::optional<StoreHistory>& history) {
 }
 
 // The version and the runs change only together with the last run's ID.
-void encode_history(const std::optional<StoreHistory>& history, uint64_t stored_run_id,
+void encode_history(const StoreHistory& history, uint64_t stored_run_id,
                     std::vector<LmdbDatabase::Mutation>& mutations) {
-  if (history) {
-    mutations.push_back({make_key(StoreRecordKind::counters), encode_struct(history->counters)});
-  }
-  if (get_last_run_id(history) == stored_run_id) {
-    return;
-  }
-  mutations.push_back(
-      {make_key(StoreRecordKind::version), encode_struct<uint64_t>(history ? 2 : 1)});
-  if (history) {
+  mutations.push_back({make_key(StoreRecordKind::counters), encode_struct(history.counters)});
+  if (get_last_run_id(history) != stored_run_id) {
+    mutations.push_back({make_key(StoreRecordKind::version), encode_struct<uint64_t>(2)});
     mutations.push_back({make_key(StoreRecordKind::runs),
-                         std::string(view_text(std::as_bytes(std::span(history->runs))))});
-  } else {
-    for (const StoreRecordKind kind :
-         {StoreRecordKind::counters, StoreRecordKind::runs, StoreRecordKind::digest}) {
-      mutations.push_back({make_key(kind), std::nullopt});
-    }
+                         std::string(view_text(std::as_bytes(std::span(history.runs))))});
   }
 }
 
@@ -224,7 +213,9 @@ StatusOr<StoredState> LmdbStore::load_state() {
 // A failed update is repeated before any other, so the checksums need not be rolled back.
 Status LmdbStore::store_update(const StateUpdate& update) {
   std::vector<LmdbDatabase::Mutation> mutations = encode_update(update);
-  encode_history(update.history, stored_run_id_, mutations);
+  if (update.history) {
+    encode_history(*update.history, stored_run_id_, mutations);
+  }
   for (const auto& [key, value] : mutations) {
     uint32_t& checksum = record_checksums_[key];
     checksum_sum_ -= checksum;

@@ -74,8 +74,7 @@ bool ReservationService::try_request(Request& request) {
   const bool are_deletions_recorded =
       plan->granted_extents.empty() ||
       deletion_recorder_.request_record(committer_.get_durable_state().table);
-  if (are_extents_clean && are_deletions_recorded &&
-      committer_.prepare_transaction(*request.transaction, [this] { run_call_->schedule(); })) {
+  if (are_extents_clean && are_deletions_recorded) {
     execute_transaction(request, *std::move(plan));
     return true;
   }
@@ -83,9 +82,9 @@ bool ReservationService::try_request(Request& request) {
     return false;
   }
   if (are_extents_clean) {
-    request.on_done(make_error(StatusCode::kUnavailable,
-                               "the drive labels do not have {} yet: retry the request",
-                               are_deletions_recorded ? "version 1" : "the deleted volume IDs"));
+    request.on_done(
+        make_error(StatusCode::kUnavailable,
+                   "the drive labels do not have the deleted volume IDs yet: retry the request"));
     return true;
   }
   const Status& error = reclaimer_.get_last_error();

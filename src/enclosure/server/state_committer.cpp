@@ -7,8 +7,6 @@ namespace dyad::enclosure {
 namespace {
 
 constexpr Duration commit_retry_delay = 100ms;
-// Cleared labels count again if the transaction that needed them has not come within this time.
-constexpr Duration lowering_timeout = 5s;
 
 }  // namespace
 
@@ -20,7 +18,7 @@ StateCommitter::StateCommitter(Reactor& reactor, ReservationStore& store, Drives
       run_id_(reactor.generate_id()),
       state_(std::move(state)),
       cache_registry_(state_.caches),
-      is_history_required_(state_.history || requires_history(state_.table.reservations)),
+      is_history_required_(requires_history(state_.table.reservations)),
       labels_(reactor, drives, scheduler, get_position(state_).commit_count),
       start_call_(reactor.create_deferred_call([this] { start_commit(); })),
       retry_timer_(reactor.create_timer([this] { submit_update(); })),
@@ -41,28 +39,6 @@ void StateCommitter::start_run(Callback<void()> on_started) {
   }
 }
 
-bool StateCommitter::prepare_transaction(const ReservationTransaction& transaction,
-                                         Callback<void()> on_prepared) {
-  if (!state_.history || label_state_ == LabelState::cleared ||
-      requires_history(transaction.updates)) {
-    return true;
-  }
-  if (label_state_ == LabelState::counting) {
-    label_state_ = LabelState::clearing;
-    auto on_cleared = [this, on_prepared = std::move(on_prepared)](const Status& status) mutable {
-      label_state_ = status.ok() ? LabelState::cleared : LabelState::counting;
-      clearing_end_time_ = reactor_.get_time();
-      if (status.ok()) {
-        on_prepared();
-      }
-    };
-    commit_pending_changes([this, on_cleared = std::move(on_cleared)]() mutable {
-      labels_.clear_counters(std::move(on_cleared));
-    });
-  }
-  return false;
-}
-
 void StateCommitter::commit_transaction(ReservationTransaction transaction,
                                         Callback<void()> on_durable) {
   CHECK(!next_transaction_ && transaction.expected_generation == state_.table.generation);
@@ -77,7 +53,7 @@ void StateCommitter::commit_markers(MarkerBatch batch, Callback<void(MarkerBatch
         commit_pending_changes();
       };
   // The request waits for the labels outside the commit queue, so a slow drive delays no takeover.
-  if (is_counting()) {
+  if (state_.history) {
     labels_.advance_change_counts(std::move(queue_request));
   } else {
     queue_request();
@@ -94,22 +70,17 @@ void StateCommitter::commit_pending_changes(Callback<void()> on_durable) {
 
 bool StateCommitter::requires_history(const std::map<VolumeId, Reservation>& reservations) const {
   const std::optional<uint32_t> format_level = find_format_level(reservations);
-  return !supports_version_1_ ||
-         (format_level ? *format_level >= counted_store_format_level : state_.history.has_value());
+  return state_.history || !supports_version_1_ ||
+         (format_level && *format_level >= counted_store_format_level);
 }
 
 void StateCommitter::refresh_counters() {
   refresh_timer_->start(refresh_interval);
-  const bool is_lowering = next_transaction_ || (update_ && !update_->history);
-  if (label_state_ == LabelState::cleared && !is_lowering &&
-      reactor_.get_time() - clearing_end_time_ > lowering_timeout) {
-    label_state_ = LabelState::counting;
-  }
-  if (is_counting() && !is_refreshing_) {
+  if (!is_refreshing_) {
     is_refreshing_ = true;
     labels_.advance_change_counts([this] {
       is_refreshing_ = false;
-      if (is_counting() && labels_.get_change_counts() != state_.history->counters.change_counts) {
+      if (labels_.get_change_counts() != state_.history->counters.change_counts) {
         commit_pending_changes();
       }
     });
@@ -139,7 +110,6 @@ void StateCommitter::start_commit() {
   }
   cache_registry_.record_sequence(commit_counter_id, get_position(state_).commit_count + 1);
   cache_registry_.take_changes(*update_);
-  DEBUG_ONLY(check_invariants());
   submit_update();
 }
 
@@ -176,10 +146,7 @@ void StateCommitter::add_history(StateUpdate& update) const {
 
   StoreCounters& counters = update.history->counters;
   counters.commit_count = get_position(state_).commit_count + 1;
-  counters.change_counts = {};
-  if (label_state_ == LabelState::counting) {
-    counters.change_counts = labels_.get_change_counts();
-  }
+  counters.change_counts = labels_.get_change_counts();
   for (const auto& [volume_id, reservation] : update.reservations) {
     for (const Extent& extent : reservation.extents) {
       counters.used_bytes =
@@ -198,7 +165,7 @@ void StateCommitter::add_history(StateUpdate& update) const {
 
 void StateCommitter::submit_update() {
   store_.commit_update(update_, reactor_, [this](const Status& status) {
-    if (status.ok() && update_->history && label_state_ == LabelState::counting) {
+    if (status.ok() && update_->history) {
       labels_.record_commit_count(
           update_->history->counters.commit_count,
           [this](const Status& label_status) { finish_commit(label_status); });
@@ -223,22 +190,12 @@ void StateCommitter::finish_commit(const Status& status) {
   if (update_->history && !state_.history) {
     log_info("the enclosure's files now have version 2");
     refresh_timer_->start(Duration::zero());
-  } else if (!update_->history && state_.history) {
-    log_info("the enclosure's files now have version 1");
-    label_state_ = LabelState::counting;
-    refresh_timer_->cancel();
   }
   apply_update(*std::exchange(update_, nullptr), state_);
   for (Callback<void()>& callback : std::exchange(callbacks_, {})) {
     callback();
   }
   start_call_->schedule();
-}
-
-void StateCommitter::check_invariants() const {
-  DCHECK(state_.history || label_state_ == LabelState::counting);
-  const bool lowers_version = state_.history && update_ && !update_->history;
-  DCHECK(!lowers_version || label_state_ == LabelState::cleared);
 }
 
 }  // namespace dyad::enclosure

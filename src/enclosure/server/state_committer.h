@@ -19,8 +19,8 @@ using MarkerBatch = std::vector<MarkerUpdate>;
 //   that assumed either outcome could be contradicted after a restart.
 // - At file version 2, a commit takes effect only once a label records its commit_count, and a
 //   marker is stored only with change counts that were advanced after its request.
-// - The file version follows the array's format level. Labels have version 2 only while the store
-//   has, so a crash at any step of a change of version leaves files that verify.
+// - The file version rises with the array's format level, and never falls. Labels have version 2
+//   only once the store has, so a crash at any step leaves files that verify.
 class StateCommitter {
  public:
   // At file version 2, the counts of changed drives are advanced and stored at least this often.
@@ -36,10 +36,7 @@ class StateCommitter {
   // Every commit includes the registry's changes.
   CacheRegistry& get_cache_registry() { return cache_registry_; }
 
-  // Returns true if `transaction` can be committed now. One that lowers the file version must wait
-  // for the labels, and `on_prepared` may then tell when to ask again.
-  bool prepare_transaction(const ReservationTransaction& transaction, Callback<void()> on_prepared);
-  // `transaction` is prepared, valid for the durable state, and the only pending one.
+  // `transaction` is valid for the durable state, and is the only pending one.
   void commit_transaction(ReservationTransaction transaction, Callback<void()> on_durable);
   void commit_markers(MarkerBatch batch, Callback<void(MarkerBatch)> on_durable);
   void commit_pending_changes(Callback<void()> on_durable = nullptr);
@@ -50,11 +47,6 @@ class StateCommitter {
     Callback<void(MarkerBatch)> on_durable;
   };
 
-  // What the labels of a store with version 2 hold. In `clearing`, one commit first removes their
-  // counts from the store.
-  enum class LabelState : uint8_t { counting, clearing, cleared };
-
-  bool is_counting() const { return state_.history && label_state_ == LabelState::counting; }
   // Returns whether the store has version 2 once `reservations` are stored.
   bool requires_history(const std::map<VolumeId, Reservation>& reservations) const;
   void refresh_counters();
@@ -65,7 +57,6 @@ class StateCommitter {
   void add_history(StateUpdate& update) const;
   void submit_update();
   void finish_commit(const Status& status);
-  void check_invariants() const;
 
   Reactor& reactor_;
   ReservationStore& store_;
@@ -76,8 +67,6 @@ class StateCommitter {
 
   bool is_history_required_;  // New updates have version 2.
   DriveLabels labels_;
-  LabelState label_state_ = LabelState::counting;
-  TimePoint clearing_end_time_;
   bool is_refreshing_ = false;
 
   bool is_commit_requested_ = false;

@@ -59,7 +59,7 @@ struct StateUpdate {
   std::vector<VolumeId> removed_volumes;
   std::map<CacheId, CacheRecord> caches;
   std::vector<CacheId> removed_caches;
-  std::optional<StoreHistory> history;  // It replaces the state's, also if it is empty.
+  std::optional<StoreHistory> history;  // It replaces the state's. Empty only at file version 1.
 };
 
 void apply_update(const StateUpdate& update, StoredState& state);

@@ -243,7 +243,7 @@ class CommandOutcomeAtLevel2 : public CommandOutcome {
  protected:
   CommandOutcomeAtLevel2()
       : CommandOutcome(ArrayOptions{.volumes = std::vector<VolumeOptions>(1),
-                                    .max_initial_format_level = 2}) {}
+                                    .format_level = 2}) {}
 };
 
 TEST_F(CommandOutcomeAtLevel2, RepeatedReservePassesReadsThatFillTheDriveQueue) {

@@ -15,6 +15,8 @@ namespace dyad::sim {
 
 constexpr const char* array_secret = "the secret of a simulated array.";
 constexpr const char* factory_version = "1.0.0";
+// The level of a new array, and the one that an activation reaches.
+constexpr uint32_t offered_format_level = 3;
 constexpr uint64_t simulated_drive_bytes = 16 * tib;
 constexpr uint16_t enclosure_port = 7000;
 constexpr uint16_t mirror_port = 7001;
@@ -65,11 +67,7 @@ struct ArrayOptions {
   uint64_t journal_record_capacity = 256;
   Lsn initial_lsn = 0;
   uint64_t initial_generation = 1;
-  // The array starts on firmware that has only format level 1 and mirror protocol 1.
-  bool starts_on_previous_release = false;
-  std::string initial_version = factory_version;  // Otherwise. See make_image.
-  // The array starts at the highest level that its firmware offers, up to this one.
-  uint32_t max_initial_format_level = UINT32_MAX;
+  uint32_t format_level = 2;  // The initial one. Most directed tests need no feature of level 3.
   // Further hosts, for a ClusterWorkload. If there are any, the last volume is theirs.
   uint32_t cluster_host_count = 0;
   // A command may exceed its pause limit by the allowance of WriteBacklog.

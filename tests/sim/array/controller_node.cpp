@@ -16,8 +16,7 @@ ControllerNode::ControllerNode(Network& network, const ArrayOptions& options, Sl
       enclosure_endpoint_(std::move(enclosure_endpoint)),
       machine_(network.add_machine(std::string(to_string(slot)), options_.clock_offset)),
       cache_(simulation_, options_.battery_backed),
-      firmware_(make_image(options.starts_on_previous_release ? previous_release_version
-                                                              : options.initial_version)) {}
+      firmware_(make_image(factory_version)) {}
 
 void ControllerNode::start() {
   if (std::exchange(is_supervised_, true)) {
@@ -128,9 +127,7 @@ void ControllerNode::construct_firmware() {
   auto& platform = process.create_object<upgrade::MemoryPlatform>(
       reactor, firmware_, [this] { handle_exit(ExitKind::restart, "booting another image"); });
   auto& agent = process.create_object<upgrade::Agent>(
-      reactor, platform, upgrade::AgentOptions{.secret = array_secret, .can_save_cache = [this] {
-                                                 return can_save_cache;
-                                               }});
+      reactor, platform, upgrade::AgentOptions{.secret = array_secret});
   process.create_object<Controller>(ControllerOptions{
       .slot = slot_,
       .enclosure_endpoint = enclosure_endpoint_,

@@ -17,26 +17,18 @@ constexpr std::string_view unbootable_suffix = "-unbootable";
 constexpr std::string_view hanging_suffix = "-hangs";
 constexpr std::string_view crashing_suffix = "-crashes";
 
-// An image whose version starts with this has only format level 1 and mirror protocol 1.
-constexpr const char* previous_release_version = "0.1.0";
-
-// One whose version starts with this has format level 2 and mirror protocol 2.
-constexpr const char* protocol_2_version = "0.2.0";
-// One whose major version is this one's offers format level 3. Others offer level 2.
-constexpr const char* level_3_version = "30.0.0";
-// This one offers level 3, but only mirror protocol 4.
-constexpr const char* protocol_4_version = "30.0.4";
+// As release 1.2.0, this image reads only format levels 1 and 2, and has no mirror protocol in
+// common with the others. A spare may arrive with it.
+constexpr const char* outdated_version = "0.2.0";
 
 inline wire::FirmwareImage make_image(const std::string& version) {
-  if (version.starts_with(previous_release_version)) {
-    return upgrade::make_manifest(version, 1, 1);
-  }
-  if (version.starts_with(protocol_2_version)) {
+  if (version == outdated_version) {
     return upgrade::make_manifest(version, 1, 2);
   }
   wire::FirmwareImage image =
-      upgrade::make_manifest(version, 1, version.starts_with("30.") ? 3 : 2);
-  image.set_max_mirror_protocol(version == protocol_4_version ? 4 : mirror_protocol_versions.max);
+      upgrade::make_manifest(version, format_levels.min, offered_format_level);
+  image.set_min_mirror_protocol(mirror_protocol_versions.min);
+  image.set_max_mirror_protocol(mirror_protocol_versions.max);
   return image;
 }
 
@@ -71,7 +63,6 @@ class ControllerNode {
 
   // For later boots, in place of the VolumeFailureLog.
   std::vector<VolumeId> quarantined_volume_ids;
-  bool can_save_cache = true;
   // Otherwise a boot that refuses the enclosure is a violation.
   bool may_refuse_enclosure = false;
 

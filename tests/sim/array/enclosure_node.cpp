@@ -51,9 +51,6 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   void write_label(uint32_t drive_index, const enclosure::LabelCounters& counters, Reactor& reactor,
                    Callback<void(Status)> on_done) override {
     run_operation(reactor, draw_delay() / 4, std::move(on_done), [this, drive_index, counters] {
-      if (node_.faults_.fails_last_label && drive_index == drive_count - 1) {
-        return absl::InternalError("injected failure of a label write");
-      }
       Status status = draw_status("label write");
       if (status.ok() || random_.draw_percent(50)) {
         node_.media_.labels.at(drive_index) = counters;

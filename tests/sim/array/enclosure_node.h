@@ -29,7 +29,6 @@ struct StorageFaults {
   std::optional<uint32_t> failed_drive_index;      // It fails every command that has a range.
   std::optional<uint32_t> hung_drive_index;        // Such commands take an hour on it.
 
-  bool fails_last_label = false;    // Every write of the last drive's label fails.
   bool is_space_exhausted = false;  // The enclosure reports it, and no write fails.
 
   bool operator==(const StorageFaults&) const = default;

@@ -49,8 +49,7 @@ wire::ArrayConfig SimulatedArray::build_config() {
         .management_port = {.listen = {address, management_port}}};
   }
   wire::ArrayConfig config = build_initial_config(spec, fill_random).value();
-  config.set_format_level(
-      std::min(controllers_[0].get_image().max_format_level(), options_.max_initial_format_level));
+  config.set_format_level(options_.format_level);
   for (const VolumeOptions& volume : options_.volumes) {
     const VolumeSpec volume_spec{.name = get_volume_name(config.last_volume_id() + 1),
                                  .size_bytes = volume.size_bytes,

@@ -176,8 +176,12 @@ void FaultInjector::cut_controller_power() {
 
 void FaultInjector::replace_controller() {
   if (const auto slot = draw_slot_with_expendable_cache()) {
+    // An outdated image could serve an array below level 3, but with this build's behavior.
+    const char* older_version = array_.get_options().format_level >= 3 && random_.draw_percent(50)
+                                    ? outdated_version
+                                    : "0.9.0";
     const char* version =
-        random_.choose_value({factory_version, factory_version, "0.9.0", "9.0.0"});
+        random_.choose_value({factory_version, factory_version, older_version, "9.0.0"});
     array_.get_controller(*slot).replace_with_spare(make_image(version));
     schedule_restart(*slot);
   }
@@ -367,11 +371,7 @@ void FaultInjector::change_firmware() {
         random_.draw_percent(25)
             ? random_.choose_value({unbootable_suffix, hanging_suffix, crashing_suffix})
             : "";
-    // An array at level 3 lowers its level for an image with the major version 1.
-    const bool offers_level_3 =
-        array_.get_options().initial_version == level_3_version && random_.draw_percent(50);
-    administrator_.start_upgrade(
-        fmt::format("{}.{}.0{}", offers_level_3 ? 30 : 1, ++upgrade_count_, suffix));
+    administrator_.start_upgrade(fmt::format("1.{}.0{}", ++upgrade_count_, suffix));
   } else if (random_.draw_percent(50)) {
     administrator_.start_rollback();
   } else if (random_.draw_percent(50)) {

@@ -45,7 +45,6 @@ host::InitiatorOptions draw_host_options(Random& random) {
 
 // Half of the volumes are sparse, and used only around a boundary between nodes of their map.
 void draw_home_options(Random& random, ArrayOptions& options) {
-  options.max_initial_format_level = random.draw_percent(30) ? 2 : 3;
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.tuning.metadata_cache_bytes = random.choose_value({uint64_t{0}, 8 * kib, mib});
     controller.tuning.drive_scrub_interval = random.draw_duration(50ms, 5s);
@@ -58,6 +57,20 @@ void draw_home_options(Random& random, ArrayOptions& options) {
       volume.unused_bytes = boundary - random.draw_between(1, 6) * page_bytes;
       volume.size_bytes += volume.unused_bytes;
     }
+  }
+}
+
+// Some arrays have the level of a new one. The others were upgraded and not yet activated, and some
+// of those still have the enclosure of release 1.2.0, which prevents the activation.
+void draw_format_level(Random& random, ArrayOptions& options) {
+  if (random.draw_percent(25)) {
+    options.format_level = offered_format_level;
+    return;
+  }
+  // A cluster needs host reservations.
+  options.format_level = options.cluster_host_count == 0 && random.draw_percent(25) ? 1 : 2;
+  if (random.draw_percent(15)) {
+    options.enclosure.max_protocol_version = 1;
   }
 }
 
@@ -91,10 +104,8 @@ ArrayOptions draw_array_options(Random& random) {
     options.cluster_host_count = random.draw_between(3, 5);
     options.volumes.emplace_back();
   }
-  if (random.draw_percent(35)) {
-    options.initial_version = level_3_version;
-    draw_home_options(random, options);
-  }
+  draw_format_level(random, options);
+  draw_home_options(random, options);
   if (options.cluster_host_count == 0 && random.draw_percent(20)) {
     options.journal_record_capacity = damage_episode_ring_capacity;
   }
@@ -320,7 +331,8 @@ class SeedRun {
   Workload workload_;
   FaultInjector injector_;
   Administrator administrator_{array_, workload_};
-  bool needs_activation_ = array_.get_options().max_initial_format_level == 2;
+  bool needs_activation_ =
+      array_.get_options().format_level < offered_format_level && random_.draw_percent(15);
   std::optional<ClusterWorkload> cluster_;
 };
 
@@ -336,10 +348,6 @@ SeedResult run_seed(uint64_t seed, bool has_mixed_traffic, TraceLevel trace_leve
     for (ControllerNodeOptions& controller : options.controllers) {
       controller.tuning.cleanup_step_count = has_mixed_traffic ? 32 : 4;
     }
-  }
-  if (options.initial_version == factory_version && option_random.draw_percent(30)) {
-    options.initial_version = protocol_2_version;
-    options.enclosure.max_protocol_version = 1;
   }
   options.seed = seed;
   options.allows_overload = true;

@@ -7,75 +7,7 @@
 namespace dyad::sim {
 namespace {
 
-constexpr BlockAddress second_volume_block{.volume_id = 2, .block_index = 5};
 constexpr BlockAddress other_volume_block{.volume_id = 3, .block_index = 5};
-
-// A rollback is announced, and then withdrawn because of a lost block of volume 1.
-class RollbackBesideLostBlock : public testing::Test, protected HomeScenario {
- protected:
-  RollbackBesideLostBlock() : HomeScenario(make_home_options(2)) {}
-
-  void SetUp() override {
-    ASSERT_OK(activate_level_3());
-    ASSERT_OK(write_home(tested_block));
-    ASSERT_OK(write_home(second_volume_block));
-    ASSERT_OK(write_home(other_volume_block));
-    corrupt_block(tested_block);
-    ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
-    // The new owner learns of the loss only after the announcement.
-    ASSERT_OK(change_owner());
-    ASSERT_OK(wait_for_loss_report(""));
-    ASSERT_OK(administrator.wait_for_result(administrator.start_rollback()));
-    ASSERT_OK(array.wait_for_message("the format level cannot fall now"));
-  }
-};
-
-TEST_F(RollbackBesideLostBlock, ScrubRestoresTheChecksumsOfOtherVolumes) {
-  ASSERT_OK(array.run_for(3 * test_scrub_interval));
-  EXPECT_EQ(array.get_stored_config().upgrade().pending_format_level(), 0);
-  corrupt_block(other_volume_block);
-  EXPECT_EQ(array.read_block(other_volume_block).value(), lost_contents);
-}
-
-TEST_F(RollbackBesideLostBlock, VolumesOfBothControllersKeepTheirChecksums) {
-  ASSERT_NE(array.get_owner(other_volume_block.volume_id),
-            array.get_owner(second_volume_block.volume_id));
-  for (const BlockAddress block : {other_volume_block, second_volume_block}) {
-    corrupt_block(block);
-    EXPECT_EQ(array.read_block(block).value(), lost_contents) << "volume_id=" << block.volume_id;
-  }
-}
-
-// The rollback drops the checksums, and is then withdrawn because a label cannot be written.
-Status withdraw_rollback_in_last_step(HomeScenario& scenario) {
-  RETURN_IF_ERROR(scenario.activate_level_3());
-  RETURN_IF_ERROR(scenario.write_home(tested_block));
-  scenario.array.get_enclosure().get_storage_faults().fails_last_label = true;
-  RETURN_IF_ERROR(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  RETURN_IF_ERROR(scenario.array.run_for(1s));
-  return scenario.array.wait_for_message("the format level cannot fall now");
-}
-
-TEST(RollbackBesideFailedLabel, ScrubRestoresTheDroppedChecksums) {
-  HomeScenario scenario(make_home_options(2));
-  SimulatedArray& array = scenario.array;
-  ASSERT_OK(withdraw_rollback_in_last_step(scenario));
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.pause_upgrade()));
-  ASSERT_OK(array.run_for(1s));  // A pending commit of level 2 expires in the enclosure.
-  array.get_enclosure().get_storage_faults().fails_last_label = false;
-  ASSERT_OK(array.run_for(3 * test_scrub_interval));
-  ASSERT_EQ(array.get_stored_config().format_level(), 3);
-  scenario.corrupt_block(tested_block);
-  EXPECT_EQ(array.read_block(tested_block).value(), lost_contents);
-}
-
-TEST(KnownIssue, RollbackThatCannotWriteTheLabelsHasDroppedTheChecksums) {
-  HomeScenario scenario(make_home_options(2));
-  ASSERT_OK(withdraw_rollback_in_last_step(scenario));
-  scenario.corrupt_block(tested_block);
-  const history::WriteId contents = scenario.array.read_block(tested_block).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, lost_contents), "lost_contents");
-}
 
 ArrayOptions make_blocked_volume_options() {
   ArrayOptions options = make_home_options(3, {.size_bytes = 16 * mib, .unused_bytes = 15 * mib});
@@ -135,7 +67,7 @@ TEST(BlockedVolume, DamagedRecordInAFullPoolLeavesJournalSpaceForOtherVolumes) {
   ASSERT_OK(hang_destage_write(scenario));
   overwrite_until_blocked(array);
   scenario.b.kill();
-  scenario.a.replace_with_spare(make_image(level_3_version));
+  scenario.a.replace_with_spare(make_image(factory_version));
   array.get_enclosure().kill();
   const Lsn damaged_lsn = array.get_reservation(1).marker + 1;
   for (const JournalSector& sector : list_journal_sectors(array)) {
@@ -199,8 +131,7 @@ TEST(HungDrive, WriteOfAnEarlierBootDoesNotBlockTheNextBoot) {
 TEST(HungDrive, LateWritesOverwriteNoNewerData) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
-    ArrayOptions options{.seed = seed,
-                         .initial_version = seed % 3 == 0 ? factory_version : level_3_version};
+    ArrayOptions options{.seed = seed, .format_level = seed % 3 == 0 ? 2U : 3U};
     for (ControllerNodeOptions& controller : options.controllers) {
       controller.battery_backed = seed % 3 != 1;
     }

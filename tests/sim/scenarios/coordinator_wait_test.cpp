@@ -7,7 +7,7 @@ namespace {
 
 TEST(CoordinatorWait, BlankReplacementTakesOverAfterACheckpointThatFollowedItsBoot) {
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true));
   SimulatedArray& array = scenario.array;
   ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(200));
   ASSERT_OK(scenario.write_blocks(200, 2));
@@ -25,7 +25,7 @@ TEST(CoordinatorWait, BlankReplacementTakesOverAfterACheckpointThatFollowedItsBo
 
 TEST(CoordinatorWait, ShutdownEndsIfItBeganBeforeTheSurvivorHadDestaged) {
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true));
   ASSERT_OK(scenario.write_blocks(200));
   scenario.b.kill();
   ASSERT_OK(scenario.array.wait_for_message("recovered="));
@@ -46,8 +46,6 @@ TEST(CoordinatorWait, FailingPoolCreationDelaysNeitherAChangeNorATakeover) {
   Scenario scenario;
   SimulatedArray& array = scenario.array;
   Administrator& administrator = scenario.administrator;
-  ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(level_3_version)));
-  ASSERT_OK(array.wait_until_settled());
   // After a restart, the enclosure zeroes the pool's extents before it grants them.
   array.get_enclosure().kill();
   ASSERT_OK(array.run_for(200ms));

@@ -87,7 +87,7 @@ class CrashAtHandover : public testing::TestWithParam<bool> {};
 TEST_P(CrashAtHandover, NewOwnerThatIsReleasingRecordsEvictsTheOldOne) {
   for (uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    ArrayOptions options{.seed = seed, .initial_version = level_3_version};
+    ArrayOptions options{.seed = seed, .format_level = 3};
     for (ControllerNodeOptions& controller : options.controllers) {
       controller.battery_backed = GetParam();
       controller.tuning.cleanup_step_count = 1;

@@ -13,7 +13,7 @@ constexpr BlockAddress neighbor_block{.volume_id = 1, .block_index = 6};
 
 inline ArrayOptions make_home_options(uint32_t format_level, VolumeOptions first_volume = {}) {
   ArrayOptions options{.volumes = {first_volume, {}, {}}, .cache_bytes = 4 * mib, .shard_count = 1};
-  options.initial_version = format_level == 3 ? level_3_version : factory_version;
+  options.format_level = format_level;
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.tuning.drive_scrub_interval = test_scrub_interval;
   }
@@ -72,10 +72,7 @@ struct HomeScenario : Scenario {
     return array.wait_until_settled();
   }
 
-  Status activate_level_3() {
-    RETURN_IF_ERROR(run_command(administrator.start_upgrade(level_3_version)));
-    return run_command(administrator.start_activation());
-  }
+  Status activate_level_3() { return run_command(administrator.start_activation()); }
 
   Status wait_for_loss_report(const std::string& expected_text) {
     return array.poll_until([&] { return describe_lost_blocks(get_owner_view()) == expected_text; },

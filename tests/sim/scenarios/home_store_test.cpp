@@ -121,7 +121,7 @@ TEST_F(HomeStoreTest, RecordWithNoGoodCopyStopsNeitherDestageNorResync) {
   history::generate_sectors(
       {.volume_key = 1, .sector_index = tested_block.block_index * page_bytes / sector_bytes},
       array.write_block(tested_block).value(), first_sector);
-  b.replace_with_spare(make_image(level_3_version));
+  b.replace_with_spare(make_image(factory_version));
   CachePage* page = a.get_cache().find_page(first_sector);
   ASSERT_NE(page, nullptr);
   std::memset(page, 0, sector_bytes);
@@ -176,13 +176,13 @@ TEST_F(HomeStoreTest, BlocksOfADestroyedMapNodeAreLostUntilTheyAreWritten) {
 }
 
 TEST_F(HomeStoreTest, SpareWithLevel2FirmwareSurvivesTheTrialOfADefectiveImage) {
-  const std::string version = fmt::format("30.1.0{}", unbootable_suffix);
+  const std::string version = fmt::format("1.1.0{}", unbootable_suffix);
   ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(version)));
   ASSERT_OK(array.wait_for_message("step=evacuate"));
-  a.replace_with_spare(make_image(factory_version));
+  a.replace_with_spare(make_image(outdated_version));
 
   EXPECT_OK(verify_and_heal());
-  EXPECT_TRUE(do_both_run(level_3_version));
+  EXPECT_TRUE(do_both_run(factory_version));
 }
 
 TEST(HomeMigration, ActivationBuildsTheChecksumsOfASparseVolume) {
@@ -198,157 +198,6 @@ TEST(HomeMigration, ActivationBuildsTheChecksumsOfASparseVolume) {
   EXPECT_OK(scenario.workload.stop_and_verify());
 }
 
-TEST(HomeMigration, RollbackIsRefusedUntilALostBlockIsWritten) {
-  HomeScenario scenario(make_home_options(2));
-  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
-  ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
-
-  const Status status = scenario.run_command(scenario.administrator.start_rollback());
-  EXPECT_NE(status.ToString().find(describe_loss(tested_block)), std::string::npos) << status;
-
-  ASSERT_OK(scenario.write_home(tested_block));
-  ASSERT_OK(scenario.run_command(scenario.administrator.start_rollback()));
-  EXPECT_EQ(scenario.array.get_stored_config().format_level(), 2);
-  EXPECT_OK(scenario.workload.stop_and_verify());
-}
-
-TEST(HomeMigration, RollbackWaitsForALostBlockThatOnlyAnEarlierOwnerFound) {
-  HomeScenario scenario(make_home_options(2));
-  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
-  ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
-  ASSERT_OK(scenario.change_owner());
-  ASSERT_OK(scenario.wait_for_loss_report(""));
-
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  ASSERT_OK(scenario.array.run_for(3s));
-  EXPECT_EQ(scenario.array.read_block(tested_block).value(), lost_contents);
-
-  ASSERT_OK(scenario.array.write_block(tested_block));
-  ASSERT_OK(scenario.array.wait_until_settled());
-  EXPECT_EQ(scenario.array.get_stored_config().format_level(), 2);
-}
-
-TEST(HomeMigration, RollbackWaitsForEveryLostBlockThatOneReadFound) {
-  ArrayOptions options = make_unscrubbed_options({.size_bytes = mib});
-  options.transfer_limit_bytes = 512 * kib;
-  HomeScenario scenario(options);
-  ASSERT_OK(scenario.activate_level_3());
-  constexpr BlockAddress distant_block{.volume_id = 1, .block_index = 100};
-  for (const BlockAddress block : {tested_block, distant_block}) {
-    ASSERT_OK(scenario.write_home(block));
-    scenario.corrupt_block(block);
-  }
-  ASSERT_EQ(scenario.array.run_io({OperationType::read, 1, 0, 512 * kib}).value(), lost_contents);
-  ASSERT_OK(scenario.wait_until_destaged());
-  ASSERT_OK(scenario.change_owner());
-  ASSERT_OK(scenario.wait_for_loss_report(""));
-
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  EXPECT_OK(scenario.array.poll_until(
-      [&] { return describe_lost_blocks(scenario.get_owner_view()).starts_with("2 block(s)"); },
-      5s));
-}
-
-TEST(HomeMigration, RollbackWaitsForALostBlockWhoseOwnerDiedAfterTheRead) {
-  HomeScenario scenario(make_unscrubbed_options());
-  SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
-  ASSERT_EQ(array.get_owner(1), Slot::a);
-  // The first write of the map fails, so that it cannot win the race with the read's error.
-  StorageFaults& faults = array.get_enclosure().get_storage_faults();
-  faults.failing_extent = array.get_reservation(1).extents.back();
-  array.get_simulation().schedule_event(100ms, [&faults] { faults = {}; });
-  ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
-  scenario.a.kill();
-  ASSERT_OK(array.run_for(1s));
-  array.heal();
-  ASSERT_OK(array.wait_until_settled());
-
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
-}
-
-TEST(HomeMigration, RollbackWaitsForALostBlockThatTheMapNeverHad) {
-  HomeScenario scenario(make_unscrubbed_options());
-  SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
-  ASSERT_EQ(array.get_owner(1), Slot::a);
-  const std::array leaf_ranges{scenario.faults.locate_node(tested_block, 0, 0),
-                               scenario.faults.locate_node(tested_block, 0, 1)};
-  const std::vector<std::byte> old_leaf = scenario.faults.read_range(leaf_ranges[0]);
-  array.get_enclosure().get_storage_faults().failed_drive_index = leaf_ranges[0].drive_index;
-  ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
-  scenario.a.kill();
-  scenario.faults.overwrite_range(leaf_ranges[1], old_leaf);  // As if its drive had failed too.
-  ASSERT_OK(array.run_for(1s));
-  array.heal();
-  ASSERT_OK(array.wait_until_settled());
-
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
-}
-
-// Loses one block in each of `group_count` groups, which only a marker of a dead owner records.
-// The host rewrites all but the last.
-void expect_rollback_finds_marked_losses(uint64_t group_count, bool grows_metadata) {
-  HomeScenario scenario(make_unscrubbed_options({.size_bytes = group_count * stripe_unit_bytes}));
-  SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.activate_level_3());
-  std::vector<BlockAddress> blocks;
-  for (uint64_t index = 0; index < group_count; ++index) {
-    blocks.push_back({1, index * pages_per_stripe_unit + tested_block.block_index});
-    ASSERT_OK(array.write_block(blocks.back()));
-  }
-  ASSERT_OK(scenario.wait_until_destaged());
-  ASSERT_EQ(array.get_owner(1), Slot::a);
-  array.get_enclosure().get_storage_faults() = {
-      .failing_extent = array.get_reservation(1).extents.back(),  // The metadata.
-      .exempt_drive_index = 23};                                  // It has a marker, and no node.
-  for (const BlockAddress block : blocks) {
-    scenario.corrupt_block(block);
-    ASSERT_EQ(array.read_block(block).value(), lost_contents);
-  }
-  scenario.a.kill();
-  ASSERT_OK(array.run_for(1s));
-  array.heal();
-  ASSERT_OK(array.wait_until_settled());
-  for (const BlockAddress block : std::span(blocks).first(group_count - 1)) {
-    ASSERT_OK(array.write_block(block));
-  }
-  ASSERT_OK(scenario.wait_until_destaged());
-  if (grows_metadata) {
-    ASSERT_OK(scenario.run_command(scenario.administrator.resize_volume(1, 2 * gib)));
-    ASSERT_OK(scenario.change_owner());
-  }
-
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  EXPECT_OK(scenario.wait_for_loss_report(describe_loss(blocks.back())));
-}
-
-TEST(HomeMigration, RollbackFindsAMarkedLossAfterTheMetadataHasGrown) {
-  expect_rollback_finds_marked_losses(1, /*grows_metadata=*/true);
-}
-
-TEST(HomeMigration, RollbackFindsMoreLossesThanAMarkerCanList) {
-  expect_rollback_finds_marked_losses(66, /*grows_metadata=*/false);
-}
-
-TEST(HomeMigration, RollbackWaitsForALostBlockThatWasReadWithOneTableCopy) {
-  for (const uint32_t copy_index : {0, 1}) {
-    HomeScenario scenario(make_unscrubbed_options());
-    SimulatedArray& array = scenario.array;
-    ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
-    ASSERT_OK(scenario.change_owner());
-    array.get_enclosure().get_storage_faults().failed_drive_index =
-        scenario.faults.locate_table_sector(tested_block, copy_index).drive_index;
-    ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
-    array.heal();
-
-    ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-    EXPECT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
-  }
-}
-
 TEST(HomeMigration, WriteOfAShortLastBlockEndsItsLoss) {
   constexpr uint64_t last_offset = tested_block.block_index * page_bytes;
   HomeScenario scenario(make_home_options(2, {.size_bytes = last_offset + sector_bytes}));
@@ -359,11 +208,10 @@ TEST(HomeMigration, WriteOfAShortLastBlockEndsItsLoss) {
   ASSERT_OK(scenario.wait_for_loss_report(describe_loss(tested_block)));
 
   ASSERT_OK(scenario.run_sector_io(OperationType::write, 0));
-  ASSERT_OK(scenario.wait_for_loss_report(""));
-  EXPECT_OK(scenario.run_command(scenario.administrator.start_rollback()));
+  EXPECT_OK(scenario.wait_for_loss_report(""));
 }
 
-TEST(HomeMigration, RollbackUnderLoadResumesAfterAFaultAndCanBeFollowedByAnActivation) {
+TEST(HomeMigration, ActivationUnderLoadResumesAfterAFault) {
   for (uint64_t seed = 0; seed < 24 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     ArrayOptions options = make_home_options(
@@ -371,10 +219,9 @@ TEST(HomeMigration, RollbackUnderLoadResumesAfterAFaultAndCanBeFollowedByAnActiv
     options.seed = seed;
     options.cache_bytes = 128 * kib;
     HomeScenario scenario(options);
-    ASSERT_OK(scenario.activate_level_3());
     scenario.workload.start();
     ASSERT_OK(scenario.run_under_load(200ms));
-    ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
+    ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_activation()));
     ASSERT_OK(scenario.run_under_load(seed * 2ms));
     if (seed % 3 == 2) {
       scenario.array.get_enclosure().cut_power();
@@ -384,10 +231,7 @@ TEST(HomeMigration, RollbackUnderLoadResumesAfterAFaultAndCanBeFollowedByAnActiv
     ASSERT_OK(scenario.run_under_load(100ms));
     scenario.array.heal();
     ASSERT_OK(scenario.array.wait_until_settled());
-    EXPECT_EQ(scenario.array.get_stored_config().format_level(), 2);
-    ASSERT_OK(scenario.verify_and_heal());
-
-    ASSERT_OK(scenario.activate_level_3());
+    EXPECT_EQ(scenario.array.get_stored_config().format_level(), 3);
     EXPECT_OK(scenario.verify_and_heal());
   }
 }

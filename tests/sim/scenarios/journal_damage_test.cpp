@@ -7,13 +7,13 @@ namespace dyad::sim {
 namespace {
 
 // Controller a is solo and journals every write. Record n holds block n - 1.
-class JournalDamage : public testing::TestWithParam<const char*> {
+class JournalDamage : public testing::TestWithParam<uint32_t> {
  protected:
   static constexpr Lsn record_count = 140;
 
   static ArrayOptions make_options() {
     ArrayOptions options;
-    options.initial_version = GetParam();
+    options.format_level = GetParam();
     options.enclosure.write_bytes_per_second = 256 * kib;  // No checkpoint passes the damage early.
     options.controllers[0].tuning.solo_write_through = false;
     options.volumes = {{.size_bytes = 4 * mib}};
@@ -207,7 +207,7 @@ TEST_P(JournalDamage, KilledReplayOfDiscardsKeepsItsProgress) {
   EXPECT_EQ(get_recovery_record(array_, 1).epoch_starts.back().first_lsn, discard_count + 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(, JournalDamage, testing::Values(factory_version, level_3_version),
+INSTANTIATE_TEST_SUITE_P(, JournalDamage, testing::Values(2, 3),
                          [](const auto& test) { return test.index == 0 ? "Ring" : "Pool"; });
 
 }  // namespace

@@ -24,7 +24,7 @@ StatusOr<Lsn> boot_until_damage_report(SlowDestageScenario& scenario) {
 
 TEST(JournalGap, DamagedDataIsNotTornWhileItsIndexIsUnreadable) {
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/3, /*has_batteries=*/true));
   SimulatedArray& array = scenario.array;
   scenario.b.kill();
   ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
@@ -63,7 +63,8 @@ void store_ring_descriptor(SimulatedArray& array, Lsn lsn) {
 
 void expect_damage_at_ring_gap(uint64_t capacity, Lsn gap_start_lsn, Lsn gap_end_lsn) {
   SCOPED_TRACE(gap_end_lsn);
-  ArrayOptions options = SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true);
+  ArrayOptions options =
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true);
   options.journal_record_capacity = capacity;
   SlowDestageScenario scenario(options);
   scenario.b.kill();
@@ -90,7 +91,8 @@ TEST(JournalGap, GapOfAnyLengthInASparseRingIsDamage) {
 
 TEST(KnownIssue, LongGapInARingOnDrivesWithoutHolesEndsTheLog) {
   constexpr uint64_t capacity = 1 << 20;
-  ArrayOptions options = SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true);
+  ArrayOptions options =
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true);
   options.journal_record_capacity = capacity;
   options.enclosure.max_protocol_version = 1;
   SlowDestageScenario scenario(options);
@@ -109,7 +111,8 @@ class SegmentDamage : public testing::Test, protected SlowDestageScenario {
  protected:
   static constexpr BlockAddress last_block{.block_index = 5};
 
-  SegmentDamage() : SlowDestageScenario(make_options(level_3_version, /*has_batteries=*/false)) {}
+  SegmentDamage()
+      : SlowDestageScenario(make_options(/*format_level=*/3, /*has_batteries=*/false)) {}
 
   void SetUp() override {
     ASSERT_OK_AND_ASSIGN(contents_, write_blocks(last_block.block_index + 1));
@@ -294,7 +297,7 @@ TEST_F(SegmentDamage, KnownIssueTwoFailedDrivesWithoutRecordsBlockTheReplay) {
 StatusOr<bool> restart_with_ring_outage(Duration outage_delay, bool has_superseded_record) {
   constexpr BlockAddress last_block{.block_index = 39};
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true));
   SimulatedArray& array = scenario.array;
   scenario.b.kill();
   RETURN_IF_ERROR(scenario.wait_for_mode(VolumeMode::solo));

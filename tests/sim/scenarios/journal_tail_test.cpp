@@ -6,8 +6,8 @@
 namespace dyad::sim {
 namespace {
 
-class JournalTail : public testing::TestWithParam<const char*> {};
-INSTANTIATE_TEST_SUITE_P(, JournalTail, testing::Values(factory_version, level_3_version),
+class JournalTail : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(, JournalTail, testing::Values(2, 3),
                          [](const auto& test) { return test.index == 0 ? "Ring" : "Pool"; });
 
 TEST_P(JournalTail, DamagedRecordKeepsItsLsnIfItsOwnerDiesAtTheAcknowledgement) {
@@ -39,7 +39,7 @@ TEST(JournalTailOfPool, RecordsSurviveAnOutageBetweenTheirReplayAndTheirLoad) {
   for (const Duration outage_duration : {500ms, 6000ms}) {
     SCOPED_TRACE(outage_duration.count());
     SlowDestageScenario scenario(
-        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
+        SlowDestageScenario::make_options(/*format_level=*/3, /*has_batteries=*/false));
     SimulatedArray& array = scenario.array;
     ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(write_count));
     scenario.cut_power_of_controllers();
@@ -62,7 +62,7 @@ TEST(JournalTailOfPool, UnreadableDriveWithNoLiveRecordKeepsNoVolumeOffline) {
   for (uint32_t drive_index = 0; drive_index < drive_count; drive_index += 4) {
     SCOPED_TRACE(drive_index);
     ArrayOptions options =
-        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+        SlowDestageScenario::make_options(/*format_level=*/3, /*has_batteries=*/false);
     options.enclosure.write_bytes_per_second = 0;
     SlowDestageScenario scenario(options);
     SimulatedArray& array = scenario.array;
@@ -83,7 +83,7 @@ TEST(JournalTailOfPool, UnreadableDriveWithNoLiveRecordKeepsNoVolumeOffline) {
 void expect_records_after_outages(uint64_t write_count,
                                   std::optional<uint32_t> further_drive_index) {
   ArrayOptions options =
-      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+      SlowDestageScenario::make_options(/*format_level=*/3, /*has_batteries=*/false);
   options.enclosure.write_bytes_per_second = 0;
   SlowDestageScenario scenario(options);
   SimulatedArray& array = scenario.array;
@@ -129,7 +129,7 @@ TEST(JournalTailOfPool, RecordSurvivesAnOutageOfItsGroupDriveAndItsCommitMarkDri
 
 TEST(JournalTailOfPool, ManyRecordsWithoutDataAreLostTogether) {
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
+      SlowDestageScenario::make_options(/*format_level=*/3, /*has_batteries=*/false));
   SimulatedArray& array = scenario.array;
   constexpr BlockAddress last_block{.volume_id = 1, .block_index = 99};
   HomeFaults faults(array);
@@ -137,8 +137,8 @@ TEST(JournalTailOfPool, ManyRecordsWithoutDataAreLostTogether) {
   array.get_enclosure().get_storage_faults().failing_extent =
       array.get_reservation(1).extents.front();
   ASSERT_OK(scenario.write_blocks(last_block.block_index + 1));
-  scenario.a.replace_with_spare(make_image(level_3_version));
-  scenario.b.replace_with_spare(make_image(level_3_version));
+  scenario.a.replace_with_spare(make_image(factory_version));
+  scenario.b.replace_with_spare(make_image(factory_version));
   array.get_enclosure().kill();
   for (const JournalSector& sector : list_journal_sectors(array)) {
     if (sector.kind == JournalSector::data) {

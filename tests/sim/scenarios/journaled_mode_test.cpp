@@ -9,9 +9,9 @@
 namespace dyad::sim {
 namespace {
 
-ArrayOptions make_options_without_batteries(const char* version = level_3_version) {
+ArrayOptions make_options_without_batteries(uint32_t format_level = 3) {
   ArrayOptions options;
-  options.initial_version = version;
+  options.format_level = format_level;
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = false;
     controller.tuning.solo_write_through = false;
@@ -54,7 +54,7 @@ TEST(JournaledMode, PowerLossInAnyOrderLosesNothingAndNeedsNoOperator) {
 }
 
 TEST(JournaledMode, FormatLevel2StaysOfflineAfterTheSamePowerLoss) {
-  Scenario scenario(make_options_without_batteries(factory_version));
+  Scenario scenario(make_options_without_batteries(/*format_level=*/2));
   cut_all_power(scenario);
   scenario.array.heal();
   ASSERT_OK(scenario.array.run_for(2s));
@@ -70,10 +70,8 @@ TEST(JournaledMode, IsUsedUnlessBothControllersHaveBatteries) {
 }
 
 TEST(JournaledMode, BeginsAtActivation) {
-  Scenario scenario(make_options_without_batteries(factory_version));
+  Scenario scenario(make_options_without_batteries(/*format_level=*/2));
   Administrator& administrator = scenario.administrator;
-  ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(level_3_version)));
-  ASSERT_OK(scenario.array.wait_until_settled());
   EXPECT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::mirrored));
   ASSERT_OK(administrator.wait_for_result(administrator.start_activation()));
   const auto is_protected = [&] {
@@ -95,11 +93,10 @@ class EarlierRecords : public testing::Test, protected SlowDestageScenario {
  protected:
   static constexpr BlockAddress last_block{.volume_id = 1, .block_index = 199};
 
-  EarlierRecords() : SlowDestageScenario(make_options(factory_version, /*has_batteries=*/false)) {}
+  EarlierRecords()
+      : SlowDestageScenario(make_options(/*format_level=*/2, /*has_batteries=*/false)) {}
 
   void SetUp() override {
-    ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(level_3_version)));
-    ASSERT_OK(array.wait_until_settled());
     ASSERT_OK_AND_ASSIGN(block_contents, write_blocks(last_block.block_index + 1));
   }
 
@@ -164,28 +161,6 @@ TEST_F(EarlierRecords, KnownIssueDiscardForAFailedDriveOfTheMapStaysUnprotected)
   fail_drive(HomeFaults(array).locate_node(last_block, map_root.level, 0));
   ASSERT_OK(array.run_for(30s));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete_on_drives()), "is_complete_on_drives");
-}
-
-TEST(JournaledMode, EndsWithARollbackThatReleasesThePool) {
-  Scenario scenario(make_options_without_batteries(protocol_2_version));
-  Administrator& administrator = scenario.administrator;
-  const auto run_to_completion = [&](const CommandResult& result) -> Status {
-    RETURN_IF_ERROR(administrator.wait_for_result(result));
-    RETURN_IF_ERROR(scenario.run_under_load(100ms));
-    RETURN_IF_ERROR(scenario.array.wait_until_settled());
-    return scenario.run_under_load(300ms);
-  };
-  for (int cycle = 0; cycle < 2; ++cycle) {
-    ASSERT_OK(run_to_completion(administrator.start_upgrade(level_3_version)));
-    ASSERT_OK(run_to_completion(administrator.start_activation()));
-    EXPECT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::journaled));
-
-    ASSERT_OK(run_to_completion(administrator.start_rollback()));
-    EXPECT_TRUE(are_all_volumes_in_mode(scenario, VolumeMode::mirrored));
-    EXPECT_FALSE(scenario.array.get_stored_config().has_journal_pool());
-    EXPECT_TRUE(scenario.array.get_reservation(get_pool_half_id(Slot::b)).extents.empty());
-  }
-  ASSERT_OK(scenario.verify_and_heal());
 }
 
 // a's half keeps the only durable copy of volume 1's block while a cycles through all its segments.

@@ -8,7 +8,7 @@ namespace {
 
 TEST(KnownIssue, WritesBeyondTheCacheAndTheDrivesExceedThePauseLimit) {
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/3, /*has_batteries=*/true));
   HostNode& host = scenario.array.get_hosts().front();
   for (uint64_t index = 0; index < 1024; ++index) {
     host.submit_io({OperationType::write, 1, index * page_bytes}, [](history::WriteId) {});
@@ -19,7 +19,7 @@ TEST(KnownIssue, WritesBeyondTheCacheAndTheDrivesExceedThePauseLimit) {
 
 // A commit has two FUA writes in sequence, and the host times out after 250 ms.
 TEST(KnownIssue, SlowSyncsWithoutBatteriesExceedTheIoTimeoutInEachAttempt) {
-  ArrayOptions options{.initial_version = level_3_version};
+  ArrayOptions options{.format_level = 3};
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = false;
   }
@@ -52,7 +52,7 @@ TEST(KnownIssue, SlowEnclosureLinkOfASoloOwnerExceedsTheIoTimeoutInEachAttempt) 
 }
 
 TEST(KnownIssue, HostThatSilentlyLosesTheOwnerWaitsWhileTheMirrorLinkIsDown) {
-  ArrayOptions options{.initial_version = level_3_version};
+  ArrayOptions options{.format_level = 3};
   for (auto& host_options : options.hosts) {
     apply_linux_defaults(host_options);
   }

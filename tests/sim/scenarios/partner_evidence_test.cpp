@@ -63,7 +63,7 @@ TEST(RecentCacheCopyOfManyVolumes, IsQuarantinedIfTheEvidenceExceedsTheMailbox) 
 
 TEST_P(RecentCacheCopy, IsCompletedFromTheJournalWithoutBatteries) {
   ArrayOptions options =
-      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+      SlowDestageScenario::make_options(/*format_level=*/3, /*has_batteries=*/false);
   options.seed = GetParam();
   SlowDestageScenario scenario(options);
   const auto volume_id = static_cast<VolumeId>(1 + GetParam() % 2);
@@ -83,7 +83,7 @@ TEST_P(RecentCacheCopy, IsCompletedFromTheJournalWithoutBatteries) {
 TEST(CacheAfterAReplay, IsNotQuarantinedAsAnOldCopy) {
   constexpr BlockAddress last_address{.volume_id = 1, .block_index = 199};
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true));
   SimulatedArray& array = scenario.array;
   ASSERT_OK(scenario.write_blocks(last_address.block_index));
   ASSERT_OK_AND_ASSIGN(const history::WriteId mirrored_contents, array.write_block({1, 198}));
@@ -114,7 +114,7 @@ TEST(CacheAfterAReplay, IsNotQuarantinedAsAnOldCopy) {
 TEST(CacheAfterAReplay, IsNotQuarantinedAfterThePartnerHasTakenTheVolumeBack) {
   constexpr BlockAddress last_address{.volume_id = 1, .block_index = 299};
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true));
   SimulatedArray& array = scenario.array;
   const auto wait_for_takeover = [&](Slot slot) {
     return array.wait_until([&] {
@@ -148,8 +148,8 @@ TEST(CacheAfterAReplay, IsNotQuarantinedAfterThePartnerHasTakenTheVolumeBack) {
 }
 
 TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefusesIt) {
-  for (const char* version : {factory_version, level_3_version}) {
-    IdleScenario scenario({.initial_version = version});
+  for (const uint32_t format_level : {2, 3}) {
+    IdleScenario scenario({.format_level = format_level});
     SimulatedArray& array = scenario.array;
     EnclosureNode& enclosure = array.get_enclosure();
     array.pause_controller(Slot::b);
@@ -171,7 +171,7 @@ TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefuses
 }
 
 TEST(OldEnclosureCopy, IsRefusedByAResumedControllerIfItLacksOnlyThePartnersLastCheckpoint) {
-  IdleScenario scenario({.initial_version = level_3_version});
+  IdleScenario scenario({.format_level = 3});
   SimulatedArray& array = scenario.array;
   EnclosureNode& enclosure = array.get_enclosure();
   array.pause_controller(Slot::b);
@@ -197,7 +197,7 @@ TEST(OldEnclosureCopy, IsRefusedByAResumedControllerIfItLacksOnlyThePartnersLast
 TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt) {
   for (const Duration boot_delay : {0ms, 2ms, 50ms}) {
     ArrayOptions options =
-        SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false);
+        SlowDestageScenario::make_options(/*format_level=*/3, /*has_batteries=*/false);
     options.enclosure = {};
     SlowDestageScenario scenario(options);
     SimulatedArray& array = scenario.array;
@@ -207,7 +207,7 @@ TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt
     ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({}));
     ASSERT_OK(array.run_for(2s));
     scenario.a.kill();
-    scenario.b.replace_with_spare(make_image(level_3_version));
+    scenario.b.replace_with_spare(make_image(factory_version));
     enclosure.kill();
 
     enclosure.start_on_wrong_media(copy);
@@ -230,7 +230,7 @@ class AbandonedHistory : public testing::Test, protected SlowDestageScenario {
   AbandonedHistory() : SlowDestageScenario(make_fast_options()) {}
 
   static ArrayOptions make_fast_options() {
-    ArrayOptions options = make_options(level_3_version, /*has_batteries=*/false);
+    ArrayOptions options = make_options(/*format_level=*/3, /*has_batteries=*/false);
     options.enclosure = {};
     return options;
   }
@@ -245,7 +245,7 @@ class AbandonedHistory : public testing::Test, protected SlowDestageScenario {
       ++run.id;
     }
     enclosure.start();
-    a.replace_with_spare(make_image(level_3_version));
+    a.replace_with_spare(make_image(factory_version));
     a.start();
     ASSERT_OK_AND_ASSIGN(contents_, array.write_block({}));
     ASSERT_OK(array.run_for(1s));
@@ -280,16 +280,17 @@ TEST_F(AbandonedHistory, RefusalDoesNotBlockTheNextBootOfTheServingController) {
 
 // A blank cache cannot tell this store from an old copy.
 TEST_F(AbandonedHistory, RefusalBlocksASpareUntilTheCacheIsReplaced) {
-  a.replace_with_spare(make_image(level_3_version));
+  a.replace_with_spare(make_image(factory_version));
   a.start();
   EXPECT_TRUE(absl::IsDeadlineExceeded(array.read_block({}).status()));
-  b.replace_with_spare(make_image(level_3_version));
+  b.replace_with_spare(make_image(factory_version));
   b.start();
   expect_contents({}, contents_);
 }
 
 TEST(KnownIssue, StaleCacheStopsItsPartnerAtFormatLevel2) {
-  ArrayOptions options = SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true);
+  ArrayOptions options =
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true);
   options.enclosure = {};
   SlowDestageScenario scenario(options);
   SimulatedArray& array = scenario.array;
@@ -322,7 +323,7 @@ TEST(KnownIssue, StaleCacheStopsItsPartnerAtFormatLevel2) {
 
 TEST(OldEnclosureCopy, IsNotUsedByAResumedControllerBeforeItsPartnerRefusesIt) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {
-    Scenario scenario({.seed = seed, .initial_version = level_3_version});
+    Scenario scenario({.seed = seed, .format_level = 3});
     ASSERT_OK(run_enclosure_on_wrong_media(scenario.array, scenario.workload, Slot::b));
     scenario.array.heal();
     ASSERT_OK(scenario.verify_and_heal());

@@ -14,7 +14,7 @@ TEST_P(PoolErasure, LeavesNoSectorOfADeletedVolumeOnTheDrives) {
   constexpr ControllerNodeOptions controller_options{.battery_backed = false};
   Scenario scenario({.controllers = {controller_options, controller_options},
                      .shard_count = 1,
-                     .initial_version = level_3_version});
+                     .format_level = 3});
   SimulatedArray& array = scenario.array;
   ASSERT_OK(scenario.workload.stop_and_verify());
   // Each write replaces the last, so only the pool keeps them: in free, closed and active segments.
@@ -56,8 +56,7 @@ class SoloPoolErasure : public testing::Test, protected IdleScenario {
  protected:
   // Volume 2 is alone on its shard.
   SoloPoolErasure()
-      : IdleScenario(
-            {.volumes = {{}, {}, {}}, .shard_count = 2, .initial_version = level_3_version}) {}
+      : IdleScenario({.volumes = {{}, {}, {}}, .shard_count = 2, .format_level = 3}) {}
 
   Status write_marker(VolumeId volume_id) {
     ASSIGN_OR_RETURN(const history::WriteId write_id, array.write_block({volume_id, 0}));
@@ -111,7 +110,7 @@ TEST(OverloadedPoolErasure, YieldsToWaitingWritesForALimitedTime) {
                          .volumes = {{}, {}},
                          .cache_bytes = 64 * kib,
                          .shard_count = 2,
-                         .initial_version = level_3_version});
+                         .format_level = 3});
   SimulatedArray& array = scenario.array;
   scenario.b.kill();
   ASSERT_OK_AND_ASSIGN(const history::WriteId write_id, array.write_block({2, 0}));

@@ -27,7 +27,7 @@ TEST(PoolPreallocation, PausesWhileWritesWaitForCacheSpace) {
                              .volumes = std::vector<VolumeOptions>(6),
                              .cache_bytes = 64 * kib,
                              .shard_count = 3,
-                             .initial_version = level_3_version};
+                             .format_level = 3};
   Duration preallocated_duration{};
   {
     SimulatedArray array(options);
@@ -46,7 +46,7 @@ TEST(PoolPreallocation, PausesWhileWritesOfAnotherShardWait) {
                           .volumes = std::vector<VolumeOptions>(3),
                           .cache_bytes = 64 * kib,
                           .shard_count = 3,
-                          .initial_version = level_3_version});
+                          .format_level = 3});
     RETURN_IF_ERROR(array.run_for(idle_duration));
     HostNode& host = array.get_hosts().front();
     const Duration start_time = array.get_simulation().get_time();

@@ -42,7 +42,7 @@ TEST_F(VolumeQuarantine, PartnerServesTheVolumeAlone) {
 
 // Both controllers have kept failing while they indexed their dirty caches.
 void expect_cache_replacement(bool has_batteries, bool is_replacement_expected) {
-  ArrayOptions options{.initial_version = level_3_version};
+  ArrayOptions options{.format_level = 3};
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = has_batteries;
   }

@@ -6,7 +6,7 @@ namespace {
 
 TEST(ReadStarvation, FloodLeavesAShareOfTheDriveQueueForOtherVolumes) {
   ArrayOptions options{.volumes = {{.size_bytes = 64 * mib}, {}, {}}, .shard_count = 1};
-  options.initial_version = factory_version;  // Without a map, every read needs a drive.
+  options.format_level = 2;  // Without a map, every read needs a drive.
   options.hosts.resize(2);
   IdleScenario scenario(options);
   SimulatedArray& array = scenario.array;

@@ -10,7 +10,8 @@ class ReplaySpace : public testing::TestWithParam<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(Shards, ReplaySpace, testing::Values(1, 2));
 
 TEST_P(ReplaySpace, ReplayEndsWhileAnotherVolumeKeepsTheCacheFull) {
-  ArrayOptions options = SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true);
+  ArrayOptions options =
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true);
   options.journal_record_capacity = 16384;
   options.shard_count = GetParam();
   options.enclosure.write_bytes_per_second = mib;
@@ -47,7 +48,7 @@ TEST_P(ReplaySpace, ReplayEndsWhileAnotherVolumeKeepsTheCacheFull) {
 }
 
 // Blocks 0 and 1 have records that no cache has, and whose data is damaged in the journal.
-class UnreadableRecord : public testing::TestWithParam<const char*> {
+class UnreadableRecord : public testing::TestWithParam<uint32_t> {
  protected:
   static ArrayOptions make_options() {
     ArrayOptions options = SlowDestageScenario::make_options(GetParam(), /*has_batteries=*/false);
@@ -70,7 +71,7 @@ class UnreadableRecord : public testing::TestWithParam<const char*> {
   SlowDestageScenario scenario_{make_options()};
   SimulatedArray& array_ = scenario_.array;
 };
-INSTANTIATE_TEST_SUITE_P(, UnreadableRecord, testing::Values(factory_version, level_3_version),
+INSTANTIATE_TEST_SUITE_P(, UnreadableRecord, testing::Values(2, 3),
                          [](const auto& test) { return test.index == 0 ? "Ring" : "Pool"; });
 
 TEST_P(UnreadableRecord, OverwriteGetsJournalSpace) {
@@ -88,7 +89,7 @@ TEST_P(UnreadableRecord, OverwriteGetsJournalSpace) {
 }
 
 using UnreadablePoolRecord = UnreadableRecord;
-INSTANTIATE_TEST_SUITE_P(, UnreadablePoolRecord, testing::Values(level_3_version));
+INSTANTIATE_TEST_SUITE_P(, UnreadablePoolRecord, testing::Values(3));
 
 TEST_P(UnreadablePoolRecord, IsLostOnceThePartnerLacksItToo) {
   array_.heal();

@@ -76,42 +76,13 @@ TEST_F(EightHostCluster, KeepsFencingAndItsCounterThroughAnUpgradeAndARollback) 
   EXPECT_OK(heal_and_verify());
 }
 
-class UpgradeFromLevel1 : public testing::Test, protected Scenario {
- protected:
-  UpgradeFromLevel1() : Scenario({.starts_on_previous_release = true}) {}
-
-  void SetUp() override {
-    ASSERT_EQ(get_view(a).mirror_protocol, 1);
-    ASSERT_OK(run_operation(*this, administrator.start_upgrade("1.1.0")));
-    ASSERT_EQ(get_view(a).mirror_protocol, mirror_protocol_versions.max);
-  }
-};
-
-TEST_F(UpgradeFromLevel1, FeatureIsRefusedBeforeActivationAndNamedByARollback) {
-  const Status refusal = set_limits(*this, {.operations_per_second = 5000});
-  EXPECT_NE(refusal.message().find("'volume limits' needs format level 2"), std::string::npos);
-  ASSERT_OK(run_operation(*this, administrator.start_activation()));
-  ASSERT_OK(set_limits(*this, {.operations_per_second = 5000}));
-
-  const Status obstacle = administrator.wait_for_result(administrator.start_rollback());
-  EXPECT_NE(obstacle.message().find("volume limits (volume 'vol1')"), std::string::npos);
-  ASSERT_OK(set_limits(*this, {.operations_per_second = 0}));
-  ASSERT_OK(run_operation(*this, administrator.start_rollback()));
-  EXPECT_TRUE(do_both_run(previous_release_version));
-  EXPECT_OK(verify_and_heal());
-}
-
-TEST_F(UpgradeFromLevel1, LevelFallsOnlyAfterACheckpointPastThePatternRecords) {
-  ASSERT_OK(run_operation(*this, administrator.start_activation()));
-  ASSERT_OK(workload.stop_and_verify());
-  array.get_enclosure().get_storage_faults().failing_extent = array.get_reservation(1).extents[0];
-  ASSERT_OK(array.run_io({.type = OperationType::write_zeroes, .length_bytes = sector_bytes}));
-
-  ASSERT_OK(administrator.wait_for_result(administrator.start_rollback()));
-  ASSERT_OK(array.run_for(3s));
-  EXPECT_EQ(array.get_stored_config().format_level(), 2);
-  EXPECT_OK(verify_and_heal());
-  EXPECT_EQ(array.get_stored_config().format_level(), 1);
+TEST(FormatLevel1, RefusesAFeatureUntilTheActivation) {
+  Scenario scenario({.format_level = 1});
+  EXPECT_ERROR(set_limits(scenario, {.operations_per_second = 5000}),
+               "'volume limits' needs format level 2");
+  ASSERT_OK(run_operation(scenario, scenario.administrator.start_activation()));
+  ASSERT_OK(set_limits(scenario, {.operations_per_second = 5000}));
+  EXPECT_OK(scenario.verify_and_heal());
 }
 
 class VolumeLimits : public testing::Test, protected Scenario {

@@ -9,9 +9,9 @@ namespace dyad::sim {
 struct SlowDestageScenario : IdleScenario {
   using IdleScenario::IdleScenario;
 
-  static ArrayOptions make_options(const char* version, bool has_batteries) {
+  static ArrayOptions make_options(uint32_t format_level, bool has_batteries) {
     ArrayOptions options;
-    options.initial_version = version;
+    options.format_level = format_level;
     options.enclosure.write_bytes_per_second = 256 * kib;
     for (ControllerNodeOptions& controller : options.controllers) {
       controller.battery_backed = has_batteries;

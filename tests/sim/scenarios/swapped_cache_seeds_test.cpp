@@ -25,8 +25,7 @@ class SwappedCacheSeed : public testing::TestWithParam<uint64_t> {
     return scenario_.workload.stop_and_verify();
   }
 
-  Scenario scenario_{{.seed = GetParam(),
-                      .initial_version = GetParam() % 3 == 0 ? level_3_version : factory_version}};
+  Scenario scenario_{{.seed = GetParam(), .format_level = GetParam() % 3 == 0 ? 3U : 2U}};
   SimulatedArray& array_ = scenario_.array;
   Random& random_ = array_.get_simulation().get_random();
   FaultInjector injector_{array_, scenario_.workload};

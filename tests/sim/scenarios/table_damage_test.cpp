@@ -119,7 +119,7 @@ TEST_F(TableDamageTest, ScrubAddsTheDigestToAnEntryOfEarlierFirmware) {
       3 * test_scrub_interval));
 }
 
-TEST_F(TableDamageTest, VolumeThatEarlierFirmwareResizedGetsASecondCopy) {
+TEST_F(TableDamageTest, VolumeWithoutRoomForASecondCopyGetsOneAtItsNextResize) {
   constexpr uint64_t size_bytes = 2 * gib;
   ASSERT_OK(run_command(
       administrator.submit_edit("resize with no new metadata", [](wire::ArrayConfig& config) {
@@ -128,12 +128,9 @@ TEST_F(TableDamageTest, VolumeThatEarlierFirmwareResizedGetsASecondCopy) {
         *config.mutable_volumes(0)->mutable_metadata_extents() = metadata_extents;
         return Status();
       })));
-  ASSERT_OK(array.poll_until(
-      [&] {
-        return get_extent_bytes(array.get_stored_config().volumes(0).metadata_extents()) ==
-               get_redundant_metadata_bytes(size_bytes);
-      },
-      1s));
+  ASSERT_OK(change_owner());
+  EXPECT_EQ(array.read_block(tested_block).value(), write_id);
+  ASSERT_OK(run_command(administrator.resize_volume(1, size_bytes + page_bytes)));
   ASSERT_OK(wait_for_repair());
 
   faults.corrupt_range(locate_copy(0));

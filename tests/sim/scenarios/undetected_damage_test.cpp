@@ -23,7 +23,7 @@ TEST(KnownIssue, BlockWithoutAChecksumOnABlankDriveReadsAsZeros) {
 
 TEST(KnownIssue, RingReplaysOtherDataWithTheSameCrc32c) {
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true));
   SimulatedArray& array = scenario.array;
   scenario.b.kill();
   ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
@@ -69,23 +69,6 @@ TEST(KnownIssue, SingleTableCopyHidesTheLostWritesOfABlockAndItsEntry) {
 
   const history::WriteId contents = scenario.array.read_block(tested_block).value();
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(contents, old_id), "old_id");
-}
-
-TEST(KnownIssue, RollbackPassesALostBlockThatNoDriveCouldRecord) {
-  HomeScenario scenario(make_unscrubbed_options());
-  SimulatedArray& array = scenario.array;
-  ASSERT_OK(scenario.activate_and_corrupt_block(tested_block));
-  array.get_enclosure().get_storage_faults().failing_extent =
-      array.get_reservation(1).extents.back();
-  ASSERT_EQ(array.read_block(tested_block).value(), lost_contents);
-  array.get_controller(array.get_owner(1)).kill();
-  ASSERT_OK(array.run_for(1s));
-  array.heal();
-  ASSERT_OK(array.wait_until_settled());
-
-  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.start_rollback()));
-  ASSERT_OK(array.run_for(3s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(array.get_stored_config().format_level(), 3), "format_level");
 }
 
 }  // namespace

@@ -27,8 +27,6 @@ class VolumeRecovery : public testing::TestWithParam<VolumeMode> {
   // Leaves volume 1 in the tested mode, with records that only the caches hold.
   Status enter_mode_with_cache_only_records() {
     Administrator& administrator = scenario_.administrator;
-    RETURN_IF_ERROR(administrator.wait_for_result(administrator.start_upgrade(level_3_version)));
-    RETURN_IF_ERROR(array_.wait_until_settled());
     RETURN_IF_ERROR(scenario_.write_blocks(cache_only_block_count).status());
     if (GetParam() == VolumeMode::solo) {
       scenario_.b.kill();
@@ -44,7 +42,7 @@ class VolumeRecovery : public testing::TestWithParam<VolumeMode> {
   }
 
   SlowDestageScenario scenario_{
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/false)};
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/false)};
   SimulatedArray& array_ = scenario_.array;
 };
 
@@ -77,7 +75,7 @@ TEST_P(VolumeRecovery, KeepsJournaledWritesAndLaterOnes) {
 
 TEST(LostCache, BringsNoWriteBackIfItReappearsAfterTheCutover) {
   SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(factory_version, /*has_batteries=*/true));
+      SlowDestageScenario::make_options(/*format_level=*/2, /*has_batteries=*/true));
   SimulatedArray& array = scenario.array;
   ASSERT_OK(array.write_block({}));
   scenario.b.kill();
@@ -105,30 +103,6 @@ TEST(LostCache, BringsNoWriteBackIfItReappearsAfterTheCutover) {
   scenario.a.kill();
   ASSERT_EQ(array.get_reservation(1).marker, 0);
   scenario.expect_contents({}, history::zero_contents);
-}
-
-// Early builds of release 1.3.0 left this state after a recovery in the mode `journaled`.
-TEST(EarlierRecovery, WriteBelowTheStoredJournalStartSurvivesATakeover) {
-  SlowDestageScenario scenario(
-      SlowDestageScenario::make_options(level_3_version, /*has_batteries=*/false));
-  SimulatedArray& array = scenario.array;
-  EnclosureNode& enclosure_node = array.get_enclosure();
-  enclosure_node.kill();
-  RecoveryRecord record = get_recovery_record(array, 1);
-  ASSERT_EQ(record.mode, VolumeMode::journaled);
-  record.journal_start_lsn += 1000;
-  ReservationTable& table = enclosure_node.get_media().state.table;
-  table.reservations.at(1).value = encode_recovery_record(record);
-  ++table.generation;
-  enclosure_node.start();
-  ASSERT_OK(array.run_for(1s));
-
-  scenario.b.kill();
-  ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
-  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({}));
-  scenario.a.kill();
-  scenario.b.start();
-  scenario.expect_contents({}, contents);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ ArrayOptions make_starvation_options(Redundancy redundancy) {
                        .shard_count = 1,
                        .transfer_limit_bytes = mib,
                        .journal_record_capacity = 65536};
-  options.initial_version = level_3_version;
+  options.format_level = 3;
   options.hosts.resize(3);
   if (redundancy == Redundancy::solo) {
     // Behind a flood of write-throughs, these drives need over 250 ms for a started large write.

@@ -83,11 +83,7 @@ struct VolumeProgress {
   bool is_cache_damaged = false;
   Lsn damaged_journal_lsn = 0;       // With `recovery_failed`: the record that caused it, or 0.
   uint32_t record_format_level = 0;  // See ArrayView.
-  // The partner does not own the volume, and its home extents are not known to be valid without
-  // their map.
-  bool needs_home_conversion = false;
-  // The value of RecoveryRecord::has_home_map that the owner has prepared, if any.
-  std::optional<bool> requested_home_map;
+  bool can_enable_home_map = false;  // This controller serves it, and it has metadata extents.
   std::optional<bool> is_journaling_to_pool;  // Empty unless the journal is active.
 };
 

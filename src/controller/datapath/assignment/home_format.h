@@ -13,11 +13,7 @@ struct HomeFormat {
   uint32_t checksum_seed = 0;  // The CRC32C of the volume's UUID.
   bool predates_map = false;   // The volume may have been written before it had metadata.
   bool has_map = false;        // The recovery record has enabled the metadata.
-  // The volume has metadata extents, and no rollback below level 3 is pending.
-  bool should_have_map = false;
-  // A rollback has converted the home extents of every volume, so no lost block can withdraw it.
-  bool may_retire_map = false;
-  Lsn unjournaled_lsn = 0;  // Only caches hold the records up to this one.
+  Lsn unjournaled_lsn = 0;     // Only caches hold the records up to this one.
   // A recovery with data loss has dropped such records, and no checkpoint has passed them.
   bool has_dropped_records = false;
 };

@@ -20,10 +20,6 @@ namespace dyad {
 struct StoreStatus {
   // The store must finish a recovery before a cutover, after which no owner would repeat it.
   bool is_recovering = false;
-  // The value of RecoveryRecord::has_home_map that the store has prepared.
-  bool needs_home_map = false;
-  // A rollback below format level 3 has work left here, beyond retiring the map.
-  bool needs_home_conversion = false;
   LostBlocks lost_blocks;
 };
 

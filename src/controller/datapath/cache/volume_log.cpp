@@ -137,11 +137,8 @@ void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
       cursor->preceding_count_ += record.descriptor.lsn < cursor->previous_lsn_ ? 1 : 0;
     }
   }
-  if (record.descriptor.kind == RecordKind::data) {
+  if (record.descriptor.kind == RecordKind::data || record.descriptor.kind == RecordKind::pattern) {
     cache_.index.insert(record);
-  } else if (record.descriptor.kind == RecordKind::pattern) {
-    cache_.index.insert(record);
-    last_pattern_lsn_ = std::max(last_pattern_lsn_, record.descriptor.lsn);
   } else {
     last_zero_range_lsn_ = std::max(last_zero_range_lsn_, record.descriptor.lsn);
   }

@@ -47,8 +47,6 @@ class VolumeLog {
   Lsn get_last_lsn() const {
     return records_.empty() ? commit_lsn_ : std::max(commit_lsn_, records_.back()->descriptor.lsn);
   }
-  // Returns an LSN above which the log has no pattern record.
-  Lsn get_last_pattern_lsn() const { return std::min(last_pattern_lsn_, get_last_lsn()); }
   size_t get_record_count() const { return records_.size(); }
   bool is_damaged() const { return entry_.is_damaged; }
   // Returns whether the cache file holds every live committed record.
@@ -192,7 +190,6 @@ class VolumeLog {
   Lsn checkpoint_lsn_ = 0;
   Lsn commit_lsn_ = 0;
   Lsn last_zero_range_lsn_ = 0;
-  Lsn last_pattern_lsn_ = 0;
   Lsn last_suspect_lsn_ = 0;
   uint32_t corrupt_record_count_ = 0;
   bool is_backfilling_ = false;

@@ -41,16 +41,10 @@ void ForwardServer::begin_session() {
 
 StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   const auto message = take_struct<ForwardRequest>(body);
-  const auto port_id = shard_.link->supports_shared_access() ? take_struct<uint64_t>(body) : 0;
-  const auto access_generation =
-      shard_.link->supports_revocation() ? take_struct<uint64_t>(body) : unknown_access_generation;
-  const auto request_id =
-      shard_.link->supports_outcome_tracking() ? take_struct<uint64_t>(body) : 0;
-  const auto age_ns = shard_.link->supports_extra_forwarding() ? take_struct<uint64_t>(body) : 0;
-  if (!message || !port_id || !access_generation || !request_id || !age_ns) {
+  if (!message) {
     return make_input_error("forward_request is truncated");
   }
-  if (*request_id != 0 && message->request_index >= partner_index_count) {
+  if (message->request_id != 0 && message->request_index >= partner_index_count) {
     return make_input_error("forward_request has request_index={}, expected less than {}",
                             message->request_index, partner_index_count);
   }
@@ -72,15 +66,15 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   request.data = request.buffer.data();
   std::copy_n(body.data(), body.size(), request.data);
   request.host_id = message->host_id;
-  request.initiator_port_id = *port_id;
-  request.access_generation = *access_generation;
+  request.initiator_port_id = message->initiator_port_id;
+  request.access_generation = message->access_generation;
   request.association_id = message->association_id;
   request.deadline = &request.session_deadline;
   request.can_prove_liveness = message->can_prove_liveness != 0;
   request.proof[to_index(shard_.options.access.slot)] = {
       .boot_id = message->proof.boot_id, .time = TimePoint(Duration(message->proof.time_ns))};
-  request.prior_wait = Duration(std::min<uint64_t>(*age_ns, max_prior_wait.count()));
-  request.awaits_outcome = *request_id != 0;
+  request.prior_wait = Duration(std::min<uint64_t>(message->age_ns, max_prior_wait.count()));
+  request.awaits_outcome = message->request_id != 0;
   request.origin = &shard_.reactor;
   request.on_complete = [](IoRequest& completed) {
     auto& forwarded = static_cast<ForwardedRequest&>(completed);
@@ -88,8 +82,8 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   };
 
   expect_reply(request, message->request_index);
-  if (*request_id != 0) {
-    track_outcome(request, message->request_index, *request_id);
+  if (message->request_id != 0) {
+    track_outcome(request, message->request_index, message->request_id);
   }
   return &request;
 }
@@ -161,7 +155,7 @@ Status ForwardServer::validate_request(const ForwardRequest& message, Bytes data
       data.size() != input_bytes ||
       !fits_forwarding_window(shard_, operation, outstanding_count_ + 1,
                               subtract_saturating(outstanding_bytes_ + transfer_bytes,
-                                                  get_extra_forwarded_bytes(shard_)))) {
+                                                  get_extra_forwarded_bytes(shard_.options)))) {
     return make_input_error(
         "invalid forward_request: operation={} offset_bytes={} length_bytes={} "
         "outstanding_count={}",

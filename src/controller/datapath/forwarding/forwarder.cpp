@@ -24,17 +24,6 @@ uint64_t get_bulk_bytes(const IoRequest& request) {
   return contains_class(bulk_classes, get_class(request)) ? get_cost_bytes(request) : 0;
 }
 
-// Before mirror protocol 3, an owner also answers `busy` for a write that expired in its queue. If
-// the volume is mirrored, it interrupts a write that has started only after the session has ended.
-IoStatus decode_status(const ForwardReply& reply, const OutstandingForward& forward,
-                       const MirrorLink& link) {
-  const auto status = static_cast<IoStatus>(reply.status);
-  const bool has_expired_in_queue = status == IoStatus::busy && !link.supports_revocation() &&
-                                    forward.is_mirrored &&
-                                    !is_reservation_operation(forward.request->operation);
-  return has_expired_in_queue ? IoStatus::aborted : status;
-}
-
 }  // namespace
 
 bool Forwarder::has_recent_expiry(const IoRequest& request, TimePoint round_time) const {
@@ -43,8 +32,7 @@ bool Forwarder::has_recent_expiry(const IoRequest& request, TimePoint round_time
 }
 
 bool Forwarder::uses_extra_bytes(const IoRequest& request, TimePoint round_time) const {
-  return get_extra_forwarded_bytes(shard_) > 0 && !is_reservation_operation(request.operation) &&
-         has_recent_expiry(request, round_time);
+  return !is_reservation_operation(request.operation) && has_recent_expiry(request, round_time);
 }
 
 bool Forwarder::can_forward(const IoRequest& request, TimePoint round_time) const {
@@ -61,7 +49,7 @@ bool Forwarder::needs_reserved_space(const IoRequest& request, TimePoint round_t
   }
   if (uses_extra_bytes(request, round_time)) {
     return outstanding_extra_bytes_ + get_transfer_bytes(request) >
-               get_extra_forwarded_bytes(shard_) ||
+               get_extra_forwarded_bytes(shard_.options) ||
            2 * (requests_.get_used_count() + 1) > max_forwarded_request_count;
   }
   const TimePoint now = shard_.reactor.get_time();
@@ -140,14 +128,8 @@ void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assi
     complete_request(request, IoStatus::aborted);
     return;
   }
-  const bool is_extended = shard_.link->supports_shared_access();
-  if (!is_extended && request.operation > IoOperation::zero) {
-    complete_request(request, IoStatus::unsupported);
-    return;
-  }
   const uint32_t request_index = requests_.allocate();
-  const bool is_tracked = request.awaits_outcome && shard_.link->supports_outcome_tracking();
-  const uint64_t request_id = is_tracked ? ++last_request_id_ : 0;
+  const uint64_t request_id = request.awaits_outcome ? ++last_request_id_ : 0;
   const SessionId session_id = shard_.link->get_session_id();
   requests_[request_index] = {.request = &request,
                               .session_id = session_id,
@@ -180,24 +162,13 @@ void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assi
       .can_prove_liveness = request.can_prove_liveness,
       .keep_alive_remaining_ns = static_cast<uint64_t>(
           (std::min(deadline, get_hold_deadline(request, now)) - now).count()),
-      .proof = {.boot_id = proof.boot_id, .time_ns = proof.time.time_since_epoch().count()}};
+      .proof = {.boot_id = proof.boot_id, .time_ns = proof.time.time_since_epoch().count()},
+      .initiator_port_id = request.initiator_port_id,
+      .access_generation = request.access_generation,
+      .request_id = request_id,
+      .age_ns = static_cast<uint64_t>(Duration(now - request.progress.first_arrival_time).count())};
   const Bytes payload(request.data, get_input_bytes(request.operation, request.length_bytes));
-  const ExtendedForwardRequest extended{message, request.initiator_port_id};
-  const RevocableForwardRequest revocable{extended, request.access_generation};
-  const TrackedForwardRequest tracked{revocable, request_id};
-  if (shard_.link->supports_extra_forwarding()) {
-    const Duration age = now - request.progress.first_arrival_time;
-    shard_.link->send(MirrorMessage::forward_request,
-                      AgedForwardRequest{tracked, static_cast<uint64_t>(age.count())}, payload);
-  } else if (shard_.link->supports_outcome_tracking()) {
-    shard_.link->send(MirrorMessage::forward_request, tracked, payload);
-  } else if (shard_.link->supports_revocation()) {
-    shard_.link->send(MirrorMessage::forward_request, revocable, payload);
-  } else if (is_extended) {
-    shard_.link->send(MirrorMessage::forward_request, extended, payload);
-  } else {
-    shard_.link->send(MirrorMessage::forward_request, message, payload);
-  }
+  shard_.link->send(MirrorMessage::forward_request, message, payload);
 }
 
 Status Forwarder::receive_start(Bytes body) {
@@ -222,7 +193,7 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
   }
   const OutstandingForward& forward = requests_[reply->request_index];
   IoRequest& request = *forward.request;
-  const IoStatus status = decode_status(*reply, forward, *shard_.link);
+  const IoStatus status = static_cast<IoStatus>(reply->status);
   if (status == IoStatus::miscompare) {
     request.miscompare_offset = take_struct<uint32_t>(body).value_or(0);
   }
@@ -275,9 +246,6 @@ void Forwarder::resolve_requests(
 }
 
 void Forwarder::query_outcomes() {
-  if (!shard_.link->supports_outcome_tracking()) {
-    resolve_requests([](OutstandingForward&) { return IoStatus::busy; });
-  }
   for (uint32_t request_index = 0; request_index < requests_.size(); ++request_index) {
     if (OutstandingForward& forward = requests_[request_index]; forward.request != nullptr) {
       forward.is_mirrored = false;

@@ -17,10 +17,10 @@ constexpr uint64_t get_max_forwarded_bytes(const ShardOptions& options) {
   return uint64_t{2} * options.transfer_limit_bytes;
 }
 
-// Mirror protocol 5 adds this much for the requests that the owner is likely to delay, so that they
+// The requests that the owner is likely to delay have this much beside the window, so that they
 // neither hold the window nor wait for it.
-inline uint64_t get_extra_forwarded_bytes(const ForwardingContext& shard) {
-  return shard.link->supports_extra_forwarding() ? shard.options.transfer_limit_bytes : 0;
+constexpr uint64_t get_extra_forwarded_bytes(const ShardOptions& options) {
+  return options.transfer_limit_bytes;
 }
 
 // Returns whether the forwarding window can have `request_count` requests of `byte_count` bytes,
@@ -29,9 +29,7 @@ inline uint64_t get_extra_forwarded_bytes(const ForwardingContext& shard) {
 inline bool fits_forwarding_window(const ForwardingContext& shard, IoOperation operation,
                                    size_t request_count, uint64_t byte_count) {
   const uint32_t extra_count =
-      is_reservation_operation(operation) && shard.link->supports_revocation()
-          ? extra_reservation_request_count
-          : 0;
+      is_reservation_operation(operation) ? extra_reservation_request_count : 0;
   return request_count <= max_forwarded_request_count + extra_count &&
          byte_count <= get_max_forwarded_bytes(shard.options) +
                            uint64_t{extra_count} * max_encoded_reservations_bytes;

@@ -11,7 +11,7 @@ namespace dyad {
 struct OutstandingForward {
   IoRequest* request = nullptr;
   SessionId session_id = 0;
-  uint64_t request_id = 0;  // See TrackedForwardRequest.
+  uint64_t request_id = 0;  // See ForwardRequest.
   Epoch epoch = 0;          // Of the owner that it was sent to.
   // The owner could commit only records that this controller has received.
   bool is_mirrored = false;

@@ -22,8 +22,6 @@ std::unique_ptr<StoreWriter> HomeBackingStore::create_writer(DriveCompletionHand
 StoreStatus HomeBackingStore::get_status() const {
   // After a cutover, the recovery record no longer tells a new owner to replay the write lists.
   return {.is_recovering = home_.has_metadata() && home_.get_write_lists().needs_replay(),
-          .needs_home_map = home_.needs_map(),
-          .needs_home_conversion = !home_.is_converted(),
           .lost_blocks = home_.get_lost_pages().summarize_pages()};
 }
 

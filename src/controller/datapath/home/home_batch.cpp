@@ -32,9 +32,7 @@ void append_discard_entries(std::span<const StateRun> runs, const PageChecksums&
 HomeBatch::HomeBatch(HomeStore& home)
     : home_(home),
       context_(home.get_context()),
-      discard_state_(home.has_metadata() && home.get_format().should_have_map
-                         ? PageState::discarded
-                         : PageState::unverified) {
+      discard_state_(home.has_metadata() ? PageState::discarded : PageState::unverified) {
   home_.batches_.push_back(this);
 }
 

@@ -6,16 +6,12 @@
 
 namespace dyad {
 
-// Runs a volume's background work, one step at a time: the scrub, deallocation, and the retirement
-// of the metadata for a rollback. No checkpoint waits for more than one step.
+// Runs a volume's background work, one step at a time: the scrub, deallocation, and the examination
+// of suspect pages. No checkpoint waits for more than one step.
 class HomeMaintenance {
  public:
   explicit HomeMaintenance(HomeStore& home);
 
-  // Starts or ends a rollback, as the store's format says.
-  void follow_format();
-  // Returns whether a rollback's pass over the map has ended, and no page is lost or suspect.
-  bool is_converted() const;
   void reclaim_pages(PageRange pages);
   // Has a page that a read could not verify examined, and its loss recorded in the map. Returns
   // false while the read's error must wait for that, so that the next owner knows of the loss.
@@ -26,13 +22,9 @@ class HomeMaintenance {
  private:
   void schedule_step();
   void start_step();
-  void start_rollback_step();
   void start_task(Task<DriveStatus> task);
   MapMarkers& get_markers() { return home_.get_metadata().get_io().get_markers(); }
-  Task<DriveStatus> inherit_suspect_groups();
-  Task<DriveStatus> inherit_unlisted_group();
   Task<DriveStatus> update_suspect_group();
-  Task<DriveStatus> retire_map();
 
   HomeStore& home_;
   HomeReclaimer reclaimer_;
@@ -45,12 +37,7 @@ class HomeMaintenance {
   uint64_t next_suspect_index_ = 0;  // The groups take turns, since one may keep failing.
   TimePoint suspect_retry_time_ = TimePoint::min();
   TimePoint step_end_time_ = TimePoint::min();
-  bool has_inherited_suspects_ = false;
   bool is_reclaimer_turn_ = false;
-  bool is_rolling_back_ = false;
-  bool awaits_other_volumes_ = false;  // See HomeFormat::may_retire_map.
-  // A rollback needs a pass over the whole map that finds no lost page.
-  bool needs_rollback_pass_ = false;
   std::unique_ptr<Timer> timer_;
   TaskRunner runner_;
 };

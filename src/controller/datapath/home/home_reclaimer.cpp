@@ -11,12 +11,6 @@ constexpr uint32_t max_deallocate_command_count = 64;
 // grow while they are fast.
 constexpr Duration target_step_duration = 20ms;
 constexpr uint64_t max_step_page_count = 4 * gib / page_bytes;
-// A `zero` page is rarely allocated, so this many count as one page of a step.
-constexpr uint64_t zero_pages_per_step_page = 4096;
-
-bool needs_deallocation(const StateRun& run, PageState new_state) {
-  return reads_as_zeros(run.state) && run.state != new_state;
-}
 
 }  // namespace
 
@@ -38,13 +32,11 @@ Task<DriveStatus> HomeReclaimer::run_step() {
     context_.notify();
   };
 
-  const PageState new_state =
-      home_.get_format().should_have_map ? PageState::zero : PageState::unverified;
   std::vector<StateRun> runs;
   DriveStatus status = co_await home_.get_metadata().load_runs(queue_.front(), runs);
-  PageRange pages = plan_step(runs, new_state);
+  PageRange pages = plan_step(runs);
   if (status == DriveStatus::ok && !pages.empty()) {
-    status = co_await home_.run_locked(pages, deallocate_pages(pages, new_state));
+    status = co_await home_.run_locked(pages, deallocate_pages(pages));
   }
   if (status != DriveStatus::ok) {
     // A range on a failed drive must not keep the others allocated.
@@ -62,7 +54,7 @@ Task<DriveStatus> HomeReclaimer::run_step() {
 }
 
 // Returns the pages to lock. Even if that range is empty, the next step begins at its end.
-PageRange HomeReclaimer::plan_step(std::span<const StateRun> runs, PageState new_state) {
+PageRange HomeReclaimer::plan_step(std::span<const StateRun> runs) {
   PageRange pages{.first = UINT64_MAX};
   uint64_t remaining_count = step_page_count_;
   for (; !runs.empty() && remaining_count > 0; runs = runs.subspan(1)) {
@@ -70,10 +62,9 @@ PageRange HomeReclaimer::plan_step(std::span<const StateRun> runs, PageState new
     pages.end = run.pages.end;
     if (run.state == PageState::damaged || run.state == PageState::unknown) {
       home_.get_lost_pages().add_pages(run.pages);
-    } else if (needs_deallocation(run, new_state)) {
-      const uint64_t scale = run.state == PageState::zero ? zero_pages_per_step_page : 1;
-      const uint64_t page_count = std::min(run.pages.size(), remaining_count * scale);
-      remaining_count -= page_count / scale;
+    } else if (run.state == PageState::discarded) {
+      const uint64_t page_count = std::min(run.pages.size(), remaining_count);
+      remaining_count -= page_count;
       pages = {std::min(pages.first, run.pages.first), run.pages.first + page_count};
     }
   }
@@ -82,19 +73,18 @@ PageRange HomeReclaimer::plan_step(std::span<const StateRun> runs, PageState new
 }
 
 // Lowers pages.end if it has handled only a prefix.
-Task<DriveStatus> HomeReclaimer::deallocate_pages(PageRange& pages, PageState new_state) {
+Task<DriveStatus> HomeReclaimer::deallocate_pages(PageRange& pages) {
   std::vector<StateRun> runs;
   AWAIT_OR_RETURN(home_.get_metadata().load_runs(pages, runs));
   pages.end = runs.back().pages.end;
 
   const TimePoint start_time = context_.reactor.get_time();
   CommandGroup commands(context_, context_.background_drives, home_.get_target());
-  const uint64_t write_loss_count = commands.get_write_loss_count();
   std::vector<StateRun> changes;
   for (const StateRun& run : runs) {
-    if (needs_deallocation(run, new_state)) {
+    if (run.state == PageState::discarded) {
       commands.deallocate(run.pages);
-      append_run(changes, {run.pages, new_state});
+      append_run(changes, {run.pages, PageState::zero});
     }
     if (commands.get_command_count() >= max_deallocate_command_count) {
       AWAIT_OR_RETURN(commands.wait_for_commands());
@@ -102,9 +92,6 @@ Task<DriveStatus> HomeReclaimer::deallocate_pages(PageRange& pages, PageState ne
   }
   AWAIT_OR_RETURN(commands.wait_for_commands());
   adapt_step_size(context_.reactor.get_time() - start_time);
-  if (new_state == PageState::unverified) {
-    AWAIT_OR_RETURN(commands.flush(write_loss_count));
-  }
   co_return co_await home_.get_metadata().store_states(changes);
 }
 

@@ -5,9 +5,6 @@
 namespace dyad {
 
 // Deallocates the drive space of discarded pages, in steps, and marks them `zero`.
-//
-// Format level 2 reads whatever the drives hold. So during a rollback it deallocates `zero` pages
-// too, flushes, and marks them `unverified`, which lets another owner resume the work.
 class HomeReclaimer {
  public:
   explicit HomeReclaimer(HomeStore& home) : home_(home), context_(home.get_context()) {}
@@ -17,8 +14,8 @@ class HomeReclaimer {
   Task<DriveStatus> run_step();
 
  private:
-  PageRange plan_step(std::span<const StateRun> runs, PageState new_state);
-  Task<DriveStatus> deallocate_pages(PageRange& pages, PageState new_state);
+  PageRange plan_step(std::span<const StateRun> runs);
+  Task<DriveStatus> deallocate_pages(PageRange& pages);
   void adapt_step_size(Duration step_duration);
 
   static constexpr uint64_t min_step_page_count = 16 * mib / page_bytes;

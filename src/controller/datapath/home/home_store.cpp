@@ -20,7 +20,6 @@ HomeStore::HomeStore(HomeContext& context, const VolumeLog& log, const DriveTarg
 HomeStore::~HomeStore() = default;
 
 void HomeStore::update_format() {
-  is_map_retired_ &= !format_.should_have_map;
   if (format_.has_map && !metadata_) {
     MetadataObserver& observer = *this;
     metadata_.emplace(context_, target_, format_.checksum_seed, observer);
@@ -29,14 +28,7 @@ void HomeStore::update_format() {
   }
   if (format_.has_map) {
     metadata_->get_io().set_extents(format_.metadata_extents);
-    maintenance_->follow_format();
-  } else if (metadata_) {
-    metadata_->get_io().drop_sectors();  // Another activation would grant new extents.
   }
-}
-
-bool HomeStore::is_converted() const {
-  return has_metadata() ? maintenance_->is_converted() : !format_.should_have_map;
 }
 
 // Newly granted extents read as zeros, so `unverified` is also right for a new volume. It is the
@@ -99,7 +91,6 @@ void HomeStore::note_ended_write() {
 
 void HomeStore::check_invariants() const {
   DCHECK(!format_.has_map || (metadata_ && !format_.metadata_extents.empty()));
-  DCHECK(!is_map_retired_ || !format_.should_have_map);
   DCHECK_LE(lost_pages_.get_count(), LostPages::max_page_count);
   if (metadata_) {
     metadata_->check_invariants();

@@ -28,13 +28,7 @@ class HomeStore final : private MetadataObserver {
 
   // Follows a change of the target or the format.
   void update_format();
-  bool has_metadata() const { return format_.has_map && !is_map_retired_; }
-  // Returns whether the recovery record should enable the metadata.
-  bool needs_map() const { return format_.should_have_map || has_metadata(); }
-  // Returns whether a rollback has nothing left to do here but to retire the map.
-  bool is_converted() const;
-  // Stops using the metadata, once the map says `unverified` for every page.
-  void retire_map() { is_map_retired_ = !format_.should_have_map; }
+  bool has_metadata() const { return format_.has_map; }
 
   HomeContext& get_context() const { return context_; }
   const VolumeLog& get_log() const { return log_; }
@@ -72,7 +66,6 @@ class HomeStore final : private MetadataObserver {
   const VolumeLog& log_;
   const DriveTarget& target_;
   const HomeFormat& format_;
-  bool is_map_retired_ = false;
   LostPages lost_pages_;
   PageRange locked_pages_;
   std::vector<HomeReader*> readers_;

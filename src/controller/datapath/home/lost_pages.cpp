@@ -9,7 +9,6 @@ bool LostPages::add_pages(PageRange pages) {
   for (uint64_t index = pages.first; index < pages.end && get_count() < max_page_count; ++index) {
     page_indices_.insert(index);
   }
-  has_overflowed_ |= get_count() == max_page_count;
   if (get_count() == previous_count) {
     return false;
   }

@@ -9,7 +9,7 @@
 namespace dyad {
 
 // The pages of a volume in which its present owner has found lost sectors. Reads never depend on
-// it: it serves reports and the rollback, and after a change of owner the scrub finds the pages
+// it: it serves reports, and after a change of owner the scrub finds the pages
 // again.
 class LostPages {
  public:
@@ -23,9 +23,6 @@ class LostPages {
   void remove_pages(PageRange pages);
   void update_page(uint64_t page_index, bool is_lost);
 
-  // Returns whether a lost page has not fitted the list since the last call.
-  bool take_overflow_flag() { return std::exchange(has_overflowed_, false); }
-
   size_t get_count() const { return page_indices_.size(); }
   std::optional<uint64_t> find_first_page() const;
   bool overlaps(PageRange pages) const;
@@ -34,7 +31,6 @@ class LostPages {
  private:
   const VolumeId volume_id_;
   std::set<uint64_t> page_indices_;
-  bool has_overflowed_ = false;
 };
 
 }  // namespace dyad

@@ -9,7 +9,8 @@ namespace dyad {
 // What a volume's map cannot say about itself, in the probe sectors of four drives. That a marker
 // exists shows that the map's root has been written. It also lists the suspects: the groups of
 // pages in which a read has found a loss that the map does not have yet. One range covers the
-// suspects that do not fit that list.
+// suspects that do not fit that list. Release 1.3.0 verifies them before it lowers the format
+// level.
 //
 // Any one marker suffices, so a failed drive fails neither a load nor a store.
 class MapMarkers {
@@ -18,17 +19,11 @@ class MapMarkers {
       : context_(context), target_(metadata_target), checksum_seed_(checksum_seed) {}
 
   bool is_idle() const { return !runner_.is_running(); }
-  // Call it when the metadata extents are released.
-  void forget_markers() { state_ = {}; }
 
-  // It reads the drives only once. The next three functions need it to have succeeded.
+  // It reads the drives only once. The next two functions need it to have succeeded.
   Task<DriveStatus> load_markers();
   bool is_root_written() const { return state_.is_root_written; }
   const std::set<uint64_t>& get_suspects() const { return state_.suspects; }
-  // Returns a range that covers the suspects that an earlier owner could not list.
-  PageRange get_unlisted_pages() const { return state_.unlisted_pages; }
-  // Call it once every such suspect before `page_index` is listed or has been verified.
-  void trim_unlisted_pages(uint64_t page_index) { state_.unlisted_pages.first = page_index; }
 
   // Call these two only once the root is durable. The first writes nothing if the markers are up to
   // date, and the second runs it in the background.

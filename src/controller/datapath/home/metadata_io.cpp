@@ -49,11 +49,6 @@ MetadataIo::~MetadataIo() {
   context_.notify();
 }
 
-void MetadataIo::drop_sectors() {
-  owner_id_ = context_.cache.allocate_owner_id();
-  markers_.forget_markers();
-}
-
 SectorPin MetadataIo::load_table_sector(uint64_t entry_address) {
   return load_sector(round_down(entry_address, sector_bytes), std::nullopt);
 }

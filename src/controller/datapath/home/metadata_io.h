@@ -35,14 +35,9 @@ class MetadataIo : private DriveCompletionHandler {
 
   const DriveTarget& get_target() const { return target_; }
   void set_extents(const std::vector<Extent>& extents) { target_.layout.extents = extents; }
-  bool is_idle() const {
-    return busy_sectors_.empty() && !bad_sectors_.is_testing() && !root_runner_.is_running() &&
-           markers_.is_idle();
-  }
   BadSectorDetector& get_bad_sectors() { return bad_sectors_; }
   MapMarkers& get_markers() { return markers_; }
   const PageChecksums& get_checksums() const { return checksums_; }
-  void drop_sectors();
 
   // These two start a read if the sector is not cached.
   SectorPin load_table_sector(uint64_t entry_address);

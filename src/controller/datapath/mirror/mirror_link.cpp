@@ -56,8 +56,7 @@ bool MirrorLink::does_partner_need_journal_space() const {
 }
 
 void MirrorLink::set_needs_journal_space(bool needs_journal_space) {
-  assign_flag(local_.needs_space, journal_space_flag,
-              needs_journal_space && channel_->get_version() >= journal_space_mirror_protocol);
+  assign_flag(local_.needs_space, journal_space_flag, needs_journal_space);
 }
 
 void MirrorLink::send_progress() {

@@ -30,19 +30,6 @@ class MirrorLink : private ChannelHandler {
   ~MirrorLink() override { gauge_.probe.reset(); }
 
   SessionId get_session_id() const { return session_id_; }
-  bool supports_revocation() const { return channel_->get_version() >= revocation_mirror_protocol; }
-  bool supports_outcome_tracking() const {
-    return channel_->get_version() >= outcome_tracking_mirror_protocol;
-  }
-  bool supports_extra_forwarding() const {
-    return channel_->get_version() >= extra_forwarding_mirror_protocol;
-  }
-  bool supports_retry_proofs() const {
-    return channel_->get_version() >= retry_proof_mirror_protocol;
-  }
-  bool supports_shared_access() const {
-    return channel_->get_version() >= shared_access_mirror_protocol;
-  }
 
   bool does_partner_need_space() const;
   // These two concern a journal pool over half full, which has records of the other side's volumes.

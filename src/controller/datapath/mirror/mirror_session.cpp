@@ -26,7 +26,7 @@ void MirrorSession::close(const Status& cause) {
 Duration MirrorSession::measure_delay(bool is_needed) {
   const TimePoint now = reactor_.get_time();
   if (!delay_probe_.is_pending()) {
-    if (is_needed && can_probe()) {
+    if (is_needed && is_open()) {
       delay_probe_.start_probe(now);
       probe_generation([this](uint64_t) { delay_probe_.finish_probe(reactor_.get_time()); });
     } else {
@@ -53,10 +53,6 @@ void MirrorSession::send_report(const wire::ControllerReport& report) {
   if (is_open()) {
     send_protobuf(*channel_, static_cast<uint16_t>(SessionMessage::report), report);
   }
-}
-
-bool MirrorSession::can_probe() const {
-  return is_open() && peer_.protocol_version >= revocation_mirror_protocol;
 }
 
 void MirrorSession::probe_generation(Callback<void(uint64_t)> on_reply) {

@@ -31,7 +31,6 @@ class MirrorSession : private ChannelHandler {
   void announce_generation(uint64_t generation);
   void send_report(const wire::ControllerReport& report);
 
-  bool can_probe() const;
   // `on_reply` gets the generation that the partner has at some time after this call, unless the
   // session closes first.
   void probe_generation(Callback<void(uint64_t)> on_reply);

@@ -294,11 +294,7 @@ Milestone Volume::get_milestone() const {
 }
 
 VolumeProgress Volume::get_progress() const {
-  const bool has_patterns = log_.get_last_pattern_lsn() > log_.get_checkpoint_lsn();
-  // The transaction that lowers the format level ends `journaled`.
   const RecoveryRecord& record = assignment_.record;
-  const uint32_t recovery_record_level =
-      record.has_partner() && !record.has_home_map ? 0 : record.get_format_level();
   VolumeProgress progress{
       .volume_id = log_.get_volume_id(),
       .milestone = get_milestone(),
@@ -306,15 +302,9 @@ VolumeProgress Volume::get_progress() const {
       .last_lsn = log_.get_last_lsn(),
       .is_cache_damaged = log_.is_damaged(),
       .damaged_journal_lsn = takeover_ != nullptr ? takeover_->get_damaged_lsn() : 0,
-      .record_format_level =
-          std::max({assignment_.policy.format_level, recovery_record_level,
-                    has_patterns ? get_feature_level(Feature::pattern_records) : 0}),
-      .needs_home_conversion = owner_ != nullptr
-                                   ? owner_->get_store_status().needs_home_conversion
-                                   : record.has_home_map && assignment_.role != VolumeRole::partner,
-      .requested_home_map = owner_ != nullptr
-                                ? std::optional(owner_->get_store_status().needs_home_map)
-                                : std::nullopt};
+      .record_format_level = std::max(assignment_.policy.format_level, record.get_format_level()),
+      .can_enable_home_map =
+          owner_ != nullptr && !assignment_.home_format.metadata_extents.empty()};
   if (takeover_ != nullptr || owner_ != nullptr) {
     progress.is_journaling_to_pool =
         (owner_ != nullptr ? owner_->get_journal() : takeover_->get_journal()).is_in_pool();
@@ -324,7 +314,7 @@ VolumeProgress Volume::get_progress() const {
 
 bool Volume::may_replay(Epoch epoch, Lsn first_lsn, Lsn last_lsn) const {
   const RecoveryRecord& record = assignment_.record;
-  // Within the established epoch, repair_journal_start can lower journal_start_lsn.
+  // Within the established epoch, release 1.3.0 can lower journal_start_lsn.
   const Lsn start_lsn = epoch == record.get_established_epoch() ? 0 : record.journal_start_lsn;
   const Lsn first_live_lsn = std::max({first_lsn, log_.get_checkpoint_lsn() + 1, start_lsn});
   return first_live_lsn <= last_lsn && !record.is_cut_off(epoch, first_live_lsn);

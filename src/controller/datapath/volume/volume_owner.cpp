@@ -259,9 +259,7 @@ TimePoint VolumeOwner::get_proof_time(const IoRequest& request) const {
 
 GhostVerdict VolumeOwner::check_ghost(const IoRequest& request, TimePoint proof_time) const {
   if (!request.can_prove_liveness) {
-    // Before mirror protocol 5, a front end takes no retry as a proof.
-    const bool accepts_retry = !request.progress.is_from_partner ||
-                               (shard_.link != nullptr && shard_.link->supports_retry_proofs());
+    const bool accepts_retry = !request.progress.is_from_partner || shard_.link != nullptr;
     return accepts_retry && !has_started_slices(request) &&
                    shard_.repeated_write_guard.is_suspect(request, proof_time)
                ? GhostVerdict::suspect
@@ -420,9 +418,6 @@ bool VolumeOwner::tick(bool may_trim) {
     sender_->send_position();
   }
   Lsn urgent_lsn = journal_->get_urgent_lsn();
-  if (!assignment_.policy.allows_pattern_records()) {
-    urgent_lsn = std::max(urgent_lsn, log_.get_last_pattern_lsn());  // A rollback waits for them.
-  }
   if (const DestageHealth health = get_destage_health(); health.is_stalled) {
     stall_check_end_time_ = shard_.reactor.get_time() + stall_check_duration;
     rewrite_unjournaled_records();

@@ -58,7 +58,6 @@ class VolumeOwner {
   void abandon_requests(AbandonScope scope);
 
   Milestone get_milestone() const;
-  StoreStatus get_store_status() const { return store_->get_status(); }
   CacheStatistics get_statistics() const;
 
   void check_invariants() const;

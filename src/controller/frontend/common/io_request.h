@@ -71,7 +71,7 @@ struct LivenessChallenge {
   ClockStamp stamp;
 };
 
-// A request that is forwarded with mirror protocol 1 or 2 has this value, and is never revoked.
+// A request with this value is never revoked.
 constexpr uint64_t unknown_access_generation = UINT64_MAX;
 
 // The front end owns a request and what it points to, and keeps them until on_complete runs.

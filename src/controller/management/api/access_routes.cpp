@@ -7,7 +7,6 @@
 #include "common/config/access_edits.h"
 #include "common/config/credentials.h"
 #include "controller/management/api/access_control.h"
-#include "controller/management/api/firmware_check.h"
 #include "controller/management/api/routes.h"
 
 namespace dyad::api {
@@ -15,8 +14,7 @@ namespace {
 
 Status update_access(RequestContext& context, Callback<Status(wire::AccessConfig&)> edit_access) {
   return context.update_config([edit_access = std::move(edit_access)](
-                                   const ArrayView& view, wire::ArrayConfig& config) mutable {
-    RETURN_IF_ERROR(check_firmware_support(view));
+                                   const ArrayView& /*view*/, wire::ArrayConfig& config) mutable {
     return edit_access(*config.mutable_access());
   });
 }

@@ -4,7 +4,6 @@
 #include "common/base/units.h"
 #include "common/config/volume_edits.h"
 #include "controller/control_plane/shutdown.h"
-#include "controller/management/api/firmware_check.h"
 #include "controller/management/api/health.h"
 #include "controller/management/api/routes.h"
 #include "controller/management/upgrade/upgrade_status.h"
@@ -20,7 +19,7 @@ Status check_controllers_ready(const ArrayView& view) {
                         "controller {} is booting: wait until it serves", to_string(slot));
     }
   }
-  return check_firmware_support(view);
+  return {};
 }
 
 Status check_shutdown(const ArrayView& view, bool force) {

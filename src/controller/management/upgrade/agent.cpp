@@ -43,7 +43,6 @@ wire::FirmwareReport Agent::get_firmware_report() const {
     *report.mutable_boot_failure() = failure;
     report.mutable_boot_failure()->set_reason(make_report_text(failure.reason()));
   }
-  report.set_cannot_save_cache(!options_.can_save_cache());
   if (driver_) {
     report.set_error(make_report_text(get_message(driver_->get_error())));
     report.set_format_ready_attempt(driver_->get_format_ready_attempt());

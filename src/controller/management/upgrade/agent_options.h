@@ -17,10 +17,6 @@ struct AgentOptions {
   Duration join_timeout = 60s;
   // Returns the time for which the average I/O thread has worked since the boot.
   std::function<Duration()> get_busy_time = [] { return Duration{}; };
-  // Returns the format level that firmware needs for this controller's cache, whatever the array's.
-  std::function<uint32_t()> get_cache_format_level = [] { return 0U; };
-  // See MappedCacheMedium::can_save_cache.
-  std::function<bool()> can_save_cache = [] { return true; };
 };
 
 }  // namespace dyad::upgrade

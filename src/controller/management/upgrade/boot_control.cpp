@@ -26,11 +26,11 @@ BootControl::BootControl(Reactor& reactor, FirmwarePlatform& platform, Callback<
       on_stored_(std::move(on_stored)),
       retry_time_(reactor.get_time()) {}
 
-void BootControl::apply_view(const ArrayView& view, uint32_t cache_format_level) {
+void BootControl::apply_view(const ArrayView& view) {
   const wire::ControllerReport& report = get_controller(view, view.local_slot).report;
   joined_ = joined_ ||
             (report.serving() && view.mirror_connected && view.state == RedundancyState::redundant);
-  const wire::BootDirective directive = make_directive(view, cache_format_level);
+  const wire::BootDirective directive = make_directive(view);
   if (!directive.has_next_image()) {
     host_io_.reset();
   }
@@ -46,14 +46,12 @@ void BootControl::apply_view(const ArrayView& view, uint32_t cache_format_level)
   DEBUG_ONLY(check_invariants());
 }
 
-wire::BootDirective BootControl::make_directive(const ArrayView& view,
-                                                uint32_t cache_format_level) const {
+wire::BootDirective BootControl::make_directive(const ArrayView& view) const {
   const State& state = view.config->upgrade();
   const bool on_trial = state.on_trial() && runs_image(view, view.local_slot, state.target());
   wire::BootDirective directive;
   directive.set_attempt(state.attempt());
-  directive.set_format_level(
-      std::max({view.config->format_level(), state.pending_format_level(), cache_format_level}));
+  directive.set_format_level(std::max(view.config->format_level(), state.pending_format_level()));
   directive.set_configured(true);
   // An image that is being rolled back stays on trial, so that a crash also removes it.
   directive.set_confirmed(joined_ && !on_trial && !needs_restart(view, state, view.local_slot));

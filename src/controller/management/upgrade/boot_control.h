@@ -15,8 +15,7 @@ class BootControl {
   // `on_stored` must lead to another call of apply_view.
   BootControl(Reactor& reactor, FirmwarePlatform& platform, Callback<void()> on_stored);
 
-  // See AgentOptions::get_cache_format_level.
-  void apply_view(const ArrayView& view, uint32_t cache_format_level);
+  void apply_view(const ArrayView& view);
 
   // Every gate holds, and the controller waits only for its hosts to leave.
   bool is_restart_pending() const { return host_io_.has_value(); }
@@ -34,7 +33,7 @@ class BootControl {
     uint64_t operation_count = 0;
   };
 
-  wire::BootDirective make_directive(const ArrayView& view, uint32_t cache_format_level) const;
+  wire::BootDirective make_directive(const ArrayView& view) const;
   void store_directive(const wire::BootDirective& directive);
   bool has_host_io_moved(const wire::ControllerReport& report);
 

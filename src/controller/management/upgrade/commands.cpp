@@ -118,8 +118,10 @@ void check_no_other_operation(const State& state, const wire::FirmwareImage& ima
 Obstacles find_image_obstacles(const ArrayView& view, const FormatConverter* converter,
                                const wire::FirmwareImage& image, std::optional<Slot> slot) {
   Obstacles obstacles;
-  check_format_level(view, converter, image, obstacles);
   check_mirror_protocol(view, slot.value_or(Slot::a), image, obstacles);
+  if (obstacles.empty()) {
+    check_format_level(view, converter, image, obstacles);
+  }
   check_no_other_operation(view.config->upgrade(), image, obstacles);
   check_supervised(view, obstacles);
   return obstacles;

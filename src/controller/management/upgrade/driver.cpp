@@ -17,8 +17,6 @@ constexpr Duration idle_poll_interval = 1s;
 constexpr Duration recent_change_age = 3s;
 constexpr Duration load_window = 5s;
 // A commit of a lower level that keeps failing is abandoned, and tried again at growing intervals.
-// Beside a partner below mirror protocol 5, an array without batteries has no journal while it is
-// due.
 constexpr Duration lowering_timeout = 2s;
 constexpr Duration min_announcement_delay = 1s;
 constexpr Duration max_announcement_delay = 5min;
@@ -92,7 +90,7 @@ void Driver::poll_view() {
   prepare_format_level(view);
   // In RESTART, the commit in flight may be this boot's decision not to exit.
   if (!committing_ || state.step() != State::RESTART) {
-    boot_control_.apply_view(view, options_.get_cache_format_level());
+    boot_control_.apply_view(view);
     control_plane_.set_restart_pending(boot_control_.is_restart_pending());
   }
   if (!committing_ && !boot_control_.is_restarting() &&

@@ -4,34 +4,10 @@
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
-#include "controller/control_plane/lost_blocks.h"
-#include "controller/management/upgrade/assignment.h"
+#include "common/format/versions.h"
 
 namespace dyad::upgrade {
 namespace {
-
-Status check_lost_blocks(const ArrayView& view, uint32_t level) {
-  const std::string description = describe_lost_blocks(view);
-  if (description.empty() || has_feature(level, Feature::page_checksums)) {
-    return {};
-  }
-  return make_error(StatusCode::kFailedPrecondition,
-                    "{}; format level {} would return them as data, so overwrite or discard them",
-                    description, level);
-}
-
-Status check_cache_saves(const ArrayView& view, uint32_t level) {
-  for (const Slot slot : all_slots) {
-    if (!has_feature(level, Feature::saved_cache) && get_controller(view, slot).online &&
-        get_firmware(view, slot).cannot_save_cache()) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "controller {} cannot save its cache, which format level {} keeps on the "
-                        "disk: make room for it in cache_directory",
-                        to_string(slot), level);
-    }
-  }
-  return {};
-}
 
 // In units of cache_bytes. The enclosure's reserve and the preallocation of each half of the pool
 // take one each. The rest is for the pool's indexes, the checksums and the reserve's margin.
@@ -69,11 +45,15 @@ class FirmwareConverter final : public FormatConverter {
 
   Status convert_config(const ArrayView& view, wire::ArrayConfig& config,
                         uint32_t level) const override {
+    if (level < config.format_level() && level < min_rollback_format_level) {
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "this firmware cannot lower the format level from {} to {}, but release 1.3.0 can",
+          config.format_level(), level);
+    }
     RETURN_IF_ERROR(check_enclosure(view, level));
-    RETURN_IF_ERROR(check_lost_blocks(view, level));
-    RETURN_IF_ERROR(check_cache_saves(view, level));
     RETURN_IF_ERROR(convert_volumes_to_level(config, view.drive_bytes, level));
-    return convert_config_to_level(config, level);
+    return check_features_unused(config, level);
   }
 };
 

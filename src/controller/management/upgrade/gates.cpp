@@ -212,7 +212,7 @@ void check_lowering(const ArrayView& view, const State& state, Obstacles& obstac
   if (state.step() != State::LOWER_FORMAT) {
     return;
   }
-  // Leaving format level 3 rewrites the label of every drive.
+  // A conversion may need every drive.
   for (Obstacle& fault : find_drive_faults(view)) {
     if (fault.code == "drive_failed" || fault.code == "drive_unresponsive") {
       obstacles.push_back(std::move(fault));

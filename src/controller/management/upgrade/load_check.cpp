@@ -22,8 +22,7 @@ double estimate_solo_cores(const wire::IoWindow& window) {
   return static_cast<double>(work_ps) / 1e6 / static_cast<double>(window.duration_us());
 }
 
-// Returns false if a controller reports no rates, as firmware 1.0 does. Its share of the load may
-// have any size, so CPU utilization decides, as it does when that controller makes the check.
+// A controller that has just booted has no rates yet, so CPU utilization decides.
 bool are_request_rates_low(const ArrayView& view) {
   double core_count = 0;
   for (const Slot slot : all_slots) {
@@ -36,7 +35,6 @@ bool are_request_rates_low(const ArrayView& view) {
   return core_count <= max_solo_cores_per_shard * view.config->shard_count();
 }
 
-// A controller whose firmware reports no load for each shard adds none.
 uint64_t get_highest_shard_load_percent(const ArrayView& view) {
   std::vector<uint64_t> totals;
   uint64_t highest_percent = 0;

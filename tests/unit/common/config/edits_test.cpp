@@ -77,13 +77,13 @@ TEST_F(ConfigEdits, NewMappingGetsALunBelow256AndOldOnesKeepTheirs) {
   ASSERT_OK(map_volumes(config_, "db", {.names = {"vol1"}}));
   EXPECT_EQ(list_luns(config_, config_.hosts(0)), (Luns{{1, 2}, {2, 1}, {298, 297}, {299, 0}}));
   EXPECT_ERROR(map_volume_at_lun(config_, "db", "vol5", 1), "has volume 'vol2' at LUN 1");
-  EXPECT_ERROR(convert_config_to_level(config_, 2), "a LUN for each mapping (host 'db')");
+  EXPECT_ERROR(check_features_unused(config_, 2), "a LUN for each mapping (host 'db')");
 
   ASSERT_OK(delete_volume(config_, "vol299", /*force=*/true));
   ASSERT_OK(map_volumes(config_, "db", {.names = {"vol300"}}));
   EXPECT_EQ(list_luns(config_, config_.hosts(0)), (Luns{{1, 2}, {2, 1}, {298, 297}, {300, 3}}));
   ASSERT_OK(unmap_volumes(config_, "db", {.names = {"vol1", "vol300"}}));
-  EXPECT_OK(convert_config_to_level(config_, 2));
+  EXPECT_OK(check_features_unused(config_, 2));
 }
 
 TEST_F(ConfigEdits, HostThatMapsAllVolumesStaysBelowLun256AfterManyCreations) {
@@ -222,20 +222,6 @@ TEST_F(ConfigEdits, BalancesPreferredSlots) {
   ASSERT_OK(move_volume(config_, "vol2", Slot::a));
   ASSERT_OK(add_volume("vol3"));
   EXPECT_EQ(get_volume("vol3").preferred_slot(), 1);
-}
-
-TEST_F(ConfigEdits, NewVolumeAvoidsAReleasedLunAfterARollback) {
-  config_.set_format_level(3);
-  add_volumes(1);
-  ASSERT_OK(add_host(config_, {.name = "db", .iqn = host_iqn}));
-  ASSERT_OK(map_volume_at_lun(config_, "db", "vol1", 1));
-  ASSERT_OK(unmap_volumes(config_, "db", {.all = true}));
-  ASSERT_OK(convert_config_to_level(config_, 2));
-  ASSERT_OK(convert_config_to_level(config_, 2));
-  config_.set_format_level(2);
-  ASSERT_OK(add_volume("vol2"));
-  EXPECT_EQ(get_default_lun(get_volume("vol2")), 2);
-  EXPECT_EQ(config_.released_nsids_size(), 1);
 }
 
 TEST_F(ConfigEdits, ReusesNeitherAnIdNorAnNsidWhileOthersRemain) {

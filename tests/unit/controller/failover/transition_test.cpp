@@ -115,18 +115,6 @@ TEST_F(FailoverPlan, WithoutBatteriesACutoverAndAnEvictionContinueTheJournal) {
   EXPECT_EQ(get_planned_record(1).journal_start_lsn, 1);
 }
 
-TEST_F(FailoverPlan, AnnouncedRollbackEndsTheJournalOnlyBesideAPartnerBelowMirrorProtocol5) {
-  wire::ArrayConfig config;
-  config.set_format_level(3);
-  config.mutable_upgrade()->set_pending_format_level(2);
-  state_.config = std::make_shared<wire::ArrayConfig>(config);
-  state_.volumes[1].record.mode = VolumeMode::journaled;
-  self_.session->protocol_version = 5;
-  EXPECT_EQ(describe_plan(), "");
-  self_.session->protocol_version = 4;
-  EXPECT_EQ(describe_plan(), "journaling_ended=1");
-}
-
 TEST_F(FailoverPlan, RecoveryCutsOffTheOldEpochAfterTheEndOfTheLog) {
   self_.session.reset();
   state_.volumes[1].reservation.epoch = 2;

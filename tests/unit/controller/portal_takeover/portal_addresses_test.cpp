@@ -32,8 +32,8 @@ TEST_F(PortalAddressesTest, NormalizesTheAddressesOfBothProtocols) {
   EXPECT_EQ(list_address_spellings(config_, Slot::a, {"2001:db8::1"}), AddressSet{"2001:DB8:0::1"});
 }
 
-TEST_F(PortalAddressesTest, EndsWhenALowerFormatLevelIsAnnounced) {
-  config_.mutable_upgrade()->set_pending_format_level(2);
+TEST_F(PortalAddressesTest, NeedsFormatLevel3) {
+  config_.set_format_level(2);
   EXPECT_FALSE(list_addresses().ok());
 }
 

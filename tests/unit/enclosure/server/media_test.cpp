@@ -281,21 +281,6 @@ TEST_F(Media, KeepTheOtherDrivesAfterTheLossOfOneIsAccepted) {
   EXPECT_EQ(client.read_data(1, get_page_range(1, 0, 1)), make_page(0));
 }
 
-TEST_F(Media, RefuseADriveFromBeforeARollbackAndASecondActivation) {
-  ASSERT_OK(set_format_level(3));
-  for (uint64_t marker = 1; marker <= 10; ++marker) {
-    write_checkpoint(marker);
-  }
-  const std::string old_label = read_label();
-  ASSERT_OK(set_format_level(2));
-  restart_enclosure();
-  ASSERT_OK(set_format_level(3));
-  write_checkpoint(11);
-  stop_enclosure();
-  write_label(old_label);
-  EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
-}
-
 TEST_F(Media, HaveANewGenerationAfterAnAcceptedLossAdvancesTheEpochs) {
   const ReservationTable old_table = read_table();
   stop_enclosure();
@@ -407,26 +392,18 @@ TEST_F(Media, AnswerATransactionOnceOneLabelRecordsIt) {
   EXPECT_OK(wait_for_reply(takeover));
 }
 
-TEST_F(Media, ReturnToVersion1WithTheFormatLevelAlsoAfterAnInterruption) {
-  const std::string original_label = read_label();
+// Firmware of release 1.3.0 can lower the format level.
+TEST_F(Media, KeepVersion2AtALowerFormatLevel) {
   ASSERT_OK(set_format_level(3));
   write_checkpoint(1);
-  EXPECT_EQ(count_labels_with_version(2), drive_count);
-
-  drives_.label_gates[5].close();
-  const auto lowering = start_transaction(*tool_, {2, {{system_volume_id, make_system_volume(2)}}});
-  wait_until([&] { return count_labels_with_version(1) == drive_count - 1; });
-  EXPECT_EQ(wait_for_reply(lowering).status().code(), StatusCode::kUnavailable);
-  stop_enclosure();
-  drives_.label_gates[5].discard_operations();
-  drives_.label_gates[5].open();
-  start_enclosure();
-
+  const std::string old_label = read_label();
   ASSERT_OK(set_format_level(2));
+  restart_enclosure();
+  write_checkpoint(2);
   stop_enclosure();
-  EXPECT_EQ(count_labels_with_version(1), drive_count);
-  EXPECT_TRUE(read_label() == original_label);
-  EXPECT_FALSE(open_drive_directory(media_spec_)->store->load_state()->history.has_value());
+  EXPECT_EQ(count_labels_with_version(2), drive_count);
+  write_label(old_label);
+  EXPECT_ERROR(try_start_enclosure(), "drive-00.img is an old copy");
 }
 
 TEST_F(Media, WaitForTheLockOfEachDrive) {

@@ -47,6 +47,12 @@ TEST_F(ActivationTest, NeedsAnEnclosureWithProtocol2) {
   expect_refusal_by_command_and_conversion("release 1.2.0");
 }
 
+TEST_F(ActivationTest, CannotBeUndoneBelowLevel3) {
+  config_->set_format_level(3);
+  EXPECT_ERROR(check_conversion(view_, &get_firmware_converter(), 2),
+               "cannot lower the format level from 3 to 2");
+}
+
 TEST_F(ActivationTest, NeedsFileSystemSpaceForThePoolAndTheReserve) {
   view_.enclosure.space = {.free_bytes = 10 * gib, .total_bytes = 100 * gib};
   EXPECT_OK(run_activate_command());

@@ -222,24 +222,6 @@ TEST_F(AgentTest, RollbackAfterActivationLowersLevelBeforeAnyRestart) {
   EXPECT_EQ(array_.get_config().format_level(), 1);
 }
 
-TEST_F(AgentTest, SupervisorFallsBackOnlyOnceTheCacheSuitsTheOlderImage) {
-  activate_v2();
-  faults_.cache_format_level = 2;
-  ASSERT_OK(array_.start_rollback({.pause_step = State::PRECHECK}));
-  const auto crash_repeatedly = [&] {
-    for (int crash_count = 0; crash_count < 8; ++crash_count) {
-      array_.run_for(5s);
-      array_.exit_controller(Slot::a, supervisor::ExitKind::failure);
-    }
-  };
-  crash_repeatedly();
-  EXPECT_EQ(array_.get_config().format_level(), 1);
-  EXPECT_EQ(array_.get_versions(), "v2 v2");
-  faults_ = {};
-  crash_repeatedly();
-  EXPECT_EQ(array_.get_versions(), "v1 v2");
-}
-
 TEST_F(AgentTest, StartDowngradesAndRollbackReversesThat) {
   activate_v2();
   ASSERT_OK(array_.start_upgrade(make_release(1)));

@@ -316,10 +316,9 @@ void FakeArray::boot_controller(Slot slot) {
   node.control_plane = &node.process->create_object<FakeControlPlane>(*this, slot, reactor);
   node.agent = &node.process->create_object<Agent>(
       reactor, platform,
-      AgentOptions{.secret = "0123456789abcdef",
-                   .format_converter = this,
-                   .get_busy_time = [this] { return faults_.busy_time; },
-                   .get_cache_format_level = [this] { return faults_.cache_format_level; }});
+      AgentOptions{.secret = "0123456789abcdef", .format_converter = this, .get_busy_time = [this] {
+                     return faults_.busy_time;
+                   }});
   node.boot_id = ++last_boot_id_;
   node.published_report = make_report(slot);
   node.agent->attach_control_plane(*node.control_plane);

@@ -25,7 +25,6 @@ class FakeArray : private FormatConverter {
     bool uses_level_2_feature = false;
     bool has_unapplied_generation = false;
     Duration busy_time{};
-    uint32_t cache_format_level = 0;
   };
 
   struct Counters {
