@@ -1,0 +1,52 @@
+// Lookups, and the collector's questions.
+//
+// A lookup is a synchronous search of the current levels. If that lacks pages, the lookup loads all
+// of them at once, keeps those that it has used in the cache, and searches again from the top. So
+// its result is always current, and it holds nothing that a flush or a merge must wait for.
+#pragma once
+
+#include "controller/store/block_map/map_levels.h"
+
+namespace dyad {
+
+class MapLookups {
+ public:
+  MapLookups(MapContext& context, MapLevels& levels) : context_(context), levels_(levels) {}
+
+  // See BlockMap.
+  bool try_lookup(const MapKey& first_key, std::span<BlockLookup> results);
+  Task<> lookup(MapKey first_key, std::span<BlockLookup> results, DriveCause cause);
+  Task<> check_liveness(std::span<BlockMove> moves);
+  Task<> insert_moves(std::span<BlockMove> moves);
+
+  // Clears `is_live` of each move whose key has had another record since its `memtable_number`.
+  Task<> check_unchanged(std::span<BlockMove> moves);
+
+ private:
+  // The pages of one attempt.
+  struct PageUse {
+    std::vector<MapPageHandle> cached_pages;  // They may still be loading.
+    std::vector<BlockPointer> absent_pages;
+  };
+  class Search;
+  // Returns false if it lacks a page.
+  using MoveCheck = bool (MapLookups::*)(BlockMove& move, PageUse& use);
+
+  bool search_levels(const MapKey& first_key, std::span<BlockLookup> results, PageUse* use,
+                     size_t oldest_run_index = 0);
+  Task<> repeat_until_cached(absl::FunctionRef<bool(PageUse&)> attempt, DriveCause cause);
+  Task<> load_page(MapPageHandle page, DriveCause cause);
+
+  Task<> check_moves(std::span<BlockMove> moves, MoveCheck check, DriveCause cause);
+  bool try_check_liveness(BlockMove& move, PageUse& use);
+  bool try_check_unchanged(BlockMove& move, PageUse& use);
+  bool try_insert_move(BlockMove& move, PageUse& use);
+
+  MapContext& context_;
+  MapLevels& levels_;
+  uint32_t waiting_count_ = 0;
+  // A load outlasts the lookup that began it, because others may be waiting for its page.
+  TaskGroup loads_{context_.context.condition};
+};
+
+}  // namespace dyad

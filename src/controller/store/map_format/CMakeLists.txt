@@ -1,0 +1,1 @@
+dyad_add_module(map_format DEPENDS dyad_store_format)

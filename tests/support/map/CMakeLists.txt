@@ -1,0 +1,2 @@
+add_library(dyad_map_support STATIC EXCLUDE_FROM_ALL map_model.cpp map_scenario.cpp memory_log.cpp)
+target_link_libraries(dyad_map_support PUBLIC dyad_block_map dyad_store_support)
