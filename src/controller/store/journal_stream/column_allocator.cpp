@@ -6,15 +6,18 @@
 
 namespace dyad::journal_stream {
 
-void ColumnAllocator::avoid_columns(ColumnSet avoided_columns) {
-  const bool can_avoid = column_count_ - avoided_columns.count() > parity_count_;
+bool ColumnAllocator::avoid_columns(ColumnSet avoided_columns) {
+  if (column_count_ - avoided_columns.count() <= parity_count_) {
+    return false;
+  }
   columns_.clear();
   for (uint32_t column_index = 0; column_index < column_count_; ++column_index) {
-    if (!can_avoid || !avoided_columns[column_index]) {
+    if (!avoided_columns[column_index]) {
       columns_.push_back(column_index);
     }
   }
   sort_columns();
+  return true;
 }
 
 uint32_t ColumnAllocator::get_capacity_bytes() const {

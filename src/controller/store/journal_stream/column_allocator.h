@@ -19,8 +19,9 @@ class ColumnAllocator {
     avoid_columns({});
   }
 
-  // Later groups use these columns only if too few others are left for a width of 1.
-  void avoid_columns(ColumnSet avoided_columns);
+  // Later groups use only the other columns. Returns false, and changes nothing, if those are too
+  // few for a width of 1.
+  bool avoid_columns(ColumnSet avoided_columns);
   // Returns the largest payload that the next group can have.
   uint32_t get_capacity_bytes() const;
   // `payload_bytes` is at most the capacity.

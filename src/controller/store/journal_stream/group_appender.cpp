@@ -9,8 +9,6 @@ namespace dyad::journal_stream {
 namespace {
 
 constexpr size_t max_group_count = 8;  // In flight.
-// More would save little, and one volume could reach the limit of its sink while it gathers.
-constexpr uint64_t full_group_record_count = JournalSink::max_pending_record_count / 2;
 // Each failure makes a drive suspect, so this many get past two failed drives.
 constexpr uint32_t max_immediate_retry_count = max_parity_count;
 constexpr Duration idle_source_interval = 10ms;
@@ -107,11 +105,12 @@ void GroupAppender::submit_groups() {
   if (request != nullptr) {
     requests_.pop_front();
   }
+  const uint64_t queued_count = queued_count_;
   submit_group(request);
   if (!requests_.empty() || !source_queue_.empty()) {
     submit_timer_->start({});  // One group is enough work for one iteration of the reactor.
-  } else {
-    gather_policy_.note_group(now);
+  } else if (queued_count > 0) {
+    gather_policy_.note_group(now, queued_count);
   }
   DEBUG_ONLY(check_invariants());
 }
@@ -120,9 +119,9 @@ bool GroupAppender::is_group_due(TimePoint now) {
   if (requests_.empty() && source_queue_.empty()) {
     return false;
   }
-  const bool gathers = requests_.empty() && queued_count_ < full_group_record_count;
   const TimePoint start_time =
-      gathers ? std::max(retry_time_, gather_policy_.get_start_time()) : retry_time_;
+      requests_.empty() ? std::max(retry_time_, gather_policy_.get_start_time(queued_count_))
+                        : retry_time_;
   if (start_time > now) {
     submit_timer_->start(start_time - now);
   }
@@ -132,7 +131,7 @@ bool GroupAppender::is_group_due(TimePoint now) {
 bool GroupAppender::prepare_segment(uint32_t payload_bytes) {
   while (true) {
     if (open_segment_ == nullptr) {
-      if (!segments_.can_open_segment()) {
+      if (!segments_.can_open_segment(is_for_copies_)) {
         if (frontier_wait_.get_running_count() == 0) {
           frontier_wait_.spawn(wait_for_frontier());
         }
@@ -144,14 +143,7 @@ bool GroupAppender::prepare_segment(uint32_t payload_bytes) {
       columns_.emplace(open_layout_, segments_.limits);
       open_record_count_ = 0;
     }
-    ColumnSet avoided_columns;
-    for (uint32_t column = 0; column < open_layout_.get_column_count(); ++column) {
-      const AllocationUnit& unit = open_layout_.units[column];
-      avoided_columns[column] = get_unit_state(context_, unit) != UnitState::available ||
-                                context_.drives.is_suspect(unit.drive_index);
-    }
-    columns_->avoid_columns(avoided_columns);
-    if (columns_->get_capacity_bytes() >= payload_bytes &&
+    if (choose_columns() && columns_->get_capacity_bytes() >= payload_bytes &&
         open_record_count_ < segments_.get_segment_bytes() / min_segment_bytes_per_record) {
       return true;
     }
@@ -159,8 +151,22 @@ bool GroupAppender::prepare_segment(uint32_t payload_bytes) {
   }
 }
 
+bool GroupAppender::choose_columns() {
+  ColumnSet unusable_columns;
+  ColumnSet suspect_columns;
+  for (uint32_t column = 0; column < open_layout_.get_column_count(); ++column) {
+    const AllocationUnit& unit = open_layout_.units[column];
+    unusable_columns[column] = get_unit_state(context_, unit) != UnitState::available;
+    suspect_columns[column] = context_.drives.is_suspect(unit.drive_index);
+  }
+  return columns_->avoid_columns(unusable_columns | suspect_columns) ||
+         columns_->avoid_columns(unusable_columns);
+}
+
 Task<> GroupAppender::wait_for_frontier() {
-  co_await context_.condition.wait_until([this] { return segments_.can_open_segment(); });
+  wake_sources();  // A takeover goes on without the journal if that has no space.
+  co_await context_.condition.wait_until(
+      [this] { return segments_.can_open_segment(is_for_copies_); });
   submit_call_->schedule();
 }
 

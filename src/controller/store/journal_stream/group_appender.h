@@ -69,6 +69,8 @@ class GroupAppender {
   bool is_group_due(TimePoint now);
   // Opens a segment whose next group can have `payload_bytes`. Returns false if there is none.
   bool prepare_segment(uint32_t payload_bytes);
+  // Returns false if too few of the open segment's drives are in use.
+  bool choose_columns();
   Task<> wait_for_frontier();
   void submit_group(PayloadRequest* request);
   Task<> complete_groups();

@@ -22,7 +22,7 @@ struct JournalStreamOptions {
   Duration gather_interval = 4ms;
   Duration gather_idle_timeout = 1ms;
   // A group's width minimizes its bytes, plus this many for each command.
-  uint32_t command_cost_bytes = 8 * kib;
+  uint32_t command_cost_bytes = 6 * kib;
   // The records of a volume whose checkpoint stands still for this long are copied forward.
   Duration stall_timeout = 1s;
 };

@@ -10,8 +10,6 @@ namespace {
 // About what the groups in flight hold. A write that has records cannot be withdrawn, so further
 // ones wait for admission instead.
 constexpr uint64_t max_stream_backlog_record_count = 2048;
-// A page's record takes up to two pages on each of three columns. Only the data columns count.
-constexpr uint64_t max_record_segment_bytes = 6 * page_bytes;
 
 }  // namespace
 
@@ -38,8 +36,8 @@ JournalStream::~JournalStream() = default;
 
 std::unique_ptr<JournalSink> JournalStream::create_sink(VolumeLog& log, FamilyCipher& cipher,
                                                         Callback<void()> on_progress) {
-  return std::make_unique<journal_stream::StreamSink>(parts_->appender, parts_->reclaimer, log,
-                                                      cipher, std::move(on_progress));
+  return std::make_unique<journal_stream::StreamSink>(
+      parts_->segments, parts_->appender, parts_->reclaimer, log, cipher, std::move(on_progress));
 }
 
 std::unique_ptr<JournalReader> JournalStream::create_reader(const VolumeLog& log,
@@ -69,9 +67,8 @@ Lsn JournalStream::get_urgent_lsn(VolumeId volume_id) const {
 
 uint32_t JournalStream::get_needed_segment_count() const {
   const journal_stream::SegmentList& segments = parts_->segments;
-  const uint64_t pending_count =
-      divide_round_up(parts_->appender.get_pending_record_count() * max_record_segment_bytes,
-                      segments.get_segment_bytes());
+  const uint32_t pending_count =
+      segments.estimate_segment_count(parts_->appender.get_pending_record_count());
   constexpr uint32_t copy_count = 1;
   return pending_count + copy_count + 2 * segments.options.frontier_segment_count -
          segments.get_frontier_count();

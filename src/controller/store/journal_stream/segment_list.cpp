@@ -9,6 +9,9 @@ namespace dyad::journal_stream {
 namespace {
 
 constexpr uint32_t min_used_segment_limit = 4;
+constexpr uint32_t copy_entry_count = 2;
+// A page's record takes up to two pages on each of three columns.
+constexpr uint64_t max_record_segment_bytes = 6 * page_bytes;
 
 }  // namespace
 
@@ -61,13 +64,13 @@ std::optional<SegmentIdentity> SegmentList::find_identity(const JournalSegment& 
   return layout ? std::optional(SegmentIdentity{*layout, segment.stored.nonce}) : std::nullopt;
 }
 
-bool SegmentList::can_open_segment() const {
-  return frontier_count_ > 0 &&
+bool SegmentList::can_open_segment(bool is_for_copies) const {
+  return frontier_count_ > 0 && (is_for_copies || !has_only_copy_entries()) &&
          segments_[segments_.size() - frontier_count_]->state == JournalSegment::State::frontier;
 }
 
 SegmentHandle SegmentList::open_segment() {
-  CHECK(can_open_segment());
+  CHECK(can_open_segment(/*is_for_copies=*/true));
   const SegmentHandle& segment = segments_[segments_.size() - frontier_count_];
   segment->state = JournalSegment::State::open;
   --frontier_count_;
@@ -110,6 +113,10 @@ uint64_t SegmentList::get_segment_bytes() const {
   return uint64_t{limits.unit_bytes} * context.get_geometry().data_width;
 }
 
+uint32_t SegmentList::estimate_segment_count(uint64_t record_count) const {
+  return divide_round_up(record_count * max_record_segment_bytes, get_segment_bytes());
+}
+
 uint32_t SegmentList::count_used_segments() const {
   return std::ranges::count_if(segments_, &JournalSegment::has_groups);
 }
@@ -125,8 +132,12 @@ uint32_t SegmentList::get_max_used_segment_count() const {
 }
 
 bool SegmentList::is_out_of_space() const {
-  return frontier_count_ == 0 && (is_section_damaged() || segments_.size() >= max_entry_count_ ||
-                                  context.is_waiting_for(WaitCause::no_space));
+  return is_section_damaged() || has_only_copy_entries() ||
+         (frontier_count_ == 0 && context.is_waiting_for(WaitCause::no_space));
+}
+
+bool SegmentList::has_only_copy_entries() const {
+  return segments_.size() - frontier_count_ + copy_entry_count >= max_entry_count_;
 }
 
 Task<> SegmentList::extend_frontier() {

@@ -43,7 +43,8 @@ class SegmentList {
 
   uint64_t get_closed_count() const { return closed_count_; }  // Since the construction.
 
-  bool can_open_segment() const;
+  // The root's last entries are for copies, which can free the others.
+  bool can_open_segment(bool is_for_copies) const;
   // Takes the first segment of the frontier.
   SegmentHandle open_segment();
   // Every command that was submitted for the segment has ended or was cancelled.
@@ -53,18 +54,21 @@ class SegmentList {
   void publish_section();
 
   uint64_t get_segment_bytes() const;  // Of a new segment, without parity.
+  // Returns the most segments that so many records can take.
+  uint32_t estimate_segment_count(uint64_t record_count) const;
   uint32_t count_used_segments() const;
   uint32_t get_frontier_count() const { return frontier_count_; }
   // Returns how many more segments the root could name for hosts' writes.
   uint32_t get_root_headroom() const;
   uint32_t get_max_used_segment_count() const;
-  // Returns whether the frontier is empty, and only a release can extend it.
+  // Returns whether new records can get a segment only after a release.
   bool is_out_of_space() const;
 
   void check_invariants() const;
 
  private:
   uint32_t get_reserved_entry_count() const { return 2 * options.frontier_segment_count + 6; }
+  bool has_only_copy_entries() const;
   Task<> extend_frontier();
   Task<> commit_roots();
 

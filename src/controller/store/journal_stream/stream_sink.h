@@ -8,9 +8,13 @@ namespace dyad::journal_stream {
 // Journals one volume. An acknowledged group has its parity, so it needs no commit mark (S5).
 class StreamSink final : public JournalSink {
  public:
-  StreamSink(GroupAppender& appender, const SegmentReclaimer& reclaimer, VolumeLog& log,
-             FamilyCipher& cipher, Callback<void()> on_progress)
-      : appender_(appender), reclaimer_(reclaimer), source_(log, cipher, std::move(on_progress)) {
+  StreamSink(const SegmentList& segments, GroupAppender& appender,
+             const SegmentReclaimer& reclaimer, VolumeLog& log, FamilyCipher& cipher,
+             Callback<void()> on_progress)
+      : segments_(segments),
+        appender_(appender),
+        reclaimer_(reclaimer),
+        source_(log, cipher, std::move(on_progress)) {
     appender.add_source(source_);
   }
   ~StreamSink() override { appender_.remove_source(source_); }
@@ -26,7 +30,10 @@ class StreamSink final : public JournalSink {
   }
   // A volume that cannot checkpoint leaves most of the journal to the others.
   bool has_space(Lsn /*last_lsn*/, bool is_checkpoint_stalled) const override {
+    const uint64_t pending_count =
+        appender_.get_pending_record_count() + source_.log.get_last_lsn() - source_.queued_lsn;
     return !reclaimer_.is_full() &&
+           segments_.estimate_segment_count(pending_count) <= segments_.get_root_headroom() &&
            !(is_checkpoint_stalled && get_pressure() >= JournalPressure::filling);
   }
   JournalPressure get_pressure() const override { return reclaimer_.get_pressure(); }
@@ -46,6 +53,7 @@ class StreamSink final : public JournalSink {
   }
 
  private:
+  const SegmentList& segments_;
   GroupAppender& appender_;
   const SegmentReclaimer& reclaimer_;
   RecordSource source_;
