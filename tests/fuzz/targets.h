@@ -16,6 +16,7 @@ bool fuzz_image(Input& input);
 bool fuzz_iscsi(Input& input);
 bool fuzz_journal(Input& input);
 bool fuzz_journal_pool(Input& input);
+bool fuzz_journal_stream(Input& input);
 bool fuzz_link(Input& input);
 bool fuzz_mirror_owner(Input& input);
 bool fuzz_mirror_partner(Input& input);
@@ -38,6 +39,7 @@ constexpr std::array all_targets{Target{"cache_file", fuzz_cache_file},
                                  Target{"iscsi", fuzz_iscsi},
                                  Target{"journal", fuzz_journal},
                                  Target{"journal_pool", fuzz_journal_pool},
+                                 Target{"journal_stream", fuzz_journal_stream},
                                  Target{"link", fuzz_link},
                                  Target{"mirror_owner", fuzz_mirror_owner},
                                  Target{"mirror_partner", fuzz_mirror_partner},

@@ -7,6 +7,7 @@
 #include "common/base/checksum.h"
 #include "controller/datapath/cache/cache_scan.h"
 #include "controller/datapath/cache/log_cursor.h"
+#include "support/memory_cache_medium.h"
 
 namespace dyad {
 namespace {
@@ -20,36 +21,9 @@ constexpr int uncached = -1;
 // The value of every byte of each sector, or `uncached`.
 using Contents = std::vector<int>;
 
-class MemoryMedium : public CacheMedium {
- public:
-  StatusOr<MutableBytes> open() override { return std::as_writable_bytes(std::span(memory)); }
-  void create(uint64_t size_bytes, std::string prefix,
-              Callback<void(StatusOr<MutableBytes>)> on_created) override {
-    memory = std::move(prefix);
-    memory.resize(size_bytes);
-    on_created(open());
-  }
-  void start_use(MappingCallback on_mapped) override { on_mapped(open()); }
-  void remove_quarantined_files() override {}
-  void order_stores() override { on_store(); }
-  uint64_t get_retention_id() const override { return retention_id; }
-  Status sync() override { return std::exchange(sync_error, {}); }
-
-  std::string memory;
-  uint64_t retention_id = 0;
-  Status sync_error;  // As on Linux, it is reported once.
-  std::function<void()> on_store = [] {};
-};
-
-std::string make_blank_file() {
-  std::string memory = CacheFile::make_prefix({.cache_id = 1, .frame_count = frame_count});
-  memory.resize(CacheFile::get_file_bytes(frame_count));
-  return memory;
-}
-
 // One boot on a cache file that has volumes 1 and 2.
 struct BootedCache {
-  explicit BootedCache(std::string memory = make_blank_file()) {
+  explicit BootedCache(std::string memory = make_blank_cache_file(frame_count)) {
     medium.memory = std::move(memory);
     const CacheFile file = CacheFile::open(medium, *medium.open()).value();
     cache.emplace(file, pool, budget, 1);
@@ -80,7 +54,7 @@ struct BootedCache {
     return contents;
   }
 
-  MemoryMedium medium;
+  MemoryCacheMedium medium;
   FramePool pool{frame_count};
   std::optional<ShardCache> cache;
   std::optional<VolumeLog> log;
