@@ -60,6 +60,12 @@ void Coordinator::tick() {
     options_.on_exit(absl::AbortedError("the enclosure that the partner refused has stopped"));
     return;
   }
+  // Until the cache file has confirmed it, the store that the witness knows may be the old copy. A
+  // boot without shards has served nothing, so the next one can judge by the cache file alone.
+  if (shards_ == nullptr && options_.shard_options.access.witness->find_old_store_boot_id()) {
+    options_.on_exit(absl::AbortedError("the enclosure's store changed during the boot"));
+    return;
+  }
   heartbeats_.tick();
   refusals_.post_refusal();
   expire_confirmations();

@@ -44,6 +44,26 @@ TEST_P(SwappedMedia, ACopyFromBeforeATransactionIsRefused) {
   expect_refusal(copy, "old copy: generation=");
 }
 
+TEST(OldMedia, BootThatFirstSawThemAcceptsTheRightOnes) {
+  Scenario scenario({.format_level = 3});
+  SimulatedArray& array = scenario.array;
+  EnclosureNode& enclosure = array.get_enclosure();
+  const EnclosureMedia copy = enclosure.get_media();
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.move_volume(1, Slot::b)));
+  ASSERT_OK(array.wait_until_settled());
+  ASSERT_OK(scenario.workload.stop_and_verify());
+  scenario.a.kill();
+  scenario.b.kill();
+  enclosure.kill();
+  enclosure.start_on_wrong_media(copy);
+  scenario.b.start();
+  // b has read the configuration, but has not compared the store with its cache file.
+  ASSERT_OK(array.wait_until([&] { return scenario.b.get_control_plane() != nullptr; }));
+  enclosure.restore_own_media();
+  enclosure.start();
+  EXPECT_OK(scenario.verify_and_heal());
+}
+
 // Otherwise the partner would take over on the copy, and serve the data that the owner destaged.
 TEST_P(SwappedMedia, ACopyFromBeforeACheckpointIsRefusedAlsoByThePartner) {
   SimulatedArray& array = scenario_.array;
