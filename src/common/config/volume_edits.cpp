@@ -158,7 +158,7 @@ Status check_new_volume(const wire::ArrayConfig& config, const VolumeSpec& spec)
     return make_error(StatusCode::kResourceExhausted, "the array is at its limit of {} volumes",
                       max_volume_count);
   }
-  if (config.last_volume_id() >= max_volume_id) {
+  if (config.last_volume_id() >= max_new_volume_id) {
     return make_error(StatusCode::kResourceExhausted, "the array has used every volume ID");
   }
   return {};

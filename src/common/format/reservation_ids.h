@@ -10,6 +10,8 @@ using PartitionId = VolumeId;
 
 constexpr PartitionId first_partition_id = 0xffff0000;
 constexpr VolumeId max_volume_id = first_partition_id - 1;
+// No new volume gets a higher ID, because the keys of the block map have 30 bits for it.
+constexpr VolumeId max_new_volume_id = (1U << 30) - 2;
 constexpr VolumeId first_pool_half_id = UINT32_MAX - 1;
 
 constexpr VolumeId get_pool_half_id(Slot slot) {

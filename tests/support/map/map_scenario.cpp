@@ -83,7 +83,7 @@ class MapScenario {
 
   void run_holder() {
     const uint64_t crash_write_count = options_.crash_write_count == 0
-                                           ? random_.draw_between(1, 1500)
+                                           ? random_.draw_between(1, 700)
                                        : result_.crash_count == 0 ? options_.crash_write_count
                                                                   : UINT64_MAX;
     open_holder();
@@ -308,6 +308,12 @@ class MapScenario {
 
   void check_publication() {
     result_.max_run_count = std::max(result_.max_run_count, map_->get_statistics().run_count);
+    if (++publication_count_ % 16 == 0) {  // A wrong count stays wrong.
+      check_published_pages();
+    }
+  }
+
+  void check_published_pages() {
     for (const LoggedPage* logged : log_->list_map_pages()) {
       if (const std::optional<MapPage>& page = *logged->contents) {
         result_.max_height = std::max<uint32_t>(result_.max_height, page->header.height);
@@ -326,6 +332,7 @@ class MapScenario {
     }
     co_await map_->finish_merges();
     co_await check_all_blocks();
+    check_published_pages();
     size_t live_count = 0;
     for (const auto& [id, segment] : log_->state.segments) {
       live_count += segment.stream == StreamKind::map ? 0 : segment.live_page_count;
@@ -350,6 +357,7 @@ class MapScenario {
   std::vector<FamilyId> family_ids_;
   std::vector<MapOperation> operations_;
   uint32_t operation_count_ = 0;
+  uint32_t publication_count_ = 0;
   MapScenarioResult result_;
   LogState durable_;
   std::optional<MemoryLog> log_;

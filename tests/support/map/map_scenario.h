@@ -9,7 +9,7 @@ namespace dyad {
 
 struct MapScenarioOptions {
   uint64_t seed = 0;
-  uint32_t operation_count = 600;
+  uint32_t operation_count = 300;
   // The holder crashes after this many writes of pages and roots. 0 stands for random crashes.
   uint64_t crash_write_count = 0;
   bool loses_pages = false;

@@ -140,7 +140,6 @@ Task<> MemoryLog::commit_root() {
 }
 
 Task<> MemoryLog::write_batch(PageBatch& batch) {
-  co_await get_context().condition.wait_until([this] { return !are_writes_blocked; });
   for (size_t index = 0; index < batch.size(); ++index) {
     Bytes bytes = batch.get_pages(index, 1);
     const BlockPointer pointer =
@@ -155,7 +154,7 @@ Task<> MemoryLog::write_batch(PageBatch& batch) {
 }
 
 Task<> MemoryLog::read_pages(std::span<PageRead> reads, DriveCause /*cause*/) {
-  co_await sleep_randomly();
+  co_await (read_latency ? get_context().condition.sleep_for(*read_latency) : sleep_randomly());
   for (PageRead& read : reads) {
     const LoggedPage* page = find_page(read.pointer.address);
     ++read_page_count;
@@ -164,6 +163,9 @@ Task<> MemoryLog::read_pages(std::span<PageRead> reads, DriveCause /*cause*/) {
                    !*page->contents;
     if (!read.is_lost) {
       std::ranges::copy(view_struct(**page->contents), read.destination.begin());
+      if (mutate_page) {
+        mutate_page(read.destination);
+      }
     }
   }
 }

@@ -84,9 +84,10 @@ class MemoryLog final : public SegmentPool,
 
   LogState state;
   size_t segment_page_count = 24;
-  bool are_writes_blocked = false;
+  std::optional<Duration> read_latency;  // Random if unset.
   std::function<void()> on_publication;
-  uint64_t write_count = 0;  // Of batches and roots.
+  std::function<void(MutableBytes)> mutate_page;  // It runs on each page that is read.
+  uint64_t write_count = 0;                       // Of batches and roots.
   uint64_t read_page_count = 0;
   uint64_t freed_page_read_count = 0;
 

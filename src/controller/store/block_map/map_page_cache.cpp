@@ -7,6 +7,8 @@ namespace {
 constexpr size_t cached_page_bytes = sizeof(CachedMapPage) + 128;
 // An eviction that has passed this many pages takes the next, even if it was recently used.
 constexpr size_t max_spared_page_count = 256;
+// One that has met this many pages to which tasks refer leaves the excess to the next insert.
+constexpr size_t max_referenced_page_count = 16;
 
 }  // namespace
 
@@ -32,14 +34,17 @@ void MapPageCache::erase_page(const MapPageKey& key) {
 }
 
 bool MapPageCache::evict_page() {
-  const size_t spared_count = std::min(max_spared_page_count, 4 * clock_.size());
-  for (size_t step = 0; step < spared_count + clock_.size(); ++step) {
+  const size_t referenced_limit = std::min(max_referenced_page_count, clock_.size());
+  for (size_t spared_count = 0, referenced_count = 0; referenced_count < referenced_limit;) {
     CachedMapPage& page = *clock_.front();
-    if (page.remaining_pass_count > 0 && step < spared_count) {
+    if (page.remaining_pass_count > 0 && spared_count < max_spared_page_count) {
       --page.remaining_pass_count;
+      ++spared_count;
     } else if (find_page(page.key)->use_count() == 1) {
       erase_page(page.key);
       return true;
+    } else {
+      ++referenced_count;
     }
     clock_.push_back(clock_.pop_front());
   }

@@ -10,6 +10,8 @@ constexpr size_t page_record_weight = 128;
 // A merge's leaves are mostly adjacent, so reading all takes fewer commands than reading those that
 // are not cached, unless at most one in this many is missing.
 constexpr size_t sparse_read_ratio = 16;
+// The entries that one callback divides among leaves.
+constexpr size_t max_planned_entry_count = 16384;
 
 MapKey make_summary_key(const TreeNode& node) {
   const bool is_continuation = node.unwritten_pages.size() > 1;
@@ -137,6 +139,16 @@ Task<> TreeEdit::decode_leaf(ChildReference reference, MapPageHandle first_page,
 }
 
 Task<> TreeEdit::append_leaves(const MapSlice& records, Frontier& frontier) {
+  if (records.entries.size() > max_planned_entry_count) {
+    const MapPosition middle = records.entries[records.entries.size() / 2].position;
+    if (middle > records.entries.front().position) {
+      for (const MapInterval half : {MapInterval{.last = middle - 1}, MapInterval{middle}}) {
+        const MapSlice part = records.clip(half);
+        co_await append_leaves(part, frontier);
+      }
+      co_return;
+    }
+  }
   const size_t max_record_count = context_.settings.max_leaf_record_count;
   const std::vector<LeafPlan> plans = plan_leaves(records, max_record_count);
   co_await context_.charge_records(records.get_record_count());

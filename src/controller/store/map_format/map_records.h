@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "common/format/reservation_ids.h"
 #include "controller/store/format/map_entry.h"
 
 namespace dyad {
@@ -18,6 +19,7 @@ constexpr uint64_t family_block_count = uint64_t{1} << block_index_bits;
 static_assert(family_block_count * page_bytes >= max_volume_bytes);
 // The last family is unused, so that every position has a successor.
 constexpr FamilyId max_family_id = (UINT64_MAX >> block_index_bits) - 1;
+static_assert(max_family_id >= max_new_volume_id);
 
 constexpr MapPosition get_position(FamilyId family_id, uint64_t block_index) {
   return uint64_t{family_id} << block_index_bits | block_index;

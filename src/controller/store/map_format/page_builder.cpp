@@ -44,8 +44,9 @@ struct LeafShape {
   }
   size_t get_record_count() const { return entry_count + range_count; }
   bool fits_page() const {
-    return entry_count * make_header().get_entry_bytes() + range_count * sizeof(MapRange) <=
-           map_payload_bytes;
+    return get_record_count() * sizeof(MapEntry) <= map_payload_bytes ||
+           entry_count * make_header().get_entry_bytes() + range_count * sizeof(MapRange) <=
+               map_payload_bytes;
   }
 };
 

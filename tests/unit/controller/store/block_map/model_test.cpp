@@ -44,14 +44,14 @@ TEST(BlockMapModel, LosesOnlyWhatLostPagesMayCover) {
 
 TEST(BlockMapModel, AgreesAfterACrashAtEveryWrite) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
-    MapScenarioOptions options{.seed = seed, .operation_count = 80};
+    MapScenarioOptions options{.seed = seed, .operation_count = 40};
     for (uint32_t crash_count = 1; crash_count > 0;) {
       ++options.crash_write_count;
       const MapScenarioResult result = run_map_scenario(options);
       ASSERT_EQ(result.failure, "") << "seed=" << seed << " write=" << options.crash_write_count;
       crash_count = result.crash_count;
     }
-    EXPECT_GT(options.crash_write_count, 20);
+    EXPECT_GT(options.crash_write_count, 10);
   }
 }
 

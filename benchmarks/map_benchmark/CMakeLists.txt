@@ -1,0 +1,3 @@
+add_executable(map_benchmark EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(map_benchmark PRIVATE CLI11::CLI11 dyad_block_map dyad_store_support dyad_stripe)
+set_target_properties(map_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
