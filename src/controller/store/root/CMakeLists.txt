@@ -1,0 +1,1 @@
+dyad_add_module(root DEPENDS dyad_store_runtime TEST_DEPENDS dyad_store_support)

@@ -1,0 +1,44 @@
+// What a holder knows about the root slots on the drives.
+#pragma once
+
+#include <bitset>
+
+#include "controller/store/root/root_format.h"
+
+namespace dyad {
+
+struct DriveSlots {
+  std::array<std::optional<RootHeader>, root_slot_count> headers;  // Empty if known to be invalid.
+  bool are_headers_read = false;
+  // The older slot may be overwritten: the newest has an intact payload, or there is none, or this
+  // holder has committed a root that supersedes both.
+  bool is_writable = false;
+  bool has_waiting_write = false;
+
+  RootRank get_rank(uint32_t slot_index) const {
+    return headers[slot_index] ? headers[slot_index]->get_rank() : RootRank{};
+  }
+  uint32_t get_newest_index() const { return get_rank(1) > get_rank(0) ? 1 : 0; }
+  RootRank get_newest_rank() const { return get_rank(get_newest_index()); }
+};
+using RootSlotTable = std::array<DriveSlots, drive_count>;
+
+// Returns how many devices have a drive whose index satisfies `predicate`.
+template <typename Predicate>
+size_t count_devices(const DriveSet& drives, Predicate predicate) {
+  std::bitset<UINT8_MAX + 1> devices;
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (predicate(index)) {
+      devices.set(drives[index].device_index);
+    }
+  }
+  return devices.count();
+}
+
+// A committed root is on this many devices, so a search must resolve all devices but one fewer.
+inline size_t get_root_copy_count(const DriveSet& drives) {
+  return std::min<size_t>(max_parity_count + 1,
+                          count_devices(drives, [](uint32_t) { return true; }));
+}
+
+}  // namespace dyad

@@ -1,0 +1,117 @@
+#include "controller/store/root/root_log.h"
+
+#include "common/base/check.h"
+#include "controller/store/root/root_write.h"
+#include "controller/store/runtime/command_batch.h"
+
+namespace dyad {
+namespace {
+
+// The marker only detects drives that have lost all recent roots, and costs the enclosure a write.
+constexpr Duration marker_update_delay = 5s;
+
+size_t get_section_index(RootSection section) { return static_cast<size_t>(section); }
+
+}  // namespace
+
+Task<> RootLog::choose_root() {
+  marker_ = context_.assignment.root_sequence_floor;
+  StoredRoot root = co_await search_.emplace(context_, slots_).choose_root();
+  begun_sequence_ = root.header.sequence;
+  sections_ = root.sections;
+  inherited_sections_ = std::move(root.sections);
+}
+
+void RootLog::start_commits(const TableSectionSource& table) {
+  tasks_.spawn(run_commits(table));
+  tasks_.spawn(run_marker_updates());
+}
+
+const std::string& RootLog::get_section(RootSection section) const {
+  return sections_[get_section_index(section)];
+}
+
+size_t RootLog::get_max_section_bytes(RootSection section) const {
+  const size_t sixteenth_bytes = context_.get_geometry().root_slot_bytes / 16;
+  switch (section) {
+    case RootSection::segment_table:
+      return 6 * sixteenth_bytes - sector_bytes;  // The rest is the header's.
+    case RootSection::block_map:
+      return 4 * sixteenth_bytes;
+    case RootSection::volumes:
+    case RootSection::journal:
+      return 3 * sixteenth_bytes;
+  }
+  return 0;
+}
+
+void RootLog::publish_section(RootSection section, std::string state) {
+  CHECK_LE(state.size(), get_max_section_bytes(section));
+  sections_[get_section_index(section)] = std::move(state);
+}
+
+Task<> RootLog::commit_root() {
+  const uint64_t capture_number = get_next_capture_number();
+  requested_capture_count_ = capture_number;
+  context_.condition.notify();
+  co_await context_.condition.wait_until([&] { return is_committed(capture_number); });
+}
+
+Task<> RootLog::run_commits(const TableSectionSource& table) {
+  for (;;) {
+    co_await context_.condition.wait_until([this] {
+      return requested_capture_count_ > begun_capture_count_ ||
+             (has_committed_in_epoch() && committed_drives_ != context_.assignment.drives);
+    });
+    if (!has_committed_in_epoch() && !table.does_section_fit()) {
+      // The table must write pages, which it may not do before a commit.
+      co_await write_next_root(inherited_sections_);
+    }
+    co_await context_.condition.wait_until([&] { return table.does_section_fit(); });
+    publish_section(RootSection::segment_table, table.capture_section());
+    ++begun_capture_count_;
+    co_await write_next_root(sections_);
+    ++committed_capture_count_;
+  }
+}
+
+Task<> RootLog::write_next_root(const RootSections& sections) {
+  const RootImage image(context_.assignment, ++begun_sequence_, sections);
+  committed_drives_ = context_.assignment.drives;
+  co_await write_root(context_, slots_, image);
+  if (search_) {
+    search_.reset();
+    inherited_sections_ = {};
+    for (DriveSlots& drive : slots_) {
+      drive.is_writable = true;
+    }
+  }
+  if (marker_ == 0) {
+    co_await advance_marker(begun_sequence_);
+  }
+  committed_sequence_ = begun_sequence_;
+  context_.condition.notify();
+}
+
+Task<> RootLog::run_marker_updates() {
+  for (;;) {
+    co_await context_.condition.wait_until([this] { return committed_sequence_ > marker_; });
+    co_await context_.condition.sleep_for(marker_update_delay);
+    co_await advance_marker(committed_sequence_);
+  }
+}
+
+Task<> RootLog::advance_marker(uint64_t sequence) {
+  while (marker_ < sequence) {
+    CommandBatch commands(context_, DriveCause::root);
+    commands.advance_marker(sequence);
+    co_await commands.wait_for_all();
+    if (commands.get_failed_count() == 0) {
+      marker_ = sequence;
+    } else {
+      co_await context_.condition.sleep_for(store_retry_delay);
+    }
+  }
+}
+
+}  // namespace dyad

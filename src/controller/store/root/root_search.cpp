@@ -1,0 +1,153 @@
+#include "controller/store/root/root_search.h"
+
+#include "common/base/log.h"
+#include "controller/store/runtime/command_batch.h"
+
+namespace dyad {
+namespace {
+
+// How long the search waits for drives that it could do without. If a drive has lost a root's
+// write, the two slowest may have the only copies.
+constexpr Duration slow_read_timeout = 5ms;
+// A search that takes longer is reported as waiting for drives.
+constexpr Duration search_report_delay = 100ms;
+
+}  // namespace
+
+Task<StoredRoot> RootSearch::choose_root() {
+  std::optional<NamedWait> wait;
+  const auto report_timer =
+      context_.reactor.create_timer([&] { wait.emplace(context_, WaitCause::failed_drives); });
+  report_timer->start(search_report_delay);
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    tasks_.spawn(inspect_drive(index));
+  }
+  tasks_.spawn(measure_delay());
+  co_await context_.condition.wait_until([this] {
+    return has_enough_resolved_devices() &&
+           (expired_timeout_count_ > 0 || !is_awaiting_healthy_drive());
+  });
+  if (!is_best_root_acceptable()) {
+    log_error(
+        "partition={} epoch={} root_sequence_floor={} refuses its best root, epoch={} "
+        "sequence={}",
+        context_.assignment.id, context_.assignment.epoch, context_.assignment.root_sequence_floor,
+        best_root_.header.epoch, best_root_.header.sequence);
+    report_timer->cancel();
+    wait.emplace(context_, WaitCause::damaged_metadata);
+    co_await context_.condition.wait_until(
+        [this] { return is_best_root_acceptable() && has_enough_resolved_devices(); });
+  }
+  is_chosen_ = true;
+  co_return best_root_;
+}
+
+Task<> RootSearch::inspect_drive(uint32_t drive_index) {
+  const PartitionAssignment& assignment = context_.assignment;
+  DriveSlots& drive = slots_[drive_index];
+  std::vector<std::byte> buffer(root_slot_count * sector_bytes);
+  co_await read_until_successful(get_root_headers_range(assignment, drive_index), buffer);
+  for (uint32_t index = 0; index < root_slot_count; ++index) {
+    drive.headers[index] = decode_root_header(
+        std::span(buffer).subspan(index * sector_bytes, sector_bytes), assignment);
+  }
+  drive.are_headers_read = true;
+  while (drive.headers[drive.get_newest_index()]) {
+    co_await context_.condition.wait_until([&] { return should_read_payload(drive_index); });
+    const uint32_t slot_index = drive.get_newest_index();
+    const RootHeader header = *drive.headers[slot_index];
+    const DriveRange range = get_root_range(assignment, drive_index, slot_index, header);
+    buffer.resize(range.length_bytes);
+    co_await read_until_successful(range, buffer);
+    if (std::optional<RootSections> sections = decode_root_sections(buffer, slot_index, header)) {
+      if (header.get_rank() > best_root_.header.get_rank()) {
+        best_root_ = {header, std::move(*sections)};
+      }
+      break;
+    }
+    drive.headers[slot_index].reset();
+  }
+  drive.is_writable = true;
+}
+
+Task<> RootSearch::read_until_successful(DriveRange range, MutableBytes destination) {
+  for (;;) {
+    CommandBatch commands(context_, DriveCause::root);
+    commands.read(range, destination);
+    co_await commands.wait_for_all();
+    failing_drives_[range.drive_index] = commands.get_failed_count() > 0;
+    if (!failing_drives_[range.drive_index]) {
+      co_return;
+    }
+    co_await context_.condition.sleep_for(store_retry_delay);
+  }
+}
+
+Task<> RootSearch::measure_delay() {
+  co_await context_.condition.wait_until([this] { return has_enough_headers(); });
+  while (!is_chosen_ && expired_timeout_count_ < drive_count) {
+    co_await context_.condition.sleep_for(slow_read_timeout);
+    ++expired_timeout_count_;
+  }
+}
+
+bool RootSearch::has_enough_headers() const {
+  const DriveSet& drives = context_.assignment.drives;
+  return count_devices(drives, [this](uint32_t index) { return !slots_[index].are_headers_read; }) <
+         get_root_copy_count(drives);
+}
+
+// Three payloads are read at once, and two more after each timeout.
+bool RootSearch::should_read_payload(uint32_t drive_index) const {
+  const RootRank rank = slots_[drive_index].get_newest_rank();
+  if (slots_[drive_index].has_waiting_write) {
+    return true;
+  }
+  if (is_chosen_ || rank < best_root_.header.get_rank() || !has_enough_headers()) {
+    return false;
+  }
+  uint32_t preceding_count = 0;
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    const bool precedes =
+        !slots_[index].is_writable && !failing_drives_[index] &&
+        std::pair(slots_[index].get_newest_rank(), index) > std::pair(rank, drive_index);
+    preceding_count += precedes ? 1 : 0;
+  }
+  return preceding_count <= max_parity_count * (1 + expired_timeout_count_);
+}
+
+bool RootSearch::is_resolved(uint32_t drive_index) const {
+  const RootHeader& best = best_root_.header;
+  const bool is_replaced =
+      best.sequence > 0 &&
+      best.drive_incarnations[drive_index] != context_.assignment.drives[drive_index].incarnation;
+  return slots_[drive_index].are_headers_read && !is_replaced &&
+         slots_[drive_index].get_newest_rank() <= best.get_rank();
+}
+
+bool RootSearch::has_enough_resolved_devices() const {
+  const DriveSet& drives = context_.assignment.drives;
+  return count_devices(drives, [this](uint32_t index) { return !is_resolved(index); }) <
+         get_root_copy_count(drives);
+}
+
+bool RootSearch::is_awaiting_healthy_drive() const {
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    const bool is_unread = !slots_[index].are_headers_read ||
+                           slots_[index].get_newest_rank() > best_root_.header.get_rank();
+    if (is_unread && !failing_drives_[index] && !context_.assignment.drives[index].is_failed &&
+        !context_.drives.is_suspect(index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A second opening in one epoch could give two different roots the same rank.
+bool RootSearch::is_best_root_acceptable() const {
+  const RootHeader& best = best_root_.header;
+  return best.sequence >= context_.assignment.root_sequence_floor &&
+         (best.sequence == 0 || best.epoch < context_.assignment.epoch);
+}
+
+}  // namespace dyad

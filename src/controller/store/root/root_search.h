@@ -1,0 +1,47 @@
+// Finds the root that a new holder continues from (S6).
+//
+// It reads every drive's headers, and then only the payloads with the highest ranks. A drive is
+// **resolved** once it is known to have had no intact root above the best one found. With at most
+// two unresolved devices, the best root is the last committed one or a successor of it.
+#pragma once
+
+#include "controller/store/root/drive_slots.h"
+#include "controller/store/runtime/store_context.h"
+
+namespace dyad {
+
+struct StoredRoot {
+  RootHeader header;  // Its rank is the default in a new partition.
+  RootSections sections;
+};
+
+// Until it is destroyed, it also verifies each drive that has a waiting write.
+class RootSearch {
+ public:
+  RootSearch(StoreContext& context, RootSlotTable& slots) : context_(context), slots_(slots) {}
+
+  // Waits, with a NamedWait, while three devices are unresolved or the best root is unacceptable.
+  Task<StoredRoot> choose_root();
+
+ private:
+  Task<> inspect_drive(uint32_t drive_index);
+  Task<> read_until_successful(DriveRange range, MutableBytes destination);
+  Task<> measure_delay();
+
+  bool has_enough_headers() const;
+  bool should_read_payload(uint32_t drive_index) const;
+  bool is_resolved(uint32_t drive_index) const;
+  bool has_enough_resolved_devices() const;
+  bool is_awaiting_healthy_drive() const;
+  bool is_best_root_acceptable() const;
+
+  StoreContext& context_;
+  RootSlotTable& slots_;
+  StoredRoot best_root_;
+  std::bitset<drive_count> failing_drives_;
+  bool is_chosen_ = false;
+  uint32_t expired_timeout_count_ = 0;  // Since enough headers were read.
+  TaskGroup tasks_{context_.condition};
+};
+
+}  // namespace dyad

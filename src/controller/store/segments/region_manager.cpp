@@ -1,0 +1,96 @@
+#include "controller/store/segments/region_manager.h"
+
+namespace dyad {
+namespace {
+
+// Twice what 1 GB/s writes during a grant that takes a second.
+constexpr uint64_t headroom_bytes = 2 * gib;
+
+std::vector<Extent> subtract_regions(std::vector<Extent> regions, std::vector<Extent> removed) {
+  std::ranges::sort(removed, {}, &Extent::offset_bytes);
+  std::erase_if(regions, [&](const Extent& region) {
+    return std::ranges::binary_search(removed, region.offset_bytes, {}, &Extent::offset_bytes);
+  });
+  return regions;
+}
+
+}  // namespace
+
+// Regions are in the order granted, so a grant changes the last one and a removal the number.
+bool RegionManager::has_assignment_changed() const {
+  const PartitionAssignment& assignment = context_.assignment;
+  return assignment.regions.size() != regions_.size() || assignment.drives != drives_ ||
+         (!regions_.empty() && assignment.regions.back() != regions_.back());
+}
+
+void RegionManager::apply_assignment() {
+  const PartitionAssignment& assignment = context_.assignment;
+  if (assignment.drives != drives_) {
+    drives_ = assignment.drives;
+    units_.invalidate_capacity();
+  }
+  if (assignment.regions == regions_) {
+    return;
+  }
+  for (const Extent& region : subtract_regions(regions_, assignment.regions)) {
+    std::erase(returned_regions_, region);
+    units_.remove_region(region);
+  }
+  for (const Extent& region : subtract_regions(assignment.regions, regions_)) {
+    units_.add_region(region);
+  }
+  regions_ = assignment.regions;
+  context_.condition.notify();
+}
+
+uint32_t RegionManager::choose_requested_region_count(uint64_t required_count) {
+  const uint64_t free_count = units_.get_free_segment_count();
+  const uint64_t min_free_count = get_min_free_segment_count(required_count);
+  has_shrunk_ = has_shrunk_ && free_count >= min_free_count;
+  const uint64_t headroom_count =
+      context_.assignment.may_grow && !has_shrunk_ ? get_headroom_segment_count() : 0;
+  const uint64_t region_count = regions_.size() - returned_regions_.size();
+  if (free_count >= std::max(min_free_count, required_count + headroom_count) ||
+      !returned_regions_.empty() || units_.get_data_width() == 0) {
+    return static_cast<uint32_t>(region_count);
+  }
+  // A grant is a transaction, so it asks for half more than the headroom.
+  const uint64_t target_count = std::max(min_free_count, required_count + headroom_count * 3 / 2);
+  const StoreGeometry& geometry = context_.get_geometry();
+  const uint64_t unit_count =
+      (target_count - free_count) * (units_.get_data_width() + geometry.parity_count);
+  return static_cast<uint32_t>(
+      region_count +
+      divide_round_up(unit_count, uint64_t{geometry.region_unit_count} * drive_count));
+}
+
+void RegionManager::return_spare_regions(uint64_t required_count) {
+  const size_t shortage_count = context_.assignment.pool_shortage_region_count;
+  const uint64_t unit_bytes = context_.get_geometry().unit_bytes;
+  for (auto region = regions_.rbegin();
+       region != regions_.rend() && returned_regions_.size() < shortage_count; ++region) {
+    if (!units_.is_region_free(*region)) {
+      continue;
+    }
+    if (units_.count_free_segments(region->length_bytes / unit_bytes) <
+        get_min_free_segment_count(required_count)) {
+      return;
+    }
+    units_.remove_region(*region);
+    returned_regions_.push_back(*region);
+    has_shrunk_ = true;
+  }
+}
+
+// Units are small only on small drives, whose pool has no room for the full headroom.
+uint64_t RegionManager::get_headroom_segment_count() const {
+  const StoreGeometry& geometry = context_.get_geometry();
+  return std::clamp<uint64_t>(headroom_bytes / geometry.unit_bytes / geometry.data_width, 4,
+                              std::min(2 * geometry.get_unit_row_count(), 64U));
+}
+
+uint64_t RegionManager::get_min_free_segment_count(uint64_t required_count) const {
+  return required_count + get_headroom_segment_count() / 4;
+}
+
+}  // namespace dyad

@@ -1,0 +1,36 @@
+// Follows the regions of the assignment, asks for more ahead of need, and returns empty ones while
+// the pool has a shortage.
+#pragma once
+
+#include "controller/store/segments/unit_allocator.h"
+
+namespace dyad {
+
+class RegionManager {
+ public:
+  RegionManager(StoreContext& context, UnitAllocator& units) : context_(context), units_(units) {}
+
+  // It is cheap enough for a predicate.
+  bool has_assignment_changed() const;
+  void apply_assignment();
+
+  // `required_count` is the number of free segments that the partition needs without any headroom.
+  uint32_t choose_requested_region_count(uint64_t required_count);
+  // This holder must have committed a root.
+  void return_spare_regions(uint64_t required_count);
+  const std::vector<Extent>& get_returned_regions() const { return returned_regions_; }
+
+ private:
+  uint64_t get_headroom_segment_count() const;
+  uint64_t get_min_free_segment_count(uint64_t required_count) const;
+
+  StoreContext& context_;
+  UnitAllocator& units_;
+  std::vector<Extent> regions_;  // As last assigned, with the returned ones.
+  std::vector<Extent> returned_regions_;
+  DriveSet drives_;
+  // It has returned regions, and asks for no headroom until it needs space again.
+  bool has_shrunk_ = false;
+};
+
+}  // namespace dyad

@@ -1,0 +1,31 @@
+#include "controller/store/segments/segment_store.h"
+
+#include "common/base/log.h"
+
+namespace dyad {
+
+Task<> SegmentStore::open() {
+  co_await roots_.choose_root();
+  const std::string& encoded = roots_.get_section(RootSection::segment_table);
+  const std::optional<TableSection> section = decode_table_section(view_bytes(encoded));
+  if (!section) {
+    log_error("partition={} has a root with a malformed segment table of {} bytes",
+              context_.assignment.id, encoded.size());
+    const NamedWait wait(context_, WaitCause::damaged_metadata);
+    co_await std::suspend_always();
+  }
+  table_.open(*section);
+  roots_.start_commits(table_);
+  is_table_open_ = true;
+}
+
+PartitionProgress SegmentStore::get_progress() {
+  const PartitionAssignment& assignment = context_.assignment;
+  return is_table_open_ ? table_.update_progress()
+                        : PartitionProgress{.id = assignment.id,
+                                            .epoch = assignment.epoch,
+                                            .requested_region_count =
+                                                static_cast<uint32_t>(assignment.regions.size())};
+}
+
+}  // namespace dyad

@@ -1,0 +1,139 @@
+// A partition's segments: their allocation, their entries, and their space.
+//
+// Invariants, beside those of SegmentPool:
+// - No unit is in two segments.
+// - It writes and deallocates nothing, and returns no region, before this holder's first commit.
+// - A stream gets a segment only while the reserves of the more urgent ones stay free (S9). The
+//   order is: segment table, map, moved blocks, destage and journal summaries, journal.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "controller/store/root/root_log.h"
+#include "controller/store/segments/region_manager.h"
+#include "controller/store/segments/release_queue.h"
+#include "controller/store/segments/table_writer.h"
+#include "controller/store/segments/victim_chooser.h"
+
+namespace dyad {
+
+// Free segments that only the named stream and more urgent ones may take. The table computes its
+// own reserve.
+struct SpaceReserves {
+  uint32_t map_segment_count = 3;
+  uint32_t moved_segment_count = 2;
+  uint32_t destage_segment_count = 2;
+  // The partition also asks for regions until this much is free above the reserves.
+  uint64_t min_free_bytes = 0;
+};
+
+// All figures are without parity.
+struct SpaceUsage {
+  uint64_t segment_bytes = 0;    // Of a new segment.
+  uint64_t free_bytes = 0;       // Free in the durable root, and unpinned. With the reserves.
+  uint64_t releasing_bytes = 0;  // It will be free after a root, and the end of some pins.
+  uint64_t allocated_bytes = 0;  // Of the segments of all streams.
+  uint64_t used_bytes = 0;       // Of the pages that count as live.
+};
+
+class SegmentTable final : public SegmentPool, public TableSectionSource {
+ public:
+  // `reader` reads through this table.
+  SegmentTable(StoreContext& context, RootLog& roots, PageReader& reader);
+
+  // Call it once, before anything else, with the chosen root's section. It reads nothing.
+  void open(const TableSection& section);
+
+  Task<SegmentLayout> allocate_segment(StreamKind stream) override;
+  // Never waits. Right after opening, it has only the free units that the root lists.
+  std::optional<SegmentLayout> try_allocate_segment(StreamKind stream);
+  void extend_segment(SegmentId id, const SegmentContents& contents) override;
+  void close_segment(SegmentId id) override;
+  // An ID that is not loaded is released once it is. One that is already free is ignored.
+  void release_segment(SegmentId id) override;
+  // The segment must be loaded. A released one is ignored.
+  void add_live_pages(SegmentId id, int32_t page_count) override;
+  bool is_loaded(SegmentId id) const override { return catalog_->has_entry(id); }
+  Task<> load_segment(SegmentId id) override;
+  std::optional<SegmentLayout> find_layout(SegmentId id) const override;
+
+  // These wait for the whole table, which loads in the background.
+  Task<> load_table();
+  // Ascending, with the open ones and without the released ones.
+  Task<std::vector<SegmentId>> list_segments(StreamKind stream);
+  // Chooses a closed segment of the destage, moved or map stream that has no SegmentHold. Take one
+  // to keep it from being chosen again.
+  Task<std::optional<SegmentInfo>> choose_victim(VictimPolicy policy);
+
+  bool is_table_loaded() const { return is_table_loaded_; }
+  // The table must be loaded. Returns nullopt if the segment is free or released.
+  std::optional<SegmentInfo> find_segment(SegmentId id) const;
+  // Every segment's ID is below it.
+  SegmentId get_id_limit() const { return catalog_->get_totals().id_limit; }
+
+  // For a rebuild, which takes a unit, fills it, and then either replaces the column's unit or
+  // returns the spare one. No root refers to a spare unit.
+  std::optional<AllocationUnit> take_spare_unit(const SegmentLayout& layout, uint32_t column_index);
+  // Returns false, and frees `unit`, unless the segment is closed and still has `layout`. The old
+  // unit is reused as a released segment's would be.
+  bool replace_unit(const SegmentLayout& layout, uint32_t column_index, const AllocationUnit& unit);
+  void return_spare_unit(const AllocationUnit& unit);
+
+  void set_reserves(const SpaceReserves& reserves);
+  SpaceUsage get_usage() const;
+  // Returns how much `stream` can allocate without waiting for a release or a grant.
+  uint64_t get_available_bytes(StreamKind stream) const;
+  uint64_t get_allocated_bytes(StreamKind stream) const;
+  // Also returns the regions that it can spare, if the pool has a shortage.
+  PartitionProgress update_progress();
+
+  bool does_section_fit() const override { return writer_->does_section_fit(); }
+  std::string capture_section() const override;
+
+ private:
+  void add_holds(SegmentId id, int32_t hold_count) override;
+  uint64_t begin_pin() override { return releases_.begin_pin(); }
+  void end_pin(uint64_t token) override;
+
+  uint64_t get_reserve_segment_count(StreamKind stream) const;
+  uint64_t get_segment_bytes() const;
+  size_t get_listed_unit_count() const;
+  bool is_busy(SegmentId id) const { return open_ids_.contains(id) || hold_counts_.contains(id); }
+  void queue_release(const SegmentLayout& layout);
+  void signal_space_change();
+
+  Task<> load_and_release_segment(SegmentId id);
+  Task<> run_maintenance();
+  Task<> scan_table();
+  Task<> run_release_commits();
+  Task<> run_space_updates();
+  bool can_free_oldest_release() const;
+  void free_oldest_release();
+
+  StoreContext& context_;
+  RootLog& roots_;
+  PageReader& reader_;
+  std::optional<SegmentCatalog> catalog_;
+  std::optional<UnitAllocator> units_;
+  std::optional<RegionManager> regions_;
+  std::optional<VictimChooser> victims_;
+  SpaceReserves reserves_;
+
+  IntervalSet free_ids_;  // Before the scan ends, only some.
+  absl::flat_hash_set<SegmentId> open_ids_;
+  absl::flat_hash_map<SegmentId, int32_t> hold_counts_;
+  ReleaseQueue releases_;
+  absl::flat_hash_set<SegmentId> released_ids_;  // Those in `releases_`.
+  uint64_t released_data_unit_count_ = 0;
+  uint32_t unloaded_release_count_ = 0;
+
+  bool is_table_needed_ = false;
+  bool is_table_loaded_ = false;
+  uint32_t waiting_allocation_count_ = 0;
+  uint64_t space_change_count_ = 0;  // Of the events after which an allocation may succeed.
+
+  std::optional<TableWriter> writer_;
+  TaskGroup tasks_{context_.condition};
+};
+
+}  // namespace dyad
