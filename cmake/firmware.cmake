@@ -1,15 +1,18 @@
 # Packs dyad-firmware into firmware/current.img. The developer key that signs it is generated once
 # per build directory, outside firmware/ so that a copy of the images does not include it.
+# firmware/level-4.img has the same program, and also offers format level 4, which is not released.
 if(NOT TARGET dyad-controller)
   return()
 endif()
 
 add_custom_command(
-  OUTPUT firmware/current.img firmware/signing-key.pub
+  OUTPUT firmware/current.img firmware/level-4.img firmware/signing-key.pub
   COMMAND ${CMAKE_COMMAND} -E make_directory firmware keys
   COMMAND dyad-image keygen --key keys/signing-key.pem --public-key firmware/signing-key.pub
   COMMAND dyad-image pack $<TARGET_FILE:dyad-firmware> --key keys/signing-key.pem
           -o firmware/current.img
+  COMMAND dyad-image pack $<TARGET_FILE:dyad-firmware> --key keys/signing-key.pem
+          --max-format-level 4 -o firmware/level-4.img
   DEPENDS dyad-firmware dyad-image
   VERBATIM)
 add_custom_target(current_image ALL DEPENDS firmware/current.img)

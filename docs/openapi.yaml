@@ -295,6 +295,24 @@ paths:
                 type: object
                 properties: {name: {type: string}, possible_loss: {type: string}}
         default: *error
+  /v1/pool:
+    get:
+      summary: Get the pool's capacity and settings
+      responses:
+        "200": &pool_response
+          {description: The pool., content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}}
+        default: *error
+    post:
+      summary: Change the pool's settings, at format level 4
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [overcommit], properties: {overcommit: {type: boolean}}}
+            example: {overcommit: true}
+      responses:
+        "200": *pool_response
+        default: *error
   /v1/resync-priority:
     post:
       summary: Set how much of the mirror link a resync takes from host writes
@@ -750,6 +768,7 @@ components:
         allocated_bytes: {type: integer}
         used_bytes: &measured_bytes {type: [integer, "null"], description: Null unless the enclosure has measured it.}
         file_system_free_bytes: *measured_bytes
+        pool: {$ref: "#/components/schemas/Pool"}
         io: &io {$ref: "#/components/schemas/RecentIo"}
         resync:
           type: [object, "null"]
@@ -763,6 +782,19 @@ components:
         volumes: *volumes
         hosts: *hosts
         upgrade: {$ref: "#/components/schemas/Upgrade"}
+    Pool:
+      type: object
+      properties:
+        raw_bytes: {type: integer}
+        usable_bytes: {type: integer}
+        provisioned_bytes: {type: integer, description: The volumes' sizes.}
+        used_bytes: {type: integer, description: "Live data in the store, without parity."}
+        snapshot_bytes: {type: integer}
+        unconverted_bytes: {type: integer, description: The sizes of the volumes outside the store.}
+        tolerated_drive_failures: {type: integer, description: That of the least protected data.}
+        rebuild: {type: "null"}
+        parity: {type: integer}
+        overcommit: {type: boolean}
     RecentIo:
       type: [object, "null"]
       description: The last 10 s. Null for a controller that is offline or runs release 1.0.
@@ -840,11 +872,21 @@ components:
         read_count: &since_boot {type: integer, description: Since the controller's boot.}
         write_count: *since_boot
         resync_sent_bytes: *since_boot
+        drive_traffic:
+          type: object
+          description: The store's drive commands, by cause. Empty below format level 4.
+          additionalProperties:
+            type: object
+            properties:
+              {read_count: *since_boot, read_bytes: *since_boot, write_count: *since_boot, write_bytes: *since_boot}
     Volume:
       type: object
       properties:
         name: {type: string}
         used_bytes: *measured_bytes
+        partition: {type: [integer, "null"], description: Null outside the store.}
+        also_moved:
+          {type: array, items: {type: string}, x-optional: true, description: After a move in the store.}
         id: {type: integer}
         nsid: {type: integer}
         lun: {type: integer}

@@ -37,6 +37,12 @@ std::string read_firmware_path(const TomlTable& table, const std::string& defaul
                               : table.get_path("firmware", default_path);
 }
 
+std::string choose_factory_image_path(const ArrayOptions& options) {
+  const bool needs_unreleased_level = options.max_format_level > format_levels.max &&
+                                      options.firmware_path == get_firmware_path("current.img");
+  return needs_unreleased_level ? get_firmware_path("level-4.img") : options.firmware_path;
+}
+
 ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defaults) {
   const auto get_count = [&](std::string_view key, uint32_t max, uint32_t default_value) {
     return static_cast<uint32_t>(table.get_integer(key, 1, max, default_value));
@@ -48,6 +54,8 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .cache_bytes = table.get_size("cache_size", defaults.cache_bytes),
       .cache_directory = table.get_path("cache_dir", defaults.cache_directory),
       .drive_directory = table.get_path("drive_dir", defaults.drive_directory),
+      .drive_bytes = table.get_size("drive_size", defaults.drive_bytes),
+      .map_cache_bytes = table.get_size("map_cache_size", defaults.map_cache_bytes),
       .drive_write_rate = table.get_size("drive_write_rate", defaults.drive_write_rate),
       .core_count = get_count("cores", max_core_count, defaults.core_count),
       .host_nqns = table.contains("host_nqn") ? table.get_strings("host_nqn") : defaults.host_nqns,
@@ -55,7 +63,8 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .controller_settings =
           table.contains("setting") ? table.get_strings("setting") : defaults.controller_settings,
       .firmware_path = read_firmware_path(table, defaults.firmware_path),
-      .max_format_level = get_count("format_level", format_levels.max, defaults.max_format_level),
+      .max_format_level =
+          get_count("format_level", implemented_format_levels.max, defaults.max_format_level),
       .program_directory = table.get_path("program_dir", defaults.program_directory),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
       .has_network_namespaces =
@@ -73,6 +82,8 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           fmt::format("cache_size = {}", options.cache_bytes),
           format_path_line("cache_dir", options.cache_directory),
           format_path_line("drive_dir", options.drive_directory),
+          fmt::format("drive_size = {}", options.drive_bytes),
+          fmt::format("map_cache_size = {}", options.map_cache_bytes),
           fmt::format("drive_write_rate = {}", options.drive_write_rate),
           fmt::format("cores = {}", options.core_count),
           "host_nqn = " + format_toml_strings(options.host_nqns),

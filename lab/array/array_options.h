@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "common/config/node_config.h"
 #include "common/config/toml_table.h"
 #include "common/format/versions.h"
 #include "common/io/event_loop.h"
@@ -18,6 +19,8 @@ struct ArrayOptions {
   // Parents of the array's own directories. The default is the lab directory.
   std::string cache_directory;
   std::string drive_directory;
+  uint64_t drive_bytes = EnclosureConfig().drive_size;
+  uint64_t map_cache_bytes = ControllerConfig().map_cache_size;
   uint64_t drive_write_rate = 1'000'000'000;  // Bytes per second. 0 is unlimited.
   uint32_t core_count = 1;                    // For each controller and for the enclosure.
   std::vector<std::string> host_nqns;
@@ -25,7 +28,8 @@ struct ArrayOptions {
   // Lines of TOML that replace or add to those of both controllers' configuration files.
   std::vector<std::string> controller_settings;
   std::string firmware_path;
-  // A new array has the highest level that its firmware offers, up to this one.
+  // A new array has the highest level that its firmware offers, up to this one. Above
+  // format_levels.max, level-4.img replaces the build's current.img.
   uint32_t max_format_level = format_levels.max;
   // The directory of dyad-enclosure and dyad-supervisor. The default is this program's.
   std::string program_directory;
@@ -48,6 +52,8 @@ ArrayOptions make_default_options(uint32_t array_count = 1);
 StatusOr<std::string> resolve_firmware_path(const std::string& name);
 // Does the same for the key "firmware", whose path is relative to the table's file.
 std::string read_firmware_path(const TomlTable& table, const std::string& default_path);
+// Returns the image that a new array starts with.
+std::string choose_factory_image_path(const ArrayOptions& options);
 
 // An absent key keeps its value in `defaults`. The caller validates `table`.
 ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defaults);

@@ -16,6 +16,7 @@
 #include "common/config/node_config.h"
 #include "common/config/profile.h"
 #include "common/config/volume_edits.h"
+#include "common/format/features.h"
 #include "lab/array/cpu_plan.h"
 #include "lab/array/lab_network.h"
 #include "lab/array/links.h"
@@ -49,7 +50,7 @@ Status copy_trusted_keys(const ArrayLayout& layout) {
 }
 
 StatusOr<wire::FirmwareImage> install_firmware(const ArrayLayout& layout) {
-  const std::string& image_path = layout.options.firmware_path;
+  const std::string image_path = choose_factory_image_path(layout.options);
   RETURN_IF_ERROR(copy_trusted_keys(layout));
   ASSIGN_OR_RETURN(wire::FirmwareImage manifest, verify_firmware(layout, image_path));
   RETURN_IF_ERROR(copy_file(image_path, layout.get_path(factory_image_file_name)));
@@ -91,6 +92,7 @@ Status write_node_configs(const ArrayLayout& layout) {
         .io_backend = options.io_backend,
         .firmware_directory = ArrayLayout::get_firmware_directory(slot),
         .trusted_key_files = layout.list_trusted_key_paths(),
+        .map_cache_size = options.map_cache_bytes,
         .poll_duration = poll_duration,
         .first_cpu = cpu_plan.get_first_reactor_cpu(to_node(slot))};
     RETURN_IF_ERROR(save_controller_config(layout.get_config_path(to_node(slot)), config));
@@ -105,6 +107,7 @@ Status write_node_configs(const ArrayLayout& layout) {
                                {.listen = layout.get_enclosure_endpoint(),
                                 .secret_file = std::string(secret_file_name),
                                 .drive_directory = layout.drive_directory,
+                                .drive_size = options.drive_bytes,
                                 .write_rate = options.drive_write_rate,
                                 .cores = options.core_count,
                                 .io_backend = options.io_backend,
@@ -156,8 +159,7 @@ Status add_volumes_and_hosts(const ArrayOptions& options, wire::ArrayConfig& con
     const VolumeSpec volume{.name = fmt::format("vol{}", number),
                             .size_bytes = options.volume_bytes,
                             .block_bytes = options.block_bytes};
-    RETURN_IF_ERROR(
-        create_volume(config, EnclosureConfig().drive_size, volume, fill_secure_random));
+    RETURN_IF_ERROR(create_volume(config, options.drive_bytes, volume, fill_secure_random));
   }
   const auto get_host_name = [&] { return fmt::format("host{}", config.hosts_size() + 1); };
   for (const std::string& nqn : options.host_nqns) {
@@ -167,6 +169,19 @@ Status add_volumes_and_hosts(const ArrayOptions& options, wire::ArrayConfig& con
     RETURN_IF_ERROR(add_host(config, {.name = get_host_name(), .iqn = iqn, .volumes{.all = true}}));
   }
   return {};
+}
+
+Status set_format_level(const ArrayOptions& options, const wire::FirmwareImage& firmware,
+                        wire::ArrayConfig& config) {
+  if (!has_feature(options.max_format_level, Feature::store)) {
+    config.set_format_level(std::min(options.max_format_level, firmware.max_format_level()));
+    return {};
+  }
+  if (!image::can_read_level(firmware, options.max_format_level)) {
+    return make_input_error("firmware {} lacks format level {}", firmware.version(),
+                            options.max_format_level);
+  }
+  return create_store(config, {.drive_bytes = options.drive_bytes});
 }
 
 Status provision_array(const LabArray& array) {
@@ -183,7 +198,7 @@ Status provision_array(const LabArray& array) {
       .slots = {build_slot_spec(layout, Slot::a), build_slot_spec(layout, Slot::b)},
       .access = credentials.access};
   ASSIGN_OR_RETURN(wire::ArrayConfig config, build_initial_config(spec, fill_secure_random));
-  config.set_format_level(std::min(layout.options.max_format_level, firmware.max_format_level()));
+  RETURN_IF_ERROR(set_format_level(layout.options, firmware, config));
   RETURN_IF_ERROR(add_volumes_and_hosts(layout.options, config));
 
   // This build formats the drives even for the enclosure of release 1.2.0, which lacks the flag.

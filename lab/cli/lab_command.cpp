@@ -47,6 +47,11 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
                  &Options::cache_directory, get_canonical_path);
   set.add_option("--drive-dir", "Put the drive files under this directory instead of DIR",
                  &Options::drive_directory, get_canonical_path);
+  set.add_option("--drive-size", "Size of each of the 24 drives (default: 15TiB)",
+                 &Options::drive_bytes, parse_size);
+  set.add_option("--map-cache-size",
+                 "Memory of each controller for the block maps of format level 4 (default: 1GiB)",
+                 &Options::map_cache_bytes, parse_size);
   set.add_option("--drive-write-rate",
                  "Cap per second on all drives together; 0 is none (default: 1GB)",
                  &Options::drive_write_rate, parse_size);
@@ -57,8 +62,8 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
                &Options::host_iqns);
   set.add_option("--firmware", "An image file, or the build's 'current' (default) or 'previous'",
                  &Options::firmware_path, lab::resolve_firmware_path);
-  set.add_option("--format-level", "Create the array below its firmware's highest format level",
-                 &Options::max_format_level, parse_count<format_levels.max>);
+  set.add_option("--format-level", "The new array's format level (default: 3); 4 is unreleased",
+                 &Options::max_format_level, parse_count<implemented_format_levels.max>);
   set.add_option("--program-dir", "Run the dyad-enclosure and dyad-supervisor in this directory",
                  &Options::program_directory, get_canonical_path);
   set.add_list("--setting", "KEY=VALUE for both controllers' configuration files; repeatable",

@@ -18,6 +18,7 @@ void add_commands(const Command& program) {
   add_volume_commands(program);
   add_host_commands(program);
   add_drive_commands(program);
+  add_pool_commands(program);
   add_controller_commands(program);
   add_upgrade_commands(program);
   add_fleet_commands(program);

@@ -136,6 +136,10 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
                  &Options::workload, scenario::find_workload);
   set.add_option("--firmware", "The image to measure (default: current)", &Options::firmware,
                  lab::resolve_firmware_path);
+  set.add_option("--format-level", "As for 'lab up'", &Options::max_format_level,
+                 parse_count<implemented_format_levels.max>);
+  set.add_option("--drive-size", "As for 'lab up'", &Options::drive_bytes, parse_size);
+  set.add_option("--map-cache-size", "As for 'lab up'", &Options::map_cache_bytes, parse_size);
   set.add_flag("--uniform-writes", "Issue only writes, without skew", &Options::has_uniform_writes,
                true);
   set.add_list("--setting", "As for 'lab up'", &Options::controller_settings);

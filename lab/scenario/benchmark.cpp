@@ -44,6 +44,9 @@ cache_size = "{cache_megabytes}MB"
 drive_write_rate = "{drive_megabytes}MB"
 cache_dir = {data_directory}
 drive_dir = {data_directory}
+format_level = {format_level}
+drive_size = {drive_bytes}
+map_cache_size = {map_cache_bytes}
 {battery_line}cores = {cores}
 dedicated_cpus = {dedicated_cpus}
 setting = {settings}
@@ -93,8 +96,23 @@ StatusOr<std::set<EventKind>> parse_events(const std::string& text) {
   return kinds;
 }
 
+StatusOr<std::set<EventKind>> choose_events(const BenchmarkOptions& options) {
+  ASSIGN_OR_RETURN(
+      std::set<EventKind> kinds,
+      parse_events(options.events.empty() ? std::string(all_benchmark_events) : options.events));
+  if (options.max_format_level > format_levels.max && kinds.erase(EventKind::upgrade) > 0 &&
+      !options.events.empty()) {
+    return make_input_error("the events upgrade and rollback need a released format level, not {}",
+                            options.max_format_level);
+  }
+  return kinds;
+}
+
 std::string format_firmware_key(const BenchmarkOptions& options) {
-  return ", firmware = " + format_toml_string(options.firmware);
+  // An unreleased level needs the array's factory image, which is the default.
+  return options.max_format_level > format_levels.max
+             ? ""
+             : ", firmware = " + format_toml_string(options.firmware);
 }
 
 // Returns the steps from a balanced array, through the event, back to a balanced array.
@@ -168,7 +186,7 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
   if (!(options.scale >= 0.005 && options.scale <= 4)) {
     return make_input_error("scale={} is out of range: expected 0.005 to 4", options.scale);
   }
-  ASSIGN_OR_RETURN(const std::set<EventKind> kinds, parse_events(options.events));
+  ASSIGN_OR_RETURN(const std::set<EventKind> kinds, choose_events(options));
   const auto apply_scale = [&](uint64_t value) {
     return std::max<uint64_t>(std::llround(options.scale * static_cast<double>(value)), 1);
   };
@@ -193,7 +211,10 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("cache_megabytes", apply_scale(cache_megabytes)),
       fmt::arg("drive_megabytes", apply_scale(drive_megabytes_per_second)),
       fmt::arg("data_directory", format_toml_string(options.data_directory)),
-      fmt::arg("cores", options.core_count), fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
+      fmt::arg("format_level", options.max_format_level),
+      fmt::arg("drive_bytes", options.drive_bytes),
+      fmt::arg("map_cache_bytes", options.map_cache_bytes), fmt::arg("cores", options.core_count),
+      fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
       fmt::arg("settings", format_toml_strings(options.controller_settings)),
       fmt::arg("battery_line", options.lacks_battery ? "no_battery = true\n" : ""),
       fmt::arg("network_namespaces", options.has_network_namespaces),

@@ -5,6 +5,7 @@
 
 #include "common/base/status.h"
 #include "common/io/event_loop.h"
+#include "lab/array/array_options.h"
 #include "lab/scenario/workloads.h"
 
 namespace dyad::scenario {
@@ -19,10 +20,14 @@ struct BenchmarkOptions {
   uint32_t volume_count = 96;
   uint32_t host_count = 0;
   uint32_t cycle_count = 2;
-  std::string events{all_benchmark_events};
+  // The default is all of them, but at format level 4 no upgrade or rollback: no release has it.
+  std::string events;
   Duration event_duration = 2500ms;  // How long a controller stays away.
   Workload workload{.name = "reference"};
   std::string firmware = "current";
+  uint32_t max_format_level = lab::ArrayOptions().max_format_level;
+  uint64_t drive_bytes = lab::ArrayOptions().drive_bytes;
+  uint64_t map_cache_bytes = lab::ArrayOptions().map_cache_bytes;
   bool has_uniform_writes = false;
   bool has_dedicated_cpus = true;
   bool fills_cache = true;

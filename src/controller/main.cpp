@@ -92,7 +92,8 @@ ControllerOptions make_options(const ControllerConfig& config) {
           .failure_timeout = config.failure_timeout,
           .tuning = {.solo_write_through = config.solo_write_through,
                      .resync_newest_first = config.resync_newest_first,
-                     .destage_threshold_percent = config.destage_threshold_percent},
+                     .destage_threshold_percent = config.destage_threshold_percent,
+                     .map_cache_bytes = config.map_cache_size},
           .is_machine_congested = [meter = PressureMeter({"cpu", "io", "memory"})]() mutable {
             constexpr double congested_percent = 30;
             return meter.read_percentage().value_or(0) >= congested_percent;

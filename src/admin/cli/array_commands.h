@@ -1,6 +1,7 @@
 // The commands that operate one array through its management API.
 #pragma once
 
+#include "admin/cli/array_session.h"
 #include "admin/cli/command.h"
 
 namespace dyad::cli {
@@ -9,7 +10,11 @@ void add_status_command(const Command& program);
 void add_volume_commands(const Command& program);
 void add_host_commands(const Command& program);
 void add_drive_commands(const Command& program);
+void add_pool_commands(const Command& program);
 void add_controller_commands(const Command& program);
 void add_upgrade_commands(const Command& program);
+
+// `pool` is that member of the status.
+std::string summarize_pool(const Json& pool);
 
 }  // namespace dyad::cli

@@ -8,6 +8,7 @@
 #include "admin/cli/array_session.h"
 #include "admin/install/array_setup.h"
 #include "common/base/text_table.h"
+#include "common/format/features.h"
 
 namespace dyad::cli {
 namespace {
@@ -133,6 +134,9 @@ std::string summarize_portal_takeover(const Json& controllers) {
 }
 
 std::string summarize_space(const Json& status) {
+  if (has_feature(status.value("format_level", 0U), Feature::store)) {
+    return summarize_pool(status.at("pool"));
+  }
   std::string text =
       fmt::format("{} of {} allocated", format_size_member(status, "allocated_bytes"),
                   format_size_member(status, "capacity_bytes"));

@@ -40,8 +40,14 @@ std::string format_volumes(const Json& volumes) {
 }
 
 std::string format_volume(const Json& volume) {
-  return volume.contains("deleted") ? format_later_deletion(volume)
-                                    : format_volumes(Json::array({volume}));
+  if (volume.contains("deleted")) {
+    return format_later_deletion(volume);
+  }
+  const std::string table = format_volumes(Json::array({volume}));
+  return volume.value("also_moved", Json()).empty()
+             ? table
+             : fmt::format("{}The other volumes of its partition moved with it: {}\n", table,
+                           format_member(volume, "also_moved"));
 }
 
 bool is_served(const Json& volume) { return volume.at("served") == true; }
@@ -50,14 +56,17 @@ bool is_moved(const Json& volume) {
   return is_served(volume) && volume.at("owner") == volume.at("preferred_owner");
 }
 
-// Waits until `is_done` holds for the changed volume, or it is deleted, and prints it.
-Status wait_for_volume(ArraySession& session, const std::string& name,
-                       bool (*is_done)(const Json&)) {
+// Waits until `is_done` holds for the changed volume, or it is deleted, and prints it with
+// `extra_members`.
+Status wait_for_volume(ArraySession& session, const std::string& name, bool (*is_done)(const Json&),
+                       const Json& extra_members = Json::object()) {
   ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
   StatusOr<Json> volume = explain_timeout(session.client.wait_until(path, is_done, serve_timeout),
                                           "the change is stored, but has not taken effect yet");
   if (absl::IsNotFound(volume.status())) {
     volume = Json{{"name", name}, {"deleted", true}};
+  } else if (volume.ok()) {
+    volume->update(extra_members);
   }
   return session.print_result(volume, format_volume);
 }
@@ -99,13 +108,15 @@ void add_resize_command(const Command& parent) {
 }
 
 void add_move_command(const Command& parent) {
-  const Command command = parent.add_subcommand("move", "Hand a volume over to a controller");
+  const Command command = parent.add_subcommand(
+      "move", "Hand a volume over to a controller; at format level 4, with its partition");
   const std::string& name = command.add_argument("NAME", "The volume");
   const std::string& owner = command.add_argument("CONTROLLER", "Its new preferred owner: a or b");
   set_array_action(command, [&](ArraySession& session) -> Status {
     ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
-    RETURN_IF_ERROR(session.post_change(path + "/move", {{"owner", owner}}).status());
-    return wait_for_volume(session, name, is_moved);
+    ASSIGN_OR_RETURN(const Json reply, session.post_change(path + "/move", {{"owner", owner}}));
+    return wait_for_volume(session, name, is_moved,
+                           {{"also_moved", reply.value("also_moved", Json::array())}});
   });
 }
 

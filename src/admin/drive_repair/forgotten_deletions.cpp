@@ -27,7 +27,7 @@ std::vector<VolumeId> apply_deletions(const enclosure::Drives& drives, Reservati
       }
     }
   }
-  table.reservations.at(system_volume_id).value = config->SerializeAsString();
+  table.reservations.at(system_volume_id).value = encode_stored_config(*config);
   return removed_ids;
 }
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "common/protocol/array_config.pb.h"
+#include "common/config/stored_config.h"
 
 namespace dyad::drive_repair {
 namespace {
@@ -33,15 +33,12 @@ void release_next_nsids(wire::ArrayConfig& config, uint64_t nsid_count) {
 }
 
 StatusOr<std::string> skip_config_identifiers(const std::string& encoded_config, uint64_t count) {
-  wire::ArrayConfig config;
-  if (!config.ParseFromString(encoded_config)) {
-    return make_input_error("the system volume is corrupt");
-  }
+  ASSIGN_OR_RETURN(wire::ArrayConfig config, decode_stored_config(encoded_config));
   ASSIGN_OR_RETURN(const uint32_t last_volume_id,
                    advance_counter("last_volume_id", config.last_volume_id(), count));
   config.set_last_volume_id(last_volume_id);
   release_next_nsids(config, std::min(count, max_skipped_nsid_count));
-  return config.SerializeAsString();
+  return encode_stored_config(config);
 }
 
 }  // namespace

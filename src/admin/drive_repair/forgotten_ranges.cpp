@@ -138,7 +138,7 @@ Status clear_forgotten_ranges(const ReservationTable& table,
                               std::span<const std::unique_ptr<enclosure::DriveFile>> drives) {
   ASSIGN_OR_RETURN(const wire::ArrayConfig config, parse_system_volume(table));
   for (const wire::VolumeConfig& volume : config.volumes()) {
-    RETURN_IF_ERROR(TailEraser(volume, drives).clear_tail());
+    RETURN_IF_ERROR(is_in_store(volume) ? Status() : TailEraser(volume, drives).clear_tail());
   }
   return {};
 }

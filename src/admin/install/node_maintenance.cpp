@@ -214,10 +214,10 @@ Status reset_credentials(const LocalNode& node, const std::string& certificate_p
         RETURN_IF_ERROR(wait_until_no_controller_refuses(config, secret));
         ASSIGN_OR_RETURN(const Credentials credentials,
                          generate_credentials(list_management_addresses(config)));
-        RETURN_IF_ERROR(
-            write_file_atomically(certificate_path, credentials.access.certificate_pem(), 0644));
         replace_lost_secrets(config, credentials.access);
         RETURN_IF_ERROR(sealer.seal_secrets(config, fill_secure_random));
+        RETURN_IF_ERROR(
+            write_file_atomically(certificate_path, credentials.access.certificate_pem(), 0644));
         return true;
       });
 }

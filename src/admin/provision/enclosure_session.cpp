@@ -1,6 +1,6 @@
 #include "admin/provision/enclosure_session.h"
 
-#include "common/config/array_config.h"
+#include "common/config/stored_config.h"
 
 namespace dyad {
 
@@ -37,12 +37,13 @@ StatusOr<ReservationTable> EnclosureSession::wait_for_reply(
 
 StatusOr<wire::ArrayConfig> decode_array_config(const ReservationTable& table) {
   const auto system_volume = table.reservations.find(system_volume_id);
-  wire::ArrayConfig config;
-  if (system_volume == table.reservations.end() ||
-      !config.ParseFromString(system_volume->second.value)) {
+  StatusOr<wire::ArrayConfig> config = system_volume != table.reservations.end()
+                                           ? decode_stored_config(system_volume->second.value)
+                                           : absl::NotFoundError("");
+  if (!config.ok()) {
     return make_error(StatusCode::kFailedPrecondition, "the drives hold no array");
   }
-  RETURN_IF_ERROR(validate_array_config(config, table.drive_bytes));
+  RETURN_IF_ERROR(validate_array_config(*config, table.drive_bytes));
   return config;
 }
 

@@ -3,9 +3,11 @@
 #include <set>
 
 #include "common/config/array_config.h"
+#include "common/config/field_checks.h"
 #include "common/config/luns.h"
 #include "common/config/names.h"
 #include "common/config/port_edits.h"
+#include "common/config/store_config.h"
 #include "common/config/volume_edits.h"
 #include "common/format/journal_pool_layout.h"
 #include "common/format/metadata_layout.h"
@@ -15,29 +17,6 @@ namespace dyad {
 namespace {
 
 constexpr uint64_t min_journal_record_capacity = 256;
-
-Status add_context(std::string_view context, const Status& status) {
-  return status.ok() ? status : make_input_error("{}: {}", context, get_message(status));
-}
-
-Status check_range(std::string_view field, uint64_t value, uint64_t min, uint64_t max) {
-  if (value < min || value > max) {
-    return make_input_error("{}={} is outside the range {} to {}", field, value, min, max);
-  }
-  return {};
-}
-
-Status check_multiple(std::string_view field, uint64_t value, uint64_t divisor) {
-  if (value % divisor != 0) {
-    return make_input_error("{}={} is not a multiple of {}", field, value, divisor);
-  }
-  return {};
-}
-
-template <typename T>
-Status insert_unique(std::string_view field, const T& value, std::set<T>& values) {
-  return values.insert(value).second ? Status() : make_input_error("duplicate {}={}", field, value);
-}
 
 Status validate_port(const wire::PortConfig& port) {
   RETURN_IF_ERROR(parse_endpoint(port.listen_address()).status());
@@ -95,7 +74,8 @@ Status validate_extents(const ExtentConfigs& extents, uint64_t required_bytes,
   return check_range("extent_bytes", get_extent_bytes(extents), required_bytes, drive_bytes);
 }
 
-Status validate_layout(const wire::VolumeConfig& volume, uint64_t drive_bytes) {
+Status validate_layout(const wire::ArrayConfig& config, const wire::VolumeConfig& volume,
+                       uint64_t drive_bytes) {
   RETURN_IF_ERROR(validate_volume_size(volume.size_bytes(), volume.block_bytes()));
   RETURN_IF_ERROR(check_multiple("size_bytes", volume.size_bytes(), volume.block_bytes()));
   const uint64_t capacity = volume.journal_record_capacity();
@@ -103,6 +83,10 @@ Status validate_layout(const wire::VolumeConfig& volume, uint64_t drive_bytes) {
                               choose_journal_record_capacity(max_cache_bytes)));
   RETURN_IF_ERROR(
       check_multiple("journal_record_capacity", capacity, journal_capacity_granularity));
+  RETURN_IF_ERROR(check_range("layout", volume.layout(), 0, wire::VolumeConfig::Layout_MAX));
+  if (is_in_store(volume)) {
+    return validate_store_volume(config, volume);
+  }
   if (!volume.metadata_extents().empty()) {
     RETURN_IF_ERROR(add_context(
         "metadata_extents",
@@ -154,6 +138,7 @@ class ConfigValidator {
 
   Status validate_config() {
     RETURN_IF_ERROR(validate_array_fields(config_));
+    RETURN_IF_ERROR(add_context("store", validate_store(config_, drive_bytes_)));
     for (const wire::VolumeConfig& volume : config_.volumes()) {
       RETURN_IF_ERROR(add_context("volume " + volume.name(), add_volume(volume)));
     }
@@ -182,7 +167,7 @@ class ConfigValidator {
     RETURN_IF_ERROR(check_range("uuid_length", volume.uuid().size(), uuid_bytes, uuid_bytes));
     RETURN_IF_ERROR(check_range("preferred_slot", volume.preferred_slot(), 0, 1));
     RETURN_IF_ERROR(decode_host_reservations(view_bytes(volume.host_reservations())).status());
-    return validate_layout(volume, drive_bytes_);
+    return validate_layout(config_, volume, drive_bytes_);
   }
 
   Status add_host(const wire::HostConfig& host) {

@@ -59,6 +59,8 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
                           [](const wire::HostConfig& host) { return !host.luns().empty(); });
     case Feature::stable_port_indexes:
       return list_controllers_with_port_gaps(config);
+    case Feature::store:
+      return config.has_store() ? Users{"the array"} : Users();
     case Feature::pattern_records:  // The configuration shows no use of these.
     case Feature::compare_and_write:
     case Feature::page_checksums:

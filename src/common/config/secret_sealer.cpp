@@ -6,6 +6,8 @@
 #include "common/base/crc32.h"
 #include "common/config/cipher.h"
 #include "common/config/credentials.h"
+#include "common/config/store_config.h"
+#include "common/config/stored_config.h"
 #include "common/format/features.h"
 
 namespace dyad {
@@ -18,7 +20,7 @@ std::string derive_wrapping_key(const std::string& secret_value, const wire::Arr
   return derive_cipher_key(secret_value, "dyad sealed secrets " + config.uuid());
 }
 
-// These two functions define the secret fields.
+// These two functions define the secret fields, besides each family's key.
 void copy_secrets(const wire::AccessConfig& source, wire::AccessConfig& destination) {
   destination.set_certificate_pem(source.certificate_pem());
   destination.set_private_key_pem(source.private_key_pem());
@@ -50,7 +52,28 @@ std::string serialize_secrets(const wire::ArrayConfig& config) {
     host_secrets.set_id(host.id());
     copy_secrets(host, host_secrets, std::identity());
   }
+  for (const wire::FamilyConfig& family : config.store().families()) {
+    wire::FamilyConfig& family_secrets = *secrets.mutable_store()->add_families();
+    family_secrets.set_id(family.id());
+    family_secrets.set_key(family.key());
+  }
   return secrets.SerializeAsString();
+}
+
+// `secrets` may have further families: an offline repair removes one without the array secret.
+Status copy_family_keys(const wire::ArrayConfig& secrets, wire::ArrayConfig& config,
+                        bool should_verify) {
+  for (int index = 0; index < config.store().families_size(); ++index) {
+    wire::FamilyConfig& family = *config.mutable_store()->mutable_families(index);
+    const wire::FamilyConfig* sealed = find_family(secrets.store(), family.id());
+    if (sealed == nullptr || sealed->key().size() != family_key_bytes ||
+        (should_verify && compute_key_check_value(sealed->key()) != family.key_check_value())) {
+      return make_error(StatusCode::kDataLoss, "the sealed secrets lack the key of family_id={}",
+                        family.id());
+    }
+    family.set_key(sealed->key());
+  }
+  return {};
 }
 
 // The result is valid for both CHAP and DH-HMAC-CHAP.
@@ -79,6 +102,8 @@ Status SecretSealer::open_secrets(wire::ArrayConfig& config) {
   for (int index = 0; index < config.hosts_size(); ++index) {
     copy_secrets(secrets.hosts(index), *config.mutable_hosts(index), std::identity());
   }
+  RETURN_IF_ERROR(copy_family_keys(secrets, config, /*should_verify=*/!are_keys_verified_));
+  are_keys_verified_ = true;
   return {};
 }
 
@@ -86,6 +111,12 @@ Status SecretSealer::seal_secrets(wire::ArrayConfig& config, RandomSource fill_r
   if (!has_feature(config.format_level(), Feature::encrypted_secrets)) {
     config.clear_sealed_secrets();
     return {};
+  }
+  if (std::ranges::any_of(config.store().families(),
+                          [](const wire::FamilyConfig& family) { return family.key().empty(); })) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "new sealed secrets would destroy the keys of the volumes: restore the array "
+                      "secret that sealed them");
   }
   if (!config.has_sealed_secrets()) {
     return create_data_key(config, fill_random);
@@ -121,8 +152,14 @@ Status SecretSealer::decrypt_secrets(const wire::ArrayConfig& config) {
       data_key_ = key;
       ciphertext_ = sealed.ciphertext();
       plaintext_ = *std::move(plaintext);
+      are_keys_verified_ = false;
       return {};
     }
+  }
+  if (!config.store().families().empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the array secret cannot decrypt the keys of the volumes: restore the "
+                      "previous secret on all nodes");
   }
   return make_error(StatusCode::kFailedPrecondition,
                     "the array secret cannot decrypt the TLS key and the hosts' secrets: restore "
@@ -149,7 +186,7 @@ Status SecretSealer::create_data_key(wire::ArrayConfig& config, RandomSource fil
 
 std::string serialize_stored_config(const wire::ArrayConfig& config) {
   if (!config.has_sealed_secrets()) {
-    return config.SerializeAsString();
+    return encode_stored_config(config);
   }
   wire::ArrayConfig stored = config;
   wire::AccessConfig placeholder;
@@ -159,7 +196,10 @@ std::string serialize_stored_config(const wire::ArrayConfig& config) {
   for (wire::HostConfig& host : *stored.mutable_hosts()) {
     copy_secrets(host, host, [](const std::string&) { return sealed_marker; });
   }
-  return stored.SerializeAsString();
+  for (int index = 0; index < stored.store().families_size(); ++index) {
+    stored.mutable_store()->mutable_families(index)->clear_key();
+  }
+  return encode_stored_config(stored);
 }
 
 void replace_lost_secrets(wire::ArrayConfig& config, const wire::AccessConfig& access) {

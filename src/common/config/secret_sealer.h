@@ -1,6 +1,7 @@
 // From format level 3, the drives and the enclosure link carry the TLS keys and the hosts' CHAP and
-// DH-HMAC-CHAP secrets only in ArrayConfig.sealed_secrets. A random data key encrypts them, and the
-// array secret, which is not on the drives, encrypts the data key.
+// DH-HMAC-CHAP secrets only in ArrayConfig.sealed_secrets. So are the keys of the families at
+// level 4. A random data key encrypts them, and the array secret, which is not on the drives,
+// encrypts the data key.
 //
 // A configuration with sealed_secrets has two forms. The *open* form, which programs work with,
 // also has the secret fields. The *stored* form does not.
@@ -34,6 +35,7 @@ class SecretSealer {
   std::string data_key_;
   std::string ciphertext_;
   std::string plaintext_;
+  bool are_keys_verified_ = false;  // Those in plaintext_ match their key check values.
 };
 
 // Serializes the stored form of a configuration whose secrets have not changed since seal_secrets.

@@ -23,21 +23,6 @@ StatusOr<int> find_volume_index(const wire::ArrayConfig& config, std::string_vie
   return make_error(StatusCode::kNotFound, "volume '{}' does not exist", name);
 }
 
-// Returns the unallocated extents in ascending order.
-std::vector<Extent> list_free_extents(const wire::ArrayConfig& config, uint64_t drive_bytes) {
-  std::vector<Extent> allocated_extents = list_allocated_extents(config);
-  allocated_extents.push_back({.offset_bytes = round_down(drive_bytes, stripe_unit_bytes)});
-  std::vector<Extent> free_extents;
-  uint64_t previous_end = 0;
-  for (const auto [offset, length] : allocated_extents) {
-    if (offset > previous_end) {
-      free_extents.push_back({.offset_bytes = previous_end, .length_bytes = offset - previous_end});
-    }
-    previous_end = offset + length;
-  }
-  return free_extents;
-}
-
 bool follows_last_extent(const ExtentConfigs& extents, const Extent& extent) {
   const auto last = extents.rbegin();
   return !extents.empty() && last->offset_bytes() + last->length_bytes() == extent.offset_bytes;
@@ -109,7 +94,7 @@ Status grow_metadata_extents(wire::VolumeConfig& volume, std::vector<Extent>& fr
 // Extends the extents of `volume`, which is new or a copy, until they cover its size.
 Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
                         wire::VolumeConfig& volume) {
-  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
+  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes, stripe_unit_bytes);
   RETURN_IF_ERROR(
       grow_extents(*volume.mutable_extents(),
                    get_required_extent_bytes(volume.size_bytes(), volume.journal_record_capacity()),
@@ -191,11 +176,17 @@ StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
   return &config.volumes(index);
 }
 
+wire::ExtentConfig to_extent_config(const Extent& extent) {
+  wire::ExtentConfig config;
+  config.set_offset_bytes(extent.offset_bytes);
+  config.set_length_bytes(extent.length_bytes);
+  return config;
+}
+
 std::vector<Extent> list_extents(const ExtentConfigs& extents) {
   std::vector<Extent> result;
   for (const wire::ExtentConfig& extent : extents) {
-    result.push_back(
-        {.offset_bytes = extent.offset_bytes(), .length_bytes = extent.length_bytes()});
+    result.push_back(to_extent(extent));
   }
   return result;
 }
@@ -205,8 +196,27 @@ std::vector<Extent> list_allocated_extents(const wire::ArrayConfig& config) {
   for (const wire::VolumeConfig& volume : config.volumes()) {
     std::ranges::copy(list_volume_extents(volume), std::back_inserter(extents));
   }
+  for (const wire::PartitionConfig& partition : config.store().partitions()) {
+    std::ranges::copy(list_partition_extents(partition), std::back_inserter(extents));
+  }
   std::ranges::sort(extents, {}, &Extent::offset_bytes);
   return extents;
+}
+
+std::vector<Extent> list_free_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
+                                      uint64_t alignment_bytes) {
+  std::vector<Extent> allocated_extents = list_allocated_extents(config);
+  allocated_extents.push_back({.offset_bytes = drive_bytes});
+  std::vector<Extent> free_extents;
+  uint64_t start = 0;
+  for (const auto [offset, length] : allocated_extents) {
+    const uint64_t end = round_down(std::min(offset, drive_bytes), alignment_bytes);
+    if (end > start) {
+      free_extents.push_back({.offset_bytes = start, .length_bytes = end - start});
+    }
+    start = std::max(start, round_up(offset + length, alignment_bytes));
+  }
+  return free_extents;
 }
 
 std::vector<Extent> list_volume_extents(const wire::VolumeConfig& volume) {
@@ -252,7 +262,10 @@ Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const Volu
       static_cast<uint32_t>(spec.preferred_slot.value_or(choose_preferred_slot(config))));
   volume.set_journal_record_capacity(
       spec.journal_record_capacity.value_or(choose_journal_record_capacity(config.cache_bytes())));
-  RETURN_IF_ERROR(allocate_extents(config, drive_bytes, volume));
+  RETURN_IF_ERROR(check_capacity(config, sum_volume_bytes(config) + volume.size_bytes()));
+  RETURN_IF_ERROR(config.has_store() ? add_family(config, volume, spec.preferred_slot,
+                                                  spec.partition_loads, fill_random)
+                                     : allocate_extents(config, drive_bytes, volume));
 
   volume.set_nsid(allocate_nsid(config));
   config.set_last_volume_id(volume.id());
@@ -271,18 +284,25 @@ Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::strin
     return make_input_error("cannot shrink volume '{}' from {} to {} bytes: a volume only grows",
                             name, volume.size_bytes(), size_bytes);
   }
+  RETURN_IF_ERROR(
+      check_capacity(config, sum_volume_bytes(config) - volume.size_bytes() + size_bytes));
   volume.set_size_bytes(size_bytes);
-  RETURN_IF_ERROR(allocate_extents(config, drive_bytes, volume));
+  RETURN_IF_ERROR(is_in_store(volume) ? Status() : allocate_extents(config, drive_bytes, volume));
   *config.mutable_volumes(index) = std::move(volume);
   return {};
 }
 
 Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
                                 uint32_t format_level) {
-  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes);
+  if (has_feature(format_level, Feature::store) && !config.has_store()) {
+    return make_error(StatusCode::kFailedPrecondition, "only a new array can have format level {}",
+                      format_level);
+  }
+  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes, stripe_unit_bytes);
   auto volumes = config.volumes();
   for (wire::VolumeConfig& volume : volumes) {
-    if (has_feature(format_level, Feature::page_checksums) && volume.metadata_extents().empty()) {
+    if (has_feature(format_level, Feature::page_checksums) && !is_in_store(volume) &&
+        volume.metadata_extents().empty()) {
       volume.set_predates_map(true);
       RETURN_IF_ERROR(grow_metadata_extents(volume, free_extents));
     }
@@ -297,7 +317,7 @@ std::optional<wire::JournalPoolConfig> allocate_journal_pool(const wire::ArrayCo
   wire::JournalPoolConfig pool;
   pool.set_segment_bytes(layout.segment_bytes);
   pool.set_segments_per_shard(layout.segments_per_shard);
-  for (Extent free_extent : list_free_extents(config, drive_bytes)) {
+  for (Extent free_extent : list_free_extents(config, drive_bytes, stripe_unit_bytes)) {
     while (free_extent.length_bytes >= layout.get_extent_bytes()) {
       ExtentConfigs half;
       take_extent(half, free_extent, layout.get_extent_bytes());
@@ -318,8 +338,25 @@ JournalPoolLayout get_journal_pool_layout(const wire::ArrayConfig& config) {
 
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot) {
   ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
-  config.mutable_volumes(index)->set_preferred_slot(static_cast<uint32_t>(preferred_slot));
+  wire::VolumeConfig& volume = *config.mutable_volumes(index);
+  if (is_in_store(volume)) {
+    move_partition(config, get_partition_id(config, volume), preferred_slot);
+  } else {
+    volume.set_preferred_slot(static_cast<uint32_t>(preferred_slot));
+  }
   return {};
+}
+
+std::vector<std::string> list_volumes_moving_with(const wire::ArrayConfig& config,
+                                                  const wire::VolumeConfig& volume) {
+  std::vector<std::string> names;
+  for (const wire::VolumeConfig& other : config.volumes()) {
+    if (is_in_store(volume) && is_in_store(other) && other.id() != volume.id() &&
+        get_partition_id(config, other) == get_partition_id(config, volume)) {
+      names.push_back(other.name());
+    }
+  }
+  return names;
 }
 
 Status set_volume_limits(wire::ArrayConfig& config, std::string_view name,
@@ -368,6 +405,7 @@ Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool forc
   }
   config.add_released_nsids(volume.nsid());
   config.mutable_volumes()->DeleteSubrange(index, 1);
+  remove_unused_families(config);
   return {};
 }
 

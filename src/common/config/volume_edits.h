@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/base/limits.h"
-#include "common/config/array_config.h"
+#include "common/config/store_edits.h"
 
 namespace dyad {
 
@@ -32,17 +32,26 @@ struct VolumeSpec {
   uint32_t block_bytes = sector_bytes;
   std::optional<Slot> preferred_slot;  // The default is the slot that fewer volumes prefer.
   std::optional<uint64_t> journal_record_capacity;  // The default follows from the cache size.
+  PartitionLoads partition_loads;  // Without them, only the numbers of volumes choose a partition.
 };
 
 // Fails with kNotFound. The pointer is valid until `config` changes.
 StatusOr<const wire::VolumeConfig*> find_volume(const wire::ArrayConfig& config,
                                                 std::string_view name);
 
+inline Extent to_extent(const wire::ExtentConfig& extent) {
+  return {.offset_bytes = extent.offset_bytes(), .length_bytes = extent.length_bytes()};
+}
+wire::ExtentConfig to_extent_config(const Extent& extent);
 std::vector<Extent> list_extents(const ExtentConfigs& extents);
 // Returns the extents of the volume's reservation: those for data, then those for metadata.
 std::vector<Extent> list_volume_extents(const wire::VolumeConfig& volume);
 // Returns every extent that is in use, in ascending order.
 std::vector<Extent> list_allocated_extents(const wire::ArrayConfig& config);
+// Returns the rest of the first `drive_bytes`, in ascending order, in multiples of
+// `alignment_bytes`.
+std::vector<Extent> list_free_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
+                                      uint64_t alignment_bytes);
 // These two return a total length on each drive. That of a volume includes its metadata.
 uint64_t get_extent_bytes(const ExtentConfigs& extents);
 uint64_t get_extent_bytes(const wire::VolumeConfig& volume);
@@ -68,7 +77,11 @@ std::optional<wire::JournalPoolConfig> allocate_journal_pool(const wire::ArrayCo
 // `config` must have a journal pool.
 JournalPoolLayout get_journal_pool_layout(const wire::ArrayConfig& config);
 
+// A volume in the store moves with its whole partition (rule S1).
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot);
+// Returns the names of the other volumes of the partition of `volume`, if it has one.
+std::vector<std::string> list_volumes_moving_with(const wire::ArrayConfig& config,
+                                                  const wire::VolumeConfig& volume);
 
 Status set_volume_limits(wire::ArrayConfig& config, std::string_view name,
                          const VolumeLimitChange& change);

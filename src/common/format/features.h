@@ -24,6 +24,7 @@ enum class Feature : uint8_t {
   encrypted_secrets,
   mapping_luns,
   stable_port_indexes,
+  store,
 };
 
 struct FeatureDefinition {
@@ -49,6 +50,7 @@ constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
     {Feature::encrypted_secrets, 3, "encrypted secrets"},
     {Feature::mapping_luns, 3, "a LUN for each mapping"},
     {Feature::stable_port_indexes, 3, "gaps in the numbers of iSCSI ports"},
+    {Feature::store, 4, "the log-structured store"},
 });
 
 constexpr uint32_t get_feature_level(Feature feature) {

@@ -21,4 +21,8 @@ constexpr VersionRange format_levels{.min = 1, .max = 3};
 // A rollback lowers the format level no further. Lower levels only open and activate.
 constexpr uint32_t min_rollback_format_level = 3;
 
+// This build also has format level 4, which may still change. Only the manifest of level-4.img
+// offers it, so no other image creates or activates it (journal/decisions/partition-ownership.md).
+constexpr VersionRange implemented_format_levels{.min = format_levels.min, .max = 4};
+
 }  // namespace dyad

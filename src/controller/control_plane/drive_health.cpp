@@ -25,14 +25,26 @@ const wire::DriveInventory& get_drive_inventory(const ArrayView& view) {
              : wire::DriveInventory::default_instance();
 }
 
-std::optional<uint64_t> find_used_bytes(const ArrayView& view, VolumeId volume_id) {
-  const auto& volumes = get_drive_inventory(view).volumes();
-  const auto volume = std::partition_point(
-      volumes.begin(), volumes.end(), [&](const auto& entry) { return entry.id() < volume_id; });
-  if (volume == volumes.end() || volume->id() != volume_id) {
+std::optional<uint64_t> find_used_bytes(const ArrayView& view, const wire::VolumeConfig& volume) {
+  const auto& entries = get_drive_inventory(view).volumes();
+  const auto entry =
+      std::ranges::lower_bound(entries, volume.id(), {}, &wire::DriveInventory::Volume::id);
+  // The enclosure measures extents, which a volume in the store lacks.
+  if (entry == entries.end() || entry->id() != volume.id() ||
+      volume.layout() == wire::VolumeConfig::STORE) {
     return std::nullopt;
   }
-  return volume->used_bytes();
+  return entry->used_bytes();
+}
+
+std::vector<uint32_t> list_device_indexes(const wire::DriveInventory& inventory) {
+  std::map<std::string, uint32_t> index_by_path;
+  std::vector<uint32_t> device_indexes;
+  for (const wire::DriveInventory::Drive& drive : inventory.drives()) {
+    device_indexes.push_back(
+        index_by_path.try_emplace(drive.path(), index_by_path.size()).first->second);
+  }
+  return device_indexes;
 }
 
 upgrade::Obstacles find_drive_faults(const ArrayView& view) {

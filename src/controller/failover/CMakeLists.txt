@@ -1,1 +1,2 @@
-dyad_add_module(failover DEPENDS dyad_config dyad_control_plane dyad_shard)
+dyad_add_module(failover DEPENDS dyad_config dyad_control_plane dyad_shard
+                TEST_DEPENDS dyad_enclosure)

@@ -1,6 +1,7 @@
 #include "controller/failover/array_state.h"
 
 #include "common/config/secret_sealer.h"
+#include "common/config/stored_config.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 #include "common/format/journal_pool_layout.h"
@@ -36,6 +37,33 @@ StatusOr<VolumeState> decode_volume(const wire::VolumeConfig& config, Reservatio
       .config = &config, .reservation = std::move(reservation), .record = std::move(record)};
 }
 
+Status decode_partitions(ReservationTable& table, ArrayState& state) {
+  for (const wire::PartitionConfig& config : state.config->store().partitions()) {
+    if (auto reservation = table.reservations.extract(config.id())) {
+      if (reservation.mapped().extents != list_partition_extents(config)) {
+        return make_input_error("the reservation of partition {} differs from the configuration",
+                                config.id());
+      }
+      state.partitions[config.id()] = {.config = &config,
+                                       .reservation = std::move(reservation.mapped())};
+    }
+  }
+  for (const auto& [volume_id, volume] : state.volumes) {
+    if (!is_in_store(*volume.config)) {
+      continue;
+    }
+    const auto entry = state.partitions.find(get_partition_id(*state.config, *volume.config));
+    if (entry == state.partitions.end()) {
+      return make_input_error("the partition of volume {} has no reservation", volume_id);
+    }
+    PartitionState& partition = entry->second;
+    partition.volume_ids.push_back(volume_id);
+    partition.is_serving |=
+        !volume.is_held_by(0) && partition.is_held_by(volume.reservation.holder_boot_id);
+  }
+  return {};
+}
+
 ReservationTable apply_transaction(const ArrayState& state,
                                    const ReservationTransaction& transaction) {
   ReservationTable table{.generation = state.generation + 1,
@@ -47,6 +75,9 @@ ReservationTable apply_transaction(const ArrayState& state,
   }
   for (const auto& [volume_id, volume] : state.volumes) {
     table.reservations.try_emplace(volume_id, volume.reservation);
+  }
+  for (const auto& [partition_id, partition] : state.partitions) {
+    table.reservations.try_emplace(partition_id, partition.reservation);
   }
   for (const VolumeId volume_id : transaction.removals) {
     table.reservations.erase(volume_id);
@@ -82,13 +113,10 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
                    .system_volume = std::move(system_volume.mapped()),
                    .config = previous.config};
   if (state.config == nullptr || state.system_volume.value != previous.system_volume.value) {
-    auto config = std::make_shared<wire::ArrayConfig>();
-    if (!config->ParseFromString(state.system_volume.value)) {
-      return make_input_error("the system volume is corrupt");
-    }
-    RETURN_IF_ERROR(validate_array_config(*config, table.drive_bytes));
-    RETURN_IF_ERROR(sealer.open_secrets(*config));
-    state.config = std::move(config);
+    ASSIGN_OR_RETURN(wire::ArrayConfig config, decode_stored_config(state.system_volume.value));
+    RETURN_IF_ERROR(validate_array_config(config, table.drive_bytes));
+    RETURN_IF_ERROR(sealer.open_secrets(config));
+    state.config = std::make_shared<wire::ArrayConfig>(std::move(config));
   }
   if (!readable_levels.contains(state.config->format_level())) {
     return state;
@@ -101,21 +129,36 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
     }
   }
   RETURN_IF_ERROR(decode_pool_halves(table, state));
+  RETURN_IF_ERROR(decode_partitions(table, state));
   return state;
 }
 
 Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
                                 SecretSealer sealer) {
-  const StatusOr<ArrayState> result =
-      decode_array_state(apply_transaction(state, transaction), format_levels, state, sealer);
+  const StatusOr<ArrayState> result = decode_array_state(apply_transaction(state, transaction),
+                                                         implemented_format_levels, state, sealer);
   const Status status = result.ok() ? check_stored_formats(*result) : result.status();
   return status.ok() ? status
                      : make_input_error("no controller could boot after this change: {}",
                                         get_message(status));
 }
 
+std::optional<VolumeId> find_volume_without_partition(const ArrayState& state, BootId boot_id) {
+  for (const auto& [partition_id, partition] : state.partitions) {
+    for (const VolumeId volume_id : partition.volume_ids) {
+      if (!partition.is_held_by(boot_id) && state.volumes.at(volume_id).is_held_by(boot_id)) {
+        return volume_id;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 Slot get_target_slot(const wire::ArrayConfig& config, const wire::VolumeConfig& volume) {
-  const Slot preferred_slot = to_slot(volume.preferred_slot());
+  return get_target_slot(config, to_slot(volume.preferred_slot()));
+}
+
+Slot get_target_slot(const wire::ArrayConfig& config, Slot preferred_slot) {
   if (config.upgrade().has_evacuated_slot()) {
     return get_partner(to_slot(config.upgrade().evacuated_slot()));
   }

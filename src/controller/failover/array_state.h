@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "common/config/array_config.h"
+#include "common/config/store_config.h"
 #include "common/format/recovery_record.h"
 #include "common/format/reservation.h"
 #include "common/format/versions.h"
@@ -26,6 +26,16 @@ struct VolumeState {
   }
 };
 
+struct PartitionState {
+  const wire::PartitionConfig* config = nullptr;
+  Reservation reservation;           // It has no value. Its marker is a root's sequence.
+  std::vector<VolumeId> volume_ids;  // Those that have reservations.
+  // Its holder holds one of its volumes. Otherwise it is idle, and no host depends on its holder.
+  bool is_serving = false;
+
+  bool is_held_by(BootId boot_id) const { return reservation.holder_boot_id == boot_id; }
+};
+
 // The reservation table at one generation, decoded. It is the only authority on ownership.
 struct ArrayState {
   uint64_t generation = 0;
@@ -34,6 +44,7 @@ struct ArrayState {
   std::shared_ptr<const wire::ArrayConfig> config;
   // Empty if this firmware cannot read the format level.
   std::map<VolumeId, VolumeState> volumes;
+  std::map<PartitionId, PartitionState> partitions;
   uint64_t holder_change_count = 0;        // Of `volumes`, since each was created.
   std::array<Reservation, 2> pool_halves;  // Of the journal pool, by slot. Without one, unheld.
 
@@ -52,7 +63,11 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
 Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
                                 SecretSealer sealer);
 
-// Returns the controller that should own the volume while both are in sync.
+// Returns a volume that `boot_id` holds without its partition, which shows that it has been fenced.
+std::optional<VolumeId> find_volume_without_partition(const ArrayState& state, BootId boot_id);
+
+// These return the controller that should be the holder while both are in sync.
+Slot get_target_slot(const wire::ArrayConfig& config, Slot preferred_slot);
 Slot get_target_slot(const wire::ArrayConfig& config, const wire::VolumeConfig& volume);
 
 }  // namespace dyad

@@ -4,8 +4,10 @@
 #include "common/base/log.h"
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
+#include "controller/failover/partition_planner.h"
 #include "controller/failover/pool_transition.h"
 #include "controller/failover/projections.h"
+#include "controller/failover/region_transition.h"
 
 namespace dyad {
 namespace {
@@ -165,6 +167,9 @@ Task<bool> Coordinator::reconcile() {
     }
   }
   co_await announce_state();
+  if (!is_loop_woken_ && co_await commit_region_change()) {
+    co_return true;
+  }
   auto update = shards_ != nullptr ? config_updates_.take_update() : std::nullopt;
   if (update) {
     co_await apply_config_update(std::move(*update));
@@ -228,6 +233,9 @@ Task<Observations> Coordinator::collect_observations() {
     co_await std::suspend_always();
   }
   observations.unverified_volume_ids = cache_comparison_.list_unverified_volumes();
+  partition_progress_ = report.partitions;
+  store_report_ = make_store_report(report.partitions, report.store_traffic,
+                                    list_partitions_to_request(store_.get_state(), observations));
   co_return observations;
 }
 
@@ -235,8 +243,10 @@ Task<Observations> Coordinator::collect_observations() {
 Transition Coordinator::plan_setup() const {
   const ArrayState& state = store_.get_state();
   Transition transition = plan_pool_change(state);
-  // The volumes of a newly initialized array have no reservations yet.
-  if (transition.is_empty() && std::ssize(state.volumes) < state.config->volumes_size()) {
+  // The volumes and partitions of a newly initialized array have no reservations yet.
+  if (transition.is_empty() &&
+      (std::ssize(state.volumes) < state.config->volumes_size() ||
+       std::ssize(state.partitions) < state.config->store().partitions_size())) {
     return plan_config_change(state, observe(), *state.config, options_.initial_lsn);
   }
   return transition;
@@ -248,8 +258,25 @@ Task<> Coordinator::commit_setup() {
     setup_backoff_.clear_failure();
     co_return;
   }
-  setup_backoff_.begin_attempt();
+  if (setup_backoff_.has_failed()) {
+    setup_backoff_.start_timeout();
+  }
   setup_backoff_.end_attempt(co_await commit_transition(transition));
+}
+
+// Returns whether a change was due.
+Task<bool> Coordinator::commit_region_change() {
+  if (grant_backoff_.has_failed() && !grant_backoff_.is_retry_due()) {
+    co_return false;
+  }
+  const Transition transition = plan_region_change(
+      store_.get_state(), options_.shard_options.access.boot_id, partition_progress_);
+  if (transition.is_empty()) {
+    co_return false;
+  }
+  grant_backoff_.start_timeout();
+  grant_backoff_.end_attempt(co_await commit_transition(transition));
+  co_return true;
 }
 
 Task<Status> Coordinator::commit_transition(const Transition& transition) {
@@ -313,7 +340,8 @@ void Coordinator::adopt_new_state() {
 bool Coordinator::assign_volumes() {
   const bool may_hand_over = partnership_->is_stable();
   const std::tuple inputs(store_.get_state().generation, partnership_->get_session_id(),
-                          may_hand_over, do_both_have_batteries(), sum_unannounced_checkpoints());
+                          may_hand_over, do_both_have_batteries(), sum_unannounced_checkpoints(),
+                          list_partitions_requested_by_peer());
   if (std::exchange(assigned_, inputs) == inputs) {
     return false;
   }
@@ -321,7 +349,9 @@ bool Coordinator::assign_volumes() {
   revocations_.update_state(store_.get_state());
   auto assignments = make_assignments(store_.get_state(), observe(), revocations_, may_hand_over);
   feed_.note_assignments(store_.get_state(), observe(), assignments);
-  shards_->apply_assignments(std::move(assignments));
+  shards_->apply_assignments(
+      std::move(assignments),
+      make_partition_assignments(store_.get_state(), options_.shard_options.access.boot_id));
   shards_->assign_journal_pool(make_pool_assignment(store_.get_state(), observe()));
   return true;
 }

@@ -74,6 +74,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Task<Observations> collect_observations();
   Transition plan_setup() const;
   Task<> commit_setup();
+  Task<bool> commit_region_change();
   Task<Status> commit_transition(const Transition& transition);
   Task<> apply_config_update(ConfigUpdates::Update update);
   void adopt_new_state();
@@ -103,6 +104,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void check_shards();
   void refresh_checkpoints_if_awaited();
   bool do_both_have_batteries() const;
+  std::set<PartitionId> list_partitions_requested_by_peer() const;
   Observations observe() const;
   wire::ControllerReport make_report() const;
   void exchange_reports();
@@ -137,6 +139,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   ObserverFeed feed_{options_.failover_observer};
   NotificationDelay notification_delay_{reactor_, [this] { wake_loop(); }};
   SetupBackoff setup_backoff_{reactor_, [this] { store_.reconnect(); }};
+  SetupBackoff grant_backoff_{reactor_, [this] { store_.reconnect(); }};
 
   // Set by start_serving.
   std::optional<CacheMonitor> cache_monitor_;
@@ -147,7 +150,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   bool is_listening_ = false;
 
   // What the shards, the front end, the partner and the observers were last told.
-  std::tuple<uint64_t, SessionId, bool, bool, Lsn> assigned_;
+  std::tuple<uint64_t, SessionId, bool, bool, Lsn, std::set<PartitionId>> assigned_;
   std::tuple<std::shared_ptr<const wire::ArrayConfig>, uint64_t, SessionId> cataloged_;
   std::tuple<uint64_t, uint64_t, SessionId> reported_;
   std::tuple<uint64_t, uint64_t, SessionId, BootId> observed_;
@@ -155,6 +158,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
   uint64_t applied_generation_ = 0;
 
   CacheStatistics statistics_;
+  std::vector<PartitionProgress> partition_progress_;
+  wire::StoreReport store_report_;
   uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.
   RecoveryFailures recovery_failures_;
   DataPathSample data_path_sample_;  // Of the last tick.

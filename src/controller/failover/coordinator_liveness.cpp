@@ -254,6 +254,16 @@ bool Coordinator::do_both_have_batteries() const {
   return report.boot_id() == session->get_peer().boot_id && !report.lacks_battery();
 }
 
+std::set<PartitionId> Coordinator::list_partitions_requested_by_peer() const {
+  const wire::ControllerReport* report =
+      get_session() != nullptr ? get_session()->get_partner_report() : nullptr;
+  if (report == nullptr) {
+    return {};
+  }
+  const auto& partition_ids = report->store().requested_partition_ids();
+  return {partition_ids.begin(), partition_ids.end()};
+}
+
 Observations Coordinator::observe() const {
   const EnclosureAccess& access = options_.shard_options.access;
   const ArrayState& state = store_.get_state();
@@ -270,6 +280,9 @@ Observations Coordinator::observe() const {
   }
   observations.unrecoverable_volume_ids =
       recovery_failures_.list_deferred_volumes(reactor_.get_time());
+  observations.recently_failed_volume_ids =
+      recovery_failures_.list_recently_failed_volumes(reactor_.get_time());
+  observations.partition_ids_requested_by_peer = list_partitions_requested_by_peer();
   observations.do_both_have_batteries = do_both_have_batteries();
   return observations;
 }
@@ -318,6 +331,9 @@ wire::ControllerReport Coordinator::make_report() const {
     report.set_failed_part(partnership_->get_failed_part());
   }
   report.set_fenced_boot_id(fenced_boot_id_);
+  if (store_.get_state().config != nullptr && store_.get_state().config->has_store()) {
+    *report.mutable_store() = store_report_;
+  }
   feed_.add_figures(report);
   return report;
 }

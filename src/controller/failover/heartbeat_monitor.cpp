@@ -22,6 +22,9 @@ std::string encode_mailbox_report(wire::ControllerReport report) {
   report.mutable_iscsi_hosts()->mutable_host_ids()->Assign(iscsi_host_ids.begin(),
                                                            iscsi_host_ids.end());
   report.clear_host_paths();
+  if (report.has_store()) {
+    report.mutable_store()->clear_partitions();
+  }
   constexpr size_t padded_bytes = enclosure::max_heartbeat_payload_bytes - padding_overhead_bytes;
   // Beyond some hundred volumes with dirty data, only a session carries all the evidence.
   while (report.cache_evidence().volume_ids_size() > 0 && report.ByteSizeLong() > padded_bytes) {

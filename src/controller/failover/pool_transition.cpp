@@ -6,17 +6,18 @@
 namespace dyad {
 namespace {
 
+// A volume in the store has its journal there.
 bool is_pool_enabled(const ArrayState& state) {
-  return has_feature(state.config->format_level(), Feature::journal_pool);
+  const wire::ArrayConfig& config = *state.config;
+  return has_feature(config.format_level(), Feature::journal_pool) &&
+         !(config.has_store() && std::ranges::all_of(config.volumes(), is_in_store));
 }
 
 Reservation& change_half_holder(const ArrayState& state, Slot slot, BootId boot_id,
                                 Transition& transition) {
   Reservation& half = transition.transaction.updates[get_pool_half_id(slot)] =
       state.pool_halves[to_index(slot)];
-  ++half.epoch;
-  half.holder_slot = slot;
-  half.holder_boot_id = boot_id;
+  change_holder(half, {.slot = slot, .boot_id = boot_id});
   return half;
 }
 

@@ -1,5 +1,6 @@
 #include "controller/failover/projections.h"
 
+#include "common/base/check.h"
 #include "common/base/checksum.h"
 #include "common/config/feature_use.h"
 #include "common/config/port_edits.h"
@@ -46,6 +47,20 @@ HomeFormat make_home_format(const VolumeState& volume) {
               volume.record.has_journal() ? volume.record.journal_start_lsn - 1 : UINT64_MAX,
           // No cache has the ID 0.
           .has_dropped_records = volume.record.excludes_cache(0, volume.get_checkpoint_lsn())};
+}
+
+std::optional<StorePlacement> make_store_placement(const wire::ArrayConfig& config,
+                                                   const wire::VolumeConfig& volume) {
+  if (!is_in_store(volume)) {
+    return std::nullopt;
+  }
+  const wire::FamilyConfig& family = *find_family(config.store(), volume.family_id());
+  StorePlacement placement{.partition_id = family.partition_id(),
+                           .family_id = family.id(),
+                           .version_id = volume.version_id()};
+  CHECK_EQ(family.key().size(), placement.key.size());
+  std::ranges::copy(view_bytes(family.key()), placement.key.begin());
+  return placement;
 }
 
 Uuid to_uuid(const std::string& bytes) {
@@ -141,6 +156,7 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
   const bool should_journal =
       observations.session && choose_paired_mode(state, observations) == VolumeMode::journaled &&
       plan_pool_change(state).is_empty() && plan_pool_claim(state, observations).is_empty();
+  const bool uses_pool = should_use_pool(state, observations.boot_id);
   const auto journal_pool = make_pool_assignment(state, observations);
   may_hand_over &= !state.config->has_journal_pool() ||
                    (observations.session && state.holds_pool_half(observations.session->boot_id));
@@ -148,24 +164,28 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
   std::vector<VolumeAssignment> assignments;
   assignments.reserve(state.volumes.size());
   for (const auto& [volume_id, volume] : state.volumes) {
+    const std::optional<StorePlacement> store = make_store_placement(*state.config, *volume.config);
+    const bool belongs_to_partner =
+        get_target_slot(*state.config, *volume.config) != observations.slot ||
+        (store && observations.partition_ids_requested_by_peer.contains(store->partition_id));
     assignments.push_back({
         .target = {.volume_id = volume_id,
                    .epoch = volume.reservation.epoch,
                    .size_bytes = volume.config->size_bytes(),
                    .layout = {.journal_record_capacity = volume.config->journal_record_capacity(),
                               .extents = list_extents(volume.config->extents())}},
+        .store = store,
         .home_format = make_home_format(volume),
         .volume_index = volume.config->nsid() - 1,
         .checkpoint_lsn = volume.get_checkpoint_lsn(),
         .record = volume.record,
         .role = get_role(volume, observations),
         .session_id = session_id,
-        .should_hand_over = may_hand_over && !is_resyncing &&
-                            get_target_slot(*state.config, *volume.config) != observations.slot,
+        .should_hand_over = may_hand_over && !is_resyncing && belongs_to_partner,
         .should_journal = should_journal,
         .may_skip_damaged_records = has_journal_loss_consent(volume, observations.cache_id),
-        .journal_pool = journal_pool,
-        .should_use_pool = should_use_pool(state, observations.boot_id),
+        .journal_pool = store ? nullptr : journal_pool,
+        .should_use_pool = !store && uses_pool,
         .policy =
             make_policy(*state.config, *volume.config, revocations.get_revocations(volume_id)),
     });
@@ -206,6 +226,28 @@ Catalog make_catalog(const ArrayState& state, const Observations& observations, 
     catalog.hosts.push_back(make_catalog_host(state, host, all_nsids));
   }
   return catalog;
+}
+
+wire::StoreReport make_store_report(const std::vector<PartitionProgress>& partitions,
+                                    const DriveTrafficByCause& traffic_by_cause,
+                                    const std::vector<PartitionId>& requested_partition_ids) {
+  wire::StoreReport report;
+  for (const PartitionProgress& progress : partitions) {
+    report.set_used_bytes(report.used_bytes() + progress.used_bytes);
+    wire::PartitionReport& added = *report.add_partitions();
+    added.set_id(progress.id);
+    added.set_free_bytes(progress.free_bytes);
+  }
+  for (const DriveTraffic& traffic : traffic_by_cause) {
+    wire::DriveTrafficReport& added = *report.add_traffic();
+    added.set_read_count(traffic.read_count);
+    added.set_read_bytes(traffic.read_bytes);
+    added.set_write_count(traffic.write_count);
+    added.set_write_bytes(traffic.write_bytes);
+  }
+  report.mutable_requested_partition_ids()->Assign(requested_partition_ids.begin(),
+                                                   requested_partition_ids.end());
+  return report;
 }
 
 void describe_volumes(const ArrayState& state, const Observations& observations, ArrayView& view) {

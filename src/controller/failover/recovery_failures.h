@@ -17,7 +17,7 @@ class RecoveryFailures {
         failures_[progress.volume_id] = {
             .established_epoch =
                 state.volumes.at(progress.volume_id).record.get_established_epoch(),
-            .retry_time = now + retry_delay,
+            .time = now,
             .damaged_journal_lsn = progress.damaged_journal_lsn};
       }
     }
@@ -30,13 +30,11 @@ class RecoveryFailures {
 
   // Returns the volumes that the partner should try before this controller tries again.
   std::set<VolumeId> list_deferred_volumes(TimePoint now) const {
-    std::set<VolumeId> volume_ids;
-    for (const auto& [volume_id, failure] : failures_) {
-      if (now < failure.retry_time) {
-        volume_ids.insert(volume_id);
-      }
-    }
-    return volume_ids;
+    return list_failures_after(now - retry_delay);
+  }
+  // Returns the volumes for whose retry no other volume should be handed over.
+  std::set<VolumeId> list_recently_failed_volumes(TimePoint now) const {
+    return list_failures_after(now - handover_retry_delay);
   }
 
   // Returns the first damaged record that the volume's last replay found, or 0.
@@ -47,12 +45,23 @@ class RecoveryFailures {
 
  private:
   static constexpr Duration retry_delay = 5s;
+  static constexpr Duration handover_retry_delay = 1min;
 
   struct Failure {
     Epoch established_epoch = 0;
-    TimePoint retry_time;
+    TimePoint time;
     Lsn damaged_journal_lsn = 0;
   };
+
+  std::set<VolumeId> list_failures_after(TimePoint time) const {
+    std::set<VolumeId> volume_ids;
+    for (const auto& [volume_id, failure] : failures_) {
+      if (failure.time > time) {
+        volume_ids.insert(volume_id);
+      }
+    }
+    return volume_ids;
+  }
 
   std::map<VolumeId, Failure> failures_;
 };

@@ -9,7 +9,8 @@ namespace dyad {
 // extents, and then refuses it, for as long as a drive fails.
 //
 // The first attempt precedes all other steps, so that new journals start in the pool. A retry
-// follows them, and is abandoned if it is not answered promptly.
+// follows them, and is abandoned if it is not answered promptly. Every grant of regions is handled
+// like such a retry.
 class SetupBackoff {
  public:
   SetupBackoff(Reactor& reactor, Callback<void()> abandon_transaction)
@@ -18,11 +19,7 @@ class SetupBackoff {
   bool has_failed() const { return retry_time_.has_value(); }
   bool is_retry_due() const { return retry_time_ && reactor_.get_time() >= *retry_time_; }
 
-  void begin_attempt() {
-    if (has_failed()) {
-      timeout_timer_->start(retry_timeout);
-    }
-  }
+  void start_timeout() { timeout_timer_->start(retry_timeout); }
   void end_attempt(const Status& status) {
     timeout_timer_->cancel();
     if (status.ok()) {

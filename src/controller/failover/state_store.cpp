@@ -62,6 +62,10 @@ Status StateStore::adopt_table(ReservationTable table) {
                         volume_id, volume.reservation.epoch);
     }
   }
+  if (const std::optional<VolumeId> volume_id = find_volume_without_partition(state, boot_id_)) {
+    return make_error(StatusCode::kAborted, "fenced: this boot lost the partition of volume {}",
+                      *volume_id);
+  }
   if (state_.config != nullptr && state_.holds_pool_half(boot_id_) &&
       state.config->has_journal_pool() && !state.holds_pool_half(boot_id_)) {
     return make_error(StatusCode::kAborted, "fenced: this boot lost its half of the journal pool");

@@ -14,6 +14,11 @@
 
 namespace dyad {
 
+struct Holder {
+  Slot slot = Slot::a;
+  BootId boot_id = 0;  // 0: nobody.
+};
+
 // What a controller knows beyond the reservation table.
 struct Observations {
   Slot slot = Slot::a;
@@ -28,6 +33,10 @@ struct Observations {
   std::map<VolumeId, VolumeProgress> progress;
   // Volumes whose recovery has just failed here, which the partner should try first.
   std::set<VolumeId> unrecoverable_volume_ids;
+  // Those too, and volumes whose failure here is too recent to justify another handover.
+  std::set<VolumeId> recently_failed_volume_ids;
+  // Partitions in which the session's peer can take over an offline volume (rule S1).
+  std::set<PartitionId> partition_ids_requested_by_peer;
   // Volumes that wait for the CacheComparison.
   std::set<VolumeId> unverified_volume_ids;
   // Volumes whose silent holder delays a configuration change. It loses them even if this
@@ -37,6 +46,13 @@ struct Observations {
   bool do_both_have_batteries = false;
 
   SessionId get_session_id() const { return session ? session->session_id : 0; }
+  Holder get_self() const { return {.slot = slot, .boot_id = boot_id}; }
+  Holder get_peer() const { return {.slot = get_partner(slot), .boot_id = session->boot_id}; }
+  // `reservation` is not held by this boot.
+  bool is_holder_dead(const Reservation& reservation) const {
+    return reservation.holder_boot_id == 0 || reservation.holder_slot == slot ||
+           (protected_boot_id && reservation.holder_boot_id != *protected_boot_id);
+  }
 };
 
 struct Transition {
@@ -55,6 +71,10 @@ struct Transition {
     home_map_enabled,
     pool_created,
     pool_half_claimed,
+    partition_taken,
+    partition_handed_over,
+    region_granted,
+    region_returned,
     step_count
   };
 
@@ -63,6 +83,9 @@ struct Transition {
 
   bool is_empty() const { return transaction.updates.empty() && transaction.removals.empty(); }
 };
+
+// Also raises the epoch.
+void change_holder(Reservation& reservation, Holder holder);
 
 // Makes `transition` store `config`.
 void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config);
@@ -76,8 +99,8 @@ VolumeMode choose_paired_mode(const ArrayState& state, const Observations& obser
 // Plans the next step of every takeover, eviction, cutover, handover and mode change that is due.
 Transition plan_failover(const ArrayState& state, const Observations& observations);
 
-// Plans storing `config`, together with the reservations of the volumes that it adds, resizes and
-// deletes. A new volume's log starts above `initial_lsn`.
+// Plans storing `config`, together with the reservations of the volumes and partitions that it
+// adds, resizes and deletes. A new volume's log starts above `initial_lsn`.
 Transition plan_config_change(const ArrayState& state, const Observations& observations,
                               const wire::ArrayConfig& config, Lsn initial_lsn);
 

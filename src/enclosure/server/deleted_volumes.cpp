@@ -16,7 +16,7 @@ std::optional<wire::VolumeInventory> find_volume_inventory(const ReservationTabl
       !inventory.ParseFromString(system_volume->second.value)) {
     return std::nullopt;
   }
-  return inventory;
+  return inventory.has_nested_config() ? inventory.nested_config() : inventory;
 }
 
 // Returns the differences between the ascending live IDs and then the last deleted one, as varints.

@@ -1,6 +1,7 @@
 #include "sim/array/enclosure_node.h"
 
 #include "common/base/check.h"
+#include "common/config/stored_config.h"
 #include "common/format/journal_pool_layout.h"
 #include "common/format/recovery_record.h"
 #include "common/protocol/array_config.pb.h"
@@ -279,10 +280,9 @@ EnclosureMedia make_foreign_media(const enclosure::StoredState& state) {
     ++reservation.holder_boot_id;
   }
   std::string& stored_config = table.reservations.at(system_volume_id).value;
-  wire::ArrayConfig config;
-  CHECK(config.ParseFromString(stored_config));
+  wire::ArrayConfig config = decode_stored_config(stored_config).value();
   config.mutable_uuid()->front() ^= 1;
-  stored_config = config.SerializeAsString();
+  stored_config = encode_stored_config(config);
   return media;
 }
 

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/config/host_edits.h"
+#include "common/config/stored_config.h"
 #include "common/config/volume_edits.h"
 #include "lab/history/checker.h"
 
@@ -190,9 +191,7 @@ Status SimulatedArray::check_history() {
 }
 
 wire::ArrayConfig SimulatedArray::get_stored_config() const {
-  wire::ArrayConfig config;
-  CHECK(config.ParseFromString(get_reservation(system_volume_id).value));
-  return config;
+  return decode_stored_config(get_reservation(system_volume_id).value).value();
 }
 
 const Reservation& SimulatedArray::get_reservation(VolumeId volume_id) const {

@@ -15,6 +15,8 @@ struct Tuning {
   bool resync_newest_first = true;
   // The cache usage above which busy volumes destage.
   uint32_t destage_threshold_percent = 50;
+  // For the block maps of format level 4. The shards share it equally.
+  uint64_t map_cache_bytes = uint64_t{1} << 30;
   // These three apply at format level 3. The shards share the first two equally.
   uint64_t metadata_cache_bytes = uint64_t{64} << 20;
   uint64_t drive_scrub_bytes_per_second = 32'000'000;

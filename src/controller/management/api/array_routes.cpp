@@ -5,6 +5,7 @@
 #include "controller/management/api/access_control.h"
 #include "controller/management/api/documents.h"
 #include "controller/management/api/health.h"
+#include "controller/management/api/pool.h"
 #include "controller/management/api/routes.h"
 
 namespace dyad::api {
@@ -95,10 +96,26 @@ StatusOr<Json> handle_set_resync_priority(RequestContext& context, const std::st
   return Json{{"priority", priority}};
 }
 
+StatusOr<Json> handle_get_pool(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  return describe_pool(view);
+}
+
+StatusOr<Json> handle_set_pool(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"overcommit"}));
+  ASSIGN_OR_RETURN(const bool is_allowed, fields.get_value<bool>("overcommit"));
+  RETURN_IF_ERROR(context.update_config([is_allowed](const ArrayView&, wire::ArrayConfig& config) {
+    return set_overcommitment(config, is_allowed);
+  }));
+  return handle_get_pool(context, name);
+}
+
 constexpr auto array_routes = std::to_array<Route>({
     {"GET", "/v1/ping", handle_ping},
     {"GET", "/v1/status", handle_get_status},
     {"GET", "/v1/drives", handle_list_drives},
+    {"GET", "/v1/pool", handle_get_pool},
+    {"POST", "/v1/pool", handle_set_pool},
     {"POST", "/v1/resync-priority", handle_set_resync_priority},
     {"GET", "/v1/controllers/*", handle_get_controller},
     {"POST", "/v1/controllers/*/iscsi-portals", handle_set_iscsi_portals},

@@ -11,6 +11,7 @@
 #include "controller/control_plane/drive_health.h"
 #include "controller/frontend/common/front_end.h"
 #include "controller/management/api/health.h"
+#include "controller/management/api/pool.h"
 #include "controller/management/api/warnings.h"
 #include "controller/management/telemetry/documents.h"
 #include "controller/management/upgrade/upgrade_status.h"
@@ -85,6 +86,10 @@ Json sum_used_bytes(const ArrayView& view) {
   return drives.empty() ? Json() : Json(used_bytes);
 }
 
+Json describe_partition(const wire::ArrayConfig& config, const wire::VolumeConfig& volume) {
+  return is_in_store(volume) ? Json(get_partition_id(config, volume) - first_partition_id) : Json();
+}
+
 Json describe_free_space(const ArrayView& view) {
   const FileSystemSpace& space = view.enclosure.space;
   return view.enclosure_reachable && space.total_bytes != 0 ? Json(space.free_bytes) : Json();
@@ -126,6 +131,7 @@ Json describe_array(const ArrayView& view) {
           {"allocated_bytes", get_allocated_bytes(config)},
           {"used_bytes", sum_used_bytes(view)},
           {"file_system_free_bytes", describe_free_space(view)},
+          {"pool", describe_pool(view)},
           {"io", telemetry::describe_recent_io(view, all_slots)},
           {"resync", telemetry::describe_resync(view)},
           {"controllers",
@@ -163,12 +169,13 @@ Json describe_controller(const ArrayView& view, Slot slot) {
           {"io", telemetry::describe_recent_io(view, std::array{slot})},
           {"read_count", report.read_count()},
           {"write_count", report.write_count()},
-          {"resync_sent_bytes", report.resync_sent_bytes()}};
+          {"resync_sent_bytes", report.resync_sent_bytes()},
+          {"drive_traffic", describe_drive_traffic(report)}};
 }
 
 Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
   const VolumeView& volume_view = get_volume_view(view, volume.id());
-  const std::optional<uint64_t> used_bytes = find_used_bytes(view, volume.id());
+  const std::optional<uint64_t> used_bytes = find_used_bytes(view, volume);
   Json required_cache_ids = Json::array();
   for (const CacheId cache_id : volume_view.required_cache_ids) {
     required_cache_ids.push_back(format_id(cache_id));
@@ -185,6 +192,7 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
           {"max_bytes_per_second", volume.max_bytes_per_second()},
           {"owner", describe_slot(volume_view.owner)},
           {"preferred_owner", to_string(to_slot(volume.preferred_slot()))},
+          {"partition", describe_partition(*view.config, volume)},
           {"epoch", volume_view.epoch},
           {"state", to_string(can_serve_io(view) ? volume_view.state : RedundancyState::offline)},
           {"served", is_volume_served(view, volume.id())},

@@ -209,7 +209,8 @@ std::vector<std::string> list_dependent_hosts(const ArrayView& view, Slot slot) 
 uint64_t get_allocated_bytes(const wire::ArrayConfig& config) {
   uint64_t allocated_bytes = 0;
   for (const wire::VolumeConfig& volume : config.volumes()) {
-    allocated_bytes += get_extent_bytes(volume) * drive_count;
+    allocated_bytes +=
+        is_in_store(volume) ? volume.size_bytes() : get_extent_bytes(volume) * drive_count;
   }
   return allocated_bytes;
 }

@@ -8,6 +8,7 @@
 #include "common/base/recent_log.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/api/health.h"
+#include "controller/management/api/pool.h"
 #include "controller/management/api/warnings.h"
 
 namespace dyad::api {
@@ -175,6 +176,31 @@ void add_controller_metrics(MetricWriter& writer, const ArrayView& view) {
                     get_dropped_log_line_count());
 }
 
+void add_pool_metrics(MetricWriter& writer, const ArrayView& view) {
+  const PoolStatus pool = get_pool_status(view);
+  writer.add_metric("pool_usable_bytes", "Capacity for volumes.", pool.usable_bytes);
+  writer.add_metric("pool_provisioned_bytes", "Sizes of all volumes.", pool.provisioned_bytes);
+  writer.add_metric("pool_used_bytes", "Live data in the store, without parity.", pool.used_bytes);
+  writer.add_metric("pool_tolerated_drive_failures", "Further failures that all data survives.",
+                    pool.tolerated_drive_failure_count);
+
+  using Traffic = wire::DriveTrafficReport;
+  const auto entries = list_drive_traffic(view.controllers[to_index(view.local_slot)].report);
+  const auto add_family = [&](std::string_view name, std::string_view help, auto get_read_value,
+                              auto get_write_value) {
+    writer.begin_family(name, help);
+    for (const auto& [cause, traffic] : entries) {
+      const std::string label = format_label("cause", cause);
+      writer.add_sample(label + format_label("operation", "read"), get_read_value(traffic));
+      writer.add_sample(label + format_label("operation", "write"), get_write_value(traffic));
+    }
+  };
+  add_family("store_drive_commands_total", "Drive commands of the store.",
+             std::mem_fn(&Traffic::read_count), std::mem_fn(&Traffic::write_count));
+  add_family("store_drive_bytes_total", "Data that the store's drive commands transferred.",
+             std::mem_fn(&Traffic::read_bytes), std::mem_fn(&Traffic::write_bytes));
+}
+
 void add_warning_metrics(MetricWriter& writer, const ArrayView& view) {
   std::map<std::string, size_t> counts_by_code;
   for (const upgrade::Obstacle& warning : find_warnings(view)) {
@@ -210,7 +236,7 @@ void add_drive_metrics(MetricWriter& writer, const ArrayView& view) {
 void add_volume_metrics(MetricWriter& writer, const ArrayView& view) {
   writer.begin_family("volume_used_bytes", "Estimated drive space that the volume takes.");
   for (const wire::VolumeConfig& volume : view.config->volumes()) {
-    if (const std::optional<uint64_t> used_bytes = find_used_bytes(view, volume.id())) {
+    if (const std::optional<uint64_t> used_bytes = find_used_bytes(view, volume)) {
       writer.add_sample(format_label("volume", volume.name()), *used_bytes);
     }
   }
@@ -263,6 +289,7 @@ std::string format_metrics(const MetricSources& sources) {
   const telemetry::IoStatistics& statistics = sources.statistics;
   MetricWriter writer(view.local_slot);
   add_array_metrics(writer, view);
+  add_pool_metrics(writer, view);
   add_warning_metrics(writer, view);
   add_drive_metrics(writer, view);
   add_pause_metrics(writer, sources);

@@ -6,6 +6,7 @@
 #include "common/reservations/state.h"
 #include "controller/management/api/documents.h"
 #include "controller/management/api/health.h"
+#include "controller/management/api/pool.h"
 #include "controller/management/api/routes.h"
 
 namespace dyad::api {
@@ -38,7 +39,9 @@ StatusOr<Json> handle_create_volume(RequestContext& context, const std::string&)
   spec.block_bytes = static_cast<uint32_t>(block_bytes);
   RETURN_IF_ERROR(
       context.update_host_access(fields, [spec](const ArrayView& view, wire::ArrayConfig& config) {
-        return create_volume(config, view.drive_bytes, spec, fill_secure_random);
+        VolumeSpec measured_spec = spec;
+        measured_spec.partition_loads = measure_partition_loads(view);
+        return create_volume(config, view.drive_bytes, measured_spec, fill_secure_random);
       }));
   return handle_get_volume(context, spec.name);
 }
@@ -60,7 +63,13 @@ StatusOr<Json> handle_move_volume(RequestContext& context, const std::string& na
     RETURN_IF_ERROR(move_volume(config, name, slot));
     return check_move_target(view, slot);
   }));
-  return handle_get_volume(context, name);
+  ASSIGN_OR_RETURN(Json document, handle_get_volume(context, name));
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  const StatusOr<const wire::VolumeConfig*> volume = find_volume(*view.config, name);
+  if (volume.ok() && is_in_store(**volume)) {
+    document["also_moved"] = list_volumes_moving_with(*view.config, **volume);
+  }
+  return document;
 }
 
 StatusOr<std::optional<uint64_t>> get_limit(const RequestFields& fields, const std::string& name) {

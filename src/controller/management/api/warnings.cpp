@@ -8,6 +8,7 @@
 #include "controller/control_plane/drive_health.h"
 #include "controller/control_plane/lost_blocks.h"
 #include "controller/management/api/health.h"
+#include "controller/management/api/pool.h"
 
 namespace dyad::api {
 namespace {
@@ -85,7 +86,9 @@ void check_drive_space(const ArrayView& view, upgrade::Obstacles& warnings) {
          "Enlarge it, delete a volume, or discard unused blocks, for example with fstrim."});
   }
   const uint64_t capacity_bytes = view.drive_bytes * drive_count;
-  if (allocated_bytes > capacity_bytes - capacity_bytes / 10) {
+  if (view.config->has_store()) {
+    add_pool_warnings(view, warnings);
+  } else if (allocated_bytes > capacity_bytes - capacity_bytes / 10) {
     warnings.push_back({"capacity_low",
                         fmt::format("Volumes have {} of the drives' {}.",
                                     format_size(allocated_bytes), format_size(capacity_bytes)),

@@ -20,14 +20,15 @@ class FailoverPlan : public testing::Test {
                                 .session_id = session_id,
                                 .epoch_starts = {{1, 1}}};
     state_.volumes[1] = {
-        .config = &wire::VolumeConfig::default_instance(),
+        .config = &volume_configs_[0],
         .reservation = {.epoch = 1, .holder_slot = Slot::a, .holder_boot_id = boot_a},
         .record = record};
     state_.volumes[2] = {
-        .config = &wire::VolumeConfig::default_instance(),
+        .config = &volume_configs_[1],
         .reservation = {.epoch = 1, .holder_slot = Slot::b, .holder_boot_id = boot_b},
         .record = record};
     for (const VolumeId volume_id : {1, 2}) {
+      volume_configs_.at(volume_id - 1).set_id(volume_id);
       self_.progress[volume_id] = {.volume_id = volume_id, .commit_lsn = 10, .last_lsn = 12};
     }
   }
@@ -43,6 +44,7 @@ class FailoverPlan : public testing::Test {
         .value();
   }
 
+  std::array<wire::VolumeConfig, 2> volume_configs_;
   ArrayState state_{.generation = 5, .config = std::make_shared<wire::ArrayConfig>()};
   Observations self_{
       .slot = Slot::a,

@@ -1,0 +1,46 @@
+// Pure edits of the store's configuration. An edit that fails changes nothing.
+#pragma once
+
+#include <map>
+
+#include "common/config/store_config.h"
+
+namespace dyad {
+
+struct StoreSpec {
+  uint64_t drive_bytes = 0;               // The store uses this much of each drive.
+  std::optional<StoreGeometry> geometry;  // The default is StoreGeometry::choose(drive_bytes).
+  // The device of each drive. By default, each drive is a device.
+  std::vector<uint32_t> device_indexes;
+  bool allows_overcommitment = false;
+};
+
+// Raises `config` to format level 4, and adds two partitions for each shard, with their first
+// regions. Volumes that are created later are in the store.
+Status create_store(wire::ArrayConfig& config, const StoreSpec& spec);
+
+// Fails with kResourceExhausted if sizes of `total_bytes` need overcommitment, and that is off.
+Status check_capacity(const wire::ArrayConfig& config, uint64_t total_bytes);
+Status set_overcommitment(wire::ArrayConfig& config, bool is_allowed);
+
+// What the holder of a partition has last measured.
+struct PartitionLoad {
+  uint32_t load_percent = 0;  // Of one core.
+  uint64_t free_bytes = 0;
+};
+using PartitionLoads = std::map<PartitionId, PartitionLoad>;
+
+// Chooses a partition for the new `volume`, and adds a family with a new key. It sets the volume's
+// store fields and preferred slot, and raises its ID to one of the partition's shard.
+Status add_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, std::optional<Slot> slot,
+                  const PartitionLoads& loads, RandomSource fill_random);
+// Removes each family that has no volume, with its key.
+void remove_unused_families(wire::ArrayConfig& config);
+
+// Also sets the preferred slot of the partition's volumes.
+void move_partition(wire::ArrayConfig& config, PartitionId id, Slot preferred_slot);
+
+// Returns the regions that can be granted, in ascending order.
+std::vector<Extent> list_free_regions(const wire::ArrayConfig& config);
+
+}  // namespace dyad

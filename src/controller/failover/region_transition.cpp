@@ -1,0 +1,170 @@
+#include "controller/failover/region_transition.h"
+
+#include <cstring>
+
+#include "common/config/volume_edits.h"
+
+namespace dyad {
+namespace {
+
+// A grant is a transaction, so it adds up to a quarter of the partition's regions to the request.
+// All partitions' additions together take at most a quarter of the free regions.
+constexpr size_t grant_margin_divisor = 4;
+
+struct RegionChange {
+  const PartitionState* partition = nullptr;
+  std::vector<Extent> regions;
+  size_t missing_count = 0;
+  size_t returned_count = 0;
+  size_t granted_count = 0;
+
+  bool is_due() const {
+    return returned_count + granted_count > 0 ||
+           missing_count != partition->config->missing_region_count();
+  }
+};
+
+RegionChange remove_returned_regions(const PartitionState& partition,
+                                     const PartitionProgress& progress) {
+  RegionChange change{.partition = &partition,
+                      .regions = list_extents(partition.config->regions())};
+  change.returned_count = std::erase_if(change.regions, [&](const Extent& region) {
+    return std::ranges::count(progress.returned_regions, region) > 0;
+  });
+  change.missing_count = subtract_saturating(
+      std::min(progress.requested_region_count, max_region_count), change.regions.size());
+  return change;
+}
+
+void grant_regions(size_t region_count, std::span<const Extent>& free_regions,
+                   RegionChange& change) {
+  region_count = std::min(region_count, free_regions.size());
+  std::ranges::copy(free_regions.first(region_count), std::back_inserter(change.regions));
+  free_regions = free_regions.subspan(region_count);
+  change.granted_count += region_count;
+  change.missing_count = subtract_saturating(change.missing_count, region_count);
+}
+
+// Regions that this transaction releases are not free yet: the enclosure first zeroes them.
+void grant_missing_regions(const ArrayState& state, std::vector<RegionChange>& changes) {
+  const std::vector<Extent> all_free_regions = list_free_regions(*state.config);
+  std::span<const Extent> free_regions = all_free_regions;
+  // In turns, so that scarce regions are shared.
+  for (size_t previous_count = 0;
+       std::exchange(previous_count, free_regions.size()) != free_regions.size();) {
+    for (RegionChange& change : changes) {
+      grant_regions(std::min<size_t>(change.missing_count, 1), free_regions, change);
+    }
+  }
+  const bool is_any_missing = std::ranges::any_of(state.config->store().partitions(),
+                                                  &wire::PartitionConfig::missing_region_count);
+  const size_t max_margin =
+      is_any_missing ? 0 : free_regions.size() / grant_margin_divisor / state.partitions.size();
+  for (RegionChange& change : changes) {
+    if (change.granted_count > 0) {
+      grant_regions(std::min(change.regions.size() / grant_margin_divisor, max_margin),
+                    free_regions, change);
+    }
+  }
+}
+
+void add_region_change(const RegionChange& change, wire::StoreConfig& store,
+                       Transition& transition) {
+  const PartitionId id = change.partition->config->id();
+  wire::PartitionConfig& config =
+      *store.mutable_partitions(static_cast<int>(id - first_partition_id));
+  config.clear_regions();
+  for (const Extent& region : change.regions) {
+    *config.add_regions() = to_extent_config(region);
+  }
+  config.set_missing_region_count(static_cast<uint32_t>(change.missing_count));
+  Reservation& reservation = transition.transaction.updates[id] = change.partition->reservation;
+  reservation.extents = list_partition_extents(config);
+  transition.volume_counts[Transition::region_granted] += change.granted_count;
+  transition.volume_counts[Transition::region_returned] += change.returned_count;
+}
+
+DriveSet make_drive_set(const wire::StoreConfig& store) {
+  DriveSet drives;
+  std::ranges::transform(store.drives(), drives.begin(), [](const wire::DriveConfig& drive) {
+    return DriveDescription{.device_index = static_cast<uint8_t>(drive.device_index()),
+                            .incarnation = static_cast<uint16_t>(drive.incarnation()),
+                            .is_failed = drive.failed()};
+  });
+  return drives;
+}
+
+std::vector<FamilyId> list_family_ids(const wire::StoreConfig& store, PartitionId partition_id) {
+  std::vector<FamilyId> family_ids;
+  for (const wire::FamilyConfig& family : store.families()) {
+    if (family.partition_id() == partition_id) {
+      family_ids.push_back(family.id());
+    }
+  }
+  return family_ids;
+}
+
+}  // namespace
+
+Transition plan_region_change(const ArrayState& state, BootId boot_id,
+                              const std::vector<PartitionProgress>& progress) {
+  std::vector<RegionChange> changes;
+  for (const PartitionProgress& entry : progress) {
+    const auto partition = state.partitions.find(entry.id);
+    if (partition != state.partitions.end() && partition->second.is_held_by(boot_id) &&
+        partition->second.reservation.epoch == entry.epoch) {
+      changes.push_back(remove_returned_regions(partition->second, entry));
+    }
+  }
+  if (std::ranges::any_of(changes, &RegionChange::missing_count)) {
+    grant_missing_regions(state, changes);
+  }
+  std::erase_if(changes, std::not_fn(&RegionChange::is_due));
+
+  Transition transition{.transaction = {.expected_generation = state.generation}};
+  if (!changes.empty()) {
+    wire::ArrayConfig config = *state.config;
+    for (const RegionChange& change : changes) {
+      add_region_change(change, *config.mutable_store(), transition);
+    }
+    add_config(transition, state, config);
+  }
+  return transition;
+}
+
+std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& state,
+                                                            BootId boot_id) {
+  std::vector<PartitionAssignment> assignments;
+  if (state.partitions.empty()) {
+    return assignments;
+  }
+  const wire::StoreConfig& store = state.config->store();
+  const size_t free_count = list_free_regions(*state.config).size();
+  size_t missing_count = 0;
+  for (const wire::PartitionConfig& partition : store.partitions()) {
+    missing_count += partition.missing_region_count();
+  }
+  uint64_t array_id = 0;
+  std::memcpy(&array_id, state.config->uuid().data(), sizeof(array_id));
+  for (const auto& [id, partition] : state.partitions) {
+    if (!partition.is_held_by(boot_id)) {
+      continue;
+    }
+    const size_t shortage_count =
+        subtract_saturating(missing_count - partition.config->missing_region_count(), free_count);
+    assignments.push_back({.id = id,
+                           .epoch = partition.reservation.epoch,
+                           .array_id = array_id,
+                           .root_sequence_floor = partition.reservation.marker,
+                           .geometry = get_store_geometry(store),
+                           .root_extent = to_extent(partition.config->root_extent()),
+                           .regions = list_extents(partition.config->regions()),
+                           .drives = make_drive_set(store),
+                           .may_grow = free_count > 0,
+                           .pool_shortage_region_count = static_cast<uint32_t>(shortage_count),
+                           .family_ids = list_family_ids(store, id)});
+  }
+  return assignments;
+}
+
+}  // namespace dyad

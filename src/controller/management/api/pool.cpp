@@ -1,0 +1,136 @@
+#include "controller/management/api/pool.h"
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "common/base/units.h"
+#include "common/format/volume_shard.h"
+#include "controller/control_plane/drive_health.h"
+#include "controller/management/api/health.h"
+#include "controller/store/runtime/store_drives.h"
+
+namespace dyad::api {
+namespace {
+
+constexpr uint64_t warning_used_percent = 90;
+
+size_t count_unavailable_devices(const ArrayView& view) {
+  const auto& inventory = get_drive_inventory(view).drives();
+  std::set<uint32_t> device_indexes;
+  for (int index = 0; index < view.config->store().drives_size(); ++index) {
+    const wire::DriveConfig& drive = view.config->store().drives(index);
+    if (drive.failed() ||
+        (index < inventory.size() && inventory[index].health() != wire::DriveInventory::OK)) {
+      device_indexes.insert(drive.device_index());
+    }
+  }
+  return device_indexes.size();
+}
+
+// Returns whether two drives that the store takes for independent are on one device.
+bool has_unknown_device_sharing(const ArrayView& view) {
+  const auto& drives = view.config->store().drives();
+  const std::vector<uint32_t> reported_indexes = list_device_indexes(get_drive_inventory(view));
+  std::map<uint32_t, uint32_t> stored_by_reported;
+  for (int index = 0; index < drives.size() && index < std::ssize(reported_indexes); ++index) {
+    const uint32_t stored_index = drives[index].device_index();
+    if (stored_by_reported.try_emplace(reported_indexes[index], stored_index).first->second !=
+        stored_index) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+PoolStatus get_pool_status(const ArrayView& view) {
+  const wire::ArrayConfig& config = *view.config;
+  PoolStatus pool{.raw_bytes = view.drive_bytes * drive_count,
+                  .provisioned_bytes = sum_volume_bytes(config)};
+  pool.usable_bytes = config.has_store() ? compute_usable_bytes(config) : pool.raw_bytes;
+  for (const Slot slot : all_slots) {
+    pool.used_bytes += get_live_report(view, slot).store().used_bytes();
+  }
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    pool.unconverted_bytes += is_in_store(volume) ? 0 : volume.size_bytes();
+  }
+  if (pool.unconverted_bytes == 0 && !has_unknown_device_sharing(view)) {
+    pool.tolerated_drive_failure_count = static_cast<uint32_t>(subtract_saturating(
+        config.store().geometry().parity_count(), count_unavailable_devices(view)));
+  }
+  return pool;
+}
+
+Json describe_pool(const ArrayView& view) {
+  const PoolStatus pool = get_pool_status(view);
+  return {{"raw_bytes", pool.raw_bytes},
+          {"usable_bytes", pool.usable_bytes},
+          {"provisioned_bytes", pool.provisioned_bytes},
+          {"used_bytes", pool.used_bytes},
+          {"snapshot_bytes", 0},
+          {"unconverted_bytes", pool.unconverted_bytes},
+          {"tolerated_drive_failures", pool.tolerated_drive_failure_count},
+          {"rebuild", nullptr},
+          {"parity", view.config->store().geometry().parity_count()},
+          {"overcommit", view.config->store().overcommit()}};
+}
+
+void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
+  const PoolStatus pool = get_pool_status(view);
+  if (pool.provisioned_bytes > pool.usable_bytes &&
+      pool.used_bytes > pool.usable_bytes / 100 * warning_used_percent) {
+    warnings.push_back(
+        {"pool_space_low",
+         fmt::format("The pool is overcommitted, and {} of its usable {} are in use.",
+                     format_size(pool.used_bytes), format_size(pool.usable_bytes)),
+         "Delete a volume, or discard unused blocks, for example with fstrim."});
+  }
+  if (has_unknown_device_sharing(view)) {
+    warnings.push_back({"drives_share_device",
+                        "Drives that the pool uses as separate devices are on one device, so its "
+                        "failure can destroy more than the parity covers.",
+                        "Restore the enclosure's original drive_devices."});
+  }
+}
+
+std::vector<std::pair<std::string_view, wire::DriveTrafficReport>> list_drive_traffic(
+    const wire::ControllerReport& report) {
+  std::vector<std::pair<std::string_view, wire::DriveTrafficReport>> entries;
+  for (const wire::DriveTrafficReport& traffic : report.store().traffic()) {
+    if (entries.size() < drive_cause_count) {
+      entries.emplace_back(to_string(static_cast<DriveCause>(entries.size())), traffic);
+    }
+  }
+  return entries;
+}
+
+Json describe_drive_traffic(const wire::ControllerReport& report) {
+  Json document = Json::object();
+  for (const auto& [cause, traffic] : list_drive_traffic(report)) {
+    document[cause] = {{"read_count", traffic.read_count()},
+                       {"read_bytes", traffic.read_bytes()},
+                       {"write_count", traffic.write_count()},
+                       {"write_bytes", traffic.write_bytes()}};
+  }
+  return document;
+}
+
+// A controller measures the load of each shard, which its partitions there count in full.
+PartitionLoads measure_partition_loads(const ArrayView& view) {
+  PartitionLoads loads;
+  for (const Slot slot : all_slots) {
+    const wire::ControllerReport& report = get_live_report(view, slot);
+    for (const wire::PartitionReport& partition : report.store().partitions()) {
+      const auto shard_index =
+          static_cast<int>(get_volume_shard_index(partition.id(), view.config->shard_count()));
+      loads[partition.id()] = {.load_percent = shard_index < report.solo_shard_load_percents_size()
+                                                   ? report.solo_shard_load_percents(shard_index)
+                                                   : 0,
+                               .free_bytes = partition.free_bytes()};
+    }
+  }
+  return loads;
+}
+
+}  // namespace dyad::api

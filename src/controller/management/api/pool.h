@@ -1,0 +1,34 @@
+// The capacity and the traffic of the store, as the controllers' reports give them.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "common/config/store_edits.h"
+#include "common/protocol/obstacle.h"
+#include "controller/control_plane/control_plane.h"
+#include "controller/management/api/request_fields.h"
+
+namespace dyad::api {
+
+// Below format level 4, the pool is the drives, and every volume counts as unconverted.
+struct PoolStatus {
+  uint64_t raw_bytes = 0;
+  uint64_t usable_bytes = 0;
+  uint64_t provisioned_bytes = 0;  // The volumes' sizes.
+  uint64_t used_bytes = 0;         // Live pages in the store, without parity.
+  uint64_t unconverted_bytes = 0;  // The sizes of the volumes outside the store.
+  uint32_t tolerated_drive_failure_count = 0;
+};
+
+PoolStatus get_pool_status(const ArrayView& view);
+Json describe_pool(const ArrayView& view);
+void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings);
+
+// Returns the name of each DriveCause with its totals, or nothing below format level 4.
+std::vector<std::pair<std::string_view, wire::DriveTrafficReport>> list_drive_traffic(
+    const wire::ControllerReport& report);
+Json describe_drive_traffic(const wire::ControllerReport& report);
+
+PartitionLoads measure_partition_loads(const ArrayView& view);
+
+}  // namespace dyad::api
