@@ -38,11 +38,17 @@ VolumePolicy make_policy(const wire::ArrayConfig& config, const wire::VolumeConf
           .revocations = revocations};
 }
 
+HomeMapState get_home_map_state(const VolumeState& volume) {
+  if (volume.record.has_home_map) {
+    return volume.config->predates_map() ? HomeMapState::added : HomeMapState::original;
+  }
+  return volume.config->metadata_extents().empty() ? HomeMapState::absent : HomeMapState::allocated;
+}
+
 HomeFormat make_home_format(const VolumeState& volume) {
-  return {.metadata_extents = list_extents(volume.config->metadata_extents()),
+  return {.map_state = get_home_map_state(volume),
+          .metadata_extents = list_extents(volume.config->metadata_extents()),
           .checksum_seed = compute_crc32c(view_bytes(volume.config->uuid())),
-          .predates_map = volume.config->predates_map(),
-          .has_map = volume.record.has_home_map,
           .unjournaled_lsn =
               volume.record.has_journal() ? volume.record.journal_start_lsn - 1 : UINT64_MAX,
           // No cache has the ID 0.

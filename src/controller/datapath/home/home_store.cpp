@@ -20,13 +20,13 @@ HomeStore::HomeStore(HomeContext& context, const VolumeLog& log, const DriveTarg
 HomeStore::~HomeStore() = default;
 
 void HomeStore::update_format() {
-  if (format_.has_map && !metadata_) {
+  if (has_metadata() && !metadata_) {
     MetadataObserver& observer = *this;
     metadata_.emplace(context_, target_, format_.checksum_seed, observer);
     write_lists_ = std::make_unique<WriteLists>(*this);
     maintenance_ = std::make_unique<HomeMaintenance>(*this);
   }
-  if (format_.has_map) {
+  if (has_metadata()) {
     metadata_->get_io().set_extents(format_.metadata_extents);
   }
 }
@@ -34,8 +34,9 @@ void HomeStore::update_format() {
 // Newly granted extents read as zeros, so `unverified` is also right for a new volume. It is the
 // safe choice once records have been destaged, which should have written the root.
 PageState HomeStore::get_initial_state() const {
-  return format_.predates_map || log_.get_checkpoint_lsn() > 0 ? PageState::unverified
-                                                               : PageState::zero;
+  return format_.map_state == HomeMapState::added || log_.get_checkpoint_lsn() > 0
+             ? PageState::unverified
+             : PageState::zero;
 }
 
 void HomeStore::on_sector_loaded() {
@@ -90,7 +91,7 @@ void HomeStore::note_ended_write() {
 }
 
 void HomeStore::check_invariants() const {
-  DCHECK(!format_.has_map || (metadata_ && !format_.metadata_extents.empty()));
+  DCHECK(!has_metadata() || (metadata_ && !format_.metadata_extents.empty()));
   DCHECK_LE(lost_pages_.get_count(), LostPages::max_page_count);
   if (metadata_) {
     metadata_->check_invariants();

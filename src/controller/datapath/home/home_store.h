@@ -28,7 +28,9 @@ class HomeStore final : private MetadataObserver {
 
   // Follows a change of the target or the format.
   void update_format();
-  bool has_metadata() const { return format_.has_map; }
+  bool has_metadata() const {
+    return format_.map_state == HomeMapState::added || format_.map_state == HomeMapState::original;
+  }
 
   HomeContext& get_context() const { return context_; }
   const VolumeLog& get_log() const { return log_; }

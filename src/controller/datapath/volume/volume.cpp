@@ -304,7 +304,7 @@ VolumeProgress Volume::get_progress() const {
       .damaged_journal_lsn = takeover_ != nullptr ? takeover_->get_damaged_lsn() : 0,
       .record_format_level = std::max(assignment_.policy.format_level, record.get_format_level()),
       .can_enable_home_map =
-          owner_ != nullptr && !assignment_.home_format.metadata_extents.empty()};
+          owner_ != nullptr && assignment_.home_format.map_state == HomeMapState::allocated};
   if (takeover_ != nullptr || owner_ != nullptr) {
     progress.is_journaling_to_pool =
         (owner_ != nullptr ? owner_->get_journal() : takeover_->get_journal()).is_in_pool();
