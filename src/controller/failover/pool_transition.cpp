@@ -2,16 +2,10 @@
 
 #include "common/config/volume_edits.h"
 #include "controller/datapath/journal_pool/pool_assignment.h"
+#include "controller/failover/format_plan.h"
 
 namespace dyad {
 namespace {
-
-// A volume in the store has its journal there.
-bool is_pool_enabled(const ArrayState& state) {
-  const wire::ArrayConfig& config = *state.config;
-  return has_feature(config.format_level(), Feature::journal_pool) &&
-         !(config.has_store() && std::ranges::all_of(config.volumes(), is_in_store));
-}
 
 Reservation& change_half_holder(const ArrayState& state, Slot slot, BootId boot_id,
                                 Transition& transition) {
@@ -36,7 +30,7 @@ void store_pool(const ArrayState& state, const wire::ArrayConfig& config, Transi
 
 Transition plan_pool_change(const ArrayState& state) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
-  if (!state.config->has_journal_pool() && is_pool_enabled(state)) {
+  if (!state.config->has_journal_pool() && make_format_plan(state).allows_journal_pool) {
     // Without free space, volumes keep using their rings.
     if (const auto pool = allocate_journal_pool(*state.config, state.drive_bytes)) {
       wire::ArrayConfig config = *state.config;
@@ -66,7 +60,7 @@ void revoke_pool_half(const ArrayState& state, BootId boot_id, Transition& trans
 }
 
 bool should_use_pool(const ArrayState& state, BootId boot_id) {
-  return is_pool_enabled(state) && state.holds_pool_half(boot_id);
+  return make_format_plan(state).allows_journal_pool && state.holds_pool_half(boot_id);
 }
 
 std::shared_ptr<const PoolAssignment> make_pool_assignment(const ArrayState& state,

@@ -2,10 +2,10 @@
 
 #include "common/base/check.h"
 #include "common/base/checksum.h"
-#include "common/config/feature_use.h"
 #include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/data_loss.h"
+#include "controller/failover/format_plan.h"
 #include "controller/failover/pool_transition.h"
 
 namespace dyad {
@@ -26,11 +26,11 @@ PathState get_path_state(VolumeRole role) {
   return role == VolumeRole::owner ? PathState::optimized : PathState::non_optimized;
 }
 
-VolumePolicy make_policy(const wire::ArrayConfig& config, const wire::VolumeConfig& volume,
-                         const Revocations& revocations) {
+VolumePolicy make_policy(const FormatPlan& formats, const wire::ArrayConfig& config,
+                         const wire::VolumeConfig& volume, const Revocations& revocations) {
   // For normal, low and high priority. A host write queues behind at most this many records.
   constexpr std::array<uint32_t, wire::ResyncPriority_ARRAYSIZE> resync_windows{64, 8, 512};
-  return {.format_level = get_usable_format_level(config),
+  return {.format_level = formats.record_format_level,
           .limits = {.operations_per_second = volume.max_operations_per_second(),
                      .bytes_per_second = volume.max_bytes_per_second()},
           .resync_window_record_count = resync_windows.at(config.resync_priority()),
@@ -151,6 +151,7 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
                                                const Observations& observations,
                                                const RevocationTracker& revocations,
                                                bool may_hand_over) {
+  const FormatPlan formats = make_format_plan(state);
   const SessionId session_id = observations.get_session_id();
   // Failback waits for the end of the resync, so that hosts are notified once.
   const bool is_resyncing = std::ranges::any_of(state.volumes, [&](const auto& entry) {
@@ -192,8 +193,8 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
         .may_skip_damaged_records = has_journal_loss_consent(volume, observations.cache_id),
         .journal_pool = store ? nullptr : journal_pool,
         .should_use_pool = !store && uses_pool,
-        .policy =
-            make_policy(*state.config, *volume.config, revocations.get_revocations(volume_id)),
+        .policy = make_policy(formats, *state.config, *volume.config,
+                              revocations.get_revocations(volume_id)),
     });
   }
   return assignments;

@@ -2,7 +2,7 @@
 
 #include "common/config/secret_sealer.h"
 #include "common/config/volume_edits.h"
-#include "common/format/features.h"
+#include "controller/failover/format_plan.h"
 #include "controller/failover/partition_planner.h"
 
 namespace dyad {
@@ -54,10 +54,7 @@ std::string describe_transition(const Transition& transition) {
 }
 
 VolumeMode choose_paired_mode(const ArrayState& state, const Observations& observations) {
-  return has_feature(state.config->format_level(), Feature::journaled_mode) &&
-                 !observations.do_both_have_batteries
-             ? VolumeMode::journaled
-             : VolumeMode::mirrored;
+  return make_format_plan(state).get_paired_mode(observations.do_both_have_batteries);
 }
 
 Transition plan_failover(const ArrayState& state, const Observations& observations) {
