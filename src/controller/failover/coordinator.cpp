@@ -152,7 +152,7 @@ Task<bool> Coordinator::reconcile() {
     co_return true;
   }
   if (shards_ != nullptr) {
-    if (std::get<0>(assigned_) != store_.get_state().generation) {
+    if (announcements_.assigned.generation != store_.get_state().generation) {
       co_return assign_volumes();
     }
     if (const std::optional<Status> status = co_await commit_due_transition()) {
@@ -339,10 +339,14 @@ void Coordinator::adopt_new_state() {
 // a shard takes a new assignment as the answer to the milestone that it reported.
 bool Coordinator::assign_volumes() {
   const bool may_hand_over = partnership_->is_stable();
-  const std::tuple inputs(store_.get_state().generation, partnership_->get_session_id(),
-                          may_hand_over, do_both_have_batteries(), sum_unannounced_checkpoints(),
-                          list_partitions_requested_by_peer());
-  if (std::exchange(assigned_, inputs) == inputs) {
+  const Announcements::AssignmentInputs inputs{
+      .generation = store_.get_state().generation,
+      .session_id = partnership_->get_session_id(),
+      .may_hand_over = may_hand_over,
+      .do_both_have_batteries = do_both_have_batteries(),
+      .unannounced_checkpoint_sum = sum_unannounced_checkpoints(),
+      .requested_partition_ids = list_partitions_requested_by_peer()};
+  if (std::exchange(announcements_.assigned, inputs) == inputs) {
     return false;
   }
   record_format_level_ = format_levels.max;
@@ -377,25 +381,32 @@ Task<> Coordinator::announce_state() {
         get_session() != nullptr ? get_session()->get_partner_report() : nullptr;
     if (notification_delay_.may_notify_hosts(state, session_id, partner_report)) {
       // A resync's transactions change no path.
-      if (const std::tuple inputs(state.config, state.volumes.size() + state.holder_change_count,
-                                  session_id);
-          std::exchange(cataloged_, inputs) != inputs ||
+      const Announcements::CatalogInputs inputs{
+          .config = state.config,
+          .path_change_count = state.volumes.size() + state.holder_change_count,
+          .session_id = session_id};
+      if (std::exchange(announcements_.cataloged, inputs) != inputs ||
           update_redirected_hosts() != redirected_hosts_) {
         co_await await_callback([&](auto on_applied) { publish_catalog(on_applied); });
       }
       advance_access_generation();
       applied_generation_ = generation;
     }
-    if (const std::tuple inputs(assigned_generation_, applied_generation_, session_id);
-        std::exchange(reported_, inputs) != inputs) {
+    const Announcements::ReportInputs inputs{.assigned_generation = assigned_generation_,
+                                             .applied_generation = applied_generation_,
+                                             .session_id = session_id};
+    if (std::exchange(announcements_.reported, inputs) != inputs) {
       exchange_reports();
     }
   }
   complete_config_updates();
 
-  const std::tuple observed(generation, get_common_generation(), session_id,
-                            detector_.get_live_partner_boot_id());
-  if (std::exchange(observed_, observed) != observed) {
+  const Announcements::ViewInputs observed{
+      .generation = generation,
+      .common_generation = get_common_generation(),
+      .session_id = session_id,
+      .live_partner_boot_id = detector_.get_live_partner_boot_id()};
+  if (std::exchange(announcements_.observed, observed) != observed) {
     for (auto& on_change : observers_) {
       on_change();
     }

@@ -7,6 +7,7 @@
 // lost reply or race. Each pass covers all volumes at once.
 #pragma once
 
+#include "controller/failover/announcements.h"
 #include "controller/failover/cache_comparison.h"
 #include "controller/failover/cache_monitor.h"
 #include "controller/failover/config_confirmations.h"
@@ -149,11 +150,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   TimePoint partner_boot_deadline_ = TimePoint::max();
   bool is_listening_ = false;
 
-  // What the shards, the front end, the partner and the observers were last told.
-  std::tuple<uint64_t, SessionId, bool, bool, Lsn, std::set<PartitionId>> assigned_;
-  std::tuple<std::shared_ptr<const wire::ArrayConfig>, uint64_t, SessionId> cataloged_;
-  std::tuple<uint64_t, uint64_t, SessionId> reported_;
-  std::tuple<uint64_t, uint64_t, SessionId, BootId> observed_;
+  Announcements announcements_;
   uint64_t assigned_generation_ = 0;
   uint64_t applied_generation_ = 0;
 

@@ -40,7 +40,7 @@ void Coordinator::expire_confirmations() {
 // A transaction that changes only ownership needs no new catalog for this.
 void Coordinator::advance_access_generation() {
   const ArrayState& state = store_.get_state();
-  if (front_end_ == nullptr || std::get<0>(cataloged_) == state.config) {
+  if (front_end_ == nullptr || announcements_.cataloged.config == state.config) {
     set_access_generation(state.generation);
     confirmations_.complete_through(state.generation);
   }
