@@ -22,6 +22,10 @@ bool has_matching_volume(const VolumeDirectory& volumes, Predicate predicate) {
   return false;
 }
 
+bool has_journal_pool(const VolumeAssignment& assignment) {
+  return assignment.journal_pool != nullptr;
+}
+
 bool is_unserved(const VolumeDirectory::Entry& volume) {
   return volume.assignment.role == VolumeRole::none || !volume.assignment.is_established();
 }
@@ -73,8 +77,9 @@ void HomeShardStorage::note_deleted_volumes() {
 }
 
 void HomeShardStorage::prepare_assignments(std::span<const VolumeAssignment> assignments) {
-  if (!assignments.empty() && assignments.front().journal_pool != nullptr) {
-    open_journal_pool(*assignments.front().journal_pool);
+  const auto user = std::ranges::find_if(assignments, has_journal_pool);
+  if (user != assignments.end()) {
+    open_journal_pool(*user->journal_pool);
   }
 }
 
@@ -82,7 +87,9 @@ void HomeShardStorage::finish_assignments() {
   const VolumeDirectory& volumes = resources_.volumes;
   const bool has_volumes = volumes.get_volume_count() > 0;
   // A shard with no volume keeps its pool.
-  if (has_volumes && volumes.get_entry(0).assignment.journal_pool == nullptr) {
+  if (has_volumes && !has_matching_volume(volumes, [](const VolumeDirectory::Entry& volume) {
+        return has_journal_pool(volume.assignment);
+      })) {
     pool_.reset();
   } else if (pool_ != nullptr) {
     pool_->set_preallocates(has_volumes);
