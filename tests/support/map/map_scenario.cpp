@@ -44,6 +44,7 @@ class MapScenario {
     return {.size_ratio = random_.choose_value({1U, 2U, 4U}),
             .small_run_leaf_count = random_.choose_value({0U, 2U, 5U}),
             .step_leaf_count = random_.choose_value({1U, 3U, 8U, 64U}),
+            .large_discard_block_count = random_.choose_value({2U, 20U, 8192U}),
             .max_waiting_lookup_count = random_.choose_value({1U, 8U}),
             .max_leaf_record_count = random_.choose_value({2U, 4U, 9U, 40U}),
             .max_index_child_count = random_.choose_value({2U, 3U, 8U})};
@@ -263,8 +264,11 @@ class MapScenario {
       MapValue value = *expected.value;
       value.pointer.address = result.value.pointer.address;
       const LoggedPage* page = log_->find_page(value.pointer.address);
+      // The collector frees a lost block. A merge that had read its map page before the loss then
+      // keeps the pointer, whose checksum gives the media error.
       is_correct =
-          result.value == value && page != nullptr && page->checksum == value.pointer.checksum;
+          result.value == value &&
+          (page != nullptr ? page->checksum == value.pointer.checksum : expected.may_be_lost);
     }
     if (!is_correct) {
       require(false, fmt::format("family_id={} block_index={} version_id={} has state={} of "

@@ -9,6 +9,7 @@ struct MapRun : StoredRun {
   // Of the newest memtable that it may have records of. Runs that were opened have their indexes.
   uint64_t memtable_number = 0;
   bool is_being_flushed = false;  // A flush is rewriting it, so no merge may begin with it.
+  bool is_in_step = false;        // A step of a merge is rewriting it, so no flush may.
   bool must_reach_base = false;
 };
 

@@ -197,15 +197,23 @@ Task<> MapLookups::load_page(MapPageHandle page, DriveCause cause) {
 }
 
 Task<> MapLookups::check_liveness(std::span<BlockMove> moves) {
-  return check_moves(moves, &MapLookups::try_check_liveness, DriveCause::collection);
+  return check_moves(moves, std::bind_front(&MapLookups::try_check_liveness, this),
+                     DriveCause::collection);
 }
 
 Task<> MapLookups::insert_moves(std::span<BlockMove> moves) {
-  return check_moves(moves, &MapLookups::try_insert_move, DriveCause::collection);
+  return check_moves(moves, std::bind_front(&MapLookups::try_insert_move, this),
+                     DriveCause::collection);
 }
 
-Task<> MapLookups::check_unchanged(std::span<BlockMove> moves) {
-  return check_moves(moves, &MapLookups::try_check_unchanged, DriveCause::map);
+Task<> MapLookups::check_absence(std::span<BlockMove> moves, size_t oldest_run_index) {
+  const auto check = [this, oldest_run_index](BlockMove& move, PageUse& use) {
+    BlockLookup result;
+    const bool is_cached = search_levels(move.source.key, {&result, 1}, &use, oldest_run_index);
+    move.is_live = result.version_id != move.source.key.version_id;
+    return is_cached;
+  };
+  return check_moves(moves, check, DriveCause::map);
 }
 
 Task<> MapLookups::check_moves(std::span<BlockMove> moves, MoveCheck check, DriveCause cause) {
@@ -215,7 +223,7 @@ Task<> MapLookups::check_moves(std::span<BlockMove> moves, MoveCheck check, Driv
     std::bitset<move_window_size> checked_moves;
     const auto attempt = [&](PageUse& use) {
       for (size_t index = 0; index < window.size(); ++index) {
-        checked_moves[index] = checked_moves[index] || (this->*check)(window[index], use);
+        checked_moves[index] = checked_moves[index] || check(window[index], use);
       }
       return checked_moves.count() == window.size();
     };

@@ -19,8 +19,8 @@ class MapLookups {
   Task<> check_liveness(std::span<BlockMove> moves);
   Task<> insert_moves(std::span<BlockMove> moves);
 
-  // Clears `is_live` of each move whose key has had another record since its `memtable_number`.
-  Task<> check_unchanged(std::span<BlockMove> moves);
+  // Sets `is_live` of each move whose key has no record in the levels from `oldest_run_index` up.
+  Task<> check_absence(std::span<BlockMove> moves, size_t oldest_run_index);
 
  private:
   // The pages of one attempt.
@@ -30,7 +30,7 @@ class MapLookups {
   };
   class Search;
   // Returns false if it lacks a page.
-  using MoveCheck = bool (MapLookups::*)(BlockMove& move, PageUse& use);
+  using MoveCheck = Callback<bool(BlockMove& move, PageUse& use)>;
 
   bool search_levels(const MapKey& first_key, std::span<BlockLookup> results, PageUse* use,
                      size_t oldest_run_index = 0);

@@ -16,6 +16,8 @@ struct BlockMapSettings {
   // A step of a merge or a relocation reads about this many leaves, and at most three times as
   // many.
   uint32_t step_leaf_count = 256;
+  // A leaf whose discards cover this many blocks is merged into the base at once, and alone.
+  uint32_t large_discard_block_count = 8192;
   // Of lookups and liveness checks that wait for pages. Others wait for their turn.
   uint32_t max_waiting_lookup_count = 64;
   // Tests lower these, to get deep trees from few entries. At least 2.

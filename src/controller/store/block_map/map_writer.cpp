@@ -81,8 +81,7 @@ Task<> MapWriter::finish_merges() {
 
 Task<> MapWriter::run_merges() {
   for (;;) {
-    co_await condition_.wait_until(
-        [this] { return std::ranges::any_of(levels_.runs, &MapRun::is_merge_source); });
+    co_await condition_.wait_until([this] { return !list_merges(levels_.runs).empty(); });
     co_await run_merge_step();
     if (++context_.counters.merge_step_count % root_interval_step_count == 0) {
       co_await context_.root.commit_root();
@@ -94,21 +93,26 @@ Task<> MapWriter::run_merge_step() {
   TaskMutex::Turn turn(merge_mutex_);
   co_await turn.wait();
   // The merges take turns, so that a long one neither delays the short ones nor starves.
-  const std::vector<MergeRuns> merges = list_merges(levels_.runs);
+  const auto merges = list_merges(levels_.runs);
+  if (merges.empty()) {
+    co_return;
+  }
   const MergeRuns merge = merges[context_.counters.merge_step_count % merges.size()];
-  const std::span<const MapRun> inputs =
-      std::span(levels_.runs).first(merge.end_index).subspan(merge.target_index);
+  std::vector<ChildReference> old_roots;
+  for (size_t index = merge.target_index; index < merge.end_index; ++index) {
+    levels_.runs[index].is_in_step = true;
+    old_roots.push_back(levels_.runs[index].root);
+  }
   TreeEdit edit(context_, DriveCause::map);
   RunMerger merger(context_, lookups_, edit);
-  std::vector<MapRun> runs(inputs.begin(), inputs.end());
-  std::vector<Frontier> frontiers =
-      co_await merger.move_records(std::move(runs), merge.target_index == 0);
+  std::vector<Frontier> frontiers = co_await merger.move_records(merge, old_roots);
   const std::vector<ChildReference> roots = co_await edit.write_trees(frontiers);
 
   MapRun& target = levels_.runs[merge.target_index];
   for (size_t index = 0; index < roots.size(); ++index) {
     MapRun& run = levels_.runs[merge.target_index + index];
     run.root = roots[index];
+    run.is_in_step = false;
     target.memtable_number = std::max(target.memtable_number, run.memtable_number);
   }
   publish_edit(edit);
@@ -171,7 +175,8 @@ void MapWriter::check_invariants() const {
   DCHECK(decode_map_state(view_bytes(context_.root.get_section(RootSection::block_map))).ok());
   for (const MapRun& run : levels_.runs) {
     DCHECK_LT(run.memtable_number, levels_.memtable_number);
-    DCHECK(!run.is_being_flushed || (&run == &levels_.runs.back() && run.is_merge_source == 0));
+    DCHECK(!run.is_being_flushed ||
+           (&run == &levels_.runs.back() && run.is_merge_source == 0 && !run.is_in_step));
   }
 }
 

@@ -18,14 +18,17 @@ bool is_idle(std::span<const MapRun> runs, size_t index) {
 }
 
 // `runs` are idle. Returns the index of the oldest that the newer ones should be merged into.
-std::optional<size_t> find_due_target(std::span<const MapRun> runs,
+std::optional<size_t> find_due_target(std::span<const MapRun> runs, bool includes_base,
                                       const BlockMapSettings& settings) {
   std::optional<size_t> target_index;
   uint64_t weight = 0;
   for (size_t index = runs.size() - 1; index > 0; --index) {
     weight += get_merge_weight(runs[index], settings);
-    if (weight >= settings.small_run_leaf_count &&
-        weight * settings.size_ratio >= runs[index - 1].root.leaf_count) {
+    // A small run below another is left by a flush that could not rewrite it.
+    const uint64_t target_leaf_count = runs[index - 1].root.leaf_count;
+    if (weight >= settings.small_run_leaf_count
+            ? weight * settings.size_ratio >= target_leaf_count
+            : target_leaf_count < settings.small_run_leaf_count && (index > 1 || !includes_base)) {
       target_index = index - 1;
     }
   }
@@ -56,7 +59,8 @@ void begin_due_merges(std::span<MapRun> runs, const BlockMapSettings& settings) 
     if (idle_runs.size() < 2) {
       continue;
     }
-    if (const std::optional<size_t> target_index = find_due_target(idle_runs, settings)) {
+    if (const std::optional<size_t> target_index =
+            find_due_target(idle_runs, begin == 0, settings)) {
       mark_sources(idle_runs.subspan(*target_index + 1));
     } else if (runs.size() >= max_run_count) {
       mark_sources(idle_runs.last(1));
@@ -64,8 +68,8 @@ void begin_due_merges(std::span<MapRun> runs, const BlockMapSettings& settings) 
   }
 }
 
-std::vector<MergeRuns> list_merges(std::span<const MapRun> runs) {
-  std::vector<MergeRuns> merges;
+absl::InlinedVector<MergeRuns, max_run_count> list_merges(std::span<const MapRun> runs) {
+  absl::InlinedVector<MergeRuns, max_run_count> merges;
   for (size_t index = 1; index < runs.size(); ++index) {
     if (runs[index].is_merge_source != 0) {
       if (runs[index - 1].is_merge_source == 0) {
@@ -74,11 +78,17 @@ std::vector<MergeRuns> list_merges(std::span<const MapRun> runs) {
       merges.back().end_index = index + 1;
     }
   }
+  for (size_t index = runs.size() - 1; index > 0; --index) {
+    if (runs[index].root.has_large_discards != 0 && !runs[index].is_being_flushed) {
+      merges.push_back({.end_index = index + 1, .is_for_discards = true});
+      break;
+    }
+  }
   return merges;
 }
 
 bool should_rewrite_newest_run(std::span<const MapRun> runs, const BlockMapSettings& settings) {
-  return runs.size() > 1 && runs.back().is_merge_source == 0 &&
+  return runs.size() > 1 && runs.back().is_merge_source == 0 && !runs.back().is_in_step &&
          runs.back().root.leaf_count < settings.small_run_leaf_count;
 }
 

@@ -50,66 +50,96 @@ Task<> RunMerger::insert_records(const MapSlice& records, Frontier& target) {
   co_await merge_records(records, target, UINT64_MAX);
 }
 
-Task<std::vector<Frontier>> RunMerger::move_records(std::vector<MapRun> runs, bool is_target_base) {
-  is_target_base_ = is_target_base;
+Task<std::vector<Frontier>> RunMerger::move_records(MergeRuns merge,
+                                                    std::span<const ChildReference> roots) {
+  merge_ = merge;
+  if (merge.is_for_discards) {
+    interval_ = co_await find_large_discards(roots.back());
+  }
   std::vector<Frontier> frontiers;
   uint64_t total_leaf_count = 0;
-  for (const MapRun& run : runs) {
-    frontiers.push_back(TreeEdit::open_tree(run.root));
-    total_leaf_count += run.root.leaf_count;
-    memtable_number_ = std::max(memtable_number_, run.memtable_number);
+  for (const ChildReference& root : roots) {
+    frontiers.push_back(TreeEdit::open_tree(root));
+    total_leaf_count += root.leaf_count;
   }
   const uint64_t step_leaf_count = context_.settings.step_leaf_count;
-  std::vector<std::vector<LeafContents>> source_leaves(runs.size());
+  std::vector<SourceLeaves> sources(roots.size());
   std::vector<MapEntry> dead_entries;
   MapSlice records;
-  for (size_t index = runs.size() - 1; index > 0; --index) {
-    source_leaves[index] = co_await read_source(
+  for (size_t index = roots.size() - 1; index > 0; --index) {
+    sources[index] = co_await read_source(
         frontiers[index],
-        divide_round_up(step_leaf_count * runs[index].root.leaf_count, total_leaf_count));
-    records = overlay_slices(records, join_leaves(source_leaves[index]), dead_entries);
+        divide_round_up(step_leaf_count * roots[index].leaf_count, total_leaf_count));
+    records = overlay_slices(records, join_leaves(sources[index].leaves), dead_entries);
     co_await context_.charge_records(records.get_record_count());
   }
+  records = records.clip(interval_);
   co_await merge_records(records, frontiers.front(), 2 * step_leaf_count);
   std::erase_if(dead_entries,
-                [this](const MapEntry& entry) { return entry.position > last_position_; });
+                [this](const MapEntry& entry) { return !interval_.contains(entry.position); });
   co_await edit_.count_entries(dead_entries, -1);
-  for (size_t index = 1; index < runs.size(); ++index) {
-    co_await trim_source(frontiers[index], source_leaves[index]);
+  for (size_t index = 1; index < roots.size(); ++index) {
+    co_await trim_source(frontiers[index], sources[index]);
   }
   co_return frontiers;
 }
 
-Task<std::vector<LeafContents>> RunMerger::read_source(Frontier& source, uint64_t leaf_count) {
+Task<MapInterval> RunMerger::find_large_discards(ChildReference root) {
+  TreeEdit search(context_, DriveCause::map);  // It is never applied.
+  const std::array<size_t, 1> indexes{0};
+  for (ChildReference node = root;;) {
+    Frontier children = TreeEdit::open_tree(node);
+    const bool has_expanded = co_await search.expand_nodes(children, indexes);
+    const auto child = std::ranges::find_if(
+        children, [](const TreeNode& other) { return other.reference.has_large_discards != 0; });
+    if (!has_expanded || child == children.end()) {
+      co_return node.interval;
+    }
+    node = child->reference;
+  }
+}
+
+Task<RunMerger::SourceLeaves> RunMerger::read_source(Frontier& source, uint64_t leaf_count) {
   std::vector<size_t> indexes;
   for (bool has_expanded = true; has_expanded;) {
     indexes.clear();
-    for (uint64_t count = 0; count < leaf_count && indexes.size() < source.size() &&
-                             source[indexes.size()].reference.interval.first <= last_position_;) {
-      count += source[indexes.size()].reference.leaf_count;
-      indexes.push_back(indexes.size());
+    for (uint64_t index = 0, count = 0; index < source.size() && count < leaf_count; ++index) {
+      if (source[index].reference.interval.overlaps(interval_)) {
+        count += source[index].reference.leaf_count;
+        indexes.push_back(index);
+      }
     }
     has_expanded = co_await edit_.expand_nodes(source, indexes);
   }
-  if (!indexes.empty()) {
-    last_position_ = std::min(last_position_, get_assigned_interval(source, indexes.back()).last);
+  if (indexes.empty()) {
+    co_return {};
   }
-  co_return co_await edit_.read_leaves(source, indexes);
+  interval_.last = std::min(interval_.last, get_assigned_interval(source, indexes.back()).last);
+  std::vector<LeafContents> leaves = co_await edit_.read_leaves(source, indexes);
+  co_return SourceLeaves{indexes.front(), std::move(leaves)};
 }
 
-Task<> RunMerger::trim_source(Frontier& source, std::span<const LeafContents> leaves) {
+Task<> RunMerger::trim_source(Frontier& source, const SourceLeaves& read_leaves) {
+  const std::span<const LeafContents> leaves = read_leaves.leaves;
+  const std::span<TreeNode> nodes = std::span(source).subspan(read_leaves.first_index);
   size_t count = 0;
-  while (count < leaves.size() && source[count].reference.interval.first <= last_position_) {
+  while (count < leaves.size() && nodes[count].reference.interval.overlaps(interval_)) {
     edit_.retire_leaf(leaves[count++]);
   }
-  if (count > 0) {
-    const MapSlice remainder =
-        join_leaves(leaves.subspan(count - 1, 1)).clip({.first = last_position_ + 1});
-    Frontier trimmed;
-    co_await edit_.append_leaves(remainder, trimmed);
-    std::ranges::move(std::span(source).subspan(count), std::back_inserter(trimmed));
-    source = std::move(trimmed);
+  if (count == 0) {
+    co_return;
   }
+  MapSlice remainder;
+  if (interval_.first > 0) {
+    remainder = leaves.front().records.clip({.last = interval_.first - 1});
+  }
+  remainder.append(leaves[count - 1].records.clip({.first = interval_.last + 1}));
+  remainder.normalize_ranges();
+  Frontier trimmed;
+  std::ranges::move(std::span(source).first(read_leaves.first_index), std::back_inserter(trimmed));
+  co_await edit_.append_leaves(remainder, trimmed);
+  std::ranges::move(nodes.subspan(count), std::back_inserter(trimmed));
+  source = std::move(trimmed);
 }
 
 Task<std::vector<size_t>> RunMerger::select_leaves(const MapSlice& records, Frontier& target,
@@ -121,7 +151,7 @@ Task<std::vector<size_t>> RunMerger::select_leaves(const MapSlice& records, Fron
     uint64_t leaf_count = 0;  // An upper estimate of the leaves that change.
     for (size_t index = 0; index < target.size() && leaf_count < max_leaf_count; ++index) {
       const MapInterval interval =
-          get_assigned_interval(target, index).intersect({.last = last_position_});
+          get_assigned_interval(target, index).intersect({.last = interval_.last});
       if (!interval.is_well_formed()) {
         break;
       }
@@ -130,7 +160,7 @@ Task<std::vector<size_t>> RunMerger::select_leaves(const MapSlice& records, Fron
       if (change_count > 0) {
         indexes.push_back(index);
         leaf_count += std::min<uint64_t>(change_count, target[index].reference.leaf_count);
-        last_position_ = leaf_count < max_leaf_count ? last_position_ : interval.last;
+        interval_.last = leaf_count < max_leaf_count ? interval_.last : interval.last;
       }
     }
     has_expanded = co_await edit_.expand_nodes(target, indexes);
@@ -141,7 +171,7 @@ Task<std::vector<size_t>> RunMerger::select_leaves(const MapSlice& records, Fron
 Task<> RunMerger::merge_records(const MapSlice& records, Frontier& target,
                                 uint64_t max_leaf_count) {
   if (target.empty()) {
-    const MapSlice newer = records.clip({.last = last_position_});
+    const MapSlice newer = records.clip({.last = interval_.last});
     co_await append_merged_leaves(newer, {}, target);
     co_return;
   }
@@ -160,7 +190,7 @@ Task<> RunMerger::merge_records(const MapSlice& records, Frontier& target,
     }
     const MapSlice newer = records.clip(
         {get_assigned_interval(target, index).first,
-         std::min(last_position_, get_assigned_interval(target, index + count - 1).last)});
+         std::min(interval_.last, get_assigned_interval(target, index + count - 1).last)});
     co_await append_merged_leaves(newer, std::span(leaves).subspan(leaf_index, count), output);
     index += count;
     leaf_index += count;
@@ -174,7 +204,7 @@ Task<> RunMerger::append_merged_leaves(const MapSlice& newer, std::span<const Le
   MapSlice records = overlay_slices(newer, join_leaves(leaves), dead_entries);
   co_await context_.charge_records(records.get_record_count());
   co_await edit_.count_entries(dead_entries, -1);
-  if (is_target_base_) {
+  if (merge_ && merge_->target_index == 0) {
     reduce_tombstones(records, context_.catalog);
     co_await drop_unreadable_entries(records);
   }
@@ -187,18 +217,19 @@ Task<> RunMerger::append_merged_leaves(const MapSlice& newer, std::span<const Le
 // An entry stays if the collector has moved its block since. Without it, the tombstones that hide
 // it would be dropped, and the moved entry in a newer level would show through.
 Task<> RunMerger::drop_unreadable_entries(MapSlice& records) {
-  const std::vector<MapEntry> candidates = find_unreadable_entries(records, context_.catalog);
+  std::vector<MapEntry> candidates = find_unreadable_entries(records, context_.catalog);
+  // A leaf can reach beyond the step, where the sources may still have such a move.
+  std::erase_if(candidates,
+                [this](const MapEntry& entry) { return !interval_.contains(entry.position); });
   if (candidates.empty()) {
     co_return;
   }
   std::vector<BlockMove> checks;
   checks.reserve(candidates.size());
   for (const MapEntry& entry : candidates) {
-    checks.push_back({.source = {make_map_key(entry.position, entry.version_id)},
-                      .is_live = true,
-                      .memtable_number = memtable_number_ + 1});
+    checks.push_back({{make_map_key(entry.position, entry.version_id)}});
   }
-  co_await lookups_.check_unchanged(checks);
+  co_await lookups_.check_absence(checks, merge_->end_index);
   std::vector<MapEntry> dead_entries;
   for (size_t index = 0; index < candidates.size(); ++index) {
     if (checks[index].is_live) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/store/block_map/map_lookups.h"
+#include "controller/store/block_map/merge_policy.h"
 #include "controller/store/block_map/tree_edit.h"
 
 namespace dyad {
@@ -13,16 +14,23 @@ class RunMerger {
 
   // Adds all of `records` to a run that is not the base.
   Task<> insert_records(const MapSlice& records, Frontier& target);
-  // One step of a merge. `runs` are its target and then its sources, oldest first. Moves the
-  // sources' lowest positions, and returns the runs' frontiers.
-  Task<std::vector<Frontier>> move_records(std::vector<MapRun> runs, bool is_target_base);
+  // One step of a merge, which moves the lowest of the positions that remain. `roots` are those of
+  // its runs. Returns their frontiers.
+  Task<std::vector<Frontier>> move_records(MergeRuns merge, std::span<const ChildReference> roots);
 
  private:
-  // Reads about `leaf_count` of the first leaves. Lowers `last_position_` if more follow.
-  Task<std::vector<LeafContents>> read_source(Frontier& source, uint64_t leaf_count);
-  // Removes the records up to `last_position_`.
-  Task<> trim_source(Frontier& source, std::span<const LeafContents> leaves);
-  // Returns the indexes of the leaves that `records` changes. Lowers `last_position_` so that they
+  struct SourceLeaves {
+    size_t first_index = 0;  // In the frontier.
+    std::vector<LeafContents> leaves;
+  };
+
+  // Returns the interval of the tree's first leaf that has large discards.
+  Task<MapInterval> find_large_discards(ChildReference root);
+  // Reads about `leaf_count` of the first leaves in `interval_`, and shortens it if more follow.
+  Task<SourceLeaves> read_source(Frontier& source, uint64_t leaf_count);
+  // Removes the records in `interval_`.
+  Task<> trim_source(Frontier& source, const SourceLeaves& read_leaves);
+  // Returns the indexes of the leaves that `records` changes. Shortens `interval_` so that they
   // are at most `max_leaf_count`.
   Task<std::vector<size_t>> select_leaves(const MapSlice& records, Frontier& target,
                                           uint64_t max_leaf_count);
@@ -34,9 +42,8 @@ class RunMerger {
   MapContext& context_;
   MapLookups& lookups_;
   TreeEdit& edit_;
-  MapPosition last_position_ = max_map_position;  // Of the records that move.
-  bool is_target_base_ = false;
-  uint64_t memtable_number_ = 0;  // The highest of the runs.
+  MapInterval interval_;            // Of the records that move.
+  std::optional<MergeRuns> merge_;  // Unset in a flush.
 };
 
 }  // namespace dyad

@@ -153,7 +153,8 @@ Task<> TreeEdit::append_leaves(const MapSlice& records, Frontier& frontier) {
   const std::vector<LeafPlan> plans = plan_leaves(records, max_record_count);
   co_await context_.charge_records(records.get_record_count());
   for (const LeafPlan& plan : plans) {
-    frontier.push_back(encode_leaf(plan, max_record_count));
+    frontier.push_back(
+        encode_leaf(plan, max_record_count, context_.settings.large_discard_block_count));
     co_await context_.charge_records(2 * plan.entries.size() + plan.ranges.size());
   }
 }

@@ -118,13 +118,14 @@ struct ChildReference {
   VersionId max_version_id = 0;
   // These two saturate, and only steer merges.
   uint32_t leaf_count = 0;
-  uint32_t discarded_block_count = 0;
+  uint32_t discarded_block_count = 0;  // Without the leaves that have large discards.
   // The pages that follow a leaf's first, if one block has more versions than a page holds.
   uint16_t continuation_count = 0;
   uint16_t filter_offset_bytes = 0;  // In the index page.
   uint8_t filter_block_count = 0;    // 0 if the leaf has no filter.
   uint8_t height = 0;                // 0 for a leaf.
-  std::array<uint8_t, 6> reserved{};
+  uint8_t has_large_discards = 0;    // In some leaf.
+  std::array<uint8_t, 5> reserved{};
 
   bool is_null() const { return pointer.is_null(); }
   // Returns what stands for the subtree if its page cannot be read.

@@ -201,6 +201,7 @@ TreeNode encode_parent(std::span<const TreeNode> children) {
     std::ranges::copy(view_struct(child), &page.get_bytes()[MapPage::get_child_offset(index)]);
     filter_offset_bytes += filter.size();
     reference.max_version_id = std::max(reference.max_version_id, child.max_version_id);
+    reference.has_large_discards |= child.has_large_discards;
     reference.leaf_count = add_saturating(reference.leaf_count, child.leaf_count);
     reference.discarded_block_count =
         add_saturating(reference.discarded_block_count, child.discarded_block_count);
@@ -226,7 +227,8 @@ std::vector<LeafPlan> plan_leaves(const MapSlice& slice, size_t max_record_count
   return plans;
 }
 
-TreeNode encode_leaf(const LeafPlan& plan, size_t max_record_count) {
+TreeNode encode_leaf(const LeafPlan& plan, size_t max_record_count,
+                     uint32_t large_discard_block_count) {
   TreeNode leaf{{.interval = plan.interval, .leaf_count = 1}};
   LeafShape shape{.interval = plan.interval};
   for (const MapEntry& entry : plan.entries) {
@@ -238,6 +240,10 @@ TreeNode encode_leaf(const LeafPlan& plan, size_t max_record_count) {
       leaf.reference.discarded_block_count =
           add_saturating(leaf.reference.discarded_block_count, range.interval.get_length());
     }
+  }
+  if (leaf.reference.discarded_block_count >= large_discard_block_count) {
+    leaf.reference.discarded_block_count = 0;
+    leaf.reference.has_large_discards = 1;
   }
   const MapPageHeader header = shape.make_header();
   std::span<const MapEntry> entries = plan.entries;

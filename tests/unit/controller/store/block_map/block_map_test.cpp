@@ -86,6 +86,21 @@ TEST(BlockMap, LeavesNothingOfADroppedFamily) {
   EXPECT_TRUE(fixture.log->list_map_pages().empty());
 }
 
+TEST(BlockMap, FreesADroppedFamilyWithoutRewritingTheOthers) {
+  MapFixture fixture;
+  fixture.write_blocks({0, 6, 1}, 100000, 1);
+  fixture.write_blocks(make_key(0), 1000, 1);
+  fixture.settle_and_reopen();
+  fixture.write_blocks({0, 6, 1}, 4000, 2, 25);
+  fixture.run(fixture.map->flush());
+
+  fixture.map->drop_family(7);
+  fixture.run(fixture.map->flush());
+
+  ASSERT_TRUE(fixture.store.run_until([&] { return count_live_blocks(fixture) <= 104000; }));
+  EXPECT_LT(fixture.map->get_statistics().written_page_count, 80);
+}
+
 TEST(BlockMap, KeepsTinyFlushesInOneRunOfOneWriteEach) {
   MapFixture fixture;
   for (uint64_t index = 0; index < 100; ++index) {

@@ -11,7 +11,7 @@ namespace {
 // Set DYAD_MAP_SEED_COUNT for a longer run.
 MapScenarioResult run_seeds(bool loses_pages) {
   const char* count_text = std::getenv("DYAD_MAP_SEED_COUNT");
-  const uint64_t seed_count = count_text != nullptr ? std::stoull(count_text) : 20;
+  const uint64_t seed_count = count_text != nullptr ? std::stoull(count_text) : 60;
   MapScenarioResult total;
   for (uint64_t seed = 1; seed <= seed_count && !testing::Test::HasFailure(); ++seed) {
     const MapScenarioResult result = run_map_scenario({.seed = seed, .loses_pages = loses_pages});
