@@ -31,6 +31,12 @@ struct DestageGoal {
   bool is_partner_attached = false;
 };
 
+enum class WriteSpace : uint8_t {
+  available,
+  pending,  // The write must wait: the store is opening, or is reclaiming space.
+  full,     // Nothing is left to reclaim. Only a discard, a deletion or more capacity helps.
+};
+
 class BackingStore {
  public:
   virtual ~BackingStore() = default;
@@ -42,6 +48,10 @@ class BackingStore {
   virtual std::unique_ptr<StoreReader> create_reader(StoreReadHandler& handler) = 0;
   // Returns null if the store has no write-through.
   virtual std::unique_ptr<StoreWriter> create_writer(DriveCompletionHandler& handler) = 0;
+
+  // Call it before records with sectors are appended, in the same callback (rule S9). It is cheap,
+  // and an `available` that no append follows costs nothing. Discards need no call.
+  virtual WriteSpace admit_records(uint64_t /*record_count*/) { return WriteSpace::available; }
 
   virtual void set_destage_goal(const DestageGoal& goal) = 0;
   // It runs for each write, so it must be cheap.

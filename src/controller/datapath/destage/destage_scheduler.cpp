@@ -11,7 +11,6 @@ namespace {
 constexpr uint64_t min_window_record_count = 8;
 constexpr uint64_t max_window_record_count = 128;
 constexpr Duration rate_period = 100ms;
-constexpr Duration idle_delay = 1s;
 // Hosts can keep a pool over half full indefinitely, so such shards go first for only a part of
 // each period.
 constexpr Duration precedence_period = 2s;
@@ -56,7 +55,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
     destager->start_checkpoint(now, pressure);
     demand = destager->get_demand();  // A restart makes written records urgent again.
     const bool is_due = pressure != CachePressure::low || demand.is_retrying ||
-                        now - demand.last_write_time >= idle_delay;
+                        now - demand.last_write_time >= destage_idle_delay;
     if ((demand.is_urgent && has_turn) || (is_due && has_spare_bandwidth)) {
       selected_.push_back(destager);
     }

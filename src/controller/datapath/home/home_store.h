@@ -9,8 +9,8 @@
 #pragma once
 
 #include "controller/datapath/assignment/home_format.h"
+#include "controller/datapath/backing_store/lost_pages.h"
 #include "controller/datapath/cache/volume_log.h"
-#include "controller/datapath/home/lost_pages.h"
 #include "controller/datapath/home/page_metadata.h"
 
 namespace dyad {

@@ -7,17 +7,9 @@ namespace dyad {
 namespace {
 
 constexpr Duration max_deallocation_delay = 20ms;
-constexpr Duration partner_repair_timeout = 2s;
 // A batch frees no frame until it is committed, so batches are short while writers need frames.
 constexpr Duration max_batch_age = 100ms;
 constexpr Duration nearly_full_max_batch_age = 20ms;
-
-// Returns whether `condition` has held for `duration`. `start_time` keeps the state between calls.
-bool has_held_for(bool condition, Duration duration, TimePoint now,
-                  std::optional<TimePoint>& start_time) {
-  start_time = condition ? std::optional(start_time.value_or(now)) : std::nullopt;
-  return condition && now - *start_time >= duration;
-}
 
 }  // namespace
 

@@ -34,6 +34,13 @@ class EnclosureDrives final : public StoreDrives {
                    uint32_t tag) override;
   void cancel(CommandId id) override;
   bool is_suspect(uint32_t drive_index) const override;
+  bool is_connected() const override { return !is_fenced_ && foreground_.port.can_submit(1); }
+  bool can_start_request() const override {
+    return !is_fenced_ && foreground_.port.can_start_request();
+  }
+  bool has_free_space(uint64_t required_bytes) const override {
+    return background_.port.has_free_space(required_bytes);
+  }
 
   // Sends the commands that have had to wait. Call it after any activity of either DriveQueue.
   void poll();

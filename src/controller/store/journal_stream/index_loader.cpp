@@ -18,15 +18,22 @@ IndexLoader::IndexLoader(SegmentList& segments, GroupReader& reader)
     : segments_(segments),
       reader_(reader),
       start_timer_(segments.context.reactor.create_timer([this] { start_loading(); })),
-      tasks_(segments.context.condition) {
+      tasks_(segments.context.condition) {}
+
+void IndexLoader::open() {
+  is_open_ = true;
   // Only releases relieve a journal that is nearly full, as of the frontiers of short epochs.
-  const bool is_urgent = segments.get_root_headroom() <= segments.options.frontier_segment_count ||
-                         2 * segments.count_used_segments() > segments.get_max_used_segment_count();
+  const bool is_urgent =
+      segments_.get_root_headroom() <= segments_.options.frontier_segment_count ||
+      2 * segments_.count_used_segments() > segments_.get_max_used_segment_count();
   start_timer_->start(is_urgent ? Duration() : background_load_delay);
+  if (std::exchange(is_started_, false)) {
+    start_loading();
+  }
 }
 
 void IndexLoader::start_loading() {
-  if (!std::exchange(is_started_, true) && !segments_.is_section_damaged()) {
+  if (!std::exchange(is_started_, true) && is_open_ && !segments_.is_section_damaged()) {
     tasks_.spawn(load_segments());
   }
 }

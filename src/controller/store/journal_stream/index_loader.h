@@ -11,6 +11,8 @@ class IndexLoader {
  public:
   IndexLoader(SegmentList& segments, GroupReader& reader);
 
+  // Call it after SegmentList::open. An earlier start_loading takes effect then.
+  void open();
   void start_loading();
   bool is_loaded() const { return is_loaded_; }
 
@@ -25,6 +27,7 @@ class IndexLoader {
   SegmentList& segments_;
   GroupReader& reader_;
   const std::unique_ptr<Timer> start_timer_;
+  bool is_open_ = false;
   bool is_started_ = false;
   bool is_loaded_ = false;
   TaskGroup tasks_;

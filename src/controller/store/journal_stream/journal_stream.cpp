@@ -34,6 +34,11 @@ JournalStream::JournalStream(StoreContext& context, SegmentPool& pool, RootCommi
 
 JournalStream::~JournalStream() = default;
 
+void JournalStream::open() {
+  parts_->segments.open();
+  parts_->loader.open();
+}
+
 std::unique_ptr<JournalSink> JournalStream::create_sink(VolumeLog& log, FamilyCipher& cipher,
                                                         Callback<void()> on_progress) {
   return std::make_unique<journal_stream::StreamSink>(

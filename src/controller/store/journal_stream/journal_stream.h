@@ -30,11 +30,14 @@ struct JournalStreamStatistics {
 
 class JournalStream {
  public:
-  // Call it once the root is chosen and `pool` can allocate. It publishes a new frontier and
-  // commits a root, which the caller's commit_root shares. It needs no poll and no tick.
+  // It needs no poll and no tick.
   JournalStream(StoreContext& context, SegmentPool& pool, RootCommitter& root,
                 ReplayTest may_replay, const JournalStreamOptions& options = {});
   ~JournalStream();
+
+  // Call it once the root is chosen and `pool` can allocate. It publishes a new frontier and
+  // commits a root, which the caller's commit_root shares. Earlier sinks and readers wait for it.
+  void open();
 
   // The result must not outlive this object, `log` or `cipher`. A volume has at most one sink.
   std::unique_ptr<JournalSink> create_sink(VolumeLog& log, FamilyCipher& cipher,

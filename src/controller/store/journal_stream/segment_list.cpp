@@ -39,7 +39,10 @@ SegmentList::SegmentList(StoreContext& context, SegmentPool& pool, RootCommitter
       tasks_(context.condition) {
   CHECK_GE(max_entry_count_,
            get_reserved_entry_count() + options.frontier_segment_count + min_used_segment_limit);
-  const auto entries = decode_journal_section(view_bytes(root.get_section(RootSection::journal)));
+}
+
+void SegmentList::open() {
+  const auto entries = decode_journal_section(view_bytes(root_.get_section(RootSection::journal)));
   if (!entries) {
     log_error("partition {}: the root's journal section is malformed", context.assignment.id);
     damage_wait_.emplace(context, WaitCause::damaged_metadata);

@@ -23,6 +23,9 @@ class SegmentList {
   SegmentList(StoreContext& context, SegmentPool& pool, RootCommitter& root,
               const JournalStreamOptions& options);
 
+  // Reads the chosen root's section, and begins the new frontier. Until then the list is empty.
+  void open();
+
   StoreContext& context;
   SegmentPool& pool;
   const JournalStreamOptions options;

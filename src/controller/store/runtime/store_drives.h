@@ -91,6 +91,13 @@ class StoreDrives {
   virtual void cancel(CommandId id) = 0;
   // Returns whether the drive has recently failed a command. Writes avoid it if they can.
   virtual bool is_suspect(uint32_t drive_index) const = 0;
+
+  // Returns false while no foreground command can end: after a fence, or without a connection.
+  virtual bool is_connected() const { return true; }
+  // Returns whether the commands of another host request would be sent without a long wait.
+  virtual bool can_start_request() const { return true; }
+  // Returns false if the drives are files, and their file system has less than this free.
+  virtual bool has_free_space(uint64_t /*required_bytes*/) const { return true; }
 };
 
 }  // namespace dyad

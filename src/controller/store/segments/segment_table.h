@@ -25,6 +25,8 @@ struct SpaceReserves {
   uint32_t destage_segment_count = 2;
   // The partition also asks for regions until this much is free above the reserves.
   uint64_t min_free_bytes = 0;
+
+  bool operator==(const SpaceReserves&) const = default;
 };
 
 // All figures are without parity.

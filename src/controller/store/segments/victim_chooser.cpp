@@ -9,14 +9,14 @@ namespace {
 constexpr uint32_t segments_per_candidate = 1024;
 constexpr uint32_t rating_slice_segment_count = 2048;
 
+}  // namespace
+
 uint32_t get_page_capacity(const StoreGeometry& geometry, uint32_t data_width) {
   // A stripe of one column has a second row, for its summary.
   const uint32_t row_count =
       std::max(geometry.get_max_stripe_row_count(), data_width == 1 ? 2U : 1U);
   return geometry.get_unit_row_count() / row_count * count_fitting_pages(row_count * data_width);
 }
-
-}  // namespace
 
 SegmentInfo describe_segment(const StoreGeometry& geometry, const SegmentCatalog& catalog,
                              SegmentId id) {

@@ -21,6 +21,8 @@ enum class VictimPolicy : uint8_t {
   greedy,        // The lowest utilization, for a pool that is nearly full.
 };
 
+// See SegmentInfo::page_capacity.
+uint32_t get_page_capacity(const StoreGeometry& geometry, uint32_t data_width);
 // The entry and the live count of `id` must be loaded, and the entry in use.
 SegmentInfo describe_segment(const StoreGeometry& geometry, const SegmentCatalog& catalog,
                              SegmentId id);

@@ -62,6 +62,7 @@ struct TestPartition::Holder {
     CacheScan scan(cache.file, frames, frame_budget, 1, {});
     scan.scan_part(0);
     scan.release_free_frames(0, cache.frames);
+    stream.open();
   }
 
   Callback<void()> make_waker(VolumeId volume_id) {

@@ -1,4 +1,4 @@
-#include "controller/datapath/home/lost_pages.h"
+#include "controller/datapath/backing_store/lost_pages.h"
 
 #include "common/base/log.h"
 

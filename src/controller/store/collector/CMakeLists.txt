@@ -1,0 +1,1 @@
+dyad_add_module(collector DEPENDS dyad_journal_stream dyad_segments dyad_store_destage)

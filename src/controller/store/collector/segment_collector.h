@@ -1,0 +1,62 @@
+// Empties and releases segments, in rounds that share one flush of the map and one root.
+//
+// Invariant: a victim is released only after its whole summary was checked against the map, and a
+// state without any of its pages is published (rule S7). Live page counts only choose victims.
+#pragma once
+
+#include "controller/store/collector/block_mover.h"
+#include "controller/store/segments/segment_store.h"
+
+namespace dyad {
+
+struct RoundLimits {
+  VictimPolicy policy = VictimPolicy::greedy;
+  double max_utilization = 0;  // By a victim's live page count.
+  size_t max_victim_count = 0;
+  // Of data pages, by the same counts. A victim that would exceed it is passed over.
+  uint64_t max_moved_page_count = 0;
+};
+
+struct RoundResult {
+  size_t victim_count = 0;
+  uint64_t freed_page_count = 0;  // The victims' capacity, less what was moved.
+};
+
+struct CollectorStatistics {
+  uint64_t round_count = 0;
+  uint64_t victim_count = 0;
+  uint64_t moved_page_count = 0;
+  uint64_t lost_page_count = 0;
+};
+
+// Several may share a partition. Each runs one round at a time.
+class SegmentCollector {
+ public:
+  // `writer` is that of StreamKind::moved.
+  SegmentCollector(const BlockServices& services, SegmentStore& segments, PageWriter& writer)
+      : services_(services), segments_(segments), mover_(services, writer) {}
+
+  // Ends once a root without the victims is durable.
+  Task<RoundResult> run_round(RoundLimits limits);
+
+  // Returns how many pages the running round has moved, whose sources it has yet to release.
+  uint64_t get_round_page_count() const {
+    return mover_.get_moved_page_count() - round_start_count_;
+  }
+  CollectorStatistics get_statistics() const;
+
+ private:
+  // Returns false if the segment must be kept.
+  Task<bool> empty_segment(const SegmentInfo& victim);
+
+  const BlockServices services_;
+  SegmentStore& segments_;
+  BlockMover mover_;
+  // A part of their summaries is lost, so they may have live pages, which are still readable.
+  std::vector<SegmentHold> damaged_segments_;
+  uint64_t round_start_count_ = 0;
+  uint64_t round_count_ = 0;
+  uint64_t victim_count_ = 0;
+};
+
+}  // namespace dyad

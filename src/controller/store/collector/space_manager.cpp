@@ -1,0 +1,297 @@
+#include "controller/store/collector/space_manager.h"
+
+namespace dyad {
+namespace {
+
+constexpr Duration plan_interval = 100ms;
+constexpr Duration refusal_memory = 1s;
+// For other partitions to empty and return regions.
+constexpr Duration region_transfer_timeout = 2s;
+constexpr size_t max_round_victim_count = 64;
+// Above this, a round would rewrite over 30 pages for each that it frees.
+constexpr double max_victim_utilization = 0.97;
+constexpr uint32_t max_futile_round_count = 4;
+
+// The drives may be sparse files, so dead pages are collected although the pool could grow. The
+// fills cost about 1.1, 1.5 and 2.7 writes for each uniform overwrite.
+constexpr double default_min_fill = 0.4;
+constexpr double low_space_min_fill = 0.6;
+constexpr uint64_t low_file_system_bytes = 16 * gib;
+constexpr uint64_t scarce_file_system_bytes = 4 * gib;
+// Open segments and those that await a checkpoint cannot be collected.
+constexpr uint64_t uncollectable_segment_count = 6;
+
+constexpr Duration min_sweep_interval = 250ms;
+constexpr Duration sweep_interval_per_segment = 20us;  // A sweep rates every segment.
+// Merges find dead pages late. They run early once this part of the live pages may have died, by
+// discards, or by overwrites in a partition whose victims seem nearly full.
+constexpr uint64_t early_merge_divisor = 16;
+constexpr double early_merge_fill = 0.85;
+
+}  // namespace
+
+SpaceManager::SpaceManager(const Parts& parts, const SpaceSettings& settings)
+    : parts_(parts),
+      settings_(settings),
+      context_(parts.services.context),
+      table_(parts.segments.get_table()),
+      update_timer_(context_.reactor.create_timer([this] {
+        update_timer_->start(plan_interval);
+        update_plan();
+      })),
+      collector_(parts.services, parts.segments, parts.moved_writer),
+      sweeper_(parts.services, parts.segments, parts.moved_writer),
+      tasks_(context_.condition) {}
+
+void SpaceManager::open(bool is_takeover) {
+  is_open_ = true;
+  pause_end_time_ =
+      context_.reactor.get_time() + (is_takeover ? settings_.collection_pause : Duration());
+  update_timer_->start(plan_interval);
+  update_plan();
+  tasks_.spawn(run_collection());
+  tasks_.spawn(run_sweeps());
+  tasks_.spawn(run_early_merges());
+}
+
+void SpaceManager::update_plan() {
+  if (!is_open_) {
+    return;
+  }
+  plan_time_ = context_.reactor.get_time();
+  refused_count_ = plan_time_ - refusal_time_ < refusal_memory ? refused_count_ : 0;
+  if (const ChangeMark mark = get_change_mark(); std::exchange(change_mark_, mark) != mark) {
+    max_free_bytes_ = futile_round_count_ = 0;
+    has_finished_merges_ = is_exhausted_ = is_compact_ = false;
+  }
+  const SpaceInputs inputs = get_inputs();
+  const SpaceReserves old_reserves = plan_.reserves;
+  plan_ = plan_space(inputs);
+  if (plan_.reserves != old_reserves) {
+    table_.set_reserves(plan_.reserves);
+  }
+  admissible_count_ = subtract_saturating(std::max<int64_t>(plan_.headroom_page_count, 0),
+                                          count_withheld_pages(plan_time_));
+  parts_.destager.set_space_shortage(get_shortage(inputs));
+  is_collection_due_ = needs_headroom() || needs_compaction();
+  has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
+               region_transfer_timeout, plan_time_, full_start_time_);
+  context_.condition.notify();
+}
+
+WriteSpace SpaceManager::admit_with_new_plan(uint64_t record_count) {
+  update_plan();
+  if (record_count <= admissible_count_) {
+    admissible_count_ -= record_count;
+    return WriteSpace::available;
+  }
+  if (is_open_ && record_count >= refused_count_) {
+    refused_count_ = record_count;
+    refusal_time_ = plan_time_;
+  }
+  const bool is_full = full_start_time_ &&
+                       plan_time_ - *full_start_time_ >= region_transfer_timeout &&
+                       !parts_.destager.is_stalled() && table_.get_usage().segment_bytes > 0;
+  return is_full ? WriteSpace::full : WriteSpace::pending;
+}
+
+CollectorStatistics SpaceManager::get_statistics() const {
+  CollectorStatistics statistics = collector_.get_statistics();
+  const CollectorStatistics swept = sweeper_.get_statistics();
+  statistics.round_count += swept.round_count;
+  statistics.victim_count += swept.victim_count;
+  return statistics;
+}
+
+SpaceInputs SpaceManager::get_inputs() const {
+  const SpaceUsage usage = table_.get_usage();
+  return {.geometry = context_.get_geometry(),
+          .usage = usage,
+          .journal_bytes = table_.get_allocated_bytes(StreamKind::journal),
+          .table_reserve_bytes = usage.free_bytes - table_.get_available_bytes(StreamKind::map),
+          .map_leaf_count = parts_.services.map.get_statistics().leaf_count,
+          .dirty_page_count = parts_.destager.count_pending_pages(),
+          .journal_segment_count = parts_.journal.get_needed_segment_count(),
+          .round_page_count = collector_.get_round_page_count(),
+          .cache_page_count = settings_.cache_page_count,
+          .refused_page_count = refused_count_};
+}
+
+SpaceManager::ChangeMark SpaceManager::get_change_mark() const {
+  return {parts_.destager.get_statistics(), context_.assignment.regions.size(),
+          table_.get_allocated_bytes(StreamKind::journal) / context_.get_geometry().unit_bytes};
+}
+
+uint64_t SpaceManager::count_withheld_pages(TimePoint now) const {
+  return now < withhold_end_time_ ? withheld_count_ * (withhold_end_time_ - now) /
+                                        (withhold_end_time_ - withhold_start_time_)
+                                  : 0;
+}
+
+// Destaging early loses the overwrites that the cache would absorb, so it is worthwhile only if the
+// collector depends on the pages that those records replace.
+SpaceShortage SpaceManager::get_shortage(const SpaceInputs& inputs) const {
+  if (!has_room_for_moves() && !is_exhausted_) {
+    return SpaceShortage::for_collection;
+  }
+  const bool depends_on_destage = is_exhausted_ || futile_round_count_ > 0 ||
+                                  2 * inputs.dirty_page_count > plan_.get_dead_page_count();
+  return depends_on_destage &&
+                 2 * plan_.headroom_page_count <
+                     plan_.min_headroom_page_count + static_cast<int64_t>(refused_count_)
+             ? SpaceShortage::for_writes
+             : SpaceShortage::none;
+}
+
+bool SpaceManager::has_room_for_moves() const {
+  return table_.get_available_bytes(StreamKind::moved) > 0;
+}
+
+bool SpaceManager::needs_headroom() const {
+  const int64_t full_pool_target = plan_time_ < pause_end_time_
+                                       ? plan_.min_headroom_page_count
+                                       : plan_.preferred_headroom_page_count;
+  // A grant normally comes first.
+  const int64_t target =
+      context_.assignment.may_grow
+          ? static_cast<int64_t>(std::max(refused_count_, plan_.segment_page_count))
+          : full_pool_target;
+  return !is_exhausted_ && plan_.headroom_page_count < target;
+}
+
+double SpaceManager::get_min_fill() const {
+  if (!context_.drives.has_free_space(scarce_file_system_bytes) ||
+      context_.assignment.pool_shortage_region_count > 0) {
+    return max_partition_fill;
+  }
+  if (plan_time_ < pause_end_time_) {
+    return 0;
+  }
+  return context_.drives.has_free_space(low_file_system_bytes) ? default_min_fill
+                                                               : low_space_min_fill;
+}
+
+bool SpaceManager::needs_compaction() const {
+  const uint64_t collectable_count = subtract_saturating(
+      plan_.allocated_page_count, uncollectable_segment_count * plan_.segment_page_count);
+  return !is_compact_ && static_cast<double>(plan_.used_page_count) <
+                             get_min_fill() * static_cast<double>(collectable_count);
+}
+
+RoundLimits SpaceManager::make_limits(VictimPolicy policy, double max_utilization) const {
+  const uint64_t segment_count = table_.get_available_bytes(StreamKind::moved) /
+                                 std::max<uint64_t>(table_.get_usage().segment_bytes, 1);
+  return {.policy = policy,
+          .max_utilization = max_utilization,
+          .max_victim_count = max_round_victim_count,
+          .max_moved_page_count =
+              std::min(plan_.max_round_page_count, segment_count * plan_.segment_page_count)};
+}
+
+Task<> SpaceManager::run_collection() {
+  for (;;) {
+    co_await context_.condition.wait_until([this] { return is_collection_due_; });
+    if (needs_headroom()) {
+      co_await collect_for_headroom();
+    } else {
+      const ChangeMark mark = change_mark_;
+      const RoundResult result =
+          co_await run_paced_round(make_limits(VictimPolicy::greedy, get_min_fill()));
+      is_compact_ = mark == change_mark_ && result.freed_page_count < plan_.segment_page_count;
+    }
+    // The released segments become free in this iteration of the reactor.
+    co_await context_.condition.sleep_for({});
+    update_plan();
+  }
+}
+
+Task<> SpaceManager::collect_for_headroom() {
+  const ChangeMark mark = change_mark_;
+  // Cost and benefit pays later, so a partition that is short now takes the emptiest victims.
+  const bool is_short = futile_round_count_ > 0 || has_finished_merges_ || !has_room_for_moves();
+  const RoundResult result = co_await run_paced_round(make_limits(
+      is_short ? VictimPolicy::greedy : VictimPolicy::cost_benefit, max_victim_utilization));
+  const SpaceUsage usage = table_.get_usage();
+  const uint64_t free_bytes = usage.free_bytes + usage.releasing_bytes;
+  futile_round_count_ =
+      result.victim_count > 0 && free_bytes > max_free_bytes_ ? 0 : futile_round_count_ + 1;
+  max_free_bytes_ = std::max(max_free_bytes_, free_bytes);
+  if (futile_round_count_ < max_futile_round_count && (result.victim_count > 0 || !is_short)) {
+    co_return;
+  }
+  // Merging the whole map is worthwhile only for a headroom that writes need.
+  if (has_finished_merges_ || context_.assignment.may_grow ||
+      plan_.headroom_page_count >= plan_.min_headroom_page_count) {
+    is_exhausted_ = mark == change_mark_;
+    co_return;
+  }
+  co_await parts_.services.map.finish_merges();
+  has_finished_merges_ = mark == change_mark_;
+  futile_round_count_ = 0;
+}
+
+Task<RoundResult> SpaceManager::run_paced_round(RoundLimits limits) {
+  const TimePoint start_time = context_.reactor.get_time();
+  const RoundResult result = co_await collector_.run_round(limits);
+  if (result.victim_count > 0) {
+    const TimePoint now = context_.reactor.get_time();
+    withheld_count_ = count_withheld_pages(now) + result.freed_page_count;
+    withhold_start_time_ = now;
+    withhold_end_time_ =
+        now + std::min<Duration>((now - start_time) * 3 / 2, region_transfer_timeout / 2);
+  }
+  co_return result;
+}
+
+Task<> SpaceManager::run_sweeps() {
+  TimePoint next_time = plan_time_ + min_sweep_interval;
+  std::optional<uint64_t> swept_dead_count;
+  for (;;) {
+    const auto is_blocking_round = [this] {
+      return context_.is_waiting_for(WaitCause::no_space) && !is_exhausted_ &&
+             !has_room_for_moves();
+    };
+    co_await context_.condition.wait_until([&] {
+      return is_blocking_round() ||
+             (plan_time_ >= next_time && plan_.get_dead_page_count() != swept_dead_count);
+    });
+    const bool is_urgent = is_blocking_round();
+    swept_dead_count = plan_.get_dead_page_count();
+    const RoundResult result =
+        co_await sweeper_.run_round({.max_utilization = is_urgent ? max_victim_utilization : 0,
+                                     .max_victim_count = max_round_victim_count});
+    if (result.victim_count == max_round_victim_count) {
+      swept_dead_count.reset();
+      continue;
+    }
+    next_time = plan_time_ + std::max<Duration>(min_sweep_interval,
+                                                sweep_interval_per_segment * table_.get_id_limit());
+    if (is_urgent) {
+      co_await context_.condition.sleep_for(store_retry_delay);
+    }
+  }
+}
+
+Task<> SpaceManager::run_early_merges() {
+  DestageStatistics merged;
+  const DestageStatistics& present = std::get<DestageStatistics>(change_mark_);
+  for (;;) {
+    co_await context_.condition.wait_until([&] {
+      const uint64_t threshold =
+          plan_.used_page_count / early_merge_divisor + plan_.segment_page_count;
+      const bool seems_full =
+          !context_.assignment.may_grow &&
+          plan_.headroom_page_count<plan_.preferred_headroom_page_count&& static_cast<double>(
+              plan_.used_page_count)> early_merge_fill *
+              static_cast<double>(plan_.allocated_page_count);
+      return present.dropped_family_count != merged.dropped_family_count ||
+             present.discarded_page_count - merged.discarded_page_count >= threshold ||
+             (seems_full && present.inserted_page_count - merged.inserted_page_count >= threshold);
+    });
+    merged = present;
+    co_await parts_.services.map.finish_merges();
+    co_await context_.condition.sleep_for(plan_interval);
+  }
+}
+
+}  // namespace dyad

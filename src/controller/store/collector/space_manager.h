@@ -1,0 +1,113 @@
+// Admits writes against the partition's free space, and decides when to collect (rule S9).
+//
+// Invariants:
+// - The free segments hold every admitted record, beside the reserves of the collector and the map.
+// - No round moves more than its reserve, and a second collector, which moves no data, frees the
+//   map's segments if merges have taken that. So collection never waits for itself.
+// - It reports a full partition only after destage, merges and collection have found nothing to
+// free,
+//   and the pool has had time to transfer a region.
+#pragma once
+
+#include "controller/store/collector/segment_collector.h"
+#include "controller/store/collector/space_plan.h"
+#include "controller/store/destage/partition_destager.h"
+#include "controller/store/journal_stream/journal_stream.h"
+
+namespace dyad {
+
+struct SpaceSettings {
+  // The partition's share of the cache. It keeps that much free, if that is cheap.
+  uint64_t cache_page_count = 0;
+  // After a takeover, the drives are left to destage for this long, unless writes would wait.
+  Duration collection_pause = 20s;
+};
+
+class SpaceManager {
+ public:
+  struct Parts {
+    BlockServices services;
+    SegmentStore& segments;
+    PageWriter& moved_writer;
+    PartitionDestager& destager;
+    const JournalStream& journal;
+  };
+
+  SpaceManager(const Parts& parts, const SpaceSettings& settings);
+
+  // Call it once the partition may write. `is_takeover` is whether an earlier holder has used it.
+  void open(bool is_takeover);
+  // Follows the present state. It also runs by itself, but only ten times a second.
+  void update_plan();
+
+  // See BackingStore::admit_records.
+  WriteSpace admit_records(uint64_t record_count) {
+    if (record_count > admissible_count_) {
+      return admit_with_new_plan(record_count);
+    }
+    admissible_count_ -= record_count;
+    return WriteSpace::available;
+  }
+  // As of the last plan, less what was admitted since. While the collector is the limit, it rises
+  // at the rate at which that frees space.
+  uint64_t get_admissible_page_count() const { return admissible_count_; }
+  CollectorStatistics get_statistics() const;
+
+ private:
+  // Whatever can give the collector new work changes it.
+  using ChangeMark = std::tuple<DestageStatistics, size_t, uint32_t>;
+
+  WriteSpace admit_with_new_plan(uint64_t record_count);
+  SpaceInputs get_inputs() const;
+  ChangeMark get_change_mark() const;
+  uint64_t count_withheld_pages(TimePoint now) const;
+  SpaceShortage get_shortage(const SpaceInputs& inputs) const;
+  bool has_room_for_moves() const;
+  bool needs_headroom() const;
+  // Returns the share of live pages in the allocated segments below which it collects without need.
+  double get_min_fill() const;
+  bool needs_compaction() const;
+  RoundLimits make_limits(VictimPolicy policy, double max_utilization) const;
+
+  Task<> run_collection();
+  Task<> collect_for_headroom();
+  Task<RoundResult> run_paced_round(RoundLimits limits);
+  Task<> run_sweeps();
+  Task<> run_early_merges();
+
+  const Parts parts_;
+  const SpaceSettings settings_;
+  StoreContext& context_;
+  SegmentTable& table_;
+  const std::unique_ptr<Timer> update_timer_;
+  bool is_open_ = false;
+  TimePoint pause_end_time_;
+
+  // As of the last plan.
+  SpacePlan plan_;
+  TimePoint plan_time_;
+  uint64_t admissible_count_ = 0;
+  bool is_collection_due_ = false;
+  std::optional<TimePoint> full_start_time_;
+
+  uint64_t refused_count_ = 0;
+  TimePoint refusal_time_;
+  // What the last rounds have freed becomes admissible evenly over this period.
+  uint64_t withheld_count_ = 0;
+  TimePoint withhold_start_time_;
+  TimePoint withhold_end_time_;
+
+  ChangeMark change_mark_;
+  // Since the last change:
+  uint64_t max_free_bytes_ = 0;
+  uint32_t futile_round_count_ = 0;
+  bool has_finished_merges_ = false;
+  bool is_exhausted_ = false;  // Collection cannot raise the headroom.
+  bool is_compact_ = false;
+
+  SegmentCollector collector_;
+  SegmentCollector sweeper_;  // It takes only victims that need no move of data.
+  TaskGroup tasks_;
+};
+
+}  // namespace dyad

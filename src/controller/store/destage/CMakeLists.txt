@@ -1,0 +1,1 @@
+dyad_add_module(store_destage DEPENDS dyad_destage dyad_store_reads)

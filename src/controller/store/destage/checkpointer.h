@@ -1,0 +1,61 @@
+// Makes what destage has inserted durable, in the order of rule S6: the map with the applied LSNs,
+// the root, and then the volumes' markers. It also drops the deleted families.
+#pragma once
+
+#include "controller/datapath/destage/destager.h"
+#include "controller/store/destage/destage_source.h"
+#include "controller/store/runtime/root_committer.h"
+
+namespace dyad {
+
+class Checkpointer {
+ public:
+  // `sources` changes in place.
+  Checkpointer(const BlockServices& services, RootCommitter& root,
+               const std::vector<DestageSource*>& sources)
+      : services_(services), root_(root), sources_(sources), tasks_(services.context.condition) {}
+
+  // Call it once the map is open.
+  void open(AppliedVolumes volumes);
+  // Publishes the volume, and starts `source`, unless the root has no room for it yet.
+  void try_start_source(DestageSource& source);
+  // Call it after each change of the assignment, and when a source has left.
+  void check_deleted_families();
+
+  // The map has gained the pages and the discards of `batch`.
+  void note_insertion(const DestageBatch& batch);
+  bool has_insertions() const { return has_insertions_; }
+  uint64_t get_inserted_record_count() const { return inserted_record_count_; }
+  TimePoint get_last_start_time() const { return last_start_time_; }
+  void request_checkpoint();
+  // While it is paused, no checkpoint begins.
+  void set_paused(bool is_paused);
+
+  bool is_running() const { return is_running_; }
+  uint64_t get_checkpoint_count() const { return checkpoint_count_; }
+  uint64_t get_dropped_family_count() const { return dropped_family_count_; }
+
+ private:
+  bool is_deleted(FamilyId family_id) const;
+  Task<> run_checkpoints();
+  Task<> publish_checkpoint();
+  void publish_volumes();
+
+  const BlockServices& services_;
+  RootCommitter& root_;
+  const std::vector<DestageSource*>& sources_;
+  AppliedVolumes volumes_;
+  // Since the last checkpoint began. The segments look empty until the map publishes their pages.
+  std::map<SegmentId, SegmentHold> holds_;
+  bool has_insertions_ = false;
+  uint64_t inserted_record_count_ = 0;
+  TimePoint last_start_time_ = TimePoint::min();
+  bool is_requested_ = false;
+  bool is_paused_ = false;
+  bool is_running_ = false;
+  uint64_t checkpoint_count_ = 0;
+  uint64_t dropped_family_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace dyad

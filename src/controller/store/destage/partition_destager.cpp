@@ -1,0 +1,319 @@
+#include "controller/store/destage/partition_destager.h"
+
+#include "common/base/check.h"
+#include "common/base/volume_scope.h"
+
+namespace dyad {
+namespace {
+
+// Host requests wait while a step encrypts its pages.
+constexpr size_t gather_step_record_count = 32;
+// With the open one. More would only lengthen the drives' queues.
+constexpr size_t max_destage_batch_count = 3;
+constexpr size_t min_batch_page_count = 16;
+constexpr size_t max_partition_merge_count = 256;
+// An open batch waits this long for the reads of its merges.
+constexpr Duration merge_wait_time = 10ms;
+// The scheduler may stop selecting the partition while a batch is open.
+constexpr Duration max_open_batch_age = 100ms;
+constexpr Duration destage_stall_time = 100ms;
+
+// A checkpoint costs a run, a root and a marker for each volume, and frees the cache's frames. See
+// journal/decisions/partition-store.md.
+constexpr uint64_t checkpoints_per_cache = 256;
+constexpr Duration checkpoint_interval = 500ms;
+constexpr Duration urgent_checkpoint_interval = 50ms;
+constexpr Duration nearly_full_checkpoint_interval = 20ms;
+
+}  // namespace
+
+PartitionDestager::PartitionDestager(const BlockServices& services, RootCommitter& root,
+                                     PageWriter& writer, DestageScheduler& scheduler,
+                                     uint64_t cache_record_count, Callback<void()> on_tick)
+    : services_(services),
+      writer_(writer),
+      scheduler_(scheduler),
+      cache_record_count_(cache_record_count),
+      batch_page_count_(round_up(min_batch_page_count, writer.get_stripe_page_count())),
+      on_tick_(std::move(on_tick)),
+      checkpointer_(services_, root, sources_),
+      tasks_(services.context.condition) {
+  scheduler_.add_destager(*this);
+}
+
+PartitionDestager::~PartitionDestager() {
+  DCHECK(sources_.empty());
+  scheduler_.remove_destager(*this);
+}
+
+void PartitionDestager::open(AppliedVolumes volumes) {
+  is_open_ = true;
+  checkpointer_.open(std::move(volumes));
+  tasks_.spawn(insert_batches());
+}
+
+void PartitionDestager::set_space_shortage(SpaceShortage shortage) {
+  shortage_ = shortage;
+  checkpointer_.set_paused(shortage == SpaceShortage::for_collection);
+}
+
+std::unique_ptr<DestageSource> PartitionDestager::add_source(StoredVolume& volume,
+                                                             VolumeMarker& marker,
+                                                             Callback<void()> on_checkpoint) {
+  auto source = std::make_unique<DestageSource>(
+      services_, volume, marker,
+      DestageSource::Callbacks{.on_merge_read = [this] { scheduler_.note_progress(); },
+                               .on_checkpoint = std::move(on_checkpoint)});
+  sources_.push_back(source.get());
+  return source;
+}
+
+void PartitionDestager::remove_source(DestageSource& source) {
+  std::erase(sources_, &source);
+  current_source_ = current_source_ == &source ? nullptr : current_source_;
+  if (open_batch_ != nullptr) {
+    close_batch();
+  }
+  for (const auto& batch : closed_batches_) {
+    for (DestageBatch::Slice& slice : batch->slices) {
+      slice.source = slice.source == &source ? nullptr : slice.source;
+    }
+  }
+  checkpointer_.check_deleted_families();
+}
+
+uint64_t PartitionDestager::count_pending_pages() const {
+  uint64_t page_count = open_batch_ != nullptr ? open_batch_->pages.size() : 0;
+  for (const auto& batch : closed_batches_) {
+    page_count += batch->is_written ? 0 : batch->pages.size();
+  }
+  for (const DestageSource* source : sources_) {
+    page_count += source->count_pending_pages();
+  }
+  return page_count;
+}
+
+DestageStatistics PartitionDestager::get_statistics() const {
+  DestageStatistics statistics = statistics_;
+  statistics.dropped_family_count = checkpointer_.get_dropped_family_count();
+  statistics.checkpoint_count = checkpointer_.get_checkpoint_count();
+  return statistics;
+}
+
+void PartitionDestager::track_time(TimePoint now) {
+  tick_time_ = now;
+  for (DestageSource* source : sources_) {
+    const VolumeScope scope(source->get_volume().log.get_volume_id());
+    if (is_open_ && !source->is_started() && !source->is_gathered()) {
+      checkpointer_.try_start_source(*source);
+    }
+    source->track_time(now);
+    source->write_marker();
+  }
+  const DestageStatistics statistics = get_statistics();
+  const bool has_progress = std::exchange(observed_statistics_, statistics) != statistics;
+  const bool has_work = !is_open_ || !closed_batches_.empty() || checkpointer_.is_running();
+  const bool has_named_wait =
+      std::ranges::any_of(services_.context.wait_counts, [](uint32_t count) { return count > 0; });
+  is_stalled_ =
+      has_held_for(has_work && !has_progress, destage_stall_time, now, wait_start_time_) &&
+      (has_named_wait || is_stalled_);
+  on_tick_();
+}
+
+DestageDemand PartitionDestager::get_demand() const {
+  DestageDemand demand{.is_dirty = open_batch_ != nullptr || !closed_batches_.empty() ||
+                                   checkpointer_.has_insertions(),
+                       .last_write_time = tick_time_};
+  bool has_healthy_urgent_source = false;
+  for (const DestageSource* source : sources_) {
+    const VolumeLog& log = source->get_volume().log;
+    demand.is_dirty |= log.get_checkpoint_lsn() != log.get_last_lsn();
+    if (!source->is_gathered()) {
+      demand.last_write_time = std::min(demand.last_write_time, source->get_last_write_time());
+    }
+    if (source->awaits_urgent_insertion() || is_urgent(*source)) {
+      demand.is_urgent = true;
+      has_healthy_urgent_source |= !source->get_health().is_stalled;
+    }
+  }
+  demand.health.is_stalled = is_stalled_ || (demand.is_urgent && !has_healthy_urgent_source);
+  return demand;
+}
+
+void PartitionDestager::start_checkpoint(TimePoint now, CachePressure pressure) {
+  pressure_ = pressure;
+  if (open_batch_ != nullptr && now - open_batch_time_ >= max_open_batch_age) {
+    close_batch();
+  }
+  request_checkpoint_if_due();
+}
+
+DestageStep PartitionDestager::submit_records() {
+  if (open_batch_ == nullptr &&
+      (closed_batches_.size() >= max_destage_batch_count || !is_batch_worthwhile())) {
+    return DestageStep::incomplete;
+  }
+  size_t merge_count = 0;
+  for (const DestageSource* source : sources_) {
+    merge_count += source->get_merge_count();
+  }
+  const bool may_add_merges = merge_count < max_partition_merge_count;
+  if (current_source_ == nullptr ||
+      !current_source_->can_gather(next_batch_number_, may_add_merges)) {
+    current_source_ = choose_source(may_add_merges);
+  }
+  if (current_source_ == nullptr) {
+    const TimePoint recent_time = services_.context.reactor.get_time() - merge_wait_time;
+    if (open_batch_ != nullptr && std::ranges::none_of(sources_, [&](const DestageSource* source) {
+          return source->has_only_reads_after(recent_time);
+        })) {
+      close_batch();
+    }
+    return DestageStep::incomplete;
+  }
+
+  if (open_batch_ == nullptr) {
+    open_batch();
+  }
+  const VolumeScope scope(current_source_->get_volume().log.get_volume_id());
+  current_source_->gather_records(*open_batch_, gather_step_record_count, may_add_merges);
+  if (!open_batch_->is_full()) {
+    return DestageStep::continues_turn;
+  }
+  close_batch();
+  return DestageStep::ends_turn;
+}
+
+bool PartitionDestager::is_urgent(const DestageSource& source) const {
+  return source.has_urgent_records() || (shortage_ != SpaceShortage::none && !source.is_gathered());
+}
+
+bool PartitionDestager::is_due(const DestageSource& source) const {
+  return is_urgent(source) ||
+         (!source.is_gathered() && tick_time_ - source.get_last_write_time() >= destage_idle_delay);
+}
+
+// A partition with few records would free little of the cache, and write short stripes.
+bool PartitionDestager::is_batch_worthwhile() const {
+  uint64_t page_count = 0;
+  for (const DestageSource* source : sources_) {
+    if (is_due(*source)) {
+      return true;
+    }
+    page_count += source->count_pending_pages();
+  }
+  return pressure_ == CachePressure::nearly_full ||
+         (pressure_ == CachePressure::above_threshold &&
+          page_count >=
+              std::min<uint64_t>(batch_page_count_, cache_record_count_ / checkpoints_per_cache));
+}
+
+// Urgent volumes go first. Each volume's share of the turns is its share of the records, so that
+// all records stay about equally long in the cache, where later ones may replace them.
+DestageSource* PartitionDestager::choose_source(bool may_add_merges) {
+  const auto can_gather = [&](const DestageSource* source) {
+    return source->can_gather(next_batch_number_, may_add_merges);
+  };
+  const bool has_urgent_source = std::ranges::any_of(sources_, [&](const DestageSource* source) {
+    return can_gather(source) && is_urgent(*source);
+  });
+  DestageSource* chosen = nullptr;
+  int64_t total_weight = 0;
+  for (DestageSource* source : sources_) {
+    const bool is_eligible =
+        has_urgent_source ? is_urgent(*source) : pressure_ != CachePressure::low || is_due(*source);
+    if (is_eligible && can_gather(source)) {
+      const auto weight = static_cast<int64_t>(source->count_pending_pages() + 1);
+      source->turn_credit += weight;
+      total_weight += weight;
+      chosen = chosen == nullptr || source->turn_credit > chosen->turn_credit ? source : chosen;
+    }
+  }
+  if (chosen != nullptr) {
+    chosen->turn_credit -= total_weight;
+  }
+  return chosen;
+}
+
+void PartitionDestager::open_batch() {
+  if (spare_batches_.empty()) {
+    spare_batches_.push_back(std::make_unique<DestageBatch>(batch_page_count_));
+  }
+  open_batch_ = std::move(spare_batches_.back());
+  spare_batches_.pop_back();
+  open_batch_->number = next_batch_number_;
+  open_batch_time_ = services_.context.reactor.get_time();
+}
+
+void PartitionDestager::close_batch() {
+  ++next_batch_number_;
+  current_source_ = nullptr;
+  tasks_.spawn(write_batch(*closed_batches_.emplace_back(std::move(open_batch_))));
+}
+
+Task<> PartitionDestager::write_batch(DestageBatch& batch) {
+  // The parity is computed in a callback of its own, after the hosts' requests that have arrived.
+  co_await services_.context.condition.sleep_for({});
+  co_await writer_.write_batch(batch.pages);
+  batch.is_written = true;
+}
+
+Task<> PartitionDestager::insert_batches() {
+  for (;;) {
+    co_await services_.context.condition.wait_until([this] {
+      return !closed_batches_.empty() && closed_batches_.front()->is_written &&
+             services_.map.has_room();
+    });
+    insert_batch(*closed_batches_.front());
+    spare_batches_.push_back(std::move(closed_batches_.front()));
+    closed_batches_.pop_front();
+    request_checkpoint_if_due();
+    scheduler_.note_progress();
+    if (closed_batches_.empty() && count_pending_pages() == 0) {
+      spare_batches_.clear();
+    }
+  }
+}
+
+void PartitionDestager::insert_batch(DestageBatch& batch) {
+  size_t first_index = 0;
+  for (const DestageBatch::Slice& slice : batch.slices) {
+    if (slice.source != nullptr) {
+      const VolumeScope scope(slice.source->get_volume().log.get_volume_id());
+      slice.source->insert_slice(batch, first_index, slice);
+      statistics_.discarded_page_count += slice.discarded_pages.size();
+    }
+    first_index = slice.end_index;
+  }
+  statistics_.inserted_page_count += batch.pages.size();
+  scheduler_.get_window().written_record_count += batch.record_count;
+  checkpointer_.note_insertion(batch);
+  batch.clear();
+}
+
+void PartitionDestager::request_checkpoint_if_due() {
+  if (!checkpointer_.has_insertions()) {
+    return;
+  }
+  const bool is_awaited = shortage_ != SpaceShortage::none ||
+                          std::ranges::any_of(sources_, &DestageSource::awaits_urgent_checkpoint) ||
+                          std::ranges::all_of(sources_, &DestageSource::is_gathered);
+  const Duration relaxed_interval = is_awaited ? urgent_checkpoint_interval : checkpoint_interval;
+  const Duration interval =
+      pressure_ == CachePressure::nearly_full ? nearly_full_checkpoint_interval : relaxed_interval;
+  if (checkpointer_.get_inserted_record_count() >= cache_record_count_ / checkpoints_per_cache ||
+      services_.context.reactor.get_time() >= checkpointer_.get_last_start_time() + interval) {
+    checkpointer_.request_checkpoint();
+  }
+}
+
+void PartitionDestager::check_invariants() const {
+  DCHECK_LE(closed_batches_.size() + (open_batch_ != nullptr ? 1 : 0), max_destage_batch_count);
+  DCHECK(current_source_ == nullptr || open_batch_ != nullptr);
+  for (const DestageSource* source : sources_) {
+    source->check_invariants();
+  }
+}
+
+}  // namespace dyad

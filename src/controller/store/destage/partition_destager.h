@@ -1,0 +1,109 @@
+// Moves the committed records of all of a partition's volumes into the log (safety rule 3).
+//
+//   sources -> open batch -> batches in flight -> BlockMap::insert -> Checkpointer
+//
+// Invariants:
+// - The map gets the batches in the order in which they were gathered, each once it is durable.
+// - A batch in flight waits for the drives and for space, and never for one volume.
+#pragma once
+
+#include <deque>
+
+#include "controller/datapath/destage/destage_scheduler.h"
+#include "controller/store/destage/checkpointer.h"
+
+namespace dyad {
+
+// How the partition's free space constrains its destage.
+enum class SpaceShortage : uint8_t {
+  none,
+  // Hosts' writes wait or soon will. Only destage shows which blocks their records have replaced.
+  for_writes,
+  // The collector needs what is left, so the map must not take it for checkpoints.
+  for_collection,
+};
+
+struct DestageStatistics {
+  uint64_t inserted_page_count = 0;
+  uint64_t discarded_page_count = 0;  // Mapped or not.
+  uint64_t dropped_family_count = 0;
+  uint64_t checkpoint_count = 0;
+
+  bool operator==(const DestageStatistics&) const = default;
+};
+
+class PartitionDestager final : public Destager {
+ public:
+  // `cache_record_count` is the capacity of the controller's cache, to which batches and
+  // checkpoints are scaled. `on_tick` runs in each of the scheduler's ticks.
+  PartitionDestager(const BlockServices& services, RootCommitter& root, PageWriter& writer,
+                    DestageScheduler& scheduler, uint64_t cache_record_count,
+                    Callback<void()> on_tick);
+  PartitionDestager(const PartitionDestager&) = delete;
+  PartitionDestager& operator=(const PartitionDestager&) = delete;
+  ~PartitionDestager() override;
+
+  // Call it once the partition may write. Sources wait until then.
+  void open(AppliedVolumes volumes);
+  void follow_assignment() { checkpointer_.check_deleted_families(); }
+  void set_space_shortage(SpaceShortage shortage);
+
+  // The result must be passed to remove_source before it is destroyed.
+  std::unique_ptr<DestageSource> add_source(StoredVolume& volume, VolumeMarker& marker,
+                                            Callback<void()> on_checkpoint);
+  void remove_source(DestageSource& source);
+
+  // Returns whether failed drives, damaged metadata or a lack of space stop all volumes.
+  bool is_stalled() const { return is_stalled_; }
+  // Returns how many pages are yet to be written, if no further record is appended.
+  uint64_t count_pending_pages() const;
+  DestageStatistics get_statistics() const;
+
+  void track_time(TimePoint now) override;
+  DestageDemand get_demand() const override;
+  void start_checkpoint(TimePoint now, CachePressure pressure) override;
+  DestageStep submit_records() override;
+  void check_invariants() const override;
+
+ private:
+  bool is_urgent(const DestageSource& source) const;
+  bool is_due(const DestageSource& source) const;
+  DestageSource* choose_source(bool may_add_merges);
+  bool is_batch_worthwhile() const;
+  void open_batch();
+  void close_batch();
+  Task<> write_batch(DestageBatch& batch);
+  Task<> insert_batches();
+  void insert_batch(DestageBatch& batch);
+  void request_checkpoint_if_due();
+
+  const BlockServices services_;
+  PageWriter& writer_;
+  DestageScheduler& scheduler_;
+  const uint64_t cache_record_count_;
+  const size_t batch_page_count_;
+  Callback<void()> on_tick_;
+  bool is_open_ = false;
+  SpaceShortage shortage_ = SpaceShortage::none;
+  std::vector<DestageSource*> sources_;
+  DestageSource* current_source_ = nullptr;  // It continues until the batch is full.
+
+  std::unique_ptr<DestageBatch> open_batch_;
+  TimePoint open_batch_time_;
+  std::deque<std::unique_ptr<DestageBatch>> closed_batches_;  // Oldest first.
+  std::vector<std::unique_ptr<DestageBatch>> spare_batches_;
+  uint64_t next_batch_number_ = 1;
+  DestageStatistics statistics_;
+
+  // As of the last tick.
+  TimePoint tick_time_;
+  CachePressure pressure_ = CachePressure::low;
+  DestageStatistics observed_statistics_;
+  std::optional<TimePoint> wait_start_time_;
+  bool is_stalled_ = false;
+
+  Checkpointer checkpointer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace dyad

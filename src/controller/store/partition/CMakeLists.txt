@@ -1,0 +1,2 @@
+dyad_add_module(partition_store DEPENDS dyad_collector
+                TEST_DEPENDS dyad_store_support)

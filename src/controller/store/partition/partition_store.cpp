@@ -1,0 +1,168 @@
+#include "controller/store/partition/partition_store.h"
+
+#include "common/base/check.h"
+#include "common/base/log.h"
+
+namespace dyad {
+
+class PartitionStore::Store final : public BackingStore {
+ public:
+  Store(PartitionStore& partition, StoredVolume& volume, std::unique_ptr<VolumeMarker> marker,
+        Callback<void()> on_checkpoint)
+      : partition_(partition),
+        volume_(volume),
+        marker_(std::move(marker)),
+        source_(partition.destager_.add_source(
+            volume, *marker_, [&partition, on_checkpoint = std::move(on_checkpoint)]() mutable {
+              partition.journal_.note_checkpoint();
+              on_checkpoint();
+            })) {}
+  Store(const Store&) = delete;
+  Store& operator=(const Store&) = delete;
+  ~Store() override { partition_.destager_.remove_source(*source_); }
+
+  void follow_assignment() override {}
+  std::unique_ptr<StoreReader> create_reader(StoreReadHandler& handler) override {
+    return partition_.reads_.create_reader(volume_, handler);
+  }
+  std::unique_ptr<StoreWriter> create_writer(DriveCompletionHandler& /*handler*/) override {
+    return nullptr;
+  }
+  WriteSpace admit_records(uint64_t record_count) override {
+    return partition_.space_.admit_records(record_count);
+  }
+  void set_destage_goal(const DestageGoal& goal) override { source_->set_goal(goal); }
+  DestageHealth get_destage_health() const override {
+    DestageHealth health = source_->get_health();
+    health.is_stalled |= partition_.destager_.is_stalled();
+    return health;
+  }
+  StoreStatus get_status() const override {
+    return {.lost_blocks = volume_.lost_pages.summarize_pages()};
+  }
+
+ private:
+  PartitionStore& partition_;
+  StoredVolume& volume_;
+  const std::unique_ptr<VolumeMarker> marker_;
+  const std::unique_ptr<DestageSource> source_;
+};
+
+class PartitionStore::Storage final : public VolumeStorage {
+ public:
+  Storage(PartitionStore& partition, VolumeLog& log, const VolumeAssignment& assignment,
+          std::unique_ptr<VolumeMarker> marker, std::function<void()> on_progress)
+      : on_progress(std::move(on_progress)),
+        partition_(partition),
+        volume_(log, assignment),
+        marker_(std::move(marker)) {
+    partition.volumes_.push_back(this);
+  }
+  Storage(const Storage&) = delete;
+  Storage& operator=(const Storage&) = delete;
+  ~Storage() override { std::erase(partition_.volumes_, this); }
+
+  std::unique_ptr<BackingStore> create_store(Callback<void()> on_checkpoint) override {
+    return std::make_unique<Store>(partition_, volume_, std::move(marker_),
+                                   std::move(on_checkpoint));
+  }
+  std::unique_ptr<JournalSink> create_journal_sink(Lsn /*start_lsn*/) override {
+    return partition_.journal_.create_sink(volume_.log, volume_.cipher, on_progress);
+  }
+  std::unique_ptr<JournalReader> create_journal_reader() override {
+    return partition_.journal_.create_reader(volume_.log, volume_.cipher, on_progress);
+  }
+  Lsn get_urgent_lsn() const override {
+    return partition_.journal_.get_urgent_lsn(volume_.log.get_volume_id());
+  }
+  bool is_journal_backlogged() const override { return partition_.journal_.is_backlogged(); }
+  bool trim_journal() override { return false; }
+
+  const std::function<void()> on_progress;
+
+ private:
+  PartitionStore& partition_;
+  StoredVolume volume_;
+  std::unique_ptr<VolumeMarker> marker_;  // Until the store takes it.
+};
+
+PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment assignment,
+                               const PartitionSettings& settings)
+    : on_open_(std::move(services.on_open)),
+      context_{services.reactor, services.drives, std::move(assignment)},
+      map_({.context = context_,
+            .pool = segments_.get_table(),
+            .root = segments_.get_roots(),
+            .writer = map_writer_,
+            .reader = segments_.get_reader(),
+            .cache = services.map_cache,
+            .catalog = catalog_},
+           settings.map),
+      journal_(context_, segments_.get_table(), segments_.get_roots(),
+               std::move(services.may_replay), settings.journal),
+      destager_(services_, segments_.get_roots(), destage_writer_, services.scheduler,
+                settings.cache_record_count, [this] { space_.update_plan(); }),
+      space_({services_, segments_, moved_writer_, destager_, journal_},
+             {.cache_page_count = settings.cache_record_count / settings.partition_count,
+              .collection_pause = settings.collection_pause}) {
+  tasks_.spawn(open_partition());
+}
+
+Task<> PartitionStore::open_partition() {
+  co_await segments_.open();
+  RootLog& roots = segments_.get_roots();
+  journal_.open();
+  co_await roots.commit_root();
+
+  StatusOr<AppliedVolumes> volumes =
+      decode_applied_volumes(view_bytes(roots.get_section(RootSection::volumes)));
+  if (const Status status = volumes.ok() ? map_.open() : volumes.status(); !status.ok()) {
+    log_error("partition {}: {}", context_.assignment.id, get_message(status));
+    const NamedWait wait(context_, WaitCause::damaged_metadata);
+    co_await std::suspend_always();
+  }
+  const bool is_takeover = !volumes->empty();
+  is_open_ = true;
+  reads_.open();
+  destager_.open(*std::move(volumes));
+  space_.open(is_takeover);
+  for (const Storage* volume : volumes_) {
+    volume->on_progress();
+  }
+  on_open_();
+}
+
+void PartitionStore::follow_assignment(const PartitionAssignment& assignment) {
+  CHECK(assignment.id == context_.assignment.id && assignment.epoch == context_.assignment.epoch);
+  if (assignment == context_.assignment) {
+    return;
+  }
+  context_.assignment = assignment;
+  context_.condition.notify();
+  destager_.follow_assignment();
+  space_.update_plan();
+}
+
+PartitionProgress PartitionStore::get_progress() {
+  PartitionProgress progress = segments_.get_progress();
+  progress.is_open = is_open_;
+  return progress;
+}
+
+std::unique_ptr<VolumeStorage> PartitionStore::open_volume(VolumeLog& log,
+                                                           const VolumeAssignment& assignment,
+                                                           std::unique_ptr<VolumeMarker> marker,
+                                                           std::function<void()> on_progress) {
+  CHECK(assignment.store && assignment.store->partition_id == context_.assignment.id);
+  return std::make_unique<Storage>(*this, log, assignment, std::move(marker),
+                                   std::move(on_progress));
+}
+
+PartitionStatistics PartitionStore::get_statistics() const {
+  return {.destage = destager_.get_statistics(),
+          .collector = space_.get_statistics(),
+          .map = map_.get_statistics(),
+          .journal = journal_.get_statistics()};
+}
+
+}  // namespace dyad

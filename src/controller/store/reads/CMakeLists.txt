@@ -1,0 +1,1 @@
+dyad_add_module(store_reads DEPENDS dyad_backing_store dyad_block_map dyad_store_cipher)

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "controller/datapath/assignment/assignment.h"
+#include "controller/datapath/backing_store/lost_pages.h"
+#include "controller/datapath/cache/volume_log.h"
+#include "controller/store/block_map/block_map.h"
+#include "controller/store/cipher/family_cipher.h"
+
+namespace dyad {
+
+// The parts of a partition through which host data is found and read.
+struct BlockServices {
+  StoreContext& context;
+  SegmentPool& pool;
+  PageReader& reader;
+  BlockMap& map;
+};
+
+// What the reads, the destage and the journal of one epoch of one volume share.
+struct StoredVolume {
+  StoredVolume(VolumeLog& volume_log, const VolumeAssignment& volume_assignment)
+      : log(volume_log),
+        assignment(volume_assignment),
+        placement(volume_assignment.store.value()),
+        cipher(placement.key),
+        lost_pages(volume_log.get_volume_id()) {}
+
+  MapKey get_key(uint64_t page_index) const {
+    return {page_index, placement.family_id, placement.version_id};
+  }
+
+  VolumeLog& log;
+  const VolumeAssignment& assignment;
+  const StorePlacement placement;
+  FamilyCipher cipher;
+  LostPages lost_pages;
+  // This epoch has put no effect of a later record into the map.
+  Lsn visible_lsn = 0;
+};
+
+inline bool has_stored_page(const BlockLookup& lookup) {
+  return lookup.state == BlockState::mapped && !lookup.value.pointer.is_null();
+}
+
+// Turns what was read for `lookup` into the page's plaintext, and returns its lost sectors. `read`
+// is null unless has_stored_page.
+SectorMask decode_stored_page(StoredVolume& volume, uint64_t page_index, const BlockLookup& lookup,
+                              const PageRead* read, MutableBytes page);
+
+}  // namespace dyad
