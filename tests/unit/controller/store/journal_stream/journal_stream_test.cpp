@@ -181,6 +181,58 @@ TEST(JournalStream, ScansASegmentWhoseSummaryIsDestroyed) {
   partition.verify_records();
 }
 
+TEST(JournalStream, LoadsAnOlderCopyOfARecordWhoseNewestIsDestroyed) {
+  TestPartition partition(1, {});
+  start_serving(partition);
+  write_records(partition, 1, 1);
+  const auto first_layouts = partition.root.layouts;
+  start_serving(partition);  // No listing shows the record to be committed, so it is written again.
+  ASSERT_EQ(partition.get_stream().get_statistics().record_count, 1);
+  for (const auto& [id, layout] : partition.root.layouts) {
+    for (uint32_t column = 0; column < layout.get_column_count() && !first_layouts.contains(id);
+         ++column) {
+      partition.fixture.media.corrupt(
+          layout.get_range(tiny_geometry, column, 0, tiny_geometry.unit_bytes),
+          partition.fixture.get_random());
+    }
+  }
+  partition.verify_records();
+}
+
+TEST(JournalStream, FindsGroupsOnDrivesThatItSkippedEarlierInTheSegment) {
+  TestPartition partition(
+      1, {.geometry = full_geometry, .options = {.summary_interval_bytes = 512 * kib}});
+  start_serving(partition);
+  partition.run_for(10ms);
+  // The failure ends the first segment. Both drives are suspect when the second begins.
+  const SegmentLayout layout = partition.root.layouts.at(2);
+  for (uint32_t column = 1; column <= 2; ++column) {
+    partition.fixture.media.faults[layout.units[column].drive_index] = DriveFault::failing;
+  }
+  for (int index = 0; index < 300; ++index) {
+    write_records(partition, 1, 1);
+  }
+  ASSERT_EQ(partition.get_stream().get_statistics().failed_group_count, 1);
+  partition.fixture.media.faults = {};
+  partition.run_for(2s);
+  write_records(partition, 1, 1);
+  partition.crash();
+  // Each pair of neighbors fails in a replay of the same state.
+  for (uint32_t column = 0; column < max_column_count; ++column) {
+    partition.fixture.media.faults = {};
+    partition.fixture.media.faults[layout.units[column].drive_index] = DriveFault::failing;
+    partition.fixture.media.faults[layout.units[(column + 1) % max_column_count].drive_index] =
+        DriveFault::failing;
+    const DurableRoot root = partition.root;
+    const auto models = partition.models;
+    start_serving(partition);
+    partition.verify_records();
+    partition.crash();
+    partition.root = root;
+    partition.models = models;
+  }
+}
+
 TEST(JournalStream, BoundsItsLengthAndNamesTheOldestRecordsForDestage) {
   constexpr uint64_t max_length_bytes = 8 * 48 * kib;
   TestPartition partition(1, {.options = {.max_length_bytes = max_length_bytes}});
