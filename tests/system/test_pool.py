@@ -1,0 +1,69 @@
+"""The partitions and the capacity of format level 4, through the command line."""
+
+import pytest
+
+from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE
+
+GIB = 1 << 30
+# With one core, the odd volumes share one partition, and the even ones the other.
+STORE_OPTIONS = {"format_level": 4, "drive_size": "2GiB", "map_cache_size": "8MiB", "cores": 1}
+
+
+def get_owners(status):
+    return [volume["owner"] for volume in status["volumes"]]
+
+
+def test_a_move_names_the_other_volumes_of_the_partition(lab):
+    lab.create(**STORE_OPTIONS)
+    lab.wait_until_balanced()
+    assert "moved with it: vol3" in lab.run_command("volume", "move", "vol1", "b").stdout
+    assert get_owners(lab.wait_until_balanced()) == ["b"] * 4
+    assert lab.run_json("volume", "move", "vol4", "a")["also_moved"] == ["vol2"]
+    assert get_owners(lab.wait_until_balanced()) == ["b", "a", "b", "a"]
+
+
+def test_sizes_exceed_the_usable_capacity_only_with_overcommitment(lab):
+    lab.create(**STORE_OPTIONS)
+    pool = lab.get_status()["pool"]
+    assert pool["raw_bytes"] == 48 * GIB
+    assert pool["usable_bytes"] == pytest.approx(0.8 * (46 * GIB * 10 / 12 - GIB / 16), abs=4096)
+    assert (pool["tolerated_drive_failures"], pool["unconverted_bytes"]) == (2, 0)
+
+    create_large_volume = ("volume", "create", "large", "--size", "64TiB")
+    lab.expect_failure("exceeds the usable capacity", *create_large_volume)
+    lab.expect_failure("expected on or off", "pool", "set", "--overcommit", "yes")
+    assert lab.run_json("pool", "set", "--overcommit", "on")["overcommit"]
+    lab.run_command(*create_large_volume)
+    lab.expect_failure("cannot turn overcommitment off", "pool", "set", "--overcommit", "off")
+    lab.run_command("volume", "delete", "large")
+    assert not lab.run_json("pool", "set", "--overcommit", "off")["overcommit"]
+
+
+def test_the_default_image_neither_creates_nor_activates_level_4(lab):
+    lab.create()
+    lab.wait_until_balanced()
+    lab.run_command("upgrade", "activate")
+    status = lab.get_status()
+    assert status["format_level"] == 3
+    assert status["pool"]["tolerated_drive_failures"] == 0
+    assert status["pool"]["unconverted_bytes"] == status["pool"]["provisioned_bytes"]
+    lab.expect_failure("need format level 4", "pool", "set", "--overcommit", "on")
+
+
+def test_firmware_without_level_4_is_refused(lab):
+    lab.create(**STORE_OPTIONS)
+    lab.wait_until_balanced()
+    lab.expect_failure("the log-structured store", "upgrade", "start", CURRENT_IMAGE)
+
+
+def test_a_spare_of_the_previous_release_fetches_firmware_and_joins(lab):
+    # The previous release refuses the key map_cache_size.
+    lab.create(format_level=4, drive_size="2GiB", cores=1)
+    image_id = lab.wait_until_balanced()["controllers"][0]["image_id"]
+    lab.run_command("controller", "drain", "b")
+    lab.inject_fault("replace", "b", "--firmware", PREVIOUS_IMAGE)
+    lab.run_command("controller", "rejoin", "b")
+    status = lab.wait_until_balanced()
+    assert status["controllers"][1]["image_id"] == image_id
+    assert get_owners(status) == ["a", "b", "a", "b"]
+    assert "this firmware cannot read format level 4" in (lab.directory / "b.log").read_text()
