@@ -304,6 +304,7 @@ paths:
         default: *error
     post:
       summary: Change the pool's settings, at format level 4
+      x-example-status: 409
       parameters: [*key]
       requestBody:
         content:

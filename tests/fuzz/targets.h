@@ -25,6 +25,7 @@ bool fuzz_mirror_session(Input& input);
 bool fuzz_nvme(Input& input);
 bool fuzz_nvme_authentication(Input& input);
 bool fuzz_recovery_record(Input& input);
+bool fuzz_store_config(Input& input);
 bool fuzz_stripe_summary(Input& input);
 
 struct Target {
@@ -49,6 +50,7 @@ constexpr std::array all_targets{Target{"block_map", fuzz_block_map},
                                  Target{"nvme", fuzz_nvme},
                                  Target{"nvme_authentication", fuzz_nvme_authentication},
                                  Target{"recovery_record", fuzz_recovery_record},
+                                 Target{"store_config", fuzz_store_config},
                                  Target{"stripe_summary", fuzz_stripe_summary}};
 
 }  // namespace dyad::fuzz

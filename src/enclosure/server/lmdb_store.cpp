@@ -236,7 +236,11 @@ Status LmdbStore::store_update(const StateUpdate& update) {
   RETURN_IF_ERROR(database_.commit_mutations(mutations, &identity));
   format_level_ = find_format_level(update.reservations).value_or(format_level_);
   const bool are_secrets_encrypted = has_feature(format_level_, Feature::encrypted_secrets);
-  if (std::exchange(may_have_clear_secrets_, !are_secrets_encrypted) && are_secrets_encrypted) {
+  // An old configuration has the sealed key of a volume that was deleted since.
+  const bool has_deleted_key =
+      has_feature(format_level_, Feature::store) && !update.removed_volumes.empty();
+  if ((std::exchange(may_have_clear_secrets_, !are_secrets_encrypted) && are_secrets_encrypted) ||
+      has_deleted_key) {
     if (const Status status = database_.erase_old_values(mutations); !status.ok()) {
       log_warning("old values may remain in the store: {}", get_message(status));
     }

@@ -5,6 +5,7 @@
 #include "common/config/feature_use.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/stored_config.h"
+#include "common/protocol/enclosure.pb.h"
 #include "support/status_assertions.h"
 #include "support/store_array_config.h"
 
@@ -224,6 +225,14 @@ TEST_F(StoredStore, AResetOfTheCredentialsCannotDestroyTheKeys) {
   wire::ArrayConfig stored = decode_stored_config(seal_config()).value();
   replace_lost_secrets(stored, {});
   EXPECT_TRUE(absl::IsFailedPrecondition(SecretSealer(secret).seal_secrets(stored, SeededBytes())));
+}
+
+TEST_F(StoredStore, TheEnclosureFindsTheVolumeIds) {
+  ASSERT_OK(delete_volume(config_, "vol8", false));
+  wire::VolumeInventory inventory;
+  ASSERT_TRUE(inventory.ParseFromString(seal_config()));
+  EXPECT_EQ(inventory.nested_config().volumes_size(), 7);
+  EXPECT_EQ(inventory.nested_config().last_volume_id(), 8);
 }
 
 TEST_F(StoredStore, TheStubIsAValidConfigurationWithoutVolumes) {

@@ -70,5 +70,14 @@ TEST_F(SecretErasureTest, FirstCommitAfterARestartErasesOldValues) {
   EXPECT_FALSE(is_secret_in_file());
 }
 
+TEST_F(SecretErasureTest, ADeletionAtLevel4ErasesOldValues) {
+  for (const bool has_secret : {false, true, false}) {
+    commit_config(/*format_level=*/4, has_secret);
+  }
+  ASSERT_TRUE(is_secret_in_file());
+  commit_update({.removed_volumes = {1}});
+  EXPECT_FALSE(is_secret_in_file());
+}
+
 }  // namespace
 }  // namespace dyad::enclosure
