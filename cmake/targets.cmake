@@ -1,7 +1,10 @@
+include(GoogleTest)
+
 add_custom_target(programs)
 add_custom_target(unit_tests)
 
-# Declares the test program <name>_test, which only the unit_tests target builds.
+# Declares the test program <name>_test, which only the unit_tests target builds. Each of its cases
+# is the CTest test <name>.<Suite>.<Case>, so that they run in parallel.
 function(dyad_add_test name)
   cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS" ${ARGN})
   add_executable(${name}_test EXCLUDE_FROM_ALL ${ARG_SOURCES})
@@ -9,7 +12,8 @@ function(dyad_add_test name)
   target_link_libraries(${name}_test PRIVATE ${ARG_DEPENDS} dyad_test_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
   target_compile_options(${name}_test PRIVATE -O0)  # Test bodies compile for longer than they run.
-  add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+                       NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   add_dependencies(unit_tests ${name}_test)
 endfunction()
 

@@ -19,9 +19,17 @@ add_dependencies(unit_tests dyad-sim)
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
 dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_campaign)
 
-add_test(NAME sim_mixed_seeds COMMAND dyad-sim --mixed-traffic --seeds 1..60 --jobs 2)
+# The seeds start first, and use the CPU time that other tests leave. One process runs the whole
+# range, because it judges coverage and overload over all seeds.
+function(dyad_add_seed_test name flags)
+  add_test(NAME ${name} COMMAND sh -c "exec nice -n 19 \"$0\" --jobs $(nproc) ${flags}"
+                                $<TARGET_FILE:dyad-sim>)
+  set_tests_properties(${name} PROPERTIES COST 1000)
+endfunction()
+
+dyad_add_seed_test(sim_mixed_seeds "--mixed-traffic --seeds 1..60")
 if(DYAD_SANITIZERS)
-  add_test(NAME sim_seeds COMMAND dyad-sim --seeds 1..300 --jobs 2)
+  dyad_add_seed_test(sim_seeds "--seeds 1..300")
 else()
-  add_test(NAME sim_seeds COMMAND dyad-sim --seeds 1..3000 --jobs 2 --require-coverage)
+  dyad_add_seed_test(sim_seeds "--seeds 1..3000 --require-coverage")
 endif()
