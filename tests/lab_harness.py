@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import time
+import tomllib
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -56,12 +57,16 @@ def count_writes(status):
     return sum(entry["write_count"] for entry in status["controllers"] if entry["online"])
 
 
+def to_list(values):
+    return values if isinstance(values, list) else [values]
+
+
 def format_flags(options):
     """Converts {"a_b": 1, "c": True, "d": [2, 3]} to --a-b=1 --c --d=2 --d=3."""
     flags = []
     for name, values in options.items():
         flag = "--" + name.replace("_", "-")
-        for value in values if isinstance(values, list) else [values]:
+        for value in to_list(values):
             flags.append(flag if value is True else f"{flag}={value}")
     return flags
 
@@ -91,18 +96,27 @@ def list_processes(directory):
 class Lab:
     """One lab directory. Keyword options are the flags of `dyad lab up`."""
 
+    default_options = {}  # conftest.py sets them for each test, from its markers.
+
     def __init__(self, directory):
         self.directory = Path(directory)
 
     def create(self, check=True, **options):
         """Starts a new array, which is small unless options say otherwise."""
-        return self.start(check=check, **(SMALL_ARRAY_OPTIONS | options))
+        defaults = SMALL_ARRAY_OPTIONS | self.default_options
+        # Of two settings with one key, the later applies.
+        settings = [*to_list(defaults.get("setting", [])), *to_list(options.get("setting", []))]
+        return self.start(check=check, **(defaults | options | {"setting": settings}))
 
     def start(self, check=True, **options):
         return run_program(DYAD, "lab", "up", self.directory, *format_flags(options), check=check)
 
     def stop(self, *flags, check=True):
         return run_program(DYAD, "lab", "down", self.directory, *flags, check=check)
+
+    def get_drive_directory(self):
+        manifest = tomllib.loads((self.directory / "lab.toml").read_text())
+        return self.directory / manifest["drive_directory"]
 
     def inject_fault(self, *arguments, check=True):
         return run_program(DYAD, "lab", "fault", self.directory, *arguments, check=check)

@@ -32,13 +32,14 @@ class MachineUnavailableError(Exception):
 
 
 class Machine:
-    def __init__(self, directory):
+    def __init__(self, directory, has_own_network=False):
         directory.mkdir()
         # Unlike /tmp, /var/tmp is never a tmpfs, which `dyad init` refuses.
         self.disk_directory = tempfile.TemporaryDirectory(dir="/var/tmp")
         directories = [directory, SOURCE_DIRECTORY, self.disk_directory.name]
+        namespace_flags = ["--mount", "--net"] if has_own_network else ["--mount"]
         self.holder = subprocess.Popen(
-            ["unshare", "--mount", "sh", "-ec", SETUP_SCRIPT, "sh", *directories],
+            ["unshare", *namespace_flags, "sh", "-ec", SETUP_SCRIPT, "sh", *directories],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -47,8 +48,10 @@ class Machine:
         if (line := self.holder.stdout.readline()) != "ready\n":
             self.holder.communicate()
             raise MachineUnavailableError(line)
-        self.remote_shell = ["nsenter", f"--target={self.holder.pid}", "--mount"]
+        self.remote_shell = ["nsenter", f"--target={self.holder.pid}", *namespace_flags]
         self.remote_shell += ["env", "--ignore-environment", f"PATH={SYSTEM_PATH}"]
+        if has_own_network:
+            self.run_program("ip", "link", "set", "lo", "up")
 
     def get_path(self, path):
         return Path(f"/proc/{self.holder.pid}/root{path}")

@@ -1,9 +1,11 @@
 """The Debian package, and arrays that `dyad init` installs from it on three test machines."""
 
 import json
+import os
 import shutil
 import socket
 from contextlib import ExitStack
+from ipaddress import IPv4Address
 from pathlib import Path
 
 import pytest
@@ -14,6 +16,7 @@ from lab_harness import (
     DYAD,
     SOURCE_DIRECTORY,
     Lab,
+    format_flags,
     run_program,
     wait_until,
 )
@@ -35,9 +38,9 @@ def package(tmp_path_factory):
 def create_machine(tmp_path, package):
     machines = []
 
-    def add_machine():
+    def add_machine(**options):
         try:
-            machines.append(Machine(tmp_path / f"machine{len(machines)}"))
+            machines.append(Machine(tmp_path / f"machine{len(machines)}", **options))
         except MachineUnavailableError as error:
             pytest.skip(f"cannot create a test machine: {error}")
         machines[-1].install_package(package)
@@ -49,9 +52,10 @@ def create_machine(tmp_path, package):
 
 
 def find_free_addresses(address_count):
-    """Outgoing connections use 127.0.0.1, so none of them can take one of these addresses."""
+    """The IP address is this process's own: outgoing connections and labs use 127.0.0.1."""
+    address = str(IPv4Address("127.64.0.0") + os.getpid())  # A process ID has at most 22 bits.
     with ExitStack() as stack:
-        servers = [socket.create_server(("127.0.7.1", 0)) for _ in range(address_count)]
+        servers = [socket.create_server((address, 0)) for _ in range(address_count)]
         return ["{}:{}".format(*stack.enter_context(server).getsockname()) for server in servers]
 
 
@@ -129,8 +133,10 @@ def get_error(result):
 
 
 def test_package_works_without_the_checkout(create_machine):
-    machine = create_machine()
+    # The machine has its own /var/tmp, so other labs cannot see its claim of a port block.
+    machine = create_machine(has_own_network=True)
     lab_flags = ["--volumes=4", "--volume-size=8MiB", "--cache-size=32MiB", "--link-faults"]
+    lab_flags += format_flags(Lab.default_options)
     machine.run_program("dyad", "lab", "up", "/srv/lab", *lab_flags)
     try:
         for job, fault in [("prefill", "replace"), ("read-back", "kill")]:
@@ -192,9 +198,9 @@ def test_initialization_never_overwrites_data_and_can_be_repeated(array):
     enclosure.run_program("sh", "-ec", "rmdir /srv/drives; mv /srv/unmounted /srv/drives")
     array.machines["b"].run_program(*install_command)
     config_path = array.machines["b"].get_path("/etc/dyad/controller.toml")
-    config_path.write_text(config_path.read_text().replace('"125ms"', '"300ms"'))
+    config_path.write_text(config_path.read_text().replace('"2s"', '"3s"'))
     array.machines["b"].run_program(*install_command)
-    assert 'failure_timeout = "300ms"' in config_path.read_text()
+    assert 'failure_timeout = "3s"' in config_path.read_text()
     array.initialize()
     assert {path.name: path.stat().st_mode & 0o077 != 0 for path in array.directory.iterdir()} == {
         "array.toml": True,

@@ -3,6 +3,8 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from api_harness import send_request
 from lab_harness import CURRENT_IMAGE, DYAD, run_program
 
@@ -111,6 +113,7 @@ def test_drained_controller_can_be_replaced_with_no_single_copy_data(lab):
     run_program(DYAD, "check", write_history, lab.run_job("read", "rw=read bs=64k"))
 
 
+@pytest.mark.timing
 def test_commands_work_while_a_controller_is_paused(lab):
     lab.create()
     lab.inject_fault("pause", "a")

@@ -61,6 +61,7 @@ def check_threads(directory, expected_cpus, expected_programs):
                 assert read_allowed_cpus(thread) <= expected_cpus, (process.name, name)
 
 
+@pytest.mark.all_cpus
 def test_lab_stays_within_its_mask_after_restarts_from_outside_it(lab, lab_cpus):
     with restrict_affinity(lab_cpus):
         lab.create(link_faults=True)
@@ -77,6 +78,7 @@ def test_lab_stays_within_its_mask_after_restarts_from_outside_it(lab, lab_cpus)
     check_threads(lab.directory, lab_cpus, NODE_PROGRAMS)
 
 
+@pytest.mark.all_cpus
 def test_scenario_stays_within_its_mask(tmp_path, lab_cpus):
     (tmp_path / "scenario.toml").write_text(SCENARIO)
     command = [DYAD, "lab", "run", "scenario.toml", "--directory", tmp_path / "run"]

@@ -5,6 +5,8 @@ import re
 import subprocess
 from contextlib import contextmanager
 
+import pytest
+
 from api_harness import read_token, send_request
 from lab_harness import DYAD, wait_until
 
@@ -67,6 +69,7 @@ def test_each_request_is_counted_once_for_its_controller_volume_and_host(lab):
     assert sum_counters(select_volume("vol2")) == [0, 0, *expected[2:]]
 
 
+@pytest.mark.timing
 def test_hang_appears_in_the_takeover_phases_and_in_the_status(lab):
     lab.create()
     with lab.run_load("load", STEADY_LOAD):

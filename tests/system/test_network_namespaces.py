@@ -21,6 +21,7 @@ def run_on_host(lab, *command, check=True):
     return run_program(DYAD, "lab", "exec", lab.directory, "--", *command, check=check)
 
 
+@pytest.mark.timing
 def test_cut_drops_packets_and_down_removes_the_namespaces(lab):
     lab.create(network_namespaces=True)
     assert run_on_host(lab, "sh", "-c", "exit 7", check=False).returncode == 7

@@ -99,6 +99,7 @@ def test_token_that_is_revoked_before_the_body_arrives_changes_nothing(lab, tmp_
     assert set(lab.directory.rglob("*.img")) == image_paths
 
 
+@pytest.mark.timing
 def test_isolated_controller_neither_accepts_a_revoked_token_nor_refuses_a_new_one(lab, tmp_path):
     lab.create(link_faults=True)
     token_path = tmp_path / "alice.token"

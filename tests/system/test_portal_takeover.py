@@ -27,7 +27,10 @@ from portal_harness import (
     wait_for_path_counts,
 )
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+pytestmark = [
+    pytest.mark.timing,
+    pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root"),
+]
 
 # Without a takeover, the host waits for at least its keep-alive timeout of 5 s.
 MAX_WAIT_MS = 2000

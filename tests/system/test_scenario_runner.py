@@ -96,6 +96,7 @@ def test_invalid_settings_are_refused(tmp_path, settings, expected_cause):
     assert expected_cause in result.stderr
 
 
+@pytest.mark.timing
 def test_repeated_steps_run_from_a_file_with_a_bom_and_crlf(tmp_path):
     command = write_scenario(tmp_path, '{ repeat = 2, steps = [{ do = "run 0.2s", name = "é" }] }')
     path = tmp_path / "scenario.toml"
@@ -122,6 +123,7 @@ def test_condition_that_is_never_reached_fails_the_run(tmp_path):
     assert "waiting for 'cache-full'" in get_failures(command)
 
 
+@pytest.mark.timing
 def test_wait_above_the_pause_limit_fails_the_run(tmp_path):
     # The load writes 2 MB/s, and without a partner each write waits for the drives.
     actions = ["kill a", "drive-rate 500KB", "run 4s", "drive-rate 0"]
@@ -129,6 +131,7 @@ def test_wait_above_the_pause_limit_fails_the_run(tmp_path):
     assert "exceeded the pause limit in event 'drive-rate 500KB'" in get_failures(command)
 
 
+@pytest.mark.timing
 def test_lost_data_fails_the_run(tmp_path):
     # At level 3, checksums turn the loss into media errors, which end the run before any check.
     settings = SETTINGS.replace("[array]", "[array]\nformat_level = 2")
@@ -151,6 +154,7 @@ def erase_volume_data(drive):
     drive.truncate(size_bytes)
 
 
+@pytest.mark.timing
 def test_controller_crash_fails_the_run_although_its_supervisor_restarts_it(tmp_path):
     with start_run(tmp_path, "run 3s") as (process, lab):
         (controller,) = (entry for entry in lab.list_processes("a") if entry.pid != entry.group_id)

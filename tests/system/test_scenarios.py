@@ -18,12 +18,19 @@ from lab_harness import (
     run_program,
 )
 
+pytestmark = pytest.mark.timing
+
 SCENARIO_PATHS = sorted(SOURCE_DIRECTORY.glob("scenarios/*.toml"))
 # A sanitizer build needs DYAD_RUN_FLAGS=--no-pause-limits.
 RUN_FLAGS = os.environ.get("DYAD_RUN_FLAGS", "").split()
+# The demo also runs as `make demo` does: on a large machine, with several shards that poll.
+DEMO_ON_ALL_CPUS = pytest.param(
+    SOURCE_DIRECTORY / "scenarios/demo.toml", marks=pytest.mark.all_cpus, id="demo-on-all-cpus"
+)
 
 
-@pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)
+@pytest.mark.duration(seconds=12)
+@pytest.mark.parametrize("path", [*SCENARIO_PATHS, DEMO_ON_ALL_CPUS], ids=lambda path: path.stem)
 def test_scenario_keeps_every_promise(path, tmp_path):
     result = run_program(DYAD, "lab", "run", path, "--directory", tmp_path, *RUN_FLAGS)
 
@@ -43,6 +50,7 @@ def test_activation_of_a_format_level_and_a_rollback_keep_every_promise(tmp_path
     assert result.stdout.endswith("Verdict: PASS, every promise held\n")
 
 
+@pytest.mark.duration(seconds=25)
 def test_benchmark_measures_every_kind_of_event(tmp_path):
     if read_manifest(PREVIOUS_IMAGE)["substitute"]:
         pytest.skip("previous.img is a substitute: copy the real release's image over it")
@@ -109,6 +117,7 @@ def test_benchmark_refuses_to_upgrade_from_a_substitute_image(tmp_path):
     assert list_processes(tmp_path) == []
 
 
+@pytest.mark.duration(seconds=45)
 def test_campaign_with_every_kind_of_cycle_keeps_every_promise(tmp_path):
     flags = ["--seed=1", "--cycles=20", "--directory", tmp_path]
     result = run_program(DYAD, "lab", "campaign", *flags, *RUN_FLAGS)

@@ -6,6 +6,8 @@ import time
 from contextlib import asynccontextmanager
 from unittest import mock
 
+import pytest
+
 from conformance.audit.association import CONTROLLER_CNS, DO_NOT_RETRY, NAMESPACE_CNS, SET_FEATURES
 from conformance.audit.multipath import STOCK_TIMEOUTS
 from conformance.audit.nvme_host import NvmeHost, format_host_nqn
@@ -120,7 +122,10 @@ def run_with_nodes(node_count, **lab_options):
             async with connect_nodes(lab, node_count, **lab_options) as nodes:
                 await function(lab, *nodes)
 
-        return lambda lab: asyncio.run(run_test(lab))
+        def run_synchronously(lab):  # pytest cannot mark a lambda.
+            asyncio.run(run_test(lab))
+
+        return run_synchronously
 
     return decorate
 
@@ -155,6 +160,7 @@ async def hold_write(association, value):
     return finish_write
 
 
+@pytest.mark.timing
 @run_with_nodes(2, link_faults=True)
 async def test_changes_reach_held_writes_and_sizes_on_both_sides_of_a_cut(lab, victim, other):
     name = (await run_json(lab, "status"))["hosts"][0]["name"]

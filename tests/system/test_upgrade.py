@@ -71,6 +71,7 @@ def test_image_that_does_not_boot_is_rolled_back(lab, old_version, tmp_path):
     assert get_versions(lab.get_status()) == [old_version] * 2
 
 
+@pytest.mark.timing
 @pytest.mark.parametrize(
     ("signal_number", "cause"), [(signal.SIGUSR2, "crashed"), (signal.SIGSTOP, "hung")]
 )

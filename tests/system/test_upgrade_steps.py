@@ -72,6 +72,7 @@ def steps(lab):
     return {index: step for index, step in enumerate(all_steps) if not step.endswith("-format")}
 
 
+@pytest.mark.timing
 def test_rollback_at_each_step_pauses_no_volume_for_a_second(lab, steps):
     with run_verified_load(lab) as check_result:
         for step in steps.values():
@@ -79,6 +80,7 @@ def test_rollback_at_each_step_pauses_no_volume_for_a_second(lab, steps):
     assert check_result["longest_wait_ms"] < 1000
 
 
+@pytest.mark.duration(seconds=25)
 @pytest.mark.parametrize("continuation", ["resume", "rollback"])
 def test_operation_continues_after_a_fault_at_each_step(lab, steps, continuation):
     all_faults = list(itertools.product([False, True], KILLED_NODES))

@@ -111,7 +111,7 @@ def replace_open_drive_files(array):
     """Each drive file is replaced by an exact copy, while the enclosure keeps the original open."""
     volume = array.create_extra_volume()
     array.inject_fault("pause", "enclosure", limit=NO_LIMIT)
-    paths = list((array.lab.directory / "drives").glob("*.img"))
+    paths = list(array.lab.get_drive_directory().glob("*.img"))
     for path in paths:
         path.with_suffix(".original").hardlink_to(path)
         run_program("cp", path, path.with_suffix(".copy"))

@@ -24,6 +24,7 @@ CASES += [
 ]
 
 
+@pytest.mark.timing
 @pytest.mark.parametrize("case", CASES, ids=str)
 def test_promises_hold(lab, tmp_path, case):
     run_case(case, lab, tmp_path)

@@ -1,8 +1,6 @@
-import platform
-
 import pytest
 
-from conformance.guest.guest_image import KERNEL_METAPACKAGES, build_guest_image
+from conformance.guest.guest_image import IS_HOST_SUPPORTED, KERNEL_METAPACKAGES, build_guest_image
 from conformance.guest.linux_guest import Guest
 
 
@@ -19,7 +17,7 @@ def has_nvme_rules():
 @pytest.fixture(params=KERNEL_METAPACKAGES, ids="linux-{}".format)
 def guest(request, tmp_path, cpu_count, has_nvme_rules):
     """Returns a booted guest, once for each kernel series."""
-    if platform.machine() != "x86_64":
+    if not IS_HOST_SUPPORTED:
         pytest.skip("the guest is built from the host's packages, which must be for amd64")
     image = build_guest_image(request.param, tmp_path, has_nvme_rules)
     with Guest(image, tmp_path / "console.log", cpu_count) as booted_guest:

@@ -1,11 +1,17 @@
-"""Builds a bootable guest from unmodified Debian packages, without installing them on the host."""
+"""Builds a bootable guest from unmodified Debian packages, without installing them on the host.
+
+As a program, it fills the cache for every kernel series.
+"""
 
 import dataclasses
+import fcntl
 import hashlib
 import os
+import platform
 import shutil
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab_harness import BUILD_DIRECTORY
@@ -13,6 +19,7 @@ from lab_harness import BUILD_DIRECTORY
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 HOST_SETTINGS_DIRECTORY = SOURCE_DIRECTORY.parents[2] / "host-settings"
 CACHE_DIRECTORY = BUILD_DIRECTORY / "guest"
+IS_HOST_SUPPORTED = platform.machine() == "x86_64"
 
 # The iSCSI tests use 6.1, since the smaller cloud kernel lacks the ALUA device handler.
 KERNEL_METAPACKAGES = {"6.1": "linux-image-amd64", "6.12": "linux-image-6.12-cloud-amd64"}
@@ -51,15 +58,24 @@ def build_guest_image(
     written to output_directory. Without has_nvme_rules, NVMe paths keep Linux's I/O timeout. A
     running guest cannot drop the rules reliably: udev may still apply them after a reload.
     """
-    cache_key = hashlib.sha256(Path(__file__).read_bytes()).hexdigest()[:16]
-    cache_entry = CACHE_DIRECTORY / f"linux-{kernel_series}" / cache_key
-    if not cache_entry.exists():
-        shutil.rmtree(cache_entry.parent, ignore_errors=True)
-        cache_entry.parent.mkdir(parents=True)
-        with tempfile.TemporaryDirectory(dir=cache_entry.parent) as work_directory:
-            build_cache_entry(kernel_series, Path(work_directory)).rename(cache_entry)
+    cache_entry = fill_cache(kernel_series)
     initramfs = build_initramfs(cache_entry / "initramfs", output_directory, has_nvme_rules)
     return GuestImage(cache_entry / "vmlinuz", initramfs, cache_entry / "root.ext4")
+
+
+def fill_cache(kernel_series: str) -> Path:
+    """Returns the series' cache entry. Of several processes, one builds it and the others wait."""
+    cache_key = hashlib.sha256(Path(__file__).read_bytes()).hexdigest()[:16]
+    cache_entry = CACHE_DIRECTORY / f"linux-{kernel_series}" / cache_key
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with (CACHE_DIRECTORY / f"linux-{kernel_series}.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not cache_entry.exists():
+            shutil.rmtree(cache_entry.parent, ignore_errors=True)
+            cache_entry.parent.mkdir()
+            with tempfile.TemporaryDirectory(dir=cache_entry.parent) as work_directory:
+                build_cache_entry(kernel_series, Path(work_directory)).rename(cache_entry)
+    return cache_entry
 
 
 def build_cache_entry(kernel_series: str, work_directory: Path) -> Path:
@@ -129,3 +145,8 @@ def run_tool(*arguments: str | Path, cwd: Path | None = None, input_text: str = 
     if result.returncode != 0:
         raise RuntimeError(f"{arguments} exited with status {result.returncode}: {result.stderr}")
     return result.stdout
+
+
+if __name__ == "__main__" and IS_HOST_SUPPORTED:
+    with ThreadPoolExecutor() as executor:
+        print(*executor.map(fill_cache, KERNEL_METAPACKAGES), sep="\n")

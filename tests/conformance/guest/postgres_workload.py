@@ -27,7 +27,7 @@ TRANSACTION = r"""
 
 
 class PostgresWorkload:
-    def __init__(self, guest: Guest, disk: str, port: int) -> None:
+    def __init__(self, guest: Guest, disk: str, port: int = 5432) -> None:
         self._guest = guest
         self._disk = disk
         self._port = port

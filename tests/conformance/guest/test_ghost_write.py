@@ -26,6 +26,7 @@ def list_late_io_statuses(proxy):
     ]
 
 
+@pytest.mark.duration(seconds=25)
 @pytest.mark.parametrize("moves_volume", [False, True], ids=["same-owner", "new-owner"])
 def test_delayed_write_does_not_overwrite_a_later_one(guest, lab, moves_volume):
     lab.create(volumes=1, host_nqn=HOST_NQN)

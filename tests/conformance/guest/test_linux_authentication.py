@@ -23,6 +23,7 @@ def list_arrays_for_discovery(guest):
     return guest.run_command(f'python3 -c "{script}"').split()
 
 
+@pytest.mark.duration(seconds=25)
 @pytest.mark.parametrize("guest", ["6.12"], indirect=True)
 def test_only_matching_secrets_connect(guest, lab, tmp_path):
     lab.create(volumes=1)

@@ -33,47 +33,59 @@ def restart_controller(lab, slot):
     lab.wait_until_balanced()
 
 
-# Two databases keep the emulated CPUs too busy for the short NVMe timeouts.
-@pytest.mark.parametrize(("cpu_count", "has_nvme_rules"), [(2, False)])
-def test_fio_and_postgres_have_no_error_through_crash_swap_upgrade_and_rollback(
-    guest, lab, tmp_path
-):
-    lab.create(volumes=3, volume_size="256MiB", host_iqn=HOST_IQN, host_nqn=nvme_initiator.HOST_NQN)
-    lab.run_command("volume", "move", "vol2", "a")
-    nvme_initiator.connect_all(guest, lab, "--reconnect-delay=1 --ctrl-loss-tmo=-1")
-    guest.forward_portals(list_portals(lab) + list_portals(lab, "nvme"))
+def connect_iscsi_disk(guest, lab):
+    guest.forward_portals(list_portals(lab))
     log_in_to_all_portals(guest, lab)
-    nvme_initiator.wait_for_all_paths(guest, lab, io_timeout_ms=30_000)
-    disks = list_disks(guest)
-    guest.start_all_cpus()
-    workloads = [
-        PostgresWorkload(guest, disks[1], port=5001),
-        PostgresWorkload(guest, nvme_initiator.find_disk(guest, nsid=3), port=5002),
-        Ext4Workload(guest, disks[0]),
-    ]
-    for workload in workloads:
-        workload.start_io()
+    return list_disks(guest)[0]
 
-    def wait_for_progress():
-        for workload in workloads:
-            workload.wait_for_progress()
+
+def connect_nvme_disk(guest, lab):
+    nvme_initiator.connect_all(guest, lab, "--reconnect-delay=1 --ctrl-loss-tmo=-1")
+    wait_for_nvme_paths(guest, lab)
+    return nvme_initiator.find_disk(guest, nsid=1)
+
+
+def wait_for_nvme_paths(guest, lab):
+    nvme_initiator.wait_for_all_paths(guest, lab, io_timeout_ms=30_000)
+
+
+# A database keeps the emulated CPUs too busy for the short NVMe timeouts.
+@pytest.mark.duration(seconds=120)
+@pytest.mark.parametrize(("cpu_count", "has_nvme_rules"), [(2, False)])
+@pytest.mark.parametrize(
+    ("workload_type", "connect_disk", "wait_for_paths"),
+    [
+        (PostgresWorkload, connect_iscsi_disk, iscsi_initiator.wait_for_all_paths),
+        (PostgresWorkload, connect_nvme_disk, wait_for_nvme_paths),
+        (Ext4Workload, connect_iscsi_disk, iscsi_initiator.wait_for_all_paths),
+    ],
+    ids=["postgres-iscsi", "postgres-nvme", "fio-iscsi"],
+)
+def test_workload_has_no_error_through_crash_swap_upgrade_and_rollback(
+    guest, lab, tmp_path, workload_type, connect_disk, wait_for_paths
+):
+    # Controller a owns the workload's volume. The other one stays on controller b.
+    lab.create(volumes=2, volume_size="256MiB", host_iqn=HOST_IQN, host_nqn=nvme_initiator.HOST_NQN)
+    workload = workload_type(guest, connect_disk(guest, lab))
+    guest.start_all_cpus()
+    workload.start_io()
 
     for recovery in ["restart", "replace"]:
         lab.inject_fault("kill", "a")
-        wait_for_progress()
+        workload.wait_for_progress()
         lab.inject_fault(recovery, "a")
         lab.wait_until_balanced()
-        iscsi_initiator.wait_for_all_paths(guest, lab)
+        wait_for_paths(guest, lab)
     for arguments in [["start", pack_image(tmp_path)], ["rollback"]]:
         lab.run_command("upgrade", *arguments, "--wait")
-        wait_for_progress()
+        workload.wait_for_progress()
 
-    for workload in reversed(workloads):
-        workload.stop_and_verify()
+    workload.stop_and_verify()
     assert KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg")) == []
     assert lab.get_status()["takeover_count"] >= 2
 
 
+@pytest.mark.duration(seconds=50)
 def test_host_follows_volume_changes(guest, lab):
     lab.create(volumes=1, block_size=512, host_iqn=HOST_IQN)
     guest.forward_portals(list_portals(lab))
@@ -92,6 +104,7 @@ def test_host_follows_volume_changes(guest, lab):
     """)
 
 
+@pytest.mark.duration(seconds=30)
 def test_session_recovers_from_a_restart_at_each_login_step(guest, lab, tmp_path):
     lab.create(volumes=1, host_iqn=HOST_IQN)
     secret_path = tmp_path / "secret"

@@ -32,6 +32,7 @@ def list_kernel_errors(guest):
     return [line for line in lines if not READAHEAD_PATTERN.search(line)]
 
 
+@pytest.mark.duration(seconds=60)
 def test_ext4_has_no_error_through_crash_swap_and_upgrade(guest, lab):
     lab.create(volumes=2, volume_size="64MiB", host_nqn=HOST_NQN, firmware=PREVIOUS_IMAGE)
     connect_all(guest, lab)
@@ -60,6 +61,7 @@ def test_ext4_has_no_error_through_crash_swap_and_upgrade(guest, lab):
     assert old_versions.isdisjoint(controller["firmware"] for controller in status["controllers"])
 
 
+@pytest.mark.duration(seconds=25)
 def test_monitor_makes_the_kernel_leave_idle_silent_paths(guest, lab):
     lab.create(volumes=1, host_nqn=HOST_NQN, link_faults=True)
     # Without I/O or Keep Alive commands, only the monitor's command can time out.
@@ -76,6 +78,7 @@ def test_monitor_makes_the_kernel_leave_idle_silent_paths(guest, lab):
     )
 
 
+@pytest.mark.duration(seconds=25)
 @pytest.mark.parametrize("guest", ["6.1"], indirect=True)
 def test_monitor_connects_a_controller_that_was_down_at_boot(guest, lab):
     lab.create(volumes=1, host_nqn=HOST_NQN)
@@ -95,6 +98,7 @@ def test_monitor_connects_a_controller_that_was_down_at_boot(guest, lab):
     wait_for_all_paths(guest, lab)
 
 
+@pytest.mark.duration(seconds=25)
 def test_host_with_digests_follows_volume_changes(guest, lab):
     lab.create(volumes=1, block_size=512, host_nqn=HOST_NQN)
     connect_all(guest, lab, f"{CONNECT_OPTIONS} --hdr-digest --data-digest")

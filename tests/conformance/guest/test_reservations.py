@@ -2,10 +2,13 @@
 
 import re
 
+import pytest
+
 from conformance.guest.nvme_initiator import HOST_NQN, connect_all, find_disk, wait_for_all_paths
 from lab_harness import wait_until
 
 
+@pytest.mark.duration(seconds=20)
 def test_linux_host_reserves_a_volume_and_sees_it_grow(guest, lab):
     lab.create(volumes=1, host_nqn=HOST_NQN)
     connect_all(guest, lab)

@@ -40,6 +40,7 @@ def status(lab):
     )
 
 
+@pytest.mark.timing
 def test_partner_takes_over_when_the_owners_session_is_silent(status):
     owner = status["volumes"][0]["owner"]
     partner = "b" if owner == "a" else "a"

@@ -92,6 +92,7 @@ def test_oldest_connections_in_login_are_closed(start_capped_lab, sockets):
     expect_silent_connection_limit(get_portal(start_capped_lab("a", 32 * MIB), "a"), 1024)
 
 
+@pytest.mark.timing
 def test_silent_hosts_lose_the_buffers_that_another_host_needs(start_capped_lab, sockets):
     status = start_capped_lab("a", 384 * MIB, host_iqn=HOST_IQNS, block_size=512)
     for isid, host_iqn in enumerate(HOST_IQNS[:5] * 2):

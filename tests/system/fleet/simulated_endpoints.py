@@ -156,7 +156,7 @@ def run_simulation(directory, array_count, operation_seconds):
     create_credentials(directory)
     write_inventory(directory, names)
     # One process cannot keep up with the TLS handshakes of a large fleet.
-    process_count = min(os.cpu_count(), array_count)
+    process_count = min(len(os.sched_getaffinity(0)), array_count)
     pipes = [
         start_server_process(directory, arrays[index::process_count])
         for index in range(process_count)

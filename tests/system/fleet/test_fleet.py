@@ -27,6 +27,8 @@ def list_phases(fleet):
     return [status["upgrade"]["phase"] for status in fleet.list_statuses()]
 
 
+@pytest.mark.timing
+@pytest.mark.duration(seconds=25)
 def test_upgrade_and_rollback_under_load_and_kills_lose_nothing(lab):
     result = FaultRun(lab.directory, array_count=3, seed=1).run_and_verify()
     assert result["operations"] > 0
