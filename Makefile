@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 DYAD := build/bin/dyad
 
 .PHONY: build firmware package demo benchmark fuzz lint clean
-.PHONY: test build-tests test-known-issues test-asan test-tsan test-systemd
+.PHONY: test test-packages build-tests test-known-issues test-asan test-tsan test-systemd
 .NOTPARALLEL:
 
 # Puts the programs in build/bin/.
@@ -29,24 +29,23 @@ demo: firmware
 benchmark: firmware
 	$(DYAD) lab benchmark $(BENCHMARK_FLAGS)
 
-build-tests: build
-	scripts/install-packages scripts/packages-test.txt
+test-packages:
+	scripts/install-packages scripts/packages-build.txt scripts/packages-test.txt
+
+build-tests: test-packages build
 	ninja -C build unit_tests
 
-# Example: make test PYTEST_FLAGS="-k cut"
-test: build-tests firmware
-	ctest --test-dir build --output-on-failure --no-tests=error --parallel $(shell nproc)
-	$(PYTHON) -m pytest $(PYTEST_FLAGS)
+# Examples: make test PYTEST_FLAGS="-k cut", make test CHECK_FLAGS="asan lint --forbid-skips"
+test: test-packages
+	scripts/run-checks test $(CHECK_FLAGS) --pytest-flags $(PYTEST_FLAGS)
 
 # Runs the case of every known issue, including the slow ones. It needs root.
 test-known-issues: build-tests firmware
 	$(PYTHON) -m pytest -m '' tests/known_issues
 
 # Runs the unit, fuzz and simulator tests under AddressSanitizer and UndefinedBehaviorSanitizer.
-test-asan: build-tests
-	cmake --preset asan --log-level=WARNING
-	ninja -C build-asan dyad-sim fuzz_test io_test
-	ctest --test-dir build-asan -R '^(sim_seeds|fuzz|io)$$' --output-on-failure --no-tests=error --parallel $(shell nproc)
+test-asan: test-packages
+	scripts/run-checks asan
 
 # Runs multi-core controllers and an enclosure under ThreadSanitizer.
 test-tsan: build-tests
@@ -55,8 +54,7 @@ test-tsan: build-tests
 	scripts/run-tsan-test
 
 # Follows the installation guide and the runbooks in QEMU guests with systemd. It needs root.
-test-systemd: firmware
-	scripts/install-packages scripts/packages-test.txt
+test-systemd: test-packages firmware
 	rm -rf build/systemd/run build/systemd/*.deb
 	mkdir -p build/systemd
 	packaging/build-package build build/systemd
@@ -66,14 +64,13 @@ test-systemd: firmware
 
 # Runs libFuzzer. Example: make fuzz FUZZ_SECONDS=600 FUZZ_TARGETS="nvme journal"
 FUZZ_SECONDS := 45
-fuzz:
-	scripts/install-packages scripts/packages-build.txt scripts/packages-test.txt
+fuzz: test-packages
 	cmake --preset asan --log-level=WARNING
 	ninja -C build-asan dyad-fuzz
 	scripts/run-fuzzers $(FUZZ_SECONDS) $(FUZZ_TARGETS)
 
-lint: build-tests
-	scripts/lint
+lint: test-packages
+	scripts/run-checks lint
 
 clean:
 	rm -rf build build-asan build-tsan

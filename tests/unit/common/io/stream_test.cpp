@@ -293,10 +293,9 @@ TEST_P(StreamTest, FreesThePortWhenTheListenerIsDestroyed) {
   EXPECT_OK(loop_->listen(endpoint, nullptr));
 }
 
+// The vptr check of UBSan needs free descriptors for a pipe.
+#if !__has_feature(undefined_behavior_sanitizer)
 TEST_P(StreamTest, AcceptsAgainAfterDescriptorExhaustion) {
-#if __has_feature(undefined_behavior_sanitizer)
-  GTEST_SKIP() << "the vptr check of UBSan needs free descriptors for a pipe";
-#endif
   connect_peers(client_, server_);
   client_.stream = loop_->connect(listener_->get_endpoint(), client_);
   rlimit original_limit{};
@@ -308,6 +307,7 @@ TEST_P(StreamTest, AcceptsAgainAfterDescriptorExhaustion) {
   EXPECT_TRUE(sockets_.empty());
   ASSERT_OK(wait_until([&] { return sockets_.size() == 1; }));
 }
+#endif
 
 }  // namespace
 }  // namespace dyad
