@@ -18,7 +18,7 @@ class MapFixture {
     map.reset();
     log.emplace(store, durable_state);
     log->segment_page_count = 4096;
-    return map.emplace(log->get_services(cache, catalog), settings).open();
+    return map.emplace(log->get_services(cache, *catalog), settings).open();
   }
 
   void run(Task<> task) { CHECK(store.run_task(std::move(task), 1h)); }
@@ -43,7 +43,8 @@ class MapFixture {
   const BlockMapSettings settings;
   StoreFixture store{1};
   MapPageCache cache;
-  VersionCatalog catalog;
+  const VersionCatalog chain_catalog{};
+  const VersionCatalog* catalog = &chain_catalog;  // A change takes effect at reopen.
   LogState durable_state;
   std::optional<MemoryLog> log;
   std::optional<BlockMap> map;

@@ -222,6 +222,7 @@ class MapScenario {
     const SegmentId id = random_.choose_element(victims);
     const LoggedSegment segment = log_->state.segments[id];
     std::vector<SummaryEntry> summary;
+    summary.reserve(segment.pages.size());
     for (const LoggedPage& page : segment.pages) {
       summary.push_back(page.summary);
     }

@@ -23,7 +23,7 @@ void MapPageCache::insert_page(MapPageHandle page) {
   while (is_full() && evict_page()) {
   }
   clock_.push_back(*page);
-  pages_.emplace(key, std::move(page));
+  pages_[key] = std::move(page);
 }
 
 void MapPageCache::erase_page(const MapPageKey& key) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "support/map/map_fixture.h"
+#include "support/map/map_model.h"
 
 namespace dyad {
 namespace {
@@ -265,6 +266,31 @@ TEST(BlockMap, RefusesAMoveWhoseSourceWasDiscardedAndMergedAway) {
   const std::vector<BlockLookup> results = fixture.look_up(make_key(0), 2);
   EXPECT_EQ(results[0].state, BlockState::unmapped);
   EXPECT_EQ(results[1].value.pointer, moves[1].destination);
+}
+
+TEST(BlockMap, KeepsADiscardThatHidesAMovedBlockOfADeletedSnapshot) {
+  TestCatalog catalog;
+  catalog.add_version(7, catalog.add_version(7, 0));
+  MapFixture fixture;
+  fixture.catalog = &catalog;
+  fixture.write_blocks(make_key(0), 1, 1);
+  fixture.map->discard(make_key(0, 2), 1);
+  fixture.settle_and_reopen();
+  BlockMove move{fixture.log->state.segments.at(1).pages[0].summary,
+                 fixture.log->append_page(StreamKind::moved, {}, 1)};
+  fixture.run(fixture.map->check_liveness({&move, 1}));
+  fixture.map->request_sweep(7);
+  TaskGroup tasks(fixture.log->get_context().condition);
+  tasks.spawn(fixture.map->finish_merges());  // The move stays in the next memtable.
+  fixture.run(fixture.map->insert_moves({&move, 1}));
+  ASSERT_TRUE(move.is_live);
+
+  catalog.delete_version(7, 1);
+  fixture.run(tasks.wait_for_all());
+
+  EXPECT_EQ(fixture.look_up(make_key(0, 2))[0].state, BlockState::unmapped);
+  fixture.settle_and_reopen();
+  EXPECT_TRUE(fixture.log->list_map_pages().empty());
 }
 
 TEST(BlockMap, StoresABlockWithMoreVersionsThanAPageHolds) {
