@@ -108,8 +108,9 @@ void GroupImage::seal(uint64_t nonce, uint32_t listing_bytes) {
     compute_parity(std::span(bodies).first(width), get_body(width), get_body(width + 1));
   }
   FragmentHeader header{.nonce = nonce, .location = location_, .listing_bytes = listing_bytes};
-  for (; header.fragment_index < location_.get_fragment_count(); ++header.fragment_index) {
-    const MutableBytes fragment = get_fragment(header.fragment_index);
+  for (uint32_t index = 0; index < location_.get_fragment_count(); ++index) {
+    header.fragment_index = index;
+    const MutableBytes fragment = get_fragment(index);
     std::ranges::copy(view_struct(header), fragment.begin());
     const uint64_t checksum = compute_fragment_checksum(fragment);
     std::ranges::copy(view_struct(checksum), fragment.begin());
