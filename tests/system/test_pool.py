@@ -4,6 +4,7 @@ import pytest
 
 from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE
 
+MIB = 1 << 20
 GIB = 1 << 30
 # With one core, the odd volumes share one partition, and the even ones the other.
 STORE_OPTIONS = {"format_level": 4, "drive_size": "2GiB", "map_cache_size": "8MiB", "cores": 1}
@@ -26,7 +27,9 @@ def test_sizes_exceed_the_usable_capacity_only_with_overcommitment(lab):
     lab.create(**STORE_OPTIONS)
     pool = lab.get_status()["pool"]
     assert pool["raw_bytes"] == 48 * GIB
-    assert pool["usable_bytes"] == pytest.approx(0.8 * (46 * GIB * 10 / 12 - GIB / 16), abs=4096)
+    # Each of two partitions takes 1 MiB of a drive for its roots, 4 for a region and 16 to work in.
+    data_bytes = 23 * (2 * GIB - 2 * 21 * MIB) * 10 / 12
+    assert pool["usable_bytes"] == pytest.approx(0.8 * (data_bytes - GIB / 16), abs=4096)
     assert (pool["tolerated_drive_failures"], pool["unconverted_bytes"]) == (2, 0)
 
     create_large_volume = ("volume", "create", "large", "--size", "64TiB")

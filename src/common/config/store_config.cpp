@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t key_check_value_bytes = 8;
 constexpr uint64_t usable_percent = 80;
+// Of each partition: its open segments, its shortest journal, and the reserves of rule S9.
+constexpr uint64_t working_segment_count = 32;
 
 // Returns the number of drives of each device, in ascending order.
 std::vector<uint32_t> count_drives_by_device(const wire::StoreConfig& store) {
@@ -26,11 +28,23 @@ std::vector<uint32_t> count_drives_by_device(const wire::StoreConfig& store) {
   return drive_counts;
 }
 
+// Returns how much of each drive is left beside the partitions' roots and working space. Each may
+// also have most of one region that it does not need.
+uint64_t compute_shared_drive_bytes(const wire::StoreConfig& store) {
+  const StoreGeometry geometry = get_store_geometry(store);
+  const uint64_t working_bytes = working_segment_count * geometry.unit_bytes *
+                                 (geometry.data_width + geometry.parity_count) / drive_count;
+  const uint64_t partition_bytes =
+      geometry.get_root_extent_bytes() + geometry.get_region_bytes() + working_bytes;
+  return subtract_saturating(store.drive_bytes(), store.partitions_size() * partition_bytes);
+}
+
 // Returns what the drives hold without parity, after the failure of the largest device.
 uint64_t compute_data_bytes(const wire::StoreConfig& store) {
   const StoreGeometry geometry = get_store_geometry(store);
+  const uint64_t drive_bytes = compute_shared_drive_bytes(store);
   if (geometry.parity_count == 0) {
-    return store.drive_bytes() * drive_count;
+    return drive_bytes * drive_count;
   }
   std::vector<uint32_t> drive_counts = count_drives_by_device(store);
   drive_counts.pop_back();
@@ -40,8 +54,7 @@ uint64_t compute_data_bytes(const wire::StoreConfig& store) {
   const uint64_t used_drive_count = column_count == drive_counts.size()
                                         ? column_count * drive_counts.front()
                                         : std::reduce(drive_counts.begin(), drive_counts.end());
-  return store.drive_bytes() * used_drive_count / column_count *
-         (column_count - geometry.parity_count);
+  return drive_bytes * used_drive_count / column_count * (column_count - geometry.parity_count);
 }
 
 Status validate_drives(const wire::StoreConfig& store) {

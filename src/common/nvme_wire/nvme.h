@@ -95,6 +95,7 @@ enum class CommandStatus : uint16_t {
   host_identifier_inconsistent_format = 0x018,
   transient_transport_error = 0x022,
   lba_out_of_range = 0x080,
+  capacity_exceeded = 0x081,
   namespace_not_ready = 0x082,
   reservation_conflict = 0x083,
   async_event_limit_exceeded = 0x105,

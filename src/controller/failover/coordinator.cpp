@@ -234,8 +234,8 @@ Task<Observations> Coordinator::collect_observations() {
   }
   observations.unverified_volume_ids = cache_comparison_.list_unverified_volumes();
   partition_progress_ = report.partitions;
-  store_report_ = make_store_report(report.partitions, report.store_traffic,
-                                    list_partitions_to_request(store_.get_state(), observations));
+  store_report_ =
+      make_store_report(report, list_partitions_to_request(store_.get_state(), observations));
   co_return observations;
 }
 

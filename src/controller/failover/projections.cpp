@@ -235,17 +235,23 @@ Catalog make_catalog(const ArrayState& state, const Observations& observations, 
   return catalog;
 }
 
-wire::StoreReport make_store_report(const std::vector<PartitionProgress>& partitions,
-                                    const DriveTrafficByCause& traffic_by_cause,
+wire::StoreReport make_store_report(const ShardReport& shards,
                                     const std::vector<PartitionId>& requested_partition_ids) {
   wire::StoreReport report;
-  for (const PartitionProgress& progress : partitions) {
+  report.set_checkpoint_count(shards.store_counters.checkpoint_count);
+  report.set_merge_step_count(shards.store_counters.merge_step_count);
+  report.set_collected_segment_count(shards.store_counters.collected_segment_count);
+  for (const PartitionProgress& progress : shards.partitions) {
+    if (progress.wait_cause) {
+      report.set_wait_cause_mask(report.wait_cause_mask() |
+                                 1U << static_cast<uint32_t>(*progress.wait_cause));
+    }
     report.set_used_bytes(report.used_bytes() + progress.used_bytes);
     wire::PartitionReport& added = *report.add_partitions();
     added.set_id(progress.id);
     added.set_free_bytes(progress.free_bytes);
   }
-  for (const DriveTraffic& traffic : traffic_by_cause) {
+  for (const DriveTraffic& traffic : shards.store_traffic) {
     wire::DriveTrafficReport& added = *report.add_traffic();
     added.set_read_count(traffic.read_count);
     added.set_read_bytes(traffic.read_bytes);

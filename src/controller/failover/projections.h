@@ -16,8 +16,7 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
 
 Catalog make_catalog(const ArrayState& state, const Observations& observations, bool is_isolated);
 
-wire::StoreReport make_store_report(const std::vector<PartitionProgress>& partitions,
-                                    const DriveTrafficByCause& traffic_by_cause,
+wire::StoreReport make_store_report(const ShardReport& shards,
                                     const std::vector<PartitionId>& requested_partition_ids);
 
 // Fills in view.volumes, view.state and, as far as ownership decides it, view.balanced.

@@ -17,9 +17,17 @@ CacheStatistics& CacheStatistics::operator+=(const CacheStatistics& other) {
   return *this;
 }
 
+StoreCounters& StoreCounters::operator+=(const StoreCounters& other) {
+  checkpoint_count += other.checkpoint_count;
+  merge_step_count += other.merge_step_count;
+  collected_segment_count += other.collected_segment_count;
+  return *this;
+}
+
 ShardReport& ShardReport::operator+=(const ShardReport& other) {
   volumes.insert(volumes.end(), other.volumes.begin(), other.volumes.end());
   statistics += other.statistics;
+  store_counters += other.store_counters;
   partitions.insert(partitions.end(), other.partitions.begin(), other.partitions.end());
   for (size_t cause = 0; cause < drive_cause_count; ++cause) {
     store_traffic[cause].read_count += other.store_traffic[cause].read_count;

@@ -104,11 +104,21 @@ struct CacheStatistics {
   CacheStatistics& operator+=(const CacheStatistics& other);
 };
 
+// The background work of the store. See wire::StoreReport.
+struct StoreCounters {
+  uint64_t checkpoint_count = 0;
+  uint64_t merge_step_count = 0;
+  uint64_t collected_segment_count = 0;
+
+  StoreCounters& operator+=(const StoreCounters& other);
+};
+
 struct ShardReport {
   std::vector<VolumeProgress> volumes;
   CacheStatistics statistics;
   std::vector<PartitionProgress> partitions;  // Those of the last assignment.
   DriveTrafficByCause store_traffic{};        // Since the boot.
+  StoreCounters store_counters;               // Since the boot.
 
   ShardReport& operator+=(const ShardReport& other);
 };

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "common/base/time.h"
+#include "controller/store/format/store_settings.h"
 
 namespace dyad {
 
@@ -17,6 +18,9 @@ struct Tuning {
   uint32_t destage_threshold_percent = 50;
   // For the block maps of format level 4. The shards share it equally.
   uint64_t map_cache_bytes = uint64_t{1} << 30;
+  // The simulator lowers these, so that its tiny stores merge and summarize as large ones do.
+  BlockMapSettings map;
+  JournalStreamOptions journal;
   // These three apply at format level 3. The shards share the first two equally.
   uint64_t metadata_cache_bytes = uint64_t{64} << 20;
   uint64_t drive_scrub_bytes_per_second = 32'000'000;

@@ -16,6 +16,7 @@ class ConditionLog {
     journal_full,
     journal_backlog,
     ghost_suspected,
+    store_full,
     condition_count
   };
 
@@ -23,7 +24,7 @@ class ConditionLog {
 
   void report_condition(Condition condition, VolumeId volume_id, TimePoint now) {
     constexpr std::array descriptions{"cache space", "journal space", "slow drives",
-                                      "a liveness proof"};
+                                      "a liveness proof", "space in the pool"};
     if (now >= next_times_[condition]) {
       next_times_[condition] = now + 1min;
       log_info("volume {}: a write waits for {}", volume_id, descriptions[condition]);

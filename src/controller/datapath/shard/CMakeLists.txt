@@ -1,1 +1,1 @@
-dyad_add_module(shard DEPENDS dyad_home_storage dyad_volume)
+dyad_add_module(shard DEPENDS dyad_home_storage dyad_partition_storage dyad_volume)

@@ -40,7 +40,15 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                      .destage_totals = destage_totals,
                      .write_wait_time = admission_totals.write_wait_time,
                      .volumes = *this},
-                    options, shard_index) {
+                    options, shard_index),
+      partition_storage_({.reactor = reactor,
+                          .foreground_drives = context_.foreground_drives,
+                          .background_drives = context_.background_drives,
+                          .destage = context_.destage,
+                          .poll_call = *poll_call_,
+                          .volumes = *this,
+                          .cache_record_count = pool.get_frame_count()},
+                         options, [this] { events_.on_milestone(); }) {
   start_cleanup_slice();
   context_.store_reservations = std::move(events_.store_reservations);
   context_.foreground_drives.set_request_byte_limit(uint64_t{2} * options.transfer_limit_bytes);
@@ -130,6 +138,7 @@ ShardReport Shard::make_report() {
   ShardReport report{.statistics = totals_};
   report.statistics.full_journal_pool_count = storage_.is_journal_full() ? 1 : 0;
   report.statistics.preallocating_shard_count = storage_.is_preallocating() ? 1 : 0;
+  partition_storage_.add_to_report(report);
   if (context_.link != nullptr) {
     report.statistics.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
   }

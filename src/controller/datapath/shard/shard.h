@@ -8,6 +8,8 @@
 #include "controller/datapath/forwarding/forward_server.h"
 #include "controller/datapath/home_storage/home_shard_storage.h"
 #include "controller/datapath/mirror/cache_scrubber.h"
+#include "controller/datapath/partition_storage/partition_shard_storage.h"
+#include "controller/datapath/shard/combined_storage.h"
 #include "controller/datapath/shard/request_scheduler.h"
 
 namespace dyad {
@@ -30,7 +32,7 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
                    const std::vector<VolumeAssignment>& assignments);
   // The shard's partitions that this boot holds. apply_assignments follows in the same callback.
   void assign_partitions(std::vector<PartitionAssignment> partitions) {
-    partition_assignments_ = std::move(partitions);
+    partition_storage_.assign_partitions(std::move(partitions));
   }
   // Volumes that are not in `assignments` have been deleted.
   void apply_assignments(std::vector<VolumeAssignment> assignments);
@@ -88,7 +90,8 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   std::unique_ptr<Timer> resume_timer_;  // It continues sliced work and paced requests.
   ShardContext context_;
   HomeShardStorage home_storage_;
-  ShardStorage& storage_ = home_storage_;
+  PartitionShardStorage partition_storage_;
+  CombinedStorage storage_{home_storage_, partition_storage_};
   Forwarder forwarder_{context_.get_forwarding_context()};
   ForwardServer forward_server_{context_.get_forwarding_context()};
   RequestScheduler scheduler_{context_, forwarder_};
@@ -101,7 +104,6 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   // For volumes that the partner has learned of first.
   std::map<VolumeId, VolumeLsn> early_attaches_;
   std::deque<RecordDescriptor> repair_requests_;
-  std::vector<PartitionAssignment> partition_assignments_;
   CacheStatistics totals_;
   bool is_isolated_ = false;
 };

@@ -64,6 +64,12 @@ void ReadPath::abandon_requests() {
   }
 }
 
+void ReadPath::confirm_failure(IoRequest& request, IoStatus status) {
+  request.status = status;
+  request.progress.awaited_sequence = next_confirmation_tag_;
+  unconfirmed_.push_back(request);
+}
+
 bool ReadPath::conflicts_with(const IoRequest& write) const {
   return !queued_.empty() || stalled_.size() + in_flight_.size() > max_overlap_check_count ||
          overlaps_any(stalled_, write) || overlaps_any(in_flight_, write);

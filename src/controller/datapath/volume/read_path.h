@@ -26,6 +26,9 @@ class ReadPath : private DriveCompletionHandler, private StoreReadHandler {
   // Continues the stalled reads and sends a confirmation. Returns whether any read is left waiting.
   bool poll();
   void abandon_requests();
+  // Answers any request with `status` once a round trip has confirmed the epoch (safety rule 15).
+  bool can_confirm_failure() const { return port_.can_start_request(); }
+  void confirm_failure(IoRequest& request, IoStatus status);
 
   bool is_idle() const {
     return queued_.empty() && stalled_.empty() && in_flight_.empty() && unconfirmed_.empty();

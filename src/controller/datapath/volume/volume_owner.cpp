@@ -186,6 +186,12 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
     shard_.conditions.report_condition(ConditionLog::cache_full, request.volume_id, now);
     return Admission::needs_cache_space;
   }
+  const WriteSpace space = request.operation == IoOperation::zero
+                               ? WriteSpace::available
+                               : store_->admit_records(record_count);
+  if (space != WriteSpace::available) {
+    return refuse_for_space(space, now);
+  }
   append_records(log_, assignment_.target.epoch, request, end_position,
                  assignment_.policy.allows_pattern_records());
   if (request.progress.is_from_partner) {
@@ -210,6 +216,16 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
   request.progress.awaited_sequence = log_.get_last_lsn();
   uncommitted_writes_.push_back(queued_writes_.pop_front());
   return Admission::started;
+}
+
+Admission VolumeOwner::refuse_for_space(WriteSpace space, TimePoint now) {
+  shard_.conditions.report_condition(ConditionLog::store_full, log_.get_volume_id(), now);
+  if (space != WriteSpace::full || !reads_.can_confirm_failure()) {
+    return Admission::blocked;
+  }
+  shard_.forget_suspect(*queued_writes_.front());
+  reads_.confirm_failure(queued_writes_.pop_front(), IoStatus::no_space);
+  return Admission::dequeued;
 }
 
 void VolumeOwner::execute_reservation_commands(RequestList& commands) {
@@ -361,8 +377,9 @@ bool VolumeOwner::reserve_cache_space(size_t record_count) {
 
 // A ring has no way around a failed drive, so a copy in it might never be committed.
 bool VolumeOwner::can_rewrite_record() {
-  if (get_mode() != VolumeMode::journaled || !assignment_.record.uses_journal_pool ||
-      !rewriter_.has_unjournaled_record() || !is_accepting_requests()) {
+  const bool has_ring = !assignment_.store && !assignment_.record.uses_journal_pool;
+  if (get_mode() != VolumeMode::journaled || has_ring || !rewriter_.has_unjournaled_record() ||
+      !is_accepting_requests()) {
     return false;
   }
   constexpr size_t record_count = RecordRewriter::max_appended_record_count;
@@ -371,7 +388,8 @@ bool VolumeOwner::can_rewrite_record() {
   return last_lsn - log_.get_commit_lsn() <= JournalSink::max_pending_record_count &&
          sink.is_ready() &&
          sink.has_space(last_lsn, sink.get_pressure() >= JournalPressure::over_half_full) &&
-         reserve_cache_space(record_count);
+         reserve_cache_space(record_count) &&
+         store_->admit_records(record_count) == WriteSpace::available;
 }
 
 void VolumeOwner::rewrite_unjournaled_records() {

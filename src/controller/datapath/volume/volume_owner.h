@@ -77,6 +77,8 @@ class VolumeOwner {
   TimePoint get_proof_time(const IoRequest& request) const;
   GhostVerdict check_ghost(const IoRequest& request, TimePoint proof_time) const;
   Admission append_slice(IoRequest& request, const WriteGrant& grant, TimePoint now);
+  // Holds the first queued write back, or fails it if the store is full (rule S9).
+  Admission refuse_for_space(WriteSpace space, TimePoint now);
   void add_read_barrier(const IoRequest& write, Lsn lsn);
   bool can_write_through(const IoRequest& request) const;
   bool has_log_space(const IoRequest& request, size_t record_count) const;

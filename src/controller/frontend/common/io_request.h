@@ -47,8 +47,15 @@ enum class IoStatus : uint8_t {
   // Not executed: a preempt, a reset or an unmap followed the command's arrival. Only the host may
   // repeat it.
   revoked,
-  max = revoked,
+  // At format level 4: the pool has no space for the write. A part of it may have taken effect.
+  no_space,
+  max = no_space,
 };
+
+// Returns whether the command fails with this status, whatever effect it has had.
+constexpr bool is_storage_error(IoStatus status) {
+  return status == IoStatus::media_error || status == IoStatus::no_space;
+}
 
 // An instant on the clock of one boot of one controller.
 struct ClockStamp {

@@ -366,7 +366,7 @@ bool IoQueue::is_inaccessible(const Request& request) const {
 // layer that disagrees with the catalog, since one of the two is about to change. In particular a
 // host told "inaccessible" reads the ANA log, which must say the same.
 CommandStatus IoQueue::translate_status(const Request& request) const {
-  if (request.effect.may_have_changed_state() && request.status != IoStatus::media_error) {
+  if (request.effect.may_have_changed_state() && !is_storage_error(request.status)) {
     return CommandStatus::internal_path_error;
   }
   switch (request.status) {
@@ -374,6 +374,8 @@ CommandStatus IoQueue::translate_status(const Request& request) const {
       return request.operation == IoOperation::write || request.operation == IoOperation::zero
                  ? CommandStatus::write_fault
                  : CommandStatus::unrecovered_read_error;
+    case IoStatus::no_space:
+      return CommandStatus::capacity_exceeded;
     case IoStatus::miscompare:
       return CommandStatus::compare_failure;
     case IoStatus::reservation_conflict:

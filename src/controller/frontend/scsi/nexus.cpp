@@ -380,6 +380,8 @@ void Nexus::handle_volume_completion(Task& task) {
     transport_.complete_task(task, task.operation == IoOperation::read
                                        ? outcomes::unrecovered_read_error
                                        : outcomes::write_error);
+  } else if (task.status == IoStatus::no_space) {
+    transport_.complete_task(task, outcomes::space_allocation_failed);
   } else if (const auto failure = translate_failure(task)) {
     refuse_task(task, *failure);
   } else {

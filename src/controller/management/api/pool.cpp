@@ -7,6 +7,7 @@
 #include "common/format/volume_shard.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/api/health.h"
+#include "controller/store/format/partition_assignment.h"
 #include "controller/store/runtime/store_drives.h"
 
 namespace dyad::api {
@@ -40,6 +41,21 @@ bool has_unknown_device_sharing(const ArrayView& view) {
     }
   }
   return false;
+}
+
+void add_wait_warnings(const ArrayView& view, Slot slot, upgrade::Obstacles& warnings) {
+  constexpr std::array<const char*, wait_cause_count> remedies{
+      "Run 'dyad drive list', and restore the drives.",
+      "Delete a volume, or discard unused blocks, for example with fstrim.",
+      "Restore the drives' own files. The controller's log names the partition."};
+  for (size_t index = 0; index < wait_cause_count; ++index) {
+    if ((get_live_report(view, slot).store().wait_cause_mask() >> index & 1) != 0) {
+      warnings.push_back({"partition_waits",
+                          fmt::format("A partition of controller {} waits: {}.", to_string(slot),
+                                      describe_wait(static_cast<WaitCause>(index))),
+                          remedies.at(index)});
+    }
+  }
 }
 
 }  // namespace
@@ -85,6 +101,9 @@ void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
          fmt::format("The pool is overcommitted, and {} of its usable {} are in use.",
                      format_size(pool.used_bytes), format_size(pool.usable_bytes)),
          "Delete a volume, or discard unused blocks, for example with fstrim."});
+  }
+  for (const Slot slot : all_slots) {
+    add_wait_warnings(view, slot, warnings);
   }
   if (has_unknown_device_sharing(view)) {
     warnings.push_back({"drives_share_device",

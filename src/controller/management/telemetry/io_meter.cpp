@@ -31,7 +31,7 @@ void count_completion(const std::array<IoCounters*, 3>& scopes, const Completion
   if (completion.status != IoStatus::ok) [[unlikely]] {
     for (IoCounters* counters : scopes) {
       counters->retry_count += is_refusal(completion.status) ? 1 : 0;
-      counters->error_count += completion.status == IoStatus::media_error ? 1 : 0;
+      counters->error_count += is_storage_error(completion.status) ? 1 : 0;
     }
     if (is_refusal(completion.status)) {
       return;

@@ -1,29 +1,10 @@
-// The parameters and results of BlockMap.
+// The results of BlockMap.
 #pragma once
 
 #include "controller/store/format/map_entry.h"
+#include "controller/store/format/store_settings.h"
 
 namespace dyad {
-
-struct BlockMapSettings {
-  // The memtable is full at this many entries and tombstones. Each takes about 70 bytes.
-  uint32_t memtable_record_count = 32768;
-  // Runs are merged into the next older one once they have 1 / size_ratio of its size. A higher
-  // value gives fewer runs and counts dead blocks sooner, but rewrites more.
-  uint32_t size_ratio = 8;
-  // A flush rewrites the newest run, instead of adding one, while that has fewer leaves than this.
-  uint32_t small_run_leaf_count = 24;
-  // A step of a merge or a relocation reads about this many leaves, and at most three times as
-  // many.
-  uint32_t step_leaf_count = 256;
-  // A leaf whose discards cover this many blocks is merged into the base at once, and alone.
-  uint32_t large_discard_block_count = 8192;
-  // Of lookups and liveness checks that wait for pages. Others wait for their turn.
-  uint32_t max_waiting_lookup_count = 64;
-  // Tests lower these, to get deep trees from few entries. At least 2.
-  uint32_t max_leaf_record_count = UINT32_MAX;
-  uint32_t max_index_child_count = UINT32_MAX;
-};
 
 enum class BlockState : uint8_t {
   unmapped,  // Never written, or discarded.

@@ -22,7 +22,7 @@ std::optional<size_t> find_due_target(std::span<const MapRun> runs, bool include
                                       const BlockMapSettings& settings) {
   std::optional<size_t> target_index;
   uint64_t weight = 0;
-  for (size_t index = runs.size() - 1; index > 0; --index) {
+  for (size_t index = runs.size(); index-- > 1;) {
     weight += get_merge_weight(runs[index], settings);
     // A small run below another is left by a flush that could not rewrite it.
     const uint64_t target_leaf_count = runs[index - 1].root.leaf_count;
@@ -45,7 +45,7 @@ void mark_sources(std::span<MapRun> runs) {
 
 void begin_due_merges(std::span<MapRun> runs, const BlockMapSettings& settings) {
   // A merge into the base takes over any merge among its sources.
-  for (size_t index = runs.size() - 1; index > 0; --index) {
+  for (size_t index = runs.size(); index-- > 1;) {
     if (runs[index].must_reach_base && !runs[index].is_being_flushed) {
       mark_sources(runs.subspan(1, index));
       break;
@@ -78,7 +78,7 @@ absl::InlinedVector<MergeRuns, max_run_count> list_merges(std::span<const MapRun
       merges.back().end_index = index + 1;
     }
   }
-  for (size_t index = runs.size() - 1; index > 0; --index) {
+  for (size_t index = runs.size(); index-- > 1;) {
     if (runs[index].root.has_large_discards != 0 && !runs[index].is_being_flushed) {
       merges.push_back({.end_index = index + 1, .is_for_discards = true});
       break;

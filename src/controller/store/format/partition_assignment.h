@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "common/format/extent.h"
@@ -56,6 +58,21 @@ struct PartitionAssignment {
   bool operator==(const PartitionAssignment&) const = default;
 };
 
+// Why a task cannot continue until something outside the partition changes.
+enum class WaitCause : uint8_t {
+  failed_drives,     // More drives fail than the parity covers (rule S10).
+  no_space,          // No segment is free.
+  damaged_metadata,  // A root, or a page of the segment table, cannot be reconstructed.
+};
+constexpr size_t wait_cause_count = static_cast<size_t>(WaitCause::damaged_metadata) + 1;
+
+constexpr std::string_view describe_wait(WaitCause cause) {
+  constexpr std::array<std::string_view, wait_cause_count> descriptions{
+      "more drives fail than the parity covers", "no segment is free",
+      "its root or its segment table is damaged"};
+  return descriptions.at(static_cast<size_t>(cause));
+}
+
 struct PartitionProgress {
   PartitionId id = 0;
   Epoch epoch = 0;
@@ -65,8 +82,9 @@ struct PartitionProgress {
   // Regions to which no root that could be chosen refers, and which it will not use. Each is listed
   // until an assignment lacks it. A later assignment may grant it again.
   std::vector<Extent> returned_regions;
-  uint64_t used_bytes = 0;  // Of pages that count as live, without parity.
-  uint64_t free_bytes = 0;  // Of free segments and unused units, without parity.
+  uint64_t used_bytes = 0;              // Of pages that count as live, without parity.
+  uint64_t free_bytes = 0;              // Of free segments and unused units, without parity.
+  std::optional<WaitCause> wait_cause;  // Of a wait that has lasted for a second.
 
   bool operator==(const PartitionProgress&) const = default;
 };

@@ -16,14 +16,6 @@ namespace dyad {
 // How long to wait before commands that drives failed are tried again.
 constexpr Duration store_retry_delay = 20ms;
 
-// Why a task cannot continue until something outside the partition changes.
-enum class WaitCause : uint8_t {
-  failed_drives,     // More drives fail than the parity covers (rule S10).
-  no_space,          // No segment is free.
-  damaged_metadata,  // A root, or a page of the segment table, cannot be reconstructed.
-};
-constexpr size_t wait_cause_count = static_cast<size_t>(WaitCause::damaged_metadata) + 1;
-
 struct StoreContext {
   Reactor& reactor;
   StoreDrives& drives;

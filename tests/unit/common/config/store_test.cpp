@@ -107,14 +107,16 @@ TEST_F(StoreEdits, ARequestedOwnerNeverMovesOtherVolumes) {
   EXPECT_OK(validate_config());
 }
 
-TEST_F(StoreEdits, UsableCapacityExcludesParityOneDeviceAndOneCache) {
+TEST_F(StoreEdits, UsableCapacityExcludesParityOneDeviceWorkingSpaceAndOneCache) {
+  // Each of four partitions has a root extent, a region and 32 segments of 12 units.
+  constexpr uint64_t shared_bytes = test_store_drive_bytes - 4 * (64 * kib + mib + mib);
   const auto get_expected_bytes = [](uint64_t data_bytes) {
     return round_down((data_bytes - mib) * 4 / 5, page_bytes);
   };
-  EXPECT_EQ(*compute_capacity(24, 2), get_expected_bytes(23 * test_store_drive_bytes / 12 * 10));
-  EXPECT_EQ(*compute_capacity(8, 2), get_expected_bytes(15 * test_store_drive_bytes));
-  EXPECT_EQ(*compute_capacity(5, 2), get_expected_bytes(8 * test_store_drive_bytes));
-  EXPECT_EQ(*compute_capacity(1, 0), get_expected_bytes(24 * test_store_drive_bytes));
+  EXPECT_EQ(*compute_capacity(24, 2), get_expected_bytes(23 * shared_bytes / 12 * 10));
+  EXPECT_EQ(*compute_capacity(8, 2), get_expected_bytes(15 * shared_bytes));
+  EXPECT_EQ(*compute_capacity(5, 2), get_expected_bytes(8 * shared_bytes));
+  EXPECT_EQ(*compute_capacity(1, 0), get_expected_bytes(24 * shared_bytes));
   EXPECT_EQ(get_message(compute_capacity(4, 2).status()),
             "parity needs 5 devices, but the drives are on 4: choose parity = 0");
 }

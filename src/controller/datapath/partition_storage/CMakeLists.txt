@@ -1,0 +1,1 @@
+dyad_add_module(partition_storage DEPENDS dyad_partition_store dyad_store_drives)
