@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "common/base/check.h"
+#include "sim/array/array_options.h"
 #include "sim/campaign/campaign.h"
 
 namespace {
@@ -41,8 +42,12 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_flag("--require-coverage", options.requires_coverage,
                "List the rare states, and fail if no seed reaches one of them");
-  app.add_flag("--mixed-traffic", options.has_mixed_traffic,
+  app.add_flag("--mixed-traffic", options.seed_kind.has_mixed_traffic,
                "Add large requests and floods, with larger caches and volumes");
+  app.add_option_function<uint32_t>(
+         "--format-level", [&](uint32_t /*level*/) { options.seed_kind.has_store = true; },
+         "Run every seed at format level 4, instead of the levels 1 to 3 that it draws")
+      ->check(CLI::IsMember({dyad::sim::store_format_level}));
   CLI11_PARSE(app, argc, argv);
   if (!parse_seed_range(seeds, options)) {
     return app.exit(CLI::ValidationError("--seeds", "expected N or FIRST..LAST, got " + seeds));

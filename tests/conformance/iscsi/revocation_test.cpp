@@ -347,7 +347,7 @@ TEST_F(StaleConfiguration, ChangeFencesASilentOwnerThatCannotBeTakenOver) {
   const Slot owner = array.get_owner(shared_nsid);
   ControllerNode& spare = array.get_controller(get_partner(owner));
   array.pause_controller(owner);
-  spare.replace_with_spare(make_image(factory_version));
+  spare.replace_with_spare();
   spare.start();
   administrator.select_controller(get_partner(owner));
   set_victim_mapped(false);

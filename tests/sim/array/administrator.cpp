@@ -26,16 +26,21 @@ CommandResult Administrator::create_volume(const VolumeOptions& volume) {
   return submit_edit(
       "create a volume",
       [this, volume, volume_id](wire::ArrayConfig& config) {
-        *volume_id = config.last_volume_id() + 1;
-        return dyad::create_volume(
+        const Status status = dyad::create_volume(
             config, simulated_drive_bytes,
-            {.name = get_volume_name(*volume_id),
+            {.name = get_volume_name(config.last_volume_id() + 1),
              .size_bytes = volume.size_bytes,
              .block_bytes = volume.block_bytes,
              .journal_record_capacity = array_.get_options().journal_record_capacity},
             [this](MutableBytes output) {
               array_.get_simulation().get_random().fill_bytes(output);
             });
+        // In the store, a volume may skip IDs to reach the shard of its partition.
+        *volume_id = config.last_volume_id();
+        if (status.ok()) {
+          config.mutable_volumes()->rbegin()->set_name(get_volume_name(*volume_id));
+        }
+        return status;
       },
       [this, volume, volume_id] { workload_.set_volume(*volume_id, volume); });
 }
@@ -86,9 +91,10 @@ CommandResult Administrator::rejoin_controllers() {
 
 CommandResult Administrator::start_upgrade(const std::string& version,
                                            const upgrade::RollOptions& options) {
+  const wire::FirmwareImage manifest = make_image(version, array_.get_options());
   return submit_command("upgrade to " + version, [=](ControllerNode& controller, OnDone on_done) {
     controller.get_agent()->stage_image(
-        upgrade::encode_memory_image(make_image(version)),
+        upgrade::encode_memory_image(manifest),
         [&controller, options,
          on_done = std::move(on_done)](const StatusOr<wire::FirmwareImage>& image) mutable {
           if (!image.ok()) {

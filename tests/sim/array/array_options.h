@@ -6,6 +6,8 @@
 
 #include "common/base/ids.h"
 #include "common/base/limits.h"
+#include "common/config/store_edits.h"
+#include "common/format/features.h"
 #include "common/format/versions.h"
 #include "controller/datapath/assignment/tuning.h"
 #include "lab/initiator/initiator_options.h"
@@ -17,6 +19,7 @@ constexpr const char* array_secret = "the secret of a simulated array.";
 constexpr const char* factory_version = "1.0.0";
 // The level of a new array, and the one that an activation reaches.
 constexpr uint32_t offered_format_level = 3;
+constexpr uint32_t store_format_level = get_feature_level(Feature::store);
 constexpr uint64_t simulated_drive_bytes = 16 * tib;
 constexpr uint16_t enclosure_port = 7000;
 constexpr uint16_t mirror_port = 7001;
@@ -68,10 +71,20 @@ struct ArrayOptions {
   Lsn initial_lsn = 0;
   uint64_t initial_generation = 1;
   uint32_t format_level = 2;  // The initial one. Most directed tests need no feature of level 3.
+  // At store_format_level. Volumes may be sparse and much larger than the store.
+  StoreSpec store{.drive_bytes = 16 * mib,
+                  .geometry = StoreGeometry{.unit_bytes = 32 * kib,
+                                            .max_fragment_bytes = 16 * kib,
+                                            .region_unit_count = 2,
+                                            .root_slot_bytes = 32 * kib,
+                                            .data_width = 4},
+                  .allows_overcommitment = true};
   // Further hosts, for a ClusterWorkload. If there are any, the last volume is theirs.
   uint32_t cluster_host_count = 0;
   // A command may exceed its pause limit by the allowance of WriteBacklog.
   bool allows_overload = false;
+
+  bool has_store() const { return has_feature(format_level, Feature::store); }
 };
 
 }  // namespace dyad::sim

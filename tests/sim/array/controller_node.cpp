@@ -16,7 +16,7 @@ ControllerNode::ControllerNode(Network& network, const ArrayOptions& options, Sl
       enclosure_endpoint_(std::move(enclosure_endpoint)),
       machine_(network.add_machine(std::string(to_string(slot)), options_.clock_offset)),
       cache_(simulation_, options_.battery_backed),
-      firmware_(make_image(factory_version)) {}
+      firmware_(make_image(factory_version, options)) {}
 
 void ControllerNode::start() {
   if (std::exchange(is_supervised_, true)) {
@@ -49,11 +49,10 @@ void ControllerNode::cut_power() {
   has_intact_cache_ &= cache_.is_battery_backed();
 }
 
-void ControllerNode::replace_with_spare(const wire::FirmwareImage& factory_image) {
+void ControllerNode::replace_with_spare(const std::string& version) {
   kill();
-  simulation_.record_fault("replace {} with a spare: firmware={}", machine_.name,
-                           factory_image.version());
-  firmware_ = upgrade::MemoryFirmware(factory_image);
+  simulation_.record_fault("replace {} with a spare: firmware={}", machine_.name, version);
+  firmware_ = upgrade::MemoryFirmware(make_image(version, array_options_));
   cache_.remove_file();
   has_intact_cache_ = false;
 }

@@ -21,12 +21,12 @@ constexpr std::string_view crashing_suffix = "-crashes";
 // common with the others. A spare may arrive with it.
 constexpr const char* outdated_version = "0.2.0";
 
-inline wire::FirmwareImage make_image(const std::string& version) {
+inline wire::FirmwareImage make_image(const std::string& version, const ArrayOptions& options) {
   if (version == outdated_version) {
     return upgrade::make_manifest(version, 1, 2);
   }
-  wire::FirmwareImage image =
-      upgrade::make_manifest(version, format_levels.min, offered_format_level);
+  wire::FirmwareImage image = upgrade::make_manifest(
+      version, format_levels.min, std::max(offered_format_level, options.format_level));
   image.set_min_mirror_protocol(mirror_protocol_versions.min);
   image.set_max_mirror_protocol(mirror_protocol_versions.max);
   return image;
@@ -49,7 +49,7 @@ class ControllerNode {
   void resume();
 
   // These three kill the machine first.
-  void replace_with_spare(const wire::FirmwareImage& factory_image);
+  void replace_with_spare(const std::string& version = factory_version);
   void restore_cache(const CacheImage& image);
   void corrupt_cache(uint32_t word_count);
   // Copies `image` over the cache file, while the controller may be running.

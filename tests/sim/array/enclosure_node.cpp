@@ -214,6 +214,8 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     DriveRange range = operation.range;
     if (fault.kind == WriteFault::lost) {
       range.length_bytes = 0;
+    } else if (fault.kind == WriteFault::torn) {
+      range.length_bytes = fault.length_bytes;
     } else if (fault.kind == WriteFault::misdirected) {
       range.offset_bytes = fault.offset_bytes;
     }

@@ -36,10 +36,15 @@ struct StorageFaults {
 
 // What a drive does with a write that it reports as successful.
 struct WriteFault {
-  enum Kind : uint8_t { none, lost, corrupt, misdirected };
+  enum Kind : uint8_t { none, lost, corrupt, misdirected, torn };
 
   Kind kind = none;
   uint64_t offset_bytes = 0;  // Where on its drive a misdirected write lands.
+  uint64_t length_bytes = 0;  // Of the prefix that a torn write stores.
+
+  std::string_view get_verb() const {
+    return std::array{"stores", "loses", "corrupts", "misdirects", "tears"}.at(kind);
+  }
 };
 
 // The contents of the enclosure's directory.

@@ -121,10 +121,8 @@ WriteFault HomeFaults::select_write_fault(const DriveRange& range) {
     allow_losses_in(victim.range);
   }
   allow_losses_in(range);
-  constexpr std::array kind_names{"", "loses", "corrupts", "misdirects"};
   array_.get_simulation().trace_event("drive {} {} a home write at offset_bytes={}",
-                                      range.drive_index, kind_names[fault.kind],
-                                      range.offset_bytes);
+                                      range.drive_index, fault.get_verb(), range.offset_bytes);
   return fault;
 }
 

@@ -4,6 +4,7 @@
 #include "common/config/host_edits.h"
 #include "common/config/stored_config.h"
 #include "common/config/volume_edits.h"
+#include "controller/store/runtime/store_drives.h"
 #include "lab/history/checker.h"
 
 namespace dyad::sim {
@@ -14,10 +15,19 @@ constexpr Duration planned_pause_limit = 1s;
 constexpr Duration poll_interval = 10ms;
 constexpr Duration settle_timeout = 60s;
 
+// CTest runs the directed tests a second time with this variable, which puts all volumes in the
+// store.
+ArrayOptions apply_format_level_override(ArrayOptions options) {
+  if (std::getenv("DYAD_SIM_USE_STORE") != nullptr) {
+    options.format_level = store_format_level;
+  }
+  return options;
+}
+
 }  // namespace
 
 SimulatedArray::SimulatedArray(ArrayOptions options)
-    : options_(std::move(options)),
+    : options_(apply_format_level_override(std::move(options))),
       simulation_(options_.seed, options_.trace_level),
       network_(simulation_, options_.network),
       enclosure_(network_, options_.enclosure),
@@ -51,6 +61,7 @@ wire::ArrayConfig SimulatedArray::build_config() {
   }
   wire::ArrayConfig config = build_initial_config(spec, fill_random).value();
   config.set_format_level(options_.format_level);
+  CHECK(!options_.has_store() || create_store(config, options_.store).ok());
   for (const VolumeOptions& volume : options_.volumes) {
     const VolumeSpec volume_spec{.name = get_volume_name(config.last_volume_id() + 1),
                                  .size_bytes = volume.size_bytes,
@@ -130,9 +141,35 @@ Status SimulatedArray::wait_until_settled() {
   } else if (status.ok()) {
     simulation_.trace_event("the array has settled");
     update_intact_caches();
+    mark_store_activity();
     last_settled_time_ = simulation_.get_time();
   }
   return simulation_.get_verdict();
+}
+
+void SimulatedArray::mark_store_activity() {
+  for (const Slot slot : all_slots) {
+    const wire::StoreReport report = get_controller(slot)
+                                         .get_control_plane()
+                                         ->get_view()
+                                         .controllers[to_index(slot)]
+                                         .report.store();
+    if (report.merge_step_count() > 0) {
+      simulation_.mark_state("the store has merged runs");
+    }
+    if (report.collected_segment_count() > 0) {
+      simulation_.mark_state("the store has freed a segment");
+    }
+    for (int index = 0; index < report.traffic_size(); ++index) {
+      const std::string_view cause = to_string(static_cast<DriveCause>(index));
+      if (report.traffic(index).read_count() > 0) {
+        simulation_.mark_state(fmt::format("the store has read for {}", cause));
+      }
+      if (report.traffic(index).write_count() > 0) {
+        simulation_.mark_state(fmt::format("the store has written for {}", cause));
+      }
+    }
+  }
 }
 
 std::string SimulatedArray::find_unsettled_cause() {

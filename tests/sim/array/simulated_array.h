@@ -85,6 +85,8 @@ class SimulatedArray {
   wire::ArrayConfig build_config();
   void add_hosts(const wire::ArrayConfig& config);
   std::string find_unsettled_cause();
+  // Traces what the running controllers' stores have done, for the coverage of rare states.
+  void mark_store_activity();
   void update_intact_caches();
   void check_pauses();
   void check_pause(HostNode& host, const HostIo& io, Duration issue_time);

@@ -11,7 +11,6 @@
 #include <map>
 
 #include "common/base/check.h"
-#include "sim/campaign/seed_run.h"
 
 namespace dyad::sim {
 namespace {
@@ -60,7 +59,7 @@ void run_worker(const CampaignOptions& options, Progress& progress, size_t worke
     const itimerval cpu_limit{.it_value = {.tv_sec = seed_cpu_limit_seconds}};
     ::setitimer(ITIMER_VIRTUAL, &cpu_limit, nullptr);
 
-    const SeedResult result = run_seed(seed, options.has_mixed_traffic, options.trace_level);
+    const SeedResult result = run_seed(seed, options.seed_kind, options.trace_level);
     progress.fault_count += result.fault_count;
     progress.near_limit_count += result.has_approached_pause_limit ? 1 : 0;
     progress.simulated_milliseconds += result.simulated_time / 1ms;
@@ -73,8 +72,7 @@ void run_worker(const CampaignOptions& options, Progress& progress, size_t worke
     if (!result.verdict.ok()) {
       report_failure(progress, seed, get_message(result.verdict));
     } else if (options.determinism_interval != 0 && seed % options.determinism_interval == 0 &&
-               run_seed(seed, options.has_mixed_traffic, TraceLevel::none).digest !=
-                   result.digest) {
+               run_seed(seed, options.seed_kind, TraceLevel::none).digest != result.digest) {
       report_failure(progress, seed, "a second run gave another digest");
     }
   }
@@ -110,10 +108,13 @@ void run_worker_processes(const CampaignOptions& options, Progress& progress) {
 }
 
 // Returns the number of states that no seed reached.
-size_t print_coverage(const Progress& progress) {
+size_t print_coverage(const Progress& progress, const SeedKind& kind) {
   size_t missed_count = 0;
   fmt::print("{:>8}  {}\n", "seeds", "rare state");
   for (size_t index = 0; index < rare_states.size(); ++index) {
+    if (rare_states[index].scope == (kind.has_store ? RareState::home : RareState::store)) {
+      continue;
+    }
     const uint64_t seed_count = progress.seed_counts_by_state[index];
     fmt::print("{:>8}  {}\n", seed_count, rare_states[index].name);
     missed_count += seed_count == 0 ? 1 : 0;
@@ -134,7 +135,8 @@ bool run_campaign(const CampaignOptions& options) {
     run_worker_processes(options, progress);
   }
 
-  const size_t missed_count = options.requires_coverage ? print_coverage(progress) : 0;
+  const size_t missed_count =
+      options.requires_coverage ? print_coverage(progress, options.seed_kind) : 0;
   if (missed_count > 0) {
     fmt::print("FAILED: {} rare states were never reached\n", missed_count);
   }

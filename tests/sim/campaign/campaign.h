@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/runtime/simulation.h"
+#include "sim/campaign/seed_run.h"
 
 namespace dyad::sim {
 
@@ -12,7 +12,7 @@ struct CampaignOptions {
   // Each seed that is a multiple of this runs twice, and must give the same digest. 0 means none.
   uint64_t determinism_interval = 50;
   bool requires_coverage = false;
-  bool has_mixed_traffic = false;  // See run_seed.
+  SeedKind seed_kind;
 };
 
 constexpr uint32_t max_job_count = 256;

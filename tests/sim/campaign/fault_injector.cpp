@@ -182,7 +182,7 @@ void FaultInjector::replace_controller() {
                                     : "0.9.0";
     const char* version =
         random_.choose_value({factory_version, factory_version, older_version, "9.0.0"});
-    array_.get_controller(*slot).replace_with_spare(make_image(version));
+    array_.get_controller(*slot).replace_with_spare(version);
     schedule_restart(*slot);
   }
 }

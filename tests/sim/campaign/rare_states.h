@@ -7,8 +7,12 @@
 namespace dyad::sim {
 
 struct RareState {
+  // The volumes that can reach it: those of format levels 1 to 3, or those of level 4.
+  enum Scope : uint8_t { any, home, store };
+
   std::string_view name;
   std::string_view trace_text;
+  Scope scope = any;
 };
 
 constexpr auto rare_states = std::to_array<RareState>({
@@ -42,22 +46,22 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"kill inside a send", "inside a send"},
     {"bytes delivered after their sender closed", "after their sender closed"},
     {"unsynced sectors lost", "unsynced sectors are lost"},
-    {"torn journal record", "is torn"},
-    {"damaged journal record", "is damaged, and may hold"},
+    {"torn journal record", "is torn", RareState::home},
+    {"damaged journal record", "is damaged, and may hold", RareState::home},
     {"takeover from journaled", "journaled recovering checkpoint_lsn"},
     {"power loss of all machines without a battery", "all machines have lost power"},
-    {"journaling begun by an activation", "journaling_began="},
-    {"failed write to the journal pool", "cannot journal to a segment"},
+    {"journaling begun by an activation", "journaling_began=", RareState::home},
+    {"failed write to the journal pool", "cannot journal to a segment", RareState::home},
     {"failed drive sync", "storage fails a sync"},
     {"failed table commit", "storage fails a commit"},
     {"foreign drives refused", "its drives hold another array"},
     {"old drives refused", "refusing the enclosure: its reservations.mdb is an old copy"},
-    {"failed destage", "a drive failed its destage"},
-    {"lost home write", "loses a home write"},
-    {"corrupt home write", "corrupts a home write"},
-    {"misdirected home write", "misdirects a home write"},
-    {"lost block", "lost block at"},
-    {"checksums built online", "has built its checksums"},
+    {"failed destage", "a drive failed its destage", RareState::home},
+    {"lost home write", "loses a home write", RareState::home},
+    {"corrupt home write", "corrupts a home write", RareState::home},
+    {"misdirected home write", "misdirects a home write", RareState::home},
+    {"lost block", "lost block at", RareState::home},
+    {"checksums built online", "has built its checksums", RareState::home},
     {"stale cache file", "it is stale"},
     {"cache file with lost pages", "rebooted before it was synced"},
     {"corrupt cache header", "its header is corrupt"},
@@ -68,6 +72,21 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"defective image", "defective image"},
     {"image fetched from the partner", "fetched firmware"},
     {"spare converges", "phase=converging"},
+    {"lost store write", "loses a write of the store", RareState::store},
+    {"torn store write", "tears a write of the store", RareState::store},
+    {"corrupt store write", "corrupts a write of the store", RareState::store},
+    {"misdirected store write", "misdirects a write of the store", RareState::store},
+    {"page reconstructed and repaired", "has written for repair", RareState::store},
+    {"replay of the journal stream", "has read for replay", RareState::store},
+    {"map page read for a host", "has read for map_read", RareState::store},
+    {"partial page merged", "has read for destage_read", RareState::store},
+    {"runs of the map merged", "has merged runs", RareState::store},
+    {"segment collected", "has freed a segment", RareState::store},
+    {"write waits for the collector", "waits for space in the pool", RareState::store},
+    {"live pages collected", "has written for collection", RareState::store},
+    {"region granted", "region_granted=", RareState::store},
+    {"region returned", "region_returned=", RareState::store},
+    {"failed journal groups", "journal groups in a row", RareState::store},
 });
 
 }  // namespace dyad::sim

@@ -5,6 +5,7 @@
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/journal_episodes.h"
 #include "sim/campaign/media_swap.h"
+#include "sim/campaign/store_episodes.h"
 
 namespace dyad::sim {
 namespace {
@@ -154,6 +155,9 @@ void trace_options(SimulatedArray& array) {
       options.enclosure.write_bytes_per_second, options.enclosure.max_storage_delay / 1us,
       options.network.max_delay / 1us, options.network.delay_spike_permille,
       options.network.window_bytes);
+  if (options.has_store()) {
+    array.get_simulation().trace_event("{}", describe_store(options.store));
+  }
 }
 
 class SeedRun {
@@ -166,6 +170,10 @@ class SeedRun {
         injector_(array, workload_) {
     if (array.get_options().cluster_host_count > 0) {
       cluster_.emplace(array, 200ms);
+    }
+    if (has_store() && array.get_options().store.geometry->parity_count > 0) {
+      const uint32_t faulty_drive_count = random_.draw_between(1, max_parity_count);
+      store_faults_.emplace(array, faulty_drive_count, random_.choose_value({0U, 5U, 30U, 100U}));
     }
   }
 
@@ -181,13 +189,7 @@ class SeedRun {
                                                    paused_slots[random_.draw_between(0, 3)]));
       RETURN_IF_ERROR(injector_.heal());
     }
-    // The hosts of a cluster tolerate no media error.
-    if (!cluster_ && random_.draw_percent(15)) {
-      RETURN_IF_ERROR(run_drive_outage_episode());
-    }
-    if (array_.get_stored_config().format_level() >= 3 && random_.draw_percent(40)) {
-      RETURN_IF_ERROR(run_home_fault_episode());
-    }
+    RETURN_IF_ERROR(has_store() ? run_store_episodes() : run_home_episodes());
     RETURN_IF_ERROR(run_journal_episodes());
     if (random_.draw_percent(20)) {
       RETURN_IF_ERROR(run_corruption_episode());
@@ -197,6 +199,27 @@ class SeedRun {
   }
 
  private:
+  bool has_store() const { return array_.get_options().has_store(); }
+
+  Status run_home_episodes() {
+    // The hosts of a cluster tolerate no media error.
+    if (!cluster_ && random_.draw_percent(15)) {
+      RETURN_IF_ERROR(run_drive_outage_episode());
+    }
+    const bool has_checksums = array_.get_stored_config().format_level() >= 3;
+    return has_checksums && random_.draw_percent(40) ? run_home_fault_episode() : Status();
+  }
+
+  Status run_store_episodes() {
+    if (random_.draw_percent(30)) {
+      RETURN_IF_ERROR(run_aging_episode(array_, workload_));
+      RETURN_IF_ERROR(run_episode());
+    }
+    return store_faults_ && random_.draw_percent(25)
+               ? run_failed_drive_episode(array_, workload_, injector_, *store_faults_)
+               : Status();
+  }
+
   Status run_episode() {
     workload_.start();
     workload_.start_burst(random_.choose_value({20U, 60U, 60U, 300U}));
@@ -304,7 +327,8 @@ class SeedRun {
       RETURN_IF_ERROR(run_power_loss_episode(array_, workload_, injector_,
                                              [this] { return wait_for_next_fault(); }));
     }
-    return array_.get_options().journal_record_capacity == damage_episode_ring_capacity
+    return !has_store() &&
+                   array_.get_options().journal_record_capacity == damage_episode_ring_capacity
                ? run_journal_damage_episode(array_, workload_, injector_)
                : Status();
   }
@@ -334,20 +358,24 @@ class SeedRun {
   bool needs_activation_ =
       array_.get_options().format_level < offered_format_level && random_.draw_percent(15);
   std::optional<ClusterWorkload> cluster_;
+  std::optional<StoreFaults> store_faults_;
 };
 
 }  // namespace
 
-SeedResult run_seed(uint64_t seed, bool has_mixed_traffic, TraceLevel trace_level) {
+SeedResult run_seed(uint64_t seed, const SeedKind& kind, TraceLevel trace_level) {
   Random option_random(~seed);
   ArrayOptions options = draw_array_options(option_random);
-  if (has_mixed_traffic) {
+  if (kind.has_mixed_traffic) {
     enlarge_for_mixed_traffic(option_random, options);
   }
   if (option_random.draw_percent(30)) {  // A default slice would free a whole simulated cache.
     for (ControllerNodeOptions& controller : options.controllers) {
-      controller.tuning.cleanup_step_count = has_mixed_traffic ? 32 : 4;
+      controller.tuning.cleanup_step_count = kind.has_mixed_traffic ? 32 : 4;
     }
+  }
+  if (kind.has_store) {
+    draw_store_options(option_random, options);
   }
   options.seed = seed;
   options.allows_overload = true;
@@ -356,7 +384,7 @@ SeedResult run_seed(uint64_t seed, bool has_mixed_traffic, TraceLevel trace_leve
   const Simulation& simulation = array.get_simulation();
   trace_options(array);
 
-  SeedResult result{.verdict = SeedRun(array, has_mixed_traffic).run_episodes(),
+  SeedResult result{.verdict = SeedRun(array, kind.has_mixed_traffic).run_episodes(),
                     .digest = simulation.get_digest(),
                     .simulated_time = simulation.get_time(),
                     .max_queueing_excess = array.get_max_queueing_excess(),

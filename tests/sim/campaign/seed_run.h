@@ -7,6 +7,13 @@
 
 namespace dyad::sim {
 
+struct SeedKind {
+  // Large requests and floods fill a cache that is large enough to be paced.
+  bool has_mixed_traffic = false;
+  // The array has format level 4. Otherwise the seed draws a lower level.
+  bool has_store = false;
+};
+
 struct SeedResult {
   Status verdict;
   uint32_t digest = 0;
@@ -19,8 +26,6 @@ struct SeedResult {
 
 // Runs a random array under a random workload through several episodes. An episode injects a chain
 // of faults, reads everything if the array must still serve, heals, and waits until it has settled.
-// With `has_mixed_traffic`, large requests and floods fill a cache that is large enough to be
-// paced.
-SeedResult run_seed(uint64_t seed, bool has_mixed_traffic, TraceLevel trace_level);
+SeedResult run_seed(uint64_t seed, const SeedKind& kind, TraceLevel trace_level);
 
 }  // namespace dyad::sim

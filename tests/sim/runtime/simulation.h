@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,13 @@ class Simulation {
     }
   }
 
+  // Traces `description` only the first time, for states that a run may reach very often.
+  void mark_state(const std::string& description) {
+    if (marked_states_.insert(description).second) {
+      append_trace(description);
+    }
+  }
+
   const std::vector<TraceEvent>& get_trace() const { return trace_; }
   // Returns the number of trace messages that contain `text`.
   size_t count_messages(std::string_view text) const;
@@ -111,6 +119,7 @@ class Simulation {
   std::vector<size_t> free_callback_indexes_;
   std::string_view actor_;
   std::vector<TraceEvent> trace_;
+  std::set<std::string> marked_states_;
   uint32_t digest_ = 0;
   Status verdict_;
 };

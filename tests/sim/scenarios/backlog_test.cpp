@@ -210,7 +210,7 @@ class FullPartnerCache : public testing::Test {
           config.set_cache_bytes(mib);
           return Status();
         })));
-    array_.get_controller(Slot::a).replace_with_spare(make_image(factory_version));
+    array_.get_controller(Slot::a).replace_with_spare();
     array_.heal();
     ASSERT_OK(array_.wait_until_settled());
   }

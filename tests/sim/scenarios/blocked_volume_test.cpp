@@ -67,7 +67,7 @@ TEST(BlockedVolume, DamagedRecordInAFullPoolLeavesJournalSpaceForOtherVolumes) {
   ASSERT_OK(hang_destage_write(scenario));
   overwrite_until_blocked(array);
   scenario.b.kill();
-  scenario.a.replace_with_spare(make_image(factory_version));
+  scenario.a.replace_with_spare();
   array.get_enclosure().kill();
   const Lsn damaged_lsn = array.get_reservation(1).marker + 1;
   for (const JournalSector& sector : list_journal_sectors(array)) {

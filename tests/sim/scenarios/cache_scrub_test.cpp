@@ -15,7 +15,7 @@ class CacheScrub : public testing::TestWithParam<uint64_t> {
   // Makes a new boot on the damaged cache serve everything alone.
   Status lose_intact_cache() {
     scenario_.kill_both_controllers();
-    intact_.replace_with_spare(make_image(factory_version));
+    intact_.replace_with_spare();
     array_.heal();
     return scenario_.verify_and_heal();
   }

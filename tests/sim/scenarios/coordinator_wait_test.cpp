@@ -11,7 +11,7 @@ TEST(CoordinatorWait, BlankReplacementTakesOverAfterACheckpointThatFollowedItsBo
   SimulatedArray& array = scenario.array;
   ASSERT_OK_AND_ASSIGN(const history::WriteId contents, scenario.write_blocks(200));
   ASSERT_OK(scenario.write_blocks(200, 2));
-  scenario.b.replace_with_spare(make_image(factory_version));
+  scenario.b.replace_with_spare();
   ASSERT_OK(scenario.wait_for_mode(VolumeMode::solo));
   array.cut_link(Link::mirror);
   scenario.b.start();

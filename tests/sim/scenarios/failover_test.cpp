@@ -143,7 +143,7 @@ TEST(Handover, OldOwnerNotifiesHostsOnceTheNewOwnerHas) {
 class EitherController : public testing::TestWithParam<Slot>, protected Scenario {
  protected:
   void start_resync_of_blank_replacement() {
-    first.replace_with_spare(make_image(factory_version));
+    first.replace_with_spare();
     ASSERT_OK(run_under_load(20ms));
     first.start();
     ASSERT_OK(array.wait_for_message("mirror session opened"));
@@ -217,7 +217,7 @@ TEST_P(EitherController, RestartsWhenItWakesAfterTakeover) {
 TEST_P(EitherController, IsReplacedWithoutTakeoverAfterDrain) {
   administrator.drain_controller(GetParam());
   ASSERT_OK(array.wait_for_message("evicted="));
-  first.replace_with_spare(make_image(factory_version));
+  first.replace_with_spare();
   ASSERT_OK(administrator.wait_for_result(administrator.rejoin_controllers()));
   EXPECT_OK(verify_and_heal());
   EXPECT_EQ(array.get_stored_config().takeover_count(), 0);

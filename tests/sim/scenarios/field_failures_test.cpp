@@ -203,7 +203,7 @@ class SlowResync : public testing::Test, protected Scenario {
     for (uint64_t block_index = 0; block_index < 24; ++block_index) {
       ASSERT_OK(array.write_block({.block_index = block_index}));
     }
-    b.replace_with_spare(make_image(factory_version));
+    b.replace_with_spare();
     b.start();
     ASSERT_OK(array.wait_for_message("mirror session opened"));
   }
@@ -354,7 +354,7 @@ TEST(FieldFailureSweep, InterruptedUpgradeRollsBack) {
 TEST_F(FieldFailure, OlderAndNewerSparesConvergeWithOneRestart) {
   for (const char* version : {"0.9.0", "2.0.0"}) {
     const uint32_t boot_count = b.get_boot_count();
-    b.replace_with_spare(make_image(version));
+    b.replace_with_spare(version);
     b.start();
     ASSERT_OK(run_under_load(10s));
     EXPECT_TRUE(do_both_run(factory_version));
@@ -365,7 +365,7 @@ TEST_F(FieldFailure, OlderAndNewerSparesConvergeWithOneRestart) {
 
 TEST_F(FieldFailure, SpareDoesNotRestartForACorruptImage) {
   a.get_firmware().images.at(factory_version).contents.back() ^= 1;
-  b.replace_with_spare(make_image("0.9.0"));
+  b.replace_with_spare("0.9.0");
   b.start();
   ASSERT_OK(run_under_load(20s));
   EXPECT_EQ(b.get_boot_count(), 2);

@@ -121,7 +121,7 @@ TEST_F(HomeStoreTest, RecordWithNoGoodCopyStopsNeitherDestageNorResync) {
   history::generate_sectors(
       {.volume_key = 1, .sector_index = tested_block.block_index * page_bytes / sector_bytes},
       array.write_block(tested_block).value(), first_sector);
-  b.replace_with_spare(make_image(factory_version));
+  b.replace_with_spare();
   CachePage* page = a.get_cache().find_page(first_sector);
   ASSERT_NE(page, nullptr);
   std::memset(page, 0, sector_bytes);
@@ -179,7 +179,7 @@ TEST_F(HomeStoreTest, SpareWithLevel2FirmwareSurvivesTheTrialOfADefectiveImage) 
   const std::string version = fmt::format("1.1.0{}", unbootable_suffix);
   ASSERT_OK(administrator.wait_for_result(administrator.start_upgrade(version)));
   ASSERT_OK(array.wait_for_message("step=evacuate"));
-  a.replace_with_spare(make_image(outdated_version));
+  a.replace_with_spare(outdated_version);
 
   EXPECT_OK(verify_and_heal());
   EXPECT_TRUE(do_both_run(factory_version));

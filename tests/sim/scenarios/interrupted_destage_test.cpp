@@ -18,8 +18,8 @@ Status wait_for_home_write(HomeScenario& scenario) {
 class InterruptedHomeWriteTest : public testing::Test, public HomeScenario {
  protected:
   Status recover_without_caches() {
-    a.replace_with_spare(make_image(factory_version));
-    b.replace_with_spare(make_image(factory_version));
+    a.replace_with_spare();
+    b.replace_with_spare();
     b.start();
     RETURN_IF_ERROR(array.run_for(2s));
     administrator.submit_edit("accept data loss", [this](wire::ArrayConfig& config) {

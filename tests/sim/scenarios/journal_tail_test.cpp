@@ -137,8 +137,8 @@ TEST(JournalTailOfPool, ManyRecordsWithoutDataAreLostTogether) {
   array.get_enclosure().get_storage_faults().failing_extent =
       array.get_reservation(1).extents.front();
   ASSERT_OK(scenario.write_blocks(last_block.block_index + 1));
-  scenario.a.replace_with_spare(make_image(factory_version));
-  scenario.b.replace_with_spare(make_image(factory_version));
+  scenario.a.replace_with_spare();
+  scenario.b.replace_with_spare();
   array.get_enclosure().kill();
   for (const JournalSector& sector : list_journal_sectors(array)) {
     if (sector.kind == JournalSector::data) {

@@ -40,7 +40,7 @@ TEST_P(MixedTraffic, SmallWritesOfTheSameVolumePassBulkWritesThroughACrashAndASw
   EXPECT_LT(small_.measure_waits(100ms).back(), 5ms);
   a.kill();
   EXPECT_LT(small_.measure_waits(300ms).back(), max_small_request_wait);
-  a.replace_with_spare(make_image(factory_version));
+  a.replace_with_spare();
   a.start();
   EXPECT_LT(small_.measure_waits(500ms).back(), max_small_request_wait);
   bulk_.stop();

@@ -137,7 +137,7 @@ TEST(CacheAfterAReplay, IsNotQuarantinedAfterThePartnerHasTakenTheVolumeBack) {
   scenario.a.resume();
   ASSERT_OK(wait_for_takeover(Slot::a));
   ASSERT_OK(array.run_for(100ms));
-  scenario.a.replace_with_spare(make_image(factory_version));
+  scenario.a.replace_with_spare();
   ASSERT_FALSE(scenario.is_complete_on_drives());
 
   scenario.b.start();
@@ -207,7 +207,7 @@ TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt
     ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({}));
     ASSERT_OK(array.run_for(2s));
     scenario.a.kill();
-    scenario.b.replace_with_spare(make_image(factory_version));
+    scenario.b.replace_with_spare();
     enclosure.kill();
 
     enclosure.start_on_wrong_media(copy);
@@ -245,7 +245,7 @@ class AbandonedHistory : public testing::Test, protected SlowDestageScenario {
       ++run.id;
     }
     enclosure.start();
-    a.replace_with_spare(make_image(factory_version));
+    a.replace_with_spare();
     a.start();
     ASSERT_OK_AND_ASSIGN(contents_, array.write_block({}));
     ASSERT_OK(array.run_for(1s));
@@ -280,10 +280,10 @@ TEST_F(AbandonedHistory, RefusalDoesNotBlockTheNextBootOfTheServingController) {
 
 // A blank cache cannot tell this store from an old copy.
 TEST_F(AbandonedHistory, RefusalBlocksASpareUntilTheCacheIsReplaced) {
-  a.replace_with_spare(make_image(factory_version));
+  a.replace_with_spare();
   a.start();
   EXPECT_TRUE(absl::IsDeadlineExceeded(array.read_block({}).status()));
-  b.replace_with_spare(make_image(factory_version));
+  b.replace_with_spare();
   b.start();
   expect_contents({}, contents_);
 }
@@ -303,7 +303,7 @@ TEST(KnownIssue, StaleCacheStopsItsPartnerAtFormatLevel2) {
     ASSERT_OK(array.run_for(3s));
     scenario.b.kill();
   }
-  scenario.a.replace_with_spare(make_image(factory_version));
+  scenario.a.replace_with_spare();
   enclosure.kill();
   enclosure.get_media() = copy;
   enclosure.start();

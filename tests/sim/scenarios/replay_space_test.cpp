@@ -35,7 +35,7 @@ TEST_P(ReplaySpace, ReplayEndsWhileAnotherVolumeKeepsTheCacheFull) {
       ASSERT_OK(array.write_block({}));  // An idle volume would be destaged.
     }
   }
-  scenario.a.replace_with_spare(make_image(factory_version));
+  scenario.a.replace_with_spare();
   ASSERT_LT(array.get_reservation(1).marker, 4200);
 
   RequestLoop writes(array, 1, {OperationType::write, 2}, 16);

@@ -109,7 +109,7 @@ TEST_P(SafetyRule, CorruptCacheThatBootsFirstIsRepairedBeforeTheArrayIsRedundant
   Scenario scenario(make_options(GetParam()));
   ASSERT_OK(boot_corrupt_cache_first(scenario, 2));
   ASSERT_OK(scenario.array.poll_until([&] { return scenario.array.is_redundant(); }, 5s));
-  scenario.b.replace_with_spare(make_image(factory_version));
+  scenario.b.replace_with_spare();
   EXPECT_OK(scenario.verify_and_heal());
 }
 
@@ -118,7 +118,7 @@ TEST_P(SafetyRule, RecordFoundCorruptAfterItsResyncIsRepairedBeforeCutover) {
   options.enclosure = {.max_storage_delay = 60ms, .cached_read_percent = 0};  // Slows the repair.
   Scenario scenario(options);
   SimulatedArray& array = scenario.array;
-  scenario.b.replace_with_spare(make_image(factory_version));
+  scenario.b.replace_with_spare();
   ASSERT_OK(write_all_blocks(scenario));
   ASSERT_OK_AND_ASSIGN(const history::WriteId write_id, array.write_block({}));
   std::array<std::byte, sector_bytes> sector;
@@ -160,7 +160,7 @@ TEST_P(SafetyRule, RepairOfACorruptRecordSurvivesAHandover) {
   scenario.b.resume();
 
   ASSERT_OK(array.wait_until([&] { return scenario.a.get_control_plane()->get_view().balanced; }));
-  scenario.b.replace_with_spare(make_image(factory_version));
+  scenario.b.replace_with_spare();
   EXPECT_OK(scenario.verify_and_heal());
 }
 

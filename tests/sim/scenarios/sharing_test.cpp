@@ -56,7 +56,7 @@ TEST_F(EightHostCluster, KeepsFencingAndItsCounterWhenADeposedOwnerWakes) {
 
 TEST_F(EightHostCluster, KeepsFencingAndItsCounterThroughTheReplacementOfBothControllers) {
   for (ControllerNode* controller : {&a, &b}) {
-    controller->replace_with_spare(make_image(factory_version));
+    controller->replace_with_spare();
     ASSERT_OK(heal_and_verify());
   }
 }
@@ -182,7 +182,7 @@ Duration measure_congested_resync(const std::string& priority) {
   RequestLoop writes(array, 0, {.type = OperationType::write, .volume_id = 3}, 24);
   RequestLoop more_writes(array, 1, {.type = OperationType::write, .volume_id = 3}, 24);
 
-  scenario.b.replace_with_spare(make_image(factory_version));
+  scenario.b.replace_with_spare();
   scenario.b.start();
   const Duration start_time = array.get_simulation().get_time();
   EXPECT_OK(array.poll_until([&] { return array.is_redundant(); }, 5s));

@@ -26,8 +26,8 @@ TEST_P(SwappedCache, LostFileCopiedUnderARunningReplacementServesNoOldData) {
   ASSERT_OK(scenario_.write_marker());
   scenario_.kill_both_controllers();
   const CacheImage saved_cache = a_.get_cache().copy_file();
-  a_.replace_with_spare(make_image(factory_version));
-  b_.replace_with_spare(make_image(factory_version));
+  a_.replace_with_spare();
+  b_.replace_with_spare();
   a_.start();
   ASSERT_OK(array_.wait_for_message("indexed in"));
   const Epoch expected_epoch = array_.get_reservation(1).epoch;
@@ -89,7 +89,7 @@ TEST_P(SwappedCache, OverwrittenPartnerAcknowledgesNoWrite) {
 TEST_P(SwappedCache, FlippedHeaderBitDoesNotCostTheOnlyCache) {
   ASSERT_OK(scenario_.write_marker());
   scenario_.prevent_destage();
-  b_.replace_with_spare(make_image(factory_version));
+  b_.replace_with_spare();
   a_.get_cache().find_page(view_bytes("DYADCACH"))->words.at(GetParam()) ^= 4;
   ASSERT_OK(array_.run_for(100ms));
   a_.crash();

@@ -80,8 +80,8 @@ TEST(LostCache, BringsNoWriteBackIfItReappearsAfterTheCutover) {
   ASSERT_OK(array.write_block({}));
   scenario.b.kill();
   const CacheImage lost_cache = scenario.b.get_cache().copy_file();
-  scenario.a.replace_with_spare(make_image(factory_version));
-  scenario.b.replace_with_spare(make_image(factory_version));
+  scenario.a.replace_with_spare();
+  scenario.b.replace_with_spare();
   ASSERT_OK(restart_and_submit_consent(scenario));
   ASSERT_OK(array.wait_until_settled());
   // This state has no checkpoint yet, which waits for the destage of a later write.

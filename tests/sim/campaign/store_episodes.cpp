@@ -1,0 +1,109 @@
+#include "sim/campaign/store_episodes.h"
+
+namespace dyad::sim {
+namespace {
+
+// For the volumes that a seed creates and extends.
+constexpr uint64_t growth_bytes = 512 * kib;
+
+StoreGeometry draw_geometry(Random& random) {
+  const auto unit_bytes = random.choose_value<uint32_t>({16 * kib, 16 * kib, 32 * kib, 64 * kib});
+  return {.unit_bytes = unit_bytes,
+          .max_fragment_bytes = unit_bytes >> random.draw_index(3),
+          .region_unit_count = random.choose_value({1U, 1U, 2U, 4U}),
+          .root_slot_bytes = random.choose_value<uint32_t>({16 * kib, 32 * kib}),
+          .data_width = random.choose_value({2U, 3U, 3U, 5U, 10U}),
+          .parity_count = random.draw_percent(90) ? max_parity_count : 0};
+}
+
+// With the defaults, a simulated map would be one leaf, and its journal would have no summary.
+void shrink_structures(Random& random, Tuning& tuning) {
+  tuning.map = {.memtable_record_count = random.choose_value({16U, 256U}),
+                .size_ratio = random.choose_value({2U, 4U, 8U}),
+                .small_run_leaf_count = random.choose_value({1U, 3U}),
+                .step_leaf_count = random.choose_value({2U, 16U}),
+                .max_leaf_record_count = random.choose_value({16U, 64U}),
+                .max_index_child_count = random.choose_value({3U, 16U})};
+  tuning.journal.summary_interval_bytes = random.choose_value({16 * kib, 128 * kib});
+}
+
+// Returns 0 if the drives have no room for the partitions.
+uint64_t compute_store_usable_bytes(const ArrayOptions& options) {
+  wire::ArrayConfig config;
+  config.set_cache_bytes(options.cache_bytes);
+  config.set_shard_count(options.shard_count);
+  return create_store(config, options.store).ok() ? compute_usable_bytes(config) : 0;
+}
+
+}  // namespace
+
+void draw_store_options(Random& random, ArrayOptions& options) {
+  options.format_level = store_format_level;
+  options.enclosure.max_protocol_version = enclosure_protocol_versions.max;
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.tuning.map_cache_bytes = random.choose_value({uint64_t{0}, 64 * kib, 4 * mib});
+    if (random.draw_percent(75)) {
+      shrink_structures(random, controller.tuning);
+    }
+  }
+  StoreSpec& store = options.store;
+  store.geometry = draw_geometry(random);
+  const uint32_t device_count = random.choose_value({6U, 12U, 24U, 24U});
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    store.device_indexes.push_back(index % device_count);
+  }
+  uint64_t written_bytes = growth_bytes;
+  for (const VolumeOptions& volume : options.volumes) {
+    written_bytes += volume.size_bytes - volume.unused_bytes;
+  }
+  store.drive_bytes = 0;
+  while (compute_store_usable_bytes(options) < written_bytes) {
+    store.drive_bytes += store.geometry->get_region_bytes();
+  }
+  store.drive_bytes *= random.choose_value({1, 1, 2, 8});
+}
+
+std::string describe_store(const StoreSpec& store) {
+  const StoreGeometry& geometry = *store.geometry;
+  return fmt::format(
+      "drive_bytes={} unit_bytes={} max_fragment_bytes={} region_unit_count={} root_slot_bytes={} "
+      "data_width={} parity_count={} device_count={}",
+      store.drive_bytes, geometry.unit_bytes, geometry.max_fragment_bytes,
+      geometry.region_unit_count, geometry.root_slot_bytes, geometry.data_width,
+      geometry.parity_count, std::ranges::max(store.device_indexes) + 1);
+}
+
+Status run_aging_episode(SimulatedArray& array, Workload& workload) {
+  Random& random = array.get_simulation().get_random();
+  RETURN_IF_ERROR(workload.write_all_volumes());
+  workload.start();
+  for (uint32_t count = random.draw_between(2, 10); count > 0; --count) {
+    workload.start_burst(100);
+    RETURN_IF_ERROR(array.run_for(300ms));
+  }
+  return array.wait_until_settled();
+}
+
+Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, FaultInjector& injector,
+                                const StoreFaults& faults) {
+  Random& random = array.get_simulation().get_random();
+  const uint32_t drive_index = random.choose_element(faults.get_drive_indexes());
+  workload.start();
+  workload.start_burst(60);
+  RETURN_IF_ERROR(array.run_for(random.draw_duration(500us, 50ms)));
+  array.get_simulation().record_fault("fail drive {}", drive_index);
+  array.get_enclosure().get_storage_faults().failed_drive_index = drive_index;
+  RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 1500ms)));
+  if (random.draw_percent(50)) {
+    workload.start_burst(60);
+    array.get_controller(random.choose_element(all_slots)).crash();
+    RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 500ms)));
+  }
+  workload.stop();
+  RETURN_IF_ERROR(workload.read_all_volumes());
+  RETURN_IF_ERROR(workload.write_all_volumes());
+  RETURN_IF_ERROR(injector.heal());
+  return workload.read_all_volumes();
+}
+
+}  // namespace dyad::sim

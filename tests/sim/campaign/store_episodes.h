@@ -1,0 +1,22 @@
+// What a seed adds at format level 4.
+#pragma once
+
+#include "sim/array/store_faults.h"
+#include "sim/campaign/fault_injector.h"
+
+namespace dyad::sim {
+
+// Puts the volumes of `options` in a store with a tiny geometry. Half of the pools are the smallest
+// whose usable capacity covers what the workload can write.
+void draw_store_options(Random& random, ArrayOptions& options);
+std::string describe_store(const StoreSpec& store);
+
+// Fills every volume, and overwrites it without a fault, so that the collector has work.
+Status run_aging_episode(SimulatedArray& array, Workload& workload);
+
+// One of the drives of `faults` fails all commands, and returns. All I/O completes meanwhile, also
+// across a takeover.
+Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, FaultInjector& injector,
+                                const StoreFaults& faults);
+
+}  // namespace dyad::sim
