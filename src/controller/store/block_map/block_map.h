@@ -66,6 +66,11 @@ class BlockMap {
   Task<> relocate_pages(std::span<const SummaryEntry> summary) {
     return writer_.relocate_pages(summary);
   }
+  // Returns false if relocate_pages has nothing to do. It waits for no flush or merge, and so ends
+  // while those wait for space.
+  Task<bool> may_have_pages(std::span<const SummaryEntry> summary) {
+    return writer_.may_have_pages(summary);
+  }
 
   BlockMapStatistics get_statistics() const;
 

@@ -12,6 +12,15 @@ namespace {
 // A takeover repeats at most this many steps of the merges, even if nobody else commits a root.
 constexpr uint64_t root_interval_step_count = 16;
 
+std::vector<SummaryEntry> sort_map_pages(std::span<const SummaryEntry> summary) {
+  std::vector<SummaryEntry> pages;
+  std::ranges::copy_if(summary, std::back_inserter(pages), [](const SummaryEntry& page) {
+    return page.key == make_map_key(get_position(page.key), page.key.version_id);
+  });
+  std::ranges::sort(pages, {}, &SummaryEntry::key);
+  return pages;
+}
+
 }  // namespace
 
 void MapWriter::start_merges() {
@@ -119,16 +128,31 @@ Task<> MapWriter::run_merge_step() {
 }
 
 Task<> MapWriter::relocate_pages(std::span<const SummaryEntry> summary) {
-  std::vector<SummaryEntry> pages;
-  std::ranges::copy_if(summary, std::back_inserter(pages), [](const SummaryEntry& page) {
-    return page.key == make_map_key(get_position(page.key), page.key.version_id);
-  });
-  std::ranges::sort(pages, {}, &SummaryEntry::key);
+  const std::vector<SummaryEntry> pages = sort_map_pages(summary);
   for (std::span<const SummaryEntry> remaining = pages; !remaining.empty();) {
     const size_t count = std::min<size_t>(remaining.size(), context_.settings.step_leaf_count);
     co_await run_relocation_step(remaining.first(count));
     remaining = remaining.subspan(count);
   }
+}
+
+// A page that the published state lacks never returns to it, so one snapshot of the roots decides.
+Task<bool> MapWriter::may_have_pages(std::span<const SummaryEntry> summary) {
+  const std::vector<SummaryEntry> pages = sort_map_pages(summary);
+  for (std::span<const SummaryEntry> remaining = pages; !remaining.empty();) {
+    const size_t count = std::min<size_t>(remaining.size(), context_.settings.step_leaf_count);
+    const SegmentPin pin(context_.pool);
+    const std::vector<MapRun> runs = levels_.runs;
+    for (const MapRun& run : runs) {
+      const std::vector<SummaryEntry> live_pages =
+          co_await find_live_pages(context_, run.root, remaining.first(count));
+      if (!live_pages.empty()) {
+        co_return true;
+      }
+    }
+    remaining = remaining.subspan(count);
+  }
+  co_return false;
 }
 
 Task<> MapWriter::run_relocation_step(std::span<const SummaryEntry> pages) {

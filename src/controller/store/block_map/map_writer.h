@@ -22,6 +22,7 @@ class MapWriter {
   Task<> flush();
   Task<> finish_merges();
   Task<> relocate_pages(std::span<const SummaryEntry> summary);
+  Task<bool> may_have_pages(std::span<const SummaryEntry> summary);
 
  private:
   Task<> write_frozen_memtable();

@@ -157,6 +157,7 @@ Task<> BlockMover::submit_open_batch() {
 
 Task<> BlockMover::write_batch(std::unique_ptr<MoveBatch> batch) {
   co_await writer_.write_batch(batch->pages);
+  written_page_count_ += batch->pages.size();
   for (size_t index = 0; index < batch->moves.size(); ++index) {
     const BlockPointer& pointer = batch->pages.get_pointer(index);
     const SegmentId id = pointer.address.segment_id;

@@ -22,6 +22,7 @@ class BlockMover {
   Task<> publish_moves();
 
   uint64_t get_moved_page_count() const { return moved_page_count_; }
+  uint64_t get_unwritten_page_count() const { return moved_page_count_ - written_page_count_; }
   uint64_t get_lost_page_count() const { return lost_page_count_; }
 
  private:
@@ -54,6 +55,7 @@ class BlockMover {
   std::vector<std::unique_ptr<MoveBatch>> spare_batches_;
   std::map<SegmentId, SegmentHold> holds_;  // Of the destinations of unpublished moves.
   uint64_t moved_page_count_ = 0;
+  uint64_t written_page_count_ = 0;
   uint64_t lost_page_count_ = 0;
   TaskGroup writes_;
 };

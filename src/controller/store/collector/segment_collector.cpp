@@ -11,61 +11,109 @@ constexpr size_t max_passed_victim_count = 64;
 }  // namespace
 
 Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
-  SegmentTable& table = segments_.get_table();
+  RoundResult result;
   std::vector<SegmentHold> holds;
-  std::vector<SegmentId> victim_ids;
-  uint64_t capacity = 0;
-  while (victim_ids.size() < limits.max_victim_count &&
-         holds.size() - victim_ids.size() < max_passed_victim_count) {
-    const std::optional<SegmentInfo> victim = co_await table.choose_victim(limits.policy);
+  std::vector<SegmentId> data_victim_ids;
+  for (size_t passed_count = 0;
+       result.victim_count < limits.max_victim_count && passed_count < max_passed_victim_count;) {
+    const std::optional<SegmentInfo> victim = co_await table_.choose_victim(limits.policy);
     if (!victim || victim->live_page_count > limits.max_utilization * victim->page_capacity) {
       break;
     }
-    const bool has_room =
-        victim->stream == StreamKind::map ||
-        get_round_page_count() + victim->live_page_count <= limits.max_moved_page_count;
-    if (!has_room && get_round_page_count() > 0) {
+    const bool has_room = has_room_for(*victim, limits);
+    if (!has_room && result.victim_count > 0) {
       break;
     }
-    holds.emplace_back(table, victim->layout.id);
-    if (has_room && co_await empty_segment(*victim)) {
-      victim_ids.push_back(victim->layout.id);
-      capacity += victim->page_capacity;
+    const SegmentId id = victim->layout.id;
+    holds.emplace_back(table_, id);
+    if (!has_room || !co_await empty_segment(*victim)) {
+      ++passed_count;
+      continue;
+    }
+    ++result.victim_count;
+    result.freed_page_count += victim->page_capacity;
+    if (victim->stream == StreamKind::map) {
+      holds.pop_back();
+      table_.release_segment(id);
+    } else {
+      data_victim_ids.push_back(id);
     }
     co_await services_.context.condition.sleep_for({});
   }
-  if (victim_ids.empty()) {
-    co_return RoundResult();
-  }
 
-  co_await mover_.publish_moves();
-  holds.clear();
-  for (const SegmentId id : victim_ids) {
-    table.release_segment(id);
+  if (!data_victim_ids.empty()) {
+    co_await mover_.publish_moves();
   }
-  co_await segments_.get_roots().commit_root();
-  const RoundResult result{victim_ids.size(),
-                           subtract_saturating(capacity, get_round_page_count())};
+  holds.clear();
+  for (const SegmentId id : data_victim_ids) {
+    table_.release_segment(id);
+  }
+  if (result.victim_count > 0) {
+    co_await root_.commit_root();
+    ++round_count_;
+  }
+  result.freed_page_count = subtract_saturating(result.freed_page_count, get_round_page_count());
   round_start_count_ = mover_.get_moved_page_count();
-  ++round_count_;
-  victim_count_ += victim_ids.size();
+  victim_count_ += result.victim_count;
   co_return result;
 }
 
-Task<bool> SegmentCollector::empty_segment(const SegmentInfo& victim) {
-  std::vector<SummaryEntry> summary;
-  if (!co_await services_.reader.read_summary(victim.contents, summary)) {
-    log_error("partition {}: a part of the summary of segment {} is lost, so it is not collected",
-              services_.context.assignment.id, victim.layout.id);
-    damaged_segments_.emplace_back(services_.pool, victim.layout.id);
-    co_return false;
+Task<> SegmentCollector::release_empty_map_segments() {
+  bool has_released = false;
+  const std::vector<SegmentId> ids = co_await table_.list_segments(StreamKind::map);
+  for (const SegmentId id : ids) {
+    const std::optional<SegmentInfo> segment = table_.find_segment(id);
+    if (!segment || segment->stream != StreamKind::map || segment->live_page_count > 0 ||
+        table_.is_busy(id)) {
+      continue;
+    }
+    const SegmentHold hold(table_, id);
+    const std::optional<std::vector<SummaryEntry>> summary = co_await read_summary(*segment);
+    if (summary && !co_await services_.map.may_have_pages(*summary)) {
+      table_.release_segment(id);
+      ++victim_count_;
+      has_released = true;
+    }
+  }
+  if (has_released) {
+    co_await root_.commit_root();
+  }
+}
+
+// The map's pages are rewritten from the map's reserve, so they are not counted.
+bool SegmentCollector::has_room_for(const SegmentInfo& victim, const RoundLimits& limits) const {
+  if (victim.live_page_count == 0) {
+    return true;
   }
   if (victim.stream == StreamKind::map) {
-    co_await services_.map.relocate_pages(summary);
-  } else {
-    co_await mover_.move_live_pages(victim.layout, summary);
+    return table_.get_available_bytes(StreamKind::map) > 0;
   }
-  co_return true;
+  return get_round_page_count() + victim.live_page_count <= limits.max_moved_page_count &&
+         mover_.get_unwritten_page_count() + victim.live_page_count <=
+             table_.get_available_bytes(StreamKind::moved) /
+                 std::max<uint64_t>(table_.get_usage().segment_bytes, 1) * victim.page_capacity;
+}
+
+Task<std::optional<std::vector<SummaryEntry>>> SegmentCollector::read_summary(
+    const SegmentInfo& segment) {
+  std::vector<SummaryEntry> summary;
+  if (co_await services_.reader.read_summary(segment.contents, summary)) {
+    co_return summary;
+  }
+  log_error("partition {}: a part of the summary of segment {} is lost, so it is not collected",
+            services_.context.assignment.id, segment.layout.id);
+  damaged_segments_.emplace_back(table_, segment.layout.id);
+  co_return std::nullopt;
+}
+
+Task<bool> SegmentCollector::empty_segment(const SegmentInfo& victim) {
+  const std::optional<std::vector<SummaryEntry>> summary = co_await read_summary(victim);
+  if (summary && victim.stream != StreamKind::map) {
+    co_await mover_.move_live_pages(victim.layout, *summary);
+  } else if (summary && co_await services_.map.may_have_pages(*summary)) {
+    co_await services_.map.relocate_pages(*summary);
+  }
+  co_return summary.has_value();
 }
 
 CollectorStatistics SegmentCollector::get_statistics() const {

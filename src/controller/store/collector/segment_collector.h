@@ -29,15 +29,19 @@ struct CollectorStatistics {
   uint64_t lost_page_count = 0;
 };
 
-// Several may share a partition. Each runs one round at a time.
 class SegmentCollector {
  public:
   // `writer` is that of StreamKind::moved.
   SegmentCollector(const BlockServices& services, SegmentStore& segments, PageWriter& writer)
-      : services_(services), segments_(segments), mover_(services, writer) {}
+      : services_(services),
+        table_(segments.get_table()),
+        root_(segments.get_roots()),
+        mover_(services, writer) {}
 
-  // Ends once a root without the victims is durable.
+  // One at a time. Ends once a root without the victims is durable.
   Task<RoundResult> run_round(RoundLimits limits);
+  // It needs no space and waits for no round, so it can free a round that waits for the map.
+  Task<> release_empty_map_segments();
 
   // Returns how many pages the running round has moved, whose sources it has yet to release.
   uint64_t get_round_page_count() const {
@@ -46,11 +50,15 @@ class SegmentCollector {
   CollectorStatistics get_statistics() const;
 
  private:
+  bool has_room_for(const SegmentInfo& victim, const RoundLimits& limits) const;
+  // Returns nullopt, and keeps the segment from being chosen again, if a part is lost.
+  Task<std::optional<std::vector<SummaryEntry>>> read_summary(const SegmentInfo& segment);
   // Returns false if the segment must be kept.
   Task<bool> empty_segment(const SegmentInfo& victim);
 
   const BlockServices services_;
-  SegmentStore& segments_;
+  SegmentTable& table_;
+  RootCommitter& root_;
   BlockMover mover_;
   // A part of their summaries is lost, so they may have live pages, which are still readable.
   std::vector<SegmentHold> damaged_segments_;

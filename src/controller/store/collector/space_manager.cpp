@@ -40,7 +40,6 @@ SpaceManager::SpaceManager(const Parts& parts, const SpaceSettings& settings)
         update_plan();
       })),
       collector_(parts.services, parts.segments, parts.moved_writer),
-      sweeper_(parts.services, parts.segments, parts.moved_writer),
       tasks_(context_.condition) {}
 
 void SpaceManager::open(bool is_takeover) {
@@ -50,7 +49,7 @@ void SpaceManager::open(bool is_takeover) {
   update_timer_->start(plan_interval);
   update_plan();
   tasks_.spawn(run_collection());
-  tasks_.spawn(run_sweeps());
+  tasks_.spawn(run_map_relief());
   tasks_.spawn(run_early_merges());
 }
 
@@ -72,8 +71,8 @@ void SpaceManager::update_plan() {
   }
   admissible_count_ = subtract_saturating(std::max<int64_t>(plan_.headroom_page_count, 0),
                                           count_withheld_pages(plan_time_));
-  parts_.destager.set_space_shortage(get_shortage(inputs));
-  is_collection_due_ = needs_headroom() || needs_compaction();
+  parts_.destager.set_space_short(needs_early_destage(inputs));
+  is_collection_due_ = needs_headroom() || needs_compaction() || is_sweep_due();
   has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
                region_transfer_timeout, plan_time_, full_start_time_);
   context_.condition.notify();
@@ -93,14 +92,6 @@ WriteSpace SpaceManager::admit_with_new_plan(uint64_t record_count) {
                        plan_time_ - *full_start_time_ >= region_transfer_timeout &&
                        !parts_.destager.is_stalled() && table_.get_usage().segment_bytes > 0;
   return is_full ? WriteSpace::full : WriteSpace::pending;
-}
-
-CollectorStatistics SpaceManager::get_statistics() const {
-  CollectorStatistics statistics = collector_.get_statistics();
-  const CollectorStatistics swept = sweeper_.get_statistics();
-  statistics.round_count += swept.round_count;
-  statistics.victim_count += swept.victim_count;
-  return statistics;
 }
 
 SpaceInputs SpaceManager::get_inputs() const {
@@ -130,17 +121,12 @@ uint64_t SpaceManager::count_withheld_pages(TimePoint now) const {
 
 // Destaging early loses the overwrites that the cache would absorb, so it is worthwhile only if the
 // collector depends on the pages that those records replace.
-SpaceShortage SpaceManager::get_shortage(const SpaceInputs& inputs) const {
-  if (!has_room_for_moves() && !is_exhausted_) {
-    return SpaceShortage::for_collection;
-  }
+bool SpaceManager::needs_early_destage(const SpaceInputs& inputs) const {
   const bool depends_on_destage = is_exhausted_ || futile_round_count_ > 0 ||
                                   2 * inputs.dirty_page_count > plan_.get_dead_page_count();
   return depends_on_destage &&
-                 2 * plan_.headroom_page_count <
-                     plan_.min_headroom_page_count + static_cast<int64_t>(refused_count_)
-             ? SpaceShortage::for_writes
-             : SpaceShortage::none;
+         2 * plan_.headroom_page_count <
+             plan_.min_headroom_page_count + static_cast<int64_t>(refused_count_);
 }
 
 bool SpaceManager::has_room_for_moves() const {
@@ -178,14 +164,18 @@ bool SpaceManager::needs_compaction() const {
                              get_min_fill() * static_cast<double>(collectable_count);
 }
 
+bool SpaceManager::is_sweep_due() const {
+  const Duration interval =
+      std::max<Duration>(min_sweep_interval, sweep_interval_per_segment * table_.get_id_limit());
+  return plan_time_ - sweep_time_ >= interval && plan_.get_dead_page_count() != swept_dead_count_;
+}
+
 RoundLimits SpaceManager::make_limits(VictimPolicy policy, double max_utilization) const {
-  const uint64_t segment_count = table_.get_available_bytes(StreamKind::moved) /
-                                 std::max<uint64_t>(table_.get_usage().segment_bytes, 1);
   return {.policy = policy,
           .max_utilization = max_utilization,
-          .max_victim_count = max_round_victim_count,
-          .max_moved_page_count =
-              std::min(plan_.max_round_page_count, segment_count * plan_.segment_page_count)};
+          .max_victim_count = std::min<size_t>(
+              max_round_victim_count, 2 * plan_.min_headroom_page_count / plan_.segment_page_count),
+          .max_moved_page_count = plan_.max_round_page_count};
 }
 
 Task<> SpaceManager::run_collection() {
@@ -193,11 +183,13 @@ Task<> SpaceManager::run_collection() {
     co_await context_.condition.wait_until([this] { return is_collection_due_; });
     if (needs_headroom()) {
       co_await collect_for_headroom();
-    } else {
+    } else if (needs_compaction()) {
       const ChangeMark mark = change_mark_;
       const RoundResult result =
           co_await run_paced_round(make_limits(VictimPolicy::greedy, get_min_fill()));
       is_compact_ = mark == change_mark_ && result.freed_page_count < plan_.segment_page_count;
+    } else {
+      co_await sweep_empty_segments();
     }
     // The released segments become free in this iteration of the reactor.
     co_await context_.condition.sleep_for({});
@@ -243,32 +235,26 @@ Task<RoundResult> SpaceManager::run_paced_round(RoundLimits limits) {
   co_return result;
 }
 
-Task<> SpaceManager::run_sweeps() {
-  TimePoint next_time = plan_time_ + min_sweep_interval;
-  std::optional<uint64_t> swept_dead_count;
+Task<> SpaceManager::sweep_empty_segments() {
+  const uint64_t dead_count = plan_.get_dead_page_count();
+  const RoundResult result =
+      co_await collector_.run_round({.max_victim_count = max_round_victim_count});
+  if (result.victim_count < max_round_victim_count) {
+    sweep_time_ = plan_time_;
+    swept_dead_count_ = dead_count;
+  }
+}
+
+Task<> SpaceManager::run_map_relief() {
   for (;;) {
-    const auto is_blocking_round = [this] {
-      return context_.is_waiting_for(WaitCause::no_space) && !is_exhausted_ &&
-             !has_room_for_moves();
-    };
-    co_await context_.condition.wait_until([&] {
-      return is_blocking_round() ||
-             (plan_time_ >= next_time && plan_.get_dead_page_count() != swept_dead_count);
+    co_await context_.condition.wait_until([this] {
+      return !has_room_for_moves() &&
+             (!is_exhausted_ || table_.get_available_bytes(StreamKind::map) == 0);
     });
-    const bool is_urgent = is_blocking_round();
-    swept_dead_count = plan_.get_dead_page_count();
-    const RoundResult result =
-        co_await sweeper_.run_round({.max_utilization = is_urgent ? max_victim_utilization : 0,
-                                     .max_victim_count = max_round_victim_count});
-    if (result.victim_count == max_round_victim_count) {
-      swept_dead_count.reset();
-      continue;
-    }
-    next_time = plan_time_ + std::max<Duration>(min_sweep_interval,
-                                                sweep_interval_per_segment * table_.get_id_limit());
-    if (is_urgent) {
-      co_await context_.condition.sleep_for(store_retry_delay);
-    }
+    const uint64_t victim_count = get_statistics().victim_count;
+    co_await collector_.release_empty_map_segments();
+    co_await context_.condition.sleep_for(
+        get_statistics().victim_count > victim_count ? Duration() : store_retry_delay);
   }
 }
 

@@ -2,8 +2,8 @@
 //
 // Invariants:
 // - The free segments hold every admitted record, beside the reserves of the collector and the map.
-// - No round moves more than its reserve, and a second collector, which moves no data, frees the
-//   map's segments if merges have taken that. So collection never waits for itself.
+// - No round moves more than its reserve, and if merges have taken that, a second task frees the
+//   segments that they have emptied. So collection never waits for itself.
 // - It reports a full partition only after destage, merges and collection have found nothing to
 // free,
 //   and the pool has had time to transfer a region.
@@ -51,7 +51,9 @@ class SpaceManager {
   // As of the last plan, less what was admitted since. While the collector is the limit, it rises
   // at the rate at which that frees space.
   uint64_t get_admissible_page_count() const { return admissible_count_; }
-  CollectorStatistics get_statistics() const;
+  // Returns false while the collector needs the free segments that a checkpoint would take.
+  bool allows_checkpoint() const { return has_room_for_moves() || is_exhausted_; }
+  CollectorStatistics get_statistics() const { return collector_.get_statistics(); }
 
  private:
   // Whatever can give the collector new work changes it.
@@ -61,18 +63,20 @@ class SpaceManager {
   SpaceInputs get_inputs() const;
   ChangeMark get_change_mark() const;
   uint64_t count_withheld_pages(TimePoint now) const;
-  SpaceShortage get_shortage(const SpaceInputs& inputs) const;
+  bool needs_early_destage(const SpaceInputs& inputs) const;
   bool has_room_for_moves() const;
   bool needs_headroom() const;
   // Returns the share of live pages in the allocated segments below which it collects without need.
   double get_min_fill() const;
   bool needs_compaction() const;
+  bool is_sweep_due() const;
   RoundLimits make_limits(VictimPolicy policy, double max_utilization) const;
 
   Task<> run_collection();
   Task<> collect_for_headroom();
   Task<RoundResult> run_paced_round(RoundLimits limits);
-  Task<> run_sweeps();
+  Task<> sweep_empty_segments();
+  Task<> run_map_relief();
   Task<> run_early_merges();
 
   const Parts parts_;
@@ -105,8 +109,10 @@ class SpaceManager {
   bool is_exhausted_ = false;  // Collection cannot raise the headroom.
   bool is_compact_ = false;
 
+  TimePoint sweep_time_;
+  uint64_t swept_dead_count_ = 0;
+
   SegmentCollector collector_;
-  SegmentCollector sweeper_;  // It takes only victims that need no move of data.
   TaskGroup tasks_;
 };
 

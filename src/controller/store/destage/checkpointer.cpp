@@ -53,16 +53,10 @@ void Checkpointer::request_checkpoint() {
   services_.context.condition.notify();
 }
 
-void Checkpointer::set_paused(bool is_paused) {
-  if (std::exchange(is_paused_, is_paused) != is_paused) {
-    services_.context.condition.notify();
-  }
-}
-
 Task<> Checkpointer::run_checkpoints() {
   for (;;) {
     co_await services_.context.condition.wait_until(
-        [this] { return !is_paused_ && (is_requested_ || services_.map.is_memtable_full()); });
+        [this] { return (is_requested_ || services_.map.is_memtable_full()) && is_allowed_(); });
     is_running_ = true;
     is_requested_ = has_insertions_ = false;
     inserted_record_count_ = 0;

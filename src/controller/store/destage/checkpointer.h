@@ -10,10 +10,14 @@ namespace dyad {
 
 class Checkpointer {
  public:
-  // `sources` changes in place.
+  // `sources` changes in place. A checkpoint begins only while `is_allowed` returns true.
   Checkpointer(const BlockServices& services, RootCommitter& root,
-               const std::vector<DestageSource*>& sources)
-      : services_(services), root_(root), sources_(sources), tasks_(services.context.condition) {}
+               const std::vector<DestageSource*>& sources, Callback<bool() const> is_allowed)
+      : services_(services),
+        root_(root),
+        sources_(sources),
+        is_allowed_(std::move(is_allowed)),
+        tasks_(services.context.condition) {}
 
   // Call it once the map is open.
   void open(AppliedVolumes volumes);
@@ -28,8 +32,6 @@ class Checkpointer {
   uint64_t get_inserted_record_count() const { return inserted_record_count_; }
   TimePoint get_last_start_time() const { return last_start_time_; }
   void request_checkpoint();
-  // While it is paused, no checkpoint begins.
-  void set_paused(bool is_paused);
 
   bool is_running() const { return is_running_; }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
@@ -44,6 +46,7 @@ class Checkpointer {
   const BlockServices& services_;
   RootCommitter& root_;
   const std::vector<DestageSource*>& sources_;
+  const Callback<bool() const> is_allowed_;
   AppliedVolumes volumes_;
   // Since the last checkpoint began. The segments look empty until the map publishes their pages.
   std::map<SegmentId, SegmentHold> holds_;
@@ -51,7 +54,6 @@ class Checkpointer {
   uint64_t inserted_record_count_ = 0;
   TimePoint last_start_time_ = TimePoint::min();
   bool is_requested_ = false;
-  bool is_paused_ = false;
   bool is_running_ = false;
   uint64_t checkpoint_count_ = 0;
   uint64_t dropped_family_count_ = 0;

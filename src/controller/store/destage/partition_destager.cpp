@@ -29,14 +29,14 @@ constexpr Duration nearly_full_checkpoint_interval = 20ms;
 
 PartitionDestager::PartitionDestager(const BlockServices& services, RootCommitter& root,
                                      PageWriter& writer, DestageScheduler& scheduler,
-                                     uint64_t cache_record_count, Callback<void()> on_tick)
+                                     uint64_t cache_record_count, Callbacks callbacks)
     : services_(services),
       writer_(writer),
       scheduler_(scheduler),
       cache_record_count_(cache_record_count),
       batch_page_count_(round_up(min_batch_page_count, writer.get_stripe_page_count())),
-      on_tick_(std::move(on_tick)),
-      checkpointer_(services_, root, sources_),
+      on_tick_(std::move(callbacks.on_tick)),
+      checkpointer_(services_, root, sources_, std::move(callbacks.allows_checkpoint)),
       tasks_(services.context.condition) {
   scheduler_.add_destager(*this);
 }
@@ -50,11 +50,6 @@ void PartitionDestager::open(AppliedVolumes volumes) {
   is_open_ = true;
   checkpointer_.open(std::move(volumes));
   tasks_.spawn(insert_batches());
-}
-
-void PartitionDestager::set_space_shortage(SpaceShortage shortage) {
-  shortage_ = shortage;
-  checkpointer_.set_paused(shortage == SpaceShortage::for_collection);
 }
 
 std::unique_ptr<DestageSource> PartitionDestager::add_source(StoredVolume& volume,
@@ -186,7 +181,7 @@ DestageStep PartitionDestager::submit_records() {
 }
 
 bool PartitionDestager::is_urgent(const DestageSource& source) const {
-  return source.has_urgent_records() || (shortage_ != SpaceShortage::none && !source.is_gathered());
+  return source.has_urgent_records() || (is_space_short_ && !source.is_gathered());
 }
 
 bool PartitionDestager::is_due(const DestageSource& source) const {
@@ -296,7 +291,7 @@ void PartitionDestager::request_checkpoint_if_due() {
   if (!checkpointer_.has_insertions()) {
     return;
   }
-  const bool is_awaited = shortage_ != SpaceShortage::none ||
+  const bool is_awaited = is_space_short_ ||
                           std::ranges::any_of(sources_, &DestageSource::awaits_urgent_checkpoint) ||
                           std::ranges::all_of(sources_, &DestageSource::is_gathered);
   const Duration relaxed_interval = is_awaited ? urgent_checkpoint_interval : checkpoint_interval;

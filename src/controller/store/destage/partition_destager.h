@@ -14,15 +14,6 @@
 
 namespace dyad {
 
-// How the partition's free space constrains its destage.
-enum class SpaceShortage : uint8_t {
-  none,
-  // Hosts' writes wait or soon will. Only destage shows which blocks their records have replaced.
-  for_writes,
-  // The collector needs what is left, so the map must not take it for checkpoints.
-  for_collection,
-};
-
 struct DestageStatistics {
   uint64_t inserted_page_count = 0;
   uint64_t discarded_page_count = 0;  // Mapped or not.
@@ -34,11 +25,15 @@ struct DestageStatistics {
 
 class PartitionDestager final : public Destager {
  public:
+  struct Callbacks {
+    Callback<void()> on_tick;                  // Of the scheduler.
+    Callback<bool() const> allows_checkpoint;  // A predicate for the context's condition.
+  };
+
   // `cache_record_count` is the capacity of the controller's cache, to which batches and
-  // checkpoints are scaled. `on_tick` runs in each of the scheduler's ticks.
+  // checkpoints are scaled.
   PartitionDestager(const BlockServices& services, RootCommitter& root, PageWriter& writer,
-                    DestageScheduler& scheduler, uint64_t cache_record_count,
-                    Callback<void()> on_tick);
+                    DestageScheduler& scheduler, uint64_t cache_record_count, Callbacks callbacks);
   PartitionDestager(const PartitionDestager&) = delete;
   PartitionDestager& operator=(const PartitionDestager&) = delete;
   ~PartitionDestager() override;
@@ -46,7 +41,8 @@ class PartitionDestager final : public Destager {
   // Call it once the partition may write. Sources wait until then.
   void open(AppliedVolumes volumes);
   void follow_assignment() { checkpointer_.check_deleted_families(); }
-  void set_space_shortage(SpaceShortage shortage);
+  // All records are then urgent, since only destage shows which blocks they have replaced.
+  void set_space_short(bool is_short) { is_space_short_ = is_short; }
 
   // The result must be passed to remove_source before it is destroyed.
   std::unique_ptr<DestageSource> add_source(StoredVolume& volume, VolumeMarker& marker,
@@ -84,7 +80,7 @@ class PartitionDestager final : public Destager {
   const size_t batch_page_count_;
   Callback<void()> on_tick_;
   bool is_open_ = false;
-  SpaceShortage shortage_ = SpaceShortage::none;
+  bool is_space_short_ = false;
   std::vector<DestageSource*> sources_;
   DestageSource* current_source_ = nullptr;  // It continues until the batch is full.
 

@@ -101,7 +101,9 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
       journal_(context_, segments_.get_table(), segments_.get_roots(),
                std::move(services.may_replay), settings.journal),
       destager_(services_, segments_.get_roots(), destage_writer_, services.scheduler,
-                settings.cache_record_count, [this] { space_.update_plan(); }),
+                settings.cache_record_count,
+                {.on_tick = [this] { space_.update_plan(); },
+                 .allows_checkpoint = [this] { return space_.allows_checkpoint(); }}),
       space_({services_, segments_, moved_writer_, destager_, journal_},
              {.cache_page_count = settings.cache_record_count / settings.partition_count,
               .collection_pause = settings.collection_pause}) {

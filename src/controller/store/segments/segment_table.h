@@ -70,6 +70,8 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   bool is_table_loaded() const { return is_table_loaded_; }
   // The table must be loaded. Returns nullopt if the segment is free or released.
   std::optional<SegmentInfo> find_segment(SegmentId id) const;
+  // Returns whether the segment is open, or has a SegmentHold.
+  bool is_busy(SegmentId id) const { return open_ids_.contains(id) || hold_counts_.contains(id); }
   // Every segment's ID is below it.
   SegmentId get_id_limit() const { return catalog_->get_totals().id_limit; }
 
@@ -100,7 +102,6 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   uint64_t get_reserve_segment_count(StreamKind stream) const;
   uint64_t get_segment_bytes() const;
   size_t get_listed_unit_count() const;
-  bool is_busy(SegmentId id) const { return open_ids_.contains(id) || hold_counts_.contains(id); }
   void queue_release(const SegmentLayout& layout);
   void signal_space_change();
 
