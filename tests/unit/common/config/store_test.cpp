@@ -116,7 +116,8 @@ TEST_F(StoreEdits, UsableCapacityExcludesParityOneDeviceWorkingSpaceAndOneCache)
   EXPECT_EQ(*compute_capacity(24, 2), get_expected_bytes(23 * shared_bytes / 12 * 10));
   EXPECT_EQ(*compute_capacity(8, 2), get_expected_bytes(15 * shared_bytes));
   EXPECT_EQ(*compute_capacity(5, 2), get_expected_bytes(8 * shared_bytes));
-  EXPECT_EQ(*compute_capacity(1, 0), get_expected_bytes(24 * shared_bytes));
+  constexpr uint64_t narrow_shared_bytes = shared_bytes + 4 * (mib - mib * 10 / 12);
+  EXPECT_EQ(*compute_capacity(1, 0), get_expected_bytes(24 * narrow_shared_bytes));
   EXPECT_EQ(get_message(compute_capacity(4, 2).status()),
             "parity needs 5 devices, but the drives are on 4: choose parity = 0");
 }
