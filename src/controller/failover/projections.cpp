@@ -19,6 +19,24 @@ VolumeRole get_role(const VolumeState& volume, const Observations& self) {
                                                                   : VolumeRole::none;
 }
 
+bool needs_resync(const VolumeState& volume, const Observations& self) {
+  return volume.is_held_by(self.boot_id) && !volume.is_mirrored_in(self.get_session_id());
+}
+
+// An offline volume waits for the resync of its own partition only (rule S1).
+std::set<PartitionId> list_partitions_to_yield(const ArrayState& state, const Observations& self) {
+  std::set<PartitionId> partition_ids;
+  for (const auto& [partition_id, partition] : state.partitions) {
+    if (self.partition_ids_requested_by_peer.contains(partition_id) &&
+        std::ranges::none_of(partition.volume_ids, [&](VolumeId volume_id) {
+          return needs_resync(state.volumes.at(volume_id), self);
+        })) {
+      partition_ids.insert(partition_id);
+    }
+  }
+  return partition_ids;
+}
+
 PathState get_path_state(VolumeRole role) {
   if (role == VolumeRole::none) {
     return PathState::inaccessible;
@@ -154,10 +172,9 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
   const FormatPlan formats = make_format_plan(state);
   const SessionId session_id = observations.get_session_id();
   // Failback waits for the end of the resync, so that hosts are notified once.
-  const bool is_resyncing = std::ranges::any_of(state.volumes, [&](const auto& entry) {
-    return entry.second.is_held_by(observations.boot_id) &&
-           !entry.second.is_mirrored_in(session_id);
-  });
+  const bool may_fail_back = std::ranges::none_of(
+      state.volumes, [&](const auto& entry) { return needs_resync(entry.second, observations); });
+  const std::set<PartitionId> yielded_ids = list_partitions_to_yield(state, observations);
 
   // A journal never moves from a ring to the pool, so it starts only once the pool is set up.
   const bool should_journal =
@@ -172,9 +189,9 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
   assignments.reserve(state.volumes.size());
   for (const auto& [volume_id, volume] : state.volumes) {
     const std::optional<StorePlacement> store = make_store_placement(*state.config, *volume.config);
-    const bool belongs_to_partner =
-        get_target_slot(*state.config, *volume.config) != observations.slot ||
-        (store && observations.partition_ids_requested_by_peer.contains(store->partition_id));
+    const bool is_handover_due =
+        (may_fail_back && get_target_slot(*state.config, *volume.config) != observations.slot) ||
+        (store && yielded_ids.contains(store->partition_id));
     assignments.push_back({
         .target = {.volume_id = volume_id,
                    .epoch = volume.reservation.epoch,
@@ -188,7 +205,7 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
         .record = volume.record,
         .role = get_role(volume, observations),
         .session_id = session_id,
-        .should_hand_over = may_hand_over && !is_resyncing && belongs_to_partner,
+        .should_hand_over = may_hand_over && is_handover_due,
         .should_journal = should_journal,
         .may_skip_damaged_records = has_journal_loss_consent(volume, observations.cache_id),
         .journal_pool = store ? nullptr : journal_pool,

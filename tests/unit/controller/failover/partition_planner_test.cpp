@@ -52,6 +52,7 @@ TEST_F(PartitionPlan, APartitionVisitsTheOnlyControllerThatCanRecoverAVolume) {
   model_.run_until_idle();
   EXPECT_EQ(model_.find_owner(2), std::nullopt);
 
+  model_.get_node(Slot::a).slow_ids = {3};  // Of another partition.
   model_.open_session();
   model_.run_until_idle();
   EXPECT_EQ(model_.find_owner(2), Slot::a);
