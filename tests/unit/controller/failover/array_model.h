@@ -121,24 +121,37 @@ class ArrayModel {
     EXPECT_OK(check_transaction_result(state_, transition.transaction, sealer_));
     const ArrayState before = state_;
     commit_transaction(transition.transaction);
+    SCOPED_TRACE(describe_transition(transition));
     for (const auto& [volume_id, volume] : state_.volumes) {
-      const auto previous = before.volumes.find(volume_id);
-      const bool has_new_epoch = previous == before.volumes.end() ||
-                                 previous->second.reservation.epoch != volume.reservation.epoch;
-      // Rule S1: only the partition's holder gets a volume.
-      EXPECT_TRUE(!has_new_epoch || volume.is_held_by(0) || !is_in_store(*volume.config) ||
-                  get_partition(volume_id).is_held_by(volume.reservation.holder_boot_id))
-          << "volume " << volume_id << " after " << describe_transition(transition);
+      check_holder_change(before, volume, get_node(slot).boot_id);
     }
     EXPECT_EQ(find_volume_without_partition(state_, get_node(slot).boot_id), std::nullopt);
     if (is_fenced(before, get_node(get_partner(slot)).boot_id)) {
-      EXPECT_FALSE(has_session()) << "safety rule 5: " << describe_transition(transition);
+      EXPECT_FALSE(has_session()) << "safety rule 5";
       stop_controller(get_partner(slot));
     }
     return describe_transition(transition);
   }
 
  private:
+  // Rule S1: only the partition's holder gets a volume, and a fence covers the partition.
+  void check_holder_change(const ArrayState& before, const VolumeState& volume,
+                           BootId planner_boot_id) const {
+    const VolumeId id = volume.config->id();
+    const auto entry = before.volumes.find(id);
+    const Reservation previous =
+        entry != before.volumes.end() ? entry->second.reservation : Reservation();
+    if (!is_in_store(*volume.config) || previous.epoch == volume.reservation.epoch) {
+      return;
+    }
+    const PartitionState& partition = get_partition(id);
+    EXPECT_TRUE(volume.is_held_by(0) || partition.is_held_by(volume.reservation.holder_boot_id))
+        << id;
+    EXPECT_TRUE(previous.holder_boot_id == planner_boot_id ||
+                !partition.is_held_by(previous.holder_boot_id))
+        << id;
+  }
+
   // See StateStore::adopt_table.
   bool is_fenced(const ArrayState& before, BootId boot_id) const {
     const auto is_lost = [&](const auto& entry) {
