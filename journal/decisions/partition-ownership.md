@@ -47,3 +47,7 @@ for a level that cannot be activated. A second image with the same program and a
 `PartitionProperty` runs the real planner against the enclosure's transaction rules, with crashes, pauses, blank caches, damaged, failing and slow volumes,
 moves, drains, creations and deletions. It checks rule S1 after each transaction, and every 80 steps that each recoverable volume reaches its target.
 Seeds 1 to 20,000 passed, with 240 steps each. The test runs 200.
+
+Three faults were then added to the planner. The test found a handover before all volumes had drained, and one beside the takeover of an offline volume,
+both at seed 3. It missed a release that left the silent holder its partition, so it now checks that too, and finds it at seed 16. The model also missed that a
+requested partition waited for the resync of all other partitions, because its slow volumes recover before the final check. A directed test covers that.
