@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab_harness import CURRENT_IMAGE, PREVIOUS_IMAGE
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program
 
 MIB = 1 << 20
 GIB = 1 << 30
@@ -70,3 +70,27 @@ def test_a_spare_of_the_previous_release_fetches_firmware_and_joins(lab):
     assert status["controllers"][1]["image_id"] == image_id
     assert get_owners(status) == ["a", "b", "a", "b"]
     assert "this firmware cannot read format level 4" in (lab.directory / "b.log").read_text()
+
+
+def test_granted_regions_survive_a_takeover(lab):
+    # Each partition begins with about 150 MiB for data.
+    lab.create(
+        format_level=4,
+        drive_size="64MiB",
+        volumes=1,
+        volume_size="256MiB",
+        cache_size="16MiB",
+        cores=1,
+    )
+    lab.wait_until_balanced()
+    history = lab.run_job("fill", "rw=write bs=128k")
+    lab.wait_until_writes_are_destaged(256 * 8)
+    assert "region_granted" in (lab.directory / "a.log").read_text()
+    status = lab.wait_for_status(
+        lambda status: status["pool"]["used_bytes"] >= GIB // 4, "used_bytes to count the data"
+    )
+    assert status["controllers"][0]["drive_traffic"]["destage"]["write_bytes"] >= GIB // 4
+
+    lab.inject_fault("kill", "a")
+    lab.wait_for_state("solo")
+    run_program(DYAD, "check", history, lab.run_job("verify", "rw=read bs=128k"))
