@@ -35,10 +35,13 @@ size_t count_devices(const DriveSet& drives, Predicate predicate) {
   return devices.count();
 }
 
+inline size_t count_devices(const DriveSet& drives) {
+  return count_devices(drives, [](uint32_t) { return true; });
+}
+
 // A committed root is on this many devices, so a search must resolve all devices but one fewer.
 inline size_t get_root_copy_count(const DriveSet& drives) {
-  return std::min<size_t>(max_parity_count + 1,
-                          count_devices(drives, [](uint32_t) { return true; }));
+  return std::min<size_t>(max_parity_count + 1, count_devices(drives));
 }
 
 }  // namespace dyad

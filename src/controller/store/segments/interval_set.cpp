@@ -45,6 +45,14 @@ void IntervalSet::erase(uint32_t begin, uint32_t end) {
   }
 }
 
+void IntervalSet::move_values(uint32_t begin, uint32_t end, IntervalSet& destination) {
+  for (auto interval = find_first_interval(intervals_, begin);
+       interval != intervals_.end() && interval->first < end; ++interval) {
+    destination.insert(std::max(interval->first, begin), std::min(interval->second, end));
+  }
+  erase(begin, end);
+}
+
 uint32_t IntervalSet::take_lowest() {
   CHECK(!empty());
   const uint32_t value = intervals_.begin()->first;

@@ -13,6 +13,7 @@ class IntervalSet {
   void erase(uint32_t begin, uint32_t end);
   void insert(uint32_t value) { insert(value, value + 1); }
   void erase(uint32_t value) { erase(value, value + 1); }
+  void move_values(uint32_t begin, uint32_t end, IntervalSet& destination);
   // The set must not be empty.
   uint32_t take_lowest();
   uint32_t take_highest();

@@ -33,6 +33,7 @@ void RegionManager::apply_assignment() {
     return;
   }
   for (const Extent& region : subtract_regions(regions_, assignment.regions)) {
+    end_drain();
     std::erase(returned_regions_, region);
     units_.remove_region(region);
   }
@@ -44,7 +45,7 @@ void RegionManager::apply_assignment() {
 }
 
 uint32_t RegionManager::choose_requested_region_count(uint64_t required_count) {
-  const uint64_t free_count = units_.get_free_segment_count();
+  const uint64_t free_count = units_.get_assured_segment_count();
   const uint64_t min_free_count = get_min_free_segment_count(required_count);
   has_shrunk_ = has_shrunk_ && free_count >= min_free_count;
   const uint64_t headroom_count =
@@ -64,21 +65,61 @@ uint32_t RegionManager::choose_requested_region_count(uint64_t required_count) {
       divide_round_up(unit_count, uint64_t{geometry.region_unit_count} * drive_count));
 }
 
-void RegionManager::return_spare_regions(uint64_t required_count) {
-  const size_t shortage_count = context_.assignment.pool_shortage_region_count;
-  const uint64_t unit_bytes = context_.get_geometry().unit_bytes;
-  for (auto region = regions_.rbegin();
-       region != regions_.rend() && returned_regions_.size() < shortage_count; ++region) {
-    if (!units_.is_region_free(*region)) {
-      continue;
-    }
-    if (units_.count_free_segments(region->length_bytes / unit_bytes) <
-        get_min_free_segment_count(required_count)) {
+void RegionManager::return_spare_regions(uint64_t required_count,
+                                         absl::FunctionRef<IntervalSet()> collect_fixed_units) {
+  const auto has_shortage = [this] {
+    return returned_regions_.size() < context_.assignment.pool_shortage_region_count;
+  };
+  if (draining_region_ && has_shortage() && !units_.is_region_free(*draining_region_)) {
+    return;
+  }
+  end_drain();
+  for (auto region = regions_.rbegin(); region != regions_.rend() && has_shortage(); ++region) {
+    if (!can_spare_region(*region, get_min_free_segment_count(required_count))) {
       return;
     }
-    units_.remove_region(*region);
-    returned_regions_.push_back(*region);
-    has_shrunk_ = true;
+    if (units_.is_region_free(*region)) {
+      units_.remove_region(*region);
+      returned_regions_.push_back(*region);
+      has_shrunk_ = true;
+    }
+  }
+  if (has_shortage() && !regions_.empty() &&
+      can_spare_region(regions_.back(), get_min_free_segment_count(required_count))) {
+    begin_drain(collect_fixed_units());
+  }
+}
+
+void RegionManager::end_unaffordable_drain(uint64_t min_free_count) {
+  if (draining_region_ && !can_spare_region(*draining_region_, min_free_count)) {
+    end_drain();
+  }
+}
+
+bool RegionManager::can_spare_region(const Extent& region, uint64_t min_free_count) const {
+  return units_.count_assured_segments(region.length_bytes / context_.get_geometry().unit_bytes) >=
+         min_free_count;
+}
+
+void RegionManager::begin_drain(const IntervalSet& fixed_units) {
+  uint64_t max_free_count = 0;
+  for (const Extent& region : subtract_regions(regions_, returned_regions_)) {
+    const auto [begin, end] = units_.get_unit_range(region);
+    const uint64_t free_count = units_.count_free_region_units(region);
+    if (free_count >= max_free_count && fixed_units.count_values(begin, end) == 0) {
+      max_free_count = free_count;
+      draining_region_ = region;
+    }
+  }
+  if (draining_region_) {
+    units_.begin_drain(*draining_region_);
+    context_.condition.notify();
+  }
+}
+
+void RegionManager::end_drain() {
+  if (std::exchange(draining_region_, std::nullopt)) {
+    units_.end_drain();
   }
 }
 

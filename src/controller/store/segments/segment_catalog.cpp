@@ -89,13 +89,10 @@ void SegmentCatalog::add_live_pages(SegmentId id, int32_t page_count) {
   add_saturating(totals_.live_page_count, page_count);
 }
 
-void SegmentCatalog::free_entry(SegmentId id) {
+void SegmentCatalog::clear_live_count(SegmentId id) {
   add_saturating(totals_.live_page_count, -int64_t{get_live_count(id)});
   count_changes_.erase(id);
   add_count_change(id, -int64_t{get_stored_count(id)});
-  SegmentEntry entry = get_entry(id);
-  entry.stream = {};
-  set_entry(id, entry);
 }
 
 size_t SegmentCatalog::get_change_bytes() const {
@@ -178,8 +175,7 @@ void SegmentCatalog::add_to_totals(const SegmentEntry& entry, int32_t sign) {
   }
   add_saturating(totals_.data_unit_counts[static_cast<size_t>(entry.stream)],
                  sign * entry.data_width);
-  for (const PackedUnit unit :
-       std::span(entry.units).first(entry.data_width + entry.parity_count)) {
+  for (const PackedUnit unit : entry.get_units()) {
     add_saturating(totals_.used_unit_counts[unit.drive_index], sign);
   }
 }

@@ -26,14 +26,15 @@ class SegmentCatalog {
   // An ID that was never used has a free entry.
   SegmentEntry get_entry(SegmentId id) const;
   uint32_t get_live_count(SegmentId id) const;
+  size_t get_table_segment_count() const { return table_segment_count_; }
   // Ascending.
   std::vector<SegmentId> list_table_segments() const;
 
   // These need the old entry. `id` may be the ID limit, which then rises.
   void set_entry(SegmentId id, const SegmentEntry& entry);
   void add_live_pages(SegmentId id, int32_t page_count);
-  // Also needs the live count, which becomes 0.
-  void free_entry(SegmentId id);
+  // The live count must be loaded.
+  void clear_live_count(SegmentId id);
 
   // Returns the encoded size of the changes that write_pages can remove.
   size_t get_change_bytes() const;

@@ -19,6 +19,10 @@ constexpr Duration allocation_retry_delay = 100ms;
 constexpr uint32_t scan_slice_segment_count = 128;
 constexpr uint32_t list_slice_segment_count = 4096;
 
+bool is_journal_stream(StreamKind stream) {
+  return stream == StreamKind::journal || stream == StreamKind::journal_summary;
+}
+
 std::span<const AllocationUnit> get_units(const SegmentLayout& layout) {
   return std::span(layout.units).first(layout.get_column_count());
 }
@@ -32,8 +36,8 @@ void SegmentTable::open(const TableSection& section) {
   catalog_.emplace(context_, *this, reader_, section);
   units_.emplace(context_, catalog_->get_totals());
   regions_.emplace(context_, *units_);
-  victims_.emplace(context_, *catalog_);
-  writer_.emplace(context_, *this, *catalog_,
+  victims_.emplace(context_, *catalog_, *units_);
+  writer_.emplace(context_, *this, *catalog_, *units_,
                   roots_.get_max_section_bytes(RootSection::segment_table) -
                       get_listed_unit_count() * drive_count * sizeof(PackedUnit));
   regions_->apply_assignment();
@@ -74,6 +78,7 @@ Task<SegmentLayout> SegmentTable::allocate_segment(StreamKind stream) {
 
 std::optional<SegmentLayout> SegmentTable::try_allocate_segment(StreamKind stream) {
   regions_->apply_assignment();
+  regions_->end_unaffordable_drain(get_reserve_segment_count(StreamKind::journal));
   // The table may also take the last units, which form only a narrow segment.
   if ((stream != StreamKind::segment_table && get_available_bytes(stream) == 0) ||
       (free_ids_.empty() && get_id_limit() > max_segment_id)) {
@@ -95,6 +100,11 @@ std::optional<SegmentLayout> SegmentTable::try_allocate_segment(StreamKind strea
   DCHECK(catalog_->get_entry(id).is_free() && !released_ids_.contains(id));
   catalog_->set_entry(id, entry);
   open_ids_.insert(id);
+  if (is_journal_stream(stream)) {
+    journal_ids_.insert(id);
+  } else if (stream == StreamKind::segment_table) {
+    table_capture_numbers_[id] = roots_.get_next_capture_number();
+  }
   context_.condition.notify();
   return entry.get_layout(id);
 }
@@ -112,7 +122,7 @@ void SegmentTable::close_segment(SegmentId id) { open_ids_.erase(id); }
 
 void SegmentTable::release_segment(SegmentId id) {
   DCHECK(!open_ids_.contains(id));
-  if (!catalog_->has_entry(id) || !catalog_->has_live_count(id)) {
+  if (!catalog_->has_entry(id)) {
     tasks_.spawn(load_and_release_segment(id));
     return;
   }
@@ -120,10 +130,24 @@ void SegmentTable::release_segment(SegmentId id) {
   if (entry.is_free()) {
     return;
   }
-  catalog_->free_entry(id);
+  SegmentEntry free_entry = entry;
+  free_entry.stream = {};
+  catalog_->set_entry(id, free_entry);
+  if (catalog_->has_live_count(id)) {
+    catalog_->clear_live_count(id);
+  }
+  journal_ids_.erase(id);
   released_ids_.insert(id);
   released_data_unit_count_ += entry.data_width;
-  queue_release(entry.get_layout(id));
+  const SegmentLayout layout = entry.get_layout(id);
+  if (can_free_without_root(id, entry)) {
+    withhold_units(layout);
+    free_released_segment(layout);
+    signal_space_change();
+  } else {
+    queue_release(layout);
+  }
+  table_capture_numbers_.erase(id);
 }
 
 void SegmentTable::add_live_pages(SegmentId id, int32_t page_count) {
@@ -228,7 +252,8 @@ SpaceUsage SegmentTable::get_usage() const {
 }
 
 uint64_t SegmentTable::get_available_bytes(StreamKind stream) const {
-  return subtract_saturating(units_->get_free_segment_count(), get_reserve_segment_count(stream)) *
+  return subtract_saturating(units_->get_assured_segment_count(),
+                             get_reserve_segment_count(stream)) *
          get_segment_bytes();
 }
 
@@ -243,7 +268,7 @@ PartitionProgress SegmentTable::update_progress() {
       get_reserve_segment_count(StreamKind::journal) +
       divide_round_up(reserves_.min_free_bytes, std::max<uint64_t>(get_segment_bytes(), 1));
   if (roots_.has_committed_in_epoch() && is_table_loaded_) {
-    regions_->return_spare_regions(required_count);
+    regions_->return_spare_regions(required_count, [this] { return collect_journal_units(); });
   }
   const SpaceUsage usage = get_usage();
   return {.id = context_.assignment.id,
@@ -305,10 +330,33 @@ size_t SegmentTable::get_listed_unit_count() const {
   return std::min(max_listed_unit_count, max_list_bytes / (drive_count * sizeof(PackedUnit)));
 }
 
-void SegmentTable::queue_release(const SegmentLayout& layout) {
+IntervalSet SegmentTable::collect_journal_units() const {
+  IntervalSet unit_indexes;
+  for (const SegmentId id : journal_ids_) {
+    const SegmentLayout layout = catalog_->get_entry(id).get_layout(id);
+    for (const AllocationUnit& unit : get_units(layout)) {
+      unit_indexes.insert(unit.unit_index);
+    }
+  }
+  return unit_indexes;
+}
+
+// The next root may be waiting for the table's writes, so those must not run out of segments that
+// wait for a root. A root refers to no page of a segment without rows, or of a later one.
+bool SegmentTable::can_free_without_root(SegmentId id, const SegmentEntry& entry) const {
+  const auto capture = table_capture_numbers_.find(id);
+  return capture != table_capture_numbers_.end() && !is_busy(id) &&
+         (entry.row_count == 0 || capture->second == roots_.get_next_capture_number());
+}
+
+void SegmentTable::withhold_units(const SegmentLayout& layout) {
   for (const AllocationUnit& unit : get_units(layout)) {
     units_->add_withheld_unit(unit, 1);
   }
+}
+
+void SegmentTable::queue_release(const SegmentLayout& layout) {
+  withhold_units(layout);
   releases_.push_release(layout, roots_.get_next_capture_number());
   context_.condition.notify();
 }
@@ -320,8 +368,7 @@ void SegmentTable::signal_space_change() {
 
 Task<> SegmentTable::load_and_release_segment(SegmentId id) {
   ++unloaded_release_count_;
-  co_await catalog_->get_pages().load_page(get_entry_page_index(id));
-  co_await catalog_->get_pages().load_page(get_count_page_index(id));
+  co_await load_segment(id);
   release_segment(id);
   --unloaded_release_count_;
 }
@@ -344,11 +391,14 @@ Task<> SegmentTable::scan_table() {
   for (SegmentId id = 1; id < get_id_limit(); ++id) {
     const SegmentEntry entry = catalog_->get_entry(id);
     if (!entry.is_free()) {
-      for (uint32_t column = 0; column < entry.data_width + entry.parity_count; ++column) {
-        units_->mark_known(entry.units[column]);
+      for (const PackedUnit unit : entry.get_units()) {
+        units_->mark_known(unit);
+      }
+      if (is_journal_stream(entry.stream)) {
+        journal_ids_.insert(id);
       }
     } else if (!released_ids_.contains(id)) {
-      free_ids_.insert(id);
+      free_id(id);
     }
     charge_work(record_visit_cost * max_column_count);
     if (id % scan_slice_segment_count == 0) {
@@ -393,7 +443,8 @@ Task<> SegmentTable::run_space_updates() {
     regions_->apply_assignment();
     for (uint32_t count = 0; count < scan_slice_segment_count && can_free_oldest_release();
          ++count) {
-      free_oldest_release();
+      free_released_segment(releases_.get_oldest().layout);
+      releases_.pop_oldest();
     }
     signal_space_change();
     if (can_free_oldest_release()) {
@@ -407,17 +458,23 @@ bool SegmentTable::can_free_oldest_release() const {
          roots_.is_committed(releases_.get_oldest().capture_number);
 }
 
-void SegmentTable::free_oldest_release() {
-  const SegmentLayout& layout = releases_.get_oldest().layout;
+// An ID whose count is not loaded is left to the scan.
+void SegmentTable::free_id(SegmentId id) {
+  if (catalog_->has_live_count(id)) {
+    catalog_->clear_live_count(id);
+    free_ids_.insert(id);
+  }
+}
+
+void SegmentTable::free_released_segment(const SegmentLayout& layout) {
   for (const AllocationUnit& unit : get_units(layout)) {
     units_->free_withheld_unit(unit);
   }
   if (layout.id != 0) {
     released_ids_.erase(layout.id);
-    free_ids_.insert(layout.id);
+    free_id(layout.id);
     released_data_unit_count_ -= layout.data_width;
   }
-  releases_.pop_oldest();
   charge_work(record_visit_cost * max_column_count);
 }
 

@@ -3,10 +3,13 @@
 // Invariants, beside those of SegmentPool:
 // - No unit is in two segments.
 // - It writes and deallocates nothing, and returns no region, before this holder's first commit.
+// - Its own segments may be freed despite a SegmentPin. Any other reader of one needs a
+// SegmentHold.
 // - A stream gets a segment only while the reserves of the more urgent ones stay free (S9). The
 //   order is: segment table, map, moved blocks, destage and journal summaries, journal.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "controller/store/root/root_log.h"
@@ -51,7 +54,8 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   std::optional<SegmentLayout> try_allocate_segment(StreamKind stream);
   void extend_segment(SegmentId id, const SegmentContents& contents) override;
   void close_segment(SegmentId id) override;
-  // An ID that is not loaded is released once it is. One that is already free is ignored.
+  // An ID that is not loaded is released once it is, so a root may miss that release. One that is
+  // already free is ignored.
   void release_segment(SegmentId id) override;
   // The segment must be loaded. A released one is ignored.
   void add_live_pages(SegmentId id, int32_t page_count) override;
@@ -85,9 +89,17 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
 
   void set_reserves(const SpaceReserves& reserves);
   SpaceUsage get_usage() const;
-  // Returns how much `stream` can allocate without waiting for a release or a grant.
+  // Returns how much `stream` can allocate without waiting for a release or a grant, even if two
+  // devices fail.
   uint64_t get_available_bytes(StreamKind stream) const;
   uint64_t get_allocated_bytes(StreamKind stream) const;
+  // While the pool has a shortage, one region at a time is drained: no unit is allocated in it, and
+  // the collector moves its segments with VictimPolicy::evacuation. Then it is returned.
+  bool is_evacuating() const { return units_->is_draining(); }
+  // `id` must be loaded.
+  bool is_in_draining_region(SegmentId id) const {
+    return units_->has_draining_unit(catalog_->get_entry(id));
+  }
   // Also returns the regions that it can spare, if the pool has a shortage.
   PartitionProgress update_progress();
 
@@ -102,6 +114,9 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   uint64_t get_reserve_segment_count(StreamKind stream) const;
   uint64_t get_segment_bytes() const;
   size_t get_listed_unit_count() const;
+  IntervalSet collect_journal_units() const;
+  bool can_free_without_root(SegmentId id, const SegmentEntry& entry) const;
+  void withhold_units(const SegmentLayout& layout);
   void queue_release(const SegmentLayout& layout);
   void signal_space_change();
 
@@ -111,7 +126,8 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   Task<> run_release_commits();
   Task<> run_space_updates();
   bool can_free_oldest_release() const;
-  void free_oldest_release();
+  void free_id(SegmentId id);
+  void free_released_segment(const SegmentLayout& layout);
 
   StoreContext& context_;
   RootLog& roots_;
@@ -122,11 +138,14 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   std::optional<VictimChooser> victims_;
   SpaceReserves reserves_;
 
-  IntervalSet free_ids_;  // Before the scan ends, only some.
+  IntervalSet free_ids_;                    // Before the scan ends, only some.
+  absl::btree_set<SegmentId> journal_ids_;  // Likewise. With the summaries' segments.
   absl::flat_hash_set<SegmentId> open_ids_;
   absl::flat_hash_map<SegmentId, int32_t> hold_counts_;
   ReleaseQueue releases_;
   absl::flat_hash_set<SegmentId> released_ids_;  // Those in `releases_`.
+  // Of the first root that has each of the table's segments that this holder allocated.
+  absl::flat_hash_map<SegmentId, uint64_t> table_capture_numbers_;
   uint64_t released_data_unit_count_ = 0;
   uint32_t unloaded_release_count_ = 0;
 

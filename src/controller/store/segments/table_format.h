@@ -39,6 +39,10 @@ struct SegmentEntry {
   std::array<uint8_t, 5> reserved{};
 
   bool is_free() const { return stream == StreamKind{}; }
+  // The entry must be well formed, and in use.
+  std::span<const PackedUnit> get_units() const {
+    return std::span(units).first(data_width + parity_count);
+  }
   bool is_well_formed() const;
   SegmentLayout get_layout(SegmentId id) const;
   void set_unit(uint32_t column_index, const AllocationUnit& unit);

@@ -15,24 +15,37 @@ Task<> TableWriter::run_writes() {
   for (;;) {
     co_await context_.condition.wait_until([this] { return is_write_due(); });
     co_await write_pages(catalog_.list_changed_pages());
+    co_await evacuate_segments();
     co_await collect_segments();
   }
 }
 
 uint32_t TableWriter::get_reserve_segment_count() const {
-  return 1 + count_segments(2 * (get_entry_page_index(catalog_.get_totals().id_limit) + 1));
+  const uint32_t last_page_index = get_entry_page_index(catalog_.get_totals().id_limit);
+  const uint32_t page_count = last_page_index + 1 + last_page_index / directory_pointer_count + 1;
+  const uint64_t growth_count = subtract_saturating(2 * get_max_segment_count(page_count),
+                                                    catalog_.get_table_segment_count());
+  return static_cast<uint32_t>(growth_count) + count_segments(page_count) + 1;
 }
 
 bool TableWriter::is_write_due() const {
   const size_t change_bytes = catalog_.get_change_bytes();
   return change_bytes > std::min(max_unwritten_change_bytes, max_section_bytes_ / 3) ||
-         (change_bytes > 0 && !does_section_fit());
+         (change_bytes > 0 && !does_section_fit()) ||
+         units_.get_drain_count() != evacuated_drain_count_;
 }
 
 uint32_t TableWriter::count_segments(uint64_t page_count) const {
-  const StoreGeometry& geometry = context_.get_geometry();
-  return static_cast<uint32_t>(
-      divide_round_up(page_count, uint64_t{geometry.get_unit_row_count()} * geometry.data_width));
+  return static_cast<uint32_t>(divide_round_up(
+      page_count,
+      get_page_capacity(context_.get_geometry(), std::max(units_.get_degraded_data_width(), 1U))));
+}
+
+// Each segment enlarges every root, so a third of their pages are kept live, or as many as keep
+// their entries within half of the section.
+uint32_t TableWriter::get_max_segment_count(uint64_t page_count) const {
+  return std::min(count_segments(3 * page_count),
+                  static_cast<uint32_t>(max_section_bytes_ / 2 / sizeof(ChangedEntry)));
 }
 
 Task<> TableWriter::write_pages(std::vector<uint32_t> page_indexes) {
@@ -44,12 +57,24 @@ Task<> TableWriter::write_pages(std::vector<uint32_t> page_indexes) {
   }
 }
 
-// Each segment enlarges every root, so a third of their pages are kept live. One pass moves no
-// more segments than it found in excess, because moving also fills segments.
+Task<> TableWriter::evacuate_segments() {
+  evacuated_drain_count_ = units_.get_drain_count();
+  if (units_.has_draining_unit(catalog_.get_entry(stream_.get_open_segment_id()))) {
+    stream_.end_segment();
+    release_empty_segments();
+  }
+  for (const SegmentId id : catalog_.list_table_segments()) {
+    if (units_.has_draining_unit(catalog_.get_entry(id))) {
+      co_await write_pages(catalog_.get_pages().list_pages_in_segment(id));
+    }
+  }
+}
+
+// One pass moves no more segments than it found in excess, because moving also fills segments.
 Task<> TableWriter::collect_segments() {
   const TablePages& pages = catalog_.get_pages();
   const auto& page_counts = pages.get_segment_page_counts();
-  const size_t max_segment_count = 1 + count_segments(3 * pages.get_stored_page_count());
+  const size_t max_segment_count = 1 + get_max_segment_count(pages.get_stored_page_count());
   for (size_t count = page_counts.size(); std::min(count, page_counts.size()) > max_segment_count;
        --count) {
     const auto victim = std::ranges::min_element(page_counts, {}, [this](const auto& segment) {

@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "common/base/fast_random.h"
 #include "common/base/work_meter.h"
+#include "controller/store/root/drive_slots.h"
 #include "controller/store/runtime/command_batch.h"
 
 namespace dyad {
@@ -39,12 +40,42 @@ void UnitAllocator::remove_region(const Extent& region) {
   invalidate_capacity();
 }
 
+uint64_t UnitAllocator::count_free_region_units(const Extent& region) const {
+  const auto [begin, end] = get_unit_range(region);
+  uint64_t unit_count = 0;
+  for (const Drive& drive : drives_) {
+    unit_count += drive.count_free_units(begin, end);
+  }
+  return unit_count;
+}
+
 bool UnitAllocator::is_region_free(const Extent& region) const {
   const std::pair<uint32_t, uint32_t> range = get_unit_range(region);
   return std::ranges::all_of(drives_, [&](const Drive& drive) {
-    return drive.backed_units.count_values(range.first, range.second) +
-               drive.unbacked_units.count_values(range.first, range.second) ==
-           range.second - range.first;
+    return drive.count_free_units(range.first, range.second) == range.second - range.first;
+  });
+}
+
+void UnitAllocator::begin_drain(const Extent& region) {
+  draining_range_ = get_unit_range(region);
+  ++drain_count_;
+  const auto [begin, end] = draining_range_;
+  for (Drive& drive : drives_) {
+    drive.backed_units.move_values(begin, end, drive.draining_units);
+    drive.unbacked_units.move_values(begin, end, drive.draining_units);
+  }
+}
+
+void UnitAllocator::end_drain() {
+  const auto [begin, end] = std::exchange(draining_range_, {});
+  for (Drive& drive : drives_) {
+    drive.draining_units.move_values(begin, end, drive.unbacked_units);
+  }
+}
+
+bool UnitAllocator::has_draining_unit(const SegmentEntry& entry) const {
+  return !entry.is_free() && std::ranges::any_of(entry.get_units(), [this](PackedUnit unit) {
+    return is_draining_unit(unit.unit_index);
   });
 }
 
@@ -149,26 +180,15 @@ void UnitAllocator::free_withheld_unit(const AllocationUnit& unit) {
   add_withheld_unit(unit, -1);
   Drive& drive = drives_[unit.drive_index];
   if (region_units_.contains(unit.unit_index)) {
-    drive.backed_units.insert(unit.unit_index);
+    (is_draining_unit(unit.unit_index) ? drive.draining_units : drive.backed_units)
+        .insert(unit.unit_index);
     has_backed_surplus_ |= drive.backed_units.size() > retained_backed_unit_count;
   }
 }
 
-// A segment takes at most one unit of a device. So for each k, the devices other than the k with
-// the most free units must supply all but k columns of every segment.
-uint64_t UnitAllocator::count_free_segments(uint64_t removed_unit_count) const {
+uint64_t UnitAllocator::count_assured_segments(uint64_t removed_unit_count) const {
   const std::vector<DeviceCandidate> devices = list_devices(true, removed_unit_count);
-  const uint32_t column_count = choose_column_count(devices.size());
-  uint64_t unit_count = 0;
-  for (const DeviceCandidate& device : devices) {
-    unit_count += device.free_count;
-  }
-  uint64_t segment_count = column_count > 0 ? unit_count : 0;
-  for (uint32_t index = 0; index < column_count; ++index) {
-    segment_count = std::min(segment_count, unit_count / (column_count - index));
-    unit_count -= devices[index].free_count;
-  }
-  return segment_count;
+  return std::min(count_segments(devices), count_segments(remove_largest_devices(devices)));
 }
 
 Task<> UnitAllocator::run_deallocations() {
@@ -251,11 +271,40 @@ uint32_t UnitAllocator::choose_column_count(size_t device_count) const {
   return column_count > geometry.parity_count ? column_count : 0;
 }
 
+std::span<const UnitAllocator::DeviceCandidate> UnitAllocator::remove_largest_devices(
+    std::span<const DeviceCandidate> devices) const {
+  const uint32_t parity_count = context_.get_geometry().parity_count;
+  const size_t failed_count =
+      subtract_saturating(count_devices(context_.assignment.drives), devices.size());
+  return devices.subspan(std::min(subtract_saturating(parity_count, failed_count),
+                                  subtract_saturating(devices.size(), parity_count + 1)));
+}
+
+// A segment takes at most one unit of a device. So for each k, the devices other than the k with
+// the most free units must supply all but k columns of every segment.
+uint64_t UnitAllocator::count_segments(std::span<const DeviceCandidate> devices) const {
+  const uint32_t column_count = choose_column_count(devices.size());
+  uint64_t unit_count = 0;
+  for (const DeviceCandidate& device : devices) {
+    unit_count += device.free_count;
+  }
+  uint64_t segment_count = column_count > 0 ? unit_count : 0;
+  for (uint32_t index = 0; index < column_count; ++index) {
+    segment_count = std::min(segment_count, unit_count / (column_count - index));
+    unit_count -= devices[index].free_count;
+  }
+  return segment_count;
+}
+
 const UnitAllocator::Capacity& UnitAllocator::get_capacity() const {
   if (!capacity_) {
-    const uint64_t data_width = subtract_saturating(choose_column_count(list_devices(true).size()),
-                                                    context_.get_geometry().parity_count);
-    capacity_ = Capacity{static_cast<uint32_t>(data_width), count_free_segments(0)};
+    const auto choose_width = [this](std::span<const DeviceCandidate> devices) {
+      return static_cast<uint32_t>(subtract_saturating(choose_column_count(devices.size()),
+                                                       context_.get_geometry().parity_count));
+    };
+    const std::vector<DeviceCandidate> devices = list_devices(true);
+    capacity_ = Capacity{choose_width(devices), choose_width(remove_largest_devices(devices)),
+                         count_segments(devices), count_assured_segments(0)};
   }
   return *capacity_;
 }
@@ -282,7 +331,8 @@ Task<> UnitAllocator::deallocate_units(uint32_t drive_index, uint64_t unit_count
     commands.deallocate({drive_index, unit_index * unit_bytes, unit_bytes});
     co_await commands.wait_for_all();
     if (region_units_.contains(unit_index)) {
-      drive.unbacked_units.insert(unit_index);
+      (is_draining_unit(unit_index) ? drive.draining_units : drive.unbacked_units)
+          .insert(unit_index);
     }
   }
   drive.is_deallocating = false;

@@ -22,7 +22,18 @@ class UnitAllocator {
 
   void add_region(const Extent& region);
   void remove_region(const Extent& region);
+  // Returns the first unit's index, and that after the last.
+  std::pair<uint32_t, uint32_t> get_unit_range(const Extent& region) const;
+  uint64_t count_free_region_units(const Extent& region) const;
   bool is_region_free(const Extent& region) const;
+
+  // The free units of a draining region still count as free, but are not taken. The scan must have
+  // ended.
+  void begin_drain(const Extent& region);
+  void end_drain();
+  bool is_draining() const { return draining_range_.first < draining_range_.second; }
+  uint64_t get_drain_count() const { return drain_count_; }
+  bool has_draining_unit(const SegmentEntry& entry) const;
 
   // The scan: call mark_known for the units of every entry, then end_scan for every drive.
   void add_listed_units(std::span<const PackedUnit> units);
@@ -41,9 +52,14 @@ class UnitAllocator {
 
   // Of the segments that the drives which have not failed allow. It is 0 if they allow none.
   uint32_t get_data_width() const { return get_capacity().data_width; }
-  // With `removed_unit_count` fewer free units on each drive.
-  uint64_t count_free_segments(uint64_t removed_unit_count) const;
+  // The same once two devices have failed.
+  uint32_t get_degraded_data_width() const { return get_capacity().degraded_data_width; }
   uint64_t get_free_segment_count() const { return get_capacity().segment_count; }
+  // Returns how many segments stay free until two devices have failed, whichever they are. Reserves
+  // are counted against this (S9).
+  uint64_t get_assured_segment_count() const { return get_capacity().assured_segment_count; }
+  // The same, with `removed_unit_count` fewer free units on each drive.
+  uint64_t count_assured_segments(uint64_t removed_unit_count) const;
   // Call it after a change of the drives or of the used units.
   void invalidate_capacity() { capacity_.reset(); }
 
@@ -54,14 +70,22 @@ class UnitAllocator {
   struct Drive {
     IntervalSet backed_units;  // Free, and written since they were last deallocated.
     IntervalSet unbacked_units;
+    IntervalSet draining_units;
     std::optional<IntervalSet> known_units{std::in_place};  // Empty once the scan has ended.
     uint64_t withheld_count = 0;
     uint64_t min_backed_count = 0;  // In the present deallocation period.
     bool is_deallocating = false;
+
+    uint64_t count_free_units(uint32_t begin, uint32_t end) const {
+      return backed_units.count_values(begin, end) + unbacked_units.count_values(begin, end) +
+             draining_units.count_values(begin, end);
+    }
   };
   struct Capacity {
     uint32_t data_width = 0;
+    uint32_t degraded_data_width = 0;
     uint64_t segment_count = 0;
+    uint64_t assured_segment_count = 0;
   };
   struct DeviceCandidate {
     uint32_t device_index = 0;
@@ -70,13 +94,19 @@ class UnitAllocator {
     uint64_t tie_breaker = 0;
   };
 
-  std::pair<uint32_t, uint32_t> get_unit_range(const Extent& region) const;
+  bool is_draining_unit(uint32_t unit_index) const {
+    return unit_index >= draining_range_.first && unit_index < draining_range_.second;
+  }
   uint32_t get_device_index(uint32_t drive_index) const;
   uint64_t count_free_units(uint32_t drive_index) const;
   // Returns the devices that have a drive in use, those with the most free units first.
   std::vector<DeviceCandidate> list_devices(bool includes_suspects,
                                             uint64_t removed_unit_count = 0) const;
   uint32_t choose_column_count(size_t device_count) const;
+  // Removes the first two, less those that have failed, but leaves enough for a segment.
+  std::span<const DeviceCandidate> remove_largest_devices(
+      std::span<const DeviceCandidate> devices) const;
+  uint64_t count_segments(std::span<const DeviceCandidate> devices) const;
   const Capacity& get_capacity() const;
   AllocationUnit take_unit(uint32_t drive_index);
   Task<> deallocate_units(uint32_t drive_index, uint64_t unit_count);
@@ -85,6 +115,8 @@ class UnitAllocator {
   const TableTotals& totals_;
   IntervalSet region_units_;
   std::array<Drive, drive_count> drives_;
+  std::pair<uint32_t, uint32_t> draining_range_;
+  uint64_t drain_count_ = 0;
   uint32_t scanned_drive_count_ = 0;
   bool has_backed_surplus_ = false;
   mutable std::optional<Capacity> capacity_;

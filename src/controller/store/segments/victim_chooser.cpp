@@ -1,7 +1,7 @@
 #include "controller/store/segments/victim_chooser.h"
 
 #include "common/base/work_meter.h"
-#include "controller/store/stripe/summary_page.h"
+#include "controller/store/stripe/stream_writer.h"
 
 namespace dyad {
 namespace {
@@ -10,13 +10,6 @@ constexpr uint32_t segments_per_candidate = 1024;
 constexpr uint32_t rating_slice_segment_count = 2048;
 
 }  // namespace
-
-uint32_t get_page_capacity(const StoreGeometry& geometry, uint32_t data_width) {
-  // A stripe of one column has a second row, for its summary.
-  const uint32_t row_count =
-      std::max(geometry.get_max_stripe_row_count(), data_width == 1 ? 2U : 1U);
-  return geometry.get_unit_row_count() / row_count * count_fitting_pages(row_count * data_width);
-}
 
 SegmentInfo describe_segment(const StoreGeometry& geometry, const SegmentCatalog& catalog,
                              SegmentId id) {
@@ -55,7 +48,8 @@ std::optional<VictimChooser::Candidate> VictimChooser::rate_segment(SegmentId id
   }
   const double capacity = get_page_capacity(context_.get_geometry(), entry.data_width);
   const double live_count = catalog_.get_live_count(id);
-  if (live_count >= capacity) {
+  if (policy == VictimPolicy::evacuation ? !units_.has_draining_unit(entry)
+                                         : live_count >= capacity) {
     return std::nullopt;
   }
   // An empty segment costs nearly nothing, so it goes first whatever its age.

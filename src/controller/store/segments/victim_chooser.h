@@ -5,6 +5,7 @@
 #pragma once
 
 #include "controller/store/segments/segment_catalog.h"
+#include "controller/store/segments/unit_allocator.h"
 
 namespace dyad {
 
@@ -19,20 +20,20 @@ struct SegmentInfo {
 enum class VictimPolicy : uint8_t {
   cost_benefit,  // The highest age * (1 - utilization) / (1 + utilization).
   greedy,        // The lowest utilization, for a pool that is nearly full.
+  evacuation,    // Any segment with a unit in the draining region, even a full one.
 };
 
-// See SegmentInfo::page_capacity.
-uint32_t get_page_capacity(const StoreGeometry& geometry, uint32_t data_width);
 // The entry and the live count of `id` must be loaded, and the entry in use.
 SegmentInfo describe_segment(const StoreGeometry& geometry, const SegmentCatalog& catalog,
                              SegmentId id);
 
 class VictimChooser {
  public:
-  VictimChooser(StoreContext& context, const SegmentCatalog& catalog)
-      : context_(context), catalog_(catalog) {}
+  VictimChooser(StoreContext& context, const SegmentCatalog& catalog, const UnitAllocator& units)
+      : context_(context), catalog_(catalog), units_(units) {}
 
-  // All pages must be loaded. Returns nullopt if no segment that is not busy has a dead page.
+  // All pages must be loaded. Returns nullopt if every segment that is not busy is full, or not to
+  // be evacuated.
   Task<std::optional<SegmentInfo>> choose_victim(VictimPolicy policy,
                                                  std::function<bool(SegmentId)> is_busy);
 
@@ -50,6 +51,7 @@ class VictimChooser {
 
   StoreContext& context_;
   const SegmentCatalog& catalog_;
+  const UnitAllocator& units_;
   VictimPolicy candidate_policy_ = VictimPolicy::cost_benefit;
   std::vector<Candidate> candidates_;  // The best last.
 };

@@ -18,6 +18,11 @@ uint32_t get_stripe_row_limit(const StoreGeometry& geometry, uint32_t data_width
 
 }  // namespace
 
+uint32_t get_page_capacity(const StoreGeometry& geometry, uint32_t data_width) {
+  const uint32_t row_count = get_stripe_row_limit(geometry, data_width);
+  return geometry.get_unit_row_count() / row_count * count_fitting_pages(row_count * data_width);
+}
+
 // Reserves a stripe's rows. The stripe fails unless mark_durable is called.
 class StreamWriter::StripeInFlight {
  public:

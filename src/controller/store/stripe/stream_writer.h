@@ -15,6 +15,9 @@
 
 namespace dyad {
 
+// Returns how many pages a segment holds in stripes of the largest size, without their summaries.
+uint32_t get_page_capacity(const StoreGeometry& geometry, uint32_t data_width);
+
 // It must outlast the tasks that it returns.
 class StreamWriter final : public PageWriter {
  public:
