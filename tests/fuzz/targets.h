@@ -8,6 +8,7 @@
 namespace dyad::fuzz {
 
 // Each returns whether the code under test accepted the input.
+bool fuzz_applied_volumes(Input& input);
 bool fuzz_block_map(Input& input);
 bool fuzz_cache_file(Input& input);
 bool fuzz_enclosure_client(Input& input);
@@ -33,7 +34,8 @@ struct Target {
   bool (*run)(Input& input);
 };
 
-constexpr std::array all_targets{Target{"block_map", fuzz_block_map},
+constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes},
+                                 Target{"block_map", fuzz_block_map},
                                  Target{"cache_file", fuzz_cache_file},
                                  Target{"enclosure_client", fuzz_enclosure_client},
                                  Target{"enclosure_server", fuzz_enclosure_server},

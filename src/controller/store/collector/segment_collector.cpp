@@ -6,7 +6,10 @@ namespace dyad {
 namespace {
 
 // A round without room for moves looks this far for victims that need none.
-constexpr size_t max_passed_victim_count = 64;
+constexpr size_t max_passed_victim_count = 256;
+// A relocation leaves new, nearly empty segments of the map, which would be the best victims
+// forever. So at most this part of a round's victims are relocated.
+constexpr size_t relocation_divisor = 4;
 
 }  // namespace
 
@@ -14,6 +17,7 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
   RoundResult result;
   std::vector<SegmentHold> holds;
   std::vector<SegmentId> data_victim_ids;
+  size_t relocation_count = 0;
   for (size_t passed_count = 0;
        result.victim_count < limits.max_victim_count && passed_count < max_passed_victim_count;) {
     const std::optional<SegmentInfo> victim = co_await table_.choose_victim(limits.policy);
@@ -26,17 +30,20 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
     }
     const SegmentId id = victim->layout.id;
     holds.emplace_back(table_, id);
-    if (!has_room || !co_await empty_segment(*victim)) {
+    const bool is_relocation = victim->stream == StreamKind::map && victim->live_page_count > 0;
+    if (!has_room ||
+        (is_relocation && ++relocation_count > limits.max_victim_count / relocation_divisor) ||
+        !co_await empty_segment(*victim)) {
       ++passed_count;
       continue;
     }
     ++result.victim_count;
-    result.freed_page_count += victim->page_capacity;
     if (victim->stream == StreamKind::map) {
       holds.pop_back();
       table_.release_segment(id);
     } else {
       data_victim_ids.push_back(id);
+      result.freed_page_count += victim->page_capacity;
     }
     co_await services_.context.condition.sleep_for({});
   }

@@ -19,7 +19,7 @@ struct RoundLimits {
 
 struct RoundResult {
   size_t victim_count = 0;
-  uint64_t freed_page_count = 0;  // The victims' capacity, less what was moved.
+  uint64_t freed_page_count = 0;  // The capacity of the victims with data, less what was moved.
 };
 
 struct CollectorStatistics {

@@ -44,6 +44,7 @@ SpaceManager::SpaceManager(const Parts& parts, const SpaceSettings& settings)
 
 void SpaceManager::open(bool is_takeover) {
   is_open_ = true;
+  sweep_time_ = context_.reactor.get_time();
   pause_end_time_ =
       context_.reactor.get_time() + (is_takeover ? settings_.collection_pause : Duration());
   update_timer_->start(plan_interval);
@@ -72,7 +73,8 @@ void SpaceManager::update_plan() {
   admissible_count_ = subtract_saturating(std::max<int64_t>(plan_.headroom_page_count, 0),
                                           count_withheld_pages(plan_time_));
   parts_.destager.set_space_short(needs_early_destage(inputs));
-  is_collection_due_ = needs_headroom() || needs_compaction() || is_sweep_due();
+  is_collection_due_ =
+      needs_headroom() || needs_evacuation() || needs_compaction() || is_sweep_due();
   has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
                region_transfer_timeout, plan_time_, full_start_time_);
   context_.condition.notify();
@@ -90,7 +92,7 @@ WriteSpace SpaceManager::admit_with_new_plan(uint64_t record_count) {
   }
   const bool is_full = full_start_time_ &&
                        plan_time_ - *full_start_time_ >= region_transfer_timeout &&
-                       !parts_.destager.is_stalled() && table_.get_usage().segment_bytes > 0;
+                       parts_.destager.is_idle() && table_.get_usage().segment_bytes > 0;
   return is_full ? WriteSpace::full : WriteSpace::pending;
 }
 
@@ -164,6 +166,10 @@ bool SpaceManager::needs_compaction() const {
                              get_min_fill() * static_cast<double>(collectable_count);
 }
 
+bool SpaceManager::needs_evacuation() const {
+  return table_.is_evacuating() && plan_time_ >= next_evacuation_time_;
+}
+
 bool SpaceManager::is_sweep_due() const {
   const Duration interval =
       std::max<Duration>(min_sweep_interval, sweep_interval_per_segment * table_.get_id_limit());
@@ -183,6 +189,8 @@ Task<> SpaceManager::run_collection() {
     co_await context_.condition.wait_until([this] { return is_collection_due_; });
     if (needs_headroom()) {
       co_await collect_for_headroom();
+    } else if (needs_evacuation()) {
+      co_await evacuate_region();
     } else if (needs_compaction()) {
       const ChangeMark mark = change_mark_;
       const RoundResult result =
@@ -233,6 +241,18 @@ Task<RoundResult> SpaceManager::run_paced_round(RoundLimits limits) {
         now + std::min<Duration>((now - start_time) * 3 / 2, region_transfer_timeout / 2);
   }
   co_return result;
+}
+
+Task<> SpaceManager::evacuate_region() {
+  for (StreamWriter* writer : {&parts_.destage_writer, &parts_.moved_writer, &parts_.map_writer}) {
+    if (const SegmentId id = writer->get_open_segment_id();
+        id != 0 && table_.is_in_draining_region(id)) {
+      writer->end_segment();
+    }
+  }
+  const RoundResult result = co_await run_paced_round(make_limits(VictimPolicy::evacuation, 1));
+  // The rest awaits a checkpoint, or the region is empty and about to be returned.
+  next_evacuation_time_ = plan_time_ + (result.victim_count > 0 ? Duration() : store_retry_delay);
 }
 
 Task<> SpaceManager::sweep_empty_segments() {

@@ -28,7 +28,9 @@ class SpaceManager {
   struct Parts {
     BlockServices services;
     SegmentStore& segments;
-    PageWriter& moved_writer;
+    StreamWriter& destage_writer;
+    StreamWriter& moved_writer;
+    StreamWriter& map_writer;
     PartitionDestager& destager;
     const JournalStream& journal;
   };
@@ -69,12 +71,14 @@ class SpaceManager {
   // Returns the share of live pages in the allocated segments below which it collects without need.
   double get_min_fill() const;
   bool needs_compaction() const;
+  bool needs_evacuation() const;
   bool is_sweep_due() const;
   RoundLimits make_limits(VictimPolicy policy, double max_utilization) const;
 
   Task<> run_collection();
   Task<> collect_for_headroom();
   Task<RoundResult> run_paced_round(RoundLimits limits);
+  Task<> evacuate_region();
   Task<> sweep_empty_segments();
   Task<> run_map_relief();
   Task<> run_early_merges();
@@ -109,6 +113,7 @@ class SpaceManager {
   bool is_exhausted_ = false;  // Collection cannot raise the headroom.
   bool is_compact_ = false;
 
+  TimePoint next_evacuation_time_;
   TimePoint sweep_time_;
   uint64_t swept_dead_count_ = 0;
 

@@ -14,7 +14,7 @@ struct SpaceInputs {
   StoreGeometry geometry;
   SpaceUsage usage;
   uint64_t journal_bytes = 0;        // Its part of the allocated bytes.
-  uint64_t table_reserve_bytes = 0;  // Free, and only for the segment table.
+  uint64_t table_reserve_bytes = 0;  // Free, but kept for the segment table and for failed devices.
   uint64_t map_leaf_count = 0;
   uint64_t dirty_page_count = 0;
   uint64_t journal_segment_count = 0;  // See JournalStream::get_needed_segment_count.

@@ -34,6 +34,7 @@ class Checkpointer {
   void request_checkpoint();
 
   bool is_running() const { return is_running_; }
+  bool is_idle() const { return !has_insertions_ && !is_requested_ && !is_running_; }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
   uint64_t get_dropped_family_count() const { return dropped_family_count_; }
 

@@ -77,6 +77,13 @@ void PartitionDestager::remove_source(DestageSource& source) {
   checkpointer_.check_deleted_families();
 }
 
+bool PartitionDestager::is_idle() const {
+  return open_batch_ == nullptr && closed_batches_.empty() && checkpointer_.is_idle() &&
+         std::ranges::all_of(sources_, [](const DestageSource* source) {
+           return source->is_gathered() || source->get_health().is_stalled;
+         });
+}
+
 uint64_t PartitionDestager::count_pending_pages() const {
   uint64_t page_count = open_batch_ != nullptr ? open_batch_->pages.size() : 0;
   for (const auto& batch : closed_batches_) {
@@ -284,6 +291,7 @@ void PartitionDestager::insert_batch(DestageBatch& batch) {
   statistics_.inserted_page_count += batch.pages.size();
   scheduler_.get_window().written_record_count += batch.record_count;
   checkpointer_.note_insertion(batch);
+  is_stalled_ = false;
   batch.clear();
 }
 

@@ -51,6 +51,9 @@ class PartitionDestager final : public Destager {
 
   // Returns whether failed drives, damaged metadata or a lack of space stop all volumes.
   bool is_stalled() const { return is_stalled_; }
+  // Returns whether a durable root has every deletion, and every committed record that is not
+  // stalled.
+  bool is_idle() const;
   // Returns how many pages are yet to be written, if no further record is appended.
   uint64_t count_pending_pages() const;
   DestageStatistics get_statistics() const;

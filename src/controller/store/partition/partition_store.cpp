@@ -104,9 +104,10 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
                 settings.cache_record_count,
                 {.on_tick = [this] { space_.update_plan(); },
                  .allows_checkpoint = [this] { return space_.allows_checkpoint(); }}),
-      space_({services_, segments_, moved_writer_, destager_, journal_},
-             {.cache_page_count = settings.cache_record_count / settings.partition_count,
-              .collection_pause = settings.collection_pause}) {
+      space_(
+          {services_, segments_, destage_writer_, moved_writer_, map_writer_, destager_, journal_},
+          {.cache_page_count = settings.cache_record_count / settings.partition_count,
+           .collection_pause = settings.collection_pause}) {
   tasks_.spawn(open_partition());
 }
 

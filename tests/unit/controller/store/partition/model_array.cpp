@@ -203,6 +203,17 @@ class ModelArray::HostRead final : private StoreReadHandler {
   ReadOutcome outcome_ = ReadOutcome::raced;
 };
 
+uint64_t count_usable_pages(const ArraySettings& settings) {
+  constexpr uint64_t reserved_segment_count = 40;
+  const StoreGeometry& geometry = settings.geometry;
+  const uint64_t segment_count = uint64_t{settings.pool_region_count} * geometry.region_unit_count *
+                                 (drive_count - 1) / (geometry.data_width + geometry.parity_count);
+  return ((segment_count - reserved_segment_count) *
+              get_page_capacity(geometry, geometry.data_width) -
+          settings.cache_frame_count) *
+         4 / 5;
+}
+
 ModelArray::ModelArray(uint64_t seed, const ArraySettings& array_settings)
     : settings(array_settings),
       fixture(seed),
@@ -358,7 +369,8 @@ void ModelArray::commit_records(Volume& volume) {
   std::deque<Change>& changes = volume.uncommitted_changes;
   for (; !changes.empty() && changes.front().lsn <= volume.log.get_commit_lsn();
        changes.pop_front()) {
-    std::fill_n(&volume.stamps[changes.front().sectors.first], changes.front().sectors.count,
+    const auto [first, count] = changes.front().sectors;
+    std::fill_n(&volume.stamps[first], std::min(count, volume.stamps.size() - first),
                 changes.front().stamp);
   }
 }
@@ -377,6 +389,16 @@ WriteOutcome ModelArray::write(Volume& volume, SectorRange sectors, WriteKind ki
 
 bool ModelArray::fill_volume(Volume& volume) {
   for (uint64_t index = 0; index < volume.get_page_count(); ++index) {
+    if (write(volume, SectorRange::of_pages(index)) != WriteOutcome::appended) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool ModelArray::overwrite_pages(Volume& volume, uint64_t write_count) {
+  for (uint64_t count = 0; count < write_count; ++count) {
+    const uint64_t index = fixture.get_random().draw_index(volume.get_page_count());
     if (write(volume, SectorRange::of_pages(index)) != WriteOutcome::appended) {
       return false;
     }
@@ -503,6 +525,10 @@ uint64_t ModelArray::get_allocated_bytes() {
                                  drive_count / (geometry.data_width + geometry.parity_count);
   return segment_count * geometry.data_width * geometry.unit_bytes -
          get_store().get_progress().free_bytes;
+}
+
+void ModelArray::corrupt_record(const CachedRecord& record) {
+  cache_.file.get_data(frames_.get_frame(record), record.descriptor)[0] ^= std::byte{1};
 }
 
 std::vector<DriveRange> ModelArray::find_stored_copies(const Volume& volume, uint64_t page_index) {

@@ -10,6 +10,18 @@
 
 namespace dyad {
 
+constexpr StoreGeometry wide_geometry{.unit_bytes = 256 * kib,
+                                      .max_fragment_bytes = 256 * kib,
+                                      .region_unit_count = 4,
+                                      .root_slot_bytes = 256 * kib};
+
+// A single fault then loses a page, or makes it unavailable.
+constexpr StoreGeometry unprotected_geometry = [] {
+  StoreGeometry geometry = tiny_geometry;
+  geometry.parity_count = 0;
+  return geometry;
+}();
+
 struct ArraySettings {
   StoreGeometry geometry = tiny_geometry;
   uint32_t initial_region_count = 4;
@@ -20,6 +32,9 @@ struct ArraySettings {
   BlockMapSettings map;
   Duration collection_pause = 0s;
 };
+
+// Returns 80% of what parity, a spare drive, summaries, the reserves and the cache leave.
+uint64_t count_usable_pages(const ArraySettings& settings);
 
 // Stands for the contents of a sector. 0 is zeros.
 using SectorStamp = uint32_t;
@@ -76,12 +91,14 @@ class ModelArray {
   // Begins a new epoch of the volume within that of the partition.
   void reopen_volume(Volume& volume);
 
-  // A discard covers whole pages.
+  // A discard covers whole pages, and may extend beyond the volume.
   WriteOutcome try_write(Volume& volume, SectorRange sectors, WriteKind kind = WriteKind::data);
   // Returns `waiting` after `timeout`.
   WriteOutcome write(Volume& volume, SectorRange sectors, WriteKind kind = WriteKind::data,
                      Duration timeout = 20s);
+  // These return whether every write was appended.
   bool fill_volume(Volume& volume);
+  bool overwrite_pages(Volume& volume, uint64_t write_count);
   // The read continues in the background. It must end as `ok`, or as `unavailable` if that is
   // allowed.
   void start_read(Volume& volume, SectorRange sectors);
@@ -101,6 +118,7 @@ class ModelArray {
   DriveTraffic sum_traffic();
   // Returns the regions' bytes that are not free, without parity.
   uint64_t get_allocated_bytes();
+  void corrupt_record(const CachedRecord& record);
   // Returns where the drives have the ciphertext of the page's committed contents.
   std::vector<DriveRange> find_stored_copies(const Volume& volume, uint64_t page_index);
 

@@ -1,4 +1,5 @@
-// Random writes, reads, discards, deletions, crashes and drive faults, against the model.
+// Random writes, reads, discards, deletions, crashes, region transfers and drive faults, against
+// the model.
 #include <gtest/gtest.h>
 
 #include "model_array.h"
@@ -25,16 +26,6 @@ ArraySettings draw_settings(sim::Random& random) {
                     .max_leaf_record_count = 48};
   }
   return settings;
-}
-
-// 80% of what parity, summaries and the reserves leave.
-uint64_t count_usable_pages(const ArraySettings& settings) {
-  constexpr uint64_t reserved_segment_count = 40;
-  const StoreGeometry& geometry = settings.geometry;
-  const uint64_t segment_count = uint64_t{settings.pool_region_count} * geometry.region_unit_count *
-                                 (drive_count - 2) / (geometry.data_width + geometry.parity_count);
-  return (segment_count - reserved_segment_count) *
-         get_page_capacity(geometry, geometry.data_width) * 4 / 5;
 }
 
 class RandomRun {
@@ -77,6 +68,8 @@ class RandomRun {
       array_.reopen_volume(volume);
     } else if (draw < 997) {
       replace_volume(volume);
+    } else if (draw < 998) {
+      array_.pool_region_count = array_.settings.pool_region_count + random_.draw_index(3);
     } else {
       damage_drive();
     }
