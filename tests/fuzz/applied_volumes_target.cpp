@@ -9,8 +9,8 @@ bool fuzz_applied_volumes(Input& input) {
   AppliedVolumes volumes;
   for (uint32_t count = input.take_index(8); count > 0; --count) {
     const VolumeId id = 1 + input.take_index(100);
-    volumes[id] = {id, input.take_value<Epoch>(), input.take_value<Lsn>(), id,
-                   first_version_id + input.take_index(4)};
+    volumes[id] = {input.mutate_number(id), input.take_value<Epoch>(), input.take_value<Lsn>(),
+                   input.mutate_number(id), input.mutate_number(first_version_id)};
   }
   const std::string section = input.mutate_message(encode_applied_volumes(volumes));
   const StatusOr<AppliedVolumes> decoded = decode_applied_volumes(view_bytes(section));
