@@ -25,6 +25,7 @@ bool fuzz_mirror_partner(Input& input);
 bool fuzz_mirror_session(Input& input);
 bool fuzz_nvme(Input& input);
 bool fuzz_nvme_authentication(Input& input);
+bool fuzz_partition_root(Input& input);
 bool fuzz_recovery_record(Input& input);
 bool fuzz_store_config(Input& input);
 bool fuzz_stripe_summary(Input& input);
@@ -51,6 +52,7 @@ constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes}
                                  Target{"mirror_session", fuzz_mirror_session},
                                  Target{"nvme", fuzz_nvme},
                                  Target{"nvme_authentication", fuzz_nvme_authentication},
+                                 Target{"partition_root", fuzz_partition_root},
                                  Target{"recovery_record", fuzz_recovery_record},
                                  Target{"store_config", fuzz_store_config},
                                  Target{"stripe_summary", fuzz_stripe_summary}};

@@ -22,6 +22,15 @@ Task<> RootLog::choose_root() {
   inherited_sections_ = std::move(root.sections);
 }
 
+bool RootLog::are_sections_valid() const {
+  for (size_t index = 0; index < sections_.size(); ++index) {
+    if (sections_[index].size() > get_max_section_bytes(static_cast<RootSection>(index))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void RootLog::start_commits(const TableSectionSource& table) {
   tasks_.spawn(run_commits(table));
   tasks_.spawn(run_marker_updates());

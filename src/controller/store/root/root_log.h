@@ -28,6 +28,8 @@ class RootLog final : public RootCommitter {
 
   // Reads the sections of the newest root. It writes nothing.
   Task<> choose_root();
+  // Returns false if a section exceeds its limit, or is of an unknown kind.
+  bool are_sections_valid() const;
   // Call it once, after choose_root. `table` must exist for as long as the reactor runs this log.
   void start_commits(const TableSectionSource& table);
 

@@ -8,9 +8,9 @@ Task<> SegmentStore::open() {
   co_await roots_.choose_root();
   const std::string& encoded = roots_.get_section(RootSection::segment_table);
   const std::optional<TableSection> section = decode_table_section(view_bytes(encoded));
-  if (!section) {
-    log_error("partition={} has a root with a malformed segment table of {} bytes",
-              context_.assignment.id, encoded.size());
+  if (!section || !roots_.are_sections_valid()) {
+    log_error("partition={} has a root with {}", context_.assignment.id,
+              section ? "an oversized or unknown section" : "a malformed segment table");
     const NamedWait wait(context_, WaitCause::damaged_metadata);
     co_await std::suspend_always();
   }
