@@ -35,6 +35,7 @@ class Stream {
   ReadResult read_batch(const PageBatch& batch) {
     std::vector<std::byte> buffer(batch.size() * page_bytes);
     std::vector<PageRead> reads;
+    reads.reserve(batch.size());
     for (size_t index = 0; index < batch.size(); ++index) {
       reads.push_back(
           {batch.get_pointer(index), std::span(buffer).subspan(index * page_bytes, page_bytes)});
