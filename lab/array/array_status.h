@@ -1,10 +1,33 @@
 // The part of the management API's status document that the lab acts on.
 #pragma once
 
+#include <map>
+
 #include "admin/api_client/client.h"
 #include "lab/array/array_layout.h"
 
 namespace dyad::lab {
+
+struct IoTotals {
+  uint64_t read_count = 0;
+  uint64_t read_bytes = 0;
+  uint64_t write_count = 0;
+  uint64_t write_bytes = 0;
+
+  IoTotals& operator+=(const IoTotals& other);
+  // Returns the increase of each counter, which is 0 if `earlier` is higher.
+  IoTotals subtract(const IoTotals& earlier) const;
+};
+using DriveTraffic = std::map<std::string, IoTotals>;  // By cause. It is empty below level 4.
+
+// A takeover, an eviction or a handover, from a controller's event log.
+struct Interruption {
+  std::string id;
+  std::string kind;
+  std::chrono::system_clock::time_point start_time;
+  Duration pause{};
+  std::vector<std::pair<std::string, Duration>> phases;
+};
 
 struct ControllerStatus {
   bool is_online = false;
@@ -16,6 +39,7 @@ struct ControllerStatus {
   // Totals since its boot.
   uint64_t operation_count = 0;
   uint64_t resync_sent_bytes = 0;
+  DriveTraffic drive_traffic;
 };
 
 struct ArrayStatus {
@@ -33,6 +57,7 @@ struct ArrayStatus {
 };
 
 struct VolumeSize {
+  std::string name;
   uint32_t nsid = 0;
   uint64_t size_bytes = 0;
 };
@@ -46,6 +71,7 @@ class StatusReader {
   static StatusOr<StatusReader> create(const ArrayLayout& layout);
 
   StatusOr<ArrayStatus> read_status(Slot slot);
+  StatusOr<std::vector<Interruption>> list_recent_interruptions(Slot slot);
 
  private:
   std::vector<api::Client> clients_;  // By slot.

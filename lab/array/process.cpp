@@ -20,14 +20,17 @@
 namespace dyad::lab {
 namespace {
 
-std::optional<ProcessInfo> read_process_info(pid_t pid) {
+std::optional<ProcessInfo> read_process_info(pid_t pid, std::string_view directory = "/proc") {
   // Indexes of the fields after the name, which is in parentheses and may contain any character.
   constexpr size_t state_index = 0;
   constexpr size_t group_index = 2;
+  constexpr size_t user_ticks_index = 11;
+  constexpr size_t kernel_ticks_index = 12;
   constexpr size_t thread_count_index = 17;
   constexpr size_t start_time_index = 19;
 
-  const std::string text = read_file(fmt::format("/proc/{}/stat", pid), 4 * kib).value_or("");
+  const std::string text =
+      read_file(fmt::format("{}/{}/stat", directory, pid), 4 * kib).value_or("");
   const size_t name_begin = text.find('(') + 1;
   const size_t name_end = text.rfind(") ");
   if (name_end == std::string::npos) {
@@ -39,10 +42,25 @@ std::optional<ProcessInfo> read_process_info(pid_t pid) {
       !absl::SimpleAtoi(fields[start_time_index], &info.id.start_ticks)) {
     return std::nullopt;
   }
+  const Duration tick = Duration(1s) / ::sysconf(_SC_CLK_TCK);
+  info.user_time = tick * std::strtoll(fields[user_ticks_index].c_str(), nullptr, 10);
+  info.kernel_time = tick * std::strtoll(fields[kernel_ticks_index].c_str(), nullptr, 10);
   info.is_stopped = fields[state_index] == "T" || fields[state_index] == "t";
   info.has_exited = fields[state_index] == "X" ||
                     (fields[state_index] == "Z" && fields[thread_count_index] == "1");
   return info;
+}
+
+std::vector<ProcessInfo> list_tasks(const std::string& directory) {
+  std::vector<ProcessInfo> processes;
+  for (const std::string& name : list_directory(directory)) {
+    pid_t pid = 0;
+    if (auto info =
+            absl::SimpleAtoi(name, &pid) ? read_process_info(pid, directory) : std::nullopt) {
+      processes.push_back(*std::move(info));
+    }
+  }
+  return processes;
 }
 
 std::string read_boot_id() {
@@ -116,15 +134,10 @@ StatusOr<ProcessId> start_process(const ProcessSpec& spec) {
   return info->id;
 }
 
-std::vector<ProcessInfo> list_processes() {
-  std::vector<ProcessInfo> processes;
-  for (const std::string& name : list_directory("/proc")) {
-    pid_t pid = 0;
-    if (auto info = absl::SimpleAtoi(name, &pid) ? read_process_info(pid) : std::nullopt) {
-      processes.push_back(*std::move(info));
-    }
-  }
-  return processes;
+std::vector<ProcessInfo> list_processes() { return list_tasks("/proc"); }
+
+std::vector<ProcessInfo> list_threads(pid_t pid) {
+  return list_tasks(fmt::format("/proc/{}/task", pid));
 }
 
 bool is_running(const ProcessId& id) {

@@ -25,6 +25,8 @@ struct ProcessInfo {
   ProcessId id;
   std::string name;
   pid_t group_id = 0;
+  Duration user_time{};
+  Duration kernel_time{};
   bool is_stopped = false;
   bool has_exited = false;  // All threads have ended, but the parent has not reaped it yet.
 };
@@ -42,6 +44,8 @@ struct ProcessSpec {
 StatusOr<ProcessId> start_process(const ProcessSpec& spec);
 
 std::vector<ProcessInfo> list_processes();
+// The IDs, names and CPU times are those of the threads.
+std::vector<ProcessInfo> list_threads(pid_t pid);
 bool is_running(const ProcessId& id);
 // Until its parent reaps it, a process that has exited still shows in the process table.
 bool is_reaped(const ProcessId& id);

@@ -9,6 +9,7 @@
 #include "common/base/units.h"
 #include "common/config/node_config.h"
 #include "lab/scenario/benchmark.h"
+#include "lab/scenario/breakdown.h"
 #include "lab/scenario/campaign.h"
 #include "lab/scenario/runner.h"
 
@@ -67,7 +68,7 @@ Status run_and_report(const scenario::Scenario& scenario, const scenario::RunOpt
   } else if (kind == RunKind::campaign) {
     fmt::print("{}", format_report(report, format_cycle_summary(report)));
   } else {
-    fmt::print("{}{}", format_report(report),
+    fmt::print("{}{}", format_report(report, format_breakdown(report.events)),
                kind == RunKind::benchmark ? format_event_summary(report) : "");
   }
   if (report.has_passed()) {
@@ -120,6 +121,10 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
   OptionSet<Options> set(command);
   set.add_option("--scale", "1 is 60 hosts, 150,000 op/s and 8 GB dirty (default: 0.05)",
                  &Options::scale, parse_number);
+  set.add_option("--profile", "The volumes: cached, large or aged (default: cached)",
+                 &Options::profile, scenario::parse_profile);
+  set.add_option("--rate", "Total op/s. It scales the drives' cap, but not the data",
+                 &Options::operations_per_second, parse_count<10'000'000>);
   set.add_option("--volumes", "Divide the data among this many volumes (default: 96)",
                  &Options::volume_count, parse_count<max_volume_count>);
   set.add_option("--hosts", "Divide the load among this many hosts (default: 60 at scale 1)",
@@ -131,6 +136,8 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
       &Options::events, [](const std::string& text) { return StatusOr<std::string>(text); });
   set.add_option("--event-duration", "How long a controller stays away (default: 2.5s)",
                  &Options::event_duration, parse_duration);
+  set.add_option("--solo-duration", "Serve solo this long in each event, and before a cold restart",
+                 &Options::solo_duration, parse_duration);
   set.add_option("--workload",
                  "Traffic beside the reference load: " + scenario::list_workload_names(),
                  &Options::workload, scenario::find_workload);

@@ -1,5 +1,7 @@
 #include "lab/load/access_pattern.h"
 
+#include "common/base/limits.h"
+
 namespace dyad::load {
 
 StatusOr<AccessPattern> AccessPattern::create(const JobSpec& job, uint64_t clone_index,
@@ -71,6 +73,35 @@ Status AccessPattern::add_region(const TargetVolume& volume, uint64_t clone_inde
   return {};
 }
 
+void AccessPattern::restrict_to_written(const history::WrittenVolumes& volumes) {
+  for (Region& region : regions_) {
+    if (const auto volume = volumes.find(region.volume->identity.volume_key);
+        volume != volumes.end()) {
+      region.written_intervals = volume->second.intervals;
+    }
+    region.length_bytes = 0;
+    for (const auto [begin, end] : region.written_intervals) {
+      region.length_bytes += (end - begin) * sector_bytes;
+    }
+  }
+  std::erase_if(regions_, [](const Region& region) { return region.length_bytes == 0; });
+  volume_distribution_.reset();
+}
+
+BlockRange AccessPattern::draw_written_range(Region& region, uint64_t max_bytes) {
+  const auto [begin, end] = region.written_intervals[region.interval_index];
+  uint64_t& position = region.positions[0];  // Within the interval.
+  const uint64_t offset_bytes = begin * sector_bytes + position;
+  const uint64_t remaining_bytes = end * sector_bytes - offset_bytes;
+  if (remaining_bytes > max_bytes) {
+    position += max_bytes;
+  } else {
+    position = 0;
+    region.interval_index = (region.interval_index + 1) % region.written_intervals.size();
+  }
+  return {region.volume, offset_bytes, static_cast<uint32_t>(std::min(remaining_bytes, max_bytes))};
+}
+
 uint64_t AccessPattern::get_pass_bytes() const {
   uint64_t pass_bytes = 0;
   for (const Region& region : regions_) {
@@ -81,6 +112,15 @@ uint64_t AccessPattern::get_pass_bytes() const {
 
 BlockRange AccessPattern::draw_range(Direction direction) {
   Region& region = select_region(direction);
+  const BlockRange range = region.written_intervals.empty()
+                               ? draw_region_range(region, direction)
+                               : draw_written_range(region, draw_size(direction));
+  region.drawn_bytes += range.length_bytes;
+  finished_region_count_ += region.drawn_bytes >= region.length_bytes ? 1 : 0;
+  return range;
+}
+
+BlockRange AccessPattern::draw_region_range(Region& region, Direction direction) {
   uint64_t length_bytes = std::min<uint64_t>(draw_size(direction), region.length_bytes);
   uint64_t offset_bytes = region.positions[direction];
   if (job_->is_random) {
@@ -89,8 +129,6 @@ BlockRange AccessPattern::draw_range(Direction direction) {
     length_bytes = std::min(length_bytes, region.length_bytes - offset_bytes);
     region.positions[direction] = (offset_bytes + length_bytes) % region.length_bytes;
   }
-  region.drawn_bytes += length_bytes;
-  finished_region_count_ += region.drawn_bytes >= region.length_bytes ? 1 : 0;
   return {region.volume, region.offset_bytes + offset_bytes, static_cast<uint32_t>(length_bytes)};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/history/written_ranges.h"
 #include "lab/initiator/initiator.h"
 #include "lab/load/distributions.h"
 #include "lab/load/job.h"
@@ -30,6 +31,10 @@ class AccessPattern {
   static StatusOr<AccessPattern> create(const JobSpec& job, uint64_t clone_index,
                                         std::span<const TargetVolume> volumes, PatternSeeds seeds);
 
+  // Makes each pass cover the written sectors of the job's volumes instead, in ascending order.
+  // `volumes` must outlive the pattern.
+  void restrict_to_written(const history::WrittenVolumes& volumes);
+
   // Returns the byte count of one pass over all regions.
   uint64_t get_pass_bytes() const;
   BlockRange draw_range(Direction direction);
@@ -43,12 +48,16 @@ class AccessPattern {
     // The next sequential offset, or the count of blocks drawn from the random map.
     ByDirection<uint64_t> positions{};
     ByDirection<std::optional<ZipfDistribution>> block_distributions;
+    std::span<const history::SectorInterval> written_intervals;  // Empty if it is unrestricted.
+    size_t interval_index = 0;
   };
 
   AccessPattern(const JobSpec& job, PatternSeeds seeds)
       : job_(&job), seeds_(seeds), random_(seeds.sequence_seed) {}
   Status add_region(const TargetVolume& volume, uint64_t clone_index, size_t volume_count);
   Region& select_region(Direction direction);
+  BlockRange draw_region_range(Region& region, Direction direction);
+  static BlockRange draw_written_range(Region& region, uint64_t max_bytes);
   uint32_t draw_size(Direction direction);
   uint64_t draw_random_offset(Region& region, Direction direction, uint32_t length_bytes);
 

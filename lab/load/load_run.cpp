@@ -109,9 +109,15 @@ class LoadRun {
       }
       for (uint64_t clone_index = 0; clone_index < job.clone_count; ++clone_index, ++stream_index) {
         FastRandom seeds(mix_bits(mix_bits(*job.seed) + options_.host_seed) + stream_index);
-        ASSIGN_OR_RETURN(const auto pattern,
+        ASSIGN_OR_RETURN(auto pattern,
                          AccessPattern::create(job, clone_index, volumes_,
                                                {mix_bits(*job.seed), seeds.draw_bits()}));
+        if (options_.written_volumes) {
+          pattern.restrict_to_written(*options_.written_volumes);
+        }
+        if (pattern.get_pass_bytes() == 0) {
+          continue;
+        }
         groups_.back().push_back(std::make_unique<JobStream>(loop_, *issuer_, job, pattern,
                                                              stream_index, seeds.draw_bits()));
       }

@@ -13,6 +13,7 @@ struct LoadOptions {
   std::vector<JobSpec> jobs;                     // Each has its seed.
   std::map<uint32_t, std::string> volume_names;  // By nsid, where known.
   uint64_t host_seed = 0;  // Makes this host's sequences differ from other hosts'.
+  std::optional<history::WrittenVolumes> written_volumes;  // The jobs cover only these sectors.
   std::string history_path;
   std::string ready_path;
   Duration connect_timeout = 15s;

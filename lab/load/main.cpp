@@ -6,6 +6,7 @@
 #include "common/base/process_setup.h"
 #include "common/base/units.h"
 #include "common/base/version.h"
+#include "lab/history/history_reader.h"
 #include "lab/load/array_attachment.h"
 #include "lab/load/summary.h"
 
@@ -18,6 +19,7 @@ struct Arguments {
   LoadOptions load;
   std::string job_path;
   std::string array_location;
+  std::vector<std::string> written_history_paths;
   std::optional<uint64_t> seed;
   std::optional<uint32_t> host_index;
   bool is_json = false;
@@ -82,6 +84,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--array", arguments.array_location,
                  "A lab directory or profile (default $DYAD_ARRAY)");
   app.add_option("--history", load.history_path, "Record every operation, for dyad check");
+  app.add_option("--only-written", arguments.written_history_paths,
+                 "Access only the sectors that this history wrote; repeatable")
+      ->allow_extra_args(false);
   app.add_flag("--json", arguments.is_json, "Print the summary as JSON");
   app.add_option("--ready-file", load.ready_path, "Create this file when I/O begins");
   app.add_option("--seed", arguments.seed, "Replaces every job's randseed");
@@ -115,6 +120,11 @@ StatusOr<bool> run_host(Arguments& arguments) {
   }
   ASSIGN_OR_RETURN(const std::string job_text, read_file(arguments.job_path, mib));
   ASSIGN_OR_RETURN(options.jobs, parse_job_file(job_text, arguments.job_path));
+  if (!arguments.written_history_paths.empty()) {
+    ASSIGN_OR_RETURN(const auto files,
+                     history::HistoryFiles::open(arguments.written_history_paths));
+    ASSIGN_OR_RETURN(options.written_volumes, history::collect_written_ranges(files.get_sources()));
+  }
   retain_freed_memory();
   ASSIGN_OR_RETURN(const FileDescriptor signals, open_signal_descriptor({SIGINT, SIGTERM}));
   ASSIGN_OR_RETURN(const auto loop, create_event_loop());

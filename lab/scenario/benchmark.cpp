@@ -8,7 +8,9 @@
 
 #include "common/base/bytes.h"
 #include "common/config/toml_table.h"
+#include "common/format/features.h"
 #include "lab/array/keyword.h"
+#include "lab/scenario/free_space.h"
 #include "lab/scenario/step_text.h"
 
 namespace dyad::scenario {
@@ -19,27 +21,26 @@ enum class EventKind : uint8_t { none, crash, hang, swap, cold_restart, drain, u
 // At scale 1.
 constexpr uint64_t default_host_count = 60;
 constexpr uint64_t stream_count = 400;
-constexpr uint64_t total_volume_mib = uint64_t{96} * 256;
 constexpr uint64_t cache_megabytes = 8000;
-constexpr uint64_t drive_megabytes_per_second = 1000;
 
-// Each stream of both jobs has this rate.
-constexpr uint64_t stream_rate = 375;
-constexpr std::string_view skewed_job_options =
-    "rw=randrw\nrate_iops=150,225\nrandom_distribution=zipf:0.99\nfile_service_type=";
-constexpr std::string_view uniform_job_options =
-    "rw=randwrite\nrate_iops=375\nfile_service_type=random";
+// The drives' cap in memory: 1 GB/s for each 150,000 op/s, and a fifth more for the store's parity.
+constexpr double drive_bytes_per_operation = 1e9 / 150'000;
+constexpr double parity_factor = 1.2;
+
+constexpr uint64_t default_stream_rate = 375;
+constexpr uint64_t min_stream_rate = 5;
+constexpr double skewed_read_fraction = 0.4;
 
 constexpr std::string_view scenario_template = R"(description = "{description}"
 step_timeout = "3m"
-steps = [
-  {{ do = "run 1s" }},
+{renewal_line}steps = [
+  {{ do = "run {warmup_seconds:g}s" }},
 {steps}]
 
 [array]
 volumes = {volumes}
 block_size = {block_bytes}
-volume_size = "{volume_mib}MiB"
+volume_size = "{volume_kib}KiB"
 cache_size = "{cache_megabytes}MB"
 drive_write_rate = "{drive_megabytes}MB"
 cache_dir = {data_directory}
@@ -57,7 +58,8 @@ firmware = {firmware}
 [load]
 hosts = {hosts}
 streams = {streams}
-prefill = true
+prefill = {prefill}
+overwrite_passes = {overwrite_passes}
 host_flags = ["--path-policy={path_policy}"{timer_flag}]
 job_text = """
 {global_options}
@@ -115,6 +117,10 @@ std::string format_firmware_key(const BenchmarkOptions& options) {
              : ", firmware = " + format_toml_string(options.firmware);
 }
 
+std::string format_run_action(Duration duration) {
+  return fmt::format("run {:.0f}ms", to_milliseconds(duration));
+}
+
 // Returns the steps from a balanced array, through the event, back to a balanced array.
 std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const std::string& slot) {
   const auto begin_cycle = [&](std::string_view action, std::string_view name,
@@ -123,13 +129,16 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
                                      format_step(action, name, keys + ", when = \"cache-full\"")
                                : format_step(action, name, keys);
   };
-  const std::string run_action =
-      fmt::format("run {:.0f}ms", to_milliseconds(options.event_duration));
-  const std::string serve_solo = format_step("wait solo") + format_step(run_action);
+  const auto format_solo_steps = [](Duration duration) {
+    return format_step("wait solo") + format_step(format_run_action(duration));
+  };
+  const std::string serve_solo =
+      format_solo_steps(options.solo_duration.value_or(options.event_duration));
+  const std::string partner = slot == "a" ? "b" : "a";
   const std::string end_cycle = format_step("wait balanced") + format_step("run 500ms");
   switch (kind) {
     case EventKind::none:
-      return begin_cycle(run_action, "none");
+      return begin_cycle(format_run_action(options.event_duration), "none");
     case EventKind::crash:
       return begin_cycle("kill " + slot, "crash") + serve_solo +
              format_step("restart " + slot, "rejoin") + end_cycle;
@@ -140,9 +149,12 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
       return begin_cycle("kill " + slot, "crash") + serve_solo +
              format_step("replace " + slot, "swap", format_firmware_key(options)) + end_cycle;
     case EventKind::cold_restart:
-      return begin_cycle("kill both", "kill both") +
-             format_step("restart " + slot, "cold-restart") + serve_solo +
-             format_step(slot == "a" ? "restart b" : "restart a", "rejoin") + end_cycle;
+      return (options.solo_duration ? begin_cycle("kill " + partner, "crash") + serve_solo +
+                                          format_step("kill " + slot, "kill both")
+                                    : begin_cycle("kill both", "kill both")) +
+             format_step("restart " + slot, "cold-restart") +
+             format_solo_steps(options.event_duration) +
+             format_step("restart " + partner, "rejoin") + end_cycle;
     case EventKind::drain:
       return begin_cycle("drain " + slot, "drain") + serve_solo +
              format_step("rejoin " + slot, "rejoin") + end_cycle;
@@ -180,16 +192,71 @@ std::string format_steps(const BenchmarkOptions& options, std::set<EventKind> ki
   return steps;
 }
 
+StatusOr<uint64_t> choose_stream_rate(const BenchmarkOptions& options) {
+  if (!options.operations_per_second) {
+    return default_stream_rate;
+  }
+  const uint64_t count = options.apply_scale(stream_count);
+  if (*options.operations_per_second < min_stream_rate * count) {
+    return make_input_error("rate={} is below {} op/s for each of the {} streams of scale={}",
+                            *options.operations_per_second, min_stream_rate, count, options.scale);
+  }
+  return (*options.operations_per_second + count / 2) / count;
+}
+
+std::string format_job_options(const BenchmarkOptions& options, uint64_t stream_rate) {
+  if (options.has_uniform_writes) {
+    return fmt::format("rw=randwrite\nrate_iops={}\nfile_service_type=random", stream_rate);
+  }
+  const uint64_t read_rate = std::llround(skewed_read_fraction * static_cast<double>(stream_rate));
+  return fmt::format(
+      "rw=randrw\nrate_iops={},{}\nrandom_distribution=zipf:0.99\nfile_service_type={}", read_rate,
+      stream_rate - read_rate, options.workload.volume_distribution);
+}
+
+int64_t choose_drive_megabytes(const BenchmarkOptions& options, double total_rate) {
+  const double bytes_per_second =
+      total_rate * drive_bytes_per_operation * (options.has_store() ? parity_factor : 1);
+  return is_in_memory(options.data_directory)
+             ? std::max<int64_t>(std::llround(bytes_per_second / 1e6), 1)
+             : 0;
+}
+
+// Returns an estimate of what the drives gain from the start of a cycle to the final destage: the
+// dirty data, a fill and the load, with parity and metadata.
+uint64_t estimate_cycle_bytes(const BenchmarkOptions& options, double total_rate) {
+  constexpr double overhead_factor = 1.3;
+  constexpr Duration fill_and_resync_duration = 15s;
+  const std::chrono::duration<double> duration =
+      fill_and_resync_duration + options.event_duration + options.solo_duration.value_or(0s);
+  const double write_rate =
+      total_rate * (options.has_uniform_writes ? 1 : 1 - skewed_read_fraction);
+  return static_cast<uint64_t>(overhead_factor *
+                               (2 * static_cast<double>(options.get_cache_bytes()) +
+                                write_rate * page_bytes * duration.count()));
+}
+
 }  // namespace
+
+uint64_t BenchmarkOptions::apply_scale(uint64_t value) const {
+  return std::max<uint64_t>(std::llround(scale * static_cast<double>(value)), 1);
+}
+
+uint64_t BenchmarkOptions::get_cache_bytes() const {
+  return apply_scale(cache_megabytes) * 1'000'000;
+}
+
+bool BenchmarkOptions::has_store() const { return has_feature(max_format_level, Feature::store); }
 
 StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& options) {
   if (!(options.scale >= 0.005 && options.scale <= 4)) {
     return make_input_error("scale={} is out of range: expected 0.005 to 4", options.scale);
   }
   ASSIGN_OR_RETURN(const std::set<EventKind> kinds, choose_events(options));
-  const auto apply_scale = [&](uint64_t value) {
-    return std::max<uint64_t>(std::llround(options.scale * static_cast<double>(value)), 1);
-  };
+  ASSIGN_OR_RETURN(const DataPlan plan, plan_data(options));
+  ASSIGN_OR_RETURN(const uint64_t stream_rate, choose_stream_rate(options));
+  const auto apply_scale = [&](uint64_t value) { return options.apply_scale(value); };
+  const auto total_rate = static_cast<double>(stream_rate * apply_scale(stream_count));
   // The pause limits assume that outstanding bulk requests are in proportion to the drives' rate.
   const auto neighbor_count = apply_scale(options.workload.neighbor_count);
   const uint64_t host_count =
@@ -200,20 +267,27 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
   }
   const Workload& workload = options.workload;
   const std::string description = fmt::format(
-      "Reference load at scale {}: {} hosts, {} streams, {} {} op/s, cores={}, workload={}",
-      options.scale, host_count, apply_scale(stream_count), stream_rate * apply_scale(stream_count),
-      options.has_uniform_writes ? "uniform write" : "skewed", options.core_count, workload.name);
+      "Reference load at scale {}: {} hosts, {} streams, {} {} op/s, cores={}, workload={}, "
+      "profile={}, format level {}",
+      options.scale, host_count, apply_scale(stream_count), total_rate,
+      options.has_uniform_writes ? "uniform write" : "skewed", options.core_count, workload.name,
+      to_string(options.profile), options.max_format_level);
   return fmt::format(
       fmt::runtime(scenario_template), fmt::arg("description", description),
       fmt::arg("steps", format_steps(options, kinds)),
-      fmt::arg("volume_mib", divide_round_up(apply_scale(total_volume_mib), options.volume_count)),
-      fmt::arg("volumes", options.volume_count),
+      fmt::arg("renewal_line", plan.has_unbounded_growth
+                                   ? fmt::format("renew_array_below = {}\n",
+                                                 estimate_cycle_bytes(options, total_rate))
+                                   : ""),
+      fmt::arg("warmup_seconds", to_milliseconds(plan.warmup_duration) / 1000),
+      fmt::arg("prefill", plan.has_prefill),
+      fmt::arg("overwrite_passes", plan.overwrite_pass_count),
+      fmt::arg("volume_kib", plan.volume_bytes / kib), fmt::arg("volumes", options.volume_count),
       fmt::arg("cache_megabytes", apply_scale(cache_megabytes)),
-      fmt::arg("drive_megabytes", apply_scale(drive_megabytes_per_second)),
+      fmt::arg("drive_megabytes", choose_drive_megabytes(options, total_rate)),
       fmt::arg("data_directory", format_toml_string(options.data_directory)),
-      fmt::arg("format_level", options.max_format_level),
-      fmt::arg("drive_bytes", options.drive_bytes),
-      fmt::arg("map_cache_bytes", options.map_cache_bytes), fmt::arg("cores", options.core_count),
+      fmt::arg("format_level", options.max_format_level), fmt::arg("drive_bytes", plan.drive_bytes),
+      fmt::arg("map_cache_bytes", plan.map_cache_bytes), fmt::arg("cores", options.core_count),
       fmt::arg("dedicated_cpus", options.has_dedicated_cpus),
       fmt::arg("settings", format_toml_strings(options.controller_settings)),
       fmt::arg("battery_line", options.lacks_battery ? "no_battery = true\n" : ""),
@@ -231,10 +305,7 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
                divide_round_up(apply_scale(workload.neighbor_count * workload.neighbor_depth),
                                neighbor_count)),
       fmt::arg("hosts", host_count), fmt::arg("streams", apply_scale(stream_count)),
-      fmt::arg("job_options",
-               options.has_uniform_writes
-                   ? std::string(uniform_job_options)
-                   : std::string(skewed_job_options).append(workload.volume_distribution)));
+      fmt::arg("job_options", format_job_options(options, stream_rate)));
 }
 
 }  // namespace dyad::scenario

@@ -6,6 +6,7 @@
 #include "common/base/status.h"
 #include "common/io/event_loop.h"
 #include "lab/array/array_options.h"
+#include "lab/scenario/benchmark_profile.h"
 #include "lab/scenario/workloads.h"
 
 namespace dyad::scenario {
@@ -16,6 +17,9 @@ constexpr std::string_view all_benchmark_events =
 struct BenchmarkOptions {
   // Multiplies hosts, streams, volume size, cache size and drive rate. 1 is 150,000 op/s.
   double scale = 0.05;
+  Profile profile = Profile::cached;
+  // Of all hosts. It replaces the scale's, and sets the drive rate but not the data.
+  std::optional<uint32_t> operations_per_second;
   // These two divide the same streams and bytes differently. By default the hosts follow the scale.
   uint32_t volume_count = 96;
   uint32_t host_count = 0;
@@ -23,11 +27,13 @@ struct BenchmarkOptions {
   // The default is all of them, but at format level 4 no upgrade or rollback: no release has it.
   std::string events;
   Duration event_duration = 2500ms;  // How long a controller stays away.
+  // Replaces event_duration for that, and precedes each cold restart too.
+  std::optional<Duration> solo_duration;
   Workload workload{.name = "reference"};
   std::string firmware = "current";
   uint32_t max_format_level = lab::ArrayOptions().max_format_level;
-  uint64_t drive_bytes = lab::ArrayOptions().drive_bytes;
-  uint64_t map_cache_bytes = lab::ArrayOptions().map_cache_bytes;
+  std::optional<uint64_t> drive_bytes;  // The defaults of these two follow the profile.
+  std::optional<uint64_t> map_cache_bytes;
   bool has_uniform_writes = false;
   bool has_dedicated_cpus = true;
   bool fills_cache = true;
@@ -38,6 +44,11 @@ struct BenchmarkOptions {
   IoBackend io_backend = IoBackend::automatic;
   std::vector<std::string> controller_settings;
   std::string data_directory = "/dev/shm";
+
+  // Returns at least 1.
+  uint64_t apply_scale(uint64_t value) const;
+  uint64_t get_cache_bytes() const;
+  bool has_store() const;
 };
 
 // Returns the text of a scenario file.

@@ -40,9 +40,29 @@ void charge_wait(const std::vector<Event>& events, TimeWindow wait, SizeClass si
   if (wait.end - wait.begin > results[charged_index].waits.get_maximum()) {
     results[charged_index].longest_wait_start_time = wait.begin;
   }
+  Duration& host_wait = results[charged_index].host_waits.back();
+  host_wait = std::max(host_wait, wait.end - wait.begin);
   results[charged_index].waits.add_wait(wait.end - wait.begin);
   (results[charged_index].*size_class).waits.add_wait(wait.end - wait.begin);
   results[charged_index].late_count += wait.end - wait.begin > limit ? 1 : 0;
+}
+
+// Adds a successful transfer to the event in which it completed. Returns that event, or null.
+EventResult* count_transfer(const Timeline& timeline, const history::Operation& operation,
+                            std::vector<EventResult>& results) {
+  const TimePoint time = operation.completion_time;
+  if (operation.outcome != history::Outcome::success || time < timeline.events.front().begin_time ||
+      time >= timeline.end_time) {
+    return nullptr;
+  }
+  EventResult& result = results[find_event_index(timeline.events, time)];
+  const uint64_t length_bytes = uint64_t{operation.sector_count} * sector_bytes;
+  if (operation.type == history::OperationType::read) {
+    result.host_totals += {.read_count = 1, .read_bytes = length_bytes};
+  } else if (operation.type == history::OperationType::write) {
+    result.host_totals += {.write_count = 1, .write_bytes = length_bytes};
+  }
+  return &result;
 }
 
 void charge_operation(const Timeline& timeline, const history::Operation& operation,
@@ -51,9 +71,8 @@ void charge_operation(const Timeline& timeline, const history::Operation& operat
   const SizeClass size_class = length_bytes < large_request_bytes ? &EventResult::small_requests
                                                                   : &EventResult::large_requests;
   TimeWindow wait{operation.scheduled_time, operation.completion_time};
-  if (operation.outcome == history::Outcome::success &&
-      wait.end >= timeline.events.front().begin_time && wait.end < timeline.end_time) {
-    SizeClassResult& result = results[find_event_index(timeline.events, wait.end)].*size_class;
+  if (EventResult* event = count_transfer(timeline, operation, results)) {
+    SizeClassResult& result = event->*size_class;
     result.read_bytes += operation.type == history::OperationType::read ? length_bytes : 0;
     result.written_bytes += operation.type == history::OperationType::write ? length_bytes : 0;
   }
@@ -97,10 +116,37 @@ void add_takeover_counts(const Timeline& timeline, std::vector<EventResult>& res
   }
 }
 
+void add_single_copy_times(const Timeline& timeline, std::vector<EventResult>& results) {
+  EventResult* result = nullptr;
+  for (const Sample& sample : timeline.samples) {
+    if (sample.status.state == "offline" || sample.time < timeline.events.front().begin_time) {
+      continue;
+    }
+    if (result == nullptr && sample.status.single_copy_bytes > 0) {
+      result = &results[find_event_index(timeline.events, sample.time)];
+    } else if (result != nullptr && sample.status.single_copy_bytes == 0) {
+      result->single_copy_time = sample.time - result->event.begin_time;
+      result = nullptr;
+    }
+  }
+}
+
+void add_resource_usage(const Timeline& timeline, std::vector<EventResult>& results) {
+  for (const auto& [time, usage] : timeline.usage_samples) {
+    if (time < timeline.end_time) {
+      results[find_event_index(timeline.events, time)].usage += usage;
+    }
+  }
+  for (const auto& [time, interruption] : timeline.interruptions) {
+    results[find_event_index(timeline.events, time)].interruptions.push_back(interruption);
+  }
+}
+
 }  // namespace
 
 StatusOr<std::vector<EventResult>> analyze_events(const Timeline& timeline,
-                                                  history::HistorySources sources) {
+                                                  history::HistorySources sources,
+                                                  history::HistorySources auxiliary_sources) {
   std::vector<EventResult> results;
   if (timeline.events.empty()) {
     return results;
@@ -116,10 +162,23 @@ StatusOr<std::vector<EventResult>> analyze_events(const Timeline& timeline,
   }
   add_resync_times(timeline, results);
   add_takeover_counts(timeline, results);
+  add_single_copy_times(timeline, results);
+  add_resource_usage(timeline, results);
+  for (const history::HistorySource* source : auxiliary_sources) {
+    RETURN_IF_ERROR(source->read_operations([&](const history::Operation& operation) {
+      count_transfer(timeline, operation, results);
+    }));
+  }
   for (const history::HistorySource* source : sources) {
+    for (EventResult& result : results) {
+      result.host_waits.emplace_back();
+    }
     RETURN_IF_ERROR(source->read_operations([&](const history::Operation& operation) {
       charge_operation(timeline, operation, results);
     }));
+  }
+  for (EventResult& result : results) {
+    std::ranges::sort(result.host_waits);
   }
   return results;
 }

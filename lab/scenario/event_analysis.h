@@ -27,6 +27,12 @@ struct EventResult {
   SizeClassResult small_requests;
   SizeClassResult large_requests;
   TimePoint longest_wait_start_time;
+  std::vector<Duration> host_waits;  // The longest of each host of the load, in ascending order.
+  lab::IoTotals host_totals;         // What succeeded during the event, on auxiliary hosts too.
+  // From its beginning until single_copy_bytes was 0 again, if it rose from 0 in this event.
+  std::optional<Duration> single_copy_time;
+  ResourceUsage usage;
+  std::vector<lab::Interruption> interruptions;
   uint64_t takeover_count = 0;
   uint64_t late_count = 0;  // Waits above their limit.
 };
@@ -34,6 +40,7 @@ struct EventResult {
 // An outage splits a wait into parts that are counted separately. Each part is charged to the event
 // that it overlaps longest, and has the largest limit of those that it overlaps.
 StatusOr<std::vector<EventResult>> analyze_events(const Timeline& timeline,
-                                                  history::HistorySources sources);
+                                                  history::HistorySources sources,
+                                                  history::HistorySources auxiliary_sources = {});
 
 }  // namespace dyad::scenario

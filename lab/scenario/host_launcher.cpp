@@ -6,7 +6,8 @@
 #include "common/base/file_tree.h"
 #include "common/base/limits.h"
 #include "lab/array/cpu_plan.h"
-#include "lab/history/history_reader.h"
+#include "lab/history/history_writer.h"
+#include "lab/history/written_ranges.h"
 
 namespace dyad::scenario {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 // Partner reports are up to 100 ms old, so a faster fill would overshoot into backpressure.
 constexpr uint64_t min_fill_seconds = 3;
 constexpr uint64_t max_fill_rate_per_host = 30'000;
+// Up to this total size, a read-back also checks that unwritten sectors read as zeros.
+constexpr uint64_t max_full_read_bytes = 4 * gib;
 
 uint32_t count_auxiliary_hosts(const CpuList& cpus) {
   return std::clamp(static_cast<uint32_t>(cpus.size()) / 4, 1U, 8U);
@@ -24,7 +27,49 @@ std::string get_host_nqn(size_t index) {
   return fmt::format("nqn.2025-01.example.dyad:lab-host-{}", index % max_host_count);
 }
 
+// Writes a history that has one write for each interval. Returns their total size.
+StatusOr<uint64_t> write_range_history(const std::string& path,
+                                       const history::WrittenVolumes& volumes) {
+  constexpr uint64_t max_sector_count = gib / sector_bytes;
+  history::HistoryHeader header;
+  for (const auto& [key, volume] : volumes) {
+    header.volumes.push_back({.key = key, .name = volume.name});
+  }
+  ASSIGN_OR_RETURN(const auto sink, history::create_history_file(path, header));
+  history::Operation operation{.type = history::OperationType::write,
+                               .write_id = header.first_write_id};
+  uint64_t total_bytes = 0;
+  for (const auto& [key, volume] : volumes) {
+    for (const auto [begin, end] : volume.intervals) {
+      for (uint64_t sector = begin; sector < end; sector += max_sector_count) {
+        operation.first_sector = sector;
+        operation.sector_count = static_cast<uint32_t>(std::min(end - sector, max_sector_count));
+        sink->record_operation(operation);
+      }
+      total_bytes += (end - begin) * sector_bytes;
+    }
+    ++operation.volume_index;
+  }
+  RETURN_IF_ERROR(sink->advance_watermark(history::final_watermark));
+  return total_bytes;
+}
+
 }  // namespace
+
+std::vector<std::string> HistoryPaths::list_all() const {
+  std::vector<std::string> paths = load;
+  std::ranges::copy(auxiliary, std::back_inserter(paths));
+  return paths;
+}
+
+std::string_view to_string(PassKind kind) {
+  return std::array{"write", "overwrite", "read"}[static_cast<size_t>(kind)];
+}
+
+StatusOr<history::HistoryFiles> open_histories(std::vector<std::string> paths) {
+  std::erase_if(paths, [](const std::string& path) { return !path_exists(path); });
+  return history::HistoryFiles::open(paths);
+}
 
 std::vector<std::string> list_host_nqns(const Load& load) {
   const uint32_t auxiliary_host_count = count_auxiliary_hosts(list_allowed_cpus());
@@ -73,9 +118,9 @@ Status HostLauncher::start_cache_fill(ChildGroup& group) {
                       .variables = {host_count, fmt::format("RATE={}", rate)}});
 }
 
-Status HostLauncher::start_sequential_pass(ChildGroup& group, std::string_view direction) {
+Status HostLauncher::start_pass(ChildGroup& group, PassKind kind) {
   ASSIGN_OR_RETURN(const std::vector<lab::VolumeSize> volumes, lab::list_volumes(layout_));
-  HostRun run{.name = std::string(direction)};
+  HostRun run{.name = std::string(to_string(kind))};
   run.variables.resize(std::min<size_t>(count_auxiliary_hosts(layout_.cpus), volumes.size()));
   uint64_t transfer_bytes = 128 * kib;
   pass_bytes_ = 0;
@@ -85,9 +130,39 @@ Status HostLauncher::start_sequential_pass(ChildGroup& group, std::string_view d
     transfer_bytes = std::gcd(transfer_bytes, volumes[index].size_bytes);
     pass_bytes_ += volumes[index].size_bytes;
   }
-  run.job_text = fmt::format("[{0}]\nrw={0}\nbs={1}\niodepth=8\nfilename=${{VOLUMES}}\n", direction,
-                             transfer_bytes);
+  std::string options = fmt::format("rw={}\nbs={}\niodepth=8", run.name, transfer_bytes);
+  if (kind == PassKind::overwrite) {
+    options = fmt::format("rw=randwrite\nnorandommap\nbs={}\niodepth=64",
+                          std::min<uint64_t>(transfer_bytes, page_bytes));
+  } else if (kind == PassKind::read_back && !load_.has_prefill &&
+             pass_bytes_ > max_full_read_bytes) {
+    options = "rw=read\nbs=32k\niodepth=64";
+    RETURN_IF_ERROR(restrict_to_written(volumes, run));
+  }
+  run.job_text = fmt::format("[{}]\n{}\nfilename=${{VOLUMES}}\n", run.name, options);
   return start_hosts(group, run);
+}
+
+// Gives each host a short history with the written ranges of its volumes.
+Status HostLauncher::restrict_to_written(std::span<const lab::VolumeSize> volumes, HostRun& run) {
+  ASSIGN_OR_RETURN(const auto files, open_histories(histories_.list_all()));
+  ASSIGN_OR_RETURN(auto written_volumes, history::collect_written_ranges(files.get_sources()));
+  std::vector<history::WrittenVolumes> volumes_by_host(run.variables.size());
+  for (auto& [key, volume] : written_volumes) {
+    const auto match = std::ranges::find(volumes, volume.name, &lab::VolumeSize::name);
+    if (match != volumes.end()) {
+      volumes_by_host[(match - volumes.begin()) % volumes_by_host.size()][key] = std::move(volume);
+    }
+  }
+  pass_bytes_ = 0;
+  for (const history::WrittenVolumes& host_volumes : volumes_by_host) {
+    const std::string path =
+        fmt::format("{}/written-{}.ranges", output_directory_, run.own_flags.size());
+    ASSIGN_OR_RETURN(const uint64_t written_bytes, write_range_history(path, host_volumes));
+    pass_bytes_ += written_bytes;
+    run.own_flags.push_back("--only-written=" + path);
+  }
+  return {};
 }
 
 bool HostLauncher::have_all_begun() const {
@@ -135,6 +210,9 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
             run.first_load_index == 0 ? plan.get_load_host_cpus(index) : plan.get_shared_cpus()};
     if (run.first_load_index) {
       std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));
+    }
+    if (!run.own_flags.empty()) {
+      spec.arguments.push_back(run.own_flags[index]);
     }
     RETURN_IF_ERROR(group.start_child(std::move(spec)));
     (run.first_load_index ? histories_.load : histories_.auxiliary).push_back(stem + ".history");

@@ -2,6 +2,7 @@
 // fill the cache and read everything back.
 #pragma once
 
+#include "lab/history/history_reader.h"
 #include "lab/scenario/child_group.h"
 #include "lab/scenario/scenario.h"
 
@@ -10,7 +11,19 @@ namespace dyad::scenario {
 struct HistoryPaths {
   std::vector<std::string> load;       // The pause limits apply to these.
   std::vector<std::string> auxiliary;  // These are checked only for their data.
+
+  std::vector<std::string> list_all() const;
 };
+
+enum class PassKind : uint8_t {
+  prefill,    // Writes every volume sequentially.
+  overwrite,  // Writes as many pages as each volume has, at independent random addresses.
+  read_back,  // Reads all of small or prefilled volumes, and else what has been written.
+};
+std::string_view to_string(PassKind kind);
+
+// A host that could not start has no history. The step that started it has failed already.
+StatusOr<history::HistoryFiles> open_histories(std::vector<std::string> paths);
 
 // Returns the hosts that the array must know.
 std::vector<std::string> list_host_nqns(const Load& load);
@@ -30,12 +43,12 @@ class HostLauncher {
   Status start_load(ChildGroup& group);
   Status start_cache_fill(ChildGroup& group);
   uint64_t get_fill_bytes_per_second() const;
-  // Covers every volume once. `direction` is "read" or "write".
-  Status start_sequential_pass(ChildGroup& group, std::string_view direction);
+  Status start_pass(ChildGroup& group, PassKind kind);
 
-  // These two refer to the hosts that were started last.
+  // These three refer to the hosts that were started last.
+  uint64_t get_pass_bytes() const { return pass_bytes_; }
   bool have_all_begun() const;
-  // Fails unless the finished sequential pass transferred as many bytes as the volumes hold.
+  // Fails unless the finished pass transferred as many bytes as it should cover.
   Status check_pass_coverage() const;
 
  private:
@@ -46,8 +59,10 @@ class HostLauncher {
     // Of the load's first host. Auxiliary hosts follow the load's main hosts.
     std::optional<uint32_t> first_load_index;
     std::vector<std::string> variables;  // One host is started for each.
+    std::vector<std::string> own_flags;  // Empty, or one for each host.
   };
 
+  Status restrict_to_written(std::span<const lab::VolumeSize> volumes, HostRun& run);
   Status start_hosts(ChildGroup& group, const HostRun& run);
 
   const lab::ArrayLayout& layout_;

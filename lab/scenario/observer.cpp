@@ -26,6 +26,9 @@ const StatusOr<ArrayStatus>& Observer::take_sample() {
       update_outages(request_time);
     }
     detect_failback(*last_sample_);
+    for (ControllerStatus& controller : last_sample_->controllers) {
+      charge_drive_traffic(controller);
+    }
     timeline_.samples.push_back({request_time, *last_sample_});
   }
   return last_sample_;
@@ -59,6 +62,18 @@ void Observer::detect_failback(const ArrayStatus& status) {
       !has_controller_with(status, 0) && previous.time > get_current_event().begin_time) {
     begin_event("failback");
     get_current_event().begin_time = previous.time;
+  }
+}
+
+// Moves the increase of the controller's counters to the current event.
+void Observer::charge_drive_traffic(ControllerStatus& controller) {
+  for (const auto& [cause, totals] : std::exchange(controller.drive_traffic, {})) {
+    lab::IoTotals& charged = charged_traffic_[controller.boot_id][cause];
+    const lab::IoTotals increase = totals.subtract(charged);
+    charged += increase;
+    if (!timeline_.events.empty()) {
+      get_current_event().drive_traffic[cause] += increase;
+    }
   }
 }
 

@@ -27,6 +27,7 @@ class Observer {
  private:
   StatusOr<lab::ArrayStatus> read_status();
   void detect_failback(const lab::ArrayStatus& status);
+  void charge_drive_traffic(lab::ControllerStatus& controller);
   void update_outages(TimePoint time);
 
   lab::StatusReader reader_;
@@ -35,6 +36,7 @@ class Observer {
   StatusOr<lab::ArrayStatus> last_sample_;
   Slot preferred_slot_ = Slot::a;
   std::set<std::string> killed_boot_ids_;
+  std::map<std::string, lab::DriveTraffic> charged_traffic_;  // By boot ID.
   bool is_failback_expected_ = false;
 };
 

@@ -6,12 +6,15 @@
 #include "common/base/file_tree.h"
 #include "common/base/polling.h"
 #include "common/base/pressure_meter.h"
+#include "common/base/units.h"
 #include "common/format/journal_pool_layout.h"
 #include "common/format/recovery_record.h"
 #include "lab/array/enclosure_admin.h"
 #include "lab/scenario/access_probe.h"
 #include "lab/scenario/fill_rate_regulator.h"
+#include "lab/scenario/free_space.h"
 #include "lab/scenario/observer.h"
+#include "lab/scenario/resource_monitor.h"
 
 namespace dyad::scenario {
 namespace {
@@ -27,11 +30,16 @@ constexpr uint64_t throttled_destage_seconds = 100;
 // Without a battery, the drives must also journal the fill. The journal gets 80% of their rate, and
 // writes about 1.25 bytes for each of a host.
 constexpr double journaled_fill_rate_factor = 1.6;
+// Drives without a cap count as writing this share of the cache in a second: 1.2 GB/s for 8 GB.
+constexpr double uncapped_cache_fraction = 0.15;
+// A run ends before it fills the machine: at this fraction of Scenario::renewal_free_bytes, or at
+// max_reserve_bytes if that is less.
+constexpr uint64_t reserve_divisor = 8;
+constexpr uint64_t max_reserve_bytes = 2 * gib;
 
-// Returns a timeout that allows for transferring all volumes at a low rate.
-Duration get_pass_timeout(const Scenario& scenario) {
-  constexpr uint64_t min_bytes_per_second = 20 * mib;
-  const uint64_t total_bytes = scenario.array.volume_count * scenario.array.volume_bytes;
+// Returns a timeout that allows for transferring `total_bytes` at a low rate.
+Duration get_pass_timeout(const Scenario& scenario, uint64_t total_bytes) {
+  constexpr uint64_t min_bytes_per_second = 4 * mib;
   return scenario.step_timeout + std::chrono::seconds(total_bytes / min_bytes_per_second);
 }
 
@@ -69,11 +77,14 @@ class Player {
     for (const lab::ProcessId& proxy : array_.list_leaders(std::array{lab::Node::proxy})) {
       proxy_monitor.emplace(proxy.pid);
     }
+    ASSIGN_OR_RETURN(lab::StatusReader reader, lab::StatusReader::create(array_.get_layout()));
+    ResourceMonitor resource_monitor(array_, std::move(reader));
     Status status = play_steps(scenario_.steps);
     recording_.timeline.end_time = get_time();
     recording_.cpu_pressure_percent = cpu_pressure.read_percentage();
     recording_.proxy_load = proxy_monitor ? proxy_monitor->get_peak_load() : std::nullopt;
     status.Update(stop_load());
+    resource_monitor.finish(recording_.timeline);
     status.Update(wait_for_fill_hosts());
     RETURN_IF_ERROR(status);
 
@@ -81,14 +92,18 @@ class Player {
     options_.report_progress("destaging and reading back all volumes");
     RETURN_IF_ERROR(lab::override_drive_write_rate(array_, 0));
     RETURN_IF_ERROR(wait_for_condition({ConditionKind::cache_clean}, scenario_.step_timeout));
-    return run_sequential_pass("read");
+    return run_pass(PassKind::read_back);
   }
 
  private:
   Status prefill_volumes() {
     options_.report_progress("prefilling all volumes");
     RETURN_IF_ERROR(lab::override_drive_write_rate(array_, 0));
-    RETURN_IF_ERROR(run_sequential_pass("write"));
+    RETURN_IF_ERROR(run_pass(PassKind::prefill));
+    for (uint32_t pass = 1; pass <= scenario_.load.overwrite_pass_count; ++pass) {
+      options_.report_progress(fmt::format("overwriting all volumes at random, pass {}", pass));
+      RETURN_IF_ERROR(run_pass(PassKind::overwrite));
+    }
     RETURN_IF_ERROR(wait_for_condition({ConditionKind::cache_clean}, scenario_.step_timeout));
     return lab::override_drive_write_rate(array_, drive_write_rate_);
   }
@@ -115,17 +130,17 @@ class Player {
     return status;
   }
 
-  Status run_sequential_pass(std::string_view direction) {
+  Status run_pass(PassKind kind) {
     ChildGroup hosts;
-    RETURN_IF_ERROR(launcher_.start_sequential_pass(hosts, direction));
-    RETURN_IF_ERROR(observe_until(fmt::format("the hosts to {} all volumes", direction),
-                                  get_pass_timeout(scenario_),
+    RETURN_IF_ERROR(launcher_.start_pass(hosts, kind));
+    RETURN_IF_ERROR(observe_until(fmt::format("the hosts to {} all volumes", to_string(kind)),
+                                  get_pass_timeout(scenario_, launcher_.get_pass_bytes()),
                                   [&] { return hosts.have_all_exited(); }));
     return launcher_.check_pass_coverage();
   }
 
   Status play_steps(const std::vector<Step>& steps) {
-    for (size_t index = 0; index < steps.size(); ++index) {
+    for (size_t index = 0; index < steps.size() && !recording_.next_cycle_index; ++index) {
       if (const Status status = play_step(steps[index]); !status.ok()) {
         return make_error(status.code(), "step {} ({}): {}", index + 1, steps[index].text,
                           get_message(status));
@@ -165,9 +180,13 @@ class Player {
     }
     const auto journal_rate = static_cast<uint64_t>(
         journaled_fill_rate_factor * static_cast<double>(launcher_.get_fill_bytes_per_second()));
-    // Below the configured rate, the drives might not journal the load itself.
-    return {std::min(std::max(drive_write_rate_, throttled_rate), journal_rate),
-            drive_write_rate_ + journal_rate};
+    // Below this rate, the drives might not journal the load itself.
+    const uint64_t load_rate =
+        drive_write_rate_ > 0
+            ? drive_write_rate_
+            : static_cast<uint64_t>(uncapped_cache_fraction *
+                                    static_cast<double>(scenario_.array.cache_bytes));
+    return {std::min(std::max(load_rate, throttled_rate), journal_rate), load_rate + journal_rate};
   }
 
   Status perform_action(const FillCache&, const Step& step) {
@@ -199,7 +218,7 @@ class Player {
                       [&] { return fill_hosts_.have_all_exited(); });
   }
 
-  Status perform_action(const ReadBack&, const Step&) { return run_sequential_pass("read"); }
+  Status perform_action(const ReadBack&, const Step&) { return run_pass(PassKind::read_back); }
 
   Status perform_action(AccessStep action, const Step& step) {
     if ((action == AccessStep::hold_writes) != (access_probe_ == nullptr)) {
@@ -247,12 +266,42 @@ class Player {
     return status;
   }
 
-  Status perform_action(const Repeat& repeat, const Step&) {
-    for (uint64_t cycle = 1; cycle <= repeat.count; ++cycle) {
+  Status perform_action(const Repeat& repeat, const Step& step) {
+    const bool is_top_level = std::ranges::any_of(
+        scenario_.steps, [&](const Step& candidate) { return &candidate == &step; });
+    for (uint64_t cycle = 1; cycle <= repeat.count && !recording_.next_cycle_index; ++cycle) {
+      if (is_top_level && !admit_cycle()) {
+        continue;
+      }
       options_.report_progress(fmt::format("cycle {} of {}", cycle, repeat.count));
       if (const Status status = play_steps(repeat.steps); !status.ok()) {
         return make_error(status.code(), "cycle {}: {}", cycle, get_message(status));
       }
+    }
+    return {};
+  }
+
+  // Returns whether this array plays the next top-level cycle. Each array plays at least one.
+  bool admit_cycle() {
+    const uint64_t index = cycle_count_++;
+    if (index > options_.first_cycle_index &&
+        get_free_bytes(get_drive_directory()) < scenario_.renewal_free_bytes) {
+      recording_.next_cycle_index = index;
+    }
+    return index >= options_.first_cycle_index && !recording_.next_cycle_index;
+  }
+
+  std::string get_drive_directory() const {
+    return array_.get_layout().get_path(array_.get_layout().drive_directory);
+  }
+
+  Status check_free_space() const {
+    const uint64_t reserve_bytes =
+        std::min(scenario_.renewal_free_bytes / reserve_divisor, max_reserve_bytes);
+    if (reserve_bytes > 0 && get_free_bytes(get_drive_directory()) < reserve_bytes) {
+      return make_error(StatusCode::kResourceExhausted,
+                        "less than {} is free for {}, so the run ends before it is full",
+                        format_size(reserve_bytes), get_drive_directory());
     }
     return {};
   }
@@ -300,6 +349,7 @@ class Player {
                        absl::FunctionRef<StatusOr<bool>()> predicate) {
     const auto sample_and_test = [&]() -> StatusOr<bool> {
       RETURN_IF_ERROR(check_processes());
+      RETURN_IF_ERROR(check_free_space());
       observer_.take_sample().IgnoreError();
       return predicate();
     };
@@ -338,6 +388,7 @@ class Player {
   ChildGroup fill_hosts_;
   std::unique_ptr<AccessProbe> access_probe_;
   uint32_t running_host_count_ = 0;
+  uint64_t cycle_count_ = 0;  // Of the top-level repeats, skipped cycles included.
   uint64_t drive_write_rate_;
 };
 

@@ -13,11 +13,14 @@ struct Recording {
   HistoryPaths histories;
   std::optional<double> cpu_pressure_percent;  // During the steps.
   std::optional<ThreadLoad> proxy_load;        // The same.
+  // Set if the array was nearly full, so that the later cycles need a new one.
+  std::optional<uint64_t> next_cycle_index;
 };
 
 struct PlayerOptions {
   std::string output_directory;
   uint64_t seed = 0;
+  uint64_t first_cycle_index = 0;  // Earlier cycles of the top-level repeats are skipped.
   ProgressSink report_progress;
 };
 

@@ -9,6 +9,8 @@
 
 #include "common/base/text_table.h"
 #include "common/base/units.h"
+#include "lab/scenario/breakdown.h"
+#include "lab/scenario/figures.h"
 
 namespace dyad::scenario {
 namespace {
@@ -25,46 +27,17 @@ struct EventSummary {
 
 std::vector<EventSummary> summarize_events(const Report& report) {
   std::vector<EventSummary> summaries;
-  for (const EventResult& result : report.events) {
-    if (result.waits.get_count() == 0) {
-      continue;
-    }
-    auto summary = std::ranges::find(summaries, result.event.name, &EventSummary::name);
-    if (summary == summaries.end()) {
-      summary = summaries.insert(summary, {.name = result.event.name});
-    }
-    summary->longest_waits.push_back(result.waits.get_maximum());
-    summary->p99_waits.push_back(result.waits.get_percentile(99));
-    if (result.resync_time) {
-      summary->resync_times.push_back(*result.resync_time);
+  for (const auto& [name, results] : group_events(report.events)) {
+    EventSummary& summary = summaries.emplace_back(name);
+    for (const EventResult* result : results) {
+      summary.longest_waits.push_back(result->waits.get_maximum());
+      summary.p99_waits.push_back(result->waits.get_percentile(99));
+      if (result->resync_time) {
+        summary.resync_times.push_back(*result->resync_time);
+      }
     }
   }
   return summaries;
-}
-
-std::optional<Duration> get_median(std::vector<Duration> values) {
-  if (values.empty()) {
-    return std::nullopt;
-  }
-  std::ranges::sort(values);
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
-}
-
-std::optional<Duration> get_maximum(const std::vector<Duration>& values) {
-  return values.empty() ? std::nullopt : std::optional(std::ranges::max(values));
-}
-
-double to_seconds(Duration duration) { return to_milliseconds(duration) / 1000; }
-
-std::string format_time(std::optional<Duration> duration) {
-  if (!duration) {
-    return "";
-  }
-  return fmt::format("{:.{}f} ms", to_milliseconds(*duration), *duration < 100ms ? 2 : 0);
-}
-
-Json to_json_milliseconds(std::optional<Duration> duration) {
-  return duration ? Json(to_milliseconds(*duration)) : Json();
 }
 
 template <typename Number>
@@ -163,6 +136,10 @@ std::string format_checks(const Report& report) {
         load->thread_name, load->running_percent, load->waiting_percent,
         format_time(ThreadLoad::interval));
   }
+  if (report.array_count > 1) {
+    text += fmt::format("Arrays: {}, because the drives' file system was nearly full\n",
+                        report.array_count);
+  }
   return text + fmt::format("Takeovers: {}\nSeed: {}\n", format_takeovers(report), report.seed);
 }
 
@@ -191,7 +168,8 @@ Json build_event_json(const EventResult& result) {
       {"pause_limit_ms", to_milliseconds(result.event.pause_limit)},
       {"takeover_count", result.takeover_count},
       {"late_count", result.late_count},
-      {"note", result.event.note}};
+      {"note", result.event.note},
+      {"breakdown", build_breakdown_json(std::array{&result})}};
 }
 
 Json build_summary_json(const EventSummary& summary) {
@@ -262,6 +240,7 @@ std::string format_report_json(const Report& report) {
       {"notes", report.notes},
       {"seed", report.seed},
       {"directory", report.kept_directory.empty() ? Json() : Json(report.kept_directory)},
+      {"array_count", report.array_count},
       {"takeover_count", report.takeover_count},
       {"cpu_pressure_percent", to_json_number(report.cpu_pressure_percent)},
       {"link_proxy", report.proxy_load ? build_thread_load_json(*report.proxy_load) : Json()},
@@ -275,14 +254,15 @@ std::string format_report_json(const Report& report) {
   for (const EventSummary& summary : summarize_events(report)) {
     document["summary"].push_back(build_summary_json(summary));
   }
+  for (const auto& [name, results] : group_events(report.events)) {
+    document["breakdown"][name] = build_breakdown_json(results);
+  }
   return document.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-StatusOr<std::string> format_time_series(const Timeline& timeline,
-                                         history::HistorySources sources) {
-  std::string text =
-      "time_s,operations_per_second,p99_ms,longest_wait_ms,state,dirty_bytes,single_copy_bytes,"
-      "event\n";
+StatusOr<std::string> format_time_series(const Timeline& timeline, history::HistorySources sources,
+                                         TimePoint origin) {
+  std::string text;
   if (timeline.events.empty()) {
     return text;
   }
@@ -301,7 +281,7 @@ StatusOr<std::string> format_time_series(const Timeline& timeline,
             : fmt::format("{},{},{}", sample->status.state, sample->status.dirty_bytes,
                           sample->status.single_copy_bytes);
     text +=
-        fmt::format("{:.1f},{:.0f},{:.3f},{:.3f},{},\"{}\"\n", to_seconds(row_begin - begin_time),
+        fmt::format("{:.1f},{:.0f},{:.3f},{:.3f},{},\"{}\"\n", to_seconds(row_begin - origin),
                     row.get_operations_per_second(), to_milliseconds(row.waits.get_percentile(99)),
                     to_milliseconds(row.waits.get_maximum()), status_columns,
                     absl::StrReplaceAll(event->name, {{"\"", "\"\""}}));

@@ -1,27 +1,38 @@
 #include "lab/scenario/runner.h"
 
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "common/base/cpu_affinity.h"
+#include "common/base/fast_random.h"
 #include "common/base/file.h"
 #include "common/base/file_tree.h"
 #include "common/base/units.h"
+#include "common/format/features.h"
+#include "common/format/volume_layout.h"
 #include "common/image/image.h"
 #include "enclosure/server/write_audit_file.h"
 #include "lab/array/cpu_plan.h"
 #include "lab/array/failure_monitor.h"
 #include "lab/array/lab.h"
-#include "lab/history/history_reader.h"
+#include "lab/scenario/free_space.h"
 
 namespace dyad::scenario {
 namespace {
 
 constexpr const char* memory_directory = "/dev/shm";
 
-uint64_t get_free_bytes(const std::string& directory) {
-  struct statvfs usage{};
-  return ::statvfs(directory.c_str(), &usage) == 0 ? usage.f_bavail * usage.f_frsize : 0;
+// Returns the least space that the cache and drive files need.
+uint64_t estimate_required_bytes(const Scenario& scenario) {
+  const lab::ArrayOptions& options = scenario.array;
+  // Two cache files with their reserves, and the preallocated part of the journal pool.
+  const uint64_t fixed_bytes = 4 * options.cache_bytes + 128 * mib;
+  const uint64_t prefilled_bytes =
+      scenario.load.has_prefill ? options.volume_count * options.volume_bytes : 0;
+  // The store writes out of place.
+  const uint64_t copy_count = has_feature(options.max_format_level, Feature::store)
+                                  ? 1 + scenario.load.overwrite_pass_count
+                                  : 1;
+  return fixed_bytes + std::min(copy_count * prefilled_bytes, drive_count * options.drive_bytes);
 }
 
 // Puts the cache and drive files in memory unless the scenario names a directory or they do not
@@ -29,10 +40,7 @@ uint64_t get_free_bytes(const std::string& directory) {
 StatusOr<lab::ArrayOptions> choose_array_options(const Scenario& scenario, Report& report) {
   lab::ArrayOptions options = scenario.array;
   std::ranges::copy(list_host_nqns(scenario.load), std::back_inserter(options.host_nqns));
-  // Two cache files with their reserves, and the preallocated part of the journal pool.
-  const uint64_t required_bytes =
-      4 * options.cache_bytes + 128 * mib +
-      (scenario.load.has_prefill ? options.volume_count * options.volume_bytes : 0);
+  const uint64_t required_bytes = estimate_required_bytes(scenario);
 
   if (options.cache_directory.empty() && options.drive_directory.empty()) {
     if (get_free_bytes(memory_directory) >= required_bytes) {
@@ -60,21 +68,23 @@ void add_failure(const Status& status, Report& report) {
   }
 }
 
-// A host that could not start has no history. The step that started it has failed already.
-StatusOr<history::HistoryFiles> open_histories(std::vector<std::string> paths) {
-  std::erase_if(paths, [](const std::string& path) { return !path_exists(path); });
-  return history::HistoryFiles::open(paths);
-}
-
 Status check_data(const HistoryPaths& histories, const RunOptions& run_options, Report& report) {
-  std::vector<std::string> paths = histories.load;
-  std::ranges::copy(histories.auxiliary, std::back_inserter(paths));
-  ASSIGN_OR_RETURN(const auto files, open_histories(std::move(paths)));
+  ASSIGN_OR_RETURN(const auto files, open_histories(histories.list_all()));
   const uint64_t memory_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
   const history::CheckOptions options{
       .thread_count = count_allowed_cpus(),
       .memory_limit_bytes = run_options.check_memory_bytes.value_or(memory_bytes / 4)};
-  ASSIGN_OR_RETURN(report.history_check, history::check_histories(files.get_sources(), options));
+  ASSIGN_OR_RETURN(history::CheckResult check,
+                   history::check_histories(files.get_sources(), options));
+  if (const auto& earlier = report.history_check) {
+    std::ranges::transform(check.violation_counts, earlier->violation_counts,
+                           check.violation_counts.begin(), std::plus());
+    check.operation_count += earlier->operation_count;
+    check.read_count += earlier->read_count;
+    check.write_count += earlier->write_count;
+    check.retried_count += earlier->retried_count;
+  }
+  report.history_check = std::move(check);
   for (const history::Violation& violation : report.history_check->violations) {
     report.failures.push_back(to_string(violation));
   }
@@ -86,27 +96,33 @@ Status check_data(const HistoryPaths& histories, const RunOptions& run_options, 
 
 Status check_pauses(const Recording& recording, const RunOptions& options, Report& report) {
   ASSIGN_OR_RETURN(const auto files, open_histories(recording.histories.load));
-  ASSIGN_OR_RETURN(report.events, analyze_events(recording.timeline, files.get_sources()));
-  if (!options.checks_pause_limits) {
-    report.notes.emplace_back("the pause limits were not checked");
-  }
-  for (const EventResult& result : report.events) {
+  ASSIGN_OR_RETURN(const auto auxiliary_files, open_histories(recording.histories.auxiliary));
+  ASSIGN_OR_RETURN(auto results, analyze_events(recording.timeline, files.get_sources(),
+                                                auxiliary_files.get_sources()));
+  for (EventResult& result : results) {
     if (options.checks_pause_limits && result.late_count > 0) {
       report.failures.push_back(fmt::format(
           "{} operations exceeded the pause limit in event '{}'; the longest waited {:.0f} ms",
           result.late_count, result.event.name, to_milliseconds(result.waits.get_maximum())));
     }
+    EventResult& added = report.events.emplace_back(std::move(result));
+    added.offset = added.event.begin_time - report.events.front().event.begin_time;
   }
   if (options.time_series_path.empty()) {
     return {};
   }
-  ASSIGN_OR_RETURN(const auto text, format_time_series(recording.timeline, files.get_sources()));
-  return write_file(options.time_series_path, text);
+  const TimePoint origin = report.events.empty() ? TimePoint() : report.events[0].event.begin_time;
+  ASSIGN_OR_RETURN(const auto rows,
+                   format_time_series(recording.timeline, files.get_sources(), origin));
+  report.time_series += rows;
+  return write_file(options.time_series_path, std::string(time_series_header) + report.time_series);
 }
 
 Status check_write_audit(const lab::ArrayLayout& layout, Report& report) {
-  ASSIGN_OR_RETURN(report.audit_record_count,
+  const uint64_t earlier_count = std::exchange(report.audit_record_count, {}).value_or(0);
+  ASSIGN_OR_RETURN(const uint64_t record_count,
                    enclosure::check_write_audit_file(layout.get_path(lab::write_audit_file_name)));
+  report.audit_record_count = earlier_count + record_count;
   return {};
 }
 
@@ -142,9 +158,9 @@ Status check_substitute_firmware(const std::string& image_path, const RunOptions
   return {};
 }
 
-Status run_in_directory(const Scenario& scenario, const RunOptions& options,
-                        const PlayerOptions& player_options, Report& report) {
-  RETURN_IF_ERROR(check_substitute_firmware(scenario.array.firmware_path, options, report));
+// Adds the results of one array to `report`.
+Status run_array(const Scenario& scenario, const RunOptions& options,
+                 const PlayerOptions& player_options, Recording& recording, Report& report) {
   lab::LabSpec spec{.directory = player_options.output_directory + "/array",
                     .lifetime = lab::ProcessLifetime::tied_to_caller};
   ASSIGN_OR_RETURN(spec.options, choose_array_options(scenario, report));
@@ -154,13 +170,16 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
   RETURN_IF_ERROR(bind_to_cpus(lab::CpuPlan(layout).get_service_cpus()));
 
   lab::FailureMonitor monitor(layout);
-  Recording recording;
   Status status = play_scenario(scenario, arrays.front(), player_options, recording);
   std::ranges::copy(
       monitor.read_new_failures(),
       std::back_inserter(scenario.allows_firmware_failures ? report.notes : report.failures));
   add_failure(status, report);
-  add_failure(stop_array(arrays.front(), options.keeps_files), report);
+  if (!status.ok()) {
+    recording.next_cycle_index.reset();
+  }
+  add_failure(stop_array(arrays.front(), options.keeps_files && !recording.next_cycle_index),
+              report);
   if (absl::IsCancelled(status)) {
     return status;
   }
@@ -168,15 +187,42 @@ Status run_in_directory(const Scenario& scenario, const RunOptions& options,
   RETURN_IF_ERROR(bind_to_cpus(layout.cpus));
   player_options.report_progress("checking the histories");
   if (const auto& samples = recording.timeline.samples; !samples.empty()) {
-    report.takeover_count =
+    report.takeover_count +=
         samples.back().status.takeover_count - samples.front().status.takeover_count;
   }
-  report.cpu_pressure_percent = recording.cpu_pressure_percent;
-  report.proxy_load = recording.proxy_load;
+  report.cpu_pressure_percent =
+      std::max(report.cpu_pressure_percent, recording.cpu_pressure_percent);
+  if (recording.proxy_load && recording.proxy_load->get_busy_percent() >=
+                                  report.proxy_load.value_or(ThreadLoad()).get_busy_percent()) {
+    report.proxy_load = recording.proxy_load;
+  }
   add_failure(check_data(recording.histories, options, report), report);
   add_failure(check_write_audit(layout, report), report);
   add_failure(check_pauses(recording, options, report), report);
   return {};
+}
+
+// Plays the scenario on as many arrays as its cycles need.
+Status run_in_directory(const Scenario& scenario, const RunOptions& options,
+                        PlayerOptions player_options, Report& report) {
+  RETURN_IF_ERROR(check_substitute_firmware(scenario.array.firmware_path, options, report));
+  if (!options.checks_pause_limits) {
+    report.notes.emplace_back("the pause limits were not checked");
+  }
+  const std::string directory = player_options.output_directory;
+  for (;; ++report.array_count) {
+    Recording recording;
+    RETURN_IF_ERROR(run_array(scenario, options, player_options, recording, report));
+    if (!recording.next_cycle_index) {
+      return {};
+    }
+    player_options.report_progress("the drives' file system was nearly full: renewing the array");
+    player_options.first_cycle_index = *recording.next_cycle_index;
+    player_options.seed = mix_bits(player_options.seed);
+    ASSIGN_OR_RETURN(
+        player_options.output_directory,
+        create_directories(fmt::format("{}/renewal-{}", directory, report.array_count)));
+  }
 }
 
 }  // namespace
@@ -188,8 +234,10 @@ StatusOr<Report> run_scenario(const Scenario& scenario, const RunOptions& option
   }
   ASSIGN_OR_RETURN(const std::string directory, create_unique_directory(options.parent_directory));
   Report report{.description = scenario.description, .seed = options.seed};
-  const Status status =
-      run_in_directory(scenario, options, {directory, options.seed, report_progress}, report);
+  const Status status = run_in_directory(
+      scenario, options,
+      {.output_directory = directory, .seed = options.seed, .report_progress = report_progress},
+      report);
   const bool has_failed =
       status.ok() ? !report.has_passed()
                   : !absl::IsCancelled(status) && path_exists(directory + "/array/a.log");

@@ -14,6 +14,7 @@ namespace {
 using Words = std::vector<std::string>;
 
 constexpr uint32_t max_stream_count = 1'000'000;
+constexpr uint32_t max_overwrite_pass_count = 100;
 constexpr uint64_t max_repeat_count = 1'000'000;
 
 enum class Verb : uint8_t {
@@ -186,6 +187,11 @@ void read_load(const TomlTable& table, Load& load) {
     table.reject_value("neighbor_hosts", "it needs neighbor_job_text");
   }
   load.has_prefill = table.get_bool("prefill", load.has_prefill);
+  load.overwrite_pass_count = static_cast<uint32_t>(table.get_integer(
+      "overwrite_passes", 0, max_overwrite_pass_count, load.overwrite_pass_count));
+  if (load.overwrite_pass_count > 0 && !load.has_prefill) {
+    table.reject_value("overwrite_passes", "it needs prefill = true");
+  }
   if (table.contains("host_flags")) {
     load.host_flags = table.get_strings("host_flags");
   }
@@ -197,6 +203,7 @@ void read_settings(const TomlTable& file, Scenario& scenario) {
   scenario.step_timeout = file.get_duration("step_timeout", scenario.step_timeout);
   scenario.allows_firmware_failures =
       file.get_bool("allow_firmware_failures", scenario.allows_firmware_failures);
+  scenario.renewal_free_bytes = file.get_size("renew_array_below", scenario.renewal_free_bytes);
   scenario.array = lab::read_array_options(file.get_table("array"), scenario.array);
   read_load(file.get_table("load"), scenario.load);
 }

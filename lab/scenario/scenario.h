@@ -50,6 +50,7 @@ struct Load {
   uint32_t host_count = 1;
   uint32_t stream_count = 0;  // Divided among the hosts as ${STREAMS}. 0 is one for each.
   bool has_prefill = false;
+  uint32_t overwrite_pass_count = 0;  // Of random writes, after the prefill.
   std::vector<std::string> host_flags;
   // Further hosts, with a job of their own.
   uint32_t neighbor_count = 0;
@@ -63,6 +64,8 @@ struct Scenario {
   Load load;
   Duration step_timeout = 60s;
   bool allows_firmware_failures = false;
+  // With less free space for the drives, the next cycle of a top-level repeat gets a new array.
+  uint64_t renewal_free_bytes = 0;
   std::vector<Step> steps;
 };
 

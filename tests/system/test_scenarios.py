@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import re
 import shutil
 
 import pytest
@@ -62,6 +63,41 @@ def test_benchmark_measures_every_kind_of_event(tmp_path):
     assert names >= {"upgrade", "rollback", "rejoin", "failback"}
     rows = csv.DictReader((tmp_path / "benchmark.csv").read_text().splitlines())
     assert {row["state"] for row in rows} >= {"redundant", "solo"}
+
+
+def test_large_profile_renews_a_nearly_full_array_and_reads_back_what_was_written(tmp_path):
+    flags = ["--scale=0.005", "--profile=large", "--format-level=4", "--events=crash"]
+    flags += ["--solo-duration=1s", "--no-fill", "--print-scenario"]
+    text = run_program(DYAD, "lab", "benchmark", *flags).stdout
+    path = tmp_path / "scenario.toml"
+    total_bytes = shutil.disk_usage("/dev/shm").total
+    path.write_text(re.sub(r"(?<=renew_array_below = )\d+", str(total_bytes), text))
+    flags = ["--json", "--no-pause-limits", "--time-series", tmp_path / "series.csv"]
+
+    result = run_program(DYAD, "lab", "run", path, "--directory", tmp_path, *flags)
+
+    report = json.loads(result.stdout)
+    assert report["array_count"] == 2
+    assert re.findall(r"kill [ab]", result.stderr) == ["kill a", "kill b"]
+    assert (tmp_path / "series.csv").read_text().count("time_s") == 1
+    load_count = sum(event["operation_count"] for event in report["events"])
+    read_back_count = (
+        report["history"]["read_count"] + report["history"]["write_count"] - load_count
+    )
+    assert 0 < read_back_count <= report["history"]["write_count"]
+    crash = report["breakdown"]["crash"]
+    assert crash["drive_traffic"]["journal"]["written_bytes_per_host_byte"] > 0
+    assert crash["interruptions_ms"]["takeover"]["fence"] > 0
+    assert crash["nodes"]["enclosure"]["peak_anonymous_bytes"] > 0
+
+
+def test_aged_profile_overwrites_a_nearly_full_pool_twice(tmp_path):
+    flags = ["--scale=0.005", "--profile=aged", "--format-level=4", "--events=none", "--cycles=1"]
+    flags += ["--event-duration=100ms", "--no-fill", "--no-pause-limits", "--json"]
+    result = run_program(DYAD, "lab", "benchmark", *flags, "--directory", tmp_path, cwd=tmp_path)
+
+    page_count = 96 * 2 * 256
+    assert json.loads(result.stdout)["history"]["write_count"] > 2 * page_count
 
 
 def test_benchmark_reports_the_bulk_writes_of_neighbor_hosts_separately(tmp_path):

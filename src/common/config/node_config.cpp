@@ -84,7 +84,7 @@ StatusOr<ControllerConfig> load_controller_config(const std::string& path) {
   if (config.failure_timeout < 10ms || config.failure_timeout > 60s) {
     file.reject_value("failure_timeout", "expected a duration from 10ms to 60s");
   }
-  if (config.map_cache_size < mib) {
+  if (config.map_cache_size < min_map_cache_bytes) {
     file.reject_value("map_cache_size", "expected at least 1MiB");
   }
   RETURN_IF_ERROR(file.validate());

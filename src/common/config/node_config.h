@@ -13,6 +13,8 @@ namespace dyad {
 
 constexpr uint32_t max_core_count = 64;
 
+constexpr uint64_t min_map_cache_bytes = mib;
+
 struct ControllerConfig {
   Slot slot = Slot::a;
   Endpoint enclosure;
