@@ -6,6 +6,8 @@ from lab_harness import wait_until
 AS_POSTGRES = "cd /tmp; setpriv --reuid=postgres --regid=postgres --clear-groups"
 PROGRAMS = "/usr/lib/postgresql/15/bin"
 TEMPLATE = "/tmp/template"
+DIRECTORY = "/postgres"
+LOG = "/tmp/pgbench"
 # The small buffer pool and the frequent checkpoints keep data pages moving, beside the log.
 SETTINGS = "-c shared_buffers=1MB -c checkpoint_timeout=30 -c listen_addresses= -c jit=off -k /tmp"
 
@@ -27,33 +29,29 @@ TRANSACTION = r"""
 
 
 class PostgresWorkload:
-    def __init__(self, guest: Guest, disk: str, port: int = 5432) -> None:
+    def __init__(self, guest: Guest, disk: str) -> None:
         self._guest = guest
         self._disk = disk
-        self._port = port
-        self._directory = f"/postgres-{port}"
-        self._log = f"/tmp/pgbench-{port}"
 
     def start_io(self) -> None:
-        if not self._guest.run_command(f"ls {TEMPLATE} 2>/dev/null || true"):
-            self._guest.run_command("""
-                chmod 1777 /tmp
-                echo postgres:x:100:100::/tmp:/bin/sh >>/etc/passwd
-                echo postgres:x:100: >>/etc/group
-            """)
-            self._run_program(f"initdb --data-checksums --no-sync --no-locale {TEMPLATE}")
+        self._guest.run_command("""
+            chmod 1777 /tmp
+            echo postgres:x:100:100::/tmp:/bin/sh >>/etc/passwd
+            echo postgres:x:100: >>/etc/group
+        """)
+        self._run_program(f"initdb --data-checksums --no-sync --no-locale {TEMPLATE}")
         self._guest.run_command(f"""
             mke2fs -q -t ext4 -b 4096 {self._disk}
-            mkdir {self._directory}
-            mount {self._disk} {self._directory}
-            cp -a {TEMPLATE} {self._directory}/data
+            mkdir {DIRECTORY}
+            mount {self._disk} {DIRECTORY}
+            cp -a {TEMPLATE} {DIRECTORY}/data
         """)
         self._control_server("start")
         self._run_query(SCHEMA)
         self._guest.run_command(f"printf %s '{TRANSACTION}' >/tmp/transaction.sql")
         self._run_program(
-            f"pgbench -h /tmp -p {self._port} -n -M prepared -f /tmp/transaction.sql --client=2"
-            f" --rate=10 --time=3600 >{self._log} 2>&1 & echo $! >{self._log}.pid"
+            f"pgbench -h /tmp -n -M prepared -f /tmp/transaction.sql --client=2"
+            f" --rate=10 --time=3600 >{LOG} 2>&1 & echo $! >{LOG}.pid"
         )
 
     def wait_for_progress(self) -> None:
@@ -64,31 +62,30 @@ class PostgresWorkload:
         """Checks that every transaction committed, and is intact after a new mount."""
         # SIGALRM ends the run as its time limit would.
         report = self._guest.run_command(f"""
-            read pid <{self._log}.pid
+            read pid <{LOG}.pid
             kill -ALRM $pid
             while [ -e /proc/$pid/exe ]; do sleep 0.5; done
-            cat {self._log}
+            cat {LOG}
         """)
         assert "number of failed transactions: 0 " in report and "error" not in report, report
         self._control_server("stop --mode=immediate")
-        self._guest.run_command(f"umount {self._directory}; mount {self._disk} {self._directory}")
+        self._guest.run_command(f"umount {DIRECTORY}; mount {self._disk} {DIRECTORY}")
         self._control_server("start")
         assert f"actually processed: {self._count_transactions()}\n" in report, report
         difference = "SELECT sum(balance) - (SELECT sum(amount) FROM history) FROM accounts"
         assert int(self._run_query(difference)) == 0
-        self._run_program(f"pg_amcheck -h /tmp -p {self._port} --heapallindexed postgres")
+        self._run_program("pg_amcheck -h /tmp --heapallindexed postgres")
 
     def _count_transactions(self) -> int:
         return int(self._run_query("SELECT count(*) FROM history"))
 
     def _control_server(self, action: str) -> None:
         self._run_program(
-            f"pg_ctl {action} -t 300 -D {self._directory}/data -l {self._log}.server"
-            f" -o '{SETTINGS} -p {self._port}'"
+            f"pg_ctl {action} -t 300 -D {DIRECTORY}/data -l {LOG}.server -o '{SETTINGS}'"
         )
 
     def _run_query(self, query: str) -> str:
-        return self._run_program(f"psql -h /tmp -p {self._port} -At -c '{query}'")
+        return self._run_program(f"psql -h /tmp -At -c '{query}'")
 
     def _run_program(self, command: str) -> str:
         return self._guest.run_command(f"{AS_POSTGRES} {PROGRAMS}/{command}", timeout_seconds=600)
