@@ -242,8 +242,7 @@ TEST_F(KnownIssueOutcome, CompareAndWriteIsAbortedIfItsOwnerCommitsItAloneAndDie
 class CommandOutcomeAtLevel2 : public CommandOutcome {
  protected:
   CommandOutcomeAtLevel2()
-      : CommandOutcome(ArrayOptions{.volumes = std::vector<VolumeOptions>(1),
-                                    .format_level = 2}) {}
+      : CommandOutcome(ArrayOptions{.volumes = std::vector<VolumeOptions>(1), .format_level = 2}) {}
 };
 
 TEST_F(CommandOutcomeAtLevel2, RepeatedReservePassesReadsThatFillTheDriveQueue) {
