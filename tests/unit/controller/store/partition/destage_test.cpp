@@ -46,6 +46,19 @@ TEST(PartitionDestage, WritesAPageOnceForAllItsSectorsAndReadsOnlyIfSomeAreMissi
   EXPECT_TRUE(array.verify_volumes());
 }
 
+TEST(PartitionDestage, KeepsASectorThatFollowsADiscardDuringAMerge) {
+  ModelArray array(1, {});
+  ModelArray::Volume& volume = array.create_volume(1);
+  ASSERT_TRUE(array.fill_volume(volume));
+  ASSERT_TRUE(array.wait_until_clean());
+  ASSERT_EQ(array.write(volume, {1, 1}), WriteOutcome::appended);
+  ASSERT_TRUE(array.fixture.run_until([&] { return array.get_drives().get_traffic(DriveCause::destage_read).read_count > 0; }));
+  ASSERT_EQ(array.write(volume, SectorRange::of_pages(0), WriteKind::discard), WriteOutcome::appended);
+  ASSERT_EQ(array.write(volume, {2, 1}), WriteOutcome::appended);
+  ASSERT_TRUE(array.wait_until_clean());
+  EXPECT_TRUE(array.verify_volumes());
+}
+
 TEST(PartitionDestage, LeavesABusyVolumeInTheCacheAndDestagesAnIdleOne) {
   ModelArray array(1, {});
   ModelArray::Volume& busy_volume = array.create_volume(4);

@@ -73,19 +73,29 @@ class ModelDrives final : public StoreDrives {
   explicit ModelDrives(StoreFixture& fixture)
       : memory(fixture.simulation, fixture.get_reactor(), fixture.media) {}
 
-  CommandId submit(const StoreCommand& command, StoreCommandHandler& handler,
-                   uint32_t tag) override {
+  CommandId submit(const StoreCommand& command, StoreCommandHandler& handler, uint32_t tag) override {
     confirmation_count += command.kind == StoreCommand::Kind::confirm_epoch ? 1 : 0;
-    return memory.submit(command, handler, tag);
+    if (!is_delaying_host_reads || command.cause != DriveCause::host_read) {
+      return memory.submit(command, handler, tag);
+    }
+    delayed_reads.emplace_back([this, command, &handler, tag] { memory.submit(command, handler, tag); });
+    return delayed_read_id;
   }
-  void cancel(CommandId id) override { memory.cancel(id); }
+  void cancel(CommandId id) override {
+    CHECK_NE(id, delayed_read_id);
+    memory.cancel(id);
+  }
   bool is_suspect(uint32_t drive_index) const override { return memory.is_suspect(drive_index); }
   bool is_connected() const override { return has_connection; }
   bool has_free_space(uint64_t required_bytes) const override {
     return free_bytes >= required_bytes;
   }
 
+  static constexpr CommandId delayed_read_id = UINT32_MAX;
+
   MemoryDrives memory;
+  bool is_delaying_host_reads = false;
+  std::vector<std::function<void()>> delayed_reads;
   bool has_connection = true;
   uint64_t free_bytes = UINT64_MAX;
   uint64_t confirmation_count = 0;
@@ -503,6 +513,16 @@ void ModelArray::transfer_regions() {
 
 PartitionStore& ModelArray::get_store() { return holder_->store; }
 MemoryDrives& ModelArray::get_drives() { return holder_->drives.memory; }
+void ModelArray::delay_host_reads(absl::FunctionRef<void()> action) {
+  holder_->drives.is_delaying_host_reads = true;
+  action();
+  holder_->drives.is_delaying_host_reads = false;
+  for (const auto& submit : std::exchange(holder_->drives.delayed_reads, {})) {
+    submit();
+  }
+  EXPECT_TRUE(fixture.run_until([this] { return reads_.empty(); }));
+}
+
 void ModelArray::set_connected(bool is_connected) { holder_->drives.has_connection = is_connected; }
 void ModelArray::set_file_system_free_bytes(uint64_t free_bytes) {
   holder_->drives.free_bytes = free_bytes;

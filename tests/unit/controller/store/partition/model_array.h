@@ -112,6 +112,8 @@ class ModelArray {
 
   PartitionStore& get_store();
   MemoryDrives& get_drives();
+  // The drives get the hosts' reads only after `action`, which must cancel none.
+  void delay_host_reads(absl::FunctionRef<void()> action);
   void set_connected(bool is_connected);
   void set_file_system_free_bytes(uint64_t free_bytes);
   uint64_t get_confirmation_count() const;

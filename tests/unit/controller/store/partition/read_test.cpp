@@ -95,6 +95,22 @@ TEST_F(PartitionRead, BeginsAgainIfALaterWriteOvertakesItsLookup) {
   EXPECT_GT(array_->raced_read_count, 0U);
 }
 
+TEST_F(PartitionRead, KeepsItsSegmentFromBeingReused) {
+  start_array({.initial_region_count = 8, .pool_region_count = 8}, 20);
+  array_->set_file_system_free_bytes(0);
+  array_->delay_host_reads([this] {
+    array_->start_read(*volume_, SectorRange::of_pages(0, 20));
+    ASSERT_TRUE(array_->fill_volume(*volume_));
+    ASSERT_TRUE(array_->wait_until_clean());
+    ASSERT_TRUE(array_->fill_volume(array_->create_volume(100)));
+    ASSERT_EQ(array_->write(*volume_, SectorRange::of_pages(0, 20), WriteKind::discard), WriteOutcome::appended);
+    ASSERT_TRUE(array_->wait_until_clean());
+    array_->run_for(600ms);
+    ASSERT_GT(array_->get_store().get_statistics().collector.victim_count, 0U);
+    ASSERT_TRUE(array_->fill_volume(array_->create_volume(400)));
+  });
+}
+
 TEST_F(PartitionRead, ReportsExactlyTheLostSectors) {
   start_array({.geometry = unprotected_geometry});
   corrupt_page(3);
