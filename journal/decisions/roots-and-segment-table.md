@@ -12,7 +12,7 @@ Figures marked "counted" follow from the formats. Only the chosen option of each
 | Question | Options | Chosen because |
 |---|---|---|
 | Finding the root | All 48 slots: 12 MiB (counted). 48 headers, then the payloads. **Slots that grow away from a common boundary**, so that one read has both headers | 24 reads of 1 KiB, then three payloads |
-| When to choose | At the 22nd answer. **At the last answer, or 5 ms after the 22nd** | If a drive has lost a write, the two slowest may have the only copies. The first option fails `SurvivesTwoLostCopies` |
+| When to choose | At the 22nd answer. 5 ms after the 22nd. **At the last answer, or after 100 ms between two round trips** | If a drive has lost a write, the two slowest may have the only copies. The first option fails `SurvivesTwoLostCopies`. The second [lost data in the simulator](../bugs/slow-connection-chose-old-root.md) |
 | Live counts | In the entries: a merge that touches every segment rewrites 26 MiB (counted). **In pages of their own** | 1 MiB (counted) |
 | Page pointers | All in the root: 109 KiB (counted). **In directory pages** | 448 bytes, and one more read for the first entry of each directory |
 | Free space | Formed segments. Two failed drives touch 76% of those with 12 of 24 drives (counted), which must then be disbanded. **Free units** | A segment is formed when it is allocated, so there is nothing to disband. The root lists 384 units in 1.5 KiB |

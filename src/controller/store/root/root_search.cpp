@@ -6,11 +6,13 @@
 namespace dyad {
 namespace {
 
-// How long the search waits for drives that it could do without. If a drive has lost a root's
-// write, the two slowest may have the only copies.
+// After each such period, the search reads more copies of the best root.
 constexpr Duration slow_read_timeout = 5ms;
+// How long it waits for drives that it could do without. If a drive has lost a root's write, the
+// two slowest have the only copies, so a drive that is merely slow must not be taken for hung.
+constexpr Duration hung_read_timeout = 100ms;
 // A search that takes longer is reported as waiting for drives.
-constexpr Duration search_report_delay = 100ms;
+constexpr Duration search_report_delay = 3 * hung_read_timeout;
 
 }  // namespace
 
@@ -23,9 +25,10 @@ Task<StoredRoot> RootSearch::choose_root() {
     tasks_.spawn(inspect_drive(index));
   }
   tasks_.spawn(measure_delay());
+  tasks_.spawn(detect_hung_drives());
   co_await context_.condition.wait_until([this] {
     return has_enough_resolved_devices() &&
-           (expired_timeout_count_ > 0 || !is_awaiting_healthy_drive());
+           (hung_read_count_ == started_read_count_ || !is_awaiting_healthy_drive());
   });
   if (!is_best_root_acceptable()) {
     log_error(
@@ -71,6 +74,7 @@ Task<> RootSearch::inspect_drive(uint32_t drive_index) {
 }
 
 Task<> RootSearch::read_until_successful(DriveRange range, MutableBytes destination) {
+  ++started_read_count_;
   for (;;) {
     CommandBatch commands(context_, DriveCause::root);
     commands.read(range, destination);
@@ -88,6 +92,27 @@ Task<> RootSearch::measure_delay() {
   while (!is_chosen_ && expired_timeout_count_ < drive_count) {
     co_await context_.condition.sleep_for(slow_read_timeout);
     ++expired_timeout_count_;
+  }
+}
+
+Task<> RootSearch::confirm_round_trip() {
+  CommandBatch commands(context_, DriveCause::root);
+  commands.confirm_epoch();
+  co_await commands.wait_for_all();
+}
+
+// The timeout runs between two round trips on the reads' connection, so that no delay of the
+// connection, the enclosure or this thread counts against a drive.
+Task<> RootSearch::detect_hung_drives() {
+  co_await context_.condition.sleep_for(slow_read_timeout);
+  while (!is_chosen_) {
+    const uint32_t read_count = started_read_count_;
+    co_await confirm_round_trip();
+    co_await context_.condition.sleep_for(hung_read_timeout);
+    if (!is_chosen_) {
+      co_await confirm_round_trip();
+      hung_read_count_ = read_count;
+    }
   }
 }
 

@@ -27,6 +27,8 @@ class RootSearch {
   Task<> inspect_drive(uint32_t drive_index);
   Task<> read_until_successful(DriveRange range, MutableBytes destination);
   Task<> measure_delay();
+  Task<> confirm_round_trip();
+  Task<> detect_hung_drives();
 
   bool has_enough_headers() const;
   bool should_read_payload(uint32_t drive_index) const;
@@ -41,6 +43,8 @@ class RootSearch {
   std::bitset<drive_count> failing_drives_;
   bool is_chosen_ = false;
   uint32_t expired_timeout_count_ = 0;  // Since enough headers were read.
+  uint32_t started_read_count_ = 0;
+  uint32_t hung_read_count_ = 0;  // Those of the first so many reads that have not ended are hung.
   TaskGroup tasks_{context_.condition};
 };
 

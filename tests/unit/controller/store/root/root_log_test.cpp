@@ -32,6 +32,8 @@ struct RootArray : StoreFixture {
       : StoreFixture(seed), assignment(make_assignment(tiny_geometry, 0, device_count)) {}
 
   bool take_over(Duration timeout = 20ms) {
+    // A hung drive that is not yet suspect costs up to two timeouts of 100 ms.
+    timeout += std::ranges::count(media.faults, DriveFault::hung) > 0 ? 200ms : 0ms;
     holder.emplace(*this, begin_next_epoch(assignment, media));
     return run_task(holder->open(), timeout);
   }
@@ -207,6 +209,25 @@ TEST(RootLog, AvoidsHungDrivesAfterOneTimeout) {
 
   EXPECT_TRUE(array.commit("second", 12ms));
   EXPECT_TRUE(array.commit("third", 1ms));
+}
+
+TEST(RootLog, WaitsForTwoSlowDrivesThatHaveTheOnlyCopies) {
+  RootArray array;
+  ASSERT_TRUE(array.take_over() && array.commit("old"));
+  const std::vector<uint32_t> copies = array.list_drives_from_rank(array.get_committed_rank());
+  array.media.faults[copies[0]] = DriveFault::losing_writes;
+  ASSERT_TRUE(array.commit("new"));
+  array.media.faults[copies[1]] = array.media.faults[copies[2]] = DriveFault::hung;
+  array.holder.emplace(array, begin_next_epoch(array.assignment, array.media));
+  TaskGroup tasks(array.holder->context.condition);
+  tasks.spawn(array.holder->open());
+  const auto has_opened = [&] { return tasks.get_running_count() == 0; };
+  ASSERT_FALSE(array.run_until(has_opened, 90ms));
+
+  array.media.faults.fill(DriveFault::none);
+
+  ASSERT_TRUE(array.run_until(has_opened));
+  EXPECT_EQ(array.holder->get_state(), "new");
 }
 
 TEST(RootLog, WaitsWhileThreeDevicesAreUnreadable) {
