@@ -19,9 +19,9 @@ struct DestageBatch {
   };
 
   explicit DestageBatch(size_t page_capacity)
-      : pages(page_capacity), max_slice_count(page_capacity) {}
+      : pages(page_capacity), max_page_count(page_capacity) {}
 
-  bool is_full() const { return pages.is_full() || slices.size() >= max_slice_count; }
+  bool is_full() const { return std::max(pages.size(), slices.size()) >= max_page_count; }
   void clear() {
     pages.clear();
     lost_sectors.clear();
@@ -33,7 +33,7 @@ struct DestageBatch {
   PageBatch pages;
   std::vector<uint8_t> lost_sectors;  // Of each page.
   std::vector<Slice> slices;
-  const size_t max_slice_count;
+  size_t max_page_count;  // At most the capacity. It also limits the slices.
   uint64_t number = 0;
   uint64_t record_count = 0;
   bool is_written = false;

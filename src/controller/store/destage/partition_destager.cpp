@@ -8,8 +8,6 @@ namespace {
 
 // Host requests wait while a step encrypts its pages.
 constexpr size_t gather_step_record_count = 32;
-// With the open one. More would only lengthen the drives' queues.
-constexpr size_t max_destage_batch_count = 3;
 constexpr size_t min_batch_page_count = 16;
 constexpr size_t max_partition_merge_count = 256;
 // An open batch waits this long for the reads of its merges.
@@ -35,6 +33,7 @@ PartitionDestager::PartitionDestager(const BlockServices& services, RootCommitte
       scheduler_(scheduler),
       cache_record_count_(cache_record_count),
       batch_page_count_(round_up(min_batch_page_count, writer.get_stripe_page_count())),
+      window_(batch_page_count_, services.context.get_geometry().data_width),
       on_tick_(std::move(callbacks.on_tick)),
       checkpointer_(services_, root, sources_, std::move(callbacks.allows_checkpoint)),
       tasks_(services.context.condition) {
@@ -84,11 +83,16 @@ bool PartitionDestager::is_idle() const {
          });
 }
 
-uint64_t PartitionDestager::count_pending_pages() const {
+uint64_t PartitionDestager::count_unwritten_pages() const {
   uint64_t page_count = open_batch_ != nullptr ? open_batch_->pages.size() : 0;
   for (const auto& batch : closed_batches_) {
     page_count += batch->is_written ? 0 : batch->pages.size();
   }
+  return page_count;
+}
+
+uint64_t PartitionDestager::count_pending_pages() const {
+  uint64_t page_count = count_unwritten_pages();
   for (const DestageSource* source : sources_) {
     page_count += source->count_pending_pages();
   }
@@ -153,7 +157,8 @@ void PartitionDestager::start_checkpoint(TimePoint now, CachePressure pressure) 
 
 DestageStep PartitionDestager::submit_records() {
   if (open_batch_ == nullptr &&
-      (closed_batches_.size() >= max_destage_batch_count || !is_batch_worthwhile())) {
+      (closed_batches_.size() >= WriteWindow::max_batch_count ||
+       !window_.has_room(count_unwritten_pages()) || !is_batch_worthwhile())) {
     return DestageStep::incomplete;
   }
   size_t merge_count = 0;
@@ -244,6 +249,7 @@ void PartitionDestager::open_batch() {
   }
   open_batch_ = std::move(spare_batches_.back());
   spare_batches_.pop_back();
+  open_batch_->max_page_count = window_.get_batch_page_count();
   open_batch_->number = next_batch_number_;
   open_batch_time_ = services_.context.reactor.get_time();
 }
@@ -255,10 +261,15 @@ void PartitionDestager::close_batch() {
 }
 
 Task<> PartitionDestager::write_batch(DestageBatch& batch) {
+  const uint64_t in_flight_page_count = count_unwritten_pages();
+  const TimePoint start_time = services_.context.reactor.get_time();
   // The parity is computed in a callback of its own, after the hosts' requests that have arrived.
   co_await services_.context.condition.sleep_for({});
   co_await writer_.write_batch(batch.pages);
   batch.is_written = true;
+  if (!batch.pages.empty()) {
+    window_.record_batch(in_flight_page_count, services_.context.reactor.get_time() - start_time);
+  }
 }
 
 Task<> PartitionDestager::insert_batches() {
@@ -312,7 +323,8 @@ void PartitionDestager::request_checkpoint_if_due() {
 }
 
 void PartitionDestager::check_invariants() const {
-  DCHECK_LE(closed_batches_.size() + (open_batch_ != nullptr ? 1 : 0), max_destage_batch_count);
+  DCHECK_LE(closed_batches_.size() + (open_batch_ != nullptr ? 1 : 0),
+            WriteWindow::max_batch_count);
   DCHECK(current_source_ == nullptr || open_batch_ != nullptr);
   for (const DestageSource* source : sources_) {
     source->check_invariants();

@@ -11,6 +11,7 @@
 
 #include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/store/destage/checkpointer.h"
+#include "controller/store/destage/write_window.h"
 
 namespace dyad {
 
@@ -65,6 +66,7 @@ class PartitionDestager final : public Destager {
   void check_invariants() const override;
 
  private:
+  uint64_t count_unwritten_pages() const;
   bool is_urgent(const DestageSource& source) const;
   bool is_due(const DestageSource& source) const;
   DestageSource* choose_source(bool may_add_merges);
@@ -81,6 +83,7 @@ class PartitionDestager final : public Destager {
   DestageScheduler& scheduler_;
   const uint64_t cache_record_count_;
   const size_t batch_page_count_;
+  WriteWindow window_;
   Callback<void()> on_tick_;
   bool is_open_ = false;
   bool is_space_short_ = false;
