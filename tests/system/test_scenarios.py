@@ -40,6 +40,17 @@ def test_scenario_keeps_every_promise(path, tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.duration(seconds=15)
+def test_format_level_4_keeps_every_promise_without_batteries(tmp_path):
+    directory = shutil.copytree(SOURCE_DIRECTORY / "scenarios", tmp_path / "scenarios")
+    path = directory / "format-level-4.toml"
+    path.write_text("array.no_battery = true\n" + path.read_text())
+
+    result = run_program(DYAD, "lab", "run", path, "--directory", tmp_path, *RUN_FLAGS)
+
+    assert result.stdout.endswith("Verdict: PASS, every promise held\n")
+
+
 def test_activation_of_a_format_level_and_a_rollback_keep_every_promise(tmp_path):
     path = shutil.copytree(SOURCE_DIRECTORY / "scenarios", tmp_path / "scenarios") / "rollback.toml"
     text = path.read_text()

@@ -9,10 +9,12 @@ namespace {
 constexpr uint64_t max_zeroing_record_count = 3;
 
 // A full shard reuses each frame once per checkpoint, which takes a sync, a commit and four round
-// trips: the mirror copy, the home write, the flush and the marker.
+// trips: the mirror copy, the home write, the flush and the marker. In the store it takes five
+// durable writes in turn: the stripe, a leaf, an index page, the root and the marker.
 Duration compute_checkpoint_time_per_record(const ArrayOptions& options) {
   const Duration checkpoint_time =
-      2 * options.enclosure.max_storage_delay + 8 * options.network.max_delay;
+      options.has_store() ? 5 * options.enclosure.max_storage_delay + 12 * options.network.max_delay
+                          : 2 * options.enclosure.max_storage_delay + 8 * options.network.max_delay;
   const auto frame_count = static_cast<int64_t>(options.cache_bytes / page_bytes);
   return checkpoint_time * options.shard_count / frame_count;
 }

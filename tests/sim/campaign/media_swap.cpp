@@ -63,6 +63,10 @@ Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload,
   if (!reveals_commits(array)) {
     paused_slot.reset();
   }
+  // A settled controller can still be fenced for the delays of the preceding episode.
+  if (paused_slot && array.get_controller(*paused_slot).get_process() == nullptr) {
+    RETURN_IF_ERROR(array.wait_until_settled());
+  }
   if (paused_slot) {
     array.pause_controller(*paused_slot);
     RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 800ms)));

@@ -5,6 +5,12 @@ namespace {
 
 // For the volumes that a seed creates and extends.
 constexpr uint64_t growth_bytes = 512 * kib;
+// A checkpoint writes whole rows of data and map, and a root, however few frames it frees. With
+// these tiny caches, a host's byte thus costs 8 bytes of drive writes on average, instead of 2.5.
+constexpr uint64_t drive_rate_factor = 4;
+// It also has three times the sequential steps. With the smallest cache of the other levels, the
+// slowest hardware would complete 300 KB/s instead of 1 MB/s, which is below the workload's rate.
+constexpr uint64_t min_store_cache_bytes = 192 * kib;
 
 StoreGeometry draw_geometry(Random& random) {
   const auto unit_bytes = random.choose_value<uint32_t>({16 * kib, 16 * kib, 32 * kib, 64 * kib});
@@ -40,6 +46,8 @@ uint64_t compute_store_usable_bytes(const ArrayOptions& options) {
 void draw_store_options(Random& random, ArrayOptions& options) {
   options.format_level = store_format_level;
   options.enclosure.max_protocol_version = enclosure_protocol_versions.max;
+  options.enclosure.write_bytes_per_second *= drive_rate_factor;
+  options.cache_bytes = std::max(options.cache_bytes, min_store_cache_bytes);
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.tuning.map_cache_bytes = random.choose_value({uint64_t{0}, 64 * kib, 4 * mib});
     if (random.draw_percent(75)) {
@@ -56,6 +64,10 @@ void draw_store_options(Random& random, ArrayOptions& options) {
   for (const VolumeOptions& volume : options.volumes) {
     written_bytes += volume.size_bytes - volume.unused_bytes;
   }
+  // The usable capacity ignores the summary page of each stripe, which matters only in tiny ones.
+  const uint64_t stripe_page_count =
+      uint64_t{store.geometry->get_max_stripe_row_count()} * store.geometry->data_width;
+  written_bytes += written_bytes / (stripe_page_count - 1);
   store.drive_bytes = 0;
   while (compute_store_usable_bytes(options) < written_bytes) {
     store.drive_bytes += store.geometry->get_region_bytes();
