@@ -125,6 +125,9 @@ std::string format_run_action(Duration duration) {
 std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const std::string& slot) {
   const auto begin_cycle = [&](std::string_view action, std::string_view name,
                                const std::string& keys = "") {
+    if (options.fills_cache && options.profile == Profile::aged && options.has_store()) {
+      return format_step("saturate-cache") + format_step(action, name, keys);
+    }
     return options.fills_cache ? format_step("fill-cache") +
                                      format_step(action, name, keys + ", when = \"cache-full\"")
                                : format_step(action, name, keys);

@@ -23,7 +23,7 @@ class FillRateRegulator {
   bool add_sample(TimePoint time, uint64_t dirty_bytes) {
     const Sample sample{time, static_cast<double>(dirty_bytes)};
     const Sample start = period_start_.value_or(sample);
-    if (time - start.time < period) {
+    if (time - start.time < period || min_rate_ == max_rate_) {
       period_start_ = start;
       return false;
     }

@@ -25,6 +25,8 @@ using lab::FaultKind;
 constexpr Duration sample_interval = 20ms;
 // The margin above full_cache_fraction covers destage between the fill and the next step.
 constexpr double fill_target_fraction = 0.97;
+// The cache is saturated once dirty data has grown by less than 1% of it for this long.
+constexpr Duration saturation_duration = 2s;
 // While the cache fills, the drives would take this many seconds to write all of it.
 constexpr uint64_t throttled_destage_seconds = 100;
 // Without a battery, the drives must also journal the fill. The journal gets 80% of their rate, and
@@ -189,12 +191,14 @@ class Player {
     return {std::min(std::max(load_rate, throttled_rate), journal_rate), load_rate + journal_rate};
   }
 
-  Status perform_action(const FillCache&, const Step& step) {
+  Status perform_action(const FillCache& fill, const Step& step) {
     RETURN_IF_ERROR(wait_for_fill_hosts());
     const uint64_t cache_bytes = scenario_.array.cache_bytes;
     const double target_bytes = fill_target_fraction * static_cast<double>(cache_bytes);
     observer_.get_current_event().pause_limit = failure_pause_limit;  // Slow drives are a fault.
-    FillRateRegulator regulator = make_fill_rate_regulator();
+    FillRateRegulator regulator = fill.throttles_drives ? make_fill_rate_regulator() : FillRateRegulator(drive_write_rate_, drive_write_rate_);
+std::optional<TimePoint> peak_time;
+uint64_t peak_bytes = 0;
     RETURN_IF_ERROR(lab::override_drive_write_rate(array_, regulator.get_rate()));
     RETURN_IF_ERROR(launcher_.start_cache_fill(fill_hosts_));
     Status status = observe_until("the cache to fill", step.timeout, [&]() -> StatusOr<bool> {
@@ -205,7 +209,12 @@ class Player {
       if (regulator.add_sample(get_time(), sample->dirty_bytes)) {
         RETURN_IF_ERROR(lab::override_drive_write_rate(array_, regulator.get_rate()));
       }
-      return static_cast<double>(sample->dirty_bytes) >= target_bytes;
+      if (!peak_time || sample->dirty_bytes > peak_bytes + cache_bytes / 100) {
+        peak_time = get_time();
+        peak_bytes = sample->dirty_bytes;
+      }
+      return static_cast<double>(sample->dirty_bytes) >= target_bytes ||
+             (!fill.throttles_drives && get_time() - *peak_time >= saturation_duration);
     });
     fill_hosts_.signal_children(SIGTERM);
     status.Update(lab::override_drive_write_rate(array_, drive_write_rate_));

@@ -19,6 +19,7 @@ constexpr uint64_t max_repeat_count = 1'000'000;
 
 enum class Verb : uint8_t {
   fill_cache,
+  saturate_cache,
   read_back,
   hold_writes,
   revoke_access,
@@ -37,7 +38,7 @@ enum class Verb : uint8_t {
 };
 
 StatusOr<Verb> parse_verb(std::string_view word) {
-  std::vector<std::string_view> names{"fill-cache",   "read-back", "hold-writes", "revoke-access",
+  std::vector<std::string_view> names{"fill-cache", "saturate-cache", "read-back", "hold-writes", "revoke-access",
                                       "check-access", "upgrade",   "rollback",    "run",
                                       "drive-rate",   "drain",     "rejoin",      "wait",
                                       "dyad"};
@@ -76,6 +77,8 @@ StatusOr<Action> parse_action(std::string_view text, const std::string& firmware
   switch (verb) {
     case Verb::fill_cache:
       return FillCache{};
+    case Verb::saturate_cache:
+      return FillCache{.throttles_drives = false};
     case Verb::read_back:
       return ReadBack{};
     case Verb::hold_writes:
@@ -151,7 +154,7 @@ Step read_step(const TomlTable& table, const Scenario& scenario) {
   }
   if (std::holds_alternative<FillCache>(step.action) &&
       array.volume_count * array.volume_bytes < array.cache_bytes) {
-    table.reject_value("do", "fill-cache needs volumes whose total size is at least cache_size");
+    table.reject_value("do", step.text + " needs volumes whose total size is at least cache_size");
   }
   return step;
 }

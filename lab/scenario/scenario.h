@@ -16,7 +16,11 @@ struct Wait {
 struct Run {
   Duration duration{};
 };
-struct FillCache {};
+struct FillCache {
+  // Otherwise the fill also ends once dirty data stops growing. A nearly full store admits writes
+  // only as its collector frees space, so slow drives would stall the hosts instead.
+  bool throttles_drives = true;
+};
 struct ReadBack {};
 // The steps of an AccessProbe.
 enum class AccessStep : uint8_t { hold_writes, revoke_access, check_access };

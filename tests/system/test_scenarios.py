@@ -104,11 +104,14 @@ def test_large_profile_renews_a_nearly_full_array_and_reads_back_what_was_writte
 
 def test_aged_profile_overwrites_a_nearly_full_pool_twice(tmp_path):
     flags = ["--scale=0.005", "--profile=aged", "--format-level=4", "--events=none", "--cycles=1"]
-    flags += ["--event-duration=100ms", "--no-fill", "--no-pause-limits", "--json"]
+    flags += ["--event-duration=100ms", "--no-pause-limits", "--json"]
     result = run_program(DYAD, "lab", "benchmark", *flags, "--directory", tmp_path, cwd=tmp_path)
 
+    report = json.loads(result.stdout)
     page_count = 96 * 2 * 256
-    assert json.loads(result.stdout)["history"]["write_count"] > 2 * page_count
+    assert report["history"]["write_count"] > 2 * page_count
+    dirty_bytes = {event["name"]: event["dirty_bytes"] for event in report["events"]}
+    assert dirty_bytes["none"] > dirty_bytes["saturate-cache"]
 
 
 def test_benchmark_reports_the_bulk_writes_of_neighbor_hosts_separately(tmp_path):
