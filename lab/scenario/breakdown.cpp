@@ -264,13 +264,11 @@ Json build_breakdown_json(Results results) {
 
 std::string format_breakdown(const std::vector<EventResult>& results) {
   Breakdowns breakdowns;
-  std::vector<const EventResult*> all_results;
   for (const auto& [name, group_results] : group_events(results)) {
     breakdowns.emplace_back(name, build_breakdown_json(group_results));
   }
-  for (const EventResult& result : results) {
-    all_results.push_back(&result);
-  }
+  std::vector<const EventResult*> all_results(results.size());
+  std::ranges::transform(results, all_results.begin(), [](const auto& result) { return &result; });
   const std::string text = format_waits(breakdowns) + format_interruptions(breakdowns) +
                            format_nodes(breakdowns) + format_disk(breakdowns);
   breakdowns.emplace_back("(all)", build_breakdown_json(all_results));

@@ -71,7 +71,7 @@ void Observer::charge_drive_traffic(ControllerStatus& controller) {
     lab::IoTotals& charged = charged_traffic_[controller.boot_id][cause];
     const lab::IoTotals increase = totals.subtract(charged);
     charged += increase;
-    if (!timeline_.events.empty()) {
+    if (!timeline_.events.empty() && !timeline_.has_ended()) {
       get_current_event().drive_traffic[cause] += increase;
     }
   }

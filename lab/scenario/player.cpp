@@ -70,6 +70,7 @@ class Player {
         drive_write_rate_(scenario.array.drive_write_rate) {}
 
   Status play() {
+    ASSIGN_OR_RETURN(lab::StatusReader reader, lab::StatusReader::create(array_.get_layout()));
     if (scenario_.load.has_prefill) {
       RETURN_IF_ERROR(prefill_volumes());
     }
@@ -79,7 +80,6 @@ class Player {
     for (const lab::ProcessId& proxy : array_.list_leaders(std::array{lab::Node::proxy})) {
       proxy_monitor.emplace(proxy.pid);
     }
-    ASSIGN_OR_RETURN(lab::StatusReader reader, lab::StatusReader::create(array_.get_layout()));
     ResourceMonitor resource_monitor(array_, std::move(reader));
     Status status = play_steps(scenario_.steps);
     recording_.timeline.end_time = get_time();
@@ -196,9 +196,11 @@ class Player {
     const uint64_t cache_bytes = scenario_.array.cache_bytes;
     const double target_bytes = fill_target_fraction * static_cast<double>(cache_bytes);
     observer_.get_current_event().pause_limit = failure_pause_limit;  // Slow drives are a fault.
-    FillRateRegulator regulator = fill.throttles_drives ? make_fill_rate_regulator() : FillRateRegulator(drive_write_rate_, drive_write_rate_);
-std::optional<TimePoint> peak_time;
-uint64_t peak_bytes = 0;
+    FillRateRegulator regulator = fill.throttles_drives
+                                      ? make_fill_rate_regulator()
+                                      : FillRateRegulator(drive_write_rate_, drive_write_rate_);
+    std::optional<TimePoint> peak_time;
+    uint64_t peak_bytes = 0;
     RETURN_IF_ERROR(lab::override_drive_write_rate(array_, regulator.get_rate()));
     RETURN_IF_ERROR(launcher_.start_cache_fill(fill_hosts_));
     Status status = observe_until("the cache to fill", step.timeout, [&]() -> StatusOr<bool> {

@@ -38,10 +38,10 @@ enum class Verb : uint8_t {
 };
 
 StatusOr<Verb> parse_verb(std::string_view word) {
-  std::vector<std::string_view> names{"fill-cache", "saturate-cache", "read-back", "hold-writes", "revoke-access",
-                                      "check-access", "upgrade",   "rollback",    "run",
-                                      "drive-rate",   "drain",     "rejoin",      "wait",
-                                      "dyad"};
+  std::vector<std::string_view> names{
+      "fill-cache",   "saturate-cache", "read-back", "hold-writes", "revoke-access",
+      "check-access", "upgrade",        "rollback",  "run",         "drive-rate",
+      "drain",        "rejoin",         "wait",      "dyad"};
   names.insert(names.end(), lab::fault_names.begin(), lab::fault_names.end());
   ASSIGN_OR_RETURN(const Verb verb, lab::parse_keyword<Verb>("action", word, names));
   return std::min(verb, Verb::first_fault);

@@ -44,7 +44,9 @@ struct Timeline {
   std::vector<InterruptionSample> interruptions;
   // The periods in which no pause limit applies. An unfinished one ends at TimePoint::max().
   std::vector<history::TimeWindow> outages;
-  TimePoint end_time;
+  TimePoint end_time = TimePoint::max();  // Of the last step.
+
+  bool has_ended() const { return end_time != TimePoint::max(); }
 };
 
 }  // namespace dyad::scenario

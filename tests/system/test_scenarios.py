@@ -96,6 +96,8 @@ def test_large_profile_renews_a_nearly_full_array_and_reads_back_what_was_writte
         report["history"]["read_count"] + report["history"]["write_count"] - load_count
     )
     assert 0 < read_back_count <= report["history"]["write_count"]
+    last_traffic = report["events"][-1]["breakdown"]["drive_traffic"]
+    assert last_traffic.get("host_read", {}).get("reads_per_host_write", 0) < 1
     crash = report["breakdown"]["crash"]
     assert crash["drive_traffic"]["journal"]["written_bytes_per_host_byte"] > 0
     assert crash["interruptions_ms"]["takeover"]["fence"] > 0
