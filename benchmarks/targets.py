@@ -112,18 +112,26 @@ class Lab:
             self.controller_ids[slot] = int(subprocess.check_output(command))
         return self.controller_ids[slot]
 
-    def read_idle_polling_seconds(self, slot: str) -> float:
+    def read_cpu_report(self, slot: str, pattern: str) -> str:
+        """Returns the group of `pattern` in the line that the controller logs on SIGUSR1."""
         with (self.directory / f"{slot}.log").open() as log:
             log.seek(0, os.SEEK_END)
             os.kill(self.get_controller_id(slot), signal.SIGUSR1)
             values: list[str] = []
 
             def read_value() -> bool:
-                values.extend(re.findall(r"idle_polling_seconds=([0-9.]+)", log.read()))
+                values.extend(re.findall(pattern, log.read()))
                 return bool(values)
 
             wait_until(read_value, f"controller {slot} to answer SIGUSR1", timeout=5)
-            return float(values[0])
+            return values[0]
+
+    def read_idle_polling_seconds(self, slot: str) -> float:
+        return float(self.read_cpu_report(slot, r"idle_polling_seconds=([0-9.]+)"))
+
+    def read_thread_busy_seconds(self, slot: str) -> list[float]:
+        text = self.read_cpu_report(slot, r"thread_busy_seconds=\[(.*)\]")
+        return [float(value) for value in text.split()]
 
     def read_busy_seconds(self) -> float:
         busy_seconds = 0.0

@@ -119,7 +119,7 @@ UrgentPorts list_link_ports(const ControllerConfig& config, const wire::ArrayCon
 }
 
 // The CPU time of a controller that polls says little about its load without this figure.
-void report_idle_polling(const FileDescriptor& signals, const EventLoopGroup& loops,
+void report_idle_polling(const FileDescriptor& signals, EventLoopGroup& loops,
                          uint32_t loop_count) {
   if (signalfd_siginfo signal{}; ::read(signals.get(), &signal, sizeof(signal)) <= 0) {
     return;
@@ -128,7 +128,12 @@ void report_idle_polling(const FileDescriptor& signals, const EventLoopGroup& lo
   for (size_t index = 0; index < loop_count; ++index) {
     total += loops.get_loop(index).get_spin_time();
   }
-  log_info("idle_polling_seconds={:.6f}", to_milliseconds(total) / 1000);
+  std::string busy_text;
+  for (const Duration busy_time : loops.list_busy_times()) {
+    busy_text += fmt::format(" {:.6f}", to_milliseconds(busy_time) / 1000);
+  }
+  log_info("idle_polling_seconds={:.6f} thread_busy_seconds=[{} ]", to_milliseconds(total) / 1000,
+           busy_text);
 }
 
 // Leaves a cache that survives a reboot, unless the cache is invalid.

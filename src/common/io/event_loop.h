@@ -74,7 +74,9 @@ class EventLoopGroup {
   void start(std::optional<uint32_t> first_cpu = std::nullopt);
   // Stops the loops and joins their threads. Call it from a thread outside the group.
   void stop();
-  // Returns the running threads' mean CPU time, less their spin time.
+  // Returns each running thread's CPU time, less its spin time.
+  std::vector<Duration> list_busy_times();
+  // Returns their mean.
   Duration get_busy_time();
 
  private:

@@ -1,5 +1,7 @@
 #include <pthread.h>
 
+#include <numeric>
+
 #include "common/base/check.h"
 #include "common/base/cpu_affinity.h"
 #include "common/base/log.h"
@@ -53,17 +55,23 @@ void EventLoopGroup::stop() {
   threads_.clear();
 }
 
-Duration EventLoopGroup::get_busy_time() {
-  Duration total{};
+std::vector<Duration> EventLoopGroup::list_busy_times() {
+  std::vector<Duration> busy_times(threads_.size());
   for (size_t index = 0; index < threads_.size(); ++index) {
     clockid_t clock_id{};
     timespec cpu_time{};
     if (::pthread_getcpuclockid(threads_[index].native_handle(), &clock_id) == 0 &&
         ::clock_gettime(clock_id, &cpu_time) == 0) {
-      total += cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns - loops_[index]->get_spin_time();
+      busy_times[index] =
+          cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns - loops_[index]->get_spin_time();
     }
   }
-  return total / std::ssize(loops_);
+  return busy_times;
+}
+
+Duration EventLoopGroup::get_busy_time() {
+  const std::vector<Duration> busy_times = list_busy_times();
+  return std::accumulate(busy_times.begin(), busy_times.end(), Duration()) / std::ssize(loops_);
 }
 
 }  // namespace dyad

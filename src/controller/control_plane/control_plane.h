@@ -13,6 +13,7 @@
 #include "common/protocol/array_config.pb.h"
 #include "common/protocol/controller_report.pb.h"
 #include "common/protocol/enclosure_status.h"
+#include "controller/control_plane/wait_times.h"
 
 namespace dyad {
 
@@ -56,6 +57,7 @@ struct ArrayView {
   std::map<VolumeId, VolumeView> volumes;
   // The level that the records in this controller's cache and journals need, or may come to need.
   uint32_t record_format_level = 0;
+  WaitTimes wait_times;  // Of this controller, since its boot.
 };
 
 // Edits `config`, a copy of *view.config, or returns an error to refuse the change. The result is

@@ -155,6 +155,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   uint64_t applied_generation_ = 0;
 
   CacheStatistics statistics_;
+  WaitTimes wait_times_;
   std::vector<PartitionProgress> partition_progress_;
   wire::StoreReport store_report_;
   uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.

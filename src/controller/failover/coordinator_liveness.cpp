@@ -217,6 +217,7 @@ void Coordinator::check_shards() {
   shards_->collect_report([this](const ShardReport& report) {
     is_checking_shards_ = false;
     statistics_ = report.statistics;
+    wait_times_ = report.wait_times;
     refresh_checkpoints_if_awaited();
     options_.on_progress();
     exchange_reports();
@@ -475,6 +476,7 @@ ArrayView Coordinator::get_view() const {
       .report =
           has_session_report ? *session->get_partner_report() : heartbeats_.get_partner_report()};
   view.record_format_level = record_format_level_;
+  view.wait_times = wait_times_;
   describe_volumes(state, observations, view);
   for (auto& [volume_id, volume] : view.volumes) {
     volume.damaged_journal_lsn =

@@ -28,6 +28,7 @@ ShardReport& ShardReport::operator+=(const ShardReport& other) {
   volumes.insert(volumes.end(), other.volumes.begin(), other.volumes.end());
   statistics += other.statistics;
   store_counters += other.store_counters;
+  wait_times += other.wait_times;
   partitions.insert(partitions.end(), other.partitions.begin(), other.partitions.end());
   for (size_t cause = 0; cause < drive_cause_count; ++cause) {
     store_traffic[cause].read_count += other.store_traffic[cause].read_count;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/format/recovery_record.h"
+#include "controller/control_plane/wait_times.h"
 #include "controller/datapath/assignment/home_format.h"
 #include "controller/datapath/assignment/lost_blocks.h"
 #include "controller/datapath/assignment/volume_policy.h"
@@ -119,6 +120,7 @@ struct ShardReport {
   std::vector<PartitionProgress> partitions;  // Those of the last assignment.
   DriveTrafficByCause store_traffic{};        // Since the boot.
   StoreCounters store_counters;               // Since the boot.
+  WaitTimes wait_times;                       // Since the boot.
 
   ShardReport& operator+=(const ShardReport& other);
 };

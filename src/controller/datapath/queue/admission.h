@@ -16,9 +16,10 @@ struct WriteGrant {
 // What became of a write that was offered to its volume's owner.
 enum class Admission : uint8_t {
   started,
-  started_slice,      // Progress::issued_bytes of it have records. The rest must be offered again.
-  dequeued,           // It has been answered without a change of the volume.
-  blocked,            // It waits for something of its own volume.
+  started_slice,  // Progress::issued_bytes of it have records. The rest must be offered again.
+  dequeued,       // It has been answered without a change of the volume.
+  blocked,        // It waits for something of its own volume.
+  needs_journal_space,
   needs_cache_space,  // It waits for frames or credits, which the shard's volumes share.
 };
 

@@ -118,11 +118,30 @@ IoRequest& RequestQueue::remove_request(IoRequest& request) {
   lane.byte_count -= get_cost_bytes(request);
   if (lane.requests.empty()) {
     waiting_classes_ &= ~make_class_mask(get_class(request));
+    lane.wait_reason = WaitReason::cpu;
   }
   if (contains_class(small_write_classes, get_class(request))) {
     get_host(request).small_write_bytes -= get_cost_bytes(request);
   }
   return request;
+}
+
+void RequestQueue::set_wait_reason(RequestClassMask classes, WaitReason cause) {
+  for (classes &= waiting_classes_; classes != 0; classes &= classes - 1) {
+    lanes_[std::countr_zero(classes)].wait_reason = cause;
+  }
+}
+
+void RequestQueue::sample_waits(RequestClassMask startable_classes, Duration duration,
+                                WaitTimes& times) const {
+  for (RequestClassMask classes = waiting_classes_; classes != 0; classes &= classes - 1) {
+    const Lane& lane = lanes_[std::countr_zero(classes)];
+    const RequestClass request_class = get_class(*lane.requests.front());
+    times.add_wait(
+        contains_class(startable_classes, request_class) ? lane.wait_reason : WaitReason::ownership,
+        contains_class(large_classes, request_class),
+        duration * static_cast<int64_t>(lane.requests.size()));
+  }
 }
 
 void RequestQueue::reserve_frames(TimePoint now) {

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "controller/control_plane/wait_times.h"
 #include "controller/datapath/queue/retry_seniority.h"
 
 namespace dyad {
@@ -49,6 +50,9 @@ class RequestQueue {
   void mark_throttled(RequestClass request_class, TimePoint now) {
     lanes_[static_cast<size_t>(request_class)].throttle_end_time = now + max_hold_duration;
   }
+  void set_wait_reason(RequestClassMask classes, WaitReason cause);
+  // Adds `duration` for each request. Those outside `startable_classes` wait for an owner.
+  void sample_waits(RequestClassMask startable_classes, Duration duration, WaitTimes& times) const;
   // Notes that the first large write waits for frames. If it expires, the later ones wait briefly
   // for its retry. Otherwise they would take the frames that have become free for it.
   void reserve_frames(TimePoint now);
@@ -74,6 +78,7 @@ class RequestQueue {
     uint64_t byte_count = 0;
     TimePoint throttle_end_time = TimePoint::min();
     TimePoint service_time = TimePoint::min();
+    WaitReason wait_reason = WaitReason::cpu;
   };
   struct FrameReservation {
     TimePoint first_arrival_time;

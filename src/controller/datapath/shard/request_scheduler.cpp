@@ -15,6 +15,28 @@ bool is_slicing_late(const IoRequest& request, TimePoint now) {
          now - request.progress.admission_time >= max_journaled_slicing_duration;
 }
 
+WaitReason to_wait_reason(DelayCause cause, const AdmissionRequest& request) {
+  switch (cause) {
+    case DelayCause::volume_limit:
+      return WaitReason::volume_limit;
+    case DelayCause::stalled_volume:
+      return WaitReason::stalled_volume;
+    case DelayCause::cache_full:
+    case DelayCause::cache_budget:
+      return WaitReason::cache_space;
+    case DelayCause::window:
+      return request.is_volume_journaling || request.request_class == RequestClass::large_read
+                 ? WaitReason::drives
+                 : WaitReason::mirror_link;
+    case DelayCause::destage_budget:
+      return WaitReason::destage;
+    case DelayCause::journal_space:
+      return WaitReason::journal_space;
+    default:
+      return WaitReason::cpu;
+  }
+}
+
 }  // namespace
 
 RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> volumes) {
@@ -36,9 +58,15 @@ RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> v
     heap_.pop_back();
     Volume& volume = *candidate.volume;
     const VolumeScope scope(volume.get_log().get_volume_id());
-    candidate.unblocked_classes &=
-        volume.get_owner() != nullptr ? ~admit_request(volume, candidate.selection)
-                                      : ~forward_request(volume, candidate.selection.request_class);
+    const RequestClass request_class = candidate.selection.request_class;
+    round_.wait_reason =
+        volume.get_owner() != nullptr ? WaitReason::conflict : WaitReason::forwarding;
+    const RequestClassMask blocked_classes = volume.get_owner() != nullptr
+                                                 ? admit_request(volume, candidate.selection)
+                                                 : forward_request(volume, request_class);
+    volume.get_queue().set_wait_reason(make_class_mask(request_class), WaitReason::cpu);
+    volume.get_queue().set_wait_reason(blocked_classes, round_.wait_reason);
+    candidate.unblocked_classes &= ~blocked_classes;
     push_candidate(candidate);
   }
   if (!heap_.empty()) {
@@ -100,6 +128,7 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
   const auto& witness = shard_.options.access.witness;
   if (witness && witness->is_space_exhausted() &&
       contains_class(data_write_classes, selection.request_class)) {
+    round_.wait_reason = WaitReason::stalled_volume;
     return data_write_classes;
   }
   const IoRequest& request = *volume.get_queue().get_requests(selection.request_class).front();
@@ -124,6 +153,7 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
       .limiter = volume.get_limiter()};
   if (round_.is_flood_window_full && selection.request_class == RequestClass::large_write &&
       !has_started && !admission.is_overdue()) {
+    round_.wait_reason = WaitReason::drives;
     volume.get_queue().mark_throttled(selection.request_class, round_.time);
     return make_class_mask(selection.request_class);
   }
@@ -133,6 +163,7 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
                                        round_.time);
   }
   if (decision.cause != DelayCause::none) {
+    round_.wait_reason = to_wait_reason(decision.cause, admission);
     record_delay(volume, selection.request_class, decision);
     return make_class_mask(selection.request_class);
   }
@@ -163,6 +194,7 @@ void RequestScheduler::record_start(Volume& volume, const AdmissionRequest& admi
 
 RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRequest& admission) {
   if (shard_.link != nullptr && shard_.link->is_window_full()) {
+    round_.wait_reason = WaitReason::mirror_link;
     return write_classes;
   }
   RequestQueue& queue = volume.get_queue();
@@ -194,8 +226,12 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRe
       queue.mark_served(admission.request_class, round_.time);
       return 0;
     case Admission::needs_cache_space:
+      round_.wait_reason = WaitReason::cache_space;
       round_.has_cache_space = false;
       round_.outcome.needs_cache_space = true;
+      break;
+    case Admission::needs_journal_space:
+      round_.wait_reason = WaitReason::journal_space;
       break;
     case Admission::blocked:
       break;

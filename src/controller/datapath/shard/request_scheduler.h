@@ -39,7 +39,8 @@ class RequestScheduler {
     // Once a write waits for one of these, later ones must not take what is being saved up for it.
     bool has_cache_space = true;
     bool has_forwarding_space = true;
-    bool is_flood_window_full = false;  // Large writes of lower priority then wait too.
+    bool is_flood_window_full = false;          // Large writes of lower priority then wait too.
+    WaitReason wait_reason = WaitReason::none;  // Of the latest request that could not start.
     Outcome outcome;
   };
 

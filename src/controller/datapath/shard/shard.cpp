@@ -135,7 +135,7 @@ bool Shard::may_replay(VolumeId volume_id, Epoch epoch, Lsn first_lsn, Lsn last_
 }
 
 ShardReport Shard::make_report() {
-  ShardReport report{.statistics = totals_};
+  ShardReport report{.statistics = totals_, .wait_times = wait_times_};
   report.statistics.full_journal_pool_count = storage_.is_journal_full() ? 1 : 0;
   report.statistics.preallocating_shard_count = storage_.is_preallocating() ? 1 : 0;
   partition_storage_.add_to_report(report);
@@ -222,6 +222,8 @@ void Shard::submit_request(IoRequest& request, bool is_from_partner) {
   request.progress = {.arrival_time = arrival_time,
                       .first_arrival_time = context_.reactor.get_time() - request.prior_wait,
                       .is_from_partner = is_from_partner};
+  wait_times_.add_wait(WaitReason::transfer, request.length_bytes >= bulk_threshold_bytes,
+                       is_from_partner ? Duration() : request.transfer_wait);
   (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
       is_from_partner ? 0 : 1;
   route_request(request);
@@ -351,12 +353,15 @@ void Shard::poll_active_volumes() {
 
 void Shard::tick() {
   const TimePoint now = context_.reactor.get_time();
+  const Duration sample_duration =
+      std::min(now - std::exchange(tick_time_, now), 2 * tick_interval);
   bool is_trimming = false;
   for (const auto& volume : volumes_) {
     const VolumeScope scope(volume->get_log().get_volume_id());
     if (is_isolated_) {  // The host of a write that was kept may have another path by now.
       volume->abandon_requests(IoStatus::path_unavailable);
     }
+    volume->get_queue().sample_waits(volume->get_startable_classes(), sample_duration, wait_times_);
     volume->expire_requests(now);
     if (VolumeOwner* owner = volume->get_owner()) {
       is_trimming |= owner->tick(!is_trimming);

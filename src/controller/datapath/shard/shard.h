@@ -105,6 +105,8 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   std::map<VolumeId, VolumeLsn> early_attaches_;
   std::deque<RecordDescriptor> repair_requests_;
   CacheStatistics totals_;
+  WaitTimes wait_times_;
+  TimePoint tick_time_;
   bool is_isolated_ = false;
 };
 

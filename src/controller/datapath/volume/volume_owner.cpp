@@ -180,7 +180,7 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
   const uint64_t end_position = find_slice_end(request, grant.slice_bytes);
   const size_t record_count = count_records(request, end_position);
   if (!has_log_space(request, record_count)) {
-    return Admission::blocked;
+    return journal_->is_active() ? Admission::needs_journal_space : Admission::blocked;
   }
   if (!grant.may_use_cache || !reserve_cache_space(record_count)) {
     shard_.conditions.report_condition(ConditionLog::cache_full, request.volume_id, now);

@@ -176,6 +176,18 @@ void add_controller_metrics(MetricWriter& writer, const ArrayView& view) {
                     get_dropped_log_line_count());
 }
 
+void add_wait_metrics(MetricWriter& writer, const WaitTimes& times) {
+  writer.begin_family("request_wait_seconds_total",
+                      "Time that requests waited before they started.");
+  for (size_t index = 1; index < wait_reason_names.size(); ++index) {
+    const std::string label = format_label("cause", wait_reason_names[index]);
+    writer.add_sample(label + format_label("size", "small"),
+                      convert_us_to_seconds(times.small[index].count()));
+    writer.add_sample(label + format_label("size", "large"),
+                      convert_us_to_seconds(times.large[index].count()));
+  }
+}
+
 void add_pool_metrics(MetricWriter& writer, const ArrayView& view) {
   const PoolStatus pool = get_pool_status(view);
   writer.add_metric("pool_usable_bytes", "Capacity for volumes.", pool.usable_bytes);
@@ -294,6 +306,7 @@ std::string format_metrics(const MetricSources& sources) {
   add_drive_metrics(writer, view);
   add_pause_metrics(writer, sources);
   add_controller_metrics(writer, view);
+  add_wait_metrics(writer, view.wait_times);
   add_io_metrics(writer, {.bucket_factor = 2, .counters_by_labels = {{"", &statistics.total}}});
   add_volume_metrics(writer, view);
   add_io_metrics(writer, make_scope("volume", view.config->volumes(), statistics.volumes));
