@@ -50,6 +50,20 @@ The seeded test and the directed ones found three faults, all in the policy.
   withheld from writes forever. Now at most a quarter of a round's victims are relocated, and only data segments count.
 - **A wrong out-of-space status** right after a deletion, before its checkpoint. A partition is now full only while its destage is idle.
 
+## On real processes
+
+`dyad lab benchmark --scale 0.05 --format-level 4 --profile aged --cores 2 --cycles 1 --events crash` lost nothing, and missed its pause limit. A trace of the space plan showed two causes.
+Regions moved among the partitions, so the pool often had one free. The collector then relied on a grant, and kept no room for the cache until the drives were busy. And a round took a second
+on the capped drives, so space came in bursts. Now a partition collects for the cache's share for 30 s after the pool was last empty, and a round takes no victim after 200 ms.
+These are single runs with one seed on a busy 32-core VM, with both changes together:
+
+| Longest wait | Filling the cache | Crash | Rejoin | Failback | Retried writes and reads |
+|---|---|---|---|---|---|
+| Before | 551 ms | 1,684 ms | 493 ms | 2,107 ms | 20,570 |
+| After | 29 ms | 1,984 ms | 871 ms | 1,143 ms | 2,119 |
+
+The failback still misses its limit of 1 s. Before the changes, the crash wrote 4.9 bytes per host byte: 1.8 for the journal, 1.3 for destage and 1.3 for collection. The remaining cause is not established.
+
 ## Mutations
 
 | Mutation | Failing seeds of 48 | Directed test |

@@ -10,6 +10,8 @@ constexpr size_t max_passed_victim_count = 256;
 // A relocation leaves new, nearly empty segments of the map, which would be the best victims
 // forever. So at most this part of a round's victims are relocated.
 constexpr size_t relocation_divisor = 4;
+// A round takes no victim after this long, so that slow drives do not free space in rare bursts.
+constexpr Duration max_round_duration = 200ms;
 
 }  // namespace
 
@@ -18,8 +20,11 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
   std::vector<SegmentHold> holds;
   std::vector<SegmentId> data_victim_ids;
   size_t relocation_count = 0;
-  for (size_t passed_count = 0;
-       result.victim_count < limits.max_victim_count && passed_count < max_passed_victim_count;) {
+  const Reactor& reactor = services_.context.reactor;
+  const TimePoint end_time = reactor.get_time() + max_round_duration;
+  for (size_t passed_count = 0; result.victim_count < limits.max_victim_count &&
+                                passed_count < max_passed_victim_count &&
+                                (data_victim_ids.empty() || reactor.get_time() < end_time);) {
     const std::optional<SegmentInfo> victim = co_await table_.choose_victim(limits.policy);
     if (!victim || victim->live_page_count > limits.max_utilization * victim->page_capacity) {
       break;

@@ -7,6 +7,8 @@ constexpr Duration plan_interval = 100ms;
 constexpr Duration refusal_memory = 1s;
 // For other partitions to empty and return regions.
 constexpr Duration region_transfer_timeout = 2s;
+// A pool that has had no free region this recently has one only while it is being transferred.
+constexpr Duration pool_shortage_memory = 30s;
 constexpr size_t max_round_victim_count = 64;
 // Above this, a round would rewrite over 30 pages for each that it frees.
 constexpr double max_victim_utilization = 0.97;
@@ -63,6 +65,9 @@ void SpaceManager::update_plan() {
   if (const ChangeMark mark = get_change_mark(); std::exchange(change_mark_, mark) != mark) {
     max_free_bytes_ = futile_round_count_ = 0;
     has_finished_merges_ = is_exhausted_ = is_compact_ = false;
+  }
+  if (!context_.assignment.may_grow) {
+    shortage_end_time_ = plan_time_ + pool_shortage_memory;
   }
   const SpaceInputs inputs = get_inputs();
   const SpaceReserves old_reserves = plan_.reserves;
@@ -141,7 +146,7 @@ bool SpaceManager::needs_headroom() const {
                                        : plan_.preferred_headroom_page_count;
   // A grant normally comes first.
   const int64_t target =
-      context_.assignment.may_grow
+      plan_time_ >= shortage_end_time_
           ? static_cast<int64_t>(std::max(refused_count_, plan_.segment_page_count))
           : full_pool_target;
   return !is_exhausted_ && plan_.headroom_page_count < target;
@@ -259,7 +264,7 @@ Task<> SpaceManager::sweep_empty_segments() {
   const uint64_t dead_count = plan_.get_dead_page_count();
   const RoundResult result =
       co_await collector_.run_round({.max_victim_count = max_round_victim_count});
-  if (result.victim_count < max_round_victim_count) {
+  if (result.victim_count == 0) {
     sweep_time_ = plan_time_;
     swept_dead_count_ = dead_count;
   }

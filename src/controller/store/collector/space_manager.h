@@ -90,6 +90,7 @@ class SpaceManager {
   const std::unique_ptr<Timer> update_timer_;
   bool is_open_ = false;
   TimePoint pause_end_time_;
+  TimePoint shortage_end_time_ = TimePoint::min();  // From then on, it relies on grants.
 
   // As of the last plan.
   SpacePlan plan_;
