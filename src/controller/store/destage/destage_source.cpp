@@ -255,9 +255,14 @@ bool DestageSource::copy_cached_sectors(uint64_t page_index, PageContents& conte
 
 void DestageSource::add_merged_page(DestageBatch& batch, uint64_t page_index,
                                     const PageContents& contents, Lsn visited_lsn) {
-  volume_.cipher.encrypt(page_index * page_bytes, contents.data,
-                         batch.pages.add_page(volume_.get_key(page_index)));
-  batch.lost_sectors.push_back(static_cast<uint8_t>(contents.lost_sectors));
+  // The ends of an unaligned discard are admitted without space, so they must not add pages (S9).
+  if (contents.lost_sectors == 0 && contents.data == decltype(contents.data)()) {
+    end_slice(batch, {page_index, page_index + 1});
+  } else {
+    volume_.cipher.encrypt(page_index * page_bytes, contents.data,
+                           batch.pages.add_page(volume_.get_key(page_index)));
+    batch.lost_sectors.push_back(static_cast<uint8_t>(contents.lost_sectors));
+  }
   const Lsn merged_lsn = find_last_lsn(log_.find_latest_records(page_index));
   if (merged_lsn > visited_lsn) {
     if (merged_lsns_.size() >= max_merged_page_count) {
