@@ -14,8 +14,9 @@ namespace {
 
 constexpr size_t key_check_value_bytes = 8;
 constexpr uint64_t usable_percent = 80;
-// Of each partition: its open segments, its shortest journal, and the reserves of rule S9.
-constexpr uint64_t working_segment_count = 32;
+// Of each partition: its open segments, its shortest journal, the reserves of rule S9 and the least
+// headroom, which it keeps even if a device fails.
+constexpr uint64_t working_segment_count = 64;
 
 // Returns the number of drives of each device, in ascending order.
 std::vector<uint32_t> count_drives_by_device(const wire::StoreConfig& store) {

@@ -108,15 +108,15 @@ TEST_F(StoreEdits, ARequestedOwnerNeverMovesOtherVolumes) {
 }
 
 TEST_F(StoreEdits, UsableCapacityExcludesParityOneDeviceWorkingSpaceAndOneCache) {
-  // Each of four partitions has a root extent, a region and 32 segments of 12 units.
-  constexpr uint64_t shared_bytes = test_store_drive_bytes - 4 * (64 * kib + mib + mib);
+  // Each of four partitions has a root extent, a region and 64 segments of 12 units.
+  constexpr uint64_t shared_bytes = test_store_drive_bytes - 4 * (64 * kib + mib + 2 * mib);
   const auto get_expected_bytes = [](uint64_t data_bytes) {
     return round_down((data_bytes - mib) * 4 / 5, page_bytes);
   };
   EXPECT_EQ(*compute_capacity(24, 2), get_expected_bytes(23 * shared_bytes / 12 * 10));
   EXPECT_EQ(*compute_capacity(8, 2), get_expected_bytes(15 * shared_bytes));
   EXPECT_EQ(*compute_capacity(5, 2), get_expected_bytes(8 * shared_bytes));
-  constexpr uint64_t narrow_shared_bytes = shared_bytes + 4 * (mib - mib * 10 / 12);
+  constexpr uint64_t narrow_shared_bytes = shared_bytes + 4 * (2 * mib - 2 * mib * 10 / 12);
   EXPECT_EQ(*compute_capacity(1, 0), get_expected_bytes(24 * narrow_shared_bytes));
   EXPECT_EQ(get_message(compute_capacity(4, 2).status()),
             "parity needs 5 devices, but the drives are on 4: choose parity = 0");
