@@ -19,6 +19,22 @@ add_dependencies(unit_tests dyad-sim)
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
 dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_campaign)
 
+# These suites depend on neither the layout of levels 1 to 3 nor its throughput, and run again with
+# every volume in the store of level 4.
+set(store_suites
+    *Failover* *Handover* Backpressure Resize Firmware *FieldFailure* SlowResync SlowFailure
+    EightHostCluster *Quarantine Seeds/SafetyRule Seeds/SwappedCache Seeds/CacheScrub
+    Seeds/RecentCacheCopy CacheAfterAReplay AbandonedHistory OldEnclosureCopy BoundedWork)
+list(JOIN store_suites ".*:" store_filter)
+string(APPEND store_filter ".*:JournaledMode.PowerLoss*:JournaledMode.IsUsed*"
+       "-*/1?:*/2?:*/3?"  # Ten seeds of each.
+       ":*WriteThrough*:*CannotDestage*:*Congestion*:*CacheThatLostPages*"
+       ":*NewMirrorSession*"  # Its setup depends on the timing of a level 2 boot.
+       ":*BothControllersServeAfter*")  # A partition does not open while no drive takes a write.
+gtest_discover_tests(sim_test TEST_PREFIX sim_store. TEST_FILTER ${store_filter} NO_PRETTY_VALUES
+                     PROPERTIES ENVIRONMENT DYAD_SIM_USE_STORE=1
+                     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+
 # The seeds start first, and use the CPU time that other tests leave. One process runs the whole
 # range, because it judges coverage and overload over all seeds.
 function(dyad_add_seed_test name flags)
@@ -28,8 +44,11 @@ function(dyad_add_seed_test name flags)
 endfunction()
 
 dyad_add_seed_test(sim_mixed_seeds "--mixed-traffic --seeds 1..60")
+dyad_add_seed_test(sim_store_mixed_seeds "--format-level 4 --mixed-traffic --seeds 1..30")
 if(DYAD_SANITIZERS)
+  dyad_add_seed_test(sim_store_seeds "--format-level 4 --seeds 1..100")
   dyad_add_seed_test(sim_seeds "--seeds 1..300")
 else()
+  dyad_add_seed_test(sim_store_seeds "--format-level 4 --seeds 1..600 --require-coverage")
   dyad_add_seed_test(sim_seeds "--seeds 1..3000 --require-coverage")
 endif()

@@ -35,10 +35,13 @@ CommandResult Administrator::create_volume(const VolumeOptions& volume) {
             [this](MutableBytes output) {
               array_.get_simulation().get_random().fill_bytes(output);
             });
-        // In the store, a volume may skip IDs to reach the shard of its partition.
+        // In the store, a volume may skip IDs to reach the shard of its partition. The simulator
+        // takes the ID for the NSID too.
         *volume_id = config.last_volume_id();
         if (status.ok()) {
-          config.mutable_volumes()->rbegin()->set_name(get_volume_name(*volume_id));
+          wire::VolumeConfig& created = *config.mutable_volumes()->rbegin();
+          created.set_name(get_volume_name(*volume_id));
+          created.set_nsid(is_in_store(created) ? *volume_id : created.nsid());
         }
         return status;
       },

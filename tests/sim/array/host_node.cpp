@@ -104,6 +104,10 @@ void HostNode::complete_request(OutstandingRequest& request) {
     finish_request(request, lost_contents);
     return;
   }
+  if (accepts_full_pool && request.status == nvme::CommandStatus::capacity_exceeded) {
+    finish_request(request, lost_contents);
+    return;
+  }
   if (request.status != nvme::CommandStatus::success) {
     simulation_.report_violation("host error: {} failed with status {:#x}", describe_io(io),
                                  static_cast<uint16_t>(request.status));

@@ -36,6 +36,8 @@ class HostNode {
 
   // If set, returns whether a read may fail with a media error.
   Callback<bool(const HostIo&)> may_fail_read;
+  // Lets a write of one block fail with Capacity Exceeded. Its result is then lost_contents.
+  bool accepts_full_pool = false;
 
  private:
   struct OutstandingRequest : host::Request {

@@ -86,7 +86,7 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"live pages collected", "has written for collection", RareState::store},
     {"region granted", "region_granted=", RareState::store},
     {"region returned", "region_returned=", RareState::store},
-    {"failed journal groups", "journal groups in a row", RareState::store},
+    {"failed journal groups", "groups in a row", RareState::store},
 });
 
 }  // namespace dyad::sim

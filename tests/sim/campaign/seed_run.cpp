@@ -215,7 +215,7 @@ class SeedRun {
       RETURN_IF_ERROR(run_aging_episode(array_, workload_));
       RETURN_IF_ERROR(run_episode());
     }
-    return store_faults_ && random_.draw_percent(25)
+    return store_faults_ && has_spare_regions(array_) && random_.draw_percent(50)
                ? run_failed_drive_episode(array_, workload_, injector_, *store_faults_)
                : Status();
   }
@@ -375,7 +375,7 @@ SeedResult run_seed(uint64_t seed, const SeedKind& kind, TraceLevel trace_level)
     }
   }
   if (kind.has_store) {
-    draw_store_options(option_random, options);
+    draw_store_options(option_random, kind.has_mixed_traffic, options);
   }
   options.seed = seed;
   options.allows_overload = true;

@@ -1,24 +1,32 @@
 #include "sim/campaign/store_episodes.h"
 
+#include "common/format/volume_layout.h"
+
 namespace dyad::sim {
 namespace {
 
 // For the volumes that a seed creates and extends.
 constexpr uint64_t growth_bytes = 512 * kib;
 // A checkpoint writes whole rows of data and map, and a root, however few frames it frees. With
-// these tiny caches, a host's byte thus costs 8 bytes of drive writes on average, instead of 2.5.
-constexpr uint64_t drive_rate_factor = 4;
+// these tiny caches, a host's byte thus costs 8 bytes of drive writes on average, instead of 2.5,
+// and 12 without batteries. The slowest hardware should still complete about 1 MB/s.
+constexpr uint64_t drive_rate_factor = 8;
 // It also has three times the sequential steps. With the smallest cache of the other levels, the
 // slowest hardware would complete 300 KB/s instead of 1 MB/s, which is below the workload's rate.
 constexpr uint64_t min_store_cache_bytes = 192 * kib;
+// The caches and requests of mixed traffic are about this much larger.
+constexpr uint32_t mixed_traffic_scale = 8;
 
 StoreGeometry draw_geometry(Random& random) {
   const auto unit_bytes = random.choose_value<uint32_t>({16 * kib, 16 * kib, 32 * kib, 64 * kib});
+  const uint32_t data_width = random.choose_value({2U, 3U, 3U, 5U, 10U});
+  // One row of two pages would be half summary.
+  const uint32_t min_fragment_bytes = data_width == 2 ? 2 * page_bytes : page_bytes;
   return {.unit_bytes = unit_bytes,
-          .max_fragment_bytes = unit_bytes >> random.draw_index(3),
+          .max_fragment_bytes = std::max(unit_bytes >> random.draw_index(3), min_fragment_bytes),
           .region_unit_count = random.choose_value({1U, 1U, 2U, 4U}),
           .root_slot_bytes = random.choose_value<uint32_t>({16 * kib, 32 * kib}),
-          .data_width = random.choose_value({2U, 3U, 3U, 5U, 10U}),
+          .data_width = data_width,
           .parity_count = random.draw_percent(90) ? max_parity_count : 0};
 }
 
@@ -43,19 +51,24 @@ uint64_t compute_store_usable_bytes(const ArrayOptions& options) {
 
 }  // namespace
 
-void draw_store_options(Random& random, ArrayOptions& options) {
+void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& options) {
   options.format_level = store_format_level;
   options.enclosure.max_protocol_version = enclosure_protocol_versions.max;
   options.enclosure.write_bytes_per_second *= drive_rate_factor;
   options.cache_bytes = std::max(options.cache_bytes, min_store_cache_bytes);
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.tuning.map_cache_bytes = random.choose_value({uint64_t{0}, 64 * kib, 4 * mib});
-    if (random.draw_percent(75)) {
+    if (!has_mixed_traffic && random.draw_percent(75)) {
       shrink_structures(random, controller.tuning);
     }
   }
   StoreSpec& store = options.store;
   store.geometry = draw_geometry(random);
+  if (has_mixed_traffic) {
+    store.geometry->unit_bytes *= mixed_traffic_scale;
+    store.geometry->max_fragment_bytes = std::min<uint32_t>(
+        store.geometry->max_fragment_bytes * mixed_traffic_scale, stripe_unit_bytes);
+  }
   const uint32_t device_count = random.choose_value({6U, 12U, 24U, 24U});
   for (uint32_t index = 0; index < drive_count; ++index) {
     store.device_indexes.push_back(index % device_count);
@@ -94,6 +107,12 @@ Status run_aging_episode(SimulatedArray& array, Workload& workload) {
     RETURN_IF_ERROR(array.run_for(300ms));
   }
   return array.wait_until_settled();
+}
+
+bool has_spare_regions(const SimulatedArray& array) {
+  const StoreSpec& store = array.get_options().store;
+  const uint64_t free_region_count = list_free_regions(array.get_stored_config()).size();
+  return free_region_count * store.geometry->get_region_bytes() > store.drive_bytes / 2;
 }
 
 Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, FaultInjector& injector,

@@ -8,11 +8,15 @@ namespace dyad::sim {
 
 // Puts the volumes of `options` in a store with a tiny geometry. Half of the pools are the smallest
 // whose usable capacity covers what the workload can write.
-void draw_store_options(Random& random, ArrayOptions& options);
+void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& options);
 std::string describe_store(const StoreSpec& store);
 
 // Fills every volume, and overwrites it without a fault, so that the collector has work.
 Status run_aging_episode(SimulatedArray& array, Workload& workload);
+
+// Returns whether the pool is so large that no partition returns a region. The enclosure grants
+// such a region again only once it has zeroed it on every drive.
+bool has_spare_regions(const SimulatedArray& array);
 
 // One of the drives of `faults` fails all commands, and returns. All I/O completes meanwhile, also
 // across a takeover.

@@ -66,6 +66,7 @@ class CacheDevice::Medium final : public CacheMedium {
   }
 
   uint64_t get_retention_id() const override { return device_.retention_id_; }
+  bool can_use_battery() const override { return device_.can_use_battery_; }
 
   Status sync() override {
     if (process_.is_alive() && mapping_) {

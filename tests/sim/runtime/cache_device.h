@@ -29,6 +29,8 @@ class CacheDevice {
   Countdown& get_store_countdown() { return store_countdown_; }
 
   bool is_battery_backed() const { return retention_id_ == 0; }
+  // The controller then ignores its battery, as when a stop could not save the cache.
+  void fail_battery() { can_use_battery_ = false; }
   bool has_file() const { return file_ != nullptr; }
   CacheImage copy_file() const { return *file_; }
   // Returns the first page of the file that starts with `prefix`, or null.
@@ -51,6 +53,7 @@ class CacheDevice {
   Simulation& simulation_;
   uint64_t retention_id_;
   std::shared_ptr<CacheImage> file_;
+  bool can_use_battery_ = true;
   CacheImage synced_image_;  // Unused with a battery.
   Countdown store_countdown_;
 };

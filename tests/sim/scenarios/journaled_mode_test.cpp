@@ -22,7 +22,8 @@ ArrayOptions make_options_without_batteries(uint32_t format_level = 3) {
 bool are_all_volumes_in_mode(const IdleScenario& scenario, VolumeMode mode) {
   return std::ranges::all_of(scenario.workload.get_volumes(), [&](const auto& volume) {
     const RecoveryRecord record = get_recovery_record(scenario.array, volume.first);
-    return record.mode == mode && record.uses_journal_pool == record.has_journal();
+    const bool needs_pool = record.has_journal() && !scenario.array.get_options().has_store();
+    return record.mode == mode && record.uses_journal_pool == needs_pool;
   });
 }
 

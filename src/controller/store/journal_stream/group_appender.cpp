@@ -277,7 +277,7 @@ void GroupAppender::abandon_groups() {
   if (++failure_count_ > max_immediate_retry_count) {
     retry_time_ = context_.reactor.get_time() + store_retry_delay;
     if (!failure_wait_) {
-      log_error("partition {}: drives failed {} journal groups in a row, so writes wait",
+      log_error("partition {}: cannot journal: drives failed {} groups in a row, so writes wait",
                 context_.assignment.id, failure_count_);
       failure_wait_.emplace(context_, WaitCause::failed_drives);
       wake_sources();

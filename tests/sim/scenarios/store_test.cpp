@@ -1,0 +1,177 @@
+// What only the volumes of format level 4 do. CTest also runs the failover tests at that level.
+#include "controller/store/format/partition_assignment.h"
+#include "sim/array/store_faults.h"
+#include "sim/scenarios/slow_destage_scenario.h"
+
+namespace dyad::sim {
+namespace {
+
+// One shard, and so two partitions. Volume 1 is in that of a, and volume 2 in that of b.
+ArrayOptions make_store_options(uint64_t volume_bytes) {
+  return {.volumes = std::vector<VolumeOptions>(2, {.size_bytes = volume_bytes}),
+          .cache_bytes = mib,
+          .shard_count = 1,
+          .format_level = store_format_level};
+}
+
+wire::ControllerReport get_own_report(SimulatedArray& array, Slot slot) {
+  return array.get_controller(slot)
+      .get_control_plane()
+      ->get_view()
+      .controllers[to_index(slot)]
+      .report;
+}
+
+class StoreScenario : public testing::Test, protected SlowDestageScenario {
+ protected:
+  explicit StoreScenario(ArrayOptions options = make_store_options(256 * kib))
+      : SlowDestageScenario(std::move(options)) {}
+
+  Status wait_until_clean() {
+    return array.poll_until([this] { return get_own_report(array, Slot::a).dirty_bytes() == 0; },
+                            5s);
+  }
+
+  StorageFaults& faults = array.get_enclosure().get_storage_faults();
+};
+
+// Each of the two volumes is larger than the pool.
+class FullPool : public StoreScenario {
+ protected:
+  FullPool() : StoreScenario(make_full_pool_options()) {
+    array.get_hosts().front().accepts_full_pool = true;
+    // A write waits for a region before it fails. Any storage fault suspends the pause limits.
+    faults.extra_deallocation_delay = 1us;
+  }
+
+  static ArrayOptions make_full_pool_options() {
+    ArrayOptions options = make_store_options(256 * mib);
+    options.store.drive_bytes = 1536 * kib;
+    return options;
+  }
+
+  // Returns the number of blocks that were written before one was refused.
+  StatusOr<uint64_t> fill_pool(VolumeId volume_id) {
+    HostNode& host = array.get_hosts().front();
+    for (uint64_t block_count = 0;; ++block_count) {
+      std::optional<history::WriteId> result;
+      host.submit_io({OperationType::write, volume_id, block_count * page_bytes},
+                     [&](history::WriteId write_id) { result = write_id; });
+      RETURN_IF_ERROR(array.wait_until([&] { return result.has_value(); }, 20s));
+      if (result == lost_contents) {
+        return block_count;
+      }
+    }
+  }
+
+  void SetUp() override {
+    ASSERT_GT(usable_bytes, mib);
+    ASSERT_OK_AND_ASSIGN(const uint64_t block_count, fill_pool(1));
+    ASSERT_GE(block_count * page_bytes, usable_bytes);
+    written_bytes = static_cast<uint32_t>(block_count * page_bytes);
+  }
+
+  // Another partition can get all that volume 1 had.
+  void expect_space_for_other_volume() {
+    ASSERT_OK(array.run_for(3s));
+    ASSERT_OK_AND_ASSIGN(const uint64_t block_count, fill_pool(2));
+    EXPECT_GE(block_count * page_bytes, usable_bytes);
+    EXPECT_OK(array.check_history());
+  }
+
+  const uint64_t usable_bytes = compute_usable_bytes(array.get_stored_config());
+  uint32_t written_bytes = 0;
+};
+
+TEST_F(FullPool, KeepsItsDataThroughATakeover) {
+  a.kill();
+  for (uint64_t index = 0; index <= written_bytes / page_bytes; ++index) {
+    ASSERT_OK(array.read_block({1, index}));
+  }
+  EXPECT_OK(array.check_history());
+}
+
+TEST_F(FullPool, DiscardFreesSpace) {
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, 0, written_bytes}));
+  expect_space_for_other_volume();
+}
+
+TEST_F(FullPool, ZeroingSectorsOfUnwrittenBlocksTakesNoSpace) {
+  for (uint64_t index = 1; index <= 4000; ++index) {
+    ASSERT_OK(array.run_io(
+        {OperationType::write_zeroes, 1, written_bytes + index * page_bytes, sector_bytes}));
+  }
+  EXPECT_OK(wait_until_clean());
+}
+
+TEST_F(FullPool, DeletionFreesSpace) {
+  ASSERT_OK(administrator.wait_for_result(administrator.delete_volume(1)));
+  expect_space_for_other_volume();
+}
+
+TEST_F(StoreScenario, ReportsSingleCopyDataUntilItsCheckpoint) {
+  faults.extra_sync_delay = 100ms;
+  ASSERT_OK(write_blocks(20));
+  b.kill();
+  ASSERT_OK(array.wait_for_message("evicted="));
+  const auto get_single_copy_bytes = [this] {
+    return get_own_report(array, Slot::a).single_copy_bytes();
+  };
+  ASSERT_OK(array.poll_until([&] { return get_single_copy_bytes() == 20 * page_bytes; }, 300ms));
+  ASSERT_OK(array.poll_until([&] { return get_single_copy_bytes() == 0; }, 3s));
+
+  a.replace_with_spare();
+  a.start();
+  EXPECT_OK(verify_and_heal());
+}
+
+TEST_F(StoreScenario, ServesThroughACrashWhileTwoDrivesDamageEveryWrite) {
+  const StoreFaults write_faults(array, max_parity_count, /*fault_percent=*/100);
+  workload.start();
+  ASSERT_OK(run_under_load(300ms));
+  a.kill();
+  ASSERT_OK(run_under_load(300ms));
+  ASSERT_OK(verify_and_heal());
+  ASSERT_OK(workload.write_all_volumes());
+  ASSERT_OK(wait_until_clean());
+  ASSERT_OK(workload.read_all_volumes());
+  ASSERT_OK(array.run_for(200ms));  // For the controllers' next reports.
+  ASSERT_OK(verify_and_heal());
+  EXPECT_GT(array.get_simulation().count_messages("has written for repair"), 0);
+}
+
+TEST_F(StoreScenario, NamesItsWaitWhileNoDriveIsReadable) {
+  ASSERT_OK(workload.write_all_volumes());
+  faults.unreadable_extent = {.length_bytes = simulated_drive_bytes};
+  b.kill();
+  const auto get_wait_mask = [this] {
+    return get_own_report(array, Slot::a).store().wait_cause_mask();
+  };
+  ASSERT_OK(array.poll_until([&] { return get_wait_mask() != 0; }, 3s));
+  EXPECT_EQ(get_wait_mask(), 1U << static_cast<uint32_t>(WaitCause::failed_drives));
+
+  faults = {};
+  ASSERT_OK(array.poll_until([&] { return get_wait_mask() == 0; }, 1s));
+  EXPECT_OK(verify_and_heal());
+}
+
+// The sector's page cannot be read, so the checkpoint cannot pass the records after it.
+TEST_F(StoreScenario, RewritesStalledRecordsToTheJournalWhenABatteryFails) {
+  ASSERT_OK(write_blocks(2));
+  ASSERT_OK(wait_until_clean());
+  faults.unreadable_extent = {.length_bytes = simulated_drive_bytes};
+  ASSERT_OK(array.run_io({OperationType::write, 1, 0, sector_bytes}));
+  ASSERT_OK(array.write_block({1, 1}));
+  a.get_cache().fail_battery();
+  ASSERT_OK(wait_for_mode(VolumeMode::journaled));
+  ASSERT_FALSE(is_complete_on_drives());
+
+  ASSERT_OK(array.poll_until([this] { return is_complete_on_drives(); }, 5s));
+  a.replace_with_spare();
+  b.replace_with_spare();
+  array.heal();
+  EXPECT_OK(verify_and_heal());
+}
+
+}  // namespace
+}  // namespace dyad::sim
