@@ -26,6 +26,12 @@ void DriveMedia::deallocate(const DriveRange& range) {
                 sectors.lower_bound(range.offset_bytes + range.length_bytes));
 }
 
+size_t DriveMedia::count_written_sectors(const DriveRange& range) const {
+  const auto& sectors = sectors_[range.drive_index];
+  return std::distance(sectors.lower_bound(range.offset_bytes),
+                       sectors.lower_bound(range.offset_bytes + range.length_bytes));
+}
+
 void DriveMedia::corrupt(const DriveRange& range, sim::Random& random) {
   auto& sectors = sectors_[range.drive_index];
   const auto end = sectors.lower_bound(range.offset_bytes + range.length_bytes);

@@ -23,6 +23,7 @@ class DriveMedia {
   void read(const DriveRange& range, MutableBytes destination) const;
   void write(const DriveRange& range, Bytes source);
   void deallocate(const DriveRange& range);
+  size_t count_written_sectors(const DriveRange& range) const;
   // Overwrites the sectors of the range that have been written with random bytes.
   void corrupt(const DriveRange& range, sim::Random& random);
   void corrupt_drive(uint32_t drive_index, sim::Random& random) {
@@ -31,6 +32,7 @@ class DriveMedia {
 
   std::array<DriveFault, drive_count> faults{};
   uint64_t marker = 0;
+  uint64_t file_system_free_bytes = UINT64_MAX;
 
  private:
   using Sector = std::array<std::byte, sector_bytes>;
@@ -48,6 +50,9 @@ class MemoryDrives final : public StoreDrives {
                    uint32_t tag) override;
   void cancel(CommandId id) override;
   bool is_suspect(uint32_t drive_index) const override;
+  bool has_free_space(uint64_t required_bytes) const override {
+    return media_.file_system_free_bytes >= required_bytes;
+  }
 
   size_t get_pending_count() const { return commands_.size(); }
   const DriveTraffic& get_traffic(DriveCause cause) const {

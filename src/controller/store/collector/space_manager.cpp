@@ -19,7 +19,6 @@ constexpr uint32_t max_futile_round_count = 4;
 constexpr double default_min_fill = 0.4;
 constexpr double low_space_min_fill = 0.6;
 constexpr uint64_t low_file_system_bytes = 16 * gib;
-constexpr uint64_t scarce_file_system_bytes = 4 * gib;
 // Open segments and those that await a checkpoint cannot be collected.
 constexpr uint64_t uncollectable_segment_count = 6;
 

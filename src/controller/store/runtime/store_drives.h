@@ -77,6 +77,9 @@ class StoreCommandHandler {
   virtual void on_command_result(uint32_t tag, CommandResult result) = 0;
 };
 
+// With less free in the drives' file system, the store gives back all the space that it can.
+constexpr uint64_t scarce_file_system_bytes = 4 * gib;
+
 class StoreDrives {
  public:
   using CommandId = uint32_t;

@@ -67,6 +67,13 @@ uint32_t IntervalSet::take_highest() {
   return value;
 }
 
+std::pair<uint32_t, uint32_t> IntervalSet::find_interval(uint32_t min_value) const {
+  const auto interval = find_first_interval(intervals_, min_value);
+  return interval != intervals_.end()
+             ? std::pair(std::max(interval->first, min_value), interval->second)
+             : std::pair(min_value, min_value);
+}
+
 uint64_t IntervalSet::count_values(uint32_t begin, uint32_t end) const {
   uint64_t value_count = 0;
   for (auto interval = find_first_interval(intervals_, begin);

@@ -22,6 +22,8 @@ class IntervalSet {
   uint64_t size() const { return size_; }
   uint64_t count_values(uint32_t begin, uint32_t end) const;
   bool contains(uint32_t value) const { return count_values(value, value + 1) > 0; }
+  // Returns the first run of values from `min_value` on, which is empty if there is none.
+  std::pair<uint32_t, uint32_t> find_interval(uint32_t min_value) const;
   // Maps the first value of each interval to its end.
   const absl::btree_map<uint32_t, uint32_t>& get_intervals() const { return intervals_; }
 

@@ -12,6 +12,8 @@ namespace {
 // Rewriting a backed unit costs the file system no allocation. So a drive keeps a few, and all that
 // a period's allocations have needed.
 constexpr uint64_t retained_backed_unit_count = 2;
+// A unit cannot be allocated during its deallocation, so this many of each drive are left out.
+constexpr uint64_t min_allocatable_unit_count = 2;
 constexpr Duration deallocation_period = 2s;
 
 }  // namespace
@@ -70,6 +72,7 @@ void UnitAllocator::end_drain() {
   const auto [begin, end] = std::exchange(draining_range_, {});
   for (Drive& drive : drives_) {
     drive.draining_units.move_values(begin, end, drive.unbacked_units);
+    drive.first_unswept_index = std::min(drive.first_unswept_index, begin);
   }
 }
 
@@ -182,7 +185,6 @@ void UnitAllocator::free_withheld_unit(const AllocationUnit& unit) {
   if (region_units_.contains(unit.unit_index)) {
     (is_draining_unit(unit.unit_index) ? drive.draining_units : drive.backed_units)
         .insert(unit.unit_index);
-    has_backed_surplus_ |= drive.backed_units.size() > retained_backed_unit_count;
   }
 }
 
@@ -193,21 +195,14 @@ uint64_t UnitAllocator::count_assured_segments(uint64_t removed_unit_count) cons
 
 Task<> UnitAllocator::run_deallocations() {
   for (;;) {
-    co_await context_.condition.wait_until([this] { return has_backed_surplus_; });
     for (Drive& drive : drives_) {
       drive.min_backed_count = drive.backed_units.size();
     }
     co_await context_.condition.sleep_for(deallocation_period);
-    has_backed_surplus_ = false;
+    const bool is_space_scarce = !context_.drives.has_free_space(scarce_file_system_bytes);
     for (uint32_t index = 0; index < drive_count; ++index) {
-      Drive& drive = drives_[index];
-      if (context_.assignment.drives[index].is_failed) {
-        continue;
-      }
-      has_backed_surplus_ |= drive.backed_units.size() > retained_backed_unit_count;
-      if (drive.min_backed_count > retained_backed_unit_count && !drive.is_deallocating) {
-        deallocations_.spawn(
-            deallocate_units(index, drive.min_backed_count - retained_backed_unit_count));
+      if (!context_.assignment.drives[index].is_failed && !drives_[index].is_deallocating) {
+        deallocations_.spawn(deallocate_free_units(index, is_space_scarce));
       }
     }
   }
@@ -321,21 +316,46 @@ AllocationUnit UnitAllocator::take_unit(uint32_t drive_index) {
           .drive_index = static_cast<uint8_t>(drive_index)};
 }
 
-Task<> UnitAllocator::deallocate_units(uint32_t drive_index, uint64_t unit_count) {
-  const uint64_t unit_bytes = context_.get_geometry().unit_bytes;
+Task<> UnitAllocator::deallocate_free_units(uint32_t drive_index, bool is_space_scarce) {
   Drive& drive = drives_[drive_index];
   drive.is_deallocating = true;
-  for (; unit_count > 0 && drive.backed_units.size() > retained_backed_unit_count; --unit_count) {
+  const uint64_t retained_count = is_space_scarce ? 0 : retained_backed_unit_count;
+  const auto count_spare_units = [&drive] {
+    return subtract_saturating(drive.backed_units.size() + drive.unbacked_units.size(),
+                               min_allocatable_unit_count);
+  };
+  for (uint64_t unit_count = subtract_saturating(drive.min_backed_count, retained_count);
+       unit_count > 0 && drive.backed_units.size() > retained_count && count_spare_units() > 0;
+       --unit_count) {
     const uint32_t unit_index = drive.backed_units.take_highest();
-    CommandBatch commands(context_, DriveCause::deallocation);
-    commands.deallocate({drive_index, unit_index * unit_bytes, unit_bytes});
-    co_await commands.wait_for_all();
-    if (region_units_.contains(unit_index)) {
-      (is_draining_unit(unit_index) ? drive.draining_units : drive.unbacked_units)
-          .insert(unit_index);
+    co_await deallocate_range(drive_index, unit_index, unit_index + 1);
+  }
+  while (is_space_scarce && count_spare_units() > 0) {
+    const auto [begin, interval_end] =
+        drive.unbacked_units.find_interval(drive.first_unswept_index);
+    if (begin == interval_end) {
+      drive.first_unswept_index = unit_index_limit;
+      break;
     }
+    const auto end = static_cast<uint32_t>(
+        std::min<uint64_t>(interval_end, begin + divide_round_up(count_spare_units(), 2)));
+    drive.first_unswept_index = end;
+    drive.unbacked_units.erase(begin, end);
+    co_await deallocate_range(drive_index, begin, end);
   }
   drive.is_deallocating = false;
+}
+
+Task<> UnitAllocator::deallocate_range(uint32_t drive_index, uint32_t begin, uint32_t end) {
+  const uint64_t unit_bytes = context_.get_geometry().unit_bytes;
+  CommandBatch commands(context_, DriveCause::deallocation);
+  commands.deallocate({drive_index, begin * unit_bytes, (end - begin) * unit_bytes});
+  co_await commands.wait_for_all();
+  // No region was returned meanwhile, since none with these units was free.
+  Drive& drive = drives_[drive_index];
+  drive.unbacked_units.insert(begin, end);
+  drive.unbacked_units.move_values(draining_range_.first, draining_range_.second,
+                                   drive.draining_units);
 }
 
 }  // namespace dyad

@@ -63,13 +63,17 @@ class UnitAllocator {
   // Call it after a change of the drives or of the used units.
   void invalidate_capacity() { capacity_.reset(); }
 
-  // Deallocates freed units that have not been reused for a while. It never ends.
+  // Deallocates freed units that have not been reused for a while. While the drives' file system
+  // is nearly full, it retains none, and also deallocates those that earlier holders freed. It
+  // never ends.
   Task<> run_deallocations();
 
  private:
   struct Drive {
     IntervalSet backed_units;  // Free, and written since they were last deallocated.
     IntervalSet unbacked_units;
+    // An earlier holder or a drain may have left data in the unbacked units from this one on.
+    uint32_t first_unswept_index = 0;
     IntervalSet draining_units;
     std::optional<IntervalSet> known_units{std::in_place};  // Empty once the scan has ended.
     uint64_t withheld_count = 0;
@@ -109,7 +113,9 @@ class UnitAllocator {
   uint64_t count_segments(std::span<const DeviceCandidate> devices) const;
   const Capacity& get_capacity() const;
   AllocationUnit take_unit(uint32_t drive_index);
-  Task<> deallocate_units(uint32_t drive_index, uint64_t unit_count);
+  Task<> deallocate_free_units(uint32_t drive_index, bool is_space_scarce);
+  // The units from `begin` to `end` are free, and in no set until the task ends.
+  Task<> deallocate_range(uint32_t drive_index, uint32_t begin, uint32_t end);
 
   StoreContext& context_;
   const TableTotals& totals_;
@@ -118,7 +124,6 @@ class UnitAllocator {
   std::pair<uint32_t, uint32_t> draining_range_;
   uint64_t drain_count_ = 0;
   uint32_t scanned_drive_count_ = 0;
-  bool has_backed_surplus_ = false;
   mutable std::optional<Capacity> capacity_;
   TaskGroup deallocations_{context_.condition};
 };

@@ -281,9 +281,10 @@ PartitionAssignment draw_assignment(uint64_t seed) {
 }
 
 TEST(SegmentModel, MatchesChosenRootAfterCrashesWithTwoFailedDevices) {
-  for (uint64_t seed = 0; seed < 12; ++seed) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
     SegmentModel model(draw_assignment(seed), seed);
+    model.media.file_system_free_bytes = seed < 12 ? UINT64_MAX : 0;
     for (uint32_t epoch = 0; epoch < 25 && !HasFailure(); ++epoch) {
       SCOPED_TRACE(epoch);
       model.run_epoch();

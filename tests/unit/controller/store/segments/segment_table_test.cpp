@@ -62,8 +62,10 @@ TEST(SegmentTable, KeepsReservesOfFullPoolWhenTwoDevicesFail) {
   }
   array.publish_assignment();
 
-  EXPECT_GE(array.allocate_segments(StreamKind::moved).size(), 2);
-  EXPECT_GE(array.allocate_segments(StreamKind::map).size(), 2);
+  const SpaceReserves reserves;
+  EXPECT_GE(array.allocate_segments(StreamKind::destage).size(), reserves.destage_segment_count);
+  EXPECT_GE(array.allocate_segments(StreamKind::moved).size(), reserves.moved_segment_count);
+  EXPECT_GE(array.allocate_segments(StreamKind::map).size(), reserves.map_segment_count);
 }
 
 TEST(SegmentTable, ResumesWaitingAllocationAfterRelease) {
@@ -268,6 +270,51 @@ TEST(SegmentTable, DeallocatesSurplusOfFreedUnits) {
   EXPECT_EQ(array.holder->drives.get_traffic(DriveCause::deallocation).write_count,
             8 * drive_count);
 }
+
+class FullFileSystemTest : public testing::TestWithParam<bool> {};
+
+// The parameter is whether another holder follows the release.
+TEST_P(FullFileSystemTest, DeallocatesEveryFreeUnitAndNoUsedOne) {
+  SegmentArray array(make_assignment(full_geometry, 2));
+  ASSERT_TRUE(array.take_over());
+  const std::vector<SegmentLayout> layouts = array.allocate_segments(StreamKind::destage, 30);
+  const auto get_first_sector = [](const SegmentLayout& layout, uint32_t column) {
+    return layout.get_range(full_geometry, column, 0, sector_bytes);
+  };
+  const auto is_kept = [](const SegmentLayout& layout) { return layout.id % 3 == 0; };
+  for (const SegmentLayout& layout : layouts) {
+    for (uint32_t column = 0; column < layout.get_column_count(); ++column) {
+      array.media.write(get_first_sector(layout, column), std::array<std::byte, sector_bytes>{});
+    }
+    if (!is_kept(layout)) {
+      array.get_table().release_segment(layout.id);
+    }
+  }
+  ASSERT_TRUE(array.wait_for_releases());
+  ASSERT_TRUE(!GetParam() || array.take_over());
+  const uint64_t free_bytes = array.get_table().get_usage().free_bytes;
+
+  array.media.file_system_free_bytes = 0;
+  array.run_until([] { return false; }, 10s);
+
+  for (const SegmentLayout& layout : layouts) {
+    for (uint32_t column = 0; column < layout.get_column_count(); ++column) {
+      ASSERT_EQ(array.media.count_written_sectors(get_first_sector(layout, column)),
+                is_kept(layout) ? 1 : 0);
+    }
+  }
+  const DriveTraffic& traffic = array.holder->drives.get_traffic(DriveCause::deallocation);
+  const uint64_t command_count = traffic.write_count;
+  array.run_until([] { return false; }, 10s);
+  EXPECT_EQ(traffic.write_count, command_count);
+  uint64_t allocated_bytes = 0;
+  while (const auto layout = array.get_table().try_allocate_segment(StreamKind::segment_table)) {
+    allocated_bytes += uint64_t{layout->data_width} * full_geometry.unit_bytes;
+  }
+  EXPECT_EQ(allocated_bytes, free_bytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(SegmentTable, FullFileSystemTest, testing::Bool());
 
 TEST(SegmentTable, RequestsRegionsTwoSecondsAheadOfOneGigabytePerSecond) {
   StoreGeometry geometry = full_geometry;
