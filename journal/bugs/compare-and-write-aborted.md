@@ -35,7 +35,11 @@ that it had when it sent the command, and compares it with the one that it takes
 | Unchanged | The new owner executes the command |
 | What the command makes of the earlier state | GOOD |
 | The command would have counted, and the count shows no change or only another initiator's | The new owner executes it |
-| Anything else: several changes during the command | ABORTED COMMAND |
+| Anything else: several changes at once | ABORTED COMMAND |
+
+At first it compared only those two states, so any second change hid a command's effect. It now applies the table to each state that it is assigned.
+While the session lasts, the owner starts a change only after the partner has applied the previous one, so the partner sees the changes one by one.
+`ForwardedRegistrationSucceedsBesideOtherChanges` failed at 16 of its 24 steps before that.
 
 This needs no message and no format. Two identical commands that one initiator has outstanding together can both get GOOD. `OwnerCrashInPreempt` tests it.
 
@@ -44,14 +48,32 @@ This needs no message and no format. Two identical commands that one initiator h
 It can commit a record that the partner never receives. But `forward_start` precedes every later record on the link. So a compare-and-write has had no
 effect if the new epoch inherits no LSN above the last one received, or if its announced LSN is not inherited. `SoloOwnerCrash` tests it.
 
-If the owner has committed further records, and dies before any message about them arrives, the outcome stays unknown (`KnownIssueOutcome.*` in `iscsi_sim_test`).
-Making the owner wait for an acknowledgement of `forward_start` does not help: if the link fails then, the partner cannot tell whether the announced LSN went to this
-command or to a later write. It needs the command's identity in the journal record, and so a format level.
+That left an owner that journals the record while `forward_start` still waits in its send queue, as behind the backlog of a resync. `AnnouncementGate` now keeps the record,
+and so all later ones, out of the journal until a probe behind `forward_start` is answered, or the link closes. A partner that has no `forward_start` may still answer ABORTED
+COMMAND, but after one failure the command has then had no effect, and its retry succeeds. `OwnerCrashInResync` tests it, and failed at 4 of its 10 steps before.
+The cost is one round trip of the mirror link for the volume's commits, for each forwarded COMPARE AND WRITE during a resync.
 
-## A forced drain and a mirror cut
+Two options were rejected by reading. If the owner waits before it assigns the LSN and the link fails, the partner cannot tell whether the announced LSN went to this command
+or to a later write. The command's identity in the journal record needs a format level, and is lost when a later write supersedes the record.
 
-An independent model saw ABORTED COMMAND for a forwarded COMPARE AND WRITE after a forced drain and one mirror cut. No fix was tried, and no test shows it.
-The likely cause is that a forwarded command waits [only 0.5 s](../../docs/iscsi.md) for its outcome if its host can reach an owner that continues alone.
+## A mirror cut
+
+If the owner continues alone, neither a takeover nor a next session tells the outcome, so the command was aborted after 0.5 s. That needs a forwarding controller which
+survives the cut, and so has no volume of its own, as after a forced drain.
+
+Both controllers still reach the enclosure. `OutcomeRelay` now puts the queries into one heartbeat mailbox and the replies into the other. A reply without a status
+means that the owner has yet to commit the command, which then waits for up to 20 s, as its retry would. Release 1.3.0 ignores the field, so this needs no protocol version.
+Plain writes are not relayed: their retry is harmless, and a thousand of them would delay the commands that need it. All five tests of `RelayedOutcome` failed before.
+
+Answering the host's retry from the owner's memory needs no message, but is wrong: the owner cannot tell a retry from a second, identical command whose predecessor's reply was delivered.
+
+## What remains
+
+- The mirror link fails, the owner commits the command alone, and dies before its next heartbeats (`KnownIssueOutcome.*` in `iscsi_sim_test`).
+- The controller that has the command loses both its partner and the enclosure, and its host has another path. Holding the command would break the pause limit.
+- The owner dies in a resync whose partner is not eligible yet. The owner's next boot finds the record in its cache, and knows nothing of the command.
+
+The last two are known from reading.
 
 ## A closed connection
 

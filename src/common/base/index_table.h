@@ -25,6 +25,7 @@ class IndexTable {
   void release(uint32_t index) { free_indices_.push_back(index); }
 
   T& operator[](std::size_t index) { return elements_[index]; }
+  const T& operator[](std::size_t index) const { return elements_[index]; }
   uint32_t size() const { return static_cast<uint32_t>(elements_.size()); }
   std::size_t get_used_count() const { return elements_.size() - free_indices_.size(); }
 

@@ -15,6 +15,8 @@ namespace {
 // After a crash, the enclosure may see the partner's connection end a little later than this
 // controller does.
 constexpr uint32_t lost_session_probe_count = 20;
+// The partner answers a relayed query within its next two heartbeats, unless it probes too.
+constexpr uint32_t outcome_probe_count = 20;
 // For a takeover's transactions, while a held login waits for them.
 constexpr Duration takeover_allowance = 1s;
 // For a partner that boots at the same time to open its cache file.
@@ -49,6 +51,9 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
             if (cache_monitor_) {
               cache_monitor_->receive_reply(reply);
             }
+            if (shards_ != nullptr) {
+              outcome_relay_.exchange_messages(*shards_, heartbeats_.get_partner_report());
+            }
             record_round_trip(heartbeat_confirmation_sequence_, reply.generation);
             // The loop would learn it only after several iterations of a slow thread.
             if (heartbeats_.get_partner_report().fenced_boot_id() ==
@@ -56,6 +61,7 @@ Coordinator::Coordinator(Reactor& reactor, CoordinatorOptions options)
               options_.on_exit(absl::AbortedError("fenced: the partner reports its takeover"));
             }
           }),
+      outcome_relay_([this] { heartbeats_.probe_mailbox(outcome_probe_count); }),
       tick_timer_(reactor.create_timer([this] { tick(); })) {
   tick_timer_->start({});
 }
@@ -143,6 +149,7 @@ void Coordinator::wake_loop() {
 // Takes the most urgent step that is due, and returns false if there is none.
 Task<bool> Coordinator::reconcile() {
   if (partnership_ && partnership_->end_closed_session()) {
+    outcome_relay_.note_session_end();
     heartbeats_.probe_mailbox(lost_session_probe_count);
   }
   if (store_.is_stale()) {

@@ -16,6 +16,7 @@
 #include "controller/failover/host_reservation_store.h"
 #include "controller/failover/notification_delay.h"
 #include "controller/failover/observer_feed.h"
+#include "controller/failover/outcome_relay.h"
 #include "controller/failover/partner_paths.h"
 #include "controller/failover/partnership.h"
 #include "controller/failover/recovery_failures.h"
@@ -126,6 +127,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   FailureDetector detector_{FailureTimeouts{options_.shard_options.failure_timeout}};
   HeartbeatMonitor heartbeats_;
   RefusalExchange refusals_{reactor_, options_.shard_options.access};
+  OutcomeRelay outcome_relay_;
   Status partner_refusal_;                  // The boot waits until this enclosure process ends.
   wire::ControllerReport refusing_report_;  // The one that caused partner_refusal_.
   bool has_accepted_enclosure_ = false;

@@ -354,6 +354,7 @@ Heartbeat Coordinator::make_heartbeat() {
   wire::ControllerReport report = make_report();
   cache_comparison_.add_evidence(report);
   refusals_.add_boot_refusal(report);
+  outcome_relay_.add_messages(report);
   Heartbeat heartbeat{.payload = encode_mailbox_report(std::move(report))};
   if (cache_monitor_) {
     if (const StorePosition& position = refusals_.update_confirmed_position();

@@ -36,6 +36,9 @@ std::string encode_mailbox_report(wire::ControllerReport report) {
       evidence.set_volume_ids(entry_count - 1, truncated_evidence_id);
     }
   }
+  if (report.ByteSizeLong() > padded_bytes) {
+    report.clear_relayed_outcomes();
+  }
   const size_t padding_bytes = padded_bytes - std::min(padded_bytes, report.ByteSizeLong());
   report.mutable_padding()->resize(padding_bytes);
   return report.SerializeAsString();

@@ -225,14 +225,78 @@ TEST_F(LargeWriteOutcome, KnownIssueForwardedWriteGetsBusyIfItsOwnerFailsWhileMi
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_busy), "is_busy");
 }
 
-class KnownIssueOutcome : public CommandOutcome {};
+// The mirror link stays down, so only the mailboxes can tell the outcomes.
+class RelayedOutcome : public CommandOutcome {
+ protected:
+  void SetUp() override {
+    // Only a host that can reach the owner stops waiting for the next session.
+    const Exchange& report = run_command([&]() -> auto& {
+      return host.submit_command(Slot::b, {.cdb = {0xA3, 0x0A, 0, 0, 0, 0, 0, 0, 0, 64}}, 64);
+    });
+    ASSERT_EQ(report.state, State::succeeded);
+    ASSERT_EQ(write_value(host, Slot::b, first_value), State::succeeded);
+    ASSERT_EQ(wait_for_state(host.register_key(Slot::b, holder_key)), State::succeeded);
+    ASSERT_OK(array.run_for(200ms));
+    array.impair_link(Link::mirror, {.delay = 2s}, {});
+  }
 
-TEST_F(KnownIssueOutcome, CompareAndWriteIsAbortedIfItsOwnerCommitsItAloneAndDies) {
-  ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
-  array.impair_link(Link::mirror, {.delay = 2s}, {});
-  const Exchange& command = compare_and_write(host, Slot::b, 0, zero_value, first_value);
+  void cut_mirror_link() {
+    ASSERT_OK(array.run_for(20ms));
+    array.cut_link(Link::mirror);
+  }
+};
+
+TEST_F(RelayedOutcome, CommandsGetTheirResults) {
+  const Exchange& mismatched = compare_and_write(host, Slot::b, 0, zero_value, second_value);
+  const Exchange& matched = compare_and_write(host, Slot::b, 0, first_value, second_value);
+  const Exchange& registration = host.register_key(Slot::b, holder_key + 1);
+  cut_mirror_link();
+  EXPECT_EQ(wait_for_state(matched), State::succeeded);
+  EXPECT_EQ(read_value(other_host, Slot::a), second_value);
+  wait_for_state(mismatched);
+  EXPECT_EQ(mismatched.outcome, scsi::outcomes::miscompare);
+  // It may have expired behind the uncommitted write, and is then refused without an effect.
+  wait_for_state(registration);
+  EXPECT_TRUE(registration.outcome == scsi::outcomes::good ||
+              registration.outcome == scsi::outcomes::port_unavailable);
+}
+
+TEST_F(RelayedOutcome, ReservationChangeSucceeds) {
+  const Exchange& registration = host.register_key(Slot::b, holder_key + 1);
+  cut_mirror_link();
+  EXPECT_EQ(wait_for_state(registration), State::succeeded);
+}
+
+TEST_F(RelayedOutcome, CommandThatNeverArrivedIsRedirected) {
+  cut_mirror_link();
+  const Exchange& command = compare_and_write(host, Slot::b, 0, first_value, second_value);
+  wait_for_state(command);
+  EXPECT_EQ(command.outcome, scsi::outcomes::port_unavailable);
+  EXPECT_EQ(read_value(other_host, Slot::a), first_value);
+}
+
+TEST_F(RelayedOutcome, CommandWaitsWhileItsOwnerCannotCommitIt) {
+  array.get_enclosure().get_storage_faults().extra_write_delay = 600ms;
+  const Exchange& command = compare_and_write(host, Slot::b, 0, first_value, second_value);
+  cut_mirror_link();
+  EXPECT_EQ(wait_for_state(command, 10s), State::succeeded);
+}
+
+TEST_F(RelayedOutcome, CompareAndWriteSucceedsIfItsOwnerCommitsItAloneAndDies) {
+  const Exchange& command = compare_and_write(host, Slot::b, 0, first_value, second_value);
   ASSERT_OK(array.run_for(1s));
-  ASSERT_EQ(read_value(other_host, Slot::a), first_value);
+  ASSERT_EQ(read_value(other_host, Slot::a), second_value);
+  a.kill();
+  EXPECT_EQ(wait_for_state(command), State::succeeded);
+}
+
+class KnownIssueOutcome : public RelayedOutcome {};
+
+TEST_F(KnownIssueOutcome, CompareAndWriteIsAbortedIfItsOwnerDiesJustAfterTheMirrorLinkFails) {
+  const Exchange& command = compare_and_write(host, Slot::b, 0, first_value, second_value);
+  cut_mirror_link();
+  // Reads wait for the commit of a compare-and-write.
+  ASSERT_EQ(read_value(other_host, Slot::a), second_value);
   a.kill();
   const bool has_succeeded = wait_for_state(command) == State::succeeded;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_succeeded), "has_succeeded");
@@ -409,6 +473,38 @@ TEST_P(SoloOwnerCrash, ForwardedCompareAndWriteSucceeds) {
   EXPECT_EQ(read_value(host, Slot::b), second_value);
 }
 
+// The owner's messages wait in its send queue, as behind the backlog of a resync.
+class OwnerCrashInResync : public OwnerCrash {
+ protected:
+  void SetUp() override {
+    b.kill();
+    ASSERT_OK(array.run_for(1s));
+    ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+    b.start();
+    const size_t session_count = array.get_simulation().count_messages("mirror session opened");
+    ASSERT_OK(array.wait_until([&] {
+      return array.get_simulation().count_messages("mirror session opened") == session_count + 2;
+    }));
+    array.impair_link(Link::mirror, {.delay = 100ms}, {});
+    while (run_command([&]() -> auto& { return host.probe_path(Slot::b); }).state !=
+           State::succeeded) {
+      ASSERT_LT(array.get_simulation().get_time(), Duration(20s));
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Steps, OwnerCrashInResync,
+                         testing::Combine(testing::Bool(), testing::Values(0, 5, 50, 105, 150)));
+
+TEST_P(OwnerCrashInResync, ForwardedCompareAndWriteHasAnEffectOnlyIfItSucceeds) {
+  const Exchange& command = compare_and_write(host, Slot::b, 0, first_value, second_value);
+  ASSERT_OK(array.run_for(std::get<1>(GetParam()) * 1ms));
+  array.cut_link(Link::mirror);
+  a.kill();
+  const State state = wait_for_state(command, 5s);
+  ASSERT_NE(state, State::pending);
+  EXPECT_EQ(read_value(host, Slot::b), state == State::succeeded ? second_value : first_value);
+}
+
 class OwnerCrashInPreempt : public OwnerCrash {
  protected:
   static constexpr uint64_t host_key = 1;
@@ -447,6 +543,17 @@ TEST_P(OwnerCrashInPreempt, ForwardedPreemptSucceedsOnlyIfItWinsTheRace) {
   ASSERT_TRUE(command.outcome);
   EXPECT_NE(command.outcome->sense_key, aborted_command_key);
   EXPECT_EQ(read_only_key(), has_succeeded ? host_key : other_host_key);
+}
+
+TEST_P(OwnerCrashInPreempt, ForwardedRegistrationSucceedsBesideOtherChanges) {
+  const Exchange& command = host.register_key(Slot::b, host_key + 10);
+  for (uint64_t index = 0; index < 4; ++index) {
+    other_host.register_key(Slot::a, other_host_key + 10 + index);
+  }
+  ASSERT_OK(array.run_for(std::get<1>(GetParam()) * 3ms));
+  array.cut_link(Link::mirror);
+  a.kill();
+  EXPECT_EQ(wait_for_state(command), State::succeeded);
 }
 
 }  // namespace

@@ -56,6 +56,14 @@ class VolumeLog {
   // replay or a mirror session ends that.
   bool has_unverified_end() const { return has_unverified_end_; }
 
+  // No journal may copy the records from `lsn` on, which are uncommitted.
+  void set_withheld_lsn(std::optional<Lsn> lsn) { withheld_lsn_ = lsn.value_or(UINT64_MAX); }
+  Lsn get_last_journalable_lsn() const { return std::min(get_last_lsn(), withheld_lsn_ - 1); }
+  // `record` may be null.
+  bool is_journalable(const CachedRecord* record) const {
+    return record != nullptr && record->descriptor.lsn < withheld_lsn_;
+  }
+
   // Adds a record above all others. The caller has made a frame available.
   void append(const RecordDescriptor& descriptor, Bytes data);
   // As append, but at any LSN. A record that is already here only gains the data that it lacks.
@@ -189,6 +197,7 @@ class VolumeLog {
   CachedRecord* last_inserted_ = nullptr;
   Lsn checkpoint_lsn_ = 0;
   Lsn commit_lsn_ = 0;
+  Lsn withheld_lsn_ = UINT64_MAX;
   Lsn last_zero_range_lsn_ = 0;
   Lsn last_suspect_lsn_ = 0;
   uint32_t corrupt_record_count_ = 0;

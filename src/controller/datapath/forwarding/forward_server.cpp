@@ -112,26 +112,51 @@ Status ForwardServer::receive_query(Bytes body) {
   if (!query || query->request_index >= partner_index_count) {
     return make_input_error("forward_query is truncated, or has an invalid request_index");
   }
-  outcomes_.resize(partner_index_count);
   const auto partner_index = static_cast<uint32_t>(query->request_index);
-  const TrackedOutcome& outcome = outcomes_[partner_index];
-  IoStatus status = outcome.status;
-  if (outcome.session_id != query->session_id || outcome.request_id != query->request_id) {
-    // The request has not arrived, unless it was sent to an earlier boot.
-    status = std::ranges::count(session_ids_, query->session_id) > 0 ? IoStatus::aborted
-                                                                     : IoStatus::busy;
-  } else if (outcome.pending_request != nullptr) {
-    if (outcome.pending_request->partner_index) {
+  const OutcomeQuery key{.request_index = partner_index,
+                         .session_id = query->session_id,
+                         .request_id = query->request_id};
+  if (const TrackedOutcome* outcome = find_tracked_outcome(key);
+      outcome != nullptr && outcome->pending_request != nullptr) {
+    if (outcome->pending_request->partner_index) {
       return make_input_error("forward_query repeats request_index={}", partner_index);
     }
-    expect_reply(*outcome.pending_request, partner_index);
+    expect_reply(*outcome->pending_request, partner_index);
     return {};
   }
+  const OutcomeReply reply = find_outcome(key);
+  // A request of this session would have preceded the query.
+  const IoStatus status = reply.status.value_or(IoStatus::aborted);
   shard_.link->send(
       MirrorMessage::forward_reply,
       ForwardReply{.request_index = partner_index, .status = static_cast<uint32_t>(status)},
-      status == IoStatus::miscompare ? view_struct(outcome.miscompare_offset) : Bytes());
+      status == IoStatus::miscompare ? view_struct(reply.miscompare_offset) : Bytes());
   return {};
+}
+
+const ForwardServer::TrackedOutcome* ForwardServer::find_tracked_outcome(
+    const OutcomeQuery& query) const {
+  if (query.request_index >= outcomes_.size()) {
+    return nullptr;
+  }
+  const TrackedOutcome& outcome = outcomes_[query.request_index];
+  const bool is_match =
+      outcome.session_id == query.session_id && outcome.request_id == query.request_id;
+  return is_match ? &outcome : nullptr;
+}
+
+OutcomeReply ForwardServer::find_outcome(const OutcomeQuery& query) const {
+  if (const TrackedOutcome* outcome = find_tracked_outcome(query)) {
+    return outcome->pending_request != nullptr
+               ? OutcomeReply{.query = query}
+               : OutcomeReply{query, outcome->status, outcome->miscompare_offset};
+  }
+  if (shard_.link != nullptr && shard_.link->get_session_id() == query.session_id) {
+    return {.query = query};  // The request can still arrive.
+  }
+  // The request has not arrived, unless it was sent to an earlier boot.
+  const bool is_known_session = std::ranges::count(session_ids_, query.session_id) > 0;
+  return {.query = query, .status = is_known_session ? IoStatus::aborted : IoStatus::busy};
 }
 
 void ForwardServer::announce_start(IoRequest& request, Lsn first_lsn, Lsn last_lsn,

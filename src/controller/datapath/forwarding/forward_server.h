@@ -15,6 +15,8 @@ class ForwardServer {
   // Returns the request to execute. Its completion sends the reply.
   StatusOr<IoRequest*> receive_request(Bytes body);
   Status receive_query(Bytes body);
+  // The status is `busy` if this boot has no record of the request's session.
+  OutcomeReply find_outcome(const OutcomeQuery& query) const;
   // Call it for a request from the partner that has new records, before any of them is sent.
   static void announce_start(IoRequest& request, Lsn first_lsn, Lsn last_lsn, bool is_last_slice);
 
@@ -44,6 +46,7 @@ class ForwardServer {
   };
 
   Status validate_request(const ForwardRequest& message, Bytes data) const;
+  const TrackedOutcome* find_tracked_outcome(const OutcomeQuery& query) const;
   void track_outcome(ForwardedRequest& request, uint32_t partner_index, uint64_t request_id);
   void expect_reply(ForwardedRequest& request, uint32_t partner_index);
   void send_reply(ForwardedRequest& request);

@@ -1,6 +1,7 @@
 #include "controller/datapath/forwarding/forwarder.h"
 
 #include "common/base/check.h"
+#include "controller/frontend/common/command_effect.h"
 
 namespace dyad {
 namespace {
@@ -18,6 +19,12 @@ TimePoint get_hold_deadline(const IoRequest& request, TimePoint now) {
 bool is_retried(IoStatus status) {
   return status == IoStatus::busy || status == IoStatus::aborted ||
          status == IoStatus::proof_required;
+}
+
+// The request was valid here, so the last two mean that the partner's configuration differs.
+bool is_misrouted(IoStatus status) {
+  return status == IoStatus::path_unavailable || status == IoStatus::no_such_volume ||
+         status == IoStatus::out_of_range;
 }
 
 uint64_t get_bulk_bytes(const IoRequest& request) {
@@ -203,9 +210,7 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
                             request.length_bytes);
   }
   remove_request(reply->request_index);
-  // The request was valid here, so the last two mean that the partner's configuration differs.
-  if (status == IoStatus::path_unavailable || status == IoStatus::no_such_volume ||
-      status == IoStatus::out_of_range) {
+  if (is_misrouted(status)) {
     return &request;
   }
   std::copy_n(body.data(), body.size(), request.data);
@@ -254,6 +259,43 @@ void Forwarder::query_outcomes() {
                                      .session_id = forward.session_id,
                                      .request_id = forward.request_id});
     }
+  }
+}
+
+std::optional<OutcomeQuery> Forwarder::make_relayed_query(uint32_t request_index) const {
+  if (shard_.link != nullptr || request_index >= requests_.size()) {
+    return std::nullopt;
+  }
+  const OutstandingForward& forward = requests_[request_index];
+  if (forward.request == nullptr || !is_conditional(*forward.request)) {
+    return std::nullopt;
+  }
+  return OutcomeQuery{.volume_id = forward.request->volume_id,
+                      .request_index = request_index,
+                      .session_id = forward.session_id,
+                      .request_id = forward.request_id};
+}
+
+void Forwarder::list_queries(OutcomeMessages& messages) const {
+  for (uint32_t request_index = 0; request_index < requests_.size(); ++request_index) {
+    if (const auto query = make_relayed_query(request_index)) {
+      (requests_[request_index].is_pending_at_owner ? messages.repeated_queries : messages.queries)
+          .push_back(*query);
+    }
+  }
+}
+
+void Forwarder::receive_relayed_reply(const OutcomeReply& reply) {
+  const uint32_t request_index = reply.query.request_index;
+  if (make_relayed_query(request_index) != reply.query) {
+    return;
+  }
+  requests_[request_index].is_pending_at_owner = !reply.status;
+  // A takeover may know more than an owner that answers `busy`.
+  if (reply.status && reply.status != IoStatus::busy) {
+    IoRequest& request = remove_request(request_index);
+    request.miscompare_offset = reply.miscompare_offset;
+    complete_request(request, is_misrouted(*reply.status) ? IoStatus::aborted : *reply.status);
   }
 }
 

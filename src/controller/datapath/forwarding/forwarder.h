@@ -6,6 +6,7 @@
 
 #include "common/base/index_table.h"
 #include "controller/datapath/forwarding/forwarding_context.h"
+#include "controller/datapath/forwarding/outcome_messages.h"
 #include "controller/datapath/forwarding/outstanding_forward.h"
 
 namespace dyad {
@@ -66,6 +67,9 @@ class Forwarder {
       absl::FunctionRef<std::optional<IoStatus>(OutstandingForward&)> resolve_status);
   // Call it when a link has opened. Asks the owner for the replies to the interrupted requests.
   void query_outcomes();
+  // Without a link, the mailboxes carry the queries for the interrupted conditional requests.
+  void list_queries(OutcomeMessages& messages) const;
+  void receive_relayed_reply(const OutcomeReply& reply);
 
   void check_invariants() const;
 
@@ -90,6 +94,7 @@ class Forwarder {
   bool uses_extra_bytes(const IoRequest& request, TimePoint round_time) const;
   bool leaves_reserved_space(const IoRequest& request, const Waiter* waiter) const;
   TurnEnd& end_turn(const IoRequest& request, TimePoint now);
+  std::optional<OutcomeQuery> make_relayed_query(uint32_t request_index) const;
   IoRequest& remove_request(uint32_t request_index);
 
   const ForwardingContext shard_;

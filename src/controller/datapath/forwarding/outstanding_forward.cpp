@@ -16,8 +16,8 @@ bool always_increments_generation(ReservationAction action) {
          action != ReservationAction::reset;
 }
 
-// `before` is the state when `request` was sent, and `after` is the one that its owner left. Each
-// change names its initiator.
+// Returns whether `request` caused the change from `before` to `after`: `ok` if so, `aborted` if
+// not, and `busy` if several changes hide that. Each change names its initiator.
 IoStatus infer_reservation_status(const IoRequest& request, const HostReservations& before,
                                   const HostReservations& after) {
   if (after == before) {
@@ -40,13 +40,23 @@ IoStatus infer_reservation_status(const IoRequest& request, const HostReservatio
 
 }  // namespace
 
+void OutstandingForward::follow_reservations(const HostReservations& current) {
+  if (request->operation != IoOperation::change_reservations ||
+      reservation_status == IoStatus::ok) {
+    return;
+  }
+  const IoStatus status = infer_reservation_status(*request, reservations, current);
+  reservation_status = status != IoStatus::aborted ? status : reservation_status;
+  reservations = current;
+}
+
 std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignment& assignment,
                                                            Lsn commit_lsn, TimePoint now) {
   const bool is_owner = assignment.role == VolumeRole::owner;
   const bool is_successor = is_owner && assignment.target.epoch == epoch + 1;
   if (is_successor && assignment.is_established()) {
     if (request->operation == IoOperation::change_reservations) {
-      return infer_reservation_status(*request, reservations, assignment.policy.reservations);
+      return reservation_status;
     }
     // The takeover has voided the records above this LSN (safety rule 7).
     const Lsn inherited_lsn = assignment.get_inherited_lsn();
@@ -68,8 +78,10 @@ std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignmen
     return IoStatus::busy;
   } else {
     is_mirrored = false;
+    is_pending_at_owner = false;
   }
-  const bool would_retry_wait = is_mirrored || is_successor || has_no_other_path(*request);
+  const bool would_retry_wait =
+      is_mirrored || is_pending_at_owner || is_successor || has_no_other_path(*request);
   const Duration timeout = would_retry_wait ? outcome_wait_timeout : session_wait_timeout;
   return now - interruption_time.value() < timeout ? std::nullopt : std::optional(IoStatus::busy);
 }

@@ -21,9 +21,15 @@ struct OutstandingForward {
   Lsn last_lsn = 0;
   // When its session ended, every ForwardStart up to this LSN had arrived.
   Lsn received_lsn = 0;
-  HostReservations reservations;  // For a reservation command: the state when it was sent.
+  // For a reservation command: the last state seen, and what the changes since it was sent show.
+  HostReservations reservations;
+  IoStatus reservation_status = IoStatus::aborted;
+  bool is_pending_at_owner = false;            // The owner's mailbox has promised an outcome.
   std::optional<TimePoint> interruption_time;  // When its session ended.
 
+  // It must be called with every assignment. While the session lasts, an owner makes no change
+  // before this controller has seen the previous one (safety rule 10).
+  void follow_reservations(const HostReservations& current);
   // Returns the status of an interrupted request, or nullopt if it should wait for a takeover or
   // for the next session. It must be called with every assignment that follows the interruption.
   std::optional<IoStatus> resolve_status(const VolumeAssignment& assignment, Lsn commit_lsn,

@@ -47,8 +47,9 @@ bool RingWriter::poll() {
   }
   // The limit is a multiple of descriptors_per_sector, so no batch crosses it.
   const Lsn limit_lsn = get_limit_lsn();
-  while (submitted_.get_next() != nullptr && submitted_.get_next()->descriptor.lsn < limit_lsn &&
-         !retry_time_ && port_.can_submit(descriptors_per_sector + 1) &&
+  while (log_.is_journalable(submitted_.get_next()) &&
+         submitted_.get_next()->descriptor.lsn < limit_lsn && !retry_time_ &&
+         port_.can_submit(descriptors_per_sector + 1) &&
          submitted_batch_count_ - durable_batch_count_ < batches_.size()) {
     submit_batch();
   }
@@ -141,7 +142,8 @@ void RingWriter::submit_batch() {
   Batch batch;
   do {
     batch.last_lsn = submit_adjacent_records(sequence, batch.command_count);
-  } while (submitted_.get_next() != nullptr && (batch.last_lsn + 1) % descriptors_per_sector != 0);
+  } while (log_.is_journalable(submitted_.get_next()) &&
+           (batch.last_lsn + 1) % descriptors_per_sector != 0);
 
   const Lsn sector_lsn = round_down(batch.last_lsn, descriptors_per_sector);
   batch.command_count +=
@@ -156,7 +158,7 @@ Lsn RingWriter::submit_adjacent_records(uint64_t batch_sequence, uint32_t& comma
   const CachedRecord* last = submitted_.get_next();
   const uint64_t address = port_.get_layout().get_journal_page_address(last->descriptor.lsn);
   uint64_t length_bytes = last->descriptor.get_payload_bytes();
-  while (last->descriptor.get_payload_bytes() == page_bytes && last->next != nullptr &&
+  while (last->descriptor.get_payload_bytes() == page_bytes && log_.is_journalable(last->next) &&
          last->next->descriptor.lsn % descriptors_per_sector != 0 &&
          (address + length_bytes) % stripe_unit_bytes != 0) {
     last = last->next;

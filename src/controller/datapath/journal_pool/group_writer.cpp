@@ -43,7 +43,7 @@ GroupWriter::GroupWriter(DriveQueue& queue, const PoolAssignment& pool, SegmentA
                     std::bind_front(&GroupWriter::complete_index_write, this)) {}
 
 void GroupWriter::enqueue_source(GroupSource& source) {
-  if (!source.is_queued && source.submitted.get_next() != nullptr) {
+  if (!source.is_queued && source.has_next_record()) {
     source.is_queued = true;
     sources_.push_back(source);
   }
@@ -175,7 +175,7 @@ void GroupWriter::submit_group() {
     GroupSource& source = sources_.pop_front();
     const VolumeScope scope(source.log.get_volume_id());
     allocator_.add_volume(source.log.get_volume_id());
-    for (; source.submitted.get_next() != nullptr && has_room(); source.submitted.advance()) {
+    for (; source.has_next_record() && has_room(); source.submitted.advance()) {
       const CachedRecord& record = *source.submitted.get_next();
       const uint32_t index = header.record_count++;
       header.descriptors[index] = record.descriptor;
@@ -294,7 +294,7 @@ void GroupWriter::complete_index_write(Segment& segment, std::span<IndexEntry> e
 void GroupWriter::check_invariants() const {
   DCHECK_LE(uncounted_bytes_, PoolScanner::window_bytes);
   DCHECK_EQ(uncounted_bytes_ == 0, submitted_group_count_ == ended_group_count_);
-  DCHECK(sources_.empty() || sources_.front()->submitted.get_next() != nullptr);
+  DCHECK(sources_.empty() || sources_.front()->has_next_record());
   if (active_ != nullptr) {
     DCHECK_EQ(active_->state, Segment::State::active);
     DCHECK_LE(active_->appends.group_offset, layout_.segment_bytes);

@@ -15,6 +15,8 @@ struct GroupSource {
         durable_lsn(log.get_commit_lsn()),
         on_progress(std::move(on_change)) {}
 
+  bool has_next_record() const { return log.is_journalable(submitted.get_next()); }
+
   VolumeLog& log;
   LogCursor submitted;
   Lsn durable_lsn;

@@ -83,6 +83,12 @@ void Shard::apply_assignments(std::vector<VolumeAssignment> assignments) {
     volume->apply_assignment(std::move(assignment));
   }
   storage_.finish_assignments();
+  forwarder_.resolve_requests([this](OutstandingForward& forward) -> std::optional<IoStatus> {
+    if (const Volume* volume = find_volume(forward.request->volume_id)) {
+      forward.follow_reservations(volume->get_assignment().policy.reservations);
+    }
+    return std::nullopt;
+  });
   resolve_interrupted_requests();
   scrub_records();
 }

@@ -42,6 +42,8 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   void open_link(DetachedChannel channel, SessionId session_id, LinkGauge& gauge);
   MirrorLink* get_link() const { return context_.link.get(); }
   void close_link();
+  // Ignores the messages for other shards' volumes. Returns its own.
+  OutcomeMessages exchange_outcomes(const OutcomeMessages& received);
   // An isolated controller reaches neither its partner nor the enclosure, and refuses all I/O.
   void set_isolated(bool is_isolated);
   void reconnect_drives();

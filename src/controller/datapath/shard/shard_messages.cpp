@@ -165,6 +165,20 @@ Status Shard::receive_forwarded(MirrorMessage type, Bytes body) {
   return {};
 }
 
+OutcomeMessages Shard::exchange_outcomes(const OutcomeMessages& received) {
+  OutcomeMessages sent;
+  for (const OutcomeQuery& query : received.queries) {
+    if (find_volume(query.volume_id) != nullptr) {
+      sent.replies.push_back(forward_server_.find_outcome(query));
+    }
+  }
+  for (const OutcomeReply& reply : received.replies) {
+    forwarder_.receive_relayed_reply(reply);
+  }
+  forwarder_.list_queries(sent);
+  return sent;
+}
+
 void Shard::on_link_failure(const Status& cause) {
   events_.on_link_failure(context_.link->get_session_id(), cause);
   close_link();

@@ -199,6 +199,23 @@ void ShardSet::close_links() {
   run_on_shards([this](uint32_t shard_index) { shards_[shard_index]->close_link(); });
 }
 
+void ShardSet::exchange_outcomes(OutcomeMessages received,
+                                 Callback<void(OutcomeMessages)> on_collected) {
+  auto parts = std::make_shared<std::vector<OutcomeMessages>>(options_.shard_count);
+  const auto exchange_part = [this, parts, received = std::move(received)](uint32_t shard_index) {
+    (*parts)[shard_index] = shards_[shard_index]->exchange_outcomes(received);
+  };
+  run_on_shards(exchange_part, [parts, on_collected = std::move(on_collected)]() mutable {
+    OutcomeMessages sent;
+    for (const OutcomeMessages& part : *parts) {
+      std::ranges::copy(part.queries, std::back_inserter(sent.queries));
+      std::ranges::copy(part.repeated_queries, std::back_inserter(sent.repeated_queries));
+      std::ranges::copy(part.replies, std::back_inserter(sent.replies));
+    }
+    on_collected(std::move(sent));
+  });
+}
+
 void ShardSet::set_isolated(bool is_isolated) {
   run_on_shards([this, is_isolated](uint32_t shard_index) {
     shards_[shard_index]->set_isolated(is_isolated);

@@ -7,6 +7,7 @@
 #include "controller/datapath/assignment/shard_options.h"
 #include "controller/datapath/cache/frame_pool.h"
 #include "controller/datapath/destage/destage_scheduler.h"
+#include "controller/datapath/forwarding/outcome_messages.h"
 #include "controller/datapath/mirror/link_gauge.h"
 #include "controller/frontend/common/io_request.h"
 
@@ -45,6 +46,8 @@ class ShardSet : public VolumeService {
   void open_links(std::vector<DetachedChannel> channels, SessionId session_id);
   void mark_links_proven();
   void close_links();
+  // Passes the partner's messages to the shards, and collects those that they have for it.
+  void exchange_outcomes(OutcomeMessages received, Callback<void(OutcomeMessages)> on_collected);
   void set_isolated(bool is_isolated);
   void reconnect_drives();
 

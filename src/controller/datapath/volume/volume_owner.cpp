@@ -197,6 +197,10 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
   if (request.progress.is_from_partner) {
     ForwardServer::announce_start(request, log_.get_last_lsn() + 1 - record_count,
                                   log_.get_last_lsn(), end_position == request.length_bytes);
+    if (request.operation == IoOperation::compare_and_write && request.awaits_outcome &&
+        get_mode() == VolumeMode::solo) {
+      announcement_gate_.withhold_last_record(*shard_.link);
+    }
   }
   if (sender_) {
     sender_->poll();  // Spends the credits before another volume counts them.
@@ -428,6 +432,7 @@ bool VolumeOwner::poll() {
   bool has_work = reads_.poll();
   has_work |= sender_ && sender_->poll();
   has_work |= loader_.poll();
+  has_work |= announcement_gate_.release_records(shard_.link.get());
   return journal_->poll() || has_work;
 }
 

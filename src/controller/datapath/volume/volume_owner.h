@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "controller/datapath/forwarding/announcement_gate.h"
 #include "controller/datapath/mirror/mirror_sender.h"
 #include "controller/datapath/volume/read_path.h"
 #include "controller/datapath/volume/record_loader.h"
@@ -121,6 +122,7 @@ class VolumeOwner {
   Lsn barrier_lsn_ = 0;
   uint64_t barrier_generation_ = 0;
   const std::unique_ptr<VolumeJournal> journal_;
+  AnnouncementGate announcement_gate_{log_};
   std::optional<MirrorSender> sender_;
   const std::unique_ptr<BackingStore> store_;
   WriteThrough write_through_;

@@ -42,7 +42,7 @@ void GroupAppender::remove_source(RecordSource& source) {
 }
 
 void GroupAppender::poll_source(RecordSource& source) {
-  const Lsn last_lsn = source.log.get_last_lsn();
+  const Lsn last_lsn = source.log.get_last_journalable_lsn();
   if (last_lsn > source.queued_lsn) {
     has_earlier_records_ = has_earlier_records_.value_or(get_pending_record_count() > 0);
     queued_count_ += last_lsn - source.queued_lsn;
