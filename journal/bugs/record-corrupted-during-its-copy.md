@@ -19,5 +19,20 @@ of a whole block: 59 of seeds 1 to 150 failed without the check. With it, none r
 **A remaining failure of the scenario.** With `--seconds`, one repetition can corrupt a record in one cache, and the next one its other copy, since the scenario
 does not rewrite its extra volumes. Those blocks rightly give media errors. That happened in one of 108 runs with the fix, and the others passed.
 
-**Open (from a reviewer's reading).** The journal's writers do not verify their copy. In solo no other copy exists, so a corruption between a record's insertion
-and its journal write loses it. At level 2, a corrupt block that destage wrote is also served if a recovery with data loss drops its record before the rewrite.
+## The journal's copy
+
+**Cause.** The three journal writers (ring, pool and level 4's stream) did not verify their copy. In solo no other copy exists, so a corruption between a record's insertion
+and its journal write lost an acknowledged write. The window is long when a drive rejects the first copy, or the journal has a backlog.
+
+**Fix.** All three use `VolumeLog::copy_uncommitted_data`, which verifies the record after the copy. The request is not acknowledged yet, so its buffer still has the data,
+and the record is repaired from there. Failing the write instead would not do: the record has its LSN, and later records may depend on the journal's order.
+
+**Cost.** One more CRC32C of each journaled record, which has just been read. Its effect on throughput was not measured.
+
+**Tests.** `JournalCopy`, at levels 2, 3 and 4. All 12 cases failed without the fix, with a media error, a read that did not end, or wrong contents.
+
+**Other copies, by reading.** Level 4's destage verifies a whole record after it has encrypted it, and merges partial pages through `read_sectors`, which verifies too. The journal's
+copies of its own records keep the checksum of the original. The partner verifies every mirrored record, and ends the session on a mismatch, after which the journal's copy repairs it.
+
+**Limits.** A record without a request is journaled as it is, and its block gives media errors: an interrupted write, or one that a takeover has inherited. Both need a second fault.
+At level 2, a corrupt block that destage wrote is also served if a recovery with data loss drops its record before the rewrite.

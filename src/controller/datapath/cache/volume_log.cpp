@@ -334,6 +334,19 @@ bool VolumeLog::verify_data(CachedRecord& record) {
   return false;
 }
 
+void VolumeLog::copy_uncommitted_data(CachedRecord& record, absl::FunctionRef<void(Bytes)> copy) {
+  copy(get_data(record));
+  if (record.descriptor.get_payload_bytes() == 0 || verify_data(record) || !find_original_data) {
+    return;
+  }
+  if (const Bytes data = find_original_data(record.descriptor); !data.empty()) {
+    log_info("volume {}: repaired record lsn={} from its request", get_volume_id(),
+             record.descriptor.lsn);
+    restore_data(record, data);
+    copy(data);
+  }
+}
+
 void VolumeLog::store_complete_lsn(Lsn lsn) {
   if (is_complete() && !is_deleted_ && (lsn > entry_.complete_lsn || entry_.is_damaged)) {
     entry_.complete_lsn = lsn;

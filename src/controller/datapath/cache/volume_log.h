@@ -10,6 +10,8 @@
 //   checkpoint may be older than its home extent, so no role begins while is_releasing().
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <vector>
 
@@ -139,6 +141,11 @@ class VolumeLog {
     return verify_data(record);
   }
   Callback<void(const CachedRecord&)> on_data_missing;
+  // Passes the record's payload to `copy`, for a journal. If the cache has corrupted it by then,
+  // and find_original_data has it, this repairs the record and calls `copy` again.
+  void copy_uncommitted_data(CachedRecord& record, absl::FunctionRef<void(Bytes)> copy);
+  // Returns the data of an uncommitted record from its request's buffer, or nothing.
+  Callback<Bytes(const RecordDescriptor&)> find_original_data;
   // Returns an LSN above which no record is unverified since the boot, or was found corrupt.
   Lsn get_last_suspect_lsn() const { return last_suspect_lsn_; }
   // Returns whether any record was found corrupt, and has been neither restored nor freed.

@@ -172,9 +172,10 @@ Lsn RingWriter::submit_adjacent_records(uint64_t batch_sequence, uint32_t& comma
     ++command_count;
   }
   for (; submitted_.get_previous() != last; submitted_.advance()) {
-    const Bytes data = log_.get_data(*submitted_.get_next());
-    output = std::copy_n(data.data(), data.size(), output);
-    add_descriptor(submitted_sector_, submitted_.get_next()->descriptor);
+    CachedRecord& record = *submitted_.get_next();
+    log_.copy_uncommitted_data(record, [output](Bytes data) { std::ranges::copy(data, output); });
+    output += record.descriptor.get_payload_bytes();
+    add_descriptor(submitted_sector_, record.descriptor);
   }
   return last->descriptor.lsn;
 }

@@ -170,18 +170,17 @@ void GroupWriter::submit_group() {
            group.length_bytes + page_bytes <= space_bytes;
   };
 
-  std::array<Bytes, GroupHeader::max_record_count> payloads;
+  std::array<CachedRecord*, GroupHeader::max_record_count> records{};
   while (!sources_.empty() && has_room()) {
     GroupSource& source = sources_.pop_front();
     const VolumeScope scope(source.log.get_volume_id());
     allocator_.add_volume(source.log.get_volume_id());
     for (; source.has_next_record() && has_room(); source.submitted.advance()) {
-      const CachedRecord& record = *source.submitted.get_next();
+      CachedRecord& record = *source.submitted.get_next();
       const uint32_t index = header.record_count++;
       header.descriptors[index] = record.descriptor;
       group.sources[index] = &source;
-      payloads[index] = source.log.get_data(record);
-      header.digests.set_digest(index, compute_record_digest(payloads[index]));
+      records[index] = &record;
       group.length_bytes += record.descriptor.get_payload_bytes();
     }
     source.is_queued = false;
@@ -189,15 +188,19 @@ void GroupWriter::submit_group() {
   }
 
   charge_work(header.record_count * page_copy_cost);
-  update_checksum(header, active_->nonce, group.offset);
-  std::byte* output = port_
-                          .begin_write(active_->location.get_segment_address(group.offset),
-                                       group.length_bytes, Durability::force_unit_access, sequence)
-                          .data();
-  output = std::ranges::copy(view_struct(header), output).out;
-  for (const Bytes payload : std::span(payloads).first(header.record_count)) {
-    output = std::ranges::copy(payload, output).out;
+  const MutableBytes output =
+      port_.begin_write(active_->location.get_segment_address(group.offset), group.length_bytes,
+                        Durability::force_unit_access, sequence);
+  MutableBytes unfilled = output.subspan(sizeof(header));
+  for (uint32_t index = 0; index < header.record_count; ++index) {
+    const MutableBytes payload = unfilled.first(header.descriptors[index].get_payload_bytes());
+    group.sources[index]->log.copy_uncommitted_data(
+        *records[index], [payload](Bytes data) { std::ranges::copy(data, payload.begin()); });
+    header.digests.set_digest(index, compute_record_digest(payload));
+    unfilled = unfilled.subspan(payload.size());
   }
+  update_checksum(header, active_->nonce, group.offset);
+  std::ranges::copy(view_struct(header), output.begin());
   active_->appends.group_offset += group.length_bytes;
   active_->appends.uncounted_record_count += header.record_count;
   uncounted_bytes_ += group.length_bytes;

@@ -18,6 +18,15 @@ uint64_t get_record_bytes(const IoRequest& request, uint64_t position) {
   return std::min(remaining_bytes, page_bytes - offset_in_page);
 }
 
+// The range lies within one page.
+Bytes get_written_data(const IoRequest& request, uint64_t position, uint64_t length_bytes) {
+  const uint64_t compared_bytes =
+      request.operation == IoOperation::compare_and_write ? request.length_bytes : 0;
+  return {request.operation == IoOperation::zero ? zero_page.data()
+                                                 : request.data + compared_bytes + position,
+          length_bytes};
+}
+
 }  // namespace
 
 uint64_t find_slice_end(const IoRequest& request, uint64_t slice_bytes) {
@@ -39,8 +48,6 @@ size_t count_records(const IoRequest& request, uint64_t end_position) {
 
 void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint64_t end_position,
                     bool allows_patterns) {
-  const uint64_t compared_bytes =
-      request.operation == IoOperation::compare_and_write ? request.length_bytes : 0;
   for (uint64_t position = request.progress.issued_bytes; position < end_position;) {
     const uint64_t offset_bytes = request.offset_bytes + position;
     const uint64_t record_bytes = get_record_bytes(request, position);
@@ -55,9 +62,7 @@ void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint6
       descriptor.kind = RecordKind::zero_range;
       descriptor.argument = static_cast<uint32_t>(record_bytes / page_bytes);
     } else {
-      data = {request.operation == IoOperation::zero ? zero_page.data()
-                                                     : request.data + compared_bytes + position,
-              record_bytes};
+      data = get_written_data(request, position, record_bytes);
       const auto pattern = allows_patterns ? find_pattern(data) : std::nullopt;
       descriptor.kind = pattern ? RecordKind::pattern : RecordKind::data;
       descriptor.first_sector = offset_bytes % page_bytes / sector_bytes;
@@ -68,6 +73,17 @@ void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint6
     log.append(descriptor, data.first(descriptor.get_payload_bytes()));
     position += record_bytes;
   }
+}
+
+Bytes find_record_data(const IoRequest& request, const RecordDescriptor& descriptor) {
+  const uint64_t offset_bytes = descriptor.get_volume_offset();
+  if (offset_bytes < request.offset_bytes ||
+      offset_bytes + descriptor.get_data_bytes() > request.offset_bytes + request.length_bytes) {
+    return {};
+  }
+  const Bytes data =
+      get_written_data(request, offset_bytes - request.offset_bytes, descriptor.get_data_bytes());
+  return descriptor.matches_data(data) ? data : Bytes();
 }
 
 }  // namespace dyad

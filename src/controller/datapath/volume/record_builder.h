@@ -19,4 +19,7 @@ size_t count_records(const IoRequest& request, uint64_t end_position);
 void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint64_t end_position,
                     bool allows_patterns);
 
+// Returns the data that `request` would give a `data` record with this descriptor, or nothing.
+Bytes find_record_data(const IoRequest& request, const RecordDescriptor& descriptor);
+
 }  // namespace dyad

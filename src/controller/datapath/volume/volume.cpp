@@ -1,6 +1,7 @@
 #include "controller/datapath/volume/volume.h"
 
 #include "common/base/volume_scope.h"
+#include "controller/datapath/volume/record_builder.h"
 
 namespace dyad {
 namespace {
@@ -15,6 +16,7 @@ Volume::Volume(ShardContext& shard, ShardStorage& shard_storage, const VolumeAss
       shard_storage_(shard_storage),
       request_poll_(std::move(request_poll)),
       log_(shard.cache, assignment.target.volume_id, assignment.volume_index) {
+  log_.find_original_data = std::bind_front(&Volume::find_original_data, this);
   if (std::ranges::count(shard.options.quarantined_volume_ids, log_.get_volume_id()) == 0) {
     return;
   }
@@ -244,6 +246,14 @@ void Volume::requeue_offered_writes() {
     leave_window(request, false);
     queue_.restore_first(request);
   }
+}
+
+// A write stays in the queue until its last slice has started.
+Bytes Volume::find_original_data(const RecordDescriptor& descriptor) const {
+  const Bytes data = owner_ != nullptr ? owner_->find_uncommitted_data(descriptor) : Bytes();
+  return data.empty() && queue_.has_started_write()
+             ? find_record_data(*queue_.get_requests(RequestClass::large_write).front(), descriptor)
+             : data;
 }
 
 void Volume::expire_requests(TimePoint now) {

@@ -73,6 +73,7 @@ class Volume {
   void apply_policy();
   bool is_forwarding() const;
   void requeue_offered_writes();
+  Bytes find_original_data(const RecordDescriptor& descriptor) const;
   Status accept_attach();
   void route_to_partner(RequestList& requests, Forwarder& forwarder);
 

@@ -428,6 +428,17 @@ void VolumeOwner::commit_writes() {
   }
 }
 
+Bytes VolumeOwner::find_uncommitted_data(const RecordDescriptor& descriptor) const {
+  Bytes data;
+  for (const IoRequest* request = uncommitted_writes_.front(); request != nullptr && data.empty();
+       request = request->progress.next) {
+    if (request->progress.awaited_sequence >= descriptor.lsn) {
+      data = find_record_data(*request, descriptor);
+    }
+  }
+  return data;
+}
+
 bool VolumeOwner::poll() {
   bool has_work = reads_.poll();
   has_work |= sender_ && sender_->poll();

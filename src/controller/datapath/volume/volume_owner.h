@@ -51,6 +51,8 @@ class VolumeOwner {
   void execute_reservation_commands(RequestList& commands);
   // Completes the writes that have become committed.
   void commit_writes();
+  // Returns a record's data from a write that waits for its commit, or nothing.
+  Bytes find_uncommitted_data(const RecordDescriptor& descriptor) const;
   // Feeds the sinks and continues stalled work. Returns whether some is left.
   bool poll();
   // Periodic work. If `may_trim`, it returns whether a deallocation of the journal is under way.

@@ -7,14 +7,16 @@ namespace dyad::journal_stream {
 namespace {
 
 // Returns the checksum of the encrypted data.
-uint64_t encrypt_record(RecordSource& source, const CachedRecord& record, GroupImage& image,
+uint64_t encrypt_record(RecordSource& source, CachedRecord& record, GroupImage& image,
                         uint32_t payload_offset) {
-  const Bytes data = source.log.get_data(record);
+  const uint32_t data_bytes = record.descriptor.get_payload_bytes();
   const MutableBytes part = image.get_payload_part(payload_offset);
-  const bool is_split = part.size() < data.size();
+  const bool is_split = part.size() < data_bytes;
   std::array<std::byte, page_bytes> buffer;
-  const MutableBytes ciphertext = (is_split ? MutableBytes(buffer) : part).first(data.size());
-  source.cipher.encrypt(record.descriptor.get_volume_offset(), data, ciphertext);
+  const MutableBytes ciphertext = (is_split ? MutableBytes(buffer) : part).first(data_bytes);
+  source.log.copy_uncommitted_data(record, [&](Bytes data) {
+    source.cipher.encrypt(record.descriptor.get_volume_offset(), data, ciphertext);
+  });
   if (is_split) {
     image.write_payload(payload_offset, ciphertext);
   }
@@ -49,7 +51,7 @@ bool RecordSelection::take_run(RecordSource& source, uint32_t capacity_bytes,
   const auto find_next_record = [&] {
     return source.submitted_lsn < source.queued_lsn ? source.submitted.get_next() : nullptr;
   };
-  const CachedRecord* record = find_next_record();
+  CachedRecord* record = find_next_record();
   if (!has_room(sizeof(RunHeader) + sizeof(StoredRecord),
                 record != nullptr ? record->descriptor.get_payload_bytes() : 0)) {
     return false;
@@ -94,7 +96,7 @@ std::string RecordSelection::encode_records(GroupImage& image) {
     const VolumeScope scope(header.volume_id);
     append_struct(listing, header);
     for (uint32_t index = 0; index < header.record_count; ++index) {
-      const CachedRecord& record = **next_record++;
+      CachedRecord& record = **next_record++;
       StoredRecord stored = encode_descriptor(record.descriptor, source->cipher);
       if (stored.get_payload_bytes() > 0) {
         stored.payload_offset = payload_offset;

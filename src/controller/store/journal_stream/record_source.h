@@ -57,7 +57,7 @@ class RecordSelection {
   bool take_run(RecordSource& source, uint32_t capacity_bytes, uint32_t max_listing_bytes);
 
   std::vector<Run> runs_;
-  std::vector<const CachedRecord*> records_;
+  std::vector<CachedRecord*> records_;
   uint32_t listing_bytes_ = 0;
   uint32_t data_bytes_ = 0;
 };
