@@ -31,6 +31,18 @@ host fails over, and any other keeps its commands and reconnects.
 **Cost.** That host waits for up to 5 s. A single-path ALUA host loses its session after 5 s, and then depends on its own timeout for
 reconnecting. Each host takes 1 to 5 bytes of the mailbox from the cache evidence.
 
-**Still open.** If the partner was down when the isolation began, commands are held although it may have booted since. That looks the same as an enclosure outage
-of the last controller, in which closing sessions would fail the I/O of a host with default multipath settings
-(`KnownIssueIsolation.*` in `iscsi_sim_test`).
+## A partner that boots later
+
+If the partner was down when the isolation began, commands were held although it might have booted since. That looks the same as an enclosure outage
+of the last controller, in which closing sessions would fail the I/O of a host with default multipath settings.
+
+| Option | Result |
+|---|---|
+| Close the sessions after a timeout anyway | Rejected: the isolated controller refuses the next login, so an enclosure outage would fail that host's I/O |
+| Take a TCP connection to the partner's portal as the sign | Rejected: a proxy, an isolated partner, or this controller at an adopted address accepts one too |
+| Try a login there under an unknown name | Chosen. Only a controller that has confirmed its configuration answers "authorization failure". Release 1.3.0 does so too |
+
+`PartnerProbe` does that every 2 s while the last controller is isolated. After that answer, the rule for any other isolation applies.
+`LastControllerIsolation.EndsAHeldReadOnceThePartnerHasBooted` tests it, and `HoldsAReadWhileThePartnerIsIsolatedToo` that an outage of both is not mistaken for it.
+
+**Still open.** If the hosts' network does not connect the controllers, as when each port is cabled to a host, nothing tells the two cases apart.

@@ -174,19 +174,54 @@ TEST_P(AccessStates, SessionIsReportedAsSilentTenSecondsAfterItsLastInput) {
   EXPECT_EQ(std::ranges::count_if(paths, &wire::HostPath::is_silent), 2);
 }
 
-class KnownIssueIsolation : public AccessStates {};
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownIssueIsolation, testing::Values(1));
+// Controller a is down when controller b loses the enclosure.
+class LastControllerIsolation : public AccessStates {
+ protected:
+  void SetUp() override {
+    AccessStates::SetUp();
+    a.kill();
+    ASSERT_OK(array.run_for(1s));
+    array.cut_link(Link::mirror);
+    array.cut_link(Link::enclosure_b);
+  }
 
-TEST_P(KnownIssueIsolation, LastControllerHoldsAReadAfterItsPartnerHasBooted) {
-  a.kill();
-  ASSERT_OK(array.run_for(1s));
-  array.cut_link(Link::mirror);
-  array.cut_link(Link::enclosure_b);
+  void connect_host_networks() {
+    array.get_network().add_separate_route(b.get_machine(), a.get_machine(), scripted_iscsi_port);
+  }
+
+  const Exchange& read_through_b() {
+    return run_command([&]() -> auto& { return other_host.read_block(Slot::b, 0); });
+  }
+
+  void boot_partner() {
+    a.start();
+    ASSERT_OK(array.run_for(5s));
+    ASSERT_EQ(write_value(other_host, Slot::a, first_value), State::succeeded);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LastControllerIsolation, testing::Range<uint64_t>(1, 3));
+
+TEST_P(LastControllerIsolation, EndsAHeldReadOnceThePartnerHasBooted) {
+  connect_host_networks();
+  const Exchange& read = read_through_b();
+  ASSERT_EQ(wait_for_state(read, 10s), State::pending);
+  boot_partner();
+  EXPECT_EQ(read.state, State::disconnected);
+}
+
+TEST_P(LastControllerIsolation, HoldsAReadWhileThePartnerIsIsolatedToo) {
+  connect_host_networks();
   a.start();
-  ASSERT_OK(array.run_for(5s));
-  ASSERT_EQ(write_value(other_host, Slot::a, first_value), State::succeeded);
-  const Exchange& read = run_command([&]() -> auto& { return other_host.read_block(Slot::b, 0); });
-  const bool is_held = wait_for_state(read, 10s) == State::pending;
+  ASSERT_OK(array.wait_until([&] { return array.get_owner(1) == Slot::a; }, 5s));
+  ASSERT_OK(array.run_for(100ms));
+  array.cut_link(Link::enclosure_a);
+  EXPECT_EQ(wait_for_state(read_through_b(), 10s), State::pending);
+  EXPECT_GT(array.get_simulation().count_messages("the configuration may be out of date"), 0);
+}
+
+TEST_P(LastControllerIsolation, KnownIssueHoldsAReadIfItCannotReachThePartnersPortals) {
+  boot_partner();
+  const bool is_held = wait_for_state(read_through_b(), 10s) == State::pending;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_held), "is_held");
 }
 

@@ -139,7 +139,8 @@ void Connection::inject_reset() {
 bool Connection::is_blocked(Side sender) const {
   const Machine& destination = *ends_[get_peer(sender)].machine;
   return ends_[sender].cut || !destination.powered ||
-         network_.is_cut(*ends_[sender].machine, destination);
+         (network_.is_cut(*ends_[sender].machine, destination) &&
+          !network_.has_separate_route(get_machine(client), get_machine(server), port_));
 }
 
 void Connection::send_terminator(Side sender, Terminator terminator) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -141,6 +142,13 @@ class Network {
   // Silently drops the packets of one direction. Cuts nest.
   void cut_link(const Machine& source, const Machine& destination);
   void restore_link(const Machine& source, const Machine& destination);
+  // Connections between the two machines to `port` use another network, which no cut affects.
+  void add_separate_route(const Machine& client, const Machine& server, uint16_t port) {
+    separate_routes_.emplace(&client, &server, port);
+  }
+  bool has_separate_route(const Machine& client, const Machine& server, uint16_t port) const {
+    return separate_routes_.contains({&client, &server, port});
+  }
   // Replaces the impairment of one direction.
   void impair_link(const Machine& source, const Machine& destination,
                    const LinkImpairment& impairment);
@@ -170,6 +178,7 @@ class Network {
   std::map<Endpoint, Acceptor> acceptors_;
   std::vector<std::weak_ptr<Connection>> connections_;
   std::vector<Link> cut_links_;
+  std::set<std::tuple<const Machine*, const Machine*, uint16_t>> separate_routes_;
   std::map<Link, ImpairedLink> impaired_links_;
 };
 

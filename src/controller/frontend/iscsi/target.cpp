@@ -7,6 +7,7 @@
 #include "common/base/check.h"
 #include "common/base/log.h"
 #include "controller/frontend/common/worker_group.h"
+#include "controller/frontend/iscsi/partner_probe.h"
 #include "controller/frontend/iscsi/worker.h"
 #include "controller/frontend/scsi/reservations.h"
 
@@ -29,6 +30,7 @@ class Target final : public FrontEnd, private Router {
   void update_catalog(std::shared_ptr<const Catalog> catalog,
                       Callback<void()> on_applied) override {
     catalog_ = std::move(catalog);
+    partner_probe_.update_catalog(catalog_);
     endpoints_ = list_endpoints();
     for (const auto& [id, session] : sessions_) {
       if (!is_authorized(session->login, session->port_index)) {
@@ -126,6 +128,11 @@ class Target final : public FrontEnd, private Router {
           volume.path_state = PathState::optimized;
         }
       }
+      catalog = std::move(local_catalog);
+    }
+    if (partner_probe_.has_found_partner()) {
+      auto local_catalog = std::make_shared<Catalog>(*catalog);
+      local_catalog->is_last_controller = false;
       catalog = std::move(local_catalog);
     }
     workers_.distribute_catalog(std::make_shared<const CatalogIndex>(std::move(catalog)),
@@ -354,6 +361,8 @@ class Target final : public FrontEnd, private Router {
   std::deque<HeldLogin> held_logins_;  // Oldest first.
   std::unique_ptr<Timer> hold_timer_ =
       options_.control_reactor->create_timer([this] { release_held_logins(); });
+  PartnerProbe partner_probe_{*options_.control_reactor, get_partner(options_.slot),
+                              [this] { distribute_catalog(nullptr); }};
   bool is_listening_ = false;
 };
 
