@@ -149,7 +149,6 @@ void Coordinator::wake_loop() {
 // Takes the most urgent step that is due, and returns false if there is none.
 Task<bool> Coordinator::reconcile() {
   if (partnership_ && partnership_->end_closed_session()) {
-    outcome_relay_.note_session_end();
     heartbeats_.probe_mailbox(lost_session_probe_count);
   }
   if (store_.is_stale()) {
@@ -219,6 +218,9 @@ Task<Observations> Coordinator::collect_observations() {
       [&](auto on_collected) { shards_->collect_report(on_collected); });
   statistics_ = report.statistics;
   feed_.note_statistics(statistics_);
+  if (report.has_interrupted_forwards) {
+    outcome_relay_.note_queries();
+  }
   Observations observations = observe();
   observations.volume_ids_to_fence = list_volumes_to_fence();
   record_format_level_ = 0;

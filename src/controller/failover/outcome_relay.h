@@ -13,8 +13,8 @@ class OutcomeRelay {
   // `on_change` runs when the mailbox has new messages to carry.
   explicit OutcomeRelay(Callback<void()> on_change) : on_change_(std::move(on_change)) {}
 
-  // Call it when a session has ended, and the shards have been told to close their links.
-  void note_session_end() { may_have_queries_ = true; }
+  // Call it when a shard reports that it may have queries.
+  void note_queries() { may_have_queries_ = true; }
   // Passes the partner's messages to the shards, and collects theirs. Call it for each heartbeat.
   void exchange_messages(ShardSet& shards, const wire::ControllerReport& partner_report);
   void add_messages(wire::ControllerReport& report) const;

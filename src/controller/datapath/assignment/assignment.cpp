@@ -28,6 +28,7 @@ ShardReport& ShardReport::operator+=(const ShardReport& other) {
   volumes.insert(volumes.end(), other.volumes.begin(), other.volumes.end());
   statistics += other.statistics;
   store_counters += other.store_counters;
+  has_interrupted_forwards |= other.has_interrupted_forwards;
   wait_times += other.wait_times;
   partitions.insert(partitions.end(), other.partitions.begin(), other.partitions.end());
   for (size_t cause = 0; cause < drive_cause_count; ++cause) {

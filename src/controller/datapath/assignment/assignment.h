@@ -121,6 +121,7 @@ struct ShardReport {
   DriveTrafficByCause store_traffic{};        // Since the boot.
   StoreCounters store_counters;               // Since the boot.
   WaitTimes wait_times;                       // Since the boot.
+  bool has_interrupted_forwards = false;      // They may have queries for OutcomeMessages.
 
   ShardReport& operator+=(const ShardReport& other);
 };

@@ -144,6 +144,7 @@ ShardReport Shard::make_report() {
   ShardReport report{.statistics = totals_, .wait_times = wait_times_};
   report.statistics.full_journal_pool_count = storage_.is_journal_full() ? 1 : 0;
   report.statistics.preallocating_shard_count = storage_.is_preallocating() ? 1 : 0;
+  report.has_interrupted_forwards = forwarder_.has_interrupted_requests();
   partition_storage_.add_to_report(report);
   if (context_.link != nullptr) {
     report.statistics.resync_sent_bytes += context_.link->get_sent_backlog_count() * page_bytes;
