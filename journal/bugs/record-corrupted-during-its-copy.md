@@ -28,6 +28,8 @@ and its journal write lost an acknowledged write. The window is long when a driv
 and the record is repaired from there. Failing the write instead would not do: the record has its LSN, and later records may depend on the journal's order.
 
 **Cost.** One more CRC32C of each journaled record, which has just been read. Its effect on throughput was not measured.
+The simulator meters no further work for it. A first version charged a second page copy, which reshuffled the timing of seeds 1 to 3,000: one build then had a third overloaded seed,
+and another had one seed beyond the pause limit, with a backlog in a full cache as in [the failing seeds](../measurements/failing-seeds.md).
 
 **Tests.** `JournalCopy`, at levels 2, 3 and 4. All 12 cases failed without the fix, with a media error, a read that did not end, or wrong contents.
 

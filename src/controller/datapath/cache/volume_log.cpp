@@ -336,7 +336,9 @@ bool VolumeLog::verify_data(CachedRecord& record) {
 
 void VolumeLog::copy_uncommitted_data(CachedRecord& record, absl::FunctionRef<void(Bytes)> copy) {
   copy(get_data(record));
-  if (record.descriptor.get_payload_bytes() == 0 || verify_data(record) || !find_original_data) {
+  // As in a read, the copy and its verification are metered as one visit of the page.
+  const bool is_intact = record.descriptor.matches_data(get_data(record));
+  if (is_intact || verify_data(record) || !find_original_data) {
     return;
   }
   if (const Bytes data = find_original_data(record.descriptor); !data.empty()) {
