@@ -24,7 +24,9 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     const bool may_be_cached =
         operation.opcode == Opcode::read ||
         (operation.opcode == Opcode::write && node_.faults_.extra_write_delay == Duration());
-    if (!may_be_cached || is_hung(operation) ||
+    const DriveFault& fault = get_fault(operation);
+    if (!may_be_cached || is_hung(operation) || fault.is_hung ||
+        fault.extra_read_delay > Duration() ||
         !random_.draw_percent(node_.options_.cached_read_percent)) {
       return false;
     }
@@ -34,15 +36,23 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   }
 
   void submit(DriveOperation& operation) override {
+    const DriveFault& fault = get_fault(operation);
+    if (fault.is_hung) {
+      run_later(50ms, [this, &operation] { submit(operation); });
+      return;
+    }
     trace_operation(operation);
-    run_later(is_hung(operation) ? 1h : draw_operation_delay(operation.opcode), [this, &operation] {
-      if (operation.opcode == Opcode::write_fua) {
-        start_fua_write(operation);
-      } else {
-        apply_operation(operation);
-        operation.reactor->post(operation);
-      }
-    });
+    const Duration extra_delay =
+        operation.opcode == Opcode::read ? fault.extra_read_delay : fault.extra_write_delay;
+    run_later(is_hung(operation) ? 1h : draw_operation_delay(operation.opcode) + extra_delay,
+              [this, &operation] {
+                if (operation.opcode == Opcode::write_fua) {
+                  start_fua_write(operation);
+                } else {
+                  apply_operation(operation);
+                  operation.reactor->post(operation);
+                }
+              });
   }
 
   enclosure::LabelCounters get_initial_counters(uint32_t drive_index) const override {
@@ -117,6 +127,15 @@ class EnclosureNode::Storage final : public enclosure::Drives,
                                    range.offset_bytes, range.length_bytes);
   }
 
+  const DriveFault& get_fault(const DriveOperation& operation) const {
+    return node_.drive_faults_.at(operation.range.drive_index);
+  }
+
+  bool is_failed(const DriveOperation& operation) const {
+    return operation.range.drive_index == node_.faults_.failed_drive_index ||
+           get_fault(operation).is_failed;
+  }
+
   bool is_hung(const DriveOperation& operation) const {
     return operation.range.drive_index == node_.faults_.hung_drive_index;
   }
@@ -145,7 +164,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   void apply_operation(DriveOperation& operation) {
     const DriveRange& range = operation.range;
     bool has_succeeded = true;
-    if (range.drive_index == node_.faults_.failed_drive_index) {
+    if (is_failed(operation)) {
       has_succeeded = false;
     } else if (operation.opcode == Opcode::read) {
       has_succeeded = is_readable(range) && !has_bad_sector(range);
@@ -195,7 +214,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
         range.drive_index != node_.faults_.exempt_drive_index) {
       return false;
     }
-    if (range.drive_index == node_.faults_.failed_drive_index) {
+    if (is_failed(operation)) {
       return false;
     }
     if (!draw_status("write").ok()) {

@@ -34,6 +34,14 @@ struct StorageFaults {
   bool operator==(const StorageFaults&) const = default;
 };
 
+// A fault that the parity of format level 4 covers, so the pause limits still apply.
+struct DriveFault {
+  bool is_failed = false;  // Every command that has a range fails.
+  bool is_hung = false;    // Such commands continue only once this is false again.
+  Duration extra_read_delay{};
+  Duration extra_write_delay{};
+};
+
 // What a drive does with a write that it reports as successful.
 struct WriteFault {
   enum Kind : uint8_t { none, lost, corrupt, misdirected, torn };
@@ -91,6 +99,7 @@ class EnclosureNode {
   Process* get_process() { return process_.get(); }
   bool is_healthy() const;
   StorageFaults& get_storage_faults() { return faults_; }
+  std::array<DriveFault, drive_count>& get_drive_faults() { return drive_faults_; }
   const enclosure::StoredState& get_stored_state() const { return media_.state; }
   // Counts started syncs and completed commits: the steps of checkpoints and transactions.
   uint64_t get_storage_step_count() const { return storage_step_count_; }
@@ -111,6 +120,7 @@ class EnclosureNode {
   std::function<WriteFault(const DriveRange&)> select_write_fault_;
   enclosure::SingleWriterChecker single_writer_checker_;
   StorageFaults faults_;
+  std::array<DriveFault, drive_count> drive_faults_;
   uint64_t storage_step_count_ = 0;
   std::unique_ptr<Process> process_;
 };

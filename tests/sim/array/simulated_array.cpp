@@ -392,6 +392,7 @@ void SimulatedArray::heal() {
   simulation_.trace_event("heal");
   network_.restore_all_links();
   enclosure_.get_storage_faults() = {};
+  enclosure_.get_drive_faults() = {};
   enclosure_.start();
   enclosure_.get_process()->resume();
   for (ControllerNode& controller : controllers_) {

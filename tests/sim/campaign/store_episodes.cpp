@@ -49,6 +49,17 @@ uint64_t compute_store_usable_bytes(const ArrayOptions& options) {
   return create_store(config, options.store).ok() ? compute_usable_bytes(config) : 0;
 }
 
+void inject_drive_fault(SimulatedArray& array, uint32_t drive_index) {
+  Random& random = array.get_simulation().get_random();
+  const Duration delay = random.draw_duration(10ms, 1s);
+  const auto [verb, fault] = random.choose_value<std::pair<std::string_view, DriveFault>>(
+      {{"fail", {.is_failed = true}},
+       {"hang", {.is_hung = true}},
+       {"slow down", {.extra_read_delay = delay, .extra_write_delay = delay}}});
+  array.get_simulation().record_fault("{} drive {}", verb, drive_index);
+  array.get_enclosure().get_drive_faults().at(drive_index) = fault;
+}
+
 }  // namespace
 
 void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& options) {
@@ -118,13 +129,13 @@ bool has_spare_regions(const SimulatedArray& array) {
 Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, FaultInjector& injector,
                                 const StoreFaults& faults) {
   Random& random = array.get_simulation().get_random();
-  const uint32_t drive_index = random.choose_element(faults.get_drive_indexes());
   workload.start();
   workload.start_burst(60);
   RETURN_IF_ERROR(array.run_for(random.draw_duration(500us, 50ms)));
-  array.get_simulation().record_fault("fail drive {}", drive_index);
-  array.get_enclosure().get_storage_faults().failed_drive_index = drive_index;
-  RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 1500ms)));
+  for (const uint32_t drive_index : faults.get_drive_indexes()) {
+    inject_drive_fault(array, drive_index);
+    RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 1500ms)));
+  }
   if (random.draw_percent(50)) {
     workload.start_burst(60);
     array.get_controller(random.choose_element(all_slots)).crash();

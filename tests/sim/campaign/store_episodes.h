@@ -18,7 +18,7 @@ Status run_aging_episode(SimulatedArray& array, Workload& workload);
 // such a region again only once it has zeroed it on every drive.
 bool has_spare_regions(const SimulatedArray& array);
 
-// One of the drives of `faults` fails all commands, and returns. All I/O completes meanwhile, also
+// The drives of `faults` fail, hang or slow down, and return. All I/O completes meanwhile, also
 // across a takeover.
 Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, FaultInjector& injector,
                                 const StoreFaults& faults);

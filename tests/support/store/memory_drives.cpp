@@ -69,8 +69,21 @@ void MemoryDrives::cancel(CommandId id) {
   }
 }
 
-bool MemoryDrives::is_suspect(uint32_t drive_index) const {
-  return failure_times_[drive_index] && simulation_.get_time() - *failure_times_[drive_index] < 1s;
+void MemoryDrives::write_detached(const DriveRange& range, Bytes source) {
+  const StoreCommand command{.kind = StoreCommand::Kind::write,
+                             .cause = DriveCause::repair,
+                             .range = range,
+                             .source = source};
+  count_command(command, traffic_);
+  if (get_fault(command) != DriveFault::hung) {
+    execute_command(command);
+  }
+}
+
+DriveCondition MemoryDrives::get_condition(uint32_t drive_index) const {
+  const std::optional<Duration>& failure_time = failure_times_[drive_index];
+  return failure_time && simulation_.get_time() - *failure_time < 1s ? DriveCondition::suspect
+                                                                     : DriveCondition::healthy;
 }
 
 void MemoryDrives::complete_command(CommandId id) {

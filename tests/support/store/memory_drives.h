@@ -49,10 +49,11 @@ class MemoryDrives final : public StoreDrives {
   CommandId submit(const StoreCommand& command, StoreCommandHandler& handler,
                    uint32_t tag) override;
   void cancel(CommandId id) override;
-  bool is_suspect(uint32_t drive_index) const override;
   bool has_free_space(uint64_t required_bytes) const override {
     return media_.file_system_free_bytes >= required_bytes;
   }
+  void write_detached(const DriveRange& range, Bytes source) override;
+  DriveCondition get_condition(uint32_t drive_index) const override;
 
   size_t get_pending_count() const { return commands_.size(); }
   const DriveTraffic& get_traffic(DriveCause cause) const {

@@ -10,13 +10,6 @@ constexpr Duration destage_idle_delay = 1s;
 // See DestageGoal::is_partner_attached.
 constexpr Duration partner_repair_timeout = 2s;
 
-// Returns whether `condition` has held for `duration`. `start_time` keeps the state between calls.
-inline bool has_held_for(bool condition, Duration duration, TimePoint now,
-                         std::optional<TimePoint>& start_time) {
-  start_time = condition ? std::optional(start_time.value_or(now)) : std::nullopt;
-  return condition && now - *start_time >= duration;
-}
-
 enum class CachePressure : uint8_t { low, above_threshold, nearly_full };
 
 // What the DestageScheduler selects by.

@@ -37,10 +37,19 @@ void DriveQueue::reconnect() {
   }
 }
 
+void DriveQueue::set_stalled_load(size_t command_count, uint64_t transfer_bytes) {
+  if (command_count > stalled_command_count_) {
+    on_activity_.schedule();
+  }
+  stalled_command_count_ = command_count;
+  stalled_bytes_ = transfer_bytes;
+}
+
 bool DriveQueue::is_below_limits(uint32_t limit_multiple) const {
-  return client_->get_free_command_count() >=
+  return client_->get_free_command_count() + stalled_command_count_ >=
              DriveClient::max_command_count - limit_multiple * max_queued_command_count &&
-         in_flight_bytes_ / limit_multiple < request_byte_limit_;
+         subtract_saturating(in_flight_bytes_, stalled_bytes_) / limit_multiple <
+             request_byte_limit_;
 }
 
 // A port with less than an equal share may exceed the limits. The others then wait until the queue
@@ -66,7 +75,7 @@ void DriveQueue::remove_route(uint32_t route_index) {
 }
 
 DriveCommand DriveQueue::register_command(VolumeId volume_id, Epoch epoch, Command command) {
-  const uint32_t command_index = commands_.allocate();
+  const uint32_t command_index = last_command_index_ = commands_.allocate();
   Route& route = routes_[command.route_index];
   command.volume_id = volume_id;
   command.cancel_count = route.cancel_count;
@@ -84,6 +93,9 @@ void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status,
   in_flight_bytes_ -= command.transfer_bytes;
   DEBUG_ONLY(check_invariants());
   on_activity_.schedule();
+  if (observer_ != nullptr) {
+    observer_->on_command_end(static_cast<uint32_t>(command_index), status);
+  }
   // Ports retry both failures alike. The heartbeats report the lack of space.
   status = status == DriveStatus::no_space ? DriveStatus::media_error : status;
   if (command.is_flush && status == DriveStatus::media_error) {

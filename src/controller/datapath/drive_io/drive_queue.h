@@ -9,6 +9,13 @@ namespace dyad {
 
 class DrivePort;
 
+class DriveQueueObserver {
+ public:
+  virtual ~DriveQueueObserver() = default;
+  // It is called for every command, also if its port no longer exists.
+  virtual void on_command_end(uint32_t command_index, DriveStatus status) = 0;
+};
+
 // One connection to the drives, shared by the ports of a shard's volumes. It routes completions, so
 // that a port can be destroyed while its commands are in flight.
 class DriveQueue : private DriveCompletionHandler {
@@ -24,6 +31,11 @@ class DriveQueue : private DriveCompletionHandler {
   void set_request_byte_limit(uint64_t byte_count) { request_byte_limit_ = byte_count; }
   // Returns whether even a port with less than its share of the queue must wait.
   bool is_saturated() const { return !is_below_limits(2); }
+  // These commands in flight wait for a faulty drive, so they do not count against the limits.
+  void set_stalled_load(size_t command_count, uint64_t transfer_bytes);
+  void set_observer(DriveQueueObserver* observer) { observer_ = observer; }
+  // Returns the observer's index for the command that was submitted last.
+  uint32_t get_last_command_index() const { return last_command_index_; }
 
  private:
   friend class DrivePort;
@@ -66,6 +78,10 @@ class DriveQueue : private DriveCompletionHandler {
   size_t busy_route_count_ = 0;  // Of routes with a command in flight.
   uint64_t write_loss_count_ = 0;
   uint64_t in_flight_bytes_ = 0;
+  size_t stalled_command_count_ = 0;
+  uint64_t stalled_bytes_ = 0;
+  DriveQueueObserver* observer_ = nullptr;
+  uint32_t last_command_index_ = 0;
   uint64_t request_byte_limit_ = UINT64_MAX;
 };
 

@@ -78,6 +78,7 @@ void PartitionShardStorage::assign_partitions(std::vector<PartitionAssignment> a
   DCHECK(ended_partitions_.empty());
   partitions_.swap(ended_partitions_);
   for (PartitionAssignment& assignment : assignments) {
+    drives_.follow_drives(assignment.drives);
     const auto kept = std::ranges::find_if(ended_partitions_, [&](const auto& partition) {
       const PartitionAssignment& current = partition->store.get_assignment();
       return current.id == assignment.id && current.epoch == assignment.epoch;
@@ -93,7 +94,7 @@ void PartitionShardStorage::assign_partitions(std::vector<PartitionAssignment> a
 
 std::unique_ptr<PartitionShardStorage::Partition> PartitionShardStorage::open_partition(
     PartitionAssignment assignment) {
-  auto drives = std::make_unique<EnclosureDrives>(drives_, assignment.id, assignment.epoch);
+  auto drives = std::make_unique<EnclosureDrives>(drives_, assignment);
   PartitionServices services{
       .reactor = resources_.reactor,
       .drives = *drives,

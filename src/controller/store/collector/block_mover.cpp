@@ -4,7 +4,7 @@
 #include "common/base/work_meter.h"
 #include "common/format/checksum_table.h"
 #include "controller/store/runtime/command_batch.h"
-#include "controller/store/stripe/page_recovery.h"
+#include "controller/store/stripe/unit_state.h"
 
 namespace dyad {
 namespace {
@@ -94,13 +94,13 @@ std::vector<BlockMover::ReadWindow> BlockMover::take_windows(std::span<BlockMove
 // The pages' checksums decide what was read, so the commands' results do not matter.
 Task<> BlockMover::read_windows(const SegmentLayout& layout, std::span<const ReadWindow> windows) {
   StoreContext& context = services_.context;
-  CommandBatch commands(context, DriveCause::collection);
+  CommandBatch commands(context, DriveCause::collection, LateReads::fail);
   for (const ReadWindow& window : windows) {
     const BlockAddress address = window.moves.front().source.address;
     const auto length_bytes = static_cast<uint32_t>(window.buffer.size());
     if (address.column_index < layout.data_width &&
         address.get_offset_bytes() + length_bytes <= context.get_geometry().unit_bytes &&
-        get_unit_state(context, layout.units[address.column_index]) == UnitState::available) {
+        !is_unit_bypassed(context, layout.units[address.column_index])) {
       commands.read(layout.get_range(context.get_geometry(), address.column_index,
                                      address.get_offset_bytes(), length_bytes),
                     window.buffer);

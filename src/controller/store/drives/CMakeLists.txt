@@ -1,1 +1,1 @@
-dyad_add_module(store_drives DEPENDS dyad_drive_io dyad_store_runtime TEST_DEPENDS dyad_fuzz)
+dyad_add_module(store_drives DEPENDS dyad_drive_health dyad_drive_io TEST_DEPENDS dyad_fuzz)

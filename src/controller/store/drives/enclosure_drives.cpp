@@ -6,7 +6,6 @@
 namespace dyad {
 namespace {
 
-constexpr Duration suspect_duration = 10s;
 // The volumes' own commands, such as checkpoints, share the connections.
 constexpr size_t reserved_command_count = DriveClient::max_command_count / 4;
 
@@ -16,13 +15,20 @@ bool changes_drive(const StoreCommand& command) {
 
 }  // namespace
 
+EnclosureDrives::EnclosureDrives(ShardDrives& shard, const PartitionAssignment& assignment)
+    : shard_(shard),
+      target_{.volume_id = assignment.id, .epoch = assignment.epoch},
+      root_extent_(assignment.root_extent) {
+  shard_.partitions_.push_back(this);
+}
+
 StoreDrives::CommandId EnclosureDrives::submit(const StoreCommand& command,
                                                StoreCommandHandler& handler, uint32_t tag) {
   const CommandId id = entries_.allocate();
   entries_[id] = {.command = command, .handler = &handler, .tag = tag};
-  Connection& connection = get_connection(entries_[id]);
-  if (!connection.unsent_ids.empty() || !send_command(id)) {
-    connection.unsent_ids.push_back(id);
+  if (!send_command(id)) {
+    get_connection(entries_[id]).unsent_ids.push_back(id);
+    shard_.schedule_tick();
   }
   return id;
 }
@@ -39,9 +45,17 @@ void EnclosureDrives::cancel(CommandId id) {
   }
 }
 
-bool EnclosureDrives::is_suspect(uint32_t drive_index) const {
-  const std::optional<TimePoint>& failure_time = shard_.last_failure_times[drive_index];
-  return failure_time && shard_.reactor.get_time() - *failure_time < suspect_duration;
+void EnclosureDrives::write_detached(const DriveRange& range, Bytes source) {
+  // The handler is never called.
+  struct : StoreCommandHandler {
+    void on_command_result(uint32_t /*tag*/, CommandResult /*result*/) override {}
+    void on_late_read(uint32_t /*tag*/) override {}
+  } handler;
+  cancel(submit({.kind = StoreCommand::Kind::write,
+                 .cause = DriveCause::repair,
+                 .range = range,
+                 .source = source},
+                handler, 0));
 }
 
 void EnclosureDrives::poll() {
@@ -56,10 +70,11 @@ bool EnclosureDrives::send_command(CommandId id) {
   using enum StoreCommand::Kind;
   Entry& entry = entries_[id];
   const StoreCommand& command = entry.command;
-  DrivePort& port = get_connection(entry).port;
+  Connection& connection = get_connection(entry);
+  DrivePort& port = connection.port;
   const bool is_cancelled = entry.handler == nullptr;
   if (is_fenced_ || !port.can_submit(reserved_command_count) ||
-      (!is_cancelled && overlaps_cancelled_write(command))) {
+      (!is_cancelled && must_wait_for_drive(command))) {
     return false;
   }
   entry.is_sent = entry.was_sent = true;
@@ -81,17 +96,29 @@ bool EnclosureDrives::send_command(CommandId id) {
   } else {
     port.persist_checkpoint(command.marker, id);
   }
+  if (command.uses_drive()) {
+    shard_.record_start(connection.lane, command.kind, command.range);
+  }
   return true;
 }
 
-bool EnclosureDrives::overlaps_cancelled_write(const StoreCommand& command) {
-  return command.uses_drive() && std::ranges::any_of(cancelled_write_ids_, [&](CommandId id) {
-           const DriveRange& cancelled = entries_[id].command.range;
-           const DriveRange& range = command.range;
-           return cancelled.drive_index == range.drive_index &&
-                  cancelled.offset_bytes < range.offset_bytes + range.length_bytes &&
-                  range.offset_bytes < cancelled.offset_bytes + cancelled.length_bytes;
-         });
+bool EnclosureDrives::must_wait_for_drive(const StoreCommand& command) {
+  return command.uses_drive() &&
+         (!shard_.health_.can_send(command.range.drive_index) || has_timed_out(command) ||
+          overlaps_cancelled_write(command.range));
+}
+
+bool EnclosureDrives::has_timed_out(const StoreCommand& command) const {
+  return changes_drive(command) && shard_.health_.has_write_timeout(command.range.drive_index);
+}
+
+bool EnclosureDrives::overlaps_cancelled_write(const DriveRange& range) {
+  return std::ranges::any_of(cancelled_write_ids_, [&](CommandId id) {
+    const DriveRange& cancelled = entries_[id].command.range;
+    return cancelled.drive_index == range.drive_index &&
+           cancelled.offset_bytes < range.offset_bytes + range.length_bytes &&
+           range.offset_bytes < cancelled.offset_bytes + cancelled.length_bytes;
+  });
 }
 
 void EnclosureDrives::complete_command(CommandId id, DriveStatus status, Bytes data) {
@@ -102,9 +129,6 @@ void EnclosureDrives::complete_command(CommandId id, DriveStatus status, Bytes d
   if (!has_result && (entry.handler != nullptr || changes_drive(entry.command))) {
     get_connection(entry).unsent_ids.push_back(id);
     return;
-  }
-  if (status == DriveStatus::media_error && entry.command.uses_drive()) {
-    shard_.last_failure_times[entry.command.range.drive_index] = shard_.reactor.get_time();
   }
   StoreCommandHandler* handler = entry.handler;
   const uint32_t tag = entry.tag;
@@ -121,7 +145,43 @@ void EnclosureDrives::complete_command(CommandId id, DriveStatus status, Bytes d
 
 void EnclosureDrives::release_command(CommandId id) {
   std::erase(cancelled_write_ids_, id);
+  entries_[id].handler = nullptr;
   entries_.release(id);
+}
+
+// The two ends of the root extent are written only by the largest roots, so no write delays a
+// probe. With two of them, a bad sector does not look like a failed drive.
+void EnclosureDrives::send_probe(const DriveHealth::Probe& probe) {
+  DrivePort& port = (probe.lane == Lane::foreground ? foreground_ : background_).port;
+  if (!port.can_submit(reserved_command_count)) {
+    return;
+  }
+  probes_last_sector_.flip(probe.drive_index);
+  const uint64_t offset_bytes =
+      probes_last_sector_[probe.drive_index] ? root_extent_.length_bytes - sector_bytes : 0;
+  const DriveRange range{probe.drive_index, root_extent_.offset_bytes + offset_bytes, sector_bytes};
+  port.read_range(range, probe_tag);
+  shard_.record_start(probe.lane, StoreCommand::Kind::read, range);
+}
+
+void EnclosureDrives::expire_commands() {
+  poll();
+  if (is_fenced_ || !shard_.health_.has_slow_drive()) {
+    return;
+  }
+  // A handler may submit and cancel commands. Those that it adds wait for the next tick at most.
+  for (CommandId id = 0, end_id = entries_.size(); id < end_id; ++id) {
+    const Entry& entry = entries_[id];
+    StoreCommandHandler* handler = entry.handler;
+    const uint32_t tag = entry.tag;
+    if (handler != nullptr && has_timed_out(entry.command)) {
+      cancel(id);
+      handler->on_command_result(tag, CommandResult::failed);
+    } else if (handler != nullptr && entry.command.kind == StoreCommand::Kind::read &&
+               get_condition(entry.command.range.drive_index) >= DriveCondition::slow) {
+      handler->on_late_read(tag);
+    }
+  }
 }
 
 }  // namespace dyad

@@ -5,35 +5,31 @@
 //   data, after the enclosure has drained the old connection, so its outcome becomes known (S2).
 // - The enclosure orders overlapping commands by their arrival, and a later one could pass a
 //   cancelled write on the other connection. So none is sent until that write has ended.
+// - A write that times out ends as failed, and is then a cancelled one.
 // - Once a command is fenced, none ends any more.
 #pragma once
 
 #include <deque>
 
 #include "controller/datapath/drive_io/drive_port.h"
-#include "controller/store/format/partition_assignment.h"
-#include "controller/store/runtime/store_drives.h"
+#include "controller/store/drives/shard_drives.h"
 
 namespace dyad {
 
-// What the partitions of one shard share. It outlasts their epochs.
-struct ShardDrives {
-  Reactor& reactor;
-  DriveQueue& foreground;
-  DriveQueue& background;
-  DriveTrafficByCause traffic;
-  std::array<std::optional<TimePoint>, drive_count> last_failure_times;
-};
-
 class EnclosureDrives final : public StoreDrives {
  public:
-  EnclosureDrives(ShardDrives& shard, PartitionId partition_id, Epoch epoch)
-      : shard_(shard), target_{.volume_id = partition_id, .epoch = epoch} {}
+  EnclosureDrives(ShardDrives& shard, const PartitionAssignment& assignment);
+  EnclosureDrives(const EnclosureDrives&) = delete;
+  EnclosureDrives& operator=(const EnclosureDrives&) = delete;
+  ~EnclosureDrives() override { std::erase(shard_.partitions_, this); }
 
   CommandId submit(const StoreCommand& command, StoreCommandHandler& handler,
                    uint32_t tag) override;
   void cancel(CommandId id) override;
-  bool is_suspect(uint32_t drive_index) const override;
+  void write_detached(const DriveRange& range, Bytes source) override;
+  DriveCondition get_condition(uint32_t drive_index) const override {
+    return shard_.health_.get_condition(drive_index);
+  }
   bool is_connected() const override { return !is_fenced_ && foreground_.port.can_submit(1); }
   bool can_start_request() const override {
     return !is_fenced_ && foreground_.port.can_start_request();
@@ -48,6 +44,10 @@ class EnclosureDrives final : public StoreDrives {
   const DrivePort& get_foreground_port() const { return foreground_.port; }
 
  private:
+  friend class ShardDrives;
+
+  static constexpr uint64_t probe_tag = UINT64_MAX;
+
   struct Entry {
     StoreCommand command;
     StoreCommandHandler* handler = nullptr;  // Null once it is cancelled.
@@ -56,13 +56,18 @@ class EnclosureDrives final : public StoreDrives {
     bool was_sent = false;
   };
   struct Connection final : DriveCompletionHandler {
-    Connection(EnclosureDrives& owner, DriveQueue& queue)
-        : drives(owner), port(queue, owner.target_, *this) {}
+    Connection(EnclosureDrives& owner, Lane own_lane)
+        : drives(owner), lane(own_lane), port(owner.shard_.get_queue(lane), owner.target_, *this) {}
     void on_drive_completion(uint64_t tag, DriveStatus status, Bytes data) override {
-      drives.complete_command(static_cast<CommandId>(tag), status, data);
+      if (tag != probe_tag) {
+        drives.complete_command(static_cast<CommandId>(tag), status, data);
+      } else {
+        drives.is_fenced_ |= status == DriveStatus::fenced;
+      }
     }
 
     EnclosureDrives& drives;
+    const Lane lane;
     DrivePort port;
     std::deque<CommandId> unsent_ids;
   };
@@ -72,16 +77,23 @@ class EnclosureDrives final : public StoreDrives {
   }
   // Returns false if the command must wait.
   bool send_command(CommandId id);
-  bool overlaps_cancelled_write(const StoreCommand& command);
+  bool must_wait_for_drive(const StoreCommand& command);
+  bool has_timed_out(const StoreCommand& command) const;
+  bool overlaps_cancelled_write(const DriveRange& range);
   void complete_command(CommandId id, DriveStatus status, Bytes data);
   void release_command(CommandId id);
+  void send_probe(const DriveHealth::Probe& probe);
+  // Fails the writes that have timed out, and tells the handlers of late reads.
+  void expire_commands();
 
   ShardDrives& shard_;
   const DriveTarget target_;
+  const Extent root_extent_;
+  DriveMask probes_last_sector_;
   IndexTable<Entry> entries_;
   std::vector<CommandId> cancelled_write_ids_;  // They may still take effect.
-  Connection foreground_{*this, shard_.foreground};
-  Connection background_{*this, shard_.background};
+  Connection foreground_{*this, Lane::foreground};
+  Connection background_{*this, Lane::background};
   bool is_fenced_ = false;
 };
 

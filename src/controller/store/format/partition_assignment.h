@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,29 @@ constexpr DriveSet make_independent_drives() {
     drives[index].device_index = index;
   }
   return drives;
+}
+
+using DriveMask = std::bitset<drive_count>;
+
+// Returns the drives whose index satisfies `predicate`.
+template <typename Predicate>
+DriveMask select_drives(Predicate predicate) {
+  DriveMask drives;
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    drives[index] = predicate(index);
+  }
+  return drives;
+}
+
+// Returns how many devices have one of the `selected` drives.
+inline size_t count_devices(const DriveSet& drives, DriveMask selected = DriveMask().set()) {
+  std::bitset<UINT8_MAX + 1> devices;
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (selected[index]) {
+      devices.set(drives[index].device_index);
+    }
+  }
+  return devices.count();
 }
 
 // One epoch of one partition that this boot holds. Within an epoch, `id`, `epoch`, `array_id`,

@@ -3,7 +3,7 @@
 #include "common/base/check.h"
 #include "common/base/log.h"
 #include "common/base/volume_scope.h"
-#include "controller/store/stripe/page_recovery.h"
+#include "controller/store/stripe/unit_state.h"
 
 namespace dyad::journal_stream {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "controller/store/stripe/page_recovery.h"
+#include "controller/store/stripe/unit_state.h"
 
 namespace dyad::journal_stream {
 namespace {
@@ -12,7 +12,7 @@ constexpr uint32_t max_image_count = 8;
 }  // namespace
 
 void ColumnReads::read(uint32_t column_index, uint32_t offset_bytes, MutableBytes destination) {
-  if (get_unit_state(context_, layout_.units[column_index]) != UnitState::available) {
+  if (get_unit_state(context_, layout_.units[column_index]) == UnitState::replaced) {
     unreadable_columns_.set(column_index);
     return;
   }
@@ -22,8 +22,25 @@ void ColumnReads::read(uint32_t column_index, uint32_t offset_bytes, MutableByte
       destination);
 }
 
+// Doing without a column can drop a group (S5), so a drive that is merely slow is awaited.
+bool ColumnReads::can_abandon_pending_reads() const {
+  for (uint32_t index = 0; index < column_indexes_.size(); ++index) {
+    const AllocationUnit& unit = layout_.units[column_indexes_[index]];
+    if (commands_.get_result(index) == CommandResult::pending &&
+        get_unit_state(context_, unit) == UnitState::available &&
+        context_.drives.get_condition(unit.drive_index) != DriveCondition::unresponsive) {
+      return false;
+    }
+  }
+  return unreadable_columns_.count() + commands_.get_failed_count() +
+             commands_.get_pending_count() <=
+         layout_.parity_count;
+}
+
 Task<ColumnSet> ColumnReads::wait_for_all() {
-  co_await commands_.wait_for_all();
+  co_await context_.condition.wait_until(
+      [this] { return commands_.get_pending_count() == 0 || can_abandon_pending_reads(); });
+  commands_.cancel_pending();
   for (uint32_t index = 0; index < column_indexes_.size(); ++index) {
     unreadable_columns_[column_indexes_[index]] = commands_.get_result(index) != CommandResult::ok;
   }

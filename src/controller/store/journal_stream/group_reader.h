@@ -16,7 +16,8 @@ enum class ReadResult : uint8_t {
   intact,
 };
 
-// Reads of columns, of which those on failed or replaced drives fail without a command.
+// Reads of columns. It waits for failed or unresponsive drives only if the parity cannot cover
+// them.
 class ColumnReads {
  public:
   ColumnReads(StoreContext& context, const SegmentLayout& layout, DriveCause cause)
@@ -28,6 +29,8 @@ class ColumnReads {
   Task<ColumnSet> wait_for_all();
 
  private:
+  bool can_abandon_pending_reads() const;
+
   StoreContext& context_;
   const SegmentLayout& layout_;
   CommandBatch commands_;

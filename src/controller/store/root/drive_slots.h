@@ -1,8 +1,6 @@
 // What a holder knows about the root slots on the drives.
 #pragma once
 
-#include <bitset>
-
 #include "controller/store/root/root_format.h"
 
 namespace dyad {
@@ -26,17 +24,7 @@ using RootSlotTable = std::array<DriveSlots, drive_count>;
 // Returns how many devices have a drive whose index satisfies `predicate`.
 template <typename Predicate>
 size_t count_devices(const DriveSet& drives, Predicate predicate) {
-  std::bitset<UINT8_MAX + 1> devices;
-  for (uint32_t index = 0; index < drive_count; ++index) {
-    if (predicate(index)) {
-      devices.set(drives[index].device_index);
-    }
-  }
-  return devices.count();
-}
-
-inline size_t count_devices(const DriveSet& drives) {
-  return count_devices(drives, [](uint32_t) { return true; });
+  return count_devices(drives, select_drives(predicate));
 }
 
 // A committed root is on this many devices, so a search must resolve all devices but one fewer.

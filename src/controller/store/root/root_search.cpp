@@ -161,7 +161,7 @@ bool RootSearch::is_awaiting_healthy_drive() const {
     const bool is_unread = !slots_[index].are_headers_read ||
                            slots_[index].get_newest_rank() > best_root_.header.get_rank();
     if (is_unread && !failing_drives_[index] && !context_.assignment.drives[index].is_failed &&
-        !context_.drives.is_suspect(index)) {
+        context_.drives.get_condition(index) != DriveCondition::unresponsive) {
       return true;
     }
   }

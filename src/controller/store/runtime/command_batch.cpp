@@ -4,12 +4,16 @@
 
 namespace dyad {
 
-CommandBatch::~CommandBatch() {
-  for (const Entry& command : commands_) {
+CommandBatch::~CommandBatch() { cancel_pending(); }
+
+void CommandBatch::cancel_pending() {
+  for (Entry& command : commands_) {
     if (command.result == CommandResult::pending) {
       context_.drives.cancel(command.id);
+      command.result = CommandResult::failed;
     }
   }
+  failed_count_ += std::exchange(pending_count_, 0);
 }
 
 uint32_t CommandBatch::read(const DriveRange& range, MutableBytes destination) {
@@ -50,6 +54,15 @@ void CommandBatch::on_command_result(uint32_t tag, CommandResult result) {
   if (--pending_count_ == 0 && waiting_task_) {
     std::exchange(waiting_task_, nullptr).resume();  // The task may destroy this batch.
   }
+}
+
+void CommandBatch::on_late_read(uint32_t tag) {
+  if (late_reads_ == LateReads::wait) {
+    context_.condition.notify();
+    return;
+  }
+  context_.drives.cancel(commands_[tag].id);
+  on_command_result(tag, CommandResult::failed);
 }
 
 }  // namespace dyad

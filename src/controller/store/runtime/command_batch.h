@@ -6,11 +6,15 @@
 
 namespace dyad {
 
+// What becomes of a read whose drive is found to be slow.
+enum class LateReads : uint8_t { wait, fail };
+
 // Drive commands that one task awaits together. They are numbered from 0, in the order submitted.
 // Destroying the batch cancels those that have not ended, so declare it after their buffers.
 class CommandBatch : private StoreCommandHandler {
  public:
-  CommandBatch(StoreContext& context, DriveCause cause) : context_(context), cause_(cause) {}
+  CommandBatch(StoreContext& context, DriveCause cause, LateReads late_reads = LateReads::wait)
+      : context_(context), cause_(cause), late_reads_(late_reads) {}
   CommandBatch(const CommandBatch&) = delete;
   CommandBatch& operator=(const CommandBatch&) = delete;
   ~CommandBatch() override;
@@ -20,6 +24,8 @@ class CommandBatch : private StoreCommandHandler {
   uint32_t deallocate(const DriveRange& range);
   uint32_t confirm_epoch();
   uint32_t advance_marker(uint64_t marker);
+  // The commands that have not ended count as failed. No task may be in wait_for_all.
+  void cancel_pending();
 
   uint32_t get_pending_count() const { return pending_count_; }
   uint32_t get_failed_count() const { return failed_count_; }
@@ -46,9 +52,11 @@ class CommandBatch : private StoreCommandHandler {
 
   uint32_t submit(StoreCommand command);
   void on_command_result(uint32_t tag, CommandResult result) override;
+  void on_late_read(uint32_t tag) override;
 
   StoreContext& context_;
   const DriveCause cause_;
+  const LateReads late_reads_;
   absl::InlinedVector<Entry, max_column_count> commands_;
   uint32_t pending_count_ = 0;
   uint32_t failed_count_ = 0;

@@ -48,6 +48,14 @@ enum class CommandResult : uint8_t {
   failed,  // The drive failed it, or it timed out. A write may have taken effect in part.
 };
 
+// How one shard sees a drive at present. Each value has the effects of those before it.
+enum class DriveCondition : uint8_t {
+  healthy,
+  suspect,       // It has recently failed a command. Writes avoid it if they can.
+  slow,          // It is late, or fails every command. Reads reconstruct its pages if they can.
+  unresponsive,  // Its writes time out, and a replay or a new holder does without it.
+};
+
 struct StoreCommand {
   enum class Kind : uint8_t {
     read,
@@ -75,6 +83,9 @@ class StoreCommandHandler {
   virtual ~StoreCommandHandler() = default;
   // It runs from the reactor's loop, and may submit and cancel commands.
   virtual void on_command_result(uint32_t tag, CommandResult result) = 0;
+  // Likewise. It is repeated while a read waits for a drive that is slow or unresponsive. Reads
+  // have no timeout, since only their callers know whether they can do without one.
+  virtual void on_late_read(uint32_t tag) = 0;
 };
 
 // With less free in the drives' file system, the store gives back all the space that it can.
@@ -92,8 +103,13 @@ class StoreDrives {
                            uint32_t tag) = 0;
   // The command has not ended. Its buffer is no longer used, but a write may still take effect.
   virtual void cancel(CommandId id) = 0;
-  // Returns whether the drive has recently failed a command. Writes avoid it if they can.
-  virtual bool is_suspect(uint32_t drive_index) const = 0;
+  // Repairs a range without a result. It is dropped unless it can be sent at once, and is otherwise
+  // ordered as a cancelled write. `source` is not used after the call.
+  virtual void write_detached(const DriveRange& range, Bytes source) = 0;
+  virtual DriveCondition get_condition(uint32_t drive_index) const = 0;
+  bool is_suspect(uint32_t drive_index) const {
+    return get_condition(drive_index) >= DriveCondition::suspect;
+  }
 
   // Returns false while no foreground command can end: after a fence, or without a connection.
   virtual bool is_connected() const { return true; }

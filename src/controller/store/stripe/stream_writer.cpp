@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "controller/store/runtime/command_batch.h"
+#include "controller/store/stripe/unit_state.h"
 
 namespace dyad {
 namespace {
@@ -114,6 +115,9 @@ void StreamWriter::end_segment() {
 
 Task<> StreamWriter::open_segment() {
   co_await context_.condition.wait_until([this] { return !is_allocating_; });
+  if (segment_ != nullptr && find_missing_columns(context_, segment_->layout).any()) {
+    end_segment();
+  }
   if (segment_ != nullptr) {
     co_return;
   }

@@ -9,10 +9,13 @@
 namespace dyad {
 namespace {
 
+// Of one call. Each has a buffer of up to 3 MiB.
+constexpr size_t max_recovery_count = 8;
+
 // Pages that one command reads.
 struct PageRun {
   std::span<PageRead> reads;
-  std::optional<uint32_t> command_index;  // Empty if the drive does not have them.
+  std::optional<uint32_t> command_index;  // Empty if their drive is bypassed.
 };
 
 SegmentId get_segment_id(const PageRead& read) { return read.pointer.address.segment_id; }
@@ -26,7 +29,7 @@ Task<> StripeReader::read_pages(std::span<PageRead> reads, DriveCause cause) {
     }
   }
   absl::InlinedVector<PageRun, 4> runs;
-  CommandBatch commands(context_, cause);
+  CommandBatch commands(context_, cause, LateReads::fail);
   while (!reads.empty()) {
     const BlockAddress address = reads[0].pointer.address;
     const std::optional<SegmentLayout> layout = find_layout(address);
@@ -39,7 +42,7 @@ Task<> StripeReader::read_pages(std::span<PageRead> reads, DriveCause cause) {
       continue;
     }
     runs.push_back({run});
-    if (get_unit_state(context_, layout->units[address.column_index]) == UnitState::available) {
+    if (!is_unit_bypassed(context_, layout->units[address.column_index])) {
       const auto length_bytes = static_cast<uint32_t>(run.size() * page_bytes);
       runs.back().command_index =
           commands.read(layout->get_range(context_.get_geometry(), address.column_index,
@@ -48,18 +51,33 @@ Task<> StripeReader::read_pages(std::span<PageRead> reads, DriveCause cause) {
     }
   }
   co_await commands.wait_for_all();
+  std::vector<std::span<PageRead>> damaged_runs;
   for (const PageRun& run : runs) {
     charge_work(page_copy_cost * run.reads.size());
-    if (run.command_index && commands.get_result(*run.command_index) == CommandResult::ok &&
-        std::ranges::all_of(run.reads, has_expected_checksum)) {
-      continue;
+    const bool is_read =
+        run.command_index && commands.get_result(*run.command_index) == CommandResult::ok;
+    for (PageRead& read : run.reads) {
+      read.is_lost = !is_read || !has_expected_checksum(read);
     }
-    if (const std::optional<SegmentLayout> layout = find_layout(run.reads[0].pointer.address)) {
-      co_await recover_pages(context_, *layout, run.reads, cause);
-    } else {
-      std::ranges::for_each(run.reads, [](PageRead& read) { read.is_lost = true; });
+    if (std::ranges::any_of(run.reads, &PageRead::is_lost)) {
+      damaged_runs.push_back(run.reads);
     }
   }
+  if (!damaged_runs.empty()) {
+    co_await recover_runs(damaged_runs, cause);
+  }
+}
+
+Task<> StripeReader::recover_runs(std::span<const std::span<PageRead>> runs, DriveCause cause) {
+  TaskGroup recoveries(context_.condition);
+  for (const std::span<PageRead> run : runs) {
+    co_await context_.condition.wait_until(
+        [&] { return recoveries.get_running_count() < max_recovery_count; });
+    if (const std::optional<SegmentLayout> layout = find_layout(run[0].pointer.address)) {
+      recoveries.spawn(recover_pages(context_, *layout, run, cause));
+    }
+  }
+  co_await recoveries.wait_for_all();
 }
 
 Task<bool> StripeReader::read_summary(SegmentContents contents,

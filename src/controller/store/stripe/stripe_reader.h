@@ -15,6 +15,7 @@ class StripeReader final : public PageReader {
   Task<bool> read_summary(SegmentContents contents, std::vector<SummaryEntry>& entries) override;
 
  private:
+  Task<> recover_runs(std::span<const std::span<PageRead>> runs, DriveCause cause);
   // Returns nullopt unless `address` is a page in a data column of a segment in use.
   std::optional<SegmentLayout> find_layout(BlockAddress address) const;
   // Returns the first elements of `reads` that one command can read.

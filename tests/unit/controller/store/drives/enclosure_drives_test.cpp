@@ -14,7 +14,8 @@ constexpr DriveRange page_range{.drive_index = 3, .length_bytes = page_bytes};
 class EnclosureDrivesTest : public testing::Test {
  protected:
   explicit EnclosureDrivesTest(Epoch epoch = first_epoch)
-      : drives(shard, fuzz::test_volume_id, epoch) {}
+      : drives(shard,
+               {.id = fuzz::test_volume_id, .epoch = epoch, .root_extent = {0, page_bytes}}) {}
 
   bool wait_for_commands(const CommandBatch& commands) {
     return fixture.environment.run_until([&] { return commands.get_pending_count() == 0; });

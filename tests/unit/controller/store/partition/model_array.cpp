@@ -73,19 +73,26 @@ class ModelDrives final : public StoreDrives {
   explicit ModelDrives(StoreFixture& fixture)
       : memory(fixture.simulation, fixture.get_reactor(), fixture.media) {}
 
-  CommandId submit(const StoreCommand& command, StoreCommandHandler& handler, uint32_t tag) override {
+  CommandId submit(const StoreCommand& command, StoreCommandHandler& handler,
+                   uint32_t tag) override {
     confirmation_count += command.kind == StoreCommand::Kind::confirm_epoch ? 1 : 0;
     if (!is_delaying_host_reads || command.cause != DriveCause::host_read) {
       return memory.submit(command, handler, tag);
     }
-    delayed_reads.emplace_back([this, command, &handler, tag] { memory.submit(command, handler, tag); });
+    delayed_reads.emplace_back(
+        [this, command, &handler, tag] { memory.submit(command, handler, tag); });
     return delayed_read_id;
   }
   void cancel(CommandId id) override {
     CHECK_NE(id, delayed_read_id);
     memory.cancel(id);
   }
-  bool is_suspect(uint32_t drive_index) const override { return memory.is_suspect(drive_index); }
+  void write_detached(const DriveRange& range, Bytes source) override {
+    memory.write_detached(range, source);
+  }
+  DriveCondition get_condition(uint32_t drive_index) const override {
+    return memory.get_condition(drive_index);
+  }
   bool is_connected() const override { return has_connection; }
   bool has_free_space(uint64_t required_bytes) const override {
     return free_bytes >= required_bytes;

@@ -1,0 +1,1 @@
+dyad_add_module(drive_health DEPENDS dyad_store_runtime)

@@ -1,0 +1,106 @@
+#include "controller/store/stripe/row_buffer.h"
+
+#include "common/base/work_meter.h"
+#include "controller/store/runtime/command_batch.h"
+
+namespace dyad {
+
+RowBuffer::RowBuffer(StoreContext& context, const SegmentLayout& layout, uint32_t first_row,
+                     uint32_t row_count, DriveCause cause)
+    : context_(context),
+      layout_(layout),
+      offset_bytes_(first_row * page_bytes),
+      fragment_bytes_(row_count * page_bytes),
+      cause_(cause),
+      buffer_(std::make_unique_for_overwrite<std::byte[]>(size_t{fragment_bytes_} *
+                                                          layout.get_column_count())) {}
+
+ColumnSet RowBuffer::find_prompt_columns() const {
+  ColumnSet columns;
+  for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
+    columns[column] = !is_unit_bypassed(context_, layout_.units[column]);
+  }
+  return columns;
+}
+
+Task<> RowBuffer::try_read_columns(ColumnSet columns) {
+  CommandBatch commands(context_, cause_, LateReads::fail);
+  std::array<uint32_t, max_column_count> command_indexes{};
+  for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
+    if (columns[column]) {
+      command_indexes[column] = commands.read(get_range(column), get_fragment(column));
+    }
+  }
+  co_await commands.wait_for_all();
+  for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
+    if (columns[column]) {
+      present_columns_[column] = commands.get_result(command_indexes[column]) == CommandResult::ok;
+    }
+  }
+}
+
+void RowBuffer::start_remaining_reads() {
+  for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
+    if (!present_columns_[column]) {
+      reads_.spawn(read_until_successful(column));
+    }
+  }
+}
+
+ColumnSet RowBuffer::get_absent_columns() const {
+  return ColumnSet((1U << layout_.get_column_count()) - 1) & ~present_columns_;
+}
+
+void RowBuffer::reconstruct_page(uint32_t column_index, uint32_t row_index, ColumnSet excluded,
+                                 MutableBytes output) const {
+  std::array<Bytes, max_column_count> pages;
+  for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
+    pages[column] = get_page(column, row_index);
+  }
+  reconstruct_column(std::span(pages).first(layout_.get_column_count()), excluded, column_index,
+                     output);
+}
+
+bool RowBuffer::recover_page(uint32_t row_index, const PageRead& read) const {
+  const auto column_index = static_cast<uint32_t>(read.pointer.address.column_index);
+  if (present_columns_[column_index]) {
+    std::ranges::copy(get_page(column_index, row_index), read.destination.begin());
+    charge_work(page_copy_cost);
+    if (has_expected_checksum(read)) {
+      return true;
+    }
+  }
+  const auto reconstruct_without = [&](ColumnSet excluded) {
+    if (excluded.count() > layout_.parity_count) {
+      return false;
+    }
+    reconstruct_page(column_index, row_index, excluded, read.destination);
+    return has_expected_checksum(read);
+  };
+  const ColumnSet missing = get_absent_columns().set(column_index);
+  bool is_intact = reconstruct_without(missing);
+  for (uint32_t column = 0; column < layout_.get_column_count() && !is_intact; ++column) {
+    is_intact = !missing[column] && reconstruct_without(ColumnSet(missing).set(column));
+  }
+  return is_intact;
+}
+
+DriveRange RowBuffer::get_range(uint32_t column_index) const {
+  return layout_.get_range(context_.get_geometry(), column_index, offset_bytes_, fragment_bytes_);
+}
+
+Task<> RowBuffer::read_until_successful(uint32_t column_index) {
+  while (get_unit_state(context_, layout_.units[column_index]) != UnitState::replaced) {
+    CommandBatch commands(context_, cause_);
+    commands.read(get_range(column_index), get_fragment(column_index));
+    co_await commands.wait_for_all();
+    if (commands.get_failed_count() == 0) {
+      present_columns_.set(column_index);
+      co_return;
+    }
+    failed_columns_.set(column_index);
+    co_await context_.condition.sleep_for(store_retry_delay);
+  }
+}
+
+}  // namespace dyad
