@@ -159,8 +159,8 @@ std::vector<Extent> list_partition_extents(const wire::PartitionConfig& partitio
 }
 
 uint64_t compute_usable_bytes(const wire::ArrayConfig& config) {
-  const uint64_t remaining_bytes =
-      subtract_saturating(compute_data_bytes(config.store()), config.cache_bytes());
+  const uint64_t remaining_bytes = subtract_saturating(compute_data_bytes(config.store()),
+                                                       reserved_cache_count * config.cache_bytes());
   return round_down(remaining_bytes * usable_percent / 100, page_bytes);
 }
 

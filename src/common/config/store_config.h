@@ -38,7 +38,7 @@ PartitionId get_partition_id(const wire::ArrayConfig& config, const wire::Volume
 std::vector<Extent> list_partition_extents(const wire::PartitionConfig& partition);
 
 // Returns the total size of volumes that the store can hold: 80% of what parity, the spare space
-// for one device, the partitions' working space and a reserve of one cache leave.
+// for one device, the partitions' working space and the reserve for a takeover leave.
 uint64_t compute_usable_bytes(const wire::ArrayConfig& config);
 uint64_t sum_volume_bytes(const wire::ArrayConfig& config);
 

@@ -16,6 +16,9 @@ constexpr uint32_t max_parity_count = 2;
 constexpr uint32_t max_column_count = max_data_width + max_parity_count;
 constexpr uint32_t min_unit_bytes = 2 * page_bytes;
 constexpr uint32_t max_unit_bytes = 32 * mib;
+// The pool keeps this many times the cache free, so that a takeover needs no collection: for the
+// dirty records, for the journal that grows while those are destaged, and for its records.
+constexpr uint64_t reserved_cache_count = 3;
 
 struct StoreGeometry {
   uint32_t unit_bytes = 0;          // A power of two.

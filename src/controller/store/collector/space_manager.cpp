@@ -77,6 +77,7 @@ void SpaceManager::update_plan() {
   admissible_count_ = subtract_saturating(std::max<int64_t>(plan_.headroom_page_count, 0),
                                           count_withheld_pages(plan_time_));
   parts_.destager.set_space_short(needs_early_destage(inputs));
+  parts_.journal.set_growth_limit(count_journal_growth_segments());
   is_collection_due_ =
       needs_headroom() || needs_evacuation() || needs_compaction() || is_sweep_due();
   has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
@@ -111,7 +112,8 @@ SpaceInputs SpaceManager::get_inputs() const {
           .journal_segment_count = parts_.journal.get_needed_segment_count(),
           .round_page_count = collector_.get_round_page_count(),
           .cache_page_count = settings_.cache_page_count,
-          .refused_page_count = refused_count_};
+          .refused_page_count = refused_count_,
+          .is_destage_urgent = parts_.destager.has_urgent_records()};
 }
 
 SpaceManager::ChangeMark SpaceManager::get_change_mark() const {
@@ -133,6 +135,13 @@ bool SpaceManager::needs_early_destage(const SpaceInputs& inputs) const {
   return depends_on_destage &&
          2 * plan_.headroom_page_count <
              plan_.min_headroom_page_count + static_cast<int64_t>(refused_count_);
+}
+
+uint64_t SpaceManager::count_journal_growth_segments() const {
+  return plan_time_ >= shortage_end_time_
+             ? UINT32_MAX
+             : std::max(plan_.headroom_page_count, plan_.min_headroom_page_count) /
+                   plan_.segment_page_count;
 }
 
 bool SpaceManager::has_room_for_moves() const {

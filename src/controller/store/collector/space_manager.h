@@ -17,7 +17,7 @@
 namespace dyad {
 
 struct SpaceSettings {
-  // The partition's share of the cache. It keeps that much free, if that is cheap.
+  // The partition's share of the cache. It keeps reserved_cache_count times that free, if it can.
   uint64_t cache_page_count = 0;
   // After a takeover, the drives are left to destage for this long, unless writes would wait.
   Duration collection_pause = 20s;
@@ -32,7 +32,7 @@ class SpaceManager {
     StreamWriter& moved_writer;
     StreamWriter& map_writer;
     PartitionDestager& destager;
-    const JournalStream& journal;
+    JournalStream& journal;
   };
 
   SpaceManager(const Parts& parts, const SpaceSettings& settings);
@@ -66,6 +66,7 @@ class SpaceManager {
   ChangeMark get_change_mark() const;
   uint64_t count_withheld_pages(TimePoint now) const;
   bool needs_early_destage(const SpaceInputs& inputs) const;
+  uint64_t count_journal_growth_segments() const;
   bool has_room_for_moves() const;
   bool needs_headroom() const;
   // Returns the share of live pages in the allocated segments below which it collects without need.

@@ -71,12 +71,17 @@ SpacePlan plan_space(const SpaceInputs& inputs) {
       inputs.refused_page_count + std::clamp(small_share,
                                              min_headroom_segment_count * segment_pages,
                                              max_headroom_segment_count * segment_pages);
-  // Most of the space without live pages must be left to dead ones, or collection becomes costly.
-  const uint64_t cache_pages =
-      std::min(inputs.cache_page_count, subtract_saturating(total_pages, required_pages) / 2);
+  // The reserve for a takeover never raises the fill of the other space above max_partition_fill.
+  const uint64_t spare_pages = subtract_saturating(
+      total_pages, required_pages + reserved_pages - inputs.dirty_page_count + min_headroom_pages);
+  // While destage is urgent, the reserve is meant to be used, and only one share is restored.
+  const uint64_t takeover_pages = std::min(
+      inputs.cache_page_count * (inputs.is_destage_urgent ? 1 : reserved_cache_count), spare_pages);
   plan.min_headroom_page_count = static_cast<int64_t>(min_headroom_pages);
   plan.preferred_headroom_page_count = static_cast<int64_t>(
-      min_headroom_pages + subtract_saturating(cache_pages, inputs.dirty_page_count));
+      min_headroom_pages +
+      subtract_saturating(takeover_pages,
+                          inputs.dirty_page_count + count_pages(inputs.journal_bytes)));
   return plan;
 }
 

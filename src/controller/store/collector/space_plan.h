@@ -21,6 +21,7 @@ struct SpaceInputs {
   uint64_t round_page_count = 0;       // See SegmentCollector::get_round_page_count.
   uint64_t cache_page_count = 0;       // The partition's share of the cache.
   uint64_t refused_page_count = 0;     // Of the largest write that has recently had to wait.
+  bool is_destage_urgent = false;
 };
 
 struct SpacePlan {
@@ -28,7 +29,8 @@ struct SpacePlan {
   SpaceReserves reserves;
   // What may still be admitted. It is negative if more is dirty than fits.
   int64_t headroom_page_count = 0;
-  // Collection begins below this headroom, and below the higher one that leaves room for a cache.
+  // Collection begins below this headroom, and below the higher one that leaves room for a
+  // takeover.
   int64_t min_headroom_page_count = 0;
   int64_t preferred_headroom_page_count = 0;
   uint64_t max_round_page_count = 0;  // It fits the reserve of moved blocks.

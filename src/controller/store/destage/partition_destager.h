@@ -55,6 +55,10 @@ class PartitionDestager final : public Destager {
   // Returns whether a durable root has every deletion, and every committed record that is not
   // stalled.
   bool is_idle() const;
+  // Returns whether records have a single copy, or keep the journal too long.
+  bool has_urgent_records() const {
+    return std::ranges::any_of(sources_, &DestageSource::awaits_urgent_insertion);
+  }
   // Returns how many pages are yet to be written, if no further record is appended.
   uint64_t count_pending_pages() const;
   DestageStatistics get_statistics() const;

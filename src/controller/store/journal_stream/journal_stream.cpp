@@ -54,6 +54,10 @@ std::unique_ptr<JournalReader> JournalStream::create_reader(const VolumeLog& log
 
 void JournalStream::note_checkpoint() { parts_->reclaimer.request_sweep(); }
 
+void JournalStream::set_growth_limit(uint64_t segment_count) {
+  parts_->reclaimer.set_growth_limit(segment_count);
+}
+
 uint64_t JournalStream::get_length_bytes() const {
   return parts_->segments.count_used_segments() * parts_->segments.get_segment_bytes();
 }

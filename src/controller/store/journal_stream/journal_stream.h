@@ -49,6 +49,10 @@ class JournalStream {
   // Their segments are otherwise released up to 100 ms later.
   void note_checkpoint();
 
+  // The partition has room for `segment_count` more segments without collection. The pressure and
+  // the urgent records follow that if it is below the journal's own limit.
+  void set_growth_limit(uint64_t segment_count);
+
   // Of the segments that have groups, without parity.
   uint64_t get_length_bytes() const;
   JournalPressure get_pressure() const;

@@ -35,7 +35,7 @@ void SegmentReclaimer::request_sweep() {
 }
 
 JournalPressure SegmentReclaimer::get_pressure() const {
-  const uint32_t limit = segments_.get_max_used_segment_count();
+  const uint32_t limit = get_soft_limit();
   const uint32_t count = count_charged_segments();
   if (4 * count > 3 * limit || is_full()) {
     return JournalPressure::over_three_quarters_full;
@@ -63,6 +63,11 @@ uint32_t SegmentReclaimer::count_charged_segments() const {
     count = segments_.count_used_segments();
   }
   return subtract_saturating(count, offline_segment_count_);
+}
+
+uint32_t SegmentReclaimer::get_soft_limit() const {
+  return std::clamp<uint64_t>(count_charged_segments() + growth_limit_, idle_length_divisor,
+                              segments_.get_max_used_segment_count());
 }
 
 Task<> SegmentReclaimer::sweep_repeatedly() {
@@ -166,9 +171,8 @@ size_t SegmentReclaimer::get_dense_segment_count(const Usage& usage) const {
 
 void SegmentReclaimer::update_volumes(Usage& usage) {
   // The open segment is one of those that may wait.
-  const size_t idle_count = segments_.get_root_headroom() == 0
-                                ? 0
-                                : segments_.get_max_used_segment_count() / idle_length_divisor - 1;
+  const size_t idle_count =
+      segments_.get_root_headroom() == 0 ? 0 : get_soft_limit() / idle_length_divisor - 1;
   const size_t excess_count = subtract_saturating(
       usage.segments.size(), std::min(idle_count, get_dense_segment_count(usage)));
   for (const SegmentUsage& segment : std::span(usage.segments).first(excess_count)) {

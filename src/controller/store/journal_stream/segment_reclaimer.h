@@ -15,6 +15,7 @@ class SegmentReclaimer {
                    GroupReader& reader, const IndexLoader& loader, ReplayTest may_replay);
 
   void request_sweep();
+  void set_growth_limit(uint64_t segment_count) { growth_limit_ = segment_count; }
 
   JournalPressure get_pressure() const;
   bool is_full() const;
@@ -42,6 +43,8 @@ class SegmentReclaimer {
 
   // Returns the used segments, less those that offline volumes keep.
   uint32_t count_charged_segments() const;
+  // Returns the length in segments to which the pressure and the urgent records are relative.
+  uint32_t get_soft_limit() const;
   Task<> sweep_repeatedly();
   Task<Usage> measure_usage();
   SegmentUsage measure_segment(const SegmentHandle& segment, Usage& usage) const;
@@ -62,6 +65,7 @@ class SegmentReclaimer {
   RecordCopier copier_;
   std::map<VolumeId, VolumeUsage> volumes_;  // As of the last sweep.
   uint32_t offline_segment_count_ = 0;
+  uint64_t growth_limit_ = UINT32_MAX;
   // The result of SegmentList::count_used_segments, and the index version for which it holds.
   mutable std::pair<uint32_t, uint64_t> used_segment_count_{};
   bool is_sweep_due_ = true;

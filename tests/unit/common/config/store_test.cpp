@@ -107,11 +107,11 @@ TEST_F(StoreEdits, ARequestedOwnerNeverMovesOtherVolumes) {
   EXPECT_OK(validate_config());
 }
 
-TEST_F(StoreEdits, UsableCapacityExcludesParityOneDeviceWorkingSpaceAndOneCache) {
+TEST_F(StoreEdits, UsableCapacityExcludesParityOneDeviceWorkingSpaceAndThreeCaches) {
   // Each of four partitions has a root extent, a region and 64 segments of 12 units.
   constexpr uint64_t shared_bytes = test_store_drive_bytes - 4 * (64 * kib + mib + 2 * mib);
   const auto get_expected_bytes = [](uint64_t data_bytes) {
-    return round_down((data_bytes - mib) * 4 / 5, page_bytes);
+    return round_down((data_bytes - 3 * mib) * 4 / 5, page_bytes);
   };
   EXPECT_EQ(*compute_capacity(24, 2), get_expected_bytes(23 * shared_bytes / 12 * 10));
   EXPECT_EQ(*compute_capacity(8, 2), get_expected_bytes(15 * shared_bytes));

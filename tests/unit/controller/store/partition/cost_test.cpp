@@ -25,7 +25,7 @@ ArraySettings make_scaled_settings() {
   settings.geometry.max_fragment_bytes =
       std::min<uint32_t>(settings.geometry.unit_bytes, 256 * kib);
   // As in the profile `aged`: the cache has a third of the data's size, and the map's a tenth.
-  settings.cache_frame_count = count_usable_pages(settings) / 4;
+  settings.cache_frame_count = count_usable_pages(settings) / 6;
   settings.map_cache_bytes = count_usable_pages(settings) * 2;
   return settings;
 }

@@ -227,7 +227,7 @@ uint64_t count_usable_pages(const ArraySettings& settings) {
                                  (drive_count - 1) / (geometry.data_width + geometry.parity_count);
   return ((segment_count - reserved_segment_count) *
               get_page_capacity(geometry, geometry.data_width) -
-          settings.cache_frame_count) *
+          reserved_cache_count * settings.cache_frame_count) *
          4 / 5;
 }
 
