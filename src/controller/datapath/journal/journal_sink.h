@@ -9,7 +9,7 @@ namespace dyad {
 // the log's commit_lsn, and no record may be committed before the sink has marked it.
 class JournalSink {
  public:
-  // The most records that a ready sink has yet to make durable.
+  // The most records that a ready sink of a ring or a pool has yet to make durable.
   static constexpr uint64_t max_pending_record_count = 256;
 
   virtual ~JournalSink() = default;

@@ -26,7 +26,7 @@ class StreamSink final : public JournalSink {
   bool is_connected() const override { return true; }
   bool is_ready() const override {
     return !appender_.is_blocked() &&
-           source_.log.get_last_lsn() - source_.durable_lsn < max_pending_record_count;
+           source_.log.get_last_lsn() - source_.durable_lsn < max_undurable_record_count;
   }
   // A volume that cannot checkpoint leaves most of the journal to the others.
   bool has_space(Lsn /*last_lsn*/, bool is_checkpoint_stalled) const override {
@@ -53,6 +53,9 @@ class StreamSink final : public JournalSink {
   }
 
  private:
+  // A busy disk commits a group in 20 to 50 ms, and one volume may have 20,000 writes/s.
+  static constexpr uint64_t max_undurable_record_count = 1024;
+
   const SegmentList& segments_;
   GroupAppender& appender_;
   const SegmentReclaimer& reclaimer_;
