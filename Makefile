@@ -54,13 +54,15 @@ test-tsan: build-tests
 	scripts/run-tsan-test
 
 # Follows the installation guide and the runbooks in QEMU guests with systemd. It needs root.
+# With PREVIOUS_PACKAGE, a package of release 1.3.0 with this build's key, it upgrades from that.
 test-systemd: test-packages firmware
 	rm -rf build/systemd/run build/systemd/*.deb
 	mkdir -p build/systemd
 	packaging/build-package build build/systemd
 	tests/package/build-root build/systemd/root build/systemd/*.deb
 	PYTHONPATH=tests unshare --net --pid --fork --kill-child --mount-proc \
-	  $(PYTHON) -m package.systemd_check build/systemd/root build/systemd/*.deb build/systemd/run
+	  $(PYTHON) -m package.systemd_check build/systemd/root build/systemd/*.deb build/systemd/run \
+	  $(if $(PREVIOUS_PACKAGE),--previous-package $(PREVIOUS_PACKAGE))
 
 # Runs libFuzzer. Example: make fuzz FUZZ_SECONDS=600 FUZZ_TARGETS="nvme journal"
 FUZZ_SECONDS := 45

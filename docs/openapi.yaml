@@ -476,6 +476,7 @@ paths:
                   ready: {type: boolean}
                   image: &image {$ref: "#/components/schemas/Image"}
                   obstacles: &obstacles {$ref: "#/components/schemas/Obstacles"}
+                  activation_obstacles: *obstacles  # They do not affect `ready`.
         default: *error
   /v1/upgrade/start:
     post:
@@ -780,6 +781,14 @@ components:
             bytes_per_second: {type: integer}
             eta_seconds: {type: [number, "null"]}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
+        components:
+          type: array
+          items:
+            type: object
+            properties:
+              node: {type: string, enum: [a, b, enclosure]}
+              program: {type: string}
+              version: {type: string}
         volumes: *volumes
         hosts: *hosts
         upgrade: {$ref: "#/components/schemas/Upgrade"}
@@ -938,6 +947,9 @@ components:
         step: {type: string}
         controller: *optional_slot
         obstacles: *obstacles
+        activation_obstacles: *obstacles  # What would refuse that command now.
+        rollback_obstacles: *obstacles
+        outdated_nodes: *strings  # Those that need the package step.
         failure: {type: string}
         source: *image
         target: *image

@@ -7,6 +7,7 @@ from pathlib import Path
 from lab_harness import BUILD_DIRECTORY, DYAD, DYAD_IMAGE, run_program
 
 CONTROLLER = BUILD_DIRECTORY / "dyad-controller.stripped"
+FIRMWARE = BUILD_DIRECTORY / "bin/dyad-firmware"
 SIGNING_KEY = BUILD_DIRECTORY / "keys/signing-key.pem"
 NEW_VERSION = "99.0.0"
 
@@ -22,6 +23,18 @@ def pack_image(
     flags = ["--describe-with", describing_program, "--firmware-version", version]
     run_program(DYAD_IMAGE, "pack", program, "--key", key, "-o", image, *flags)
     return image
+
+
+def pack_full_image(directory, version=NEW_VERSION):
+    """Unlike the default of pack_image, the result has the programs of all components."""
+    return pack_image(directory, program=FIRMWARE, describing_program=FIRMWARE, version=version)
+
+
+def make_defective_component_image(directory, program_name, commands):
+    """Returns a full image that runs the shell commands before it starts program_name."""
+    body = f"""if [ "$DYAD_COMPONENT" = {program_name} ]; then {commands}\nfi
+        exec '{FIRMWARE}' "$@" """
+    return pack_image(directory, program=write_script(directory, body), describing_program=FIRMWARE)
 
 
 def write_script(directory, body):

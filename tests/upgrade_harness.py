@@ -3,7 +3,7 @@
 import json
 from contextlib import contextmanager
 
-from lab_harness import DYAD, run_program
+from lab_harness import DYAD, run_program, wait_until
 
 ARRAY_OPTIONS = {"volume_size": "1MiB", "block_size": 512, "cache_size": "16MiB"}
 # At format level 2, zeroing a part of a page writes a pattern record.
@@ -18,6 +18,23 @@ def get_versions(status):
     return [controller["firmware"] for controller in status["controllers"]]
 
 
+def get_component_versions(status):
+    return {(entry["node"], entry["program"]): entry["version"] for entry in status["components"]}
+
+
+def wait_for_components(lab, version):
+    """Returns the components' versions once the array is idle, and all of them are version."""
+    status = lab.wait_for_status(
+        lambda status: (
+            status["state"] == "redundant"
+            and not status["upgrade"]["in_progress"]
+            and set(get_component_versions(status).values()) == {version}
+        ),
+        f"a redundant, idle array whose components all run {version}",
+    )
+    return get_component_versions(status)
+
+
 def wait_for_versions(lab, versions):
     return lab.wait_for_status(
         lambda status: (
@@ -27,6 +44,17 @@ def wait_for_versions(lab, versions):
         ),
         f"a redundant, idle array with firmware {versions}",
     )
+
+
+def run_upgrade_command(lab, *arguments):
+    """Repeats the command while the array is restarting."""
+
+    def try_command():
+        result = lab.run_command("upgrade", *arguments, check=False)
+        assert result.returncode == 0 or "nothing was changed" in result.stderr, result.stderr
+        return result.returncode == 0
+
+    wait_until(try_command, f"the array to accept 'upgrade {arguments[0]}'")
 
 
 @contextmanager

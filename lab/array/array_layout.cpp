@@ -48,6 +48,10 @@ std::string ArrayLayout::get_firmware_directory(Slot slot) {
   return fmt::format("{}.firmware", to_string(slot));
 }
 
+std::string ArrayLayout::get_service_directory(Node node) {
+  return fmt::format("{}.{}", to_string(node), node == Node::enclosure ? "firmware" : "portals");
+}
+
 std::vector<std::string> ArrayLayout::list_trusted_key_paths() const {
   std::vector<std::string> paths = list_directory(get_path(key_directory_name));
   for (std::string& path : paths) {
@@ -66,7 +70,8 @@ std::vector<std::string> ArrayLayout::list_state_paths() const {
                       std::back_inserter(paths));
   }
   for (const Node node : all_nodes) {
-    paths.insert(paths.end(), {get_config_path(node), get_pid_path(node)});
+    paths.insert(paths.end(), {get_config_path(node), get_pid_path(node),
+                               get_path(get_service_directory(node))});
   }
   for (const std::string_view name :
        {secret_file_name, token_file_name, certificate_file_name, factory_image_file_name,

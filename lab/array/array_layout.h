@@ -47,10 +47,12 @@ struct ArrayLayout {
   std::string get_pid_path(Node node) const { return get_node_path(node, ".pid"); }
   std::string get_node_path(Node node, std::string_view suffix) const;
 
-  // These four return arguments for get_path.
+  // These return arguments for get_path.
   std::string get_cache_directory(Slot slot) const;
   std::string get_cache_file(Slot slot) const { return get_cache_directory(slot) + "/cache"; }
   static std::string get_firmware_directory(Slot slot);
+  // The enclosure's firmware directory, or the state directory of a controller's dyad-portals.
+  static std::string get_service_directory(Node node);
   std::vector<std::string> list_trusted_key_paths() const;
 
   // Returns all that the array creates except its logs, with lab.toml last.

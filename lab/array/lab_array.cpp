@@ -1,5 +1,7 @@
 #include "lab/array/lab_array.h"
 
+#include <absl/strings/str_join.h>
+
 #include <filesystem>
 
 #include "common/base/file_tree.h"
@@ -26,9 +28,14 @@ std::vector<std::string> build_arguments(const ArrayLayout& layout, Node node,
       directory.empty() ? get_program_path(name) : directory + "/" + name, "--config", config_path};
   // In the supervisor's process group, dyad-portals shares every fault of the node.
   if (node != Node::enclosure && layout.options.has_network_namespaces) {
+    // These paths are relative to the lab, and have no character that the shell interprets.
+    const std::string script = fmt::format(
+        R"(setpriv --pdeathsig TERM "$0" --firmware-directory {} --state-directory {} --trusted-key {} & exec "$@")",
+        ArrayLayout::get_firmware_directory(to_slot(node)),
+        ArrayLayout::get_service_directory(node),
+        absl::StrJoin(layout.list_trusted_key_paths(), " "));
     arguments.insert(arguments.begin(),
-                     {"/bin/sh", "-c", R"(setpriv --pdeathsig TERM "$0" & exec "$@")",
-                      get_program_path("dyad-portals")});
+                     {"/bin/sh", "-c", script, get_program_path("dyad-portals")});
   }
   return arguments;
 }

@@ -103,17 +103,23 @@ Status write_node_configs(const ArrayLayout& layout) {
     RETURN_IF_ERROR(link_proxy::save_proxy_config(layout.get_config_path(Node::proxy),
                                                   build_proxy_config(layout.ports)));
   }
-  return save_enclosure_config(layout.get_config_path(Node::enclosure),
-                               {.listen = layout.get_enclosure_endpoint(),
-                                .secret_file = std::string(secret_file_name),
-                                .drive_directory = layout.drive_directory,
-                                .drive_size = options.drive_bytes,
-                                .write_rate = options.drive_write_rate,
-                                .cores = options.core_count,
-                                .io_backend = options.io_backend,
-                                .write_audit_file = std::string(write_audit_file_name),
-                                .poll_duration = poll_duration,
-                                .first_cpu = cpu_plan.get_first_reactor_cpu(Node::enclosure)});
+  return save_enclosure_config(
+      layout.get_config_path(Node::enclosure),
+      {.listen = layout.get_enclosure_endpoint(),
+       .secret_file = std::string(secret_file_name),
+       .drive_directory = layout.drive_directory,
+       .drive_size = options.drive_bytes,
+       .write_rate = options.drive_write_rate,
+       .cores = options.core_count,
+       .io_backend = options.io_backend,
+       .write_audit_file = std::string(write_audit_file_name),
+       .poll_duration = poll_duration,
+       .first_cpu = cpu_plan.get_first_reactor_cpu(Node::enclosure),
+       // The enclosure of an older release would refuse the keys.
+       .firmware_directory = options.program_directory.empty()
+                                 ? ArrayLayout::get_service_directory(Node::enclosure)
+                                 : "",
+       .trusted_key_files = layout.list_trusted_key_paths()});
 }
 
 StatusOr<Credentials> write_credentials(const ArrayLayout& layout) {
@@ -278,6 +284,7 @@ Status reset_controller(const ArrayLayout& layout, Slot slot, const std::string&
   const std::string firmware_directory = layout.get_path(ArrayLayout::get_firmware_directory(slot));
   RETURN_IF_ERROR(remove_tree(cache_directory));
   RETURN_IF_ERROR(remove_tree(firmware_directory));
+  RETURN_IF_ERROR(remove_tree(layout.get_path(ArrayLayout::get_service_directory(to_node(slot)))));
   RETURN_IF_ERROR(create_directories(cache_directory).status());
   return supervisor::install_factory_image(firmware_directory, image_path,
                                            resolve_trusted_key_paths(layout));

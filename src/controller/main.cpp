@@ -1,7 +1,4 @@
 // dyad-controller: the firmware, on real threads, sockets and files.
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
@@ -18,10 +15,11 @@
 #include "common/base/version.h"
 #include "common/boot/boot_policy.h"
 #include "common/boot/exit_codes.h"
-#include "common/boot/memory_file.h"
+#include "common/boot/supervisor_link.h"
 #include "common/config/array_config.h"
 #include "common/config/node_config.h"
 #include "common/config/secret_watcher.h"
+#include "common/firmware/local_platform.h"
 #include "common/format/features.h"
 #include "common/image/image.h"
 #include "common/io/exit_guard.h"
@@ -33,7 +31,7 @@
 #include "controller/management/api/warnings.h"
 #include "controller/management/telemetry/monitor.h"
 #include "controller/management/upgrade/agent.h"
-#include "controller/management/upgrade/local_platform.h"
+#include "controller/management/upgrade/services.h"
 #include "controller/observer_pair.h"
 #include "controller/portal_takeover/portal_takeover.h"
 #include "controller/volume_failure_log.h"
@@ -73,17 +71,6 @@ Status convert_to_boot_retry(const Status& error,
 // Whether this image cannot decode the array's state or its cache. Another image may be able to.
 bool is_decoding_error(const Status& error) {
   return absl::IsInvalidArgument(error) || absl::IsDataLoss(error);
-}
-
-// The dynamic linker has mapped the libraries that dyad-firmware passed.
-void close_bundled_libraries() {
-  const absl::string_view paths = absl::NullSafeStringView(std::getenv("LD_PRELOAD"));
-  for (absl::string_view path : absl::StrSplit(paths, ':')) {
-    if (int descriptor = -1;
-        absl::ConsumePrefix(&path, bundled_library_prefix) && absl::SimpleAtoi(path, &descriptor)) {
-      ::close(descriptor);
-    }
-  }
 }
 
 ControllerOptions make_options(const ControllerConfig& config) {
@@ -183,7 +170,7 @@ void apply_format_level(const ControlPlane& control_plane, const Controller& con
 // Returns only if the controller cannot start.
 Status run_controller(const std::string& config_path,
                       const std::optional<wire::BootState>& boot_state) {
-  close_bundled_libraries();
+  supervisor::close_bundled_libraries();
   apply_crash_policy();
   RETURN_IF_ERROR(start_log_relay());
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
@@ -227,9 +214,10 @@ Status run_controller(const std::string& config_path,
         run_with_progress([&] { return convert_to_boot_retry(error, boot_state); }, *platform));
   };
   ListenRetrier listen_retrier(*control_loop);
-  upgrade::Agent agent(listen_retrier, *platform, {.secret = options.secret, .get_busy_time = [&] {
-                                                     return io_loops->get_busy_time();
-                                                   }});
+  upgrade::Agent agent(listen_retrier, *platform,
+                       {.secret = options.secret,
+                        .enclosure_endpoint = config.enclosure,
+                        .get_busy_time = [&] { return io_loops->get_busy_time(); }});
   const auto monitor = telemetry::Monitor::create(
       {.slot = config.slot,
        .firmware_version = agent.get_firmware_report().version(),
@@ -242,9 +230,12 @@ Status run_controller(const std::string& config_path,
   std::optional<ListenRetrier::Retry> api_server_start;
   Status boot_failure;
   std::optional<ShutdownSequencer> shutdown_sequencer;
-  PortalTakeover portal_takeover(*control_loop, config.enclosure, [&](const auto& addresses) {
-    controller->set_adopted_addresses(addresses);
-  });
+  PortalTakeover portal_takeover(
+      *control_loop, config.enclosure,
+      [&](const auto& addresses) { controller->set_adopted_addresses(addresses); },
+      [](const ArrayView& view) {
+        return upgrade::find_service_directive(view, upgrade::get_portals(view, view.local_slot));
+      });
   listen_retrier.on_connection =
       std::bind_front(&PortalTakeover::record_connection, &portal_takeover);
   ObserverPair failover_observers(*monitor, portal_takeover);
@@ -346,10 +337,10 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   if (should_describe) {
-    fmt::print("{}", dyad::image::describe_build());
+    fmt::print("{}", dyad::image::describe_build(std::getenv(dyad::bundle_variable) != nullptr));
     return EXIT_SUCCESS;
   }
-  const auto boot_state = dyad::upgrade::peek_boot_state();
+  const auto boot_state = dyad::supervisor::peek_boot_state();
   dyad::exit_process(
       dyad::convert_to_boot_retry(dyad::run_controller(config_path, boot_state), boot_state));
 }

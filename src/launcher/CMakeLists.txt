@@ -1,10 +1,18 @@
-set(controller ${PROJECT_BINARY_DIR}/dyad-controller.stripped)
+set(names dyad-controller dyad-enclosure dyad-portals dyad-supervisor)
+foreach(name IN LISTS names)
+  set(program ${PROJECT_BINARY_DIR}/${name}.stripped)
+  add_custom_command(
+    OUTPUT ${program}
+    COMMAND ${CMAKE_STRIP} -o ${program} $<TARGET_FILE:${name}>
+    DEPENDS ${name}
+    VERBATIM)
+  list(APPEND programs ${program})
+endforeach()
 add_custom_command(
-  OUTPUT bundled_files.cpp ${controller}
-  COMMAND ${CMAKE_STRIP} -o ${controller} $<TARGET_FILE:dyad-controller>
-  COMMAND ${CMAKE_COMMAND} -DPROGRAM=${controller} -DOUTPUT=bundled_files.cpp
+  OUTPUT bundled_files.cpp
+  COMMAND ${CMAKE_COMMAND} "-DPROGRAMS=${programs}" -DOUTPUT=bundled_files.cpp
           -P ${CMAKE_CURRENT_SOURCE_DIR}/bundle_files.cmake
-  DEPENDS dyad-controller bundle_files.cmake
+  DEPENDS ${programs} bundle_files.cmake
   VERBATIM)
 
 dyad_add_program(dyad-firmware)

@@ -5,8 +5,8 @@
 namespace dyad::portals {
 
 RequestServer::RequestServer(EventLoop& loop, std::vector<FileDescriptor> listeners,
-                             AddressManager& manager)
-    : loop_(loop), manager_(manager), listeners_(std::move(listeners)) {
+                             AddressManager& manager, upgrade::ServiceAgent& agent)
+    : loop_(loop), manager_(manager), agent_(agent), listeners_(std::move(listeners)) {
   for (const FileDescriptor& listener : listeners_) {
     listener_watches_.push_back(
         loop.watch_readable(listener.get(), [this, &listener] { accept_connection(listener); }));
@@ -31,8 +31,15 @@ void RequestServer::accept_connection(const FileDescriptor& listener) {
 Status RequestServer::answer_request() {
   wire::PortalRequest request;
   ASSIGN_OR_RETURN(const bool has_request, receive_service_message(connection_, request));
-  return has_request ? send_service_message(connection_, manager_.apply_request(request))
-                     : Status();
+  if (!has_request) {
+    return {};
+  }
+  if (request.has_directive()) {
+    agent_.apply_directive(request.directive());
+  }
+  wire::PortalReply reply = manager_.apply_request(request);
+  *reply.mutable_service() = agent_.get_report();
+  return send_service_message(connection_, reply);
 }
 
 }  // namespace dyad::portals

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/firmware/service_agent.h"
 #include "common/io/event_loop.h"
 #include "portals/address_manager.h"
 
@@ -8,7 +9,8 @@ namespace dyad::portals {
 // Answers the requests of one controller at a time.
 class RequestServer {
  public:
-  RequestServer(EventLoop& loop, std::vector<FileDescriptor> listeners, AddressManager& manager);
+  RequestServer(EventLoop& loop, std::vector<FileDescriptor> listeners, AddressManager& manager,
+                upgrade::ServiceAgent& agent);
 
  private:
   void accept_connection(const FileDescriptor& listener);
@@ -16,6 +18,7 @@ class RequestServer {
 
   EventLoop& loop_;
   AddressManager& manager_;
+  upgrade::ServiceAgent& agent_;
   std::vector<FileDescriptor> listeners_;
   std::vector<std::unique_ptr<DescriptorWatch>> listener_watches_;
   FileDescriptor connection_;

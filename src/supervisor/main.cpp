@@ -5,26 +5,30 @@
 #include "common/base/log_relay.h"
 #include "common/base/version.h"
 #include "common/boot/firmware_directory.h"
+#include "common/boot/supervisor_link.h"
 #include "common/config/node_config.h"
 #include "supervisor/supervisor.h"
 
 namespace dyad::supervisor {
 namespace {
 
-Status run_command(const std::string& config_path, const std::string& factory_image_path) {
+// Returns the exit code.
+StatusOr<int> run_command(const std::string& config_path, const std::string& factory_image_path) {
+  close_bundled_libraries();
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
   if (config.firmware_directory.empty() || config.trusted_key_files.empty()) {
     return make_input_error("{} must set firmware_directory and trusted_key_files", config_path);
   }
   if (!factory_image_path.empty()) {
-    return install_factory_image(config.firmware_directory, factory_image_path,
-                                 config.trusted_key_files);
+    RETURN_IF_ERROR(install_factory_image(config.firmware_directory, factory_image_path,
+                                          config.trusted_key_files));
+    return EXIT_SUCCESS;
   }
   apply_crash_policy();
   RETURN_IF_ERROR(start_log_relay());
   return run_supervisor({.firmware_directory = config.firmware_directory,
                          .trusted_key_paths = config.trusted_key_files,
-                         .controller_arguments = {"--config", config_path}});
+                         .program_arguments = {"--config", config_path}});
 }
 
 }  // namespace
@@ -40,9 +44,9 @@ int main(int argc, char** argv) {
                  "Install this image into an empty firmware directory, and exit");
   CLI11_PARSE(app, argc, argv);
 
-  const dyad::Status status = dyad::supervisor::run_command(config_path, factory_image_path);
-  if (!status.ok()) {
-    fmt::print(stderr, "dyad-supervisor: {}\n", dyad::get_message(status));
+  const auto exit_code = dyad::supervisor::run_command(config_path, factory_image_path);
+  if (!exit_code.ok()) {
+    fmt::print(stderr, "dyad-supervisor: {}\n", dyad::get_message(exit_code.status()));
   }
-  return status.ok() ? 0 : 1;
+  return exit_code.value_or(EXIT_FAILURE);
 }

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from firmware_images import NEW_VERSION, pack_image
+from firmware_images import NEW_VERSION, pack_full_image
 from lab_harness import SOURCE_DIRECTORY, run_program, wait_until
 from package.systemd_machines import ADDRESS_SUFFIXES, Guest, Workstation, create_network
 
@@ -20,6 +20,7 @@ EDITOR_SCRIPT = """#!/bin/sh
 sed -i 's/^cache_size.*/cache_size = "64MiB"/; s/^cores.*/cores = 1/' "$1"
 """
 LOAD_JOB = "[load]\nfilename=load\nrw=randrw\nrate_iops=20\ntime_based\nruntime=2h\n"
+INVENTORY = '[[array]]\nname = "ledger-01"\nprofile = "ledger-01/profile.toml"\n'
 HOST_DISKS = "/dev/nvme?n1 /dev/disk/by-id/dm-uuid-mpath-*"
 
 
@@ -31,12 +32,15 @@ def read_code_blocks(page, heading):
 
 
 class Site:
-    def __init__(self, base_root, package, directory):
+    def __init__(self, base_root, package, directory, previous_package):
         self.package = package
+        self.first_package = previous_package or package
         self.directory = directory
         self.workstation = Workstation(base_root, directory)
         self.home = self.workstation.root / "root"
-        self.guests = {name: Guest(name, self.workstation) for name in ADDRESS_SUFFIXES}
+        # The step from the previous package does not concern a host's machine.
+        names = UNITS if previous_package else ADDRESS_SUFFIXES
+        self.guests = {name: Guest(name, self.workstation) for name in names}
         self.load = None
 
     def run_script(self, script, **options):
@@ -70,6 +74,8 @@ class Site:
         wait_until(is_redundant, "a redundant, balanced array", timeout=180)
 
     def wait_for_host_paths(self):
+        if "db1" not in self.guests:
+            return
         script = """
             sleep 1
             cat /sys/class/nvme/*/state | grep -c live
@@ -99,6 +105,8 @@ class Site:
             dyad-host read.fio --io-timeout 2s --history read.history
             dyad check load.history read.history
         """)
+        if "db1" not in self.guests:
+            return
         self.wait_for_host_paths()
         self.guests["db1"].run_script(
             f"for disk in {HOST_DISKS}; do dd if=$disk bs=4k count=64 iflag=direct | cmp data; done"
@@ -106,7 +114,7 @@ class Site:
 
 
 def install_array(site):
-    shutil.copy(site.package, site.home)
+    shutil.copy(site.first_package, site.home)
     site.install_package_everywhere()
     site.run_script("install /dev/stdin /usr/local/bin/editor", input=EDITOR_SCRIPT)
     site.run_code_block("install", "Initialize the array")
@@ -209,7 +217,7 @@ def upgrade_package(site):
 
     tree = site.directory / "new-package"
     run_program("dpkg-deb", "--raw-extract", site.package, tree)
-    shutil.copyfile(pack_image(site.directory), tree / "usr/lib/dyad/firmware/current.img")
+    shutil.copyfile(pack_full_image(site.directory), tree / "usr/lib/dyad/firmware/current.img")
     run_program("sed", "-i", f"s/^Version:.*/Version: {NEW_VERSION}/", tree / "DEBIAN/control")
     (site.home / site.package.name).unlink()
     run_program("dpkg-deb", "-Zzstd", "-z1", "--build", tree, site.home)
@@ -219,10 +227,38 @@ def upgrade_package(site):
     assert list_process_ids() == process_ids
 
 
+def check_components(site, version):
+    status = site.get_status()
+    assert [entry["version"] for entry in status["components"]] == [version] * 7, status
+    assert status["upgrade"]["outdated_nodes"] == []
+
+
 def upgrade_firmware(site):
     site.wait_for_host_paths()
     site.run_code_block("runbooks", "Upgrade the firmware")
     assert site.list_controller_values("firmware") == [NEW_VERSION] * 2
+    check_components(site, NEW_VERSION)
+
+
+def leave_previous_package(site):
+    (site.home / site.first_package.name).unlink()
+    shutil.copy(site.package, site.home)
+    (site.home / "fleet.toml").write_text(INVENTORY)
+    script = read_code_blocks("install", "Leaving release 1.3.0")[0]
+    # An emulated CPU cannot meet the default limits.
+    site.run_script(f"{script.rstrip()} --soak=0s --max-pause=30s --ignore-load")
+    check_components(site, run_program("dpkg-deb", "-f", site.package, "Version").stdout.strip())
+    site.guests["a"].run_script("""
+        root=/proc/$(systemctl show --property=MainPID --value dyad-portals)/root
+        test "$(ls $root/etc/dyad $root/var/lib/dyad | xargs -n 1 basename | xargs)" = \
+          "dyad: trusted-key-1.pub dyad: firmware"
+    """)
+
+
+def roll_firmware_back(site):
+    site.wait_for_host_paths()
+    site.run_script("dyad upgrade rollback --wait")
+    check_components(site, site.get_status()["upgrade"]["source"]["version"])
 
 
 def run_monitoring_commands(site):
@@ -287,19 +323,26 @@ STEPS = [
     *(check_process_attributes, check_logs_and_file_modes),
 ]
 
+STEPS_FROM_PREVIOUS_PACKAGE = [
+    *(install_array, raise_failure_timeout, start_load, leave_previous_package),
+    *(upgrade_package, upgrade_firmware, check_process_attributes, roll_firmware_back, stop_load),
+    check_logs_and_file_modes,
+]
+
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("root_directory", type=Path, help="the result of tests/package/build-root")
     parser.add_argument("package_file", type=Path)
     parser.add_argument("output_directory", type=Path, help="a new directory, for disks and logs")
+    parser.add_argument("--previous-package", type=Path, help="start with this one, of 1.3.0")
     arguments = parser.parse_args()
     if os.getpid() != 1 or len(json.loads(run_program("ip", "-json", "link").stdout)) != 1:
         parser.error("run this under: unshare --net --pid --fork --kill-child --mount-proc")
     arguments.output_directory.mkdir()
     create_network()
-    site = Site(*(path.resolve() for path in vars(arguments).values()))
-    for step in STEPS:
+    site = Site(*(path and path.resolve() for path in vars(arguments).values()))
+    for step in STEPS_FROM_PREVIOUS_PACKAGE if arguments.previous_package else STEPS:
         start_time = time.monotonic()
         step(site)
         site.wait_until_redundant()

@@ -10,10 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from firmware_images import make_outdated_image
+from firmware_images import NEW_VERSION, make_outdated_image, pack_full_image, read_manifest
 from lab_harness import (
     BUILD_DIRECTORY,
+    CURRENT_IMAGE,
     DYAD,
+    PREVIOUS_IMAGE,
     SOURCE_DIRECTORY,
     Lab,
     format_flags,
@@ -21,6 +23,7 @@ from lab_harness import (
     wait_until,
 )
 from package.machine import CONTROLLER_UNIT, ENCLOSURE_UNIT, Machine, MachineUnavailableError
+from upgrade_harness import wait_for_components
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
 HOST_FLAG = f"--host-nqn={HOST_NQN}"
@@ -291,6 +294,54 @@ def test_hosts_run_through_a_package_upgrade_a_secret_rotation_and_a_replacement
         ).stdout
         for path in machine.get_path("/var/log").glob("dyad-*.log"):
             assert not any(secret in path.read_text() for secret in secrets)
+
+
+def install_previous_programs(array, package, directory):
+    """Leaves the array as release 1.3.0 installs it, except for the `dyad` command."""
+    tree = directory / "previous-package"
+    run_program("dpkg-deb", "--raw-extract", package, tree)
+    for name in ("dyad-enclosure", "dyad-supervisor"):
+        shutil.copy(BUILD_DIRECTORY / "previous/bin" / name, tree / "usr/lib/dyad/bin")
+    run_program("sed", "-i", "s/^Version:.*/Version: 1.3.0/", tree / "DEBIAN/control")
+    run_program("dpkg-deb", "-Znone", "--build", tree, directory / "previous.deb")
+    array.run_command("upgrade", "start", PREVIOUS_IMAGE, "--wait")
+    array.machines["enclosure"].run_program(
+        "sed", "-i", "/^firmware_directory/d; /^trusted_key_files/d", "/etc/dyad/enclosure.toml"
+    )
+    for name, machine in array.machines.items():
+        machine.install_package(directory / "previous.deb")
+        unit = ENCLOSURE_UNIT if name == "enclosure" else CONTROLLER_UNIT
+        machine.run_program("systemctl", "restart", unit)
+        array.wait_for_state("redundant")
+
+
+@pytest.mark.parametrize("is_firmware_upgraded", [False, True])
+def test_fleet_upgrade_runs_the_package_step_once(array, package, tmp_path, is_firmware_upgraded):
+    def upgrade_fleet(image, *flags):
+        flags = [*flags, "--inventory", inventory, "--soak=0s", "--report", tmp_path / "report"]
+        return run_program(DYAD, "fleet", "upgrade", image, "--package", package, *flags)
+
+    inventory = tmp_path / "fleet.toml"
+    inventory.write_text('[[array]]\nname = "ledger-01"\nprofile = "array/profile.toml"\n')
+    array.initialize()
+    install_previous_programs(array, package, tmp_path)
+    if is_firmware_upgraded:
+        array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+        assert array.get_status()["upgrade"]["outdated_nodes"] == ["a", "b", "enclosure"]
+    array.write_array_file(manual_nodes=["b"])
+    assert "node b has no remote_shell" in upgrade_fleet(CURRENT_IMAGE, "--dry-run").stdout
+    machine_b, array.machines["b"] = array.machines["b"], array.machines["a"]
+    array.write_array_file()
+    assert "machine of another node" in upgrade_fleet(CURRENT_IMAGE, "--dry-run").stdout
+    array.machines["b"] = machine_b
+    array.write_array_file()
+
+    with array.run_load("load", "rw=randrw bs=4k rate_iops=100", HOST_FLAG) as history:
+        upgrade_fleet(CURRENT_IMAGE)
+        wait_for_components(array, read_manifest(CURRENT_IMAGE)["version"])
+        assert "installing" not in upgrade_fleet(pack_full_image(tmp_path)).stderr
+        wait_for_components(array, NEW_VERSION)
+    array.verify_data(history)
 
 
 def test_machine_of_another_array_receives_no_secret(array):

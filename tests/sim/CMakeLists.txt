@@ -7,7 +7,8 @@ function(dyad_add_simulator_library name)
 endfunction()
 
 dyad_add_simulator_library(runtime dyad_io)
-dyad_add_simulator_library(array dyad_config dyad_controller dyad_enclosure dyad_history dyad_initiator
+dyad_add_simulator_library(array dyad_config dyad_controller dyad_enclosure dyad_enclosure_upgrade
+                           dyad_history dyad_initiator
                            dyad_sim_runtime dyad_upgrade)
 dyad_add_simulator_library(campaign dyad_sim_array)
 

@@ -5,8 +5,8 @@
 
 #include "common/base/checksum.h"
 #include "common/boot/boot_policy.h"
+#include "common/firmware/firmware_platform.h"
 #include "common/io/reactor.h"
-#include "controller/management/upgrade/firmware_platform.h"
 
 namespace dyad::upgrade {
 
@@ -110,7 +110,7 @@ class MemoryPlatform : public FirmwarePlatform {
     });
   }
 
-  void restart_controller() override { on_restart_(); }
+  void restart_program() override { on_restart_(); }
 
  private:
   StatusOr<wire::FirmwareImage> add_image(const std::string& contents) {

@@ -10,6 +10,12 @@ import pytest
 
 from conformance.iscsi.client import HOST_IQN, log_in
 from conformance.iscsi.test_commands import NON_OPTIMIZED, OPTIMIZED, read_group_states
+from firmware_images import (
+    NEW_VERSION,
+    make_defective_component_image,
+    pack_full_image,
+    read_manifest,
+)
 from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, PREVIOUS_IMAGE, run_program, wait_until
 from portal_harness import (
     IPV6_PORTAL_ADDRESSES,
@@ -26,6 +32,7 @@ from portal_harness import (
     wait_for_adopted_addresses,
     wait_for_path_counts,
 )
+from upgrade_harness import get_component_versions, wait_for_components
 
 pytestmark = [
     pytest.mark.timing,
@@ -70,6 +77,36 @@ def test_addresses_move_after_a_power_loss_and_return(lab, has_ipv6):
             assert list_node_addresses(lab, survivor) == addresses[survivor]
             lab.wait_for_writes(100)
     assert summary["longest_wait_ms"] < MAX_WAIT_MS
+
+
+def test_image_upgrades_the_portal_service_which_then_moves_addresses(lab, tmp_path):
+    create_lab(lab)
+    with run_stock_host(lab, RECONNECT_FLAG) as summary:
+        lab.run_command("upgrade", "start", pack_full_image(tmp_path), "--wait")
+        versions = get_component_versions(lab.get_status())
+        assert [versions[slot, "dyad-portals"] for slot in "ab"] == [NEW_VERSION] * 2
+        wait_for_path_counts(lab, 2, 2)
+        lab.inject_fault("power-loss", "a")
+        wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
+        lab.inject_fault("restart", "a")
+        lab.wait_until_balanced()
+        lab.run_command("upgrade", "rollback", "--wait")
+        versions = get_component_versions(lab.get_status())
+        assert set(versions.values()) == {read_manifest(CURRENT_IMAGE)["version"]}
+        assert len(versions) == 7
+    assert summary["longest_wait_ms"] < MAX_WAIT_MS
+
+
+@pytest.mark.parametrize(
+    ("commands", "cause"), [("exit 3", "exited with code 3"), ("exec sleep 600", "hung")]
+)
+def test_defective_portal_service_rolls_every_component_back(lab, tmp_path, commands, cause):
+    create_lab(lab)
+    image = make_defective_component_image(tmp_path, "dyad-portals", commands)
+    message = lab.run_command("upgrade", "start", image, "--wait", check=False).stderr
+    assert "in dyad-portals of controller" in message and cause in message
+    wait_for_components(lab, read_manifest(CURRENT_IMAGE)["version"])
+    wait_for_adopted_addresses(lab, a=[], b=[])
 
 
 def test_machine_of_a_hung_controller_withholds_its_addresses(lab):

@@ -11,27 +11,27 @@ import subprocess
 import pytest
 
 from firmware_images import read_manifest
-from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE
 from upgrade_harness import (
     ARRAY_OPTIONS,
+    run_upgrade_command,
     run_verified_load,
     wait_for_versions,
 )
 
 # The CLI is killed in every case.
 KILLED_NODES = ["a", "b", "both", "enclosure"]
+# test_upgrade_components.py has the steps of the other components.
+CONTROLLER_STEPS = [
+    "stage",
+    "precheck",
+    "evacuate",
+    "restart",
+    "rejoin",
+    "restore-paths",
+    "rebalance",
+]
 IS_FULL_MATRIX = bool(os.environ.get("DYAD_FULL_MATRIX"))
-
-
-def run_upgrade_command(lab, *arguments):
-    """Repeats the command while the array is restarting."""
-
-    def try_command():
-        result = lab.run_command("upgrade", *arguments, check=False)
-        assert result.returncode == 0 or "nothing was changed" in result.stderr, result.stderr
-        return result.returncode == 0
-
-    wait_until(try_command, f"the array to accept 'upgrade {arguments[0]}'")
 
 
 def pause_and_kill_cli(lab, command, step):
@@ -69,7 +69,7 @@ def steps(lab):
     lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
     all_steps = [step for step in lab.get_status()["upgrade"]["steps"] if step != "idle"]
     assert "restart" in all_steps
-    return {index: step for index, step in enumerate(all_steps) if not step.endswith("-format")}
+    return {index: step for index, step in enumerate(all_steps) if step in CONTROLLER_STEPS}
 
 
 @pytest.mark.timing

@@ -34,6 +34,7 @@ Json describe_unreachable_array(const Profile& profile, const Status& cause) {
           {"dirty_bytes", nullptr},
           {"single_copy_bytes", nullptr},
           {"controllers", std::move(controllers)},
+          {"components", Json::array()},
           {"volumes", Json::array()}};
 }
 

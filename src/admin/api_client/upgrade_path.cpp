@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/format/versions.h"
+#include "controller/management/upgrade/level_requirements.h"
 
 namespace dyad::api {
 
@@ -18,6 +19,33 @@ upgrade::Obstacles find_upgrade_path_obstacles(const Json& status) {
     }
   }
   return {};
+}
+
+upgrade::Obstacles parse_obstacles(const Json& documents) {
+  upgrade::Obstacles obstacles;
+  for (const Json& obstacle : documents) {
+    obstacles.push_back({obstacle.at("code"), obstacle.at("cause"), obstacle.at("remedy")});
+  }
+  return obstacles;
+}
+
+std::optional<std::vector<std::string>> find_outdated_nodes(const Json& status) {
+  const Json nodes = status.at("upgrade").value("outdated_nodes", Json());
+  return nodes.is_null() ? std::nullopt : std::optional(nodes.get<std::vector<std::string>>());
+}
+
+upgrade::Obstacles predict_activation_obstacles(const Json& status, uint32_t level) {
+  const Json free_bytes = status.value("file_system_free_bytes", Json());
+  return upgrade::check_level_requirements(
+      {.format_level = status.at("upgrade").at("format_level"),
+       .cache_bytes = status.value("cache_bytes", uint64_t{0}),
+       .free_bytes =
+           free_bytes.is_null() ? std::nullopt : std::optional(free_bytes.get<uint64_t>()),
+       // Only protocol 1 has no inventory of the drives.
+       .has_enclosure_protocol_1 = status.value("enclosure_reachable", false) &&
+                                   status.value("used_bytes", Json()).is_null(),
+       .outdated_nodes = find_outdated_nodes(status)},
+      level);
 }
 
 }  // namespace dyad::api

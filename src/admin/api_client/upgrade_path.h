@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/protocol/management.h"
 #include "common/protocol/obstacle.h"
 
@@ -9,5 +11,16 @@ namespace dyad::api {
 // That firmware cannot name the release to install, and its restart fails single-path iSCSI I/O,
 // which only the client of release 1.3.0 checks.
 upgrade::Obstacles find_upgrade_path_obstacles(const Json& status);
+
+// Parses a list of obstacles in a document. Null has none.
+upgrade::Obstacles parse_obstacles(const Json& documents);
+
+// Returns the nodes that need the package step, or nothing if the firmware predates release 2.0.0.
+std::optional<std::vector<std::string>> find_outdated_nodes(const Json& status);
+
+// Returns what the status shows would refuse the activation of firmware whose highest format level
+// is `level`. Firmware does not check that for an image that it has not received, nor at all before
+// release 2.0.0.
+upgrade::Obstacles predict_activation_obstacles(const Json& status, uint32_t level);
 
 }  // namespace dyad::api

@@ -1,8 +1,13 @@
 #include "admin/cli/fleet_command.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 #include <absl/time/time.h>
+#include <fcntl.h>
+
+#include <map>
+#include <set>
 
 #include "admin/cli/array_session.h"
 #include "admin/cli/fleet_console_command.h"
@@ -64,8 +69,24 @@ const std::string& add_inventory_option(const Command& command) {
   return command.add_argument("--inventory", "A TOML file that lists the arrays");
 }
 
+// Lists each program's versions, such as "supervisor 2.0.0/2.0.1, enclosure 1.3.0".
+std::string summarize_components(const Json& components) {
+  std::map<std::string, std::set<std::string>> versions_by_program;
+  for (const Json& component : components) {
+    if (const std::string program = format_member(component, "program");
+        program != "dyad-controller") {
+      versions_by_program[std::string(absl::StripPrefix(program, "dyad-"))].insert(
+          format_member(component, "version"));
+    }
+  }
+  return absl::StrJoin(versions_by_program, ", ", [](std::string* text, const auto& entry) {
+    *text += fmt::format("{} {}", entry.first, absl::StrJoin(entry.second, "/"));
+  });
+}
+
 std::string format_fleet_status(const Json& arrays) {
-  TextTable table{{"ARRAY", "DOMAIN", "STATE", "FIRMWARE", "UPGRADE", "FORMAT", "PATHS", "DETAIL"}};
+  TextTable table{{"ARRAY", "DOMAIN", "STATE", "FIRMWARE", "UPGRADE", "FORMAT", "PATHS",
+                   "COMPONENTS", "DETAIL"}};
   for (const Json& array : arrays) {
     const auto snapshot = fleet::parse_snapshot(array).value_or(fleet::Snapshot());
     const bool is_reachable = array.at("reachable");
@@ -76,6 +97,7 @@ std::string format_fleet_status(const Json& arrays) {
                      snapshot.running_version, snapshot.phase,
                      is_reachable ? array.value("format_level", Json()).dump() : "",
                      is_reachable ? std::to_string(snapshot.health.host_path_count) : "",
+                     summarize_components(array.value("components", Json())),
                      snapshot.in_progress ? snapshot.step : cause});
   }
   return format_table(table);
@@ -108,7 +130,11 @@ Json describe_plan(const fleet::Rollout& rollout) {
         {{"wave", wave.number}, {"estimated_seconds", wave.duration / 1s}, {"arrays", names}});
   }
   Json other_arrays = Json::array();
+  Json activation_obstacles = Json::array();
   for (const fleet::ArrayTask& task : rollout.get_tasks()) {
+    if (const std::string detail = task.describe_later_obstacles(); !detail.empty()) {
+      activation_obstacles.push_back({{"name", task.get_entry().name}, {"detail", detail}});
+    }
     if (task.get_state() != fleet::ArrayState::pending) {
       other_arrays.push_back({{"name", task.get_entry().name},
                               {"state", fleet::get_state_name(task.get_state())},
@@ -117,7 +143,8 @@ Json describe_plan(const fleet::Rollout& rollout) {
   }
   return {{"estimated_seconds", rollout.estimate_remaining_duration() / 1s},
           {"waves", std::move(waves)},
-          {"other_arrays", std::move(other_arrays)}};
+          {"other_arrays", std::move(other_arrays)},
+          {"activation_obstacles", std::move(activation_obstacles)}};
 }
 
 void print_plan(const fleet::Rollout& rollout) {
@@ -133,6 +160,7 @@ void print_plan(const fleet::Rollout& rollout) {
     fmt::print("{}: {}{}{}\n", format_member(array, "name"), format_member(array, "state"),
                detail.empty() ? "" : ": ", detail);
   }
+  fmt::print("{}", fleet::format_later_obstacles(rollout));
   const Duration duration = rollout.estimate_remaining_duration();
   const std::optional<fleet::Time>& deadline = rollout.get_options().deadline;
   fmt::print("{}; estimated duration: {}{}\n", fleet::summarize_states(rollout),
@@ -158,6 +186,10 @@ Status run_plan(fleet::FleetClient& client, const Options& options, std::string_
                                rollout.count_arrays(ArrayState::unreachable);
   if (options.scope == fleet::Scope::check && unready_count > 0) {
     return make_error(StatusCode::kFailedPrecondition, "{} array(s) are not ready", unready_count);
+  }
+  if (options.scope == fleet::Scope::check && !fleet::format_later_obstacles(rollout).empty()) {
+    return absl::FailedPreconditionError(
+        "every array can be upgraded, but not every one activated");
   }
   return {};
 }
@@ -238,7 +270,8 @@ void set_rollout_action(const Command& command, Options defaults, Preparation pr
   const bool* is_dry_run = nullptr;
   const std::string* report_path = nullptr;
   if (defaults.scope == fleet::Scope::full) {
-    is_dry_run = &command.add_flag("--dry-run", "Print the plan and its duration; change nothing");
+    is_dry_run = &command.add_flag("--dry-run",
+                                   "Print the plan, its duration and its obstacles; start nothing");
     report_path = &command.add_option(
         "--report", "Write the report to PATH.json and PATH.html (default: fleet-OPERATION-TIME)");
   }
@@ -263,8 +296,10 @@ void set_rollout_action(const Command& command, Options defaults, Preparation pr
 
 void set_image_action(const Command& command, fleet::Scope scope) {
   const std::string& image_path = command.add_argument("IMAGE", "A signed firmware image");
-  const auto prepare = [&image_path](fleet::FleetClient&,
-                                     Options& options) -> StatusOr<std::string> {
+  const std::string& package_path = command.add_option(
+      "--package", "A dyad_*.deb file for the arrays whose machines have release 1.3.0");
+  const auto prepare = [&image_path, &package_path](fleet::FleetClient&,
+                                                    Options& options) -> StatusOr<std::string> {
     ASSIGN_OR_RETURN(std::string contents, read_file(image_path, image::max_image_bytes));
     const StatusOr<image::Image> image = image::parse_image(contents);
     if (!image.ok()) {
@@ -272,6 +307,15 @@ void set_image_action(const Command& command, fleet::Scope scope) {
     }
     options.image_id = image->manifest.id();
     options.image_version = image->manifest.version();
+    options.image_format_level = image->manifest.max_format_level();
+    options.package_path = package_path;
+    if (!package_path.empty()) {
+      RETURN_IF_ERROR(open_file(package_path, O_RDONLY).status());
+      if (!image->manifest.has_components()) {
+        return make_input_error("--package needs an image of release 2.0.0 or later, not {}",
+                                options.image_version);
+      }
+    }
     return contents;
   };
   set_rollout_action(command, {.scope = scope}, prepare);

@@ -259,6 +259,16 @@ void add_node_commands(const Command& program) {
         bundle, image_path.empty() ? get_firmware_path("current.img") : image_path);
   });
 
+  const Command upgrade = parent.add_subcommand(
+      "upgrade", "Set a node of release 1.3.0 up so that images upgrade all its programs");
+  const auto& key_paths =
+      upgrade.add_list("KEY", "A public key for the enclosure to trust (default: the package's)");
+  upgrade.set_action([&](const GlobalOptions&) {
+    return install::upgrade_node(key_paths.empty()
+                                     ? std::vector{get_firmware_path(image::public_key_file_name)}
+                                     : key_paths);
+  });
+
   add_node_secret_commands(parent);
 
   const Command erase =

@@ -47,6 +47,16 @@ std::string format_controllers(const Json& controllers) {
   return format_table(table);
 }
 
+// Releases before 2.0.0 do not send the member.
+std::string format_components(const Json& components) {
+  TextTable table{{"NODE", "PROGRAM", "VERSION"}};
+  for (const Json& component : components) {
+    table.push_back({format_member(component, "node"), format_member(component, "program"),
+                     format_member(component, "version")});
+  }
+  return components.empty() ? "" : "\n" + format_table(table);
+}
+
 std::string summarize_volumes(const Json& volumes) {
   std::map<std::string, int> counts_by_state;
   for (const Json& volume : volumes) {
@@ -167,7 +177,8 @@ std::string format_status(const Json& status) {
          format_line("portals", summarize_portal_takeover(status.at("controllers"))) +
          format_line("takeovers", format_member(status, "takeover_count")) +
          format_line("upgrade", summarize_upgrade(status.at("upgrade"))) + "\n" +
-         format_controllers(status.at("controllers"));
+         format_controllers(status.at("controllers")) +
+         format_components(status.value("components", Json()));
 }
 
 // The array cannot know this. An installation has its certificate beside its array file.

@@ -3,7 +3,9 @@
 #include "admin/api_client/upgrade_path.h"
 #include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
+#include "admin/install/package_step.h"
 #include "common/base/file.h"
+#include "common/base/file_tree.h"
 #include "common/base/units.h"
 #include "common/config/node_config.h"
 #include "common/image/image.h"
@@ -58,6 +60,10 @@ std::string format_upgrade(const Json& upgrade) {
   }
   for (const auto& [slot_name, image] : upgrade.at("running").items()) {
     text += fmt::format("controller {}: {}\n", slot_name, format_image(image));
+  }
+  if (!upgrade.value("outdated_nodes", Json()).empty()) {
+    text += fmt::format("     package: outdated on {}; see 'dyad upgrade package'\n",
+                        format_member(upgrade, "outdated_nodes"));
   }
   return text + fmt::format("format level: {}\n", format_member(upgrade, "format_level"));
 }
@@ -123,17 +129,21 @@ Status finish_roll(ArraySession& session, const RollOptions& options, const Json
   return {};
 }
 
-// Returns the obstacles that the array's own firmware does not report.
-StatusOr<upgrade::Obstacles> find_client_obstacles(ArraySession& session) {
-  ASSIGN_OR_RETURN(const Json status, session.client.get_document("/v1/status"));
-  return api::find_upgrade_path_obstacles(status);
-}
-
+// Adds the obstacles that the array's own firmware does not report.
 StatusOr<Json> request_check(ArraySession& session, const RollOptions& options,
                              const std::string& image) {
   ASSIGN_OR_RETURN(Json report,
                    session.client.send_change("POST", build_roll_path("check", options), image));
-  ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, find_client_obstacles(session));
+  ASSIGN_OR_RETURN(const Json status, session.client.get_document("/v1/status"));
+  upgrade::Obstacles obstacles = api::find_upgrade_path_obstacles(status);
+  for (upgrade::Obstacle& obstacle :
+       report.contains("activation_obstacles")
+           ? api::parse_obstacles(report.at("activation_obstacles"))
+           : api::predict_activation_obstacles(status, report.at("image").at("max_format_level"))) {
+    obstacle.cause.insert(0, "the activation would be refused: ");
+    obstacles.push_back(std::move(obstacle));
+  }
+  report.erase("activation_obstacles");
   for (const auto& [code, cause, remedy] : obstacles) {
     report["obstacles"].push_back({{"code", code}, {"cause", cause}, {"remedy", remedy}});
     report["ready"] = false;
@@ -163,7 +173,8 @@ Status check_upgrade(ArraySession& session, const RollOptions& options, const st
 }
 
 Status start_upgrade(ArraySession& session, const RollOptions& options, const std::string& image) {
-  ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, find_client_obstacles(session));
+  ASSIGN_OR_RETURN(const Json status, session.client.get_document("/v1/status"));
+  const upgrade::Obstacles obstacles = api::find_upgrade_path_obstacles(status);
   if (!obstacles.empty()) {
     return make_error(StatusCode::kFailedPrecondition, "{} ({})", obstacles.front().cause,
                       obstacles.front().remedy);
@@ -229,6 +240,23 @@ void add_activate_command(const Command& parent) {
   });
 }
 
+void add_package_command(const Command& parent) {
+  const Command command = parent.add_subcommand(
+      "package", "Install a Debian package on each machine, and restart services of release 1.3.0");
+  const std::string& package_path = command.add_argument("PACKAGE", "A dyad_*.deb file");
+  const std::string& file_path =
+      command.add_argument("ARRAY_FILE", "The TOML file that describes the machines");
+  const std::string& timeout_text = add_timeout_option(command);
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const Duration timeout, parse_duration(timeout_text));
+    ASSIGN_OR_RETURN(
+        const install::ArrayFile file,
+        install::load_array_file(file_path, get_firmware_path(image::public_key_file_name)));
+    RETURN_IF_ERROR(install::run_package_step(file, package_path, session.client, timeout));
+    return session.print_result(session.client.get_document("/v1/upgrade"), format_upgrade);
+  });
+}
+
 void add_state_command(const Command& parent, const std::string& action,
                        const std::string& description) {
   set_array_action(parent.add_subcommand(action, description), [action](ArraySession& session) {
@@ -246,13 +274,14 @@ void add_upgrade_commands(const Command& program) {
   const Command parent = program.add_subcommand("upgrade", "Change the firmware while hosts run");
   set_image_action(parent.add_subcommand("check", "Verify an image, and list every obstacle"),
                    "Wait until there is no obstacle", check_upgrade);
-  set_image_action(parent.add_subcommand("start", "Install an image, one controller at a time"),
+  set_image_action(parent.add_subcommand("start", "Install an image, one component at a time"),
                    "Wait until the upgrade has finished", start_upgrade);
   set_array_action(parent.add_subcommand("status", "Show the progress of an upgrade or rollback"),
                    print_upgrade_status);
   add_state_command(parent, "pause", "Pause the upgrade or rollback");
   add_state_command(parent, "resume", "Continue after a pause, or retry after a failure");
   add_activate_command(parent);
+  add_package_command(parent);
   set_roll_action(parent.add_subcommand("rollback", "Return to the previous firmware"),
                   "Wait until the rollback has finished", start_rollback);
 }

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "controller/management/upgrade/level_requirements.h"
+
 namespace dyad::fleet {
 namespace {
 
@@ -24,12 +26,18 @@ constexpr Duration grace_period = 10s;
 // How long a wave waits for one of its arrays that has stopped answering.
 constexpr Duration unreachable_timeout = 1min;
 
+// During an upgrade, the components are changing, and a controller with old firmware may answer.
+bool needs_package_step(const RolloutOptions& options, const Snapshot& snapshot) {
+  return !options.package_path.empty() && snapshot.needs_package && !snapshot.in_progress;
+}
+
 // Whether the array needs no command, because the operation is in progress or complete.
 bool is_started(const RolloutOptions& options, const Snapshot& snapshot) {
   const auto assigned_count = std::ranges::count(snapshot.assigned_ids, options.image_id);
   switch (options.operation) {
     case Operation::upgrade:
-      return assigned_count == std::ssize(snapshot.assigned_ids);
+      return assigned_count == std::ssize(snapshot.assigned_ids) &&
+             !needs_package_step(options, snapshot);
     case Operation::rollback:
       return assigned_count == 0 || snapshot.target_id != options.image_id ||
              snapshot.source_id.empty();
@@ -45,7 +53,7 @@ bool is_in_progress(const RolloutOptions& options, const Snapshot& snapshot) {
 
 // Returns why the array must not start, if the image is older than its firmware.
 std::string find_downgrade(const RolloutOptions& options, const Snapshot& snapshot) {
-  if (options.operation != Operation::upgrade || options.allows_downgrade) {
+  if (options.allows_downgrade) {
     return "";
   }
   for (const absl::string_view version : absl::StrSplit(snapshot.running_version, '/')) {
@@ -74,11 +82,13 @@ std::string format_obstacles(const RolloutOptions& options, const upgrade::Obsta
 
 // Returns why the array must not start, although its own check may pass.
 std::string find_client_refusal(const RolloutOptions& options, const Snapshot& snapshot) {
-  std::string downgrade = find_downgrade(options, snapshot);
-  if (!downgrade.empty() || options.operation != Operation::upgrade) {
-    return downgrade;
+  if (options.operation != Operation::upgrade) {
+    return format_obstacles(options, options.operation == Operation::activation
+                                         ? snapshot.activation_obstacles
+                                         : snapshot.rollback_obstacles);
   }
-  return format_obstacles(options, snapshot.client_obstacles);
+  const std::string downgrade = find_downgrade(options, snapshot);
+  return downgrade.empty() ? format_obstacles(options, snapshot.client_obstacles) : downgrade;
 }
 
 // Returns the stored record, of any operation, if it concerns the rollout's image.
@@ -118,6 +128,20 @@ std::string ArrayTask::describe_state() const {
     return find_client_refusal(*options_, *snapshot_);
   }
   return prefix + (snapshot_->is_redundant && !has_started_ ? obstacles_ : snapshot_->cause);
+}
+
+std::string ArrayTask::describe_later_obstacles() const {
+  if (!snapshot_ || options_->operation != Operation::upgrade) {
+    return "";
+  }
+  upgrade::Obstacles obstacles = snapshot_->later_obstacles;
+  // The status shows the others, and is more recent.
+  std::ranges::copy_if(later_obstacles_, std::back_inserter(obstacles),
+                       [](const auto& obstacle) { return obstacle.code == "conversion_refused"; });
+  std::erase_if(obstacles, [&](const upgrade::Obstacle& obstacle) {
+    return obstacle.code == upgrade::outdated_package_code && !options_->package_path.empty();
+  });
+  return format_obstacles(*options_, obstacles);
 }
 
 std::optional<uint32_t> ArrayTask::find_wave() const {
@@ -176,8 +200,7 @@ bool ArrayTask::can_start() const {
 }
 
 bool ArrayTask::needs_first_check() const {
-  return options_->operation == Operation::upgrade && options_->scope != Scope::plan &&
-         !check_time_;
+  return options_->operation == Operation::upgrade && !check_time_;
 }
 
 bool ArrayTask::has_unstored_milestone() const {
@@ -257,14 +280,19 @@ std::optional<RequestKind> ArrayTask::find_due_request(Time now) const {
 Request ArrayTask::start_request(RequestKind kind, Time now) {
   request_in_flight_ = kind;
   request_time_ = now;
+  const bool needs_package = (kind == RequestKind::check || kind == RequestKind::start) &&
+                             needs_package_step(*options_, *snapshot_);
   if (kind == RequestKind::query || kind == RequestKind::check) {
-    return {.kind = kind};
+    return {.kind = kind, .needs_package = needs_package};
   }
   if (kind == RequestKind::start) {
     record_ = make_record(record_->wave, now);
     monitor_.record_start(now);
   }
-  return {.kind = kind, .revision = snapshot_->revision, .record = *record_};
+  return {.kind = kind,
+          .revision = snapshot_->revision,
+          .record = *record_,
+          .needs_package = needs_package};
 }
 
 void ArrayTask::handle_reply(Reply reply, Time now) {
@@ -297,6 +325,7 @@ void ArrayTask::handle_change_result(RequestKind kind, const Reply& reply) {
   if (kind == RequestKind::check) {
     const upgrade::Obstacle error{.cause = std::string(get_message(status))};
     handle_obstacles(status.ok() ? reply.obstacles : upgrade::Obstacles{error});
+    later_obstacles_ = reply.later_obstacles;
   } else if (kind == RequestKind::start) {
     has_started_ = status.ok();
     may_have_started_ = status.ok() || absl::IsUnknown(status);
@@ -328,9 +357,6 @@ void ArrayTask::handle_snapshot(Snapshot snapshot) {
     first_revision_ = snapshot.revision;
   }
   snapshot_ = std::move(snapshot);
-  if (options_->operation == Operation::upgrade && options_->scope == Scope::plan) {
-    obstacles_ = format_obstacles(*options_, snapshot_->known_obstacles);
-  }
   if (could_start != can_start()) {
     recheck_interval_ = {};
   }

@@ -33,6 +33,8 @@ class ArrayTask {
   ArrayState get_state() const { return state_; }
   // Returns the cause of the state, or what the array waits for.
   std::string describe_state() const;
+  // Returns what would refuse the activation after the upgrade. It does not block the upgrade.
+  std::string describe_later_obstacles() const;
   const std::optional<Snapshot>& get_snapshot() const { return snapshot_; }
   // Empty until the array is admitted, by this command or an earlier one.
   const std::optional<RolloutRecord>& get_record() const { return record_; }
@@ -91,7 +93,8 @@ class ArrayTask {
   std::optional<Time> check_time_;
   Duration recheck_interval_{};
   std::string obstacles_;
-  uint32_t change_error_count_ = 0;  // Consecutive.
+  upgrade::Obstacles later_obstacles_;  // Those of the latest check.
+  uint32_t change_error_count_ = 0;     // Consecutive.
   Time retry_time_;
 
   std::optional<RolloutRecord> record_;

@@ -8,8 +8,12 @@
 
 #include "admin/api_client/offline_status.h"
 #include "admin/api_client/upgrade_path.h"
+#include "admin/install/array_setup.h"
+#include "admin/install/package_step.h"
 #include "common/base/check.h"
+#include "common/base/file_tree.h"
 #include "common/base/process_setup.h"
+#include "common/image/signing.h"
 
 namespace dyad::fleet {
 namespace {
@@ -32,12 +36,33 @@ std::string escape_parameter(const std::string& value) {
   return text.get();
 }
 
-Status check_upgrade(api::Client& client, std::string_view image,
-                     upgrade::Obstacles& obstacles) try {
-  ASSIGN_OR_RETURN(const Json report, client.send_change("POST", "/v1/upgrade/check", image));
-  for (const Json& obstacle : report.at("obstacles")) {
-    obstacles.push_back({obstacle.at("code"), obstacle.at("cause"), obstacle.at("remedy")});
+StatusOr<install::ArrayFile> load_machines(const InventoryEntry& entry) {
+  return install::load_array_file(entry.array_file_path,
+                                  get_firmware_path(image::public_key_file_name));
+}
+
+// Changes nothing on the machines.
+upgrade::Obstacles check_package_step(const InventoryEntry& entry) {
+  const StatusOr<install::ArrayFile> file = load_machines(entry);
+  const Status status = file.ok() ? install::check_remote_shells(*file) : file.status();
+  if (status.ok()) {
+    return {};
   }
+  return {{"package_step_impossible", std::string(get_message(status)),
+           "correct the array file, or name it with array_file in the inventory"}};
+}
+
+Status install_packages(const InventoryEntry& entry, const RolloutOptions& options,
+                        api::Client& client) {
+  ASSIGN_OR_RETURN(const install::ArrayFile file, load_machines(entry));
+  return install::run_package_step(file, options.package_path, client, options.array_timeout);
+}
+
+Status check_upgrade(api::Client& client, std::string_view image, Reply& reply) try {
+  ASSIGN_OR_RETURN(const Json report, client.send_change("POST", "/v1/upgrade/check", image));
+  std::ranges::move(api::parse_obstacles(report.at("obstacles")),
+                    std::back_inserter(reply.obstacles));
+  reply.later_obstacles = api::parse_obstacles(report.value("activation_obstacles", Json()));
   return {};
 } catch (const Json::exception& error) {
   return make_error(StatusCode::kInternal, "the array sent an unexpected check: {}", error.what());
@@ -53,11 +78,21 @@ Status send_command(api::Client& client, const Request& request, std::string_vie
   return client.send_change("POST", path, is_start ? image : "").status();
 }
 
-StatusOr<Snapshot> query_snapshot(api::Client& client) try {
+StatusOr<Snapshot> query_snapshot(api::Client& client, const RolloutOptions& options) try {
   const auto accept_any = [](const Json&) { return true; };
   ASSIGN_OR_RETURN(const Json status, client.wait_until("/v1/status", accept_any, query_timeout));
   ASSIGN_OR_RETURN(Snapshot snapshot, parse_snapshot(status));
   snapshot.client_obstacles = api::find_upgrade_path_obstacles(status);
+  const Json& upgrade = status.at("upgrade");
+  const Json& target = upgrade.at("target");
+  snapshot.activation_obstacles =
+      upgrade.contains("activation_obstacles") || target.is_null()
+          ? api::parse_obstacles(upgrade.value("activation_obstacles", Json()))
+          : api::predict_activation_obstacles(status, target.at("max_format_level"));
+  snapshot.rollback_obstacles = api::parse_obstacles(upgrade.value("rollback_obstacles", Json()));
+  snapshot.later_obstacles = api::predict_activation_obstacles(status, options.image_format_level);
+  const auto outdated_nodes = api::find_outdated_nodes(status);
+  snapshot.needs_package = !outdated_nodes || !outdated_nodes->empty();
   return snapshot;
 } catch (const Json::exception& error) {
   return make_error(StatusCode::kInternal, "the array sent an unexpected upgrade status: {}",
@@ -94,18 +129,24 @@ StatusOr<Json> FleetClient::get_status(size_t array_index) {
 }
 
 Reply FleetClient::execute_request(size_t array_index, const Request& request,
-                                   std::string_view image) {
+                                   const RolloutOptions& options, std::string_view image) {
   StatusOr<api::Client>& client = clients_[array_index];
   if (!client.ok()) {
     return {.snapshot = client.status()};
   }
+  const InventoryEntry& entry = inventory_[array_index];
   Reply reply;
   if (request.kind == RequestKind::check) {
-    reply.change_status = check_upgrade(*client, image, reply.obstacles);
+    reply.obstacles = request.needs_package ? check_package_step(entry) : upgrade::Obstacles();
+    reply.change_status = check_upgrade(*client, image, reply);
   } else if (request.kind != RequestKind::query) {
-    reply.change_status = send_command(*client, request, image);
+    reply.change_status =
+        request.needs_package ? install_packages(entry, options, *client) : Status();
+    if (reply.change_status.ok()) {
+      reply.change_status = send_command(*client, request, image);
+    }
   }
-  reply.snapshot = query_snapshot(*client);
+  reply.snapshot = query_snapshot(*client, options);
   return reply;
 }
 

@@ -15,7 +15,8 @@ class FleetClient {
 
   StatusOr<api::Json> get_status(size_t array_index);
   // `image` is the contents of the image file, for an upgrade.
-  Reply execute_request(size_t array_index, const Request& request, std::string_view image);
+  Reply execute_request(size_t array_index, const Request& request, const RolloutOptions& options,
+                        std::string_view image);
 
  private:
   Inventory inventory_;

@@ -1,5 +1,6 @@
 #include "admin/fleet/inventory.h"
 
+#include <filesystem>
 #include <set>
 
 #include <algorithm>
@@ -25,7 +26,12 @@ StatusOr<Inventory> load_inventory(const std::string& path) {
     inventory.push_back({.name = table.get_parsed("name", parse_array_name),
                          .profile_path = table.get_path("profile"),
                          .failure_domain = table.get_string("failure_domain", ""),
-                         .is_canary = table.get_bool("canary", false)});
+                         .is_canary = table.get_bool("canary", false),
+                         .array_file_path = table.get_path("array_file", "")});
+    if (InventoryEntry& entry = inventory.back(); entry.array_file_path.empty()) {
+      entry.array_file_path =
+          std::filesystem::path(entry.profile_path).replace_filename("array.toml");
+    }
     if (table.contains("name") && !names.insert(inventory.back().name).second) {
       table.reject_value("name", "another array has the same name");
     }

@@ -14,6 +14,7 @@ struct InventoryEntry {
   std::string profile_path;
   std::string failure_domain;  // Empty if the array shares none.
   bool is_canary = false;
+  std::string array_file_path;  // For the package step. It need not exist.
 };
 
 using Inventory = std::vector<InventoryEntry>;

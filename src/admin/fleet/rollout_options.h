@@ -18,7 +18,8 @@ constexpr std::string_view get_operation_name(Operation operation) {
   return operation_names[static_cast<size_t>(operation)];
 }
 
-// How far a rollout goes. `plan` sends only queries, and `check` also stages the image.
+// How far a rollout goes. `plan` and `check` stage the image and start nothing. Only `check` fails
+// for an obstacle.
 enum class Scope : uint8_t { plan, check, full };
 
 struct RolloutOptions {
@@ -27,6 +28,7 @@ struct RolloutOptions {
   // The image that an upgrade installs or a rollback removes. Empty for an activation.
   std::string image_id;
   std::string image_version;
+  uint32_t image_format_level = 0;  // The highest one of the image that an upgrade installs.
 
   uint32_t concurrency = 32;
   uint32_t domain_concurrency = 2;
@@ -41,6 +43,7 @@ struct RolloutOptions {
   bool ignores_load = false;
   bool ignores_earlier_regression = false;
   bool allows_downgrade = false;
+  std::string package_path;  // If not empty, an array that needs the package step gets it first.
 
   // For the report.
   std::string operator_name;

@@ -89,6 +89,7 @@ void roll_back_arrays(const Inventory& inventory, std::span<const size_t> array_
   RolloutOptions options = report.options;
   options.operation = Operation::rollback;
   options.deadline.reset();
+  options.package_path.clear();
   options.regression = "rolled back because of " + report.cause;
   Rollout rollback(affected_arrays, options);
   FleetClient client(affected_arrays);
@@ -103,6 +104,17 @@ Time get_time() {
   static const Time origin =
       std::chrono::system_clock::now() - std::chrono::steady_clock::now().time_since_epoch();
   return origin + std::chrono::steady_clock::now().time_since_epoch();
+}
+
+std::string format_later_obstacles(const Rollout& rollout) {
+  std::string text;
+  for (const ArrayTask& task : rollout.get_tasks()) {
+    if (const std::string detail = task.describe_later_obstacles(); !detail.empty()) {
+      text +=
+          fmt::format("{}: the activation would be refused: {}\n", task.get_entry().name, detail);
+    }
+  }
+  return text;
 }
 
 void run_rollout(Rollout& rollout, FleetClient& client, std::string_view image,
@@ -126,7 +138,7 @@ void run_rollout(Rollout& rollout, FleetClient& client, std::string_view image,
     for (auto& [index, request] : rollout.take_requests(now, max_count)) {
       calls.push_back({index, now,
                        std::async(std::launch::async, &FleetClient::execute_request, &client, index,
-                                  std::move(request), image)});
+                                  std::move(request), rollout.get_options(), image)});
     }
     if (rollout.get_options().scope == Scope::full) {
       if (printer.print_changes(now)) {
@@ -147,6 +159,7 @@ StatusOr<Report> run_operation(FleetClient& client, const RolloutOptions& option
   // An unwritable report fails the command before any array changes.
   RETURN_IF_ERROR(save_report());
   run_rollout(rollout, client, image, [&] { save_report().IgnoreError(); });
+  fmt::print(stderr, "{}", format_later_obstacles(rollout));
   Report report = make_report(rollout, start_time, get_time());
   if (const auto indexes = rollout.list_arrays_to_roll_back(); !indexes.empty()) {
     roll_back_arrays(client.get_inventory(), indexes, report);

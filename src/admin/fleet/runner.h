@@ -18,4 +18,7 @@ void run_rollout(
 StatusOr<Report> run_operation(FleetClient& client, const RolloutOptions& options,
                                std::string_view image, const std::string& report_path_prefix);
 
+// Returns a line for each array that could be upgraded, but not activated afterwards.
+std::string format_later_obstacles(const Rollout& rollout);
+
 }  // namespace dyad::fleet

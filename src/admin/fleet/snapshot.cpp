@@ -77,20 +77,6 @@ Health read_health(const Json& status) {
   return health;
 }
 
-upgrade::Obstacles read_known_obstacles(const Json& status) {
-  constexpr auto codes = std::to_array<std::string_view>(
-      {"destage_stalled", "drive_failed", "drive_failing", "drive_space_exhausted",
-       "drive_unresponsive", "host_paths_not_redundant", "listen_failed", "media_errors",
-       "store_commit_stalled"});
-  upgrade::Obstacles obstacles;
-  for (const Json& warning : status.value("warnings", Json())) {
-    if (std::ranges::count(codes, warning.at("code").get<std::string>()) > 0) {
-      obstacles.push_back({warning.at("code"), warning.at("cause"), warning.at("remedy")});
-    }
-  }
-  return obstacles;
-}
-
 std::string describe_step(const Json& upgrade) {
   const auto step = upgrade.at("step").get<std::string>();
   const Json& obstacles = upgrade.at("obstacles");
@@ -127,7 +113,6 @@ StatusOr<Snapshot> parse_snapshot(const Json& status) try {
                     .is_redundant = status.at("state") == "redundant",
                     .cause = status.at("cause"),
                     .health = read_health(status),
-                    .known_obstacles = read_known_obstacles(status),
                     .phase = upgrade.at("phase"),
                     .in_progress = upgrade.at("in_progress"),
                     .step = describe_step(upgrade),

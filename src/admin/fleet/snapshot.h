@@ -42,9 +42,13 @@ struct Snapshot {
   bool has_drained_controller = false;
   std::string cause;  // Why the array is not redundant.
   Health health;
-  upgrade::Obstacles
-      known_obstacles;  // Those of an upgrade that the status shows without an image.
   upgrade::Obstacles client_obstacles;  // Those that the array's firmware does not report.
+  // What refuses these two commands now. Firmware before release 2.0.0 reports neither.
+  upgrade::Obstacles activation_obstacles;
+  upgrade::Obstacles rollback_obstacles;
+  // What would refuse the activation after the rollout's upgrade.
+  upgrade::Obstacles later_obstacles;
+  bool needs_package = false;  // Also if its firmware cannot tell.
 
   std::string phase;
   bool in_progress = false;
@@ -68,12 +72,14 @@ struct Request {
   // For start and store_record. The array refuses them unless it is still at `revision`.
   std::string revision;
   RolloutRecord record;
+  bool needs_package = false;  // For check and start: the package step is part of the upgrade.
 };
 
 // Every request ends with a query.
 struct Reply {
   Status change_status;
   upgrade::Obstacles obstacles;
+  upgrade::Obstacles later_obstacles;  // From a check: see Snapshot.
   StatusOr<Snapshot> snapshot;
 };
 

@@ -1,1 +1,1 @@
-dyad_add_module(install DEPENDS dyad_cache dyad_provision dyad_boot)
+dyad_add_module(install DEPENDS dyad_api_client dyad_cache dyad_provision dyad_boot)

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <regex>
+
 #include <absl/strings/escaping.h>
 #include "admin/install/node_bundle.h"
 #include "admin/install/node_setup.h"
@@ -29,12 +31,18 @@ std::string get_bundle_path(const ArrayFile& file, const NodeSpec& node) {
   return file.get_path(node.name + ".bundle");
 }
 
+std::vector<std::string> build_remote_command(const NodeSpec& node,
+                                              const std::vector<std::string>& arguments) {
+  std::vector<std::string> command = node.remote_shell;
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  return command;
+}
+
 // Runs `dyad node ARGUMENTS FILE` on the node's machine, where FILE has `file_contents`.
 Status run_node_command(const NodeSpec& node, const std::vector<std::string>& arguments,
                         const std::string& file_contents) {
   fmt::print(stderr, "{}: dyad node {}\n", node.name, arguments.front());
-  std::vector<std::string> command = node.remote_shell;
-  command.insert(command.end(), {"dyad", "node"});
+  std::vector<std::string> command = build_remote_command(node, {"dyad", "node"});
   command.insert(command.end(), arguments.begin(), arguments.end());
   command.emplace_back("/dev/stdin");
   return run_program(command, file_contents);
@@ -43,9 +51,9 @@ Status run_node_command(const NodeSpec& node, const std::vector<std::string>& ar
 // Fails unless the node's machine has this array's current or staged secret, so that a wrong
 // remote_shell receives no secret. It needs no `dyad` command there, whose package may be older.
 Status check_membership(const ArrayFile& file, const NodeSpec& node, bool may_be_blank) {
-  std::vector<std::string> command = node.remote_shell;
-  command.insert(command.end(), {"find", "/etc/dyad/", "-path", installed_secret_path, "-exec",
-                                 "sha256sum", "{}", "+"});
+  const std::vector<std::string> command = build_remote_command(
+      node,
+      {"find", "/etc/dyad/", "-path", installed_secret_path, "-exec", "sha256sum", "{}", "+"});
   ASSIGN_OR_RETURN(const std::string output, read_program_output(command));
   if (output.find(installed_secret_path) == std::string::npos) {
     return may_be_blank ? Status()
@@ -68,6 +76,21 @@ Status check_membership(const ArrayFile& file, const NodeSpec& node, bool may_be
                     "rotation: correct the remote_shell, copy the current {}, or run 'dyad node "
                     "erase' on a spare",
                     node.name, secret_path, installed_secret_path);
+}
+
+// The remote_shell of another node would restart a controller that is not drained.
+Status check_role(const NodeSpec& node) {
+  const bool is_enclosure = node.name == enclosure_node_name;
+  const StatusOr<std::string> text = read_program_output(build_remote_command(
+      node, {"cat", is_enclosure ? enclosure_config_path : controller_config_path}));
+  const std::regex slot_line(fmt::format(R"((^|\n)\s*slot\s*=\s*["']{}["'])", node.name),
+                             std::regex::icase);
+  if (!text.ok() || (!is_enclosure && !std::regex_search(*text, slot_line))) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the remote_shell of node {} leads to the machine of another node",
+                      node.name);
+  }
+  return {};
 }
 
 Status deliver_bundle(const ArrayFile& file, const NodeSpec& node,
@@ -239,6 +262,47 @@ void clear_pending_rotation(const ArrayFile& file, Slot slot) {
 
 void finish_enrollment(const ArrayFile& file, Slot slot) {
   remove_secret_file(get_bundle_path(file, file.get_controller(slot))).IgnoreError();
+}
+
+Status check_remote_shells(const ArrayFile& file) {
+  for (const NodeSpec& node : file.nodes) {
+    if (node.remote_shell.empty()) {
+      return make_input_error("node {} has no remote_shell: install.md has the manual steps",
+                              node.name);
+    }
+    RETURN_IF_ERROR(check_membership(file, node, /*may_be_blank=*/false));
+    RETURN_IF_ERROR(check_role(node));
+  }
+  return {};
+}
+
+Status install_package(const ArrayFile& file, const NodeSpec& node,
+                       const std::string& package_path) {
+  // Only root can write to /var/lib/dyad.
+  const std::string directory = "/var/lib/dyad/package-step";
+  const auto run_command = [&](const std::vector<std::string>& arguments) {
+    return run_program(build_remote_command(node, arguments));
+  };
+  const auto send_file = [&](const std::string& path, const std::string& remote_path) {
+    return run_program_on_file(
+        build_remote_command(node, {"dd", "status=none", "bs=64k", "of=" + remote_path}), path);
+  };
+  fmt::print(stderr, "{}: installing {} on node {}\n", file.spec.name, package_path, node.name);
+  RETURN_IF_ERROR(run_command({"mkdir", "-p", directory}));
+  RETURN_IF_ERROR(send_file(package_path, directory + "/dyad.deb"));
+  RETURN_IF_ERROR(run_command({"env", "DEBIAN_FRONTEND=noninteractive", "apt-get", "install",
+                               "--yes", "--quiet=2", "--no-remove", directory + "/dyad.deb"}));
+  std::vector<std::string> arguments{"dyad", "node", "upgrade"};
+  for (const std::string& path : file.trusted_key_files) {
+    arguments.push_back(fmt::format("{}/{}.pub", directory, arguments.size()));
+    RETURN_IF_ERROR(send_file(path, arguments.back()));
+  }
+  RETURN_IF_ERROR(run_command(arguments));
+  return run_command({"rm", "-r", directory});
+}
+
+Status restart_service(const NodeSpec& node, const std::string& unit_name) {
+  return run_program(build_remote_command(node, {"systemctl", "restart", unit_name}));
 }
 
 Status rotate_secret(const ArrayFile& file, const std::vector<Slot>& skipped_slots) {

@@ -21,6 +21,14 @@ void finish_enrollment(const ArrayFile& file, Slot slot);
 bool is_rotation_pending(const std::string& directory, Slot slot);
 void clear_pending_rotation(const ArrayFile& file, Slot slot);
 
+// Fails unless each node has a remote shell that leads to its machine. The next two
+// functions require that.
+Status check_remote_shells(const ArrayFile& file);
+// Installs a Debian package, and sets the node's services up to boot images. It restarts nothing.
+Status install_package(const ArrayFile& file, const NodeSpec& node,
+                       const std::string& package_path);
+Status restart_service(const NodeSpec& node, const std::string& unit_name);
+
 // Stages a new array secret on all nodes, and then commits it on each. It continues a rotation that
 // was interrupted. The controllers in `skipped_slots` lose access. Every other node needs a remote
 // shell.

@@ -49,6 +49,14 @@ Status lock_stopped_node(const std::string& lock_path, ErasurePlan& plan) {
   return {};
 }
 
+void add_installed_keys(const std::vector<std::string>& key_paths, ErasurePlan& plan) {
+  for (const std::string& path : key_paths) {
+    if (fs::path(path).parent_path() == fs::path(controller_config_path).parent_path()) {
+      plan.removed_paths.push_back(path);
+    }
+  }
+}
+
 Status add_controller(ErasurePlan& plan) {
   ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(controller_config_path));
   plan.unit_names.emplace_back("dyad-controller.service");
@@ -58,11 +66,8 @@ Status add_controller(ErasurePlan& plan) {
   // A live cache is overwritten through its link, which leaves its name in shared memory.
   plan.removed_paths = CacheStorage(config.cache_file).list_data_files();
   plan.removed_paths.emplace_back(installed_firmware_directory);
-  for (const std::string& path : config.trusted_key_files) {
-    if (fs::path(path).parent_path() == fs::path(controller_config_path).parent_path()) {
-      plan.removed_paths.push_back(path);
-    }
-  }
+  plan.removed_paths.emplace_back("/etc/systemd/system/dyad-portals.service.d/firmware.conf");
+  add_installed_keys(config.trusted_key_files, plan);
   plan.removed_paths.emplace_back(controller_config_path);
   return {};
 }
@@ -71,6 +76,8 @@ Status add_enclosure(ErasurePlan& plan) {
   ASSIGN_OR_RETURN(const EnclosureConfig config, load_enclosure_config(enclosure_config_path));
   plan.unit_names.emplace_back("dyad-enclosure.service");
   RETURN_IF_ERROR(lock_stopped_node(config.drive_directory + "/lock", plan));
+  plan.removed_paths.emplace_back(installed_enclosure_firmware_directory);
+  add_installed_keys(config.trusted_key_files, plan);
   plan.removed_paths.emplace_back(enclosure_config_path);
   fmt::print(stderr, "The drives of {} hold all volumes, and are not erased.\n",
              config.drive_directory);

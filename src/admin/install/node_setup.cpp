@@ -153,6 +153,41 @@ Status check_drives_mounted(const std::string& drive_directory) {
   return {};
 }
 
+StatusOr<std::vector<std::string>> write_trusted_keys(const std::vector<std::string>& pems,
+                                                      std::string_view file_name_prefix) {
+  std::vector<std::string> paths;
+  for (const std::string& pem : pems) {
+    paths.push_back(fmt::format("/etc/dyad/{}-{}.pub", file_name_prefix, paths.size() + 1));
+    RETURN_IF_ERROR(write_file_atomically(paths.back(), pem, 0644));
+  }
+  return paths;
+}
+
+Status enable_enclosure_images(const std::vector<std::string>& key_pems, EnclosureConfig& config) {
+  RETURN_IF_ERROR(claim_directory(installed_enclosure_firmware_directory));
+  config.firmware_directory = installed_enclosure_firmware_directory;
+  ASSIGN_OR_RETURN(config.trusted_key_files, write_trusted_keys(key_pems, "enclosure-trusted-key"));
+  return {};
+}
+
+// Of /etc/dyad and /var/lib/dyad, the service then sees only the images and the public keys.
+Status enable_portals_images(const ControllerConfig& config) {
+  std::string key_arguments;
+  std::string visible_paths = quote_unit_value("-" + config.firmware_directory);
+  for (const std::string& path : config.trusted_key_files) {
+    key_arguments += " --trusted-key " + quote_unit_value(path);
+    visible_paths += " " + quote_unit_value("-" + path);
+  }
+  return write_drop_in(
+      "dyad-portals.service", "firmware.conf",
+      fmt::format("[Service]\nExecStart=\n"
+                  "ExecStart=/usr/bin/dyad-portals --firmware-directory {} "
+                  "--state-directory /run/dyad-portals/firmware{}\n"
+                  "InaccessiblePaths=\nTemporaryFileSystem=/etc/dyad:ro /var/lib/dyad:ro\n"
+                  "BindReadOnlyPaths={}\n",
+                  quote_unit_value(config.firmware_directory), key_arguments, visible_paths));
+}
+
 Status install_enclosure(const NodeBundle& bundle) {
   RETURN_IF_ERROR(check_persistent("drive_directory", bundle.data_directory));
   ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
@@ -187,6 +222,7 @@ Status install_enclosure(const NodeBundle& bundle) {
   config.listen = bundle.enclosure_address;
   config.secret_file = installed_secret_path;
   config.cores = bundle.core_count;
+  RETURN_IF_ERROR(enable_enclosure_images(bundle.trusted_key_pems, config));
   RETURN_IF_ERROR(save_enclosure_config(enclosure_config_path, config));
   RETURN_IF_ERROR(grant_devices(bundle.drive_devices));
   RETURN_IF_ERROR(format_drives(bundle));
@@ -195,15 +231,6 @@ Status install_enclosure(const NodeBundle& bundle) {
   return status.ok() ? Status()
                      : make_error(status.code(), "{}; see 'journalctl -u dyad-enclosure'",
                                   get_message(status));
-}
-
-StatusOr<std::vector<std::string>> write_trusted_keys(const NodeBundle& bundle) {
-  std::vector<std::string> paths;
-  for (const std::string& pem : bundle.trusted_key_pems) {
-    paths.push_back(fmt::format("/etc/dyad/trusted-key-{}.pub", paths.size() + 1));
-    RETURN_IF_ERROR(write_file_atomically(paths.back(), pem, 0644));
-  }
-  return paths;
 }
 
 // A replacement that cannot read the format level fetches its partner's firmware. In a new array,
@@ -289,19 +316,49 @@ Status install_controller(const NodeBundle& bundle, const std::string& factory_i
   config.cores = bundle.core_count;
   RETURN_IF_ERROR(claim_directory(bundle.data_directory));
   RETURN_IF_ERROR(write_file_atomically(installed_secret_path, bundle.secret, secret_file_mode));
-  ASSIGN_OR_RETURN(config.trusted_key_files, write_trusted_keys(bundle));
+  ASSIGN_OR_RETURN(config.trusted_key_files,
+                   write_trusted_keys(bundle.trusted_key_pems, "trusted-key"));
   RETURN_IF_ERROR(save_controller_config(controller_config_path, config));
   RETURN_IF_ERROR(install_firmware(factory_image_path));
+  RETURN_IF_ERROR(enable_portals_images(config));
   return start_service("dyad-controller.service", bundle.data_directory);
 }
 
-}  // namespace
-
-Status install_node(const NodeBundle& bundle, const std::string& factory_image_path) {
+Status begin_setup() {
   if (::geteuid() != 0) {
     return make_error(StatusCode::kPermissionDenied, "installing a node needs root");
   }
   ::umask(S_IWGRP | S_IWOTH);
+  return {};
+}
+
+}  // namespace
+
+Status upgrade_node(const std::vector<std::string>& key_paths) {
+  RETURN_IF_ERROR(begin_setup());
+  if (fs::exists(controller_config_path)) {
+    ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(controller_config_path));
+    RETURN_IF_ERROR(enable_portals_images(config));
+    RETURN_IF_ERROR(run_program({"systemctl", "daemon-reload"}));
+    if (!fs::exists(enclosure_config_path)) {
+      return {};
+    }
+  }
+  ASSIGN_OR_RETURN(EnclosureConfig config, load_enclosure_config(enclosure_config_path));
+  if (!config.firmware_directory.empty()) {
+    return {};
+  }
+  RETURN_IF_ERROR(image::load_trusted_keys(key_paths).status());
+  std::vector<std::string> key_pems;
+  for (const std::string& path : key_paths) {
+    ASSIGN_OR_RETURN(key_pems.emplace_back(), read_file(path, 4 * kib));
+  }
+  RETURN_IF_ERROR(enable_enclosure_images(key_pems, config));
+  return save_enclosure_config(enclosure_config_path, config);
+}
+
+Status install_node(const NodeBundle& bundle, const std::string& factory_image_path) {
+  RETURN_IF_ERROR(begin_setup());
   RETURN_IF_ERROR(check_same_array(bundle));
   return bundle.node_name == enclosure_node_name ? install_enclosure(bundle)
                                                  : install_controller(bundle, factory_image_path);

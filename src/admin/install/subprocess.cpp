@@ -30,12 +30,12 @@ StatusOr<FileDescriptor> create_input_pipe(std::string_view input) {
   return read_end;
 }
 
-Status spawn_and_wait(const std::vector<std::string>& arguments, std::string_view input,
-                      int output_descriptor) {
-  ASSIGN_OR_RETURN(const FileDescriptor input_pipe, create_input_pipe(input));
+Status spawn_and_wait(const std::vector<std::string>& arguments,
+                      const StatusOr<FileDescriptor>& input, int output_descriptor) {
+  RETURN_IF_ERROR(input.status());
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_adddup2(&actions, input_pipe.get(), STDIN_FILENO);
+  ::posix_spawn_file_actions_adddup2(&actions, input->get(), STDIN_FILENO);
   ::posix_spawn_file_actions_adddup2(&actions, output_descriptor, STDOUT_FILENO);
   pid_t process_id = 0;
   const int error_number = ::posix_spawnp(&process_id, arguments.front().c_str(), &actions, nullptr,
@@ -54,7 +54,12 @@ Status spawn_and_wait(const std::vector<std::string>& arguments, std::string_vie
 }  // namespace
 
 Status run_program(const std::vector<std::string>& arguments, std::string_view input) {
-  return spawn_and_wait(arguments, input, STDERR_FILENO);
+  return spawn_and_wait(arguments, create_input_pipe(input), STDERR_FILENO);
+}
+
+Status run_program_on_file(const std::vector<std::string>& arguments,
+                           const std::string& input_path) {
+  return spawn_and_wait(arguments, open_file(input_path, O_RDONLY), STDERR_FILENO);
 }
 
 StatusOr<std::string> read_program_output(const std::vector<std::string>& arguments) {
@@ -62,7 +67,7 @@ StatusOr<std::string> read_program_output(const std::vector<std::string>& argume
   if (!output.is_open()) {
     return make_errno_error("cannot create a memory file");
   }
-  RETURN_IF_ERROR(spawn_and_wait(arguments, /*input=*/{}, output.get()));
+  RETURN_IF_ERROR(spawn_and_wait(arguments, create_input_pipe({}), output.get()));
   return read_file(fmt::format("/proc/self/fd/{}", output.get()), 64 * kib);
 }
 

@@ -69,7 +69,7 @@ void BootPolicy::set_directive(const wire::BootDirective& directive) {
   state_.mutable_directive()->set_confirmed(!state_.on_trial());
 }
 
-Duration BootPolicy::record_exit(const ControllerExit& exit) {
+Duration BootPolicy::record_exit(const ProgramExit& exit) {
   DEBUG_ONLY(check_invariants());
   const wire::BootDirective directive = state_.directive();
   clear_next_image();
@@ -94,7 +94,7 @@ void BootPolicy::check_invariants() const {
   DCHECK_LE(counts_.consecutive_crashes, counts_.consecutive_failures);
 }
 
-Duration BootPolicy::record_failure(const ControllerExit& exit) {
+Duration BootPolicy::record_failure(const ProgramExit& exit) {
   counts_.kills += exit.kind == ExitKind::killed ? 1 : 0;
   const bool was_stable = exit.uptime >= stable_uptime && !is_new_image();
   counts_.consecutive_failures = was_stable ? 1 : counts_.consecutive_failures + 1;

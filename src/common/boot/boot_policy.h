@@ -23,7 +23,7 @@ enum class ExitKind : uint8_t {
   machine_error,  // It was not started, for a reason that the fallback image would share.
 };
 
-struct ControllerExit {
+struct ProgramExit {
   ExitKind kind = ExitKind::failure;
   std::string reason;
   Duration uptime{};
@@ -47,7 +47,7 @@ class BootPolicy {
   void set_directive(const wire::BootDirective& directive);
 
   // Returns the delay before the next boot.
-  Duration record_exit(const ControllerExit& exit);
+  Duration record_exit(const ProgramExit& exit);
 
   void check_invariants() const;
 
@@ -60,7 +60,7 @@ class BootPolicy {
     uint32_t kills = 0;
   };
 
-  Duration record_failure(const ControllerExit& exit);
+  Duration record_failure(const ProgramExit& exit);
   bool should_fall_back(ExitKind kind) const;
   void fall_back(const std::string& reason);
   void start_trial(const wire::FirmwareImage& image);

@@ -10,6 +10,7 @@
 
 #include "common/base/units.h"
 #include "common/boot/boot_policy.h"
+#include "common/boot/package_image.h"
 
 namespace dyad::supervisor {
 namespace {
@@ -58,15 +59,18 @@ Status install_factory_image(const std::string& directory, const std::string& im
   return firmware.save_state(BootPolicy::make_factory_state(*manifest));
 }
 
-FirmwareDirectory::FirmwareDirectory(std::string path, image::TrustedKeys keys)
-    : path_(std::move(path)), keys_(std::move(keys)) {}
+FirmwareDirectory::FirmwareDirectory(std::string path, image::TrustedKeys keys,
+                                     const std::string& state_path)
+    : path_(std::move(path)),
+      state_path_(state_path.empty() ? path_ : state_path),
+      keys_(std::move(keys)) {}
 
 StatusOr<FileDescriptor> FirmwareDirectory::acquire_lock() const {
-  return lock_file(path_ + "/lock");
+  return lock_file(state_path_ + "/lock");
 }
 
 StatusOr<wire::BootState> FirmwareDirectory::load_state() const {
-  const std::string path = get_state_path(path_);
+  const std::string path = get_state_path(state_path_);
   ASSIGN_OR_RETURN(const std::string contents, read_file(path, max_boot_state_bytes));
   wire::BootState state;
   if (!state.ParseFromString(contents) || !is_image_id(state.primary().id())) {
@@ -79,7 +83,7 @@ StatusOr<wire::BootState> FirmwareDirectory::load_state() const {
 }
 
 Status FirmwareDirectory::save_state(const wire::BootState& state) const {
-  const std::string path = get_state_path(path_);
+  const std::string path = get_state_path(state_path_);
   const std::string contents = state.SerializeAsString();
   // Most boots change nothing, and must not wait for the disk.
   const auto stored = read_file(path, max_boot_state_bytes);
@@ -125,15 +129,19 @@ StatusOr<std::string> FirmwareDirectory::read_program(const std::string& image_i
 }
 
 void FirmwareDirectory::remove_image(const std::string& image_id) const {
-  if (is_image_id(image_id)) {
+  if (is_image_id(image_id) && !has_borrowed_images()) {
     ::unlink(get_image_path(image_id).c_str());
   }
 }
 
 Status FirmwareDirectory::check_free_space(const std::string& image_id) const {
   constexpr uint64_t growth_factor = 2;
+  constexpr uint64_t typical_image_bytes = 16 * mib;
   std::error_code error;
-  const uint64_t required_bytes = growth_factor * fs::file_size(get_image_path(image_id), error);
+  const uint64_t required_bytes =
+      growth_factor * (image_id == package_image_id
+                           ? typical_image_bytes
+                           : fs::file_size(get_image_path(image_id), error));
   const uint64_t free_bytes = error ? 0 : fs::space(path_, error).available;
   if (error) {
     return absl::ErrnoToStatus(error.value(), "cannot measure the space for an image in " + path_);

@@ -1,5 +1,5 @@
-// One controller's firmware directory: the file `boot-state`, and one `<ID>.img` per image.
-// While a controller runs, only it writes here; otherwise only the supervisor does.
+// One component's firmware directory: the file `boot-state`, and one `<ID>.img` per image.
+// While its program runs, only it writes here; otherwise only the supervisor does.
 #pragma once
 
 #include <string>
@@ -21,7 +21,12 @@ Status install_factory_image(const std::string& directory, const std::string& im
 // Every function blocks on file I/O.
 class FirmwareDirectory {
  public:
-  FirmwareDirectory(std::string path, image::TrustedKeys keys);
+  // With `state_path`, the boot state and the lock are in that directory. So dyad-portals can boot
+  // the images of its controller.
+  FirmwareDirectory(std::string path, image::TrustedKeys keys, const std::string& state_path = "");
+
+  const image::TrustedKeys& get_keys() const { return keys_; }
+  bool has_borrowed_images() const { return state_path_ != path_; }
 
   // Excludes a second supervisor until the result is closed.
   StatusOr<FileDescriptor> acquire_lock() const;
@@ -44,6 +49,7 @@ class FirmwareDirectory {
   StatusOr<image::Image> load_image(const std::string& image_id, std::string& contents) const;
 
   std::string path_;
+  std::string state_path_;
   image::TrustedKeys keys_;
 };
 

@@ -5,10 +5,6 @@
 
 namespace dyad::supervisor {
 
-// The controller finds its progress socket's descriptor number in this environment variable.
-// The supervisor sends one message on the socket: the wire::BootState of this boot.
-constexpr const char* progress_descriptor_variable = "DYAD_PROGRESS_FD";
-
 // One byte on the progress socket. An unknown value counts as `configured`.
 enum class Progress : char { starting = 's', opening_cache = 'o', configured = 'c' };
 

@@ -130,7 +130,12 @@ StatusOr<EnclosureConfig> load_enclosure_config(const std::string& path) {
       .write_audit_file = file.get_path("write_audit_file", ""),
       .poll_duration = get_poll_duration(file),
       .first_cpu = get_first_cpu(file),
-      .drive_devices = file.get_paths("drive_devices")};
+      .drive_devices = file.get_paths("drive_devices"),
+      .firmware_directory = file.get_path("firmware_directory", ""),
+      .trusted_key_files = file.get_paths("trusted_key_files")};
+  if (!config.firmware_directory.empty() && config.trusted_key_files.empty()) {
+    file.reject_value("firmware_directory", "it needs trusted_key_files");
+  }
   if (!config.drive_devices.empty() && file.contains("drive_size")) {
     file.reject_value("drive_size",
                       "the size of drive_devices sets it: remove one of the two keys");
@@ -147,6 +152,13 @@ Status save_enclosure_config(const std::string& path, const EnclosureConfig& con
       config.drive_devices.empty()
           ? fmt::format("drive_size = {}\n", config.drive_size)
           : fmt::format("drive_devices = {}\n", format_toml_strings(config.drive_devices));
+  // Release 1.3.0 refuses a file that has these keys.
+  const std::string firmware_lines =
+      config.firmware_directory.empty()
+          ? ""
+          : format_string_line("firmware_directory", config.firmware_directory) +
+                fmt::format("trusted_key_files = {}\n",
+                            format_toml_strings(config.trusted_key_files));
   const std::string text = format_string_line("listen", to_string(config.listen)) +
                            format_string_line("secret_file", config.secret_file) +
                            format_string_line("drive_directory", config.drive_directory) +
@@ -155,7 +167,7 @@ Status save_enclosure_config(const std::string& path, const EnclosureConfig& con
                            format_string_line("io_backend", to_string(config.io_backend)) +
                            format_string_line("write_audit_file", config.write_audit_file) +
                            format_duration_line("poll_duration", config.poll_duration) +
-                           format_first_cpu_line(config.first_cpu);
+                           format_first_cpu_line(config.first_cpu) + firmware_lines;
   return write_file_atomically(path, text, config_file_mode);
 }
 

@@ -59,6 +59,9 @@ struct EnclosureConfig {
   std::optional<uint32_t> first_cpu;
   // Block devices that hold the drives, in place of files of `drive_size` in `drive_directory`.
   std::vector<std::string> drive_devices;
+  // Empty for an enclosure that runs only the package's program, and so is left out of upgrades.
+  std::string firmware_directory;
+  std::vector<std::string> trusted_key_files;
 
   bool operator==(const EnclosureConfig&) const = default;
 };

@@ -31,6 +31,7 @@ struct Sections {
   std::string_view manifest;
   Signature signature{};
   std::string_view program;
+  uint64_t key_id = 0;  // Of the key that verified the signature.
 };
 
 struct Manifest {
@@ -65,9 +66,10 @@ StatusOr<Sections> split_sections(std::string_view contents) {
 }
 
 StatusOr<Sections> split_trusted_sections(std::string_view contents, const TrustedKeys& keys) {
-  ASSIGN_OR_RETURN(const Sections sections, split_sections(contents));
+  ASSIGN_OR_RETURN(Sections sections, split_sections(contents));
   for (const PublicKey& key : keys) {
     if (is_signed_by(sections.signed_part, sections.signature, key)) {
+      sections.key_id = get_key_id(key);
       return sections;
     }
   }
@@ -118,7 +120,8 @@ Status validate_numbers(const Json& json) {
 }
 
 // Ignores unknown members, which newer firmware may add.
-StatusOr<Manifest> parse_manifest(std::string_view text) {
+StatusOr<Manifest> parse_manifest(const Sections& sections) {
+  const std::string_view text = sections.manifest;
   Manifest manifest;
   wire::FirmwareImage& firmware = manifest.firmware;
   try {
@@ -130,6 +133,7 @@ StatusOr<Manifest> parse_manifest(std::string_view text) {
     firmware.set_min_mirror_protocol(json.at("min_mirror_protocol").get<uint32_t>());
     firmware.set_max_mirror_protocol(json.at("max_mirror_protocol").get<uint32_t>());
     firmware.set_substitute(json.value("substitute", false));
+    firmware.set_has_components(json.value("has_components", false));
     json.at("program_bytes").get_to(manifest.program_bytes);
     json.at("program_sha256").get_to(manifest.program_sha256);
   } catch (const Json::exception& error) {
@@ -137,11 +141,12 @@ StatusOr<Manifest> parse_manifest(std::string_view text) {
   }
   RETURN_IF_ERROR(validate_firmware(firmware));
   firmware.set_id(compute_sha256(text).substr(0, image_id_length));
+  firmware.set_key_id(sections.key_id);
   return manifest;
 }
 
 StatusOr<Image> parse_sections(const Sections& sections) {
-  ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(sections.manifest));
+  ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(sections));
   if (sections.program.size() != manifest.program_bytes) {
     return make_input_error("the image is truncated or corrupt: its program has {} bytes, not {}",
                             sections.program.size(), manifest.program_bytes);
@@ -164,7 +169,11 @@ wire::FirmwareImage get_build_manifest() {
   return manifest;
 }
 
-std::string describe_build() { return format_manifest(get_build_manifest()); }
+std::string describe_build(bool has_components) {
+  wire::FirmwareImage manifest = get_build_manifest();
+  manifest.set_has_components(has_components);
+  return format_manifest(manifest);
+}
 
 std::string format_manifest(const wire::FirmwareImage& manifest) {
   Json json{{"version", manifest.version()},
@@ -172,7 +181,8 @@ std::string format_manifest(const wire::FirmwareImage& manifest) {
             {"max_format_level", manifest.max_format_level()},
             {"min_mirror_protocol", manifest.min_mirror_protocol()},
             {"max_mirror_protocol", manifest.max_mirror_protocol()},
-            {"substitute", manifest.substitute()}};
+            {"substitute", manifest.substitute()},
+            {"has_components", manifest.has_components()}};
   if (!manifest.id().empty()) {
     json["id"] = manifest.id();
   }
@@ -218,7 +228,7 @@ StatusOr<Image> parse_image(std::string_view contents) {
 
 StatusOr<wire::FirmwareImage> verify_manifest(std::string_view prefix, const TrustedKeys& keys) {
   ASSIGN_OR_RETURN(const Sections sections, split_trusted_sections(prefix, keys));
-  ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(sections.manifest));
+  ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(sections));
   return std::move(manifest.firmware);
 }
 

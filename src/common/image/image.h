@@ -1,5 +1,5 @@
-// The firmware image: a header, a JSON manifest, a signature of both, and the dyad-controller
-// program, whose SHA-256 is in the manifest. docs/firmware.md gives the layout.
+// The firmware image: a header, a JSON manifest, a signature of both, and one program,
+// dyad-firmware, whose SHA-256 is in the manifest. docs/firmware.md gives the layout.
 #pragma once
 
 #include <string>
@@ -23,7 +23,7 @@ struct Image {
 // Returns this build's manifest fields. The ID is empty.
 wire::FirmwareImage get_build_manifest();
 // Returns them as one line of JSON, without a newline: the output of `dyad-controller --describe`.
-std::string describe_build();
+std::string describe_build(bool has_components = false);
 
 struct PackOptions {
   std::string version;  // If not empty, it replaces the description's.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,11 @@ struct PublicKey {
 struct PrivateKey {
   std::array<uint8_t, 32> bytes{};
 };
+
+// Returns a short, nonzero identifier, for diagnoses. Trust never depends on it.
+inline uint64_t get_key_id(const PublicKey& key) {
+  return std::bit_cast<std::array<uint64_t, 4>>(key.bytes).front() | 1;
+}
 
 using Signature = std::array<uint8_t, 64>;
 using TrustedKeys = std::vector<PublicKey>;

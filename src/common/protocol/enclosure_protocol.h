@@ -19,7 +19,14 @@ enum class DriveStatus : uint8_t {
 
 namespace enclosure {
 
-enum class ConnectionKind : uint16_t { reservation, heartbeat, foreground, background };
+// A `firmware` connection has its own messages: see common/firmware/service_protocol.h.
+enum class ConnectionKind : uint16_t {
+  reservation,
+  heartbeat,
+  foreground,
+  background,
+  firmware = 16
+};
 
 constexpr uint32_t max_shard_count = 256;
 

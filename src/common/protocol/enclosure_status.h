@@ -24,6 +24,7 @@ struct EnclosureStatus {
   uint16_t protocol_version = 0;
   FileSystemSpace space;
   std::shared_ptr<const wire::DriveInventory> inventory;  // Null with protocol 1.
+  std::string firmware_report;  // A serialized wire::ServiceReport. Empty before release 2.0.0.
 };
 
 }  // namespace dyad

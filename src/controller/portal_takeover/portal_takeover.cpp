@@ -16,6 +16,8 @@ constexpr Duration update_interval = 40ms;
 constexpr Duration reconnect_interval = 200ms;
 // The partner polls its view at least twice while a part is in the mailbox.
 constexpr Duration mailbox_part_interval = 3 * update_interval;
+// Longer than a restart into a defective image and back, which an upgrade has to wait for.
+constexpr Duration service_report_lifetime = 10s;
 
 AddressSet to_address_set(const google::protobuf::RepeatedPtrField<std::string>& addresses) {
   return {addresses.begin(), addresses.end()};
@@ -24,10 +26,12 @@ AddressSet to_address_set(const google::protobuf::RepeatedPtrField<std::string>&
 }  // namespace
 
 PortalTakeover::PortalTakeover(EventLoop& loop, Endpoint enclosure,
-                               Callback<void(const std::set<std::string>&)> set_adopted_addresses)
+                               Callback<void(const std::set<std::string>&)> set_adopted_addresses,
+                               DirectiveFinder find_directive)
     : loop_(loop),
       enclosure_(std::move(enclosure)),
       set_adopted_addresses_(std::move(set_adopted_addresses)),
+      find_directive_(std::move(find_directive)),
       client_(loop, [this](const StatusOr<wire::PortalReply>& result) { receive_result(result); }),
       update_timer_(loop.create_timer([this] { update_addresses(); })) {}
 
@@ -59,6 +63,9 @@ void PortalTakeover::add_figures(wire::ControllerReport& report) {
   *portals.mutable_adopted_addresses() = network_.adopted_addresses();
   *portals.mutable_unreachable_addresses() = network_.unreachable_addresses();
   *portals.mutable_connections() = mailbox_part_;
+  if (service_report_ && loop_.get_time() - reply_time_ < service_report_lifetime) {
+    *portals.mutable_service() = *service_report_;
+  }
 }
 
 void PortalTakeover::add_events(wire::ControllerReport& report) {
@@ -89,6 +96,9 @@ void PortalTakeover::update_addresses() {
   serve_addresses(view, to_address_set(request.addresses_to_announce()));
   is_update_deferred_ = client_.is_waiting();
   if (!is_update_deferred_ && (addresses_ || client_.is_connected())) {
+    if (auto directive = find_directive_(view)) {
+      *request.mutable_directive() = *std::move(directive);
+    }
     client_.send_request(request);
   }
   if (addresses_) {
@@ -183,6 +193,9 @@ void PortalTakeover::receive_result(const StatusOr<wire::PortalReply>& result) {
   has_request_failed_ = !result.ok();
   if (has_request_failed_) {
     *network_.mutable_unreachable_addresses() = previous.unreachable_addresses();
+  } else {
+    service_report_ = network_.service();
+    reply_time_ = loop_.get_time();
   }
   if (config_obstacle_.ok()) {
     if (!result.ok() || !network_.error().empty()) {

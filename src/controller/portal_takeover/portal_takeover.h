@@ -13,9 +13,13 @@ namespace dyad {
 
 class PortalTakeover final : public FailoverObserver {
  public:
+  // Returns the directive that dyad-portals lacks, if any.
+  using DirectiveFinder = Callback<std::optional<wire::BootDirective>(const ArrayView&)>;
+
   // `set_adopted_addresses` is FrontEnd's.
   PortalTakeover(EventLoop& loop, Endpoint enclosure,
-                 Callback<void(const std::set<std::string>&)> set_adopted_addresses);
+                 Callback<void(const std::set<std::string>&)> set_adopted_addresses,
+                 DirectiveFinder find_directive);
 
   void attach_control_plane(ControlPlane& control_plane);
   // Call it for every connection that the controller accepts.
@@ -43,6 +47,7 @@ class PortalTakeover final : public FailoverObserver {
   EventLoop& loop_;
   const Endpoint enclosure_;
   Callback<void(const std::set<std::string>&)> set_adopted_addresses_;
+  DirectiveFinder find_directive_;
   PortalServiceClient client_;
   std::unique_ptr<Timer> update_timer_;
   ControlPlane* control_plane_ = nullptr;
@@ -53,6 +58,9 @@ class PortalTakeover final : public FailoverObserver {
   std::optional<PortalAddresses> addresses_;
   AdoptionState adoptions_;
   wire::PortalReply network_;  // The latest reply. A failure leaves only unreachable_addresses.
+  // That of the latest reply, and its time. A failure keeps them.
+  std::optional<wire::ServiceReport> service_report_;
+  TimePoint reply_time_;
   bool has_request_failed_ = false;
   wire::PortalReport::State state_ = wire::PortalReport::STARTING;
   std::string cause_;

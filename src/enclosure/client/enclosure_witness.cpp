@@ -98,6 +98,11 @@ void EnclosureWitness::record_inventory(std::shared_ptr<const wire::DriveInvento
   status_.inventory.swap(inventory);
 }
 
+void EnclosureWitness::record_firmware_report(std::string report) {
+  const std::lock_guard lock(mutex_);
+  status_.firmware_report.swap(report);
+}
+
 EnclosureStatus EnclosureWitness::get_status() const {
   const std::lock_guard lock(mutex_);
   return status_;

@@ -42,6 +42,7 @@ class EnclosureWitness {
   void record_space(const FileSystemSpace& space);
   void record_inventory(std::shared_ptr<const wire::DriveInventory> inventory);
 
+  void record_firmware_report(std::string report);
   EnclosureStatus get_status() const;
   // It takes no lock.
   bool is_space_exhausted() const { return is_space_exhausted_.load(std::memory_order_relaxed); }

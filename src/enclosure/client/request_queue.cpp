@@ -53,6 +53,9 @@ Status RequestQueue::on_reply(uint16_t type, Bytes body) {
                              .total_bytes = reply.file_system_bytes(),
                              .is_exhausted = reply.is_space_exhausted()});
     }
+    if (reply.has_partner()) {
+      witness->record_firmware_report(std::move(*reply.mutable_firmware_report()));
+    }
     if (reply.has_inventory()) {
       witness->record_inventory(std::unique_ptr<wire::DriveInventory>(reply.release_inventory()));
     }

@@ -128,6 +128,9 @@ void ControlConnection::send_heartbeat_reply(CacheId cache_id, uint64_t max_cach
       *reply.mutable_inventory() = *inventory;
       sent_inventory_ = std::move(inventory);
     }
+    if (core_.firmware != nullptr) {
+      reply.set_firmware_report(core_.firmware->encode_report());
+    }
   }
   send_reply(reply);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/protocol/enclosure.pb.h"
+#include "enclosure/server/firmware_service.h"
 #include "enclosure/server/reservation_service.h"
 
 namespace dyad::enclosure {
@@ -12,6 +13,7 @@ struct ControlCore {
   DriveService& drive_service;
   ReservationService& reservation_service;
   Drives& drives;
+  FirmwareService* firmware = nullptr;
   std::array<wire::EnclosureReply::Mailbox, all_slots.size()> mailboxes;
   std::array<TimePoint, all_slots.size()> heartbeat_times{};  // Of the mailboxes.
   ConnectionSet connections;

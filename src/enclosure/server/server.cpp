@@ -24,6 +24,7 @@ class ReactorServer final : public Server {
                       .drive_service = drive_service_,
                       .reservation_service = reservation_service_,
                       .drives = drives_,
+                      .firmware = options.firmware,
                       .connections = ConnectionSet(*options.control_reactor)} {}
 
   // The connections own the operations in flight.
@@ -86,6 +87,11 @@ class ReactorServer final : public Server {
       return;
     }
     const uint32_t index = channel.peer.channel_index;
+    if (get_connection_kind(index) == ConnectionKind::firmware &&
+        control_core_.firmware != nullptr) {
+      control_core_.firmware->add_connection(std::move(channel));
+      return;
+    }
     AcceptedChannel accepted{.channel = std::move(channel)};
     if (accepted.channel.version >= verified_enclosure_protocol) {
       accepted.ready_body = encode_store_summary(summarize_state(committer_.get_durable_state()));

@@ -7,6 +7,7 @@
 #include "common/base/array_secret.h"
 #include "common/format/versions.h"
 #include "common/io/reactor.h"
+#include "enclosure/server/firmware_service.h"
 #include "enclosure/server/storage.h"
 #include "enclosure/server/write_audit.h"
 
@@ -25,7 +26,8 @@ struct ServerOptions {
 
   Drives* drives = nullptr;
   ReservationStore* store = nullptr;
-  WriteAudit* write_audit = nullptr;  // Optional.
+  WriteAudit* write_audit = nullptr;    // Optional.
+  FirmwareService* firmware = nullptr;  // Optional.
 
   VersionRange protocol_versions = enclosure_protocol_versions;
   // How long a fence or a replacement connection waits for earlier drive commands. After that, only

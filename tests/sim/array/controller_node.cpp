@@ -126,7 +126,8 @@ void ControllerNode::construct_firmware() {
   auto& platform = process.create_object<upgrade::MemoryPlatform>(
       reactor, firmware_, [this] { handle_exit(ExitKind::restart, "booting another image"); });
   auto& agent = process.create_object<upgrade::Agent>(
-      reactor, platform, upgrade::AgentOptions{.secret = array_secret});
+      reactor, platform,
+      upgrade::AgentOptions{.secret = array_secret, .enclosure_endpoint = enclosure_endpoint_});
   process.create_object<Controller>(ControllerOptions{
       .slot = slot_,
       .enclosure_endpoint = enclosure_endpoint_,

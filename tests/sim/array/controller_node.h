@@ -29,6 +29,7 @@ inline wire::FirmwareImage make_image(const std::string& version, const ArrayOpt
       version, format_levels.min, std::max(offered_format_level, options.format_level));
   image.set_min_mirror_protocol(mirror_protocol_versions.min);
   image.set_max_mirror_protocol(mirror_protocol_versions.max);
+  image.set_has_components(true);
   return image;
 }
 

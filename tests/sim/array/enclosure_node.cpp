@@ -326,30 +326,48 @@ void EnclosureNode::start() {
   }
   simulation_.trace_event("start enclosure");
   network_.set_powered(machine_, true);
+  firmware_.start_supervisor();
+  create_process({});
+}
+
+void EnclosureNode::create_process(Duration boot_duration) {
+  Process::kill(std::move(process_));
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
     media_.drives.sync_drive(drive_index, media_.drives.get_change_sequence());
   }
   process_ = std::make_unique<Process>(network_, machine_, options_.process);
-  process_->get_reactor(0).post([this] {
-    auto& storage = process_->create_object<Storage>(*this);
-    auto server = enclosure::start_server({
-        .listen_endpoint = get_endpoint(),
-        .secret = array_secret,
-        .write_bytes_per_second = options_.write_bytes_per_second,
-        .control_reactor = &process_->get_reactor(0),
-        .drive_reactors = process_->get_worker_reactors(),
-        .drives = &storage,
-        .store = &storage,
-        .write_audit = &storage,
-        .protocol_versions = {enclosure_protocol_versions.min, options_.max_protocol_version},
-    });
-    if (!server.ok()) {
-      simulation_.trace_event("the enclosure refuses to start: {}", get_message(server.status()));
-      Process::kill(std::move(process_));
-      return;
-    }
-    process_->adopt_object(*std::move(server));
+  Reactor& reactor = process_->get_reactor(0);
+  if (boot_duration == Duration{}) {
+    reactor.post([this] { start_server(); });
+  } else {
+    process_->adopt_object(reactor.create_timer([this] { start_server(); })).start(boot_duration);
+  }
+}
+
+void EnclosureNode::start_server() {
+  enclosure::FirmwareService* firmware = firmware_.start_boot(*process_);
+  if (firmware == nullptr) {
+    return;
+  }
+  auto& storage = process_->create_object<Storage>(*this);
+  auto server = enclosure::start_server({
+      .listen_endpoint = get_endpoint(),
+      .secret = array_secret,
+      .write_bytes_per_second = options_.write_bytes_per_second,
+      .control_reactor = &process_->get_reactor(0),
+      .drive_reactors = process_->get_worker_reactors(),
+      .drives = &storage,
+      .store = &storage,
+      .write_audit = &storage,
+      .firmware = firmware,
+      .protocol_versions = {enclosure_protocol_versions.min, options_.max_protocol_version},
   });
+  if (!server.ok()) {
+    simulation_.trace_event("the enclosure refuses to start: {}", get_message(server.status()));
+    Process::kill(std::move(process_));
+    return;
+  }
+  process_->adopt_object(*std::move(server));
 }
 
 void EnclosureNode::kill() {
@@ -388,7 +406,8 @@ void EnclosureNode::restore_own_media() {
 }
 
 bool EnclosureNode::is_healthy() const {
-  return !own_media_ && process_ != nullptr && process_->is_healthy() && faults_ == StorageFaults();
+  return !own_media_ && process_ != nullptr && process_->is_healthy() &&
+         !firmware_.has_defective_image() && faults_ == StorageFaults();
 }
 
 void EnclosureNode::store_update(const enclosure::StateUpdate& update) {

@@ -6,6 +6,7 @@
 #include "enclosure/server/stored_state.h"
 #include "enclosure/server/write_audit.h"
 #include "sim/array/array_options.h"
+#include "sim/array/enclosure_firmware.h"
 #include "sim/array/simulated_drives.h"
 
 namespace dyad::sim {
@@ -97,6 +98,7 @@ class EnclosureNode {
   Endpoint get_endpoint() const { return {machine_.address, enclosure_port}; }
   // Returns null while the server is down.
   Process* get_process() { return process_.get(); }
+  EnclosureFirmware& get_firmware() { return firmware_; }
   bool is_healthy() const;
   StorageFaults& get_storage_faults() { return faults_; }
   std::array<DriveFault, drive_count>& get_drive_faults() { return drive_faults_; }
@@ -107,6 +109,8 @@ class EnclosureNode {
  private:
   class Storage;
 
+  void create_process(Duration boot_duration);
+  void start_server();
   void store_update(const enclosure::StateUpdate& update);
   void trace_reservation(VolumeId volume_id);
 
@@ -122,6 +126,7 @@ class EnclosureNode {
   StorageFaults faults_;
   std::array<DriveFault, drive_count> drive_faults_;
   uint64_t storage_step_count_ = 0;
+  EnclosureFirmware firmware_{simulation_, [this](Duration delay) { create_process(delay); }};
   std::unique_ptr<Process> process_;
 };
 

@@ -367,10 +367,12 @@ void FaultInjector::drain_controller() {
 
 void FaultInjector::change_firmware() {
   if (upgrade_count_ == 0 || random_.draw_percent(40)) {
-    const std::string_view suffix =
-        random_.draw_percent(25)
-            ? random_.choose_value({unbootable_suffix, hanging_suffix, crashing_suffix})
-            : "";
+    std::string_view suffix;
+    if (random_.draw_percent(25)) {
+      suffix = random_.choose_value({unbootable_suffix, hanging_suffix, crashing_suffix});
+    } else if (random_.draw_percent(20)) {
+      suffix = random_.choose_element(enclosure_defect_suffixes);
+    }
     administrator_.start_upgrade(fmt::format("1.{}.0{}", ++upgrade_count_, suffix));
   } else if (random_.draw_percent(50)) {
     administrator_.start_rollback();

@@ -70,6 +70,8 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"upgrade complete", "phase=complete"},
     {"upgrade rolled back", "phase=rolled-back"},
     {"defective image", "defective image"},
+    {"enclosure upgraded", "the enclosure exits: booting another image"},
+    {"defective enclosure image", "defective enclosure"},
     {"image fetched from the partner", "fetched firmware"},
     {"spare converges", "phase=converging"},
     {"lost store write", "loses a write of the store", RareState::store},

@@ -74,6 +74,11 @@ struct UpgradeScenario : Scenario {
     return steps;
   }
 
+  bool do_all_run(const std::string& version) {
+    return do_both_run(version) &&
+           array.get_enclosure().get_firmware().get_image().version() == version;
+  }
+
   void kill_victim(Victim victim) {
     if (victim == Victim::a || victim == Victim::both) {
       a.kill();
@@ -122,7 +127,7 @@ void run_case(const MatrixCase& test_case) {
   const Operation last_operation = rolls_back ? Operation::rollback : operation;
   const wire::ArrayConfig config = scenario.array.get_stored_config();
   EXPECT_TRUE(
-      scenario.do_both_run(last_operation == Operation::rollback ? factory_version : new_version));
+      scenario.do_all_run(last_operation == Operation::rollback ? factory_version : new_version));
   // A rollback keeps the level, so it depends on whether an interrupted activation had committed.
   if (operation != Operation::activation || !rolls_back) {
     EXPECT_EQ(config.format_level(), operation == Operation::upgrade ? 1 : offered_format_level);
@@ -144,8 +149,9 @@ void run_matrix(bool rolls_back) {
 }
 
 TEST(UpgradeMatrix, CoversEveryStepOfTheStateMachine) {
-  // Every simulated image reads every level. The agent's unit tests cover this step.
-  std::set<Step> covered_steps{State::LOWER_FORMAT};
+  // Every simulated image reads every level, and no machine has dyad-portals. The agent's unit
+  // tests cover the first step, and the system tests the second.
+  std::set<Step> covered_steps{State::LOWER_FORMAT, State::RESTART_PORTALS};
   for (const Operation operation : all_operations) {
     const std::vector<Step> steps = list_steps(operation);
     covered_steps.insert(steps.begin(), steps.end());
@@ -156,6 +162,44 @@ TEST(UpgradeMatrix, CoversEveryStepOfTheStateMachine) {
 TEST(UpgradeMatrix, OperationFinishesAfterAnyFaultAtAnyStep) { run_matrix(/*rolls_back=*/false); }
 
 TEST(UpgradeMatrix, RollbackSucceedsAfterAnyFaultAtAnyStep) { run_matrix(/*rolls_back=*/true); }
+
+TEST(UpgradeMatrix, DefectiveEnclosureRollsEveryComponentBack) {
+  uint64_t seed = 0;
+  for (const std::string_view suffix : enclosure_defect_suffixes) {
+    SCOPED_TRACE(suffix);
+    UpgradeScenario scenario(++seed);
+    Administrator& administrator = scenario.administrator;
+    ASSERT_OK(administrator.wait_for_result(
+        administrator.start_upgrade(fmt::format("{}{}", new_version, suffix))));
+    const auto get_failure = [&] { return scenario.array.get_stored_config().upgrade().failure(); };
+    for (int round = 0; round < 200 && get_failure().empty(); ++round) {
+      ASSERT_OK(scenario.run_under_load(100ms));
+    }
+    EXPECT_NE(get_failure().find("in the enclosure"), std::string::npos) << get_failure();
+    ASSERT_OK(scenario.array.wait_until_settled());
+    EXPECT_TRUE(scenario.do_all_run(factory_version));
+    EXPECT_OK(scenario.workload.stop_and_verify());
+  }
+}
+
+TEST(UpgradeMatrix, NoControllerRestartsUntilTheEnclosureHasStoredTheImage) {
+  UpgradeScenario scenario(1);
+  upgrade::MemoryFirmware& storage = scenario.array.get_enclosure().get_firmware().get_storage();
+  storage.store_error = absl::ResourceExhaustedError("the disk is full");
+  ASSERT_OK(scenario.start_operation(Operation::upgrade));
+  ASSERT_OK(scenario.run_under_load(3s));
+  const upgrade::UpgradeStatus status = scenario.a.get_agent()->get_status();
+  EXPECT_EQ(status.step, State::STAGE);
+  ASSERT_EQ(status.obstacles.size(), 1);
+  EXPECT_EQ(status.obstacles[0].cause,
+            "the enclosure has not stored firmware 1.1.0: the disk is full");
+  EXPECT_EQ(storage.store_count, 6);  // Three from each controller.
+
+  storage.store_error = {};
+  ASSERT_OK(scenario.administrator.wait_for_result(scenario.administrator.resume_upgrade()));
+  ASSERT_OK(scenario.array.wait_until_settled());
+  EXPECT_TRUE(scenario.do_all_run(new_version));
+}
 
 }  // namespace
 }  // namespace dyad::sim

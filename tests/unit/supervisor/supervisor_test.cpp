@@ -119,7 +119,7 @@ class SupervisorTest : public ::testing::Test {
   TestFirmware firmware_{make_script("old")};
   SupervisorOptions options_{.firmware_directory = firmware_.path,
                              .trusted_key_paths = {firmware_.public_key_path},
-                             .controller_arguments = {firmware_.root.get_path()},
+                             .program_arguments = {firmware_.root.get_path()},
                              .watchdog = {.stop_timeout = 1s}};
   pid_t supervisor_id_ = 0;
   pid_t controller_id_ = 0;
@@ -231,7 +231,7 @@ TEST_F(SupervisorTest, MachinePauseIsNotAHang) {
 }
 
 TEST_F(SupervisorTest, RefusesDirectoryThatIsInUse) {
-  EXPECT_EQ(run_supervisor(options_).code(), StatusCode::kUnavailable);
+  EXPECT_EQ(run_supervisor(options_).status().code(), StatusCode::kUnavailable);
   const Status status = install_factory_image(
       firmware_.path, firmware_.root.get_path("factory.img"), options_.trusted_key_paths);
   EXPECT_EQ(status.code(), StatusCode::kAlreadyExists);

@@ -14,6 +14,8 @@
 #include "controller/management/api/pool.h"
 #include "controller/management/api/warnings.h"
 #include "controller/management/telemetry/documents.h"
+#include "controller/management/upgrade/commands.h"
+#include "controller/management/upgrade/components.h"
 #include "controller/management/upgrade/upgrade_status.h"
 
 namespace dyad::api {
@@ -95,6 +97,15 @@ Json describe_free_space(const ArrayView& view) {
   return view.enclosure_reachable && space.total_bytes != 0 ? Json(space.free_bytes) : Json();
 }
 
+Json describe_components(const ArrayView& view) {
+  Json components = Json::array();
+  for (const upgrade::Component& component : upgrade::list_components(view)) {
+    components.push_back(
+        {{"node", component.node}, {"program", component.program}, {"version", component.version}});
+  }
+  return components;
+}
+
 }  // namespace
 
 Json describe_array(const ArrayView& view) {
@@ -136,6 +147,7 @@ Json describe_array(const ArrayView& view) {
           {"resync", telemetry::describe_resync(view)},
           {"controllers",
            Json::array({describe_controller(view, Slot::a), describe_controller(view, Slot::b)})},
+          {"components", describe_components(view)},
           {"volumes", describe_volumes(view)},
           {"hosts", summarize_hosts(view)},
           {"upgrade", describe_upgrade(view)}};
@@ -249,12 +261,16 @@ Json describe_upgrade(const ArrayView& view) {
   for (const Slot slot : all_slots) {
     running_images[to_string(slot)] = describe_image(status.running_images[to_index(slot)]);
   }
+  const upgrade::FormatConverter* converter = &upgrade::get_firmware_converter();
   return {{"phase", to_string(status.phase)},
           {"in_progress", status.in_progress},
           {"paused", status.paused},
           {"step", upgrade::get_step_name(status.step)},
           {"controller", describe_slot(status.current_slot)},
           {"obstacles", describe_obstacles(status.obstacles)},
+          {"activation_obstacles", describe_obstacles(upgrade::check_activation(view, converter))},
+          {"rollback_obstacles", describe_obstacles(upgrade::check_rollback(view, converter))},
+          {"outdated_nodes", upgrade::list_outdated_nodes(view)},
           {"failure", status.failure},
           {"source", describe_image(status.source)},
           {"target", describe_image(status.target)},

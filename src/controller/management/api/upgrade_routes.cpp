@@ -69,9 +69,13 @@ StatusOr<Json> handle_check(RequestContext& context, const std::string&) {
     on_done(agent.check_upgrade(staged.image.id(), staged.roll_options.slot));
   };
   ASSIGN_OR_RETURN(const upgrade::Obstacles obstacles, context.call_agent<Result>(check_upgrade));
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  const upgrade::Obstacles activation_obstacles = upgrade::check_level_rise(
+      view, &upgrade::get_firmware_converter(), staged.image.max_format_level());
   return Json{{"ready", obstacles.empty()},
               {"image", describe_image(staged.image)},
-              {"obstacles", describe_obstacles(obstacles)}};
+              {"obstacles", describe_obstacles(obstacles)},
+              {"activation_obstacles", describe_obstacles(activation_obstacles)}};
 }
 
 StatusOr<Json> run_command(RequestContext& context, CommandArguments arguments, Command command) {

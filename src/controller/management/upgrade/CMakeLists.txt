@@ -1,2 +1,2 @@
-dyad_add_module(upgrade DEPENDS dyad_config dyad_control_plane dyad_link dyad_boot
+dyad_add_module(upgrade DEPENDS dyad_config dyad_control_plane dyad_firmware
                 TEST_DEPENDS dyad_sim_runtime)

@@ -1,25 +1,11 @@
 #include "controller/management/upgrade/agent.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "controller/management/upgrade/driver.h"
 #include "controller/management/upgrade/image_protocol.h"
 
 namespace dyad::upgrade {
-namespace {
-
-// A report has to fit the heartbeat mailbox, and its strings have to be valid UTF-8.
-std::string make_report_text(std::string_view message) {
-  constexpr size_t max_text_bytes = 240;
-  std::string text(message.substr(0, max_text_bytes));
-  std::ranges::replace_if(
-      text, [](char character) { return !absl::ascii_isprint(character); }, '?');
-  return text;
-}
-
-}  // namespace
 
 Agent::Agent(Reactor& reactor, FirmwarePlatform& platform, AgentOptions options)
     : reactor_(reactor), platform_(platform), options_(std::move(options)) {}
@@ -28,21 +14,17 @@ Agent::~Agent() = default;
 
 wire::FirmwareReport Agent::get_firmware_report() const {
   const wire::FirmwareImage& running = platform_.get_running_image();
-  wire::FirmwareReport report;
-  report.set_version(running.version());
-  report.set_image_id(running.id());
+  auto report = make_platform_report<wire::FirmwareReport>(platform_);
   report.set_min_format_level(running.min_format_level());
   report.set_max_format_level(running.max_format_level());
   report.set_min_mirror_protocol(running.min_mirror_protocol());
   report.set_max_mirror_protocol(running.max_mirror_protocol());
-  for (const wire::FirmwareImage& image : platform_.get_stored_images()) {
-    report.add_stored_image_ids(image.id());
-  }
-  if (const wire::BootFailure& failure = platform_.get_boot_failure();
-      failure.failure_count() > 0) {
-    *report.mutable_boot_failure() = failure;
-    report.mutable_boot_failure()->set_reason(make_report_text(failure.reason()));
-  }
+  // The manifest in the boot state lacks this field if release 1.3.0 has stored it.
+  report.set_has_components(
+      std::ranges::any_of(platform_.get_stored_images(), [&](const wire::FirmwareImage& image) {
+        return image.id() == running.id() && image.has_components();
+      }));
+  report.set_supervisor_version(platform_.get_supervisor_version());
   if (driver_) {
     report.set_error(make_report_text(get_message(driver_->get_error())));
     report.set_format_ready_attempt(driver_->get_format_ready_attempt());

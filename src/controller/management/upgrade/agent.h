@@ -2,11 +2,11 @@
 
 #include <memory>
 
+#include "common/firmware/firmware_platform.h"
 #include "common/io/reactor.h"
 #include "controller/control_plane/control_plane.h"
 #include "controller/management/upgrade/agent_options.h"
 #include "controller/management/upgrade/commands.h"
-#include "controller/management/upgrade/firmware_platform.h"
 #include "controller/management/upgrade/upgrade_status.h"
 
 namespace dyad::upgrade {

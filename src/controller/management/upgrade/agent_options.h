@@ -4,12 +4,14 @@
 
 #include "common/base/array_secret.h"
 #include "common/base/time.h"
+#include "common/io/endpoint.h"
 #include "controller/management/upgrade/format_converter.h"
 
 namespace dyad::upgrade {
 
 struct AgentOptions {
   ArraySecret secret;
+  Endpoint enclosure_endpoint;
   const FormatConverter* format_converter = &get_firmware_converter();
   // After an upgrade, a failure of the new image rolls it back for this long, or until activation.
   Duration trial_duration = 30min;

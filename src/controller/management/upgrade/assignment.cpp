@@ -3,11 +3,10 @@
 #include <algorithm>
 
 #include "common/image/image.h"
+#include "controller/management/upgrade/services.h"
 
 namespace dyad::upgrade {
 namespace {
-
-constexpr uint32_t max_boot_failure_count = 3;
 
 bool lacks_required_image(const ArrayView& view, const State& state, Slot slot) {
   return has_assignment(state) && !get_firmware(view, slot).image_id().empty() &&
@@ -31,6 +30,7 @@ wire::FirmwareImage get_running_image(const ArrayView& view, Slot slot) {
   image.set_max_format_level(report.max_format_level());
   image.set_min_mirror_protocol(report.min_mirror_protocol());
   image.set_max_mirror_protocol(report.max_mirror_protocol());
+  image.set_has_components(report.has_components());
   return image;
 }
 
@@ -116,11 +116,25 @@ uint32_t get_required_format_level(const ArrayView& view, const State& state) {
                                                 : std::min(max_level, view.config->format_level());
 }
 
+uint32_t count_boot_failures(const State& state, const wire::BootFailure& failure,
+                             const wire::FirmwareImage& image) {
+  const bool matches = failure.attempt() == state.attempt() && failure.image_id() == image.id();
+  return matches ? failure.failure_count() : 0;
+}
+
+wire::BootDirective make_base_directive(const ArrayView& view) {
+  const State& state = view.config->upgrade();
+  wire::BootDirective directive;
+  directive.set_attempt(state.attempt());
+  directive.set_format_level(std::max(view.config->format_level(), state.pending_format_level()));
+  directive.set_configured(true);
+  return directive;
+}
+
 bool has_exhausted_retries(const ArrayView& view, const State& state, Slot slot) {
-  const wire::BootFailure& failure = get_firmware(view, slot).boot_failure();
-  return lacks_required_image(view, state, slot) && failure.attempt() == state.attempt() &&
-         failure.image_id() == get_required_image(view, state, slot).id() &&
-         failure.failure_count() >= max_boot_failure_count;
+  return lacks_required_image(view, state, slot) &&
+         count_boot_failures(state, get_firmware(view, slot).boot_failure(),
+                             get_required_image(view, state, slot)) >= max_boot_failure_count;
 }
 
 bool needs_restart(const ArrayView& view, const State& state, Slot slot) {
@@ -128,9 +142,12 @@ bool needs_restart(const ArrayView& view, const State& state, Slot slot) {
 }
 
 bool needs_convergence(const ArrayView& view, const State& state) {
-  return std::ranges::any_of(all_slots, [&](Slot slot) {
-    return get_controller(view, slot).online && needs_restart(view, state, slot);
-  });
+  return std::ranges::any_of(all_slots,
+                             [&](Slot slot) {
+                               return get_controller(view, slot).online &&
+                                      needs_restart(view, state, slot);
+                             }) ||
+         find_service_step(view, state);
 }
 
 }  // namespace dyad::upgrade

@@ -8,6 +8,8 @@
 
 namespace dyad::upgrade {
 
+constexpr uint32_t max_boot_failure_count = 3;
+
 inline const ControllerView& get_controller(const ArrayView& view, Slot slot) {
   return view.controllers[to_index(slot)];
 }
@@ -43,10 +45,16 @@ void reset_assignment(State& state, const wire::FirmwareImage& image);
 const wire::FirmwareImage& get_required_image(const ArrayView& view, const State& state, Slot slot);
 uint32_t get_required_format_level(const ArrayView& view, const State& state);
 
+// Returns how often `image` has failed in the state's attempt.
+uint32_t count_boot_failures(const State& state, const wire::BootFailure& failure,
+                             const wire::FirmwareImage& image);
+// Returns the fields that the directives of all components share.
+wire::BootDirective make_base_directive(const ArrayView& view);
+
 // Whether the controller runs another image because the required one failed too often.
 bool has_exhausted_retries(const ArrayView& view, const State& state, Slot slot);
 bool needs_restart(const ArrayView& view, const State& state, Slot slot);
-// Whether an online controller needs a restart.
+// Whether an online controller or a service needs a restart.
 bool needs_convergence(const ArrayView& view, const State& state);
 
 }  // namespace dyad::upgrade

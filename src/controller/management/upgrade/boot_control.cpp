@@ -41,7 +41,7 @@ void BootControl::apply_view(const ArrayView& view) {
   } else if (restart_due) {
     log_info("upgrade: restarting into firmware {}", directive.next_image().version());
     restarting_ = true;
-    platform_.restart_controller();
+    platform_.restart_program();
   }
   DEBUG_ONLY(check_invariants());
 }
@@ -49,10 +49,7 @@ void BootControl::apply_view(const ArrayView& view) {
 wire::BootDirective BootControl::make_directive(const ArrayView& view) const {
   const State& state = view.config->upgrade();
   const bool on_trial = state.on_trial() && runs_image(view, view.local_slot, state.target());
-  wire::BootDirective directive;
-  directive.set_attempt(state.attempt());
-  directive.set_format_level(std::max(view.config->format_level(), state.pending_format_level()));
-  directive.set_configured(true);
+  wire::BootDirective directive = make_base_directive(view);
   // An image that is being rolled back stays on trial, so that a crash also removes it.
   directive.set_confirmed(joined_ && !on_trial && !needs_restart(view, state, view.local_slot));
   if (should_restart_now(view, state)) {

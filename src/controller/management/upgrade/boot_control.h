@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "common/firmware/firmware_platform.h"
 #include "common/io/reactor.h"
 #include "controller/control_plane/control_plane.h"
-#include "controller/management/upgrade/firmware_platform.h"
 
 namespace dyad::upgrade {
 

@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "common/base/checksum.h"
+#include "common/format/versions.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/gates.h"
 #include "controller/management/upgrade/load_check.h"
+#include "controller/management/upgrade/services.h"
 #include "controller/management/upgrade/transitions.h"
 
 namespace dyad::upgrade {
@@ -34,16 +36,6 @@ bool is_upgrading_to(const State& state, const wire::FirmwareImage& image) {
 bool withdraws_rollback(const State& state, const wire::FirmwareImage& image) {
   return state.operation() == State::ROLLBACK && state.step() == State::LOWER_FORMAT &&
          state.paused() && state.target().id() == image.id();
-}
-
-// Returns OK if `obstacles` is empty.
-Status make_refusal(const Obstacles& obstacles) {
-  std::string message;
-  for (const Obstacle& obstacle : obstacles) {
-    message +=
-        fmt::format("{}{} ({})", message.empty() ? "" : "; ", obstacle.cause, obstacle.remedy);
-  }
-  return message.empty() ? Status() : Status(StatusCode::kFailedPrecondition, message);
 }
 
 void check_supervised(const ArrayView& view, Obstacles& obstacles) {
@@ -74,6 +66,37 @@ void check_partner_storage(const ArrayView& view, Obstacles& obstacles) {
   if (get_controller(view, slot).online && !error.empty()) {
     obstacles.push_back({"firmware_error", fmt::format("controller {}: {}", to_string(slot), error),
                          "correct the error on its machine"});
+  }
+}
+
+template <typename Report>
+void check_trust(std::string_view name, const Report& report, const wire::FirmwareImage& image,
+                 Obstacles& obstacles) {
+  if (!report.trusted_key_ids().empty() &&
+      std::ranges::count(report.trusted_key_ids(), image.key_id()) == 0) {
+    obstacles.push_back(
+        {"key_not_trusted",
+         fmt::format("{} does not trust the key of firmware {}", name, image.version()),
+         "add the key to its trusted keys, and restart it"});
+  }
+}
+
+// The local controller has verified the image. The other components get it only after a start.
+void check_other_components(const ArrayView& view, const wire::FirmwareImage& image,
+                            Obstacles& obstacles) {
+  const Slot partner = get_partner(view.local_slot);
+  check_trust(fmt::format("controller {}", to_string(partner)), get_firmware(view, partner), image,
+              obstacles);
+  for (const Service& service : list_services(view)) {
+    if (!image.has_components() || service.runs_image(image) || service.stores_image(image)) {
+      continue;
+    }
+    check_trust(service.get_name(), service.report, image, obstacles);
+    if (!service.report.error().empty()) {
+      obstacles.push_back({"firmware_error",
+                           fmt::format("{}: {}", service.get_name(), service.report.error()),
+                           "correct the error on its machine"});
+    }
   }
 }
 
@@ -144,11 +167,67 @@ Obstacles check_upgrade(const ArrayView& view, const FormatConverter* converter,
   check_drives(view, obstacles);
   check_listening(view, obstacles);
   check_partner_storage(view, obstacles);
+  check_other_components(view, image, obstacles);
   check_load(view, obstacles);
   for (const Slot restarted_slot : list_slots(slot)) {
     if (!runs_image(view, restarted_slot, image)) {
       check_host_paths(view, restarted_slot, obstacles);
     }
+  }
+  return obstacles;
+}
+
+Obstacles check_level_rise(const ArrayView& view, const FormatConverter* converter,
+                           uint32_t level) {
+  Obstacles obstacles = check_machines(view, level);
+  if (obstacles.empty() && level > view.config->format_level() &&
+      implemented_format_levels.contains(level)) {
+    if (const Status status = check_conversion(view, converter, level); !status.ok()) {
+      obstacles.push_back(
+          {"conversion_refused", std::string(get_message(status)), "correct that first"});
+    }
+  }
+  return obstacles;
+}
+
+Obstacles check_activation(const ArrayView& view, const FormatConverter* converter) {
+  const State& state = view.config->upgrade();
+  Obstacles obstacles;
+  if (is_in_progress(state, State::ACTIVATION)) {
+    return obstacles;
+  }
+  check_supervised(view, obstacles);
+  check_redundancy(view, obstacles);
+  if (!obstacles.empty()) {
+    return obstacles;
+  }
+  const wire::FirmwareImage& image = get_assigned_image(state, Slot::a);
+  if (state.step() != State::IDLE || is_assignment_mixed(state) ||
+      !runs_image(view, Slot::a, image) || !runs_image(view, Slot::b, image) ||
+      !std::ranges::all_of(list_services(view), [&](const Service& service) {
+        return !image.has_components() || service.runs_image(image);
+      })) {
+    return {{"mixed_versions",
+             "activation needs both controllers on the same firmware as the other components, with "
+             "no upgrade or rollback in progress",
+             "finish the upgrade, or roll it back"}};
+  }
+  return check_level_rise(view, converter, image.max_format_level());
+}
+
+Obstacles check_rollback(const ArrayView& view, const FormatConverter* converter) {
+  const State& state = view.config->upgrade();
+  Obstacles obstacles;
+  if (!state.has_source() || !is_assigned_to_any(state, state.target())) {
+    return obstacles;
+  }
+  check_supervised(view, obstacles);
+  check_format_level(view, converter, state.source(), obstacles);
+  if (is_image_lost(view, state.source())) {
+    obstacles.push_back(
+        {"image_not_staged",
+         fmt::format("neither controller stores firmware {}", state.source().version()),
+         "install it with `dyad upgrade start`"});
   }
   return obstacles;
 }
@@ -191,15 +270,7 @@ Status start_rollback(const ArrayView& view, const FormatConverter* converter,
   if (is_assigned_to_all(state, list_slots(options.slot), source)) {
     return state.step() == State::IDLE ? resume_operation(state) : Status();
   }
-  Obstacles obstacles;
-  check_supervised(view, obstacles);
-  check_format_level(view, converter, source, obstacles);
-  if (is_image_lost(view, source)) {
-    obstacles.push_back({"image_not_staged",
-                         fmt::format("neither controller stores firmware {}", source.version()),
-                         "install it with `dyad upgrade start`"});
-  }
-  RETURN_IF_ERROR(make_refusal(obstacles));
+  RETURN_IF_ERROR(make_refusal(check_rollback(view, converter)));
   for (const Slot slot : all_slots) {
     // The rollback of one controller also cancels its partner's upgrade, unless that has happened.
     if (options.slot.value_or(slot) == slot ||
@@ -216,21 +287,10 @@ Status start_activation(const ArrayView& view, const FormatConverter* converter,
   if (is_in_progress(state, State::ACTIVATION)) {
     return {};
   }
-  Obstacles obstacles;
-  check_supervised(view, obstacles);
-  check_redundancy(view, obstacles);
-  RETURN_IF_ERROR(make_refusal(obstacles));
-  const wire::FirmwareImage& image = get_assigned_image(state, Slot::a);
-  if (state.step() != State::IDLE || is_assignment_mixed(state) ||
-      !runs_image(view, Slot::a, image) || !runs_image(view, Slot::b, image)) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "activation needs both controllers on the same firmware, with no upgrade or "
-                      "rollback in progress");
-  }
+  RETURN_IF_ERROR(make_refusal(check_activation(view, converter)));
   state.clear_failure();
   state.set_on_trial(false);
-  if (image.max_format_level() > view.config->format_level()) {
-    RETURN_IF_ERROR(check_conversion(view, converter, image.max_format_level()));
+  if (get_assigned_image(state, Slot::a).max_format_level() > view.config->format_level()) {
     begin_operation(view, State::ACTIVATION, State::IDLE, state);
   }
   return {};

@@ -33,6 +33,13 @@ Status apply_client_options(const ClientOptions& options, State& state);
 Obstacles check_upgrade(const ArrayView& view, const FormatConverter* converter,
                         const wire::FirmwareImage& image, std::optional<Slot> slot);
 
+// Returns what would refuse the activation of firmware whose highest format level is `level`. The
+// running firmware cannot check the conversion to a level that it lacks.
+Obstacles check_level_rise(const ArrayView& view, const FormatConverter* converter, uint32_t level);
+// These two return exactly what refuses the command now.
+Obstacles check_activation(const ArrayView& view, const FormatConverter* converter);
+Obstacles check_rollback(const ArrayView& view, const FormatConverter* converter);
+
 // Refuses unless every obstacle is the load or one that precheck waits for.
 Status start_upgrade(const ArrayView& view, const FormatConverter* converter,
                      const wire::FirmwareImage& image, const RollOptions& options, State& state);

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "common/protocol/enclosure_protocol.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/upgrade_status.h"
 
@@ -23,6 +24,14 @@ constexpr Duration max_announcement_delay = 5min;
 
 bool is_same_state(const State& first, const State& second) {
   return first.SerializeAsString() == second.SerializeAsString();
+}
+
+ChannelOptions make_enclosure_channel_options(ChannelOptions options) {
+  options.service = LinkService::enclosure;
+  options.versions = enclosure_protocol_versions;
+  options.identity.channel_index =
+      enclosure::make_channel_index(enclosure::ConnectionKind::firmware);
+  return options;
 }
 
 void log_state_change(const ArrayView& view, const State& previous) {
@@ -49,6 +58,8 @@ Driver::Driver(Reactor& reactor, FirmwarePlatform& platform, ControlPlane& contr
       image_server_(reactor, platform, channel_options),
       image_fetcher_(reactor, platform, channel_options, [this] { schedule_poll(); }),
       boot_control_(reactor, platform, [this] { schedule_poll(); }),
+      enclosure_updater_(reactor, platform, options.enclosure_endpoint,
+                         make_enclosure_channel_options(channel_options)),
       poll_time_(reactor.get_time()) {
   control_plane_.add_observer([this] { schedule_poll(); });
   schedule_poll();
@@ -78,7 +89,9 @@ void Driver::poll_view() {
   const State& state = view.config->upgrade();
   track_load();
   track_time(view);
-  poll_timer_->start(get_poll_interval(state));
+  const Duration max_interval =
+      enclosure_updater_.apply_view(view) ? blocked_poll_interval : idle_poll_interval;
+  poll_timer_->start(std::min(get_poll_interval(state), max_interval));
 
   const Status listen_status = image_server_.start_listening(
       get_slot_config(view, view.local_slot).image_port().listen_address());

@@ -2,6 +2,7 @@
 
 #include "controller/management/upgrade/agent_options.h"
 #include "controller/management/upgrade/boot_control.h"
+#include "controller/management/upgrade/enclosure_updater.h"
 #include "controller/management/upgrade/image_fetcher.h"
 #include "controller/management/upgrade/image_server.h"
 #include "controller/management/upgrade/transitions.h"
@@ -41,6 +42,7 @@ class Driver {
   ImageServer image_server_;
   ImageFetcher image_fetcher_;
   BootControl boot_control_;
+  EnclosureUpdater enclosure_updater_;
 
   bool committing_ = false;
   Status listen_error_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/protocol/obstacle.h"
 #include "controller/control_plane/control_plane.h"
 
 namespace dyad::upgrade {
@@ -18,6 +19,12 @@ class FormatConverter {
   virtual Status convert_config(const ArrayView& view, wire::ArrayConfig& config,
                                 uint32_t level) const = 0;
 };
+
+// Returns OK if `obstacles` is empty.
+Status make_refusal(const Obstacles& obstacles);
+
+// Applies level_requirements.h to `view`.
+Obstacles check_machines(const ArrayView& view, uint32_t level);
 
 // Names what prevents a change to `level`. `converter` may be null.
 Status check_conversion(const ArrayView& view, const FormatConverter* converter, uint32_t level);

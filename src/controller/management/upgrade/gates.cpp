@@ -6,11 +6,10 @@
 #include "common/image/image.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/upgrade/assignment.h"
+#include "controller/management/upgrade/services.h"
 
 namespace dyad::upgrade {
 namespace {
-
-constexpr const char* no_remedy = "none is needed";
 
 std::string get_host_name(const ArrayView& view, HostId host_id) {
   for (const wire::HostConfig& host : view.config->hosts()) {
@@ -21,14 +20,11 @@ std::string get_host_name(const ArrayView& view, HostId host_id) {
   return fmt::format("#{}", host_id);
 }
 
-// Appends the controller's own error, if it reports one, to what it has not done yet.
-void add_pending_work(const ArrayView& view, Slot slot, Obstacle obstacle, Obstacles& obstacles) {
-  const std::string& error = get_firmware(view, slot).error();
-  obstacle.cause = fmt::format("controller {} {}{}{}", to_string(slot), obstacle.cause,
-                               error.empty() ? "" : ": ", error);
-  obstacle.remedy =
-      error.empty() ? no_remedy : "correct the error and run `dyad upgrade resume`, or roll back";
-  obstacles.push_back(std::move(obstacle));
+void add_pending_work(const ArrayView& view, Slot slot, const Obstacle& obstacle,
+                      Obstacles& obstacles) {
+  obstacles.push_back(describe_pending_work(
+      obstacle.code, fmt::format("controller {} {}", to_string(slot), obstacle.cause),
+      get_firmware(view, slot).error()));
 }
 
 void check_staged(const ArrayView& view, Slot slot, const wire::FirmwareImage& image,
@@ -129,6 +125,8 @@ void check_redundant_step(const ArrayView& view, const State& state, Obstacles& 
         {"handover_pending", "volumes are returning to their preferred owners", no_remedy});
   } else if (changes_format_level(state.step())) {
     check_format_ready(view, state, obstacles);
+  } else if (restarts_service(state.step())) {
+    check_services_restarted(view, state, obstacles);
   }
 }
 
@@ -150,6 +148,14 @@ bool must_restart_unmirrored(const ArrayView& view, const State& state) {
 }
 
 }  // namespace
+
+Obstacle describe_pending_work(std::string code, std::string_view cause, std::string_view error) {
+  if (error.empty()) {
+    return {std::move(code), std::string(cause), no_remedy};
+  }
+  return {std::move(code), fmt::format("{}: {}", cause, error),
+          "correct the error and run `dyad upgrade resume`, or roll back"};
+}
 
 void check_online(const ArrayView& view, Slot slot, Obstacles& obstacles) {
   if (!get_controller(view, slot).online) {
@@ -298,6 +304,10 @@ Obstacles find_staging_obstacles(const ArrayView& view, const State& state) {
       check_staged(view, slot, get_required_image(view, state, slot), obstacles);
     }
   }
+  // An upgrade that could not finish does not begin, but a rollback does.
+  if (state.operation() == State::UPGRADE) {
+    check_enclosure_staged(view, state, obstacles);
+  }
   return obstacles;
 }
 
@@ -350,6 +360,8 @@ Obstacles find_step_obstacles(const ArrayView& view, const State& state) {
       break;
     case State::REJOIN:
     case State::RESTORE_PATHS:
+    case State::RESTART_PORTALS:
+    case State::RESTART_ENCLOSURE:
     case State::REBALANCE:
     case State::LOWER_FORMAT:
     case State::RAISE_FORMAT:

@@ -9,6 +9,11 @@
 
 namespace dyad::upgrade {
 
+constexpr const char* no_remedy = "none is needed";
+
+// For work that a component has not done yet. `error` is the one that it reports, or empty.
+Obstacle describe_pending_work(std::string code, std::string_view cause, std::string_view error);
+
 // Each check_ function appends to `obstacles`.
 void check_online(const ArrayView& view, Slot slot, Obstacles& obstacles);
 void check_not_drained(const ArrayView& view, Obstacles& obstacles);

@@ -3,9 +3,9 @@
 #include <map>
 #include <memory>
 
+#include "common/firmware/firmware_platform.h"
 #include "common/link/channel.h"
 #include "controller/control_plane/control_plane.h"
-#include "controller/management/upgrade/firmware_platform.h"
 
 namespace dyad::upgrade {
 

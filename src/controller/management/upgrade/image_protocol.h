@@ -2,6 +2,7 @@
 // depends on it, so it has one version for all time.
 #pragma once
 
+#include "common/firmware/service_protocol.h"
 #include "common/link/channel.h"
 
 namespace dyad::upgrade {
@@ -14,10 +15,6 @@ enum ImageMessageType : uint16_t {
   chunk_request = 3,  // Empty.
   chunk_reply = 4,
 };
-
-// The window bounds the work of one iteration of either control reactor.
-constexpr uint32_t image_chunk_bytes = 64 * kib;
-constexpr uint32_t image_window_chunks = 4;
 
 inline ChannelOptions make_image_channel_options(Slot local_slot, const ArraySecret& secret) {
   return {.service = LinkService::image,

@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "common/firmware/firmware_platform.h"
 #include "common/link/channel_acceptor.h"
-#include "controller/management/upgrade/firmware_platform.h"
 
 namespace dyad::upgrade {
 

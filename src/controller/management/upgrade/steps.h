@@ -17,7 +17,7 @@ struct StepInfo {
 };
 
 // Every step, in order. Those from precheck to restore-paths run once for each controller.
-constexpr std::array<StepInfo, 10> all_steps{{
+constexpr std::array<StepInfo, 12> all_steps{{
     {State::IDLE, "idle"},
     {State::STAGE, "stage"},
     {State::LOWER_FORMAT, "lower-format"},
@@ -26,6 +26,8 @@ constexpr std::array<StepInfo, 10> all_steps{{
     {State::RESTART, "restart"},
     {State::REJOIN, "rejoin"},
     {State::RESTORE_PATHS, "restore-paths"},
+    {State::RESTART_PORTALS, "restart-portals"},
+    {State::RESTART_ENCLOSURE, "restart-enclosure"},
     {State::REBALANCE, "rebalance"},
     {State::RAISE_FORMAT, "raise-format"},
 }};
@@ -34,6 +36,10 @@ static_assert(all_steps.size() == State::Step_ARRAYSIZE);
 // Whether UpgradeState.current_slot is valid, and evacuated.
 constexpr bool has_current_slot(Step step) {
   return step >= State::EVACUATE && step <= State::RESTORE_PATHS;
+}
+
+constexpr bool restarts_service(Step step) {
+  return step == State::RESTART_PORTALS || step == State::RESTART_ENCLOSURE;
 }
 
 constexpr bool changes_format_level(Step step) {

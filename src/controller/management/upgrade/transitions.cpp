@@ -5,6 +5,7 @@
 #include "common/image/image.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/gates.h"
+#include "controller/management/upgrade/services.h"
 
 namespace dyad::upgrade {
 namespace {
@@ -41,10 +42,11 @@ Step plan_step(const ArrayView& view, const State& state) {
     return State::PRECHECK;
   }
   const uint32_t level = get_required_format_level(view, state);
-  if (level == view.config->format_level()) {
-    return State::REBALANCE;
+  if (level < view.config->format_level()) {
+    return State::LOWER_FORMAT;
   }
-  return level < view.config->format_level() ? State::LOWER_FORMAT : State::RAISE_FORMAT;
+  return find_service_step(view, state)
+      .value_or(level == view.config->format_level() ? State::REBALANCE : State::RAISE_FORMAT);
 }
 
 // Whether a failure or a command has invalidated the reason for being in the current step.
@@ -56,6 +58,9 @@ bool is_step_obsolete(const ArrayView& view, const State& state) {
     case State::LOWER_FORMAT:
     case State::RAISE_FORMAT:
       return plan_step(view, state) != state.step();
+    case State::RESTART_PORTALS:
+    case State::RESTART_ENCLOSURE:
+      return select_next_slot(view, state).has_value();
     case State::EVACUATE:
       return select_next_slot(view, state) != slot;
     case State::RESTART:
@@ -106,9 +111,14 @@ bool end_trial(const ArrayView& view, ExpiredTimeouts expired, State& state) {
     return false;
   }
   for (const Slot slot : all_slots) {
-    const wire::BootFailure& failure = get_firmware(view, slot).boot_failure();
-    if (failure.image_id() == state.target().id() && failure.attempt() == state.attempt()) {
+    if (count_boot_failures(state, get_firmware(view, slot).boot_failure(), state.target()) > 0) {
       abort_upgrade(view, state.source(), describe_boot_failure(view, slot, state.target()), state);
+      return true;
+    }
+  }
+  for (const Service& service : list_services(view)) {
+    if (count_boot_failures(state, service.report.boot_failure(), state.target()) > 0) {
+      abort_upgrade(view, state.source(), describe_boot_failure(service, state.target()), state);
       return true;
     }
   }
@@ -151,6 +161,22 @@ bool replace_lost_image(const ArrayView& view, State& state) {
   }
   reset_assignment(state, local_image);
   abort_upgrade(view, local_image, failure, state);
+  return true;
+}
+
+// Release 1.3.0 stores a manifest without this field.
+bool record_components(const wire::FirmwareImage& running_image, State& state) {
+  if (!running_image.has_components()) {
+    return false;
+  }
+  const auto is_incomplete = [&](const wire::FirmwareImage& image) {
+    return image.id() == running_image.id() && !image.has_components();
+  };
+  if (!is_incomplete(state.target()) && !is_incomplete(state.source())) {
+    return false;
+  }
+  (is_incomplete(state.target()) ? state.mutable_target() : state.mutable_source())
+      ->set_has_components(true);
   return true;
 }
 
@@ -209,8 +235,9 @@ std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts
     reset_assignment(state, local_image);
     return transition;
   }
-  if (end_trial(view, expired, state) || replace_lost_image(view, state) ||
-      leave_unknown_step(view, state) || withdraw_lower_level(view, expired, state)) {
+  if (end_trial(view, expired, state) || record_components(local_image, state) ||
+      replace_lost_image(view, state) || leave_unknown_step(view, state) ||
+      withdraw_lower_level(view, expired, state)) {
     return transition;
   }
   if (state.paused()) {

@@ -3,6 +3,7 @@
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/commands.h"
 #include "controller/management/upgrade/gates.h"
+#include "controller/management/upgrade/services.h"
 #include "controller/management/upgrade/transitions.h"
 
 namespace dyad::upgrade {
@@ -29,6 +30,21 @@ Phase get_idle_phase(const State& state) {
     return Phase::mixed;
   }
   return is_assigned_to_any(state, state.target()) ? Phase::complete : Phase::rolled_back;
+}
+
+// Returns "" if every component has retries left.
+std::string describe_exhausted_retries(const ArrayView& view, const State& state) {
+  for (const Slot slot : all_slots) {
+    if (has_exhausted_retries(view, state, slot)) {
+      return describe_boot_failure(view, slot, get_required_image(view, state, slot));
+    }
+  }
+  for (const Service& service : list_services(view)) {
+    if (has_exhausted_retries(state, service)) {
+      return describe_boot_failure(service, get_required_image(state, service));
+    }
+  }
+  return "";
 }
 
 }  // namespace
@@ -61,12 +77,10 @@ UpgradeStatus get_upgrade_status(const ArrayView& view) {
   if (has_current_slot(state.step())) {
     status.current_slot = get_current_slot(state);
   }
-  for (const Slot slot : all_slots) {
-    if (!in_progress && has_exhausted_retries(view, state, slot)) {
-      status.phase = Phase::failed;
-      status.failure = describe_boot_failure(view, slot, get_required_image(view, state, slot)) +
-                       "; `dyad upgrade resume` tries again";
-    }
+  if (const std::string failure = in_progress ? "" : describe_exhausted_retries(view, state);
+      !failure.empty()) {
+    status.phase = Phase::failed;
+    status.failure = failure + "; `dyad upgrade resume` tries again";
   }
   return status;
 }

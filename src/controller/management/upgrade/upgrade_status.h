@@ -17,7 +17,7 @@ enum class Phase : uint8_t {
   mixed,  // A command for one controller has left two versions running.
   complete,
   rolled_back,
-  failed,  // A controller has used up its retries to boot the firmware assigned to it.
+  failed,  // A component has used up its retries to boot the firmware assigned to it.
 };
 std::string_view to_string(Phase phase);
 

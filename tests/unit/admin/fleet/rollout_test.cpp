@@ -36,7 +36,7 @@ struct ModelArray {
 
   Reply execute_request(const Request& request, Time now) {
     if (!is_reachable) {
-      return {absl::UnavailableError("no answer"), {}, absl::UnavailableError("no answer")};
+      return {absl::UnavailableError("no answer"), {}, {}, absl::UnavailableError("no answer")};
     }
     check_count += request.kind == RequestKind::check ? 1 : 0;
     if (request.kind == RequestKind::query || request.kind == RequestKind::check) {
@@ -152,7 +152,10 @@ TEST_F(RolloutTest, DefaultsUpgrade200ArraysInGrowingWavesWithinTwoHoursAndTheLi
   create_fleet(200);
   Rollout plan(inventory_, {.scope = Scope::plan, .image_id = "new"});
   run_to_end(plan);
-  EXPECT_EQ(arrays_[0].check_count + arrays_[0].start_count, 0);
+  EXPECT_EQ(arrays_[0].start_count, 0);
+  for (ModelArray& array : arrays_) {
+    EXPECT_EQ(std::exchange(array.check_count, 0), 1);
+  }
 
   Rollout rollout(inventory_, options_);
   run_until(rollout, [&] { return count_started_once() > 0; });
@@ -312,12 +315,21 @@ TEST_F(RolloutTest, InstallsAnOlderImageOnlyIfThatIsAllowed) {
   EXPECT_EQ(count_started_once(), 10);
 }
 
-TEST_F(RolloutTest, PlanDoesNotScheduleAnArrayWhoseStatusShowsAnObstacle) {
-  arrays_[2].snapshot.known_obstacles = {{"destage_stalled", "cause", "remedy"}};
+TEST_F(RolloutTest, PlanDoesNotScheduleAnArrayWhoseCheckFindsAnObstacle) {
+  arrays_[2].obstacles = {{"destage_stalled", "cause", "remedy"}};
   Rollout plan(inventory_, {.scope = Scope::plan, .image_id = "new"});
   run_to_end(plan);
   EXPECT_EQ(plan.get_tasks()[2].get_state(), ArrayState::blocked);
-  EXPECT_EQ(arrays_[2].check_count, 0);
+  EXPECT_EQ(arrays_[2].start_count, 0);
+}
+
+TEST_F(RolloutTest, ObstacleOfTheActivationIsReportedButDoesNotBlockTheUpgrade) {
+  arrays_[2].snapshot.later_obstacles = {{"drive_space_low", "cause", "remedy"}};
+  Rollout rollout(inventory_, options_);
+  run_to_end(rollout);
+  EXPECT_EQ(rollout.count_arrays(ArrayState::done), 10);
+  EXPECT_EQ(rollout.get_tasks()[1].describe_later_obstacles(), "");
+  EXPECT_EQ(rollout.get_tasks()[2].describe_later_obstacles(), "cause (remedy)");
 }
 
 TEST_F(RolloutTest, ArrayThatWasAlreadySlowIsNoRegression) {

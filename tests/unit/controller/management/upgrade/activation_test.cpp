@@ -47,6 +47,24 @@ TEST_F(ActivationTest, NeedsAnEnclosureWithProtocol2) {
   expect_refusal_by_command_and_conversion("release 1.2.0");
 }
 
+TEST_F(ActivationTest, Level4NeedsThePackageOnEveryMachine) {
+  const auto find_cause = [&] {
+    const Obstacles obstacles = check_machines(view_, 4);
+    return obstacles.empty() ? "" : obstacles.front().cause;
+  };
+  EXPECT_TRUE(find_cause().ends_with("these lack it: enclosure")) << find_cause();
+  wire::ServiceReport enclosure;
+  enclosure.set_image_id("0");
+  view_.enclosure.firmware_report = enclosure.SerializeAsString();
+  EXPECT_EQ(find_cause(), "");
+
+  view_.controllers[0].report.mutable_portals()->mutable_service();
+  view_.controllers[1].report.mutable_firmware()->set_supervisor_version(
+      unreported_supervisor_version);
+  EXPECT_TRUE(find_cause().ends_with("these lack it: a, b")) << find_cause();
+  EXPECT_OK(run_activate_command());  // To level 3.
+}
+
 TEST_F(ActivationTest, CannotBeUndoneBelowLevel3) {
   config_->set_format_level(3);
   EXPECT_ERROR(check_conversion(view_, &get_firmware_converter(), 2),

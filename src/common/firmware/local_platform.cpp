@@ -1,8 +1,4 @@
-#include "controller/management/upgrade/local_platform.h"
-
-#include <absl/strings/numbers.h>
-#include <sys/prctl.h>
-#include <sys/socket.h>
+#include "common/firmware/local_platform.h"
 
 #include <algorithm>
 #include <csignal>
@@ -10,7 +6,7 @@
 
 #include "common/boot/boot_policy.h"
 #include "common/boot/firmware_directory.h"
-#include "common/boot/watchdog.h"
+#include "common/boot/supervisor_link.h"
 #include "common/io/event_loop.h"
 
 namespace dyad::upgrade {
@@ -45,7 +41,7 @@ class UnsupervisedPlatform : public LocalPlatform {
                           Callback<void(Status)> on_done) override {
     post_refusal(std::move(on_done));
   }
-  void restart_controller() override { on_restart_(); }
+  void restart_program() override { on_restart_(); }
   void report_progress(bool /*is_serving*/) override {}
 
  private:
@@ -69,7 +65,9 @@ class FirmwareStore {
 
   std::vector<wire::FirmwareImage> list_images() const { return directory_.list_images(); }
   Status check_free_space() const {
-    return directory_.check_free_space(policy_.get_state().primary().id());
+    return directory_.has_borrowed_images()
+               ? Status()
+               : directory_.check_free_space(policy_.get_state().primary().id());
   }
 
   StatusOr<wire::FirmwareImage> store_image(std::string_view contents,
@@ -112,13 +110,14 @@ class FirmwareStore {
 
 class SupervisedPlatform : public LocalPlatform {
  public:
-  SupervisedPlatform(Reactor& reactor, Callback<void()> on_restart, FileDescriptor progress_socket,
-                     wire::BootState state, FirmwareDirectory directory,
-                     std::unique_ptr<EventLoopGroup> worker)
+  SupervisedPlatform(Reactor& reactor, Callback<void()> on_restart,
+                     std::optional<supervisor::SupervisorLink> link, wire::BootState state,
+                     FirmwareDirectory directory, std::unique_ptr<EventLoopGroup> worker)
       : reactor_(reactor),
         on_restart_(std::move(on_restart)),
-        progress_socket_(std::move(progress_socket)),
+        link_(std::move(link)),
         state_at_boot_(std::move(state)),
+        trusted_keys_(directory.get_keys()),
         store_(std::move(directory), state_at_boot_),
         stored_images_(store_.list_images()),
         worker_(std::move(worker)) {}
@@ -126,6 +125,17 @@ class SupervisedPlatform : public LocalPlatform {
   const wire::FirmwareImage& get_running_image() const override { return state_at_boot_.primary(); }
   const wire::BootFailure& get_boot_failure() const override { return state_at_boot_.failure(); }
   std::vector<wire::FirmwareImage> get_stored_images() const override { return stored_images_; }
+
+  std::vector<uint64_t> get_trusted_key_ids() const override {
+    std::vector<uint64_t> key_ids;
+    std::ranges::transform(trusted_keys_, std::back_inserter(key_ids), image::get_key_id);
+    return key_ids;
+  }
+
+  std::string get_supervisor_version() const override {
+    const char* version = std::getenv(supervisor_version_variable);
+    return version != nullptr ? version : unreported_supervisor_version;
+  }
 
   Status check_free_space() override {
     if (reactor_.get_time() >= next_measurement_time_) {
@@ -157,17 +167,20 @@ class SupervisedPlatform : public LocalPlatform {
   void set_boot_directive(const wire::BootDirective& directive,
                           Callback<void(Status)> on_done) override {
     progress_ = supervisor::Progress::configured;
+    is_confirmed_ = is_confirmed_ || directive.confirmed();
     run_on_worker([this, directive] { return store_.store_directive(directive); },
                   std::move(on_done));
   }
 
-  void restart_controller() override { on_restart_(); }
+  void restart_program() override { on_restart_(); }
+
+  bool is_on_trial() const override { return state_at_boot_.on_trial() && !is_confirmed_; }
 
   void report_progress(bool is_serving) override {
     const bool is_opening_cache = progress_ == supervisor::Progress::configured && !is_serving;
-    const auto progress = is_opening_cache ? supervisor::Progress::opening_cache : progress_;
-    // A full socket means that the supervisor is stopped, and has reports to read when it resumes.
-    ::send(progress_socket_.get(), &progress, sizeof(progress), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (link_) {
+      link_->report_progress(is_opening_cache ? supervisor::Progress::opening_cache : progress_);
+    }
   }
 
  private:
@@ -186,9 +199,11 @@ class SupervisedPlatform : public LocalPlatform {
 
   Reactor& reactor_;
   Callback<void()> on_restart_;
-  FileDescriptor progress_socket_;
+  std::optional<supervisor::SupervisorLink> link_;
   supervisor::Progress progress_ = supervisor::Progress::starting;
+  bool is_confirmed_ = false;
   wire::BootState state_at_boot_;
+  image::TrustedKeys trusted_keys_;
   FirmwareStore store_;
   std::vector<wire::FirmwareImage> stored_images_;
   Status space_status_;
@@ -196,21 +211,6 @@ class SupervisedPlatform : public LocalPlatform {
   // Last, so that its thread is joined before the other members are destroyed.
   std::unique_ptr<EventLoopGroup> worker_;
 };
-
-StatusOr<wire::BootState> receive_boot_state(int descriptor, int flags = 0) {
-  std::string message(supervisor::max_boot_state_bytes, '\0');
-  const ssize_t byte_count =
-      ::recv(descriptor, message.data(), message.size(), MSG_DONTWAIT | flags);
-  if (byte_count < 0) {
-    return make_errno_error("cannot receive the boot state from the supervisor");
-  }
-  message.resize(byte_count);
-  wire::BootState state;
-  if (!state.ParseFromString(message) || state.primary().id().empty()) {
-    return make_input_error("the supervisor sent an invalid boot state");
-  }
-  return state;
-}
 
 // The worker blocks all signals, so that it never receives one that is meant for a signalfd.
 StatusOr<std::unique_ptr<EventLoopGroup>> start_worker() {
@@ -228,33 +228,19 @@ StatusOr<std::unique_ptr<EventLoopGroup>> start_worker() {
 
 StatusOr<std::unique_ptr<LocalPlatform>> LocalPlatform::open(Reactor& control_reactor,
                                                              LocalPlatformOptions options) {
-  const char* variable = std::getenv(supervisor::progress_descriptor_variable);
-  if (variable == nullptr) {
+  std::optional<supervisor::SupervisorLink> link;
+  if (supervisor::is_supervised()) {
+    ASSIGN_OR_RETURN(link, supervisor::SupervisorLink::open(options.program_name.c_str()));
+  } else if (!options.package_state) {
     return std::make_unique<UnsupervisedPlatform>(control_reactor, std::move(options.on_restart));
   }
-  int descriptor = -1;
-  if (!absl::SimpleAtoi(variable, &descriptor)) {
-    return make_input_error("{}={} is not a file descriptor",
-                            supervisor::progress_descriptor_variable, variable);
-  }
-  ASSIGN_OR_RETURN(wire::BootState state, receive_boot_state(descriptor));
+  wire::BootState state = link ? link->get_boot_state() : *options.package_state;
   ASSIGN_OR_RETURN(image::TrustedKeys keys, image::load_trusted_keys(options.trusted_key_paths));
-  // The kernel named the process after the memory file that the supervisor executed.
-  ::prctl(PR_SET_NAME, "dyad-controller");
   ASSIGN_OR_RETURN(auto worker, start_worker());
   return std::make_unique<SupervisedPlatform>(
-      control_reactor, std::move(options.on_restart), FileDescriptor(descriptor), std::move(state),
-      FirmwareDirectory(options.firmware_directory, std::move(keys)), std::move(worker));
-}
-
-std::optional<wire::BootState> peek_boot_state() {
-  const char* variable = std::getenv(supervisor::progress_descriptor_variable);
-  int descriptor = -1;
-  if (variable == nullptr || !absl::SimpleAtoi(variable, &descriptor)) {
-    return std::nullopt;
-  }
-  StatusOr<wire::BootState> state = receive_boot_state(descriptor, MSG_PEEK);
-  return state.ok() ? std::optional(*std::move(state)) : std::nullopt;
+      control_reactor, std::move(options.on_restart), std::move(link), std::move(state),
+      FirmwareDirectory(options.firmware_directory, std::move(keys), options.state_directory),
+      std::move(worker));
 }
 
 }  // namespace dyad::upgrade

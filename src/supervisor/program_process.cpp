@@ -1,4 +1,4 @@
-#include "supervisor/controller_process.h"
+#include "supervisor/program_process.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -10,8 +10,10 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <map>
 
 #include "common/base/pointer_array.h"
+#include "common/boot/environment.h"
 #include "common/boot/exit_codes.h"
 #include "common/boot/memory_file.h"
 
@@ -20,26 +22,15 @@ namespace {
 
 constexpr int exec_failure_exit_code = 126;
 
-StatusOr<FileDescriptor> create_program_file(std::string_view program) {
-  FileDescriptor file(create_executable_memory_file("dyad-controller", MFD_CLOEXEC));
-  if (!file.is_open() && errno == EACCES) {
-    return make_errno_error(
-        "cannot create an executable memory file (vm.memfd_noexec must be 0 or 1)");
-  }
-  if (!file.is_open() ||
-      ::write(file.get(), program.data(), program.size()) != std::ssize(program)) {
-    return make_errno_error("cannot copy the program to a memory file");
-  }
-  return file;
-}
-
-std::vector<std::string> make_environment(int progress_descriptor) {
-  const std::string prefix = fmt::format("{}=", progress_descriptor_variable);
-  std::vector<std::string> environment{prefix + std::to_string(progress_descriptor)};
+std::vector<std::string> make_environment(const std::map<std::string, std::string>& overrides) {
+  std::vector<std::string> environment;
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!std::string_view(*entry).starts_with(prefix)) {
+    if (!overrides.contains(std::string(*entry, std::strcspn(*entry, "=")))) {
       environment.emplace_back(*entry);
     }
+  }
+  for (const auto& [name, value] : overrides) {
+    environment.push_back(fmt::format("{}={}", name, value));
   }
   return environment;
 }
@@ -60,7 +51,7 @@ std::vector<std::string> make_environment(int progress_descriptor) {
   ::_exit(exec_failure_exit_code);
 }
 
-ControllerExit classify_exit(int wait_status) {
+ProgramExit classify_exit(int wait_status) {
   if (WIFSIGNALED(wait_status)) {
     const int signal_number = WTERMSIG(wait_status);
     const bool external = signal_number == SIGKILL || signal_number == SIGTERM;
@@ -76,7 +67,7 @@ ControllerExit classify_exit(int wait_status) {
     case exec_failure_exit_code:
       return {ExitKind::failure, "could not be executed"};
     default:
-      // A controller exits with 0 only after a termination signal.
+      // A program exits with 0 only after a termination signal.
       return {exit_code == 0 ? ExitKind::killed : ExitKind::failure,
               fmt::format("exited with code {}", exit_code)};
   }
@@ -84,10 +75,23 @@ ControllerExit classify_exit(int wait_status) {
 
 }  // namespace
 
-StatusOr<ControllerProcess> ControllerProcess::start(std::string_view program,
-                                                     std::vector<std::string> arguments,
-                                                     const wire::BootState& state) {
-  ASSIGN_OR_RETURN(const FileDescriptor program_file, create_program_file(program));
+StatusOr<FileDescriptor> create_program_file(std::string_view program) {
+  FileDescriptor file(create_executable_memory_file("dyad-firmware", MFD_CLOEXEC));
+  if (!file.is_open() && errno == EACCES) {
+    return make_errno_error(
+        "cannot create an executable memory file (vm.memfd_noexec must be 0 or 1)");
+  }
+  if (!file.is_open() ||
+      ::write(file.get(), program.data(), program.size()) != std::ssize(program)) {
+    return make_errno_error("cannot copy the program to a memory file");
+  }
+  return file;
+}
+
+StatusOr<ProgramProcess> ProgramProcess::start(const FileDescriptor& program_file,
+                                               std::vector<std::string> arguments,
+                                               const wire::BootState& state,
+                                               std::string_view supervisor_version) {
   std::array<int, 2> descriptors{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, descriptors.data()) != 0) {
     return make_errno_error("cannot create the progress socket");
@@ -99,8 +103,10 @@ StatusOr<ControllerProcess> ControllerProcess::start(std::string_view program,
     return make_errno_error("cannot send the boot state");
   }
 
-  arguments.insert(arguments.begin(), "dyad-controller");
-  std::vector<std::string> environment = make_environment(child_socket.get());
+  std::vector<std::string> environment =
+      make_environment({{progress_descriptor_variable, std::to_string(child_socket.get())},
+                        {component_variable, arguments.front()},
+                        {supervisor_version_variable, std::string(supervisor_version)}});
   const std::vector<char*> argument_pointers = make_pointer_array(arguments);
   const std::vector<char*> environment_pointers = make_pointer_array(environment);
   const pid_t parent_id = ::getpid();
@@ -112,15 +118,15 @@ StatusOr<ControllerProcess> ControllerProcess::start(std::string_view program,
     execute_program(parent_id, program_file.get(), child_socket.get(), argument_pointers.data(),
                     environment_pointers.data());
   }
-  return ControllerProcess(process_id, std::move(parent_socket));
+  return ProgramProcess(process_id, std::move(parent_socket));
 }
 
-ControllerProcess::ControllerProcess(pid_t process_id, FileDescriptor progress_socket)
+ProgramProcess::ProgramProcess(pid_t process_id, FileDescriptor progress_socket)
     : process_id_(process_id),
       progress_socket_(std::move(progress_socket)),
       start_time_(std::chrono::steady_clock::now()) {}
 
-std::optional<Progress> ControllerProcess::poll_progress() const {
+std::optional<Progress> ProgramProcess::poll_progress() const {
   Progress progress = Progress::starting;
   if (::recv(progress_socket_.get(), &progress, sizeof(progress), MSG_DONTWAIT) <= 0) {
     return std::nullopt;
@@ -128,16 +134,16 @@ std::optional<Progress> ControllerProcess::poll_progress() const {
   return progress;
 }
 
-std::optional<ControllerExit> ControllerProcess::poll_exit() const {
+std::optional<ProgramExit> ProgramProcess::poll_exit() const {
   int wait_status = 0;
   if (::waitpid(process_id_, &wait_status, WNOHANG) != process_id_) {
     return std::nullopt;
   }
-  ControllerExit exit = classify_exit(wait_status);
+  ProgramExit exit = classify_exit(wait_status);
   exit.uptime = std::chrono::steady_clock::now() - start_time_;
   return exit;
 }
 
-void ControllerProcess::send_signal(int signal_number) const { ::kill(process_id_, signal_number); }
+void ProgramProcess::send_signal(int signal_number) const { ::kill(process_id_, signal_number); }
 
 }  // namespace dyad::supervisor

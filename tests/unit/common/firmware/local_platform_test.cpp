@@ -1,4 +1,4 @@
-#include "controller/management/upgrade/local_platform.h"
+#include "common/firmware/local_platform.h"
 
 #include <sys/socket.h>
 
@@ -15,7 +15,9 @@ namespace {
 class LocalPlatformTest : public ::testing::Test {
  protected:
   void open_platform() {
-    platform_ = LocalPlatform::open(*loop_, {firmware_.path, {firmware_.public_key_path}}).value();
+    platform_ = LocalPlatform::open(*loop_, {.firmware_directory = firmware_.path,
+                                             .trusted_key_paths = {firmware_.public_key_path}})
+                    .value();
   }
 
   void open_supervised_platform() {
@@ -24,9 +26,9 @@ class LocalPlatformTest : public ::testing::Test {
     supervisor_socket_.reset(descriptors[0]);
     const std::string message = firmware_.directory.load_state()->SerializeAsString();
     ASSERT_GT(::send(descriptors[0], message.data(), message.size(), 0), 0);
-    ::setenv(supervisor::progress_descriptor_variable, std::to_string(descriptors[1]).c_str(), 1);
+    ::setenv(progress_descriptor_variable, std::to_string(descriptors[1]).c_str(), 1);
     open_platform();
-    ::unsetenv(supervisor::progress_descriptor_variable);
+    ::unsetenv(progress_descriptor_variable);
   }
 
   StatusOr<wire::FirmwareImage> store_image(std::string contents,

@@ -1,0 +1,1 @@
+dyad_add_module(firmware DEPENDS dyad_boot dyad_link)

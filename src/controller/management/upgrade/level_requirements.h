@@ -1,0 +1,27 @@
+// What a format level needs from an array's machines. The firmware decides it from its view. A
+// client decides it from the status, for firmware or an image that the array cannot check.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/protocol/obstacle.h"
+
+namespace dyad::upgrade {
+
+// The code of the obstacles that the package step removes.
+constexpr const char* outdated_package_code = "package_outdated";
+
+struct ArrayFacts {
+  uint32_t format_level = 0;
+  uint64_t cache_bytes = 0;
+  std::optional<uint64_t> free_bytes;  // Of the drives' file system, if they are files.
+  bool has_enclosure_protocol_1 = false;
+  // See list_outdated_nodes. Firmware before release 2.0.0 cannot tell.
+  std::optional<std::vector<std::string>> outdated_nodes;
+};
+
+// Returns what prevents a rise to `level`.
+Obstacles check_level_requirements(const ArrayFacts& facts, uint32_t level);
+
+}  // namespace dyad::upgrade

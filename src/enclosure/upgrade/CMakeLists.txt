@@ -1,0 +1,1 @@
+dyad_add_module(enclosure_upgrade DEPENDS dyad_firmware)
