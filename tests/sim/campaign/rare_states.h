@@ -7,7 +7,7 @@
 namespace dyad::sim {
 
 struct RareState {
-  // The volumes that can reach it: those of format levels 1 to 3, or those of level 4.
+  // The seeds that must reach it: all, those of format levels 1 to 3, or those of level 4.
   enum Scope : uint8_t { any, home, store };
 
   std::string_view name;
@@ -20,7 +20,8 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"takeover from the journal", "solo recovering checkpoint_lsn"},
     {"interrupted takeover, mirrored", "mirrored recovering again"},
     {"interrupted takeover, solo", "solo recovering again"},
-    {"takeover with a failed journal", "leaves records uncommitted"},
+    // A partition opens only if drives take its root, so 1 seed in 1,000 reaches this at level 4.
+    {"takeover with a failed journal", "leaves records uncommitted", RareState::home},
     {"full cache", "waits for cache space"},
     {"full journal", "waits for journal space"},
     {"suspected ghost write", "waits for a liveness proof"},
