@@ -268,11 +268,9 @@ std::set<PartitionId> Coordinator::list_partitions_requested_by_peer() const {
 Observations Coordinator::observe() const {
   const EnclosureAccess& access = options_.shard_options.access;
   const ArrayState& state = store_.get_state();
-  Observations observations{
-      .slot = access.slot,
-      .boot_id = access.boot_id,
-      .cache_id = cache_monitor_ ? cache_monitor_->get_cache_id() : 0,
-      .is_partner_drained = get_slot_config(*state.config, get_partner(access.slot)).drained()};
+  Observations observations{.slot = access.slot,
+                            .boot_id = access.boot_id,
+                            .cache_id = cache_monitor_ ? cache_monitor_->get_cache_id() : 0};
   if (const MirrorSession* session = get_session()) {
     observations.session = session->get_peer();
     observations.protected_boot_id = session->get_peer().boot_id;
@@ -284,6 +282,10 @@ Observations Coordinator::observe() const {
   observations.recently_failed_volume_ids =
       recovery_failures_.list_recently_failed_volumes(reactor_.get_time());
   observations.partition_ids_requested_by_peer = list_partitions_requested_by_peer();
+  // It can get a partition only by a handover, and so only once the volumes are mirrored (rule S1).
+  observations.is_partner_drained =
+      get_slot_config(*state.config, get_partner(access.slot)).drained() &&
+      observations.partition_ids_requested_by_peer.empty();
   observations.do_both_have_batteries = do_both_have_batteries();
   return observations;
 }

@@ -26,7 +26,7 @@ struct Observations {
   CacheId cache_id = 0;
   // Empty only once every shard has closed its link.
   std::optional<SessionPeer> session;
-  bool is_partner_drained = false;
+  bool is_partner_drained = false;  // False while it requests a partition.
   // The partner's boot whose reservations its heartbeat protects, 0 if there is none, and empty if
   // the mailbox has not been read at this generation.
   std::optional<BootId> protected_boot_id;

@@ -155,6 +155,29 @@ TEST_F(StoreScenario, NamesItsWaitWhileNoDriveIsReadable) {
   EXPECT_OK(verify_and_heal());
 }
 
+// Volumes 1 and 3 share a partition, which b holds, and only a's cache has a record of volume 1.
+TEST(OfflineVolume, IsRecoveredByADrainedController) {
+  ArrayOptions options = make_store_options(256 * kib);
+  options.volumes.emplace_back();
+  SlowDestageScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.write_block({}));
+  array.get_enclosure().get_storage_faults().failing_extent = {0, simulated_drive_bytes};
+  scenario.b.replace_with_spare();
+  Administrator& administrator = scenario.administrator;
+  ASSERT_OK(administrator.wait_for_result(administrator.drain_controller(Slot::a)));
+  scenario.a.kill();
+  array.get_enclosure().get_storage_faults() = {};
+  scenario.b.start();
+  ASSERT_OK(array.write_block({.volume_id = 3}));
+  ASSERT_EQ(array.get_owner(1), Slot::a);
+
+  scenario.a.start();
+
+  scenario.expect_contents({}, expected_contents);
+  EXPECT_OK(array.poll_until([&] { return scenario.are_all_volumes_on(Slot::b); }, 2s));
+}
+
 // The sector's page cannot be read, so the checkpoint cannot pass the records after it.
 TEST_F(StoreScenario, RewritesStalledRecordsToTheJournalWhenABatteryFails) {
   ASSERT_OK(write_blocks(2));
