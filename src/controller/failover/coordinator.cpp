@@ -278,11 +278,13 @@ Task<bool> Coordinator::commit_region_change() {
   if (grant_backoff_.has_failed() && !grant_backoff_.is_retry_due()) {
     co_return false;
   }
-  const Transition transition = plan_region_change(
-      store_.get_state(), options_.shard_options.access.boot_id, partition_progress_);
+  const Transition transition =
+      plan_region_change(store_.get_state(), options_.shard_options.access.boot_id,
+                         partition_progress_, reactor_.get_time() - region_change_time_);
   if (transition.is_empty()) {
     co_return false;
   }
+  region_change_time_ = reactor_.get_time();
   grant_backoff_.start_timeout();
   grant_backoff_.end_attempt(co_await commit_transition(transition));
   co_return true;

@@ -159,6 +159,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   CacheStatistics statistics_;
   WaitTimes wait_times_;
   std::vector<PartitionProgress> partition_progress_;
+  TimePoint region_change_time_ = reactor_.get_time();
   wire::StoreReport store_report_;
   uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.
   RecoveryFailures recovery_failures_;

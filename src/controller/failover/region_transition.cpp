@@ -10,6 +10,9 @@ namespace {
 // A grant is a transaction, so it adds up to a quarter of the partition's regions to the request.
 // All partitions' additions together take at most a quarter of the free regions.
 constexpr size_t grant_margin_divisor = 4;
+// In a full pool, a request changes with each allocation and release, and each change would be a
+// transaction. A count that is too high only makes other partitions return spare regions.
+constexpr Duration shortage_decrease_delay = 1s;
 
 struct RegionChange {
   const PartitionState* partition = nullptr;
@@ -18,9 +21,10 @@ struct RegionChange {
   size_t returned_count = 0;
   size_t granted_count = 0;
 
-  bool is_due() const {
-    return returned_count + granted_count > 0 ||
-           missing_count != partition->config->missing_region_count();
+  bool is_due(Duration time_since_change) const {
+    const size_t stored_count = partition->config->missing_region_count();
+    return returned_count + granted_count > 0 || missing_count > stored_count ||
+           (missing_count < stored_count && time_since_change >= shortage_decrease_delay);
   }
 };
 
@@ -107,7 +111,8 @@ std::vector<FamilyId> list_family_ids(const wire::StoreConfig& store, PartitionI
 }  // namespace
 
 Transition plan_region_change(const ArrayState& state, BootId boot_id,
-                              const std::vector<PartitionProgress>& progress) {
+                              const std::vector<PartitionProgress>& progress,
+                              Duration time_since_change) {
   std::vector<RegionChange> changes;
   for (const PartitionProgress& entry : progress) {
     const auto partition = state.partitions.find(entry.id);
@@ -119,7 +124,8 @@ Transition plan_region_change(const ArrayState& state, BootId boot_id,
   if (std::ranges::any_of(changes, &RegionChange::missing_count)) {
     grant_missing_regions(state, changes);
   }
-  std::erase_if(changes, std::not_fn(&RegionChange::is_due));
+  std::erase_if(changes,
+                [&](const RegionChange& change) { return !change.is_due(time_since_change); });
 
   Transition transition{.transaction = {.expected_generation = state.generation}};
   if (!changes.empty()) {

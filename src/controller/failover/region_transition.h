@@ -9,8 +9,10 @@
 namespace dyad {
 
 // Plans one transaction for all partitions in `progress`. The result is empty if none is due.
+// `time_since_change` runs from this boot's last such transaction.
 Transition plan_region_change(const ArrayState& state, BootId boot_id,
-                              const std::vector<PartitionProgress>& progress);
+                              const std::vector<PartitionProgress>& progress,
+                              Duration time_since_change);
 
 // Returns the partitions that `boot_id` holds.
 std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& state,

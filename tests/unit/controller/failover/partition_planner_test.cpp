@@ -112,11 +112,13 @@ class RegionPlan : public PartitionPlan {
     return make_partition_assignments(model_.get_state(), model_.get_node(slot).boot_id).front();
   }
 
-  std::string report_progress(Slot slot, PartitionProgress progress) {
+  std::string report_progress(Slot slot, PartitionProgress progress,
+                              Duration time_since_change = {}) {
     progress.id = get_assignment(slot).id;
     progress.epoch += get_assignment(slot).epoch;
     return model_.commit_transition(
-        slot, plan_region_change(model_.get_state(), model_.get_node(slot).boot_id, {progress}));
+        slot, plan_region_change(model_.get_state(), model_.get_node(slot).boot_id, {progress},
+                                 time_since_change));
   }
 };
 
@@ -147,6 +149,20 @@ TEST_F(RegionPlan, AStarvingPartitionGetsTheRegionsThatTheOtherControllerReturns
 
   EXPECT_EQ(report_progress(Slot::a, {.requested_region_count = 54}), "region_granted=2");
   EXPECT_EQ(get_assignment(Slot::b).pool_shortage_region_count, 0);
+}
+
+TEST_F(RegionPlan, AShortageRisesAtOnceAndFallsOnlyAfterADelay) {
+  const auto report_request = [&](uint32_t region_count, Duration time_since_change) {
+    report_progress(Slot::a, {.requested_region_count = region_count}, time_since_change);
+    return get_assignment(Slot::b).pool_shortage_region_count;
+  };
+  EXPECT_EQ(report_request(54, 0ms), 2);
+  EXPECT_EQ(report_request(55, 0ms), 3);
+  const uint64_t generation = model_.get_state().generation;
+  EXPECT_EQ(report_request(52, 10ms), 3);
+  EXPECT_EQ(report_request(55, 20ms), 3);
+  EXPECT_EQ(model_.get_state().generation, generation);
+  EXPECT_EQ(report_request(52, 1s), 0);
 }
 
 // ArrayModel checks rule S1 after each transaction.
