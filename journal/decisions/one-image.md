@@ -29,5 +29,6 @@ would not work on 1.3.0, which is where it is needed first. It now stages the im
 
 ## Known gaps
 
-- The package step drains each controller from the workstation. If that command is killed at that point, the controller stays drained.
+- The package step drains each controller from the workstation. If that command is killed at that point, the controller stays drained
+  until the command is repeated there.
 - Two builds with one version count as the same program while the package's runs.

@@ -21,6 +21,8 @@ sed -i 's/^cache_size.*/cache_size = "64MiB"/; s/^cores.*/cores = 1/' "$1"
 """
 LOAD_JOB = "[load]\nfilename=load\nrw=randrw\nrate_iops=20\ntime_based\nruntime=2h\n"
 INVENTORY = '[[array]]\nname = "ledger-01"\nprofile = "ledger-01/profile.toml"\n'
+# Each login takes seconds on an emulated CPU. It is only for steps that reboot no guest.
+SHARED_SSH_CONFIGURATION = "ControlMaster auto\nControlPath ~/.ssh/%C\nControlPersist yes\n"
 HOST_DISKS = "/dev/nvme?n1 /dev/disk/by-id/dm-uuid-mpath-*"
 
 
@@ -243,10 +245,12 @@ def upgrade_firmware(site):
 def leave_previous_package(site):
     (site.home / site.first_package.name).unlink()
     shutil.copy(site.package, site.home)
+    (site.home / ".ssh/config").write_text(SHARED_SSH_CONFIGURATION)
     (site.home / "fleet.toml").write_text(INVENTORY)
     script = read_code_blocks("install", "Leaving release 1.3.0")[0]
     # An emulated CPU cannot meet the default limits.
-    site.run_script(f"{script.rstrip()} --soak=0s --max-pause=30s --ignore-load")
+    flags = "--soak=0s --max-pause=30s --ignore-load --array-timeout=30m"
+    site.run_script(f"{script.rstrip()} {flags}", timeout=1800)
     check_components(site, run_program("dpkg-deb", "-f", site.package, "Version").stdout.strip())
     site.guests["a"].run_script("""
         root=/proc/$(systemctl show --property=MainPID --value dyad-portals)/root

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import socket
 from contextlib import ExitStack
 from ipaddress import IPv4Address
@@ -315,6 +316,19 @@ def install_previous_programs(array, package, directory):
         array.wait_for_state("redundant")
 
 
+def kill_package_step_during_a_drain(array, package):
+    """The step kills its own command, in place of the restart of controller a's service."""
+    shell = array.machines["a"].remote_shell
+    script = 'case "$*" in *"restart dyad-controller"*) kill -KILL $PPID;; *) exec "$@";; esac'
+    array.machines["a"].remote_shell = ["sh", "-c", script, "sh", *shell]
+    array.write_array_file()
+    result = array.run_command("upgrade", "package", package, array.file, check=False)
+    array.machines["a"].remote_shell = shell
+    array.write_array_file()
+    assert result.returncode == -signal.SIGKILL, result.stderr
+    assert array.get_status()["controllers"][0]["drained"]
+
+
 @pytest.mark.parametrize("is_firmware_upgraded", [False, True])
 def test_fleet_upgrade_runs_the_package_step_once(array, package, tmp_path, is_firmware_upgraded):
     def upgrade_fleet(image, *flags):
@@ -337,6 +351,7 @@ def test_fleet_upgrade_runs_the_package_step_once(array, package, tmp_path, is_f
     array.write_array_file()
 
     with array.run_load("load", "rw=randrw bs=4k rate_iops=100", HOST_FLAG) as history:
+        kill_package_step_during_a_drain(array, package)
         upgrade_fleet(CURRENT_IMAGE)
         wait_for_components(array, read_manifest(CURRENT_IMAGE)["version"])
         assert "installing" not in upgrade_fleet(pack_full_image(tmp_path)).stderr

@@ -128,6 +128,14 @@ StatusOr<Json> FleetClient::get_status(size_t array_index) {
   return status;
 }
 
+void FleetClient::end_package_drains() {
+  for (size_t index = 0; index < inventory_.size(); ++index) {
+    if (const auto file = load_machines(inventory_[index]); file.ok() && clients_[index].ok()) {
+      install::end_package_drain(*file, *clients_[index]).IgnoreError();
+    }
+  }
+}
+
 Reply FleetClient::execute_request(size_t array_index, const Request& request,
                                    const RolloutOptions& options, std::string_view image) {
   StatusOr<api::Client>& client = clients_[array_index];

@@ -14,6 +14,9 @@ class FleetClient {
   const Inventory& get_inventory() const { return inventory_; }
 
   StatusOr<api::Json> get_status(size_t array_index);
+  // Rejoins the controllers that an interrupted package step has left drained. After a failure,
+  // the rollout reports that array's drained controller.
+  void end_package_drains();
   // `image` is the contents of the image file, for an upgrade.
   Reply execute_request(size_t array_index, const Request& request, const RolloutOptions& options,
                         std::string_view image);

@@ -158,6 +158,9 @@ StatusOr<Report> run_operation(FleetClient& client, const RolloutOptions& option
   };
   // An unwritable report fails the command before any array changes.
   RETURN_IF_ERROR(save_report());
+  if (!options.package_path.empty()) {
+    client.end_package_drains();
+  }
   run_rollout(rollout, client, image, [&] { save_report().IgnoreError(); });
   fmt::print(stderr, "{}", format_later_obstacles(rollout));
   Report report = make_report(rollout, start_time, get_time());

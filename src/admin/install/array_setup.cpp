@@ -279,7 +279,7 @@ Status check_remote_shells(const ArrayFile& file) {
 Status install_package(const ArrayFile& file, const NodeSpec& node,
                        const std::string& package_path) {
   // Only root can write to /var/lib/dyad.
-  const std::string directory = "/var/lib/dyad/package-step";
+  const std::string directory = "/var/lib/dyad/package-step-" + node.name;
   const auto run_command = [&](const std::vector<std::string>& arguments) {
     return run_program(build_remote_command(node, arguments));
   };
@@ -291,7 +291,8 @@ Status install_package(const ArrayFile& file, const NodeSpec& node,
   RETURN_IF_ERROR(run_command({"mkdir", "-p", directory}));
   RETURN_IF_ERROR(send_file(package_path, directory + "/dyad.deb"));
   RETURN_IF_ERROR(run_command({"env", "DEBIAN_FRONTEND=noninteractive", "apt-get", "install",
-                               "--yes", "--quiet=2", "--no-remove", directory + "/dyad.deb"}));
+                               "--yes", "--quiet=2", "--no-remove",
+                               "--option=DPkg::Lock::Timeout=600", directory + "/dyad.deb"}));
   std::vector<std::string> arguments{"dyad", "node", "upgrade"};
   for (const std::string& path : file.trusted_key_files) {
     arguments.push_back(fmt::format("{}/{}.pub", directory, arguments.size()));

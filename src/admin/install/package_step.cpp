@@ -1,9 +1,12 @@
 #include "admin/install/package_step.h"
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "admin/api_client/upgrade_path.h"
 #include "admin/install/array_setup.h"
+#include "common/base/file.h"
+#include "common/base/file_tree.h"
 
 namespace dyad::install {
 namespace {
@@ -13,8 +16,10 @@ using api::Json;
 bool is_steady(const Json& status) {
   const Json& controllers = status.at("controllers");
   return status.at("state") == "redundant" && status.at("balanced") == true &&
-         status.at("enclosure_reachable") == true && controllers.at(0).at("serving") == true &&
-         controllers.at(1).at("serving") == true;
+         status.at("enclosure_reachable") == true &&
+         std::all_of(controllers.begin(), controllers.end(), [](const Json& controller) {
+           return controller.at("serving") == true && controller.at("drained") == false;
+         });
 }
 
 // Without this, the next restart could take a host's last path.
@@ -23,6 +28,27 @@ bool has_redundant_paths(const Json& status) {
   return std::all_of(controllers.begin(), controllers.end(), [](const Json& controller) {
     return controller.at("dependent_hosts").empty();
   });
+}
+
+// The file exists while the drain of `slot` is the package step's, and not an operator's.
+std::string get_drain_marker_path(const ArrayFile& file, Slot slot) {
+  return file.get_path(fmt::format("{}.package-drain", to_string(slot)));
+}
+
+// An installation restarts nothing, so all run at once. One that shares a machine with another
+// waits for dpkg's lock.
+Status install_packages(const ArrayFile& file, const std::string& package_path) {
+  std::vector<std::future<Status>> results;
+  results.reserve(file.nodes.size());
+  for (const NodeSpec& node : file.nodes) {
+    results.push_back(
+        std::async(std::launch::async, [&] { return install_package(file, node, package_path); }));
+  }
+  Status status;
+  for (std::future<Status>& result : results) {
+    status.Update(result.get());
+  }
+  return status;
 }
 
 class PackageStep {
@@ -65,21 +91,23 @@ class PackageStep {
 
   Status restart_controller(const NodeSpec& node, Slot slot) {
     RETURN_IF_ERROR(restart_service(node, "dyad-portals.service"));
-    const std::string path = fmt::format("/v1/controllers/{}", node.name);
-    ASSIGN_OR_RETURN(const Json drained, client_.send_change("POST", path + "/drain"));
-    Status status = restart_drained_controller(node, slot, drained.at("boot_id"));
-    status.Update(client_.send_change("POST", path + "/rejoin").status());
+    RETURN_IF_ERROR(write_file_atomically(get_drain_marker_path(file_, slot), ""));
+    Status status = drain_and_restart(node, slot);
+    status.Update(end_package_drain(file_, client_));
     return status;
   }
 
-  Status restart_drained_controller(const NodeSpec& node, Slot slot, const Json& boot_id) {
+  Status drain_and_restart(const NodeSpec& node, Slot slot) {
+    ASSIGN_OR_RETURN(
+        const Json drained,
+        client_.send_change("POST", fmt::format("/v1/controllers/{}/drain", node.name)));
     RETURN_IF_ERROR(wait_for_status("the drain", [&](const Json& status) {
       return status.at("controllers").at(to_index(slot)).at("safe_to_remove") == true;
     }));
     RETURN_IF_ERROR(restart_service(node, "dyad-controller.service"));
     return wait_for_status("the controller's boot", [&](const Json& status) {
       const Json& controller = status.at("controllers").at(to_index(slot));
-      return controller.at("boot_id") != boot_id && controller.at("serving") == true;
+      return controller.at("boot_id") != drained.at("boot_id") && controller.at("serving") == true;
     });
   }
 
@@ -90,6 +118,18 @@ class PackageStep {
 
 }  // namespace
 
+Status end_package_drain(const ArrayFile& file, api::Client& client) {
+  for (const Slot slot : all_slots) {
+    if (const std::string path = get_drain_marker_path(file, slot); path_exists(path)) {
+      RETURN_IF_ERROR(
+          client.send_change("POST", fmt::format("/v1/controllers/{}/rejoin", to_string(slot)))
+              .status());
+      RETURN_IF_ERROR(remove_tree(path));
+    }
+  }
+  return {};
+}
+
 Status run_package_step(const ArrayFile& file, const std::string& package_path, api::Client& client,
                         Duration timeout) try {
   ASSIGN_OR_RETURN(const Json status, client.get_document("/v1/status"));
@@ -97,15 +137,13 @@ Status run_package_step(const ArrayFile& file, const std::string& package_path, 
     return make_input_error("the array file is that of {}, but the profile leads to {}",
                             file.spec.name, status.at("name").dump());
   }
-  if (status.at("state") != "redundant" || status.at("upgrade").at("in_progress") == true) {
+  if (status.at("upgrade").at("in_progress") == true) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "the package step needs a redundant array with no upgrade in progress: see "
-                      "'dyad status'");
+                      "the package step cannot run during an upgrade: see 'dyad upgrade status'");
   }
+  RETURN_IF_ERROR(end_package_drain(file, client));
   RETURN_IF_ERROR(check_remote_shells(file));
-  for (const NodeSpec& node : file.nodes) {
-    RETURN_IF_ERROR(install_package(file, node, package_path));
-  }
+  RETURN_IF_ERROR(install_packages(file, package_path));
   const auto outdated_nodes = api::find_outdated_nodes(status);
   PackageStep step(file, client, timeout);
   for (const NodeSpec& node : file.nodes) {

@@ -8,9 +8,12 @@
 namespace dyad::install {
 
 // Installs the package on each machine, and restarts the outdated services one at a time, while
-// hosts run. The controllers keep their firmware. `timeout` limits each wait. It may be repeated,
-// but after an interruption one controller may have to be rejoined first.
+// hosts run. The controllers keep their firmware. `timeout` limits each wait. It may be repeated.
 Status run_package_step(const ArrayFile& file, const std::string& package_path, api::Client& client,
                         Duration timeout);
+
+// Rejoins the controller that an interrupted package step has left drained, if there is one.
+// run_package_step begins with it.
+Status end_package_drain(const ArrayFile& file, api::Client& client);
 
 }  // namespace dyad::install
