@@ -11,5 +11,13 @@ they could follow the host's retry.
 
 **Test.** `LargeWriteOutcome.ForwardedWriteSucceedsIfItsSessionEndsAfterItHasStarted`.
 
-**Cost and limits.** A small write to the same volume can wait for one whole forwarded iSCSI write (not measured). BUSY remains if the owner fails when
-only some of the records have reached its partner, and beside older firmware.
+**Cost and limits.** A small write to the same volume can wait for one whole forwarded iSCSI write (not measured).
+
+## An owner that fails while it mirrors the records
+
+The new owner inherits only the first records, and the command got BUSY. Repeating the whole write is wrong, since another host can write to those pages first (safety rule 16).
+
+`forward_start` names the LSNs, and each record is one page. So the forwarder knows which prefix is inherited, and the front end submits only the rest. The other records were never committed,
+and so never read. The new owner starts nothing before it has committed the prefix. If it refuses the rest, the command gets BUSY, as any partly done one does.
+
+`LargeWriteOutcome.ForwardedWriteContinuesIfItsOwnerFailsWhileMirroringIt` was an expected failure before.

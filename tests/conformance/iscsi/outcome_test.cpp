@@ -180,11 +180,17 @@ class LargeWriteOutcome : public CommandOutcome {
     return options;
   }
 
-  const Exchange& forward_large_write() {
+  // Each page differs, and none repeats a pattern, which would be mirrored without its data.
+  static std::vector<std::byte> make_large_data() {
     std::vector data(write_bytes, first_value);
     for (size_t offset = 1; offset < write_bytes; offset += page_bytes) {
-      data[offset] = second_value;  // A page that repeats a pattern is mirrored without its data.
+      data[offset] = static_cast<std::byte>(0x80 | offset / page_bytes);
     }
+    return data;
+  }
+
+  const Exchange& forward_large_write() {
+    const std::vector data = make_large_data();
     return host.submit_command(
         Slot::b,
         {.cdb = iscsi::make_block_cdb(0x8A, 0, write_bytes / sector_bytes), .data_out = data});
@@ -213,16 +219,25 @@ TEST_F(LargeWriteOutcome, ForwardedWriteSucceedsIfItsSessionEndsAfterItHasStarte
   EXPECT_EQ(wait_for_state(write), State::succeeded);
 }
 
-TEST_F(LargeWriteOutcome, KnownIssueForwardedWriteGetsBusyIfItsOwnerFailsWhileMirroringIt) {
+TEST_F(LargeWriteOutcome, ForwardedWriteContinuesIfItsOwnerFailsWhileMirroringIt) {
   ASSERT_EQ(write_value(host, Slot::b, zero_value), State::succeeded);
   array.impair_link(Link::mirror, {.bytes_per_second = 4 * mib}, {});
   const Exchange& write = forward_large_write();
   ASSERT_OK(array.run_for(90ms));  // All records would take 125 ms.
   array.cut_link(Link::mirror);
   a.kill();
-  ASSERT_NE(wait_for_state(write), State::pending);
-  const bool is_busy = write.outcome == scsi::outcomes::busy;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_busy), "is_busy");
+  const Exchange& later_write = other_host.write_block(Slot::b, 0, second_value);
+  EXPECT_EQ(wait_for_state(later_write), State::succeeded);
+  ASSERT_EQ(wait_for_state(write), State::succeeded);
+
+  const Exchange& read = run_command([&]() -> auto& {
+    return host.submit_command(
+        Slot::b, {.cdb = iscsi::make_block_cdb(0x88, 0, write_bytes / sector_bytes)}, write_bytes);
+  });
+  ASSERT_EQ(read.state, State::succeeded);
+  std::vector expected_data = make_large_data();
+  std::fill_n(expected_data.begin(), sector_bytes, second_value);  // No page is written twice.
+  EXPECT_TRUE(std::ranges::equal(read.data, expected_data));
 }
 
 // The mirror link stays down, so only the mailboxes can tell the outcomes.

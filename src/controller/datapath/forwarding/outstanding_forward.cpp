@@ -38,6 +38,20 @@ IoStatus infer_reservation_status(const IoRequest& request, const HostReservatio
   return has_no_effect ? IoStatus::aborted : IoStatus::busy;
 }
 
+// Returns how much of a write the records up to `inherited_lsn` hold, if that is a part of it and
+// its records are known to be consecutive. Otherwise it returns 0.
+uint32_t count_inherited_bytes(const OutstandingForward& forward, Lsn inherited_lsn) {
+  const IoRequest& request = *forward.request;
+  const uint64_t offset_in_page = request.offset_bytes % page_bytes;
+  const uint64_t page_count = divide_round_up(offset_in_page + request.length_bytes, page_bytes);
+  const bool is_partly_inherited = request.operation == IoOperation::write &&
+                                   forward.first_lsn != 0 && forward.first_lsn <= inherited_lsn &&
+                                   inherited_lsn < forward.last_lsn &&
+                                   forward.last_lsn - forward.first_lsn + 1 == page_count;
+  return is_partly_inherited ? (inherited_lsn - forward.first_lsn + 1) * page_bytes - offset_in_page
+                             : 0;
+}
+
 }  // namespace
 
 void OutstandingForward::follow_reservations(const HostReservations& current) {
@@ -60,6 +74,10 @@ std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignmen
     }
     // The takeover has voided the records above this LSN (safety rule 7).
     const Lsn inherited_lsn = assignment.get_inherited_lsn();
+    request->written_prefix_bytes = count_inherited_bytes(*this, inherited_lsn);
+    if (request->written_prefix_bytes > 0) {
+      return IoStatus::aborted;
+    }
     if (last_lsn == 0 || last_lsn > inherited_lsn) {
       // A compare-and-write has one record, where a solo write may have none or several.
       const bool is_every_start_known =

@@ -31,6 +31,8 @@ class CommandEffect {
     if ((request.status == IoStatus::ok || request.status == IoStatus::busy) &&
         can_change_state(request)) {
       state_ = request.status == IoStatus::ok ? State::applied : State::interrupted;
+    } else if (request.written_prefix_bytes > 0) {
+      state_ = State::applied;
     }
   }
 

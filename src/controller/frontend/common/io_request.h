@@ -122,6 +122,9 @@ struct IoRequest : Job {
 
   IoStatus status = IoStatus::ok;
   uint32_t miscompare_offset = 0;  // With `miscompare`: the index of the first byte that differs.
+  // With `aborted`, for a write with awaits_outcome: this prefix has taken effect after all. The
+  // front end must reset it, and may submit only the rest again.
+  uint32_t written_prefix_bytes = 0;
   // Always set with proof_required. With `ok` it asks for a proof in the background, so that later
   // writes need not wait for one.
   LivenessChallenge challenge;

@@ -51,6 +51,14 @@ std::nullopt_t set_up_reservation_request(Task& task, const ReservationCommand& 
   return set_up_scratch_request(task, IoOperation::change_reservations);
 }
 
+void skip_written_prefix(Task& task) {
+  if (const uint32_t prefix_bytes = std::exchange(task.written_prefix_bytes, 0); prefix_bytes > 0) {
+    task.offset_bytes += prefix_bytes;
+    task.length_bytes -= prefix_bytes;
+    task.data += prefix_bytes;
+  }
+}
+
 Outcome plan_parameters(Task& task) {
   const Command& command = task.command;
   if (returns_parameter_data(command.type)) {
@@ -363,6 +371,7 @@ void Nexus::submit_task(Task& task) {
 void Nexus::handle_volume_completion(Task& task) {
   non_idempotent_request_count_ -= is_idempotent(task.command.type) ? 0 : 1;
   task.plan.effect.record_completion(task);
+  skip_written_prefix(task);
   if (task.plan.is_aborted || state_.deadline.has_ended()) {
     transport_.complete_task(task, outcomes::busy);
   } else if (task.status == IoStatus::ok) {
