@@ -15,23 +15,7 @@ Status wait_for_home_write(HomeScenario& scenario) {
   return scenario.array.wait_until([&] { return faults.read_range(range) != old_data; }, 5s);
 }
 
-class InterruptedHomeWriteTest : public testing::Test, public HomeScenario {
- protected:
-  Status recover_without_caches() {
-    a.replace_with_spare();
-    b.replace_with_spare();
-    b.start();
-    RETURN_IF_ERROR(array.run_for(2s));
-    administrator.submit_edit("accept data loss", [this](wire::ArrayConfig& config) {
-      const ArrayView view = b.get_control_plane()->get_view();
-      wire::DataLossConsent& consent = *config.mutable_volumes(0)->mutable_data_loss_consent();
-      consent.set_epoch(view.volumes.at(1).epoch);
-      consent.set_cache_id(view.controllers[1].report.cache_id());
-      return Status();
-    });
-    return array.wait_for_message("recovered=1");
-  }
-};
+class InterruptedHomeWriteTest : public testing::Test, public HomeScenario {};
 
 TEST_F(InterruptedHomeWriteTest, RecoveryAdoptsWrittenBlocksAndNoCorruptOnes) {
   ASSERT_OK(array.write_block(neighbor_block));

@@ -43,6 +43,22 @@ struct IdleScenario {
     return workload.stop_and_verify();
   }
 
+  // Replaces both controllers, and lets b recover volume 1 with data loss.
+  Status recover_without_caches() {
+    a.replace_with_spare();
+    b.replace_with_spare();
+    b.start();
+    RETURN_IF_ERROR(array.run_for(2s));
+    administrator.submit_edit("accept data loss", [this](wire::ArrayConfig& config) {
+      const ArrayView view = b.get_control_plane()->get_view();
+      wire::DataLossConsent& consent = *config.mutable_volumes(0)->mutable_data_loss_consent();
+      consent.set_epoch(view.volumes.at(1).epoch);
+      consent.set_cache_id(view.controllers[1].report.cache_id());
+      return Status();
+    });
+    return array.wait_for_message("recovered=1");
+  }
+
   bool are_all_volumes_on(Slot slot) const {
     return std::ranges::all_of(workload.get_volumes(), [&](const auto& volume) {
       return array.get_owner(volume.first) == slot;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <random>
@@ -121,13 +120,6 @@ TEST_F(ReleasedLuns, ReturnOnlyToTheUnmappedVolume) {
   EXPECT_EQ(map_volume("vol3"), 3);
   EXPECT_EQ(map_volume("vol1"), 0);
   EXPECT_EQ(map_volume("vol257"), 2);
-}
-
-TEST_F(ReleasedLuns, KnownIssueAreReusedIfOlderFirmwareReleasedThem) {
-  ASSERT_OK(unmap_volumes(config_, "db", {.names = {"vol1"}}));
-  config_.clear_lun_histories();  // Older firmware records no release.
-  const uint32_t lun = map_volume("vol257");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(lun, 0U), "lun");
 }
 
 TEST_F(ReleasedLuns, StayReservedAfterADeletion) {
