@@ -245,6 +245,9 @@ bool fuzz_mirror_owner(Input& input) {
   FaultyController partner(input, fixture, VolumeRole::owner);
   while (!input.is_exhausted() && partner.is_connected()) {
     partner.run_step();
+    if (input.take_index(8) == 1) {
+      fixture.relay_outcomes(input);
+    }
     if (input.take_index(8) == 0 && fixture.get_progress().milestone == Milestone::in_sync) {
       fixture.assignment.record.mode = VolumeMode::mirrored;
       fixture.apply_assignment();

@@ -130,6 +130,20 @@ bool ShardFixture::take_over_volume() {
   return true;
 }
 
+void ShardFixture::relay_outcomes(Input& input) {
+  wire::ControllerReport report;
+  wire::OutcomeQuery& query = *report.mutable_relayed_outcomes()->add_queries();
+  query.set_volume_id(input.mutate_number(test_volume_id));
+  query.set_request_index(input.mutate_number<uint32_t>(0));
+  query.set_session_id(input.mutate_number(assignment.session_id));
+  query.set_request_id(input.take_index(3));
+  wire::OutcomeReply& reply = *report.mutable_relayed_outcomes()->add_replies();
+  *reply.mutable_query() = query;
+  reply.set_status(input.mutate_number<uint32_t>(0));
+  outcome_relay_.exchange_messages(*shards_, report);
+  environment.run_for(round_trip_duration);
+}
+
 void ShardFixture::submit_request(const IoRequest& request, char fill) {
   HostRequest& added =
       requests_.emplace_back(HostRequest{request, std::string(request.length_bytes, fill)});

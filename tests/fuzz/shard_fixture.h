@@ -4,6 +4,7 @@
 
 #include "controller/datapath/cache/frame_allocator.h"
 #include "controller/datapath/shard/shard_set.h"
+#include "controller/failover/outcome_relay.h"
 #include "fuzz/memory_enclosure.h"
 #include "sim/runtime/cache_device.h"
 
@@ -35,6 +36,8 @@ class ShardFixture {
   // Makes the shard the volume's owner or the partner of `peer`.
   void open_link(ChannelPeer& peer, VolumeRole role);
   void close_link();
+  // Passes the shard a mutated query and reply from the partner's mailbox.
+  void relay_outcomes(Input& input);
   // Persists the assignment's epoch, and passes the assignment to the shard.
   void apply_assignment();
   void enter_solo();
@@ -67,6 +70,7 @@ class ShardFixture {
 
   const std::atomic<TimePoint> deadline_{TimePoint::max()};
   std::list<HostRequest> requests_;
+  OutcomeRelay outcome_relay_{[] {}};
   std::unique_ptr<ShardSet> shards_;
 };
 
