@@ -67,10 +67,18 @@ Plain writes are not relayed: their retry is harmless, and a thousand of them wo
 
 Answering the host's retry from the owner's memory needs no message, but is wrong: the owner cannot tell a retry from a second, identical command whose predecessor's reply was delivered.
 
+## An owner that loses the enclosure
+
+Without batteries, every COMPARE AND WRITE that the owner started after that loss was aborted and took effect: the journal could not take its record, but the partner had it,
+and inherited it. Nothing can tell an isolated owner the outcome. So in `journaled` it now mirrors the record of its own host's COMPARE AND WRITE only once the journal has it. A takeover from the
+session uses only the partner's cache, so it voids the record, and the retry succeeds. That costs such a command, and the volume's writes behind it, one round trip of the mirror link.
+`JournaledOutcome.CompareAndWriteHasNoEffectIfItsControllerHasLostTheEnclosure` failed before.
+
 ## What remains
 
 - The mirror link fails, the owner commits the command alone, and dies before its next heartbeats (`KnownIssueOutcome.*` in `iscsi_sim_test`).
-- The controller that has the command loses both its partner and the enclosure, and its host has another path. Holding the command would break the pause limit.
+- The controller that has the command is isolated or fenced within the round trip that commits it, and its host has another path. One fault can do that. It is the same as a closed connection: the controller
+  cannot learn the outcome, and holding the command would break the pause limit.
 - The owner dies in a resync whose partner is not eligible yet. The owner's next boot finds the record in its cache, and knows nothing of the command.
 
 The last two are known from reading.

@@ -18,13 +18,6 @@ class AccessStates : public testing::TestWithParam<uint64_t>, protected IscsiSce
     ASSERT_OK(array.run_for(3s));
   }
 
-  void report_port_groups(ScriptedIscsiHost& sender, Slot slot = Slot::b) {
-    const Exchange& report = run_command([&]() -> auto& {
-      return sender.submit_command(slot, {.cdb = {0xA3, 0x0A, 0, 0, 0, 0, 0, 0, 0, 64}}, 64);
-    });
-    ASSERT_EQ(report.state, State::succeeded);
-  }
-
   std::optional<scsi::Outcome> write_through_b(ScriptedIscsiHost& sender) {
     return run_command([&]() -> auto& { return sender.write_block(Slot::b, 0, first_value); })
         .outcome;

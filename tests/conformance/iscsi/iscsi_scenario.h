@@ -70,6 +70,14 @@ class IscsiScenario : public IdleScenario {
     }
   }
 
+  // The array then takes the session for one that uses ALUA.
+  void report_port_groups(ScriptedIscsiHost& sender, Slot slot = Slot::b) {
+    const Exchange& report = run_command([&]() -> auto& {
+      return sender.submit_command(slot, {.cdb = {0xA3, 0x0A, 0, 0, 0, 0, 0, 0, 0, 64}}, 64);
+    });
+    ASSERT_EQ(report.state, State::succeeded);
+  }
+
   // These two use block 0.
   State write_value(ScriptedIscsiHost& sender, Slot slot, std::byte value) {
     return run_command([&]() -> auto& { return sender.write_block(slot, 0, value); }).state;

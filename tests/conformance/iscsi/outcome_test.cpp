@@ -245,10 +245,7 @@ class RelayedOutcome : public CommandOutcome {
  protected:
   void SetUp() override {
     // Only a host that can reach the owner stops waiting for the next session.
-    const Exchange& report = run_command([&]() -> auto& {
-      return host.submit_command(Slot::b, {.cdb = {0xA3, 0x0A, 0, 0, 0, 0, 0, 0, 0, 64}}, 64);
-    });
-    ASSERT_EQ(report.state, State::succeeded);
+    report_port_groups(host, Slot::b);
     ASSERT_EQ(write_value(host, Slot::b, first_value), State::succeeded);
     ASSERT_EQ(wait_for_state(host.register_key(Slot::b, holder_key)), State::succeeded);
     ASSERT_OK(array.run_for(200ms));
@@ -315,6 +312,39 @@ TEST_F(KnownIssueOutcome, CompareAndWriteIsAbortedIfItsOwnerDiesJustAfterTheMirr
   a.kill();
   const bool has_succeeded = wait_for_state(command) == State::succeeded;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_succeeded), "has_succeeded");
+}
+
+// Without batteries, a command waits for both the journal and the partner.
+class JournaledOutcome : public CommandOutcome {
+ protected:
+  JournaledOutcome() : CommandOutcome(make_journaled_options()) {}
+
+  static ArrayOptions make_journaled_options() {
+    ArrayOptions options = make_options(/*has_battery=*/false);
+    options.format_level = 3;
+    return options;
+  }
+};
+
+TEST_F(JournaledOutcome, CompareAndWriteHasNoEffectIfItsControllerHasLostTheEnclosure) {
+  report_port_groups(host, Slot::a);
+  ASSERT_EQ(write_value(host, Slot::a, first_value), State::succeeded);
+  ASSERT_OK(array.run_for(200ms));
+  array.cut_link(Link::enclosure_a);
+  const Exchange& command = compare_and_write(host, Slot::a, 0, first_value, second_value);
+  EXPECT_EQ(wait_for_state(command), State::retryable);
+  const Exchange& retry = run_command(
+      [&]() -> auto& { return compare_and_write(host, Slot::b, 0, first_value, second_value); });
+  EXPECT_EQ(retry.state, State::succeeded);
+}
+
+TEST_F(JournaledOutcome, CompareAndWriteAndLaterWritesSurviveTheOwner) {
+  const Exchange& command = compare_and_write(host, Slot::a, 0, zero_value, second_value);
+  const Exchange& write = host.write_block(Slot::a, 8, first_value);
+  ASSERT_EQ(wait_for_state(command, 20ms), State::succeeded);
+  ASSERT_EQ(wait_for_state(write, 20ms), State::succeeded);
+  a.kill();
+  EXPECT_EQ(read_value(other_host, Slot::b), second_value);
 }
 
 // At format level 2, a read of unwritten blocks also reaches the drives.

@@ -40,10 +40,11 @@ bool MirrorSender::poll() {
     return false;
   }
   for (; live_.get_next() != nullptr; live_.advance()) {
-    if (link_->get_credit_count() == 0) {
+    const CachedRecord& record = *live_.get_next();
+    if (link_->get_credit_count() == 0 ||
+        (!withheld_lsns_.empty() && record.descriptor.lsn >= withheld_lsns_.front())) {
       return true;
     }
-    const CachedRecord& record = *live_.get_next();
     link_->send_live_record(record.descriptor, log_.get_data(record));
     sent_lsn_ = record.descriptor.lsn;
   }
@@ -55,6 +56,12 @@ bool MirrorSender::poll() {
     link_->send(MirrorMessage::resync_end, get_position());
   }
   return phase_ == Phase::resyncing;
+}
+
+void MirrorSender::release_records(Lsn last_lsn) {
+  while (!withheld_lsns_.empty() && withheld_lsns_.front() <= last_lsn) {
+    withheld_lsns_.pop_front();
+  }
 }
 
 CachedRecord* MirrorSender::find_next_backlog_record() const {

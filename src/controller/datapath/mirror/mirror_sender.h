@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "controller/datapath/cache/log_cursor.h"
 #include "controller/datapath/mirror/mirror_link.h"
 #include "controller/datapath/mirror/record_scrubber.h"
@@ -36,6 +38,9 @@ class MirrorSender {
   // Sends what the link has room for. Returns whether more is left.
   bool poll();
   // Tells the partner which records it may free.
+  // Sends neither the log's last record nor a later one until release_records reaches its LSN.
+  void withhold_last_record() { withheld_lsns_.push_back(log_.get_last_lsn()); }
+  void release_records(Lsn last_lsn);
   void send_position();
 
   Status receive_ack(Lsn lsn, bool ends_resync);
@@ -63,6 +68,7 @@ class MirrorSender {
   Phase phase_;
   Lsn sent_lsn_;
   Lsn acknowledged_lsn_;
+  std::deque<Lsn> withheld_lsns_;  // Ascending, and uncommitted.
   LogPosition sent_position_;
 };
 

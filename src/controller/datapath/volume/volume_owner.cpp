@@ -197,10 +197,9 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
   if (request.progress.is_from_partner) {
     ForwardServer::announce_start(request, log_.get_last_lsn() + 1 - record_count,
                                   log_.get_last_lsn(), end_position == request.length_bytes);
-    if (request.operation == IoOperation::compare_and_write && request.awaits_outcome &&
-        get_mode() == VolumeMode::solo) {
-      announcement_gate_.withhold_last_record(*shard_.link);
-    }
+  }
+  if (request.operation == IoOperation::compare_and_write && request.awaits_outcome) {
+    order_copies(request);
   }
   if (sender_) {
     sender_->poll();  // Spends the credits before another volume counts them.
@@ -220,6 +219,16 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
   request.progress.awaited_sequence = log_.get_last_lsn();
   uncommitted_writes_.push_back(queued_writes_.pop_front());
   return Admission::started;
+}
+
+// Safety rule 16. If this controller fails or loses the enclosure, its partner must not inherit the
+// record of a compare-and-write whose outcome nobody can tell the host.
+void VolumeOwner::order_copies(const IoRequest& request) {
+  if (request.progress.is_from_partner && get_mode() == VolumeMode::solo) {
+    announcement_gate_.withhold_last_record(*shard_.link);
+  } else if (!request.progress.is_from_partner && get_mode() == VolumeMode::journaled) {
+    sender_->withhold_last_record();  // Until the journal has it.
+  }
 }
 
 Admission VolumeOwner::refuse_for_space(WriteSpace space, TimePoint now) {
@@ -441,7 +450,11 @@ Bytes VolumeOwner::find_uncommitted_data(const RecordDescriptor& descriptor) con
 
 bool VolumeOwner::poll() {
   bool has_work = reads_.poll();
-  has_work |= sender_ && sender_->poll();
+  if (sender_) {
+    sender_->release_records(journal_->is_active() ? journal_->get_sink().get_marked_lsn()
+                                                   : log_.get_last_lsn());
+    has_work |= sender_->poll();
+  }
   has_work |= loader_.poll();
   has_work |= announcement_gate_.release_records(shard_.link.get());
   return journal_->poll() || has_work;
