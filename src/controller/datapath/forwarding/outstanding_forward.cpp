@@ -64,31 +64,39 @@ void OutstandingForward::follow_reservations(const HostReservations& current) {
   reservations = current;
 }
 
+std::optional<IoStatus> OutstandingForward::infer_status_after_takeover(
+    const VolumeAssignment& assignment, Lsn commit_lsn) const {
+  if (request->operation == IoOperation::change_reservations) {
+    return reservation_status;
+  }
+  // The takeover has voided the records above this LSN (safety rule 7).
+  const Lsn inherited_lsn = assignment.get_inherited_lsn();
+  request->written_prefix_bytes = count_inherited_bytes(*this, inherited_lsn);
+  if (request->written_prefix_bytes > 0) {
+    return IoStatus::aborted;
+  }
+  if (last_lsn == 0 || last_lsn > inherited_lsn) {
+    // A compare-and-write has one record, where a solo write may have none or several.
+    const bool is_every_start_known =
+        is_mirrored || (request->operation == IoOperation::compare_and_write &&
+                        (first_lsn != 0 || inherited_lsn <= received_lsn));
+    const bool has_no_effect =
+        is_every_start_known && (first_lsn == 0 || first_lsn > inherited_lsn);
+    return has_no_effect ? IoStatus::aborted : IoStatus::busy;
+  }
+  if (last_lsn > commit_lsn) {
+    return std::nullopt;
+  }
+  return assignment.policy.revocations.get_write_status(*request);
+}
+
 std::optional<IoStatus> OutstandingForward::resolve_status(const VolumeAssignment& assignment,
                                                            Lsn commit_lsn, TimePoint now) {
   const bool is_owner = assignment.role == VolumeRole::owner;
   const bool is_successor = is_owner && assignment.target.epoch == epoch + 1;
   if (is_successor && assignment.is_established()) {
-    if (request->operation == IoOperation::change_reservations) {
-      return reservation_status;
-    }
-    // The takeover has voided the records above this LSN (safety rule 7).
-    const Lsn inherited_lsn = assignment.get_inherited_lsn();
-    request->written_prefix_bytes = count_inherited_bytes(*this, inherited_lsn);
-    if (request->written_prefix_bytes > 0) {
-      return IoStatus::aborted;
-    }
-    if (last_lsn == 0 || last_lsn > inherited_lsn) {
-      // A compare-and-write has one record, where a solo write may have none or several.
-      const bool is_every_start_known =
-          is_mirrored || (request->operation == IoOperation::compare_and_write &&
-                          (first_lsn != 0 || inherited_lsn <= received_lsn));
-      const bool has_no_effect =
-          is_every_start_known && (first_lsn == 0 || first_lsn > inherited_lsn);
-      return has_no_effect ? IoStatus::aborted : IoStatus::busy;
-    }
-    if (last_lsn <= commit_lsn) {
-      return assignment.policy.revocations.get_write_status(*request);
+    if (const auto status = infer_status_after_takeover(assignment, commit_lsn)) {
+      return status;
     }
   } else if (is_successor || assignment.target.epoch == epoch) {
     is_mirrored &= assignment.record.has_partner();

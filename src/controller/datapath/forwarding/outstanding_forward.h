@@ -34,6 +34,12 @@ struct OutstandingForward {
   // for the next session. It must be called with every assignment that follows the interruption.
   std::optional<IoStatus> resolve_status(const VolumeAssignment& assignment, Lsn commit_lsn,
                                          TimePoint now);
+
+ private:
+  // This controller has taken the volume over from the request's owner. Returns nullopt until it
+  // has committed the request's records.
+  std::optional<IoStatus> infer_status_after_takeover(const VolumeAssignment& assignment,
+                                                      Lsn commit_lsn) const;
 };
 
 }  // namespace dyad
