@@ -46,7 +46,7 @@ class FullPool : public StoreScenario {
 
   static ArrayOptions make_full_pool_options() {
     ArrayOptions options = make_store_options(256 * mib);
-    options.store.drive_bytes = 1536 * kib;
+    options.store.drive_bytes = 1664 * kib;
     return options;
   }
 
