@@ -18,16 +18,27 @@ enum class WaitReason : uint8_t {
   stalled_volume,  // The volume cannot destage, or the drives have no space.
   cache_space,
   journal_space,
-  destage,  // Its deadline has precedence at the drives.
+  small_requests,   // Their backlog has precedence.
+  background_work,  // Its deadline has precedence.
   mirror_link,
   drives,
   conflict,  // With another request of the volume, or with its uncommitted records.
 };
 
-constexpr std::array<std::string_view, 13> wait_reason_names{
-    "none",           "cpu",         "transfer",      "ownership", "forwarding",  "volume_limit",
-    "stalled_volume", "cache_space", "journal_space", "destage",   "mirror_link", "drives",
-    "conflict"};
+constexpr std::array<std::string_view, 14> wait_reason_names{"none",
+                                                             "cpu",
+                                                             "transfer",
+                                                             "ownership",
+                                                             "forwarding",
+                                                             "volume_limit",
+                                                             "stalled_volume",
+                                                             "cache_space",
+                                                             "journal_space",
+                                                             "small_requests",
+                                                             "background_work",
+                                                             "mirror_link",
+                                                             "drives",
+                                                             "conflict"};
 static_assert(wait_reason_names.size() == static_cast<size_t>(WaitReason::conflict) + 1);
 
 // Sums of the waits of requests, indexed by WaitReason.

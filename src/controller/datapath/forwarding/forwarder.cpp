@@ -88,7 +88,7 @@ bool Forwarder::needs_reserved_space(const IoRequest& request, TimePoint round_t
 
 bool Forwarder::leaves_reserved_space(const IoRequest& request, const Waiter* waiter) const {
   const uint64_t window_bytes = get_max_forwarded_bytes(shard_.options);
-  const uint64_t reserve_bytes = round_down(window_bytes / 4, bulk_threshold_bytes);
+  const uint64_t reserve_bytes = round_down(window_bytes / 4, large_request_bytes);
   const uint64_t free_bulk_bytes =
       subtract_saturating(window_bytes - reserve_bytes, outstanding_bulk_bytes_);
   const uint64_t bulk_bytes = get_bulk_bytes(request);

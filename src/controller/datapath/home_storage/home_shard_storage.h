@@ -21,7 +21,7 @@ class HomeShardStorage final : public ShardStorage {
     DriveQueue& background_drives;
     DestageScheduler& destage;
     const DestageTotals& destage_totals;
-    std::atomic<TimePoint>& write_wait_time;  // That of AdmissionTotals.
+    std::atomic<TimePoint>& write_wait_time;  // That of SchedulerTotals.
     const VolumeDirectory& volumes;
   };
 

@@ -18,7 +18,7 @@ namespace dyad {
 // deletion, the same writes erase every segment that has been used.
 class SegmentAllocator : private DriveCompletionHandler {
  public:
-  // `write_wait_time` is that of AdmissionTotals.
+  // `write_wait_time` is that of SchedulerTotals.
   SegmentAllocator(Reactor& reactor, DriveQueue& foreground_drives, DriveQueue& background_drives,
                    const PoolAssignment& pool, uint32_t shard_index, LivenessTest is_live,
                    const std::atomic<TimePoint>& write_wait_time);

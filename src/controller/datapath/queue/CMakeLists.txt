@@ -1,1 +1,1 @@
-dyad_add_module(queue DEPENDS dyad_admission dyad_frontend)
+dyad_add_module(queue DEPENDS dyad_scheduler dyad_frontend)

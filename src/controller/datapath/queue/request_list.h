@@ -4,8 +4,8 @@
 
 #include "common/base/intrusive_list.h"
 #include "common/base/limits.h"
-#include "controller/datapath/admission/bulk_window.h"
-#include "controller/datapath/admission/request_class.h"
+#include "controller/datapath/scheduler/latency_window.h"
+#include "controller/datapath/scheduler/request_class.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {
@@ -46,7 +46,7 @@ inline uint64_t get_cost_bytes(const IoRequest& request) {
   return std::max<uint64_t>(get_transfer_bytes(request), page_bytes);
 }
 
-inline void enter_window(IoRequest& request, BulkWindow& window, TimePoint now) {
+inline void enter_window(IoRequest& request, LatencyWindow& window, TimePoint now) {
   DCHECK(request.progress.window == nullptr);
   request.progress.window = &window;
   request.progress.admission_time = now;
@@ -54,11 +54,12 @@ inline void enter_window(IoRequest& request, BulkWindow& window, TimePoint now) 
 }
 
 inline void leave_window(IoRequest& request, bool has_succeeded) {
-  if (BulkWindow* window = std::exchange(request.progress.window, nullptr)) {
-    window->end_request(request.length_bytes);
+  if (LatencyWindow* window = std::exchange(request.progress.window, nullptr)) {
     if (has_succeeded) {
-      window->record_latency(request.length_bytes,
-                             request.origin->get_time() - request.progress.admission_time);
+      window->complete_request(request.length_bytes,
+                               request.origin->get_time() - request.progress.admission_time);
+    } else {
+      window->cancel_request(request.length_bytes);
     }
   }
 }

@@ -5,14 +5,8 @@
 namespace dyad {
 namespace {
 
-// A flood's queue empties now and then, without the flood having ended.
-constexpr Duration flood_retention = 10ms;
-
 // It covers a shard's tick and the round trip of a retry.
 constexpr Duration frame_reservation_duration = 25ms;
-
-constexpr RequestClassMask small_write_classes =
-    make_class_mask(RequestClass::small_write, RequestClass::flood_write);
 
 // How long a partly done write waits instead of getting `busy`. Linux times out after 30 s.
 constexpr Duration max_outage_hold_duration = 20s;
@@ -34,46 +28,13 @@ bool is_abandoned_by_host(const IoRequest& request) {
          request.deadline->load(std::memory_order_acquire) == TimePoint::min();
 }
 
-}  // namespace
-
-uint64_t RequestQueue::count_bytes(RequestClassMask classes) const {
-  uint64_t byte_count = 0;
-  for (classes &= waiting_classes_; classes != 0; classes &= classes - 1) {
-    byte_count += lanes_[std::countr_zero(classes)].byte_count;
-  }
-  return byte_count;
-}
-
-RequestQueue::Selection RequestQueue::select_class(RequestClassMask classes, TimePoint now) const {
-  Selection best;
-  for (; classes != 0; classes &= classes - 1) {
-    const Lane& lane = lanes_[std::countr_zero(classes)];
-    const IoRequest& request = *lane.requests.front();
-    const TimePoint first_time = request.progress.first_arrival_time;
-    const Duration priority = compute_priority(
-        get_class(request), now - first_time, std::max(lane.service_time, first_time) - first_time);
-    if (priority > best.priority) {
-      best = {get_class(request), priority};
-    }
-  }
-  return best;
-}
-
-RequestClass RequestQueue::add_request(IoRequest& request) {
-  leave_window(request, false);  // A read whose confirmation was lost starts again.
-  request.progress.class_index = static_cast<uint8_t>(classify_request(request));
-  seniority_.enqueue_request(get_lane(request).requests, request);
-  count_request(request);
-  return get_class(request);
-}
-
-RequestClass RequestQueue::classify_request(const IoRequest& request) {
-  const bool is_large = request.length_bytes >= bulk_threshold_bytes;
+RequestClass get_base_class(const IoRequest& request) {
+  const bool is_large = request.length_bytes >= large_request_bytes;
   switch (request.operation) {
     case IoOperation::read:
       return is_large ? RequestClass::large_read : RequestClass::small_read;
     case IoOperation::write:
-      break;
+      return is_large ? RequestClass::large_write : RequestClass::small_write;
     case IoOperation::zero:
       return RequestClass::zero;
     case IoOperation::compare_and_write:
@@ -81,13 +42,48 @@ RequestClass RequestQueue::classify_request(const IoRequest& request) {
     default:
       return RequestClass::reservation_report;
   }
-  if (is_large) {
-    return RequestClass::large_write;
+}
+
+}  // namespace
+
+Duration RequestQueue::get_small_write_wait(TimePoint now) const {
+  Duration wait{};
+  for (RequestClassMask classes = waiting_classes_ & small_write_classes; classes != 0;
+       classes &= classes - 1) {
+    const Lane& lane = lanes_[std::countr_zero(classes)];
+    if (lane.wait_reason == WaitReason::cpu || lane.wait_reason == WaitReason::mirror_link ||
+        lane.wait_reason == WaitReason::drives) {
+      wait = std::max(wait, now - lane.requests.front()->progress.first_arrival_time);
+    }
   }
-  if (HostState& host = get_host(request); host.small_write_bytes >= bulk_threshold_bytes) {
-    host.flood_end_time = request.progress.arrival_time + flood_retention;
+  return wait;
+}
+
+RequestQueue::Selection RequestQueue::select_class(RequestClassMask classes, bool is_limited,
+                                                   TimePoint now) const {
+  Selection best;
+  for (; classes != 0; classes &= classes - 1) {
+    const Lane& lane = lanes_[std::countr_zero(classes)];
+    const IoRequest& request = *lane.requests.front();
+    const TimePoint first_time = request.progress.first_arrival_time;
+    const RequestClass ranked_class = is_limited ? get_base_class(request) : get_class(request);
+    const Rank rank =
+        resources_.compute_rank(ranked_class, request.host_id, now - first_time,
+                                std::max(lane.service_time, first_time) - first_time, now);
+    if (rank > best.rank) {
+      best = {get_class(request), rank};
+    }
   }
-  return is_host_flooding(request) ? RequestClass::flood_write : RequestClass::small_write;
+  return best;
+}
+
+void RequestQueue::add_request(IoRequest& request) {
+  leave_window(request, false);  // A read whose confirmation was lost starts again.
+  request.progress.class_index = static_cast<uint8_t>(
+      resources_.classify_request(get_base_class(request), request.host_id, get_cost_bytes(request),
+                                  request.progress.arrival_time));
+  seniority_.enqueue_request(get_lane(request).requests, request);
+  count_request(request);
 }
 
 IoRequest& RequestQueue::take_first(RequestClass request_class) {
@@ -104,10 +100,6 @@ void RequestQueue::restore_first(IoRequest& request) {
 void RequestQueue::count_request(const IoRequest& request) {
   waiting_classes_ |= make_class_mask(get_class(request));
   partly_written_count_ += request.progress.is_partly_written ? 1 : 0;
-  get_lane(request).byte_count += get_cost_bytes(request);
-  if (contains_class(small_write_classes, get_class(request))) {
-    get_host(request).small_write_bytes += get_cost_bytes(request);
-  }
 }
 
 IoRequest& RequestQueue::remove_request(IoRequest& request) {
@@ -115,13 +107,9 @@ IoRequest& RequestQueue::remove_request(IoRequest& request) {
   lane.requests.erase(request);
   has_removed_abandoned_request_ |= is_abandoned_by_host(request);
   partly_written_count_ -= request.progress.is_partly_written ? 1 : 0;
-  lane.byte_count -= get_cost_bytes(request);
   if (lane.requests.empty()) {
     waiting_classes_ &= ~make_class_mask(get_class(request));
     lane.wait_reason = WaitReason::cpu;
-  }
-  if (contains_class(small_write_classes, get_class(request))) {
-    get_host(request).small_write_bytes -= get_cost_bytes(request);
   }
   return request;
 }
@@ -229,7 +217,6 @@ void RequestQueue::interrupt_partly_written_requests(
 void RequestQueue::check_invariants() const {
   for (size_t index = 0; index < lanes_.size(); ++index) {
     DCHECK_EQ(lanes_[index].requests.empty(), (waiting_classes_ >> index & 1) == 0);
-    DCHECK_EQ(lanes_[index].requests.empty(), lanes_[index].byte_count == 0);
   }
 }
 

@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "controller/control_plane/wait_times.h"
 #include "controller/datapath/queue/retry_seniority.h"
+#include "controller/datapath/scheduler/resource_scheduler.h"
 
 namespace dyad {
 
@@ -15,29 +15,28 @@ class RequestQueue {
  public:
   struct Selection {
     RequestClass request_class = RequestClass::small_read;
-    Duration priority = Duration::min();
+    Rank rank;
   };
 
-  explicit RequestQueue(RetrySeniority& seniority) : seniority_(seniority) {}
+  RequestQueue(ResourceScheduler& resources, RetrySeniority& seniority)
+      : resources_(resources), seniority_(seniority) {}
 
   RequestClassMask get_waiting_classes() const { return waiting_classes_; }
   const RequestList& get_requests(RequestClass request_class) const {
     return lanes_[static_cast<size_t>(request_class)].requests;
   }
-  uint64_t count_bytes(RequestClassMask classes) const;
-  // Returns which of `classes` has the request with the highest priority. Each must have a request.
-  Selection select_class(RequestClassMask classes, TimePoint now) const;
+  // Returns the longest wait of a small write for the core, the mirror link or the drives.
+  Duration get_small_write_wait(TimePoint now) const;
+  // Returns which of `classes` has the request with the highest rank. Each must have a request.
+  // The classes of a limited volume share its limits, so no host's share counts there.
+  Selection select_class(RequestClassMask classes, bool is_limited, TimePoint now) const;
   // Returns whether the first large write has started. No other queued request can have.
   bool has_started_write() const {
     const IoRequest* request = get_requests(RequestClass::large_write).front();
     return request != nullptr && has_started_slices(*request);
   }
-  bool is_host_flooding(const IoRequest& request) const {
-    return request.progress.arrival_time < hosts_[request.host_id % hosts_.size()].flood_end_time;
-  }
 
-  // Returns the class that the request has joined.
-  RequestClass add_request(IoRequest& request);
+  void add_request(IoRequest& request);
   IoRequest& take_first(RequestClass request_class);
   // Reverses take_first.
   void restore_first(IoRequest& request);
@@ -46,7 +45,7 @@ class RequestQueue {
   void mark_served(RequestClass request_class, TimePoint now) {
     lanes_[static_cast<size_t>(request_class)].service_time = now;
   }
-  // Notes that the AdmissionPolicy delays the class, and that no failure does.
+  // Notes that the ResourceScheduler delays the class, and that no failure does.
   void mark_throttled(RequestClass request_class, TimePoint now) {
     lanes_[static_cast<size_t>(request_class)].throttle_end_time = now + max_hold_duration;
   }
@@ -75,7 +74,6 @@ class RequestQueue {
  private:
   struct Lane {
     RequestList requests;
-    uint64_t byte_count = 0;
     TimePoint throttle_end_time = TimePoint::min();
     TimePoint service_time = TimePoint::min();
     WaitReason wait_reason = WaitReason::cpu;
@@ -84,23 +82,17 @@ class RequestQueue {
     TimePoint first_arrival_time;
     TimePoint expiry_time = TimePoint::min();
   };
-  // Hosts whose IDs are congruent share an entry.
-  struct HostState {
-    uint64_t small_write_bytes = 0;  // Of its waiting requests.
-    TimePoint flood_end_time = TimePoint::min();
-  };
 
   bool is_behind_reservation(const IoRequest& request, TimePoint now) const {
     return now < frame_reservation_.expiry_time &&
            request.progress.first_arrival_time > frame_reservation_.first_arrival_time;
   }
   Lane& get_lane(const IoRequest& request) { return lanes_[request.progress.class_index]; }
-  HostState& get_host(const IoRequest& request) { return hosts_[request.host_id % hosts_.size()]; }
-  RequestClass classify_request(const IoRequest& request);
   void count_request(const IoRequest& request);
   IoRequest& remove_request(IoRequest& request);
   void interrupt_partly_written_requests(absl::FunctionRef<bool(const IoRequest&)> is_selected);
 
+  ResourceScheduler& resources_;
   RetrySeniority& seniority_;
   uint32_t partly_written_count_ = 0;
   RequestClassMask waiting_classes_ = 0;
@@ -108,7 +100,6 @@ class RequestQueue {
   TimePoint next_expiry_scan_time_ = TimePoint::min();
   FrameReservation frame_reservation_;
   std::array<Lane, request_class_count> lanes_;
-  std::array<HostState, 64> hosts_;
 };
 
 }  // namespace dyad

@@ -10,31 +10,12 @@ namespace {
 // their sum would exceed a host's I/O timeout in every attempt. So the rest then starts at once.
 constexpr Duration max_journaled_slicing_duration = 25ms;
 
+// A hot block would otherwise hold up its whole volume for a round trip to the drives.
+constexpr size_t max_passed_write_count = 32;
+
 bool is_slicing_late(const IoRequest& request, TimePoint now) {
   return has_started_slices(request) &&
          now - request.progress.admission_time >= max_journaled_slicing_duration;
-}
-
-WaitReason to_wait_reason(DelayCause cause, const AdmissionRequest& request) {
-  switch (cause) {
-    case DelayCause::volume_limit:
-      return WaitReason::volume_limit;
-    case DelayCause::stalled_volume:
-      return WaitReason::stalled_volume;
-    case DelayCause::cache_full:
-    case DelayCause::cache_budget:
-      return WaitReason::cache_space;
-    case DelayCause::window:
-      return request.is_volume_journaling || request.request_class == RequestClass::large_read
-                 ? WaitReason::drives
-                 : WaitReason::mirror_link;
-    case DelayCause::destage_budget:
-      return WaitReason::destage;
-    case DelayCause::journal_space:
-      return WaitReason::journal_space;
-    default:
-      return WaitReason::cpu;
-  }
 }
 
 }  // namespace
@@ -50,7 +31,7 @@ RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> v
     push_candidate({.volume = volume});
   }
   if (!heap_.empty()) {
-    shard_.admission.begin_round(shard_.cache.estimate_free_frame_count(), round_.time);
+    shard_.resources.begin_round(shard_.cache.estimate_free_frame_count(), round_.time);
   }
   while (!heap_.empty() && round_.started_bytes < round_bytes) {
     std::pop_heap(heap_.begin(), heap_.end());
@@ -68,6 +49,9 @@ RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> v
     volume.get_queue().set_wait_reason(blocked_classes, round_.wait_reason);
     candidate.unblocked_classes &= ~blocked_classes;
     push_candidate(candidate);
+  }
+  for (; !passed_writes_.empty(); passed_writes_.pop_back()) {
+    passed_writes_.back().first->restore_first(*passed_writes_.back().second);
   }
   if (!heap_.empty()) {
     heap_.clear();
@@ -93,7 +77,8 @@ void RequestScheduler::start_small_reads(Volume& volume) {
 void RequestScheduler::push_candidate(Candidate candidate) {
   if (const RequestClassMask classes =
           candidate.unblocked_classes & candidate.volume->get_startable_classes()) {
-    candidate.selection = candidate.volume->get_queue().select_class(classes, round_.time);
+    candidate.selection = candidate.volume->get_queue().select_class(
+        classes, candidate.volume->get_limiter() != nullptr, round_.time);
     heap_.push_back(candidate);
     std::push_heap(heap_.begin(), heap_.end());
   }
@@ -134,15 +119,14 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
   const IoRequest& request = *volume.get_queue().get_requests(selection.request_class).front();
   const VolumeOwner& owner = *volume.get_owner();
   const bool has_started = has_started_slices(request);
-  const AdmissionRequest admission{
+  Demand demand{
       .request_class = selection.request_class,
       .byte_count = get_transfer_bytes(request) - (has_started ? request.progress.issued_bytes : 0),
-      .priority = selection.priority,
+      .rank = selection.rank,
       .has_started_slices = has_started,
       // A handover waits for the rest of a write that has started.
-      .is_about_to_expire = is_about_to_expire(request, round_.time) ||
-                            !owner.is_accepting_requests() ||
-                            (owner.is_journaling() && is_slicing_late(request, round_.time)),
+      .must_finish = is_about_to_expire(request, round_.time) || !owner.is_accepting_requests() ||
+                     (owner.is_journaling() && is_slicing_late(request, round_.time)),
       .volume_record_count = volume.get_log().get_record_count(),
       .is_volume_journaling = owner.is_journaling(),
       .is_journal_space_low =
@@ -150,56 +134,49 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
       .is_journal_backlogged = contains_class(write_classes, selection.request_class) &&
                                owner.get_journal().is_backlogged(),
       .is_volume_stalled = owner.is_stalled_for(request),
-      .limiter = volume.get_limiter()};
-  if (round_.is_flood_window_full && selection.request_class == RequestClass::large_write &&
-      !has_started && !admission.is_overdue()) {
-    round_.wait_reason = WaitReason::drives;
-    volume.get_queue().mark_throttled(selection.request_class, round_.time);
-    return make_class_mask(selection.request_class);
-  }
-  const AdmissionDecision decision = shard_.admission.check_request(admission);
-  if (decision.cause == DelayCause::window && admission.is_journal_backlogged) {
+      .limiter = volume.get_limiter(),
+      .small_write_window = &volume.get_small_write_window()};
+  const Decision decision = shard_.resources.check_request(demand);
+  if (decision.reason == WaitReason::drives && demand.is_journal_backlogged) {
     shard_.conditions.report_condition(ConditionLog::journal_backlog, request.volume_id,
                                        round_.time);
   }
-  if (decision.cause != DelayCause::none) {
-    round_.wait_reason = to_wait_reason(decision.cause, admission);
+  if (decision.must_wait()) {
     record_delay(volume, selection.request_class, decision);
     return make_class_mask(selection.request_class);
   }
   if (contains_class(write_classes, selection.request_class)) {
-    return start_write(volume, admission);
+    return start_write(volume, demand);
   }
-  start_read(volume, admission);
+  start_read(volume, demand);
   return 0;
 }
 
-void RequestScheduler::start_read(Volume& volume, const AdmissionRequest& admission) {
-  IoRequest& request = volume.get_queue().take_first(admission.request_class);
-  if (BulkWindow* window = shard_.admission.find_window(admission)) {
+void RequestScheduler::start_read(Volume& volume, const Demand& demand) {
+  IoRequest& request = volume.get_queue().take_first(demand.request_class);
+  if (LatencyWindow* window = shard_.resources.find_window(demand)) {
     enter_window(request, *window, round_.time);
   }
   volume.get_owner()->start_read(request);
-  record_start(volume, admission, 0);
+  record_start(volume, demand, 0);
 }
 
-void RequestScheduler::record_start(Volume& volume, const AdmissionRequest& admission,
-                                    uint64_t deferred_bytes) {
-  shard_.admission.charge_request(admission, deferred_bytes);
-  round_.started_bytes += std::max<uint64_t>(admission.byte_count - deferred_bytes, page_bytes);
+void RequestScheduler::record_start(Volume& volume, const Demand& demand, uint64_t deferred_bytes) {
+  shard_.resources.charge_request(demand, deferred_bytes);
+  round_.started_bytes += std::max<uint64_t>(demand.byte_count - deferred_bytes, page_bytes);
   if (deferred_bytes == 0) {
-    volume.get_queue().mark_served(admission.request_class, round_.time);
+    volume.get_queue().mark_served(demand.request_class, round_.time);
   }
 }
 
-RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRequest& admission) {
+RequestClassMask RequestScheduler::start_write(Volume& volume, const Demand& demand) {
   if (shard_.link != nullptr && shard_.link->is_window_full()) {
     round_.wait_reason = WaitReason::mirror_link;
     return write_classes;
   }
   RequestQueue& queue = volume.get_queue();
-  IoRequest& request = *queue.get_requests(admission.request_class).front();
-  if (!admission.has_started_slices) {
+  IoRequest& request = *queue.get_requests(demand.request_class).front();
+  if (!demand.has_started_slices) {
     request.progress.admission_time = round_.time;
   }
   if (!queue.try_claim_frames(request, round_.time)) {
@@ -211,19 +188,19 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRe
   // The end of its mirror session would leave such a write partly done between two slices.
   const bool is_tracked_forward = request.progress.is_from_partner && request.awaits_outcome;
   const WriteGrant grant{
-      .slice_bytes = is_tracked_forward ? UINT64_MAX : shard_.admission.get_slice_bytes(admission),
-      .window = shard_.admission.find_window(admission),
+      .slice_bytes = is_tracked_forward ? UINT64_MAX : shard_.resources.get_slice_bytes(demand),
+      .window = shard_.resources.find_window(demand),
       .may_use_cache = round_.has_cache_space};
-  switch (volume.offer_write(queue.take_first(admission.request_class), grant)) {
+  switch (volume.offer_write(queue.take_first(demand.request_class), grant)) {
     case Admission::started:
-      record_start(volume, admission, 0);
+      record_start(volume, demand, 0);
       return 0;
     case Admission::started_slice:
-      record_start(volume, admission, request.length_bytes - request.progress.issued_bytes);
+      record_start(volume, demand, request.length_bytes - request.progress.issued_bytes);
       return 0;
     case Admission::dequeued:
-      AdmissionPolicy::charge_refusal(admission);
-      queue.mark_served(admission.request_class, round_.time);
+      ResourceScheduler::charge_refusal(demand);
+      queue.mark_served(demand.request_class, round_.time);
       return 0;
     case Admission::needs_cache_space:
       round_.wait_reason = WaitReason::cache_space;
@@ -233,6 +210,14 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRe
     case Admission::needs_journal_space:
       round_.wait_reason = WaitReason::journal_space;
       break;
+    case Admission::overlaps:
+      // A partly written one must stay where a later write can interrupt it (safety rule 16).
+      if (contains_class(small_write_classes, demand.request_class) &&
+          !request.progress.is_partly_written && passed_writes_.size() < max_passed_write_count) {
+        passed_writes_.emplace_back(&queue, &queue.take_first(demand.request_class));
+        return 0;
+      }
+      break;
     case Admission::blocked:
       break;
   }
@@ -240,17 +225,16 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const AdmissionRe
 }
 
 void RequestScheduler::record_delay(Volume& volume, RequestClass request_class,
-                                    const AdmissionDecision& decision) {
-  if (decision.cause == DelayCause::stalled_volume) {
+                                    const Decision& decision) {
+  round_.wait_reason = decision.reason;
+  if (decision.reason == WaitReason::stalled_volume) {
     return;  // It is a failure, which can last for hours. The next tick checks it again.
   }
   volume.get_queue().mark_throttled(request_class, round_.time);
-  round_.is_flood_window_full |=
-      request_class == RequestClass::flood_write && decision.cause == DelayCause::window;
   Outcome& outcome = round_.outcome;
   outcome.retry_delay =
       std::min(outcome.retry_delay.value_or(Duration::max()), decision.retry_delay);
-  if (decision.cause == DelayCause::cache_full) {
+  if (decision.lacks_frames) {
     outcome.needs_cache_space = true;
     if (request_class == RequestClass::large_write) {
       volume.get_queue().reserve_frames(round_.time);

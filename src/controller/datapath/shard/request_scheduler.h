@@ -4,8 +4,8 @@
 
 namespace dyad {
 
-// Starts or forwards the waiting requests of a shard's volumes, in the order of their priority, as
-// far as the AdmissionPolicy, the cache and the sinks allow.
+// Starts or forwards the waiting requests of a shard's volumes, in the order of their ranks, as
+// far as the ResourceScheduler, the cache and the sinks allow.
 class RequestScheduler {
  public:
   struct Outcome {
@@ -28,9 +28,7 @@ class RequestScheduler {
     RequestClassMask unblocked_classes = all_classes;
     RequestQueue::Selection selection;
 
-    bool operator<(const Candidate& other) const {
-      return selection.priority < other.selection.priority;
-    }
+    bool operator<(const Candidate& other) const { return selection.rank < other.selection.rank; }
   };
 
   struct Round {
@@ -39,7 +37,6 @@ class RequestScheduler {
     // Once a write waits for one of these, later ones must not take what is being saved up for it.
     bool has_cache_space = true;
     bool has_forwarding_space = true;
-    bool is_flood_window_full = false;          // Large writes of lower priority then wait too.
     WaitReason wait_reason = WaitReason::none;  // Of the latest request that could not start.
     Outcome outcome;
   };
@@ -49,14 +46,15 @@ class RequestScheduler {
   // These three return the volume's classes that must wait for the next round.
   RequestClassMask forward_request(Volume& volume, RequestClass request_class);
   RequestClassMask admit_request(Volume& volume, const RequestQueue::Selection& selection);
-  RequestClassMask start_write(Volume& volume, const AdmissionRequest& admission);
-  void start_read(Volume& volume, const AdmissionRequest& admission);
-  void record_start(Volume& volume, const AdmissionRequest& admission, uint64_t deferred_bytes);
-  void record_delay(Volume& volume, RequestClass request_class, const AdmissionDecision& decision);
+  RequestClassMask start_write(Volume& volume, const Demand& demand);
+  void start_read(Volume& volume, const Demand& demand);
+  void record_start(Volume& volume, const Demand& demand, uint64_t deferred_bytes);
+  void record_delay(Volume& volume, RequestClass request_class, const Decision& decision);
 
   ShardContext& shard_;
   Forwarder& forwarder_;
   std::vector<Candidate> heap_;
+  std::vector<std::pair<RequestQueue*, IoRequest*>> passed_writes_;  // Until the round ends.
   Round round_;
 };
 

@@ -14,7 +14,7 @@ constexpr size_t scrub_slice_record_count = 128;
 
 Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index,
              const CacheFile& file, FramePool& pool, DestageTotals& destage_totals,
-             AdmissionTotals& admission_totals, ShardEvents events)
+             SchedulerTotals& scheduler_totals, ShardEvents events)
     : events_(std::move(events)),
       poll_call_(reactor.create_deferred_call([this] {
         poll();
@@ -32,13 +32,13 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                .background_drives{reactor, options.access, shard_index, DrivePriority::background,
                                   *poll_call_},
                .destage{reactor, destage_totals, *poll_call_},
-               .admission_totals = admission_totals},
+               .scheduler_totals = scheduler_totals},
       home_storage_({.reactor = reactor,
                      .foreground_drives = context_.foreground_drives,
                      .background_drives = context_.background_drives,
                      .destage = context_.destage,
                      .destage_totals = destage_totals,
-                     .write_wait_time = admission_totals.write_wait_time,
+                     .write_wait_time = scheduler_totals.write_wait_time,
                      .volumes = *this},
                     options, shard_index),
       partition_storage_({.reactor = reactor,
@@ -229,7 +229,7 @@ void Shard::submit_request(IoRequest& request, bool is_from_partner) {
   request.progress = {.arrival_time = arrival_time,
                       .first_arrival_time = context_.reactor.get_time() - request.prior_wait,
                       .is_from_partner = is_from_partner};
-  wait_times_.add_wait(WaitReason::transfer, request.length_bytes >= bulk_threshold_bytes,
+  wait_times_.add_wait(WaitReason::transfer, request.length_bytes >= large_request_bytes,
                        is_from_partner ? Duration() : request.transfer_wait);
   (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
       is_from_partner ? 0 : 1;
@@ -374,10 +374,10 @@ void Shard::tick() {
       is_trimming |= owner->tick(!is_trimming);
     }
   }
-  const AdmissionSample sample = sample_volumes();
-  const bool has_demand = context_.admission.tick(sample, now);
-  const bool is_dirty = context_.destage.tick(now, get_cache_pressure(),
-                                              get_journal_pressure(sample.has_single_copy_data));
+  const bool has_single_copy_data = has_single_copy_records();
+  const bool has_demand = context_.resources.tick(sample_volumes(has_single_copy_data, now), now);
+  const bool is_dirty =
+      context_.destage.tick(now, get_cache_pressure(), get_journal_pressure(has_single_copy_data));
   const bool is_storage_busy = storage_.tick();
   if (context_.link != nullptr) {
     context_.link->set_needs_journal_space(storage_.needs_partner_destage());
@@ -391,25 +391,28 @@ void Shard::tick() {
   }
 }
 
-AdmissionSample Shard::sample_volumes() const {
-  AdmissionSample sample{.written_record_count = context_.destage.get_written_record_count(),
-                         .released_record_count = context_.cache.released_record_count,
-                         .is_journal_space_urgent = context_.destage.is_journal_space_urgent()};
+// A volume that cannot destage does not count.
+bool Shard::has_single_copy_records() const {
+  return std::ranges::any_of(volumes_, [](const auto& volume) {
+    const VolumeOwner* owner = volume->get_owner();
+    const CacheStatistics statistics =
+        owner != nullptr ? owner->get_statistics() : CacheStatistics();
+    return statistics.stalled_volume_count == 0 && statistics.single_copy_bytes > 0;
+  });
+}
+
+SchedulerSample Shard::sample_volumes(bool has_single_copy_data, TimePoint now) const {
+  SchedulerSample sample{
+      .written_record_count = context_.destage.get_written_record_count(),
+      .released_record_count = context_.cache.released_record_count,
+      .is_destage_urgent = has_single_copy_data || context_.destage.is_journal_space_urgent()};
   for (const auto& volume : volumes_) {
     const VolumeOwner* owner = volume->get_owner();
-    if (owner == nullptr) {
-      continue;
+    if (owner != nullptr && owner->is_accepting_requests()) {
+      sample.small_write_wait =
+          std::max(sample.small_write_wait, volume->get_queue().get_small_write_wait(now));
     }
-    // A volume that waits for its own limit or failure would not use its share.
-    const CacheStatistics statistics = owner->get_statistics();
-    const bool is_stalled = statistics.stalled_volume_count > 0;
-    if (!is_stalled && volume->get_limiter() == nullptr) {
-      const RequestQueue& queue = volume->get_queue();
-      sample.queued_small_write_bytes += queue.count_bytes(write_classes & ~bulk_classes);
-      sample.queued_bulk_write_bytes += queue.count_bytes(write_classes & bulk_classes);
-    }
-    sample.is_journaling |= owner->is_journaling();
-    sample.has_single_copy_data |= !is_stalled && statistics.single_copy_bytes > 0;
+    sample.is_journaling |= owner != nullptr && owner->is_journaling();
   }
   return sample;
 }
@@ -433,11 +436,12 @@ bool Shard::is_any_cache_exhausted() const {
 CachePressure Shard::get_cache_pressure() const {
   const uint32_t usage_percent = context_.cache.get_usage_percent();
   const size_t free_frame_count = context_.cache.pool.get_free_count();
-  if (is_any_cache_exhausted() || context_.admission.is_nearly_full(free_frame_count)) {
+  if (is_any_cache_exhausted() ||
+      context_.resources.get_cache().needs_short_batches(free_frame_count)) {
     return CachePressure::nearly_full;
   }
   return usage_percent >= context_.options.tuning.destage_threshold_percent ||
-                 context_.admission.is_pacing_writes(free_frame_count)
+                 context_.resources.get_cache().is_pacing_writes(free_frame_count)
              ? CachePressure::above_threshold
              : CachePressure::low;
 }

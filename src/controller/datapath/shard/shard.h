@@ -24,7 +24,7 @@ struct ShardEvents {
 class Shard : private MirrorLinkHandler, private VolumeDirectory {
  public:
   Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index, const CacheFile& file,
-        FramePool& pool, DestageTotals& destage_totals, AdmissionTotals& admission_totals,
+        FramePool& pool, DestageTotals& destage_totals, SchedulerTotals& scheduler_totals,
         ShardEvents events);
 
   // Takes the shard's frames and its volumes' records from the scan, before any assignment.
@@ -68,7 +68,8 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   void prefetch_reads();
   void poll_active_volumes();
   void tick();
-  AdmissionSample sample_volumes() const;
+  bool has_single_copy_records() const;
+  SchedulerSample sample_volumes(bool has_single_copy_data, TimePoint now) const;
   JournalPressure get_journal_pressure(bool has_single_copy_data) const;
   bool is_any_cache_exhausted() const;
   CachePressure get_cache_pressure() const;

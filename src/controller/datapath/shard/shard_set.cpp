@@ -78,7 +78,7 @@ void ShardSet::start_shard(uint32_t shard_index) {
   };
   shards_[shard_index] =
       std::make_unique<Shard>(get_reactor(shard_index), options_, shard_index, file_, pool_,
-                              destage_totals_, admission_totals_, std::move(events));
+                              destage_totals_, scheduler_totals_, std::move(events));
 }
 
 void ShardSet::post_reservation_change(Reactor& origin, ReservationChange change) {

@@ -2,13 +2,13 @@
 
 #include "common/io/task.h"
 #include "common/link/channel.h"
-#include "controller/datapath/admission/admission_totals.h"
 #include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/assignment/shard_options.h"
 #include "controller/datapath/cache/frame_pool.h"
 #include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/datapath/forwarding/outcome_messages.h"
 #include "controller/datapath/mirror/link_gauge.h"
+#include "controller/datapath/scheduler/shared_values.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {
@@ -85,7 +85,7 @@ class ShardSet : public VolumeService {
   uint64_t sampled_received_bytes_ = 0;
   FramePool pool_;
   DestageTotals destage_totals_;
-  AdmissionTotals admission_totals_;
+  SchedulerTotals scheduler_totals_;
   alignas(64) std::vector<std::unique_ptr<Shard>> shards_;
 };
 

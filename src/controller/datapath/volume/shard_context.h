@@ -1,6 +1,5 @@
 #pragma once
 
-#include "controller/datapath/admission/admission_policy.h"
 #include "controller/datapath/assignment/shard_options.h"
 #include "controller/datapath/assignment/volume_policy.h"
 #include "controller/datapath/cache/shard_cache.h"
@@ -12,6 +11,7 @@
 #include "controller/datapath/mirror/mirror_link.h"
 #include "controller/datapath/queue/condition_log.h"
 #include "controller/datapath/queue/retry_seniority.h"
+#include "controller/datapath/scheduler/resource_scheduler.h"
 
 namespace dyad {
 
@@ -24,10 +24,10 @@ struct ShardContext {
   DriveQueue foreground_drives;  // Reads, the journal and write-through.
   DriveQueue background_drives;  // Destage and checkpoints.
   DestageScheduler destage;
-  AdmissionTotals& admission_totals;
-  AdmissionPolicy admission{admission_totals,
-                            cache.shared_frame_count + cache.write_floor_frame_count,
-                            cache.write_floor_frame_count};
+  SchedulerTotals& scheduler_totals;
+  ResourceScheduler resources{scheduler_totals,
+                              cache.shared_frame_count + cache.write_floor_frame_count,
+                              cache.write_floor_frame_count};
   GhostWriteGuard ghost_write_guard;
   // It records reads and reports instead: a host that has found that a conditional request had no
   // effect relies on that.

@@ -154,10 +154,7 @@ void Volume::enqueue_request(IoRequest& request) {
     request_poll_(*this);
   } else {
     shard_.cache.index.prefetch(request.volume_id, request.offset_bytes / page_bytes);
-    if (!contains_class(bulk_classes, queue_.add_request(request)) &&
-        !queue_.is_host_flooding(request)) {
-      shard_.admission.record_small_request(request.progress.arrival_time);
-    }
+    queue_.add_request(request);
     request_poll_(*this);
   }
 }
@@ -228,6 +225,13 @@ RequestClassMask Volume::get_startable_classes() const {
   }
   const bool can_finish_write = queue_.has_started_write() && owner_->can_add_records();
   return can_finish_write ? classes & make_class_mask(RequestClass::large_write) : 0;
+}
+
+LatencyWindow& Volume::get_small_write_window() {
+  if (std::exchange(is_window_journaling_, owner_->is_journaling()) != owner_->is_journaling()) {
+    small_write_window_.restart(ResourceScheduler::get_small_write_settings(is_window_journaling_));
+  }
+  return small_write_window_;
 }
 
 Admission Volume::offer_write(IoRequest& request, const WriteGrant& grant) {

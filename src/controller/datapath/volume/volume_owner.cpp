@@ -139,7 +139,7 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   }
   if (overlaps_any(write_through_.get_requests(), request)) {
     request.progress.requires_record = true;  // The block is hot, so it belongs in the cache.
-    return Admission::blocked;
+    return Admission::overlaps;
   }
   if (needs_shared_access(request)) {
     if (const auto admission = get_shared_access().check_write(queued_writes_)) {
@@ -308,7 +308,7 @@ bool VolumeOwner::can_write_through(const IoRequest& request) const {
     return false;
   }
   if (!write_through_.is_preferred(request) && !shard_.cache.frames.is_exhausted() &&
-      !shard_.admission.is_nearly_full(shard_.cache.pool.get_free_count()) &&
+      !shard_.resources.get_cache().is_nearly_full(shard_.cache.pool.get_free_count()) &&
       has_log_space(request, count_records(request, request.length_bytes))) {
     return false;
   }
@@ -424,10 +424,11 @@ void VolumeOwner::commit_writes() {
   std::erase_if(read_barriers_, [this](const ReadBarrier& barrier) {
     return barrier.lsn <= log_.get_commit_lsn();
   });
-  while (!uncommitted_slices_.empty() && uncommitted_slices_.front().last_lsn <= commit_lsn) {
-    const BulkSlice& slice = uncommitted_slices_.front();
-    slice.window->end_request(slice.byte_count);
-    slice.window->record_latency(slice.byte_count, shard_.reactor.get_time() - slice.start_time);
+  for (std::optional<TimePoint> now;
+       !uncommitted_slices_.empty() && uncommitted_slices_.front().last_lsn <= commit_lsn;) {
+    const WindowSlice& slice = uncommitted_slices_.front();
+    now = now ? now : shard_.reactor.get_time();
+    slice.window->complete_request(slice.byte_count, *now - slice.start_time);
     uncommitted_slices_.pop_front();
   }
   while (!uncommitted_writes_.empty() &&
@@ -479,8 +480,8 @@ bool VolumeOwner::tick(bool may_trim) {
 }
 
 void VolumeOwner::abandon_requests(AbandonScope scope) {
-  for (const BulkSlice& slice : uncommitted_slices_) {
-    slice.window->end_request(slice.byte_count);
+  for (const WindowSlice& slice : uncommitted_slices_) {
+    slice.window->cancel_request(slice.byte_count);
   }
   uncommitted_slices_.clear();
   for (IoRequest* next = uncommitted_writes_.front(); next != nullptr;) {

@@ -102,13 +102,13 @@ class VolumeOwner {
   const TimePoint ownership_time_;
 
   // Records that occupy a window until they are committed.
-  struct BulkSlice {
+  struct WindowSlice {
     Lsn last_lsn = 0;
     uint64_t byte_count = 0;
-    BulkWindow* window = nullptr;
+    LatencyWindow* window = nullptr;
     TimePoint start_time;
   };
-  std::deque<BulkSlice> uncommitted_slices_;
+  std::deque<WindowSlice> uncommitted_slices_;
   std::optional<TimePoint> stall_check_end_time_;  // Mostly empty, so that writes read no clock.
   RequestList uncommitted_writes_;
   // Uncommitted records whose host may already take their command for ended: an abandoned write,

@@ -9,7 +9,7 @@
 
 namespace dyad {
 
-class BulkWindow;
+class LatencyWindow;
 
 // There is no flush: a write is durable when it completes. `zero` serves both deallocate and write
 // zeroes, and covers at most 2^32 - 1 pages.
@@ -142,9 +142,9 @@ struct IoRequest : Job {
     IoRequest* previous = nullptr;
     IoRequest* next = nullptr;
     TimePoint arrival_time;
-    TimePoint first_arrival_time;   // Of the attempt that this write repeats.
-    uint64_t awaited_sequence = 0;  // A write's last LSN, or the probe that confirms a read.
-    BulkWindow* window = nullptr;   // The one that it occupies since admission_time.
+    TimePoint first_arrival_time;     // Of the attempt that this write repeats.
+    uint64_t awaited_sequence = 0;    // A write's last LSN, or the probe that confirms a read.
+    LatencyWindow* window = nullptr;  // The one that it occupies since admission_time.
     TimePoint admission_time;
     uint32_t issued_bytes = 0;
     uint32_t drive_command_count = 0;

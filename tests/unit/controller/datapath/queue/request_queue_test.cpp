@@ -25,7 +25,9 @@ struct TestWrite : IoRequest {
 TEST(RequestQueue, InterruptsOnlyThePartlyWrittenRequestsThatAWriteOvertakes) {
   const auto loop = create_event_loop(IoBackend::epoll).value();
   RetrySeniority seniority;
-  RequestQueue queue(seniority);
+  SchedulerTotals totals;
+  ResourceScheduler resources(totals, 1024, 0);
+  RequestQueue queue(resources, seniority);
   TestWrite overtaken(*loop, 0);
   TestWrite disjoint(*loop, 1);
   TestWrite unstarted(*loop, 0);

@@ -15,7 +15,7 @@ class RetrySeniorityTest : public testing::Test {
     IoRequest request;
     request.operation = IoOperation::write;
     request.volume_id = volume_id;
-    request.length_bytes = bulk_threshold_bytes;
+    request.length_bytes = large_request_bytes;
     request.data = sectors_[data_index].data();
     request.progress.arrival_time = request.progress.first_arrival_time = TimePoint(arrival_offset);
     request.progress.class_index = static_cast<uint8_t>(RequestClass::large_write);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/datapath/admission/token_bucket.h"
+#include "controller/datapath/scheduler/token_bucket.h"
 
 namespace dyad {
 

@@ -26,6 +26,7 @@ class TokenBucket {
   }
   void charge(uint64_t token_count) { balance_ -= static_cast<double>(token_count); }
   bool has_debt() const { return balance_ < 0; }
+  bool is_half_full() const { return 2 * balance_ >= burst_seconds_ * tokens_per_second_; }
   void cancel_debt() { balance_ = std::max(balance_, 0.0); }
 
   // Returns the time until the debt is repaid, or `max_delay` if that is less.

@@ -1,1 +1,0 @@
-dyad_add_module(admission DEPENDS dyad_base)

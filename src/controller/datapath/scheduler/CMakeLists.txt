@@ -1,0 +1,1 @@
+dyad_add_module(scheduler DEPENDS dyad_base)

@@ -1,0 +1,80 @@
+// The entry point for work that no host waits for: destage, and collection, merges, rebuild, scrub
+// and conversion.
+//
+// A job states how much is left and when that is due. It may take the rate that meets its deadline,
+// or any rate while no host request waits. If it falls behind that rate it is late, and large
+// writes yield to it. Small requests never do.
+//
+//   BackgroundJob job(shard.resources.get_background_jobs());
+//   job.set_goal(remaining_cost, deadline);
+//   if (job.get_delay(now) == Duration()) { job.charge_step(cost); ... }
+#pragma once
+
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "controller/datapath/scheduler/shared_values.h"
+
+namespace dyad {
+
+// The drives' time for some commands, as the bytes that they would transfer in it. A drive does
+// about as many small commands a second as it transfers units of 16 KiB.
+constexpr uint64_t compute_drive_cost(uint64_t command_count, uint64_t byte_count) {
+  return command_count * 16 * kib + byte_count;
+}
+
+class BackgroundJobs;
+
+class BackgroundJob {
+ public:
+  explicit BackgroundJob(BackgroundJobs& jobs);
+  ~BackgroundJob();
+  BackgroundJob(const BackgroundJob&) = delete;
+  BackgroundJob& operator=(const BackgroundJob&) = delete;
+
+  // `remaining_cost` is from compute_drive_cost. Call it again whenever either value changes other
+  // than by a step.
+  void set_goal(uint64_t remaining_cost, TimePoint deadline) {
+    remaining_cost_ = remaining_cost;
+    deadline_ = deadline;
+  }
+  // Returns 0 if a step may start. Otherwise ask again after that long.
+  Duration get_delay(TimePoint now);
+  void charge_step(uint64_t cost);
+  bool is_late(TimePoint now);
+
+ private:
+  void refill_bucket(TimePoint now);
+
+  BackgroundJobs& jobs_;
+  uint64_t remaining_cost_ = 0;
+  TimePoint deadline_ = TimePoint::max();
+  TokenBucket bucket_;
+};
+
+// One shard's jobs.
+class BackgroundJobs {
+ public:
+  explicit BackgroundJobs(SchedulerTotals& totals)
+      : rate_(totals.background_bytes),
+        late_jobs_(totals.late_job_count),
+        busy_(totals.busy_count) {}
+
+  // Returns whether it must be called again even if the shard is idle.
+  bool tick(bool are_hosts_waiting, Duration elapsed, TimePoint now);
+  // These three cover all shards.
+  bool has_late_job() const { return late_jobs_.get_total() > 0; }
+  bool are_hosts_waiting() const { return busy_.get_total() > 0; }
+  double get_cost_per_second() const { return rate_.get_bytes_per_second(); }
+
+ private:
+  friend class BackgroundJob;
+
+  std::vector<BackgroundJob*> jobs_;
+  uint64_t charged_cost_ = 0;
+  SharedRate rate_;
+  SharedSum late_jobs_;
+  SharedSum busy_;
+};
+
+}  // namespace dyad

@@ -1,0 +1,54 @@
+// Limits the bytes in flight on a path that serves them in order, such as the mirror link or the
+// drives. The queue then forms in the scheduler, where it has an order and no started request is
+// lost to a host's timeout.
+//
+// The size converges on what the path completes in its base latency plus `queueing_time`.
+//
+// Invariants:
+// - One window of completions at most doubles or halves the size. It grows only while it is used.
+// - With follows_base_latency, the base is the lowest latency since the window was last at its
+//   minimum. So a delay that it did not cause, as of a busy core or a slow sync, cannot keep it
+//   small.
+#pragma once
+
+#include "common/base/check.h"
+#include "common/base/time.h"
+
+namespace dyad {
+
+class LatencyWindow {
+ public:
+  struct Settings {
+    Duration queueing_time{};
+    uint64_t min_bytes = 0;
+    uint64_t initial_bytes = 0;
+    // Otherwise the window yields to every delay, and stays at its minimum while others keep the
+    // path busy.
+    bool follows_base_latency = false;
+  };
+
+  explicit LatencyWindow(const Settings& settings) { restart(settings); }
+
+  uint64_t get_size_bytes() const { return size_bytes_; }
+  uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
+  bool is_full() const { return in_flight_bytes_ >= size_bytes_; }
+
+  void begin_request(uint64_t byte_count) { in_flight_bytes_ += byte_count; }
+  // Ends a request, and adapts the size to the time that it was in flight.
+  void complete_request(uint64_t byte_count, Duration latency);
+  void cancel_request(uint64_t byte_count) {
+    DCHECK_LE(byte_count, in_flight_bytes_);
+    in_flight_bytes_ -= byte_count;
+  }
+  // Forgets what it has measured.
+  void restart(const Settings& settings);
+
+ private:
+  Settings settings_;
+  Duration base_latency_{};
+  uint64_t size_bytes_ = 0;
+  uint64_t in_flight_bytes_ = 0;
+  uint64_t peak_bytes_ = 0;  // In flight, since nothing was.
+};
+
+}  // namespace dyad
