@@ -90,10 +90,14 @@ def test_image_upgrades_the_portal_service_which_then_moves_addresses(lab, tmp_p
         wait_for_adopted_addresses(lab, b=PORTAL_ADDRESSES["a"])
         lab.inject_fault("restart", "a")
         lab.wait_until_balanced()
-        lab.run_command("upgrade", "rollback", "--wait")
-        versions = get_component_versions(lab.get_status())
-        assert set(versions.values()) == {read_manifest(CURRENT_IMAGE)["version"]}
-        assert len(versions) == 7
+        lab.run_command("upgrade", "rollback", "--pause-at=restart-portals", "--wait")
+        wait_for_path_counts(lab, 2, 2)
+        lab.run_command("upgrade", "resume")
+        lab.inject_fault("restart", "b")
+        wait_until(
+            lambda: len(wait_for_components(lab, read_manifest(CURRENT_IMAGE)["version"])) == 7,
+            "both dyad-portals to run the previous image",
+        )
     assert summary["longest_wait_ms"] < MAX_WAIT_MS
 
 

@@ -88,7 +88,13 @@ void check_other_components(const ArrayView& view, const wire::FirmwareImage& im
   check_trust(fmt::format("controller {}", to_string(partner)), get_firmware(view, partner), image,
               obstacles);
   for (const Service& service : list_services(view)) {
-    if (!image.has_components() || service.runs_image(image) || service.stores_image(image)) {
+    if (!image.has_components() || service.runs_image(image)) {
+      continue;
+    }
+    if (service.slot) {
+      check_portal_addresses(view, service, obstacles);
+    }
+    if (service.stores_image(image)) {
       continue;
     }
     check_trust(service.get_name(), service.report, image, obstacles);

@@ -24,17 +24,13 @@ bool lacks_service_image(const State& state, const Service& service) {
 Obstacles find_service_obstacles(const ArrayView& view, const State& state,
                                  const Service& service) {
   Obstacles obstacles;
-  // A restart of dyad-portals ends its filter for the addresses that have moved.
-  const bool has_moved_addresses =
-      std::ranges::any_of(view.controllers, [](const auto& controller) {
-        return !controller.report.portals().adopted_addresses().empty();
-      });
-  if (!view.balanced || (service.slot && has_moved_addresses)) {
-    obstacles.push_back({"handover_pending",
-                         "volumes or portal addresses are returning to their controllers",
-                         no_remedy});
+  if (!view.balanced) {
+    obstacles.push_back(
+        {"handover_pending", "volumes are returning to their preferred owners", no_remedy});
   }
-  if (!service.slot) {
+  if (service.slot) {
+    check_portal_addresses(view, service, obstacles);
+  } else {
     check_enclosure_staged(view, state, obstacles);
     // The enclosure cannot stop until that drive's commands have ended.
     std::ranges::copy_if(find_drive_faults(view), std::back_inserter(obstacles),
@@ -125,6 +121,19 @@ void check_enclosure_staged(const ArrayView& view, const State& state, Obstacles
         "image_not_staged",
         "the enclosure has not stored firmware " + get_required_image(state, enclosure).version(),
         enclosure.report.error()));
+  }
+}
+
+void check_portal_addresses(const ArrayView& view, const Service& portals, Obstacles& obstacles) {
+  // A restart would release the adopted addresses, or end the filter for them on their own machine.
+  for (const Slot slot : all_slots) {
+    if (!get_controller(view, slot).report.portals().adopted_addresses().empty()) {
+      obstacles.push_back(
+          {"portal_address_moved",
+           fmt::format("{} cannot restart while controller {} serves an address of its partner",
+                       portals.get_name(), to_string(slot)),
+           "unless the partner has just rejoined, restore its link to the hosts"});
+    }
   }
 }
 

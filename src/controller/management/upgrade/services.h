@@ -43,7 +43,8 @@ std::optional<Step> find_service_step(const ArrayView& view, const State& state)
 
 // Whether the controllers must send the enclosure its required image.
 bool needs_upload(const State& state, const Service& enclosure);
-// These two append to `obstacles`. The second is for a step that restarts services.
+// These three append to `obstacles`. The last is for a step that restarts services.
+void check_portal_addresses(const ArrayView& view, const Service& portals, Obstacles& obstacles);
 void check_enclosure_staged(const ArrayView& view, const State& state, Obstacles& obstacles);
 void check_services_restarted(const ArrayView& view, const State& state, Obstacles& obstacles);
 

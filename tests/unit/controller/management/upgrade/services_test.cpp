@@ -1,0 +1,87 @@
+#include "controller/management/upgrade/services.h"
+
+#include <gtest/gtest.h>
+
+#include "controller/management/upgrade/assignment.h"
+#include "controller/management/upgrade/upgrade_status.h"
+#include "support/memory_firmware.h"
+
+namespace dyad::upgrade {
+namespace {
+
+// Both controllers have reached the target, and a's dyad-portals runs the package's program.
+class ServicesTest : public ::testing::Test {
+ protected:
+  ServicesTest() {
+    wire::FirmwareImage target = make_manifest("new");
+    target.set_has_components(true);
+    config_->set_format_level(1);
+    reset_assignment(state_, target);
+    *state_.mutable_source() = make_manifest("old");
+    state_.set_step(State::RESTART_PORTALS);
+    state_.set_on_trial(true);
+    for (ControllerView& controller : view_.controllers) {
+      controller.online = true;
+      controller.report.set_serving(true);
+      controller.report.mutable_firmware()->set_image_id("new");
+    }
+    report_.set_image_id("0");
+    report_.set_version("old");
+  }
+
+  std::optional<wire::BootDirective> find_directive() const {
+    return find_service_directive(view_, get_portals(view_, Slot::a));
+  }
+
+  std::shared_ptr<wire::ArrayConfig> config_ = std::make_shared<wire::ArrayConfig>();
+  State& state_ = *config_->mutable_upgrade();
+  ArrayView view_{.config = config_,
+                  .state = RedundancyState::redundant,
+                  .balanced = true,
+                  .enclosure_reachable = true,
+                  .mirror_connected = true};
+  wire::ServiceReport& report_ = *view_.controllers[0].report.mutable_portals()->mutable_service();
+};
+
+TEST_F(ServicesTest, PortalsRestartOnlyWhileNoAddressHasMoved) {
+  EXPECT_EQ(find_directive().value_or(wire::BootDirective()).next_image().id(), "new");
+  view_.controllers[1].report.mutable_portals()->add_adopted_addresses("192.0.2.1");
+  EXPECT_FALSE(find_directive());
+  EXPECT_EQ(get_upgrade_status(view_).obstacles.at(0).code, "portal_address_moved");
+}
+
+TEST_F(ServicesTest, NoServiceRestartsWhilePausedOrNotRedundant) {
+  state_.set_paused(true);
+  EXPECT_FALSE(find_directive());
+  state_.set_paused(false);
+  view_.state = RedundancyState::resyncing;
+  EXPECT_FALSE(find_directive());
+}
+
+TEST_F(ServicesTest, PackageProgramStandsInForAnImageOfItsVersion) {
+  EXPECT_EQ(find_service_step(view_, state_), State::RESTART_PORTALS);
+  report_.set_version("new");
+  EXPECT_EQ(find_service_step(view_, state_), std::nullopt);
+}
+
+TEST_F(ServicesTest, ImageIsConfirmedOnlyAfterTheTrial) {
+  report_.set_image_id("new");
+  *report_.mutable_directive() = find_directive().value_or(wire::BootDirective());
+  EXPECT_TRUE(report_.directive().configured() && !report_.directive().confirmed());
+  EXPECT_FALSE(find_directive());
+  state_.set_on_trial(false);
+  EXPECT_TRUE(find_directive().value_or(wire::BootDirective()).confirmed());
+}
+
+TEST_F(ServicesTest, ConvergenceFailsAfterThreeBoots) {
+  state_.set_step(State::IDLE);
+  state_.set_on_trial(false);
+  report_.mutable_boot_failure()->set_image_id("new");
+  report_.mutable_boot_failure()->set_failure_count(2);
+  EXPECT_EQ(get_upgrade_status(view_).phase, Phase::converging);
+  report_.mutable_boot_failure()->set_failure_count(3);
+  EXPECT_EQ(get_upgrade_status(view_).phase, Phase::failed);
+}
+
+}  // namespace
+}  // namespace dyad::upgrade
