@@ -67,12 +67,13 @@ paths:
                       properties:
                         index: {type: integer}
                         path: {type: string}
-                        health: {enum: [ok, failing, unresponsive, failed]}
+                        health: {enum: [ok, slow, failing, unresponsive, failed]}
                         latency_ms: {type: number}
                         size_bytes: {type: integer}
                         used_bytes: {type: integer}
                         error_count: {type: integer}
                         last_error: {type: string}
+                  rebuild: &copy_progress {$ref: "#/components/schemas/CopyProgress"}
         default: *error
 
   /v1/events:
@@ -314,6 +315,27 @@ paths:
       responses:
         "200": *pool_response
         default: *error
+  /v1/pool/scrub:
+    post:
+      summary: Begin a scrub unless one is running, at format level 4
+      x-example-status: 409
+      parameters: [*key]
+      responses: &pool_responses {"200": *pool_response, default: *error}
+  /v1/drives/{index}/fail:
+    parameters: &drive_index
+      - {name: index, in: path, required: true, schema: {type: integer}, example: 3}
+    post:
+      summary: Stop using a drive and rebuild it, unless data could lose its last copy
+      x-example-status: 409
+      parameters: [*key]
+      responses: *pool_responses
+  /v1/drives/{index}/replace:
+    parameters: *drive_index
+    post:
+      summary: Take the drive in a failed one's bay into use, as a blank drive
+      x-example-status: 409
+      parameters: [*key]
+      responses: *pool_responses
   /v1/resync-priority:
     post:
       summary: Set how much of the mirror link a resync takes from host writes
@@ -742,6 +764,7 @@ components:
     Status:
       type: object
       properties:
+        health: {enum: [ok, degraded, critical]}
         state: *state
         cause: {type: string}
         remedy: {type: string}
@@ -772,14 +795,7 @@ components:
         file_system_free_bytes: *measured_bytes
         pool: {$ref: "#/components/schemas/Pool"}
         io: &io {$ref: "#/components/schemas/RecentIo"}
-        resync:
-          type: [object, "null"]
-          properties:
-            elapsed_seconds: {type: number}
-            copied_bytes: {type: integer}
-            remaining_bytes: {type: integer}
-            bytes_per_second: {type: integer}
-            eta_seconds: {type: [number, "null"]}
+        resync: *copy_progress
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         components:
           type: array
@@ -792,6 +808,14 @@ components:
         volumes: *volumes
         hosts: *hosts
         upgrade: {$ref: "#/components/schemas/Upgrade"}
+    CopyProgress:
+      type: [object, "null"]
+      properties:
+        elapsed_seconds: {type: number}
+        copied_bytes: {type: integer}
+        remaining_bytes: {type: integer}
+        bytes_per_second: {type: integer}
+        eta_seconds: {type: [number, "null"]}
     Pool:
       type: object
       properties:
@@ -802,7 +826,16 @@ components:
         snapshot_bytes: {type: integer}
         unconverted_bytes: {type: integer, description: The sizes of the volumes outside the store.}
         tolerated_drive_failures: {type: integer, description: That of the least protected data.}
-        rebuild: {type: "null"}
+        rebuild: *copy_progress
+        scrub:
+          type: [object, "null"]
+          description: The latest scrub. The figures are of the partitions that have finished it.
+          properties:
+            running: {type: boolean}
+            verified_bytes: {type: integer}
+            repaired_pages: {type: integer}
+            lost_pages: {type: integer, description: They need not be in use.}
+            skipped_segments: {type: integer, description: They need a faulty drive.}
         parity: {type: integer}
         overcommit: {type: boolean}
     RecentIo:

@@ -6,9 +6,9 @@ namespace dyad::fuzz {
 
 bool fuzz_stripe_summary(Input& input) {
   const uint32_t key_count = 1 + input.take_index(max_summary_key_count);
-  std::vector<MapKey> keys(key_count);
+  std::vector<SummaryKey> keys(key_count);
   for (uint32_t index = 0; index < key_count; ++index) {
-    keys[index].block_index = index;
+    keys[index].key.block_index = index;
   }
   const SummaryHeader header{.stripe = {input.take_index(64), 32 + input.take_index(32)},
                              .first_page_index = input.take_index(64),

@@ -94,3 +94,21 @@ def test_granted_regions_survive_a_takeover(lab):
     lab.inject_fault("kill", "a")
     lab.wait_for_state("solo")
     run_program(DYAD, "check", history, lab.run_job("verify", "rw=read bs=128k"))
+
+
+def test_failed_drives_are_rebuilt_replaced_and_scrubbed(lab):
+    lab.create(**STORE_OPTIONS)
+    assert lab.wait_until_balanced()["health"] == "ok"
+    lab.expect_failure("is in use", "drive", "replace", "3")
+    lab.expect_failure("there is no drive 24", "drive", "fail", "24")
+
+    for index in ("3", "16", "5"):
+        pool = lab.run_json("drive", "fail", index, "--wait")
+        assert (pool["rebuild"], pool["tolerated_drive_failures"]) == (None, 2)
+    assert lab.run_json("status")["health"] == "degraded"
+    assert lab.run_json("drive", "list")["drives"][3]["health"] == "failed"
+
+    for index in ("3", "16", "5"):
+        lab.run_command("drive", "replace", index, "--wait")
+    assert lab.run_json("status")["health"] == "ok"
+    assert "0 pages lost" in lab.run_command("pool", "scrub", "--wait").stdout

@@ -3,6 +3,7 @@
 
 #include "admin/cli/array_session.h"
 #include "admin/cli/command.h"
+#include "common/base/time.h"
 
 namespace dyad::cli {
 
@@ -16,5 +17,9 @@ void add_upgrade_commands(const Command& program);
 
 // `pool` is that member of the status.
 std::string summarize_pool(const Json& pool);
+// Of a resync or a rebuild. It is empty for null.
+std::string summarize_copy(const Json& progress);
+// For `--wait`. A scrub or a rebuild reads whole drives.
+constexpr Duration pool_wait_timeout = 7 * 24h;
 
 }  // namespace dyad::cli

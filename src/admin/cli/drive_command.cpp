@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
 #include "common/base/text_table.h"
@@ -14,19 +16,46 @@ std::string format_drives(const Json& list) {
                      format_size_member(drive, "size_bytes"), format_member(drive, "error_count"),
                      format_member(drive, "path"), format_member(drive, "last_error")});
   }
-  return format_table(table);
+  const std::string rebuild = summarize_copy(list.value("rebuild", Json()));
+  return format_table(table) + (rebuild.empty() ? "" : fmt::format("rebuild: {}\n", rebuild));
 }
 
 Status list_drives(ArraySession& session) {
   return session.print_result(session.client.get_document("/v1/drives"), format_drives);
 }
 
+void add_edit_command(const Command& parent, const std::string& verb,
+                      const std::string& description, const std::string& outcome) {
+  const Command command = parent.add_subcommand(verb, description);
+  const std::string& index = command.add_argument("N", "The drive's index");
+  const bool& waits = command.add_flag("--wait", "Wait until the rebuild has ended");
+  set_array_action(command, [&, verb, outcome](ArraySession& session) -> Status {
+    uint32_t drive_index = 0;
+    if (!absl::SimpleAtoi(index, &drive_index)) {
+      return make_input_error("N: expected the index of a drive, not '{}'", index);
+    }
+    StatusOr<Json> pool = session.post_change(fmt::format("/v1/drives/{}/{}", drive_index, verb));
+    if (pool.ok() && waits) {
+      const auto is_rebuilt = [](const Json& present) { return present.at("rebuild").is_null(); };
+      pool = explain_timeout(session.client.wait_until("/v1/pool", is_rebuilt, pool_wait_timeout),
+                             "the rebuild continues");
+    }
+    return session.print_result(pool, [&](const Json& result) {
+      return fmt::format("Drive {} is {}.\npool: {}\n", drive_index, outcome,
+                         summarize_pool(result));
+    });
+  });
+}
+
 }  // namespace
 
 void add_drive_commands(const Command& program) {
-  const Command parent = program.add_subcommand("drive", "Inspect the enclosure's drives");
+  const Command parent = program.add_subcommand("drive", "Manage the enclosure's drives");
   set_array_action(parent.add_subcommand("list", "List each drive's health, latency and space"),
                    list_drives);
+  add_edit_command(parent, "fail", "Stop using a drive, and rebuild its data", "out of use");
+  add_edit_command(parent, "replace", "Take the blank drive in a failed one's bay into use",
+                   "in use");
 }
 
 }  // namespace dyad::cli

@@ -19,6 +19,39 @@ void add_pool_set_command(const Command& parent) {
   });
 }
 
+std::string format_scrub(const Json& pool) {
+  const Json& scrub = pool.at("scrub");
+  if (scrub.at("running") == true) {
+    return "The scrub is running. 'dyad pool scrub --wait' prints its result.\n";
+  }
+  return fmt::format(
+      "The scrub verified {}: {} pages repaired, {} pages lost, {} segments skipped.\n",
+      format_size_member(scrub, "verified_bytes"), format_member(scrub, "repaired_pages"),
+      format_member(scrub, "lost_pages"), format_member(scrub, "skipped_segments"));
+}
+
+Status wait_for_scrub(ArraySession& session) {
+  const auto has_ended = [](const Json& pool) { return pool.at("scrub").at("running") == false; };
+  ASSIGN_OR_RETURN(const Json pool, explain_timeout(session.client.wait_until("/v1/pool", has_ended,
+                                                                              pool_wait_timeout),
+                                                    "the scrub continues"));
+  RETURN_IF_ERROR(session.print_result(pool, format_scrub));
+  const Json& scrub = pool.at("scrub");
+  return scrub.at("lost_pages") == 0 && scrub.at("skipped_segments") == 0
+             ? Status()
+             : make_error(StatusCode::kDataLoss,
+                          "the scrub could not verify every page: see 'dyad drive list'");
+}
+
+void add_pool_scrub_command(const Command& parent) {
+  const Command command = parent.add_subcommand("scrub", "Verify and repair data and parity");
+  const bool& waits = command.add_flag("--wait", "Wait for the result");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const Json pool, session.post_change("/v1/pool/scrub"));
+    return waits ? wait_for_scrub(session) : session.print_result(pool, format_scrub);
+  });
+}
+
 }  // namespace
 
 std::string summarize_pool(const Json& pool) {
@@ -29,8 +62,22 @@ std::string summarize_pool(const Json& pool) {
       format_member(pool, "tolerated_drive_failures"));
 }
 
+std::string summarize_copy(const Json& progress) {
+  if (progress.is_null()) {
+    return "";
+  }
+  const Json& eta_seconds = progress.at("eta_seconds");
+  return fmt::format(
+      "{} copied at {}/s, {} to go, ETA {}", format_size_member(progress, "copied_bytes"),
+      format_size_member(progress, "bytes_per_second"),
+      format_size_member(progress, "remaining_bytes"),
+      eta_seconds.is_null() ? "unknown" : fmt::format("{:.1f} s", eta_seconds.get<double>()));
+}
+
 void add_pool_commands(const Command& program) {
-  add_pool_set_command(program.add_subcommand("pool", "Manage the capacity of format level 4"));
+  const Command parent = program.add_subcommand("pool", "Manage the store of format level 4");
+  add_pool_set_command(parent);
+  add_pool_scrub_command(parent);
 }
 
 }  // namespace dyad::cli

@@ -19,7 +19,8 @@ std::string format_line(std::string_view label, std::string_view value) {
 }
 
 std::string format_state(const Json& status) {
-  return format_line("state", format_member(status, "state")) +
+  return format_line("health", status.value("health", "")) +
+         format_line("state", format_member(status, "state")) +
          format_line("cause", format_member(status, "cause")) +
          format_line("remedy", format_member(status, "remedy"));
 }
@@ -92,17 +93,6 @@ std::string format_warnings(const Json& warnings) {
   return text;
 }
 
-std::string summarize_resync(const Json& resync) {
-  if (resync.is_null()) {
-    return "";
-  }
-  const Json& eta_seconds = resync.at("eta_seconds");
-  return fmt::format(
-      "{} copied at {}/s, {} to go, ETA {}", format_size_member(resync, "copied_bytes"),
-      format_size_member(resync, "bytes_per_second"), format_size_member(resync, "remaining_bytes"),
-      eta_seconds.is_null() ? "unknown" : fmt::format("{:.1f} s", eta_seconds.get<double>()));
-}
-
 std::string summarize_io(const Json& io) {
   if (io.is_null() || io.at("latency_p99_ms").is_null()) {
     return "";
@@ -163,7 +153,9 @@ std::string summarize_space(const Json& status) {
 // Release 1.0.0 sends no warnings, resync or io.
 std::string format_status(const Json& status) {
   return format_state(status) + format_warnings(status.value("warnings", Json())) +
-         format_line("resync", summarize_resync(status.value("resync", Json()))) +
+         format_line("resync", summarize_copy(status.value("resync", Json()))) +
+         format_line("rebuild",
+                     summarize_copy(status.value(Json::json_pointer("/pool/rebuild"), Json()))) +
          format_line("nqn", format_member(status, "nqn")) +
          format_line("volumes", summarize_volumes(status.at("volumes"))) +
          format_line("hosts", summarize_hosts(status.at("hosts"))) +

@@ -3,8 +3,45 @@
 #include <algorithm>
 
 #include "common/base/units.h"
+#include "common/config/drive_edits.h"
 
 namespace dyad {
+namespace {
+
+const wire::DriveInventory::Drive& get_inventory_drive(const ArrayView& view, uint32_t index) {
+  const auto& drives = get_drive_inventory(view).drives();
+  return std::cmp_less(index, drives.size()) ? drives[static_cast<int>(index)]
+                                             : wire::DriveInventory::Drive::default_instance();
+}
+
+bool is_out_of_use(const ArrayView& view, uint32_t index) {
+  return view.config->has_store() && select_failed_drives(view.config->store())[index];
+}
+
+std::optional<upgrade::Obstacle> find_drive_fault(const ArrayView& view, uint32_t index) {
+  const wire::DriveInventory::Drive& drive = get_inventory_drive(view, index);
+  const std::string_view health = describe_drive_health(view, index);
+  const std::string code = fmt::format("drive_{}", health);
+  if (health == "ok") {
+    return std::nullopt;
+  }
+  if (is_out_of_use(view, index)) {
+    return {
+        {code, fmt::format("drive {} has failed, and is out of use", index),
+         fmt::format("put a blank drive into its bay, and run 'dyad drive replace {}'", index)}};
+  }
+  std::string cause =
+      fmt::format("drive {} {}: {}", index, health == "failing" ? "is failing" : "has failed",
+                  drive.last_error());
+  if (health == "unresponsive") {
+    cause = fmt::format("drive {} does not complete reads of {}", index, drive.path());
+  } else if (health == "slow") {
+    cause = fmt::format("drive {} is slow, so its data is reconstructed from the others", index);
+  }
+  return {{code, cause, "run 'dyad drive list', and repair the drive on the enclosure's machine"}};
+}
+
+}  // namespace
 
 std::string_view get_health_name(wire::DriveInventory::Health health) {
   switch (health) {
@@ -47,22 +84,38 @@ std::vector<uint32_t> list_device_indexes(const wire::DriveInventory& inventory)
   return device_indexes;
 }
 
-upgrade::Obstacles find_drive_faults(const ArrayView& view) {
+DriveMask find_unavailable_drives(const ArrayView& view) {
+  DriveMask drives = select_drives([&](uint32_t index) {
+    return get_inventory_drive(view, index).health() != wire::DriveInventory::OK;
+  });
+  for (const ControllerView& controller : view.controllers) {
+    drives |= controller.online ? controller.report.store().bypassed_drive_mask() : 0;
+  }
+  return drives;
+}
+
+std::string_view describe_drive_health(const ArrayView& view, uint32_t drive_index) {
+  const wire::DriveInventory::Health health = get_inventory_drive(view, drive_index).health();
+  if (is_out_of_use(view, drive_index) && health != wire::DriveInventory::UNRESPONSIVE) {
+    return get_health_name(wire::DriveInventory::FAILED);
+  }
+  return health == wire::DriveInventory::OK && find_unavailable_drives(view)[drive_index]
+             ? "slow"
+             : get_health_name(health);
+}
+
+DriveMask find_rebuilt_drives(const ArrayView& view) {
+  const bool is_rebuilt = view.config->has_store() && !is_rebuilding(view.config->store());
+  return is_rebuilt ? select_failed_drives(view.config->store()) : DriveMask();
+}
+
+upgrade::Obstacles find_drive_faults(const ArrayView& view, DriveMask ignored_drives) {
   upgrade::Obstacles faults;
-  const auto& drives = get_drive_inventory(view).drives();
-  for (int index = 0; index < drives.size(); ++index) {
-    const wire::DriveInventory::Drive& drive = drives[index];
-    if (drive.health() == wire::DriveInventory::OK) {
-      continue;
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (std::optional<upgrade::Obstacle> fault = find_drive_fault(view, index);
+        fault && !ignored_drives[index]) {
+      faults.push_back(*std::move(fault));
     }
-    const bool has_failed = drive.health() != wire::DriveInventory::FAILING;
-    faults.push_back(
-        {fmt::format("drive_{}", get_health_name(drive.health())),
-         drive.health() == wire::DriveInventory::UNRESPONSIVE
-             ? fmt::format("drive {} does not complete reads of {}", index, drive.path())
-             : fmt::format("drive {} {}: {}", index, has_failed ? "has failed" : "is failing",
-                           drive.last_error()),
-         "run 'dyad drive list', and repair the drive on the enclosure's machine"});
   }
   if (view.enclosure.space.is_exhausted) {
     faults.push_back(

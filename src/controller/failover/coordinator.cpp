@@ -4,6 +4,7 @@
 #include "common/base/log.h"
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
+#include "controller/failover/drive_transition.h"
 #include "controller/failover/partition_planner.h"
 #include "controller/failover/pool_transition.h"
 #include "controller/failover/projections.h"
@@ -173,7 +174,7 @@ Task<bool> Coordinator::reconcile() {
     }
   }
   co_await announce_state();
-  if (!is_loop_woken_ && co_await commit_region_change()) {
+  if (!is_loop_woken_ && co_await commit_store_change()) {
     co_return true;
   }
   auto update = shards_ != nullptr ? config_updates_.take_update() : std::nullopt;
@@ -274,13 +275,16 @@ Task<> Coordinator::commit_setup() {
 }
 
 // Returns whether a change was due.
-Task<bool> Coordinator::commit_region_change() {
+Task<bool> Coordinator::commit_store_change() {
   if (grant_backoff_.has_failed() && !grant_backoff_.is_retry_due()) {
     co_return false;
   }
-  const Transition transition =
-      plan_region_change(store_.get_state(), options_.shard_options.access.boot_id,
-                         partition_progress_, reactor_.get_time() - region_change_time_);
+  const BootId boot_id = options_.shard_options.access.boot_id;
+  Transition transition = plan_drive_change(store_.get_state(), boot_id, partition_progress_);
+  if (transition.is_empty()) {
+    transition = plan_region_change(store_.get_state(), boot_id, partition_progress_,
+                                    reactor_.get_time() - region_change_time_);
+  }
   if (transition.is_empty()) {
     co_return false;
   }

@@ -76,7 +76,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Task<Observations> collect_observations();
   Transition plan_setup() const;
   Task<> commit_setup();
-  Task<bool> commit_region_change();
+  Task<bool> commit_store_change();
   Task<Status> commit_transition(const Transition& transition);
   Task<> apply_config_update(ConfigUpdates::Update update);
   void adopt_new_state();

@@ -264,6 +264,15 @@ wire::StoreReport make_store_report(const ShardReport& shards,
                                  1U << static_cast<uint32_t>(*progress.wait_cause));
     }
     report.set_used_bytes(report.used_bytes() + progress.used_bytes);
+    report.set_bypassed_drive_mask(report.bypassed_drive_mask() |
+                                   progress.bypassed_drives.to_ulong());
+    if (progress.rebuild.elapsed > Duration()) {
+      wire::ResyncProgress& rebuild = *report.mutable_rebuild();
+      rebuild.set_elapsed_us(
+          std::max<uint64_t>(rebuild.elapsed_us(), progress.rebuild.elapsed / 1us));
+      rebuild.set_copied_bytes(rebuild.copied_bytes() + progress.rebuild.copied_bytes);
+      rebuild.set_remaining_bytes(rebuild.remaining_bytes() + progress.rebuild.remaining_bytes);
+    }
     wire::PartitionReport& added = *report.add_partitions();
     added.set_id(progress.id);
     added.set_free_bytes(progress.free_bytes);

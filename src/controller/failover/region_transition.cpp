@@ -2,7 +2,9 @@
 
 #include <cstring>
 
+#include "common/config/drive_edits.h"
 #include "common/config/volume_edits.h"
+#include "controller/failover/drive_transition.h"
 
 namespace dyad {
 namespace {
@@ -88,16 +90,6 @@ void add_region_change(const RegionChange& change, wire::StoreConfig& store,
   transition.volume_counts[Transition::region_returned] += change.returned_count;
 }
 
-DriveSet make_drive_set(const wire::StoreConfig& store) {
-  DriveSet drives;
-  std::ranges::transform(store.drives(), drives.begin(), [](const wire::DriveConfig& drive) {
-    return DriveDescription{.device_index = static_cast<uint8_t>(drive.device_index()),
-                            .incarnation = static_cast<uint16_t>(drive.incarnation()),
-                            .is_failed = drive.failed()};
-  });
-  return drives;
-}
-
 std::vector<FamilyId> list_family_ids(const wire::StoreConfig& store, PartitionId partition_id) {
   std::vector<FamilyId> family_ids;
   for (const wire::FamilyConfig& family : store.families()) {
@@ -115,10 +107,8 @@ Transition plan_region_change(const ArrayState& state, BootId boot_id,
                               Duration time_since_change) {
   std::vector<RegionChange> changes;
   for (const PartitionProgress& entry : progress) {
-    const auto partition = state.partitions.find(entry.id);
-    if (partition != state.partitions.end() && partition->second.is_held_by(boot_id) &&
-        partition->second.reservation.epoch == entry.epoch) {
-      changes.push_back(remove_returned_regions(partition->second, entry));
+    if (const PartitionState* partition = find_reporting_partition(state, boot_id, entry)) {
+      changes.push_back(remove_returned_regions(*partition, entry));
     }
   }
   if (std::ranges::any_of(changes, &RegionChange::missing_count)) {
@@ -158,17 +148,24 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
     }
     const size_t shortage_count =
         subtract_saturating(missing_count - partition.config->missing_region_count(), free_count);
-    assignments.push_back({.id = id,
-                           .epoch = partition.reservation.epoch,
-                           .array_id = array_id,
-                           .root_sequence_floor = partition.reservation.marker,
-                           .geometry = get_store_geometry(store),
-                           .root_extent = to_extent(partition.config->root_extent()),
-                           .regions = list_extents(partition.config->regions()),
-                           .drives = make_drive_set(store),
-                           .may_grow = free_count > 0,
-                           .pool_shortage_region_count = static_cast<uint32_t>(shortage_count),
-                           .family_ids = list_family_ids(store, id)});
+    assignments.push_back(
+        {.id = id,
+         .epoch = partition.reservation.epoch,
+         .array_id = array_id,
+         .root_sequence_floor = partition.reservation.marker,
+         .geometry = get_store_geometry(store),
+         .root_extent = to_extent(partition.config->root_extent()),
+         .regions = list_extents(partition.config->regions()),
+         .drives = make_drive_set(store),
+         .rootless_drives =
+             select_failed_drives(store) & ~DriveMask(partition.config->changed_drive_mask()),
+         .is_degraded = is_degraded(*partition.config),
+         .due_scrub_number = partition.config->last_scrub().number() < store.scrub_number()
+                                 ? store.scrub_number()
+                                 : 0,
+         .may_grow = free_count > 0,
+         .pool_shortage_region_count = static_cast<uint32_t>(shortage_count),
+         .family_ids = list_family_ids(store, id)});
   }
   return assignments;
 }

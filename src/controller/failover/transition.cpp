@@ -42,7 +42,8 @@ std::string describe_transition(const Transition& transition) {
       "salvaged",       "released",          "evicted",          "cut_over",
       "handed_over",    "journaling_began",  "journaling_ended", "home_map_enabled",
       "pool_created",   "pool_half_claimed", "partition_taken",  "partition_handed_over",
-      "region_granted", "region_returned"};
+      "region_granted", "region_returned",   "drive_failed",     "rebuild_advanced",
+      "rebuild_ended",  "scrub_ended"};
   std::string text;
   for (size_t step = 0; step < names.size(); ++step) {
     if (transition.volume_counts[step] > 0) {
@@ -51,6 +52,15 @@ std::string describe_transition(const Transition& transition) {
     }
   }
   return text.empty() ? "configuration changed" : text;
+}
+
+const PartitionState* find_reporting_partition(const ArrayState& state, BootId boot_id,
+                                               const PartitionProgress& progress) {
+  const auto partition = state.partitions.find(progress.id);
+  return partition != state.partitions.end() && partition->second.is_held_by(boot_id) &&
+                 partition->second.reservation.epoch == progress.epoch
+             ? &partition->second
+             : nullptr;
 }
 
 VolumeMode choose_paired_mode(const ArrayState& state, const Observations& observations) {

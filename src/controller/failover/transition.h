@@ -75,6 +75,10 @@ struct Transition {
     partition_handed_over,
     region_granted,
     region_returned,
+    drive_failed,
+    rebuild_advanced,
+    rebuild_ended,
+    scrub_ended,
     step_count
   };
 
@@ -89,6 +93,10 @@ void change_holder(Reservation& reservation, Holder holder);
 
 // Makes `transition` store `config`.
 void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config);
+
+// Returns null unless `boot_id` holds the partition in the epoch of `progress`.
+const PartitionState* find_reporting_partition(const ArrayState& state, BootId boot_id,
+                                               const PartitionProgress& progress);
 
 // Returns text such as "fenced=48 evicted=48".
 std::string describe_transition(const Transition& transition);

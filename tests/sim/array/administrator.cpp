@@ -1,5 +1,6 @@
 #include "sim/array/administrator.h"
 
+#include "common/config/drive_edits.h"
 #include "common/config/volume_edits.h"
 
 namespace dyad::sim {
@@ -176,6 +177,20 @@ bool Administrator::has_pending_command() const {
     return result != nullptr && !result->has_value();
   });
 }
+
+CommandResult Administrator::fail_drive(uint32_t drive_index) {
+  return submit_edit(fmt::format("fail drive {}", drive_index), [=](wire::ArrayConfig& config) {
+    return dyad::fail_drive(config, drive_index, {});
+  });
+}
+
+CommandResult Administrator::replace_drive(uint32_t drive_index) {
+  return submit_edit(fmt::format("replace drive {}", drive_index), [=](wire::ArrayConfig& config) {
+    return dyad::replace_drive(config, drive_index, {});
+  });
+}
+
+CommandResult Administrator::start_scrub() { return submit_edit("scrub", dyad::start_scrub); }
 
 CommandResult Administrator::submit_edit(const std::string& description,
                                          Callback<Status(wire::ArrayConfig&)> edit,

@@ -20,6 +20,9 @@ class Administrator {
   CommandResult delete_volume(VolumeId volume_id);
   CommandResult drain_controller(Slot slot);
   CommandResult rejoin_controllers();
+  CommandResult fail_drive(uint32_t drive_index);
+  CommandResult replace_drive(uint32_t drive_index);
+  CommandResult start_scrub();
   CommandResult submit_edit(const std::string& description,
                             Callback<Status(wire::ArrayConfig&)> edit,
                             Callback<void()> on_success = nullptr);

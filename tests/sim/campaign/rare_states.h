@@ -87,6 +87,7 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"segment collected", "has freed a segment", RareState::store},
     {"write waits for the collector", "waits for space in the pool", RareState::store},
     {"live pages collected", "has written for collection", RareState::store},
+    {"unit rebuilt", "has written for rebuild", RareState::store},
     {"region granted", "region_granted=", RareState::store},
     {"region returned", "region_returned=", RareState::store},
     {"failed journal groups", "groups in a row", RareState::store},

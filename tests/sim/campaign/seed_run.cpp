@@ -216,7 +216,8 @@ class SeedRun {
       RETURN_IF_ERROR(run_episode());
     }
     return store_faults_ && has_spare_regions(array_) && random_.draw_percent(50)
-               ? run_failed_drive_episode(array_, workload_, injector_, *store_faults_)
+               ? run_failed_drive_episode(array_, workload_, administrator_, injector_,
+                                          *store_faults_)
                : Status();
   }
 

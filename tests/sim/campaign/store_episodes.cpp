@@ -1,5 +1,6 @@
 #include "sim/campaign/store_episodes.h"
 
+#include "common/config/drive_edits.h"
 #include "common/format/volume_layout.h"
 
 namespace dyad::sim {
@@ -58,6 +59,31 @@ void inject_drive_fault(SimulatedArray& array, uint32_t drive_index) {
        {"slow down", {.extra_read_delay = delay, .extra_write_delay = delay}}});
   array.get_simulation().record_fault("{} drive {}", verb, drive_index);
   array.get_enclosure().get_drive_faults().at(drive_index) = fault;
+}
+
+Status replace_failed_drives(SimulatedArray& array, Administrator& administrator) {
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (select_failed_drives(array.get_stored_config().store())[index]) {
+      RETURN_IF_ERROR(
+          array.poll_until([&] { return !is_rebuilding(array.get_stored_config().store()); }, 20s));
+      RETURN_IF_ERROR(administrator.wait_for_result(administrator.replace_drive(index)));
+    }
+  }
+  return {};
+}
+
+Status scrub_store(SimulatedArray& array, Administrator& administrator) {
+  RETURN_IF_ERROR(administrator.wait_for_result(administrator.start_scrub()));
+  RETURN_IF_ERROR(
+      array.poll_until([&] { return !is_scrubbing(array.get_stored_config().store()); }, 60s));
+  const wire::ArrayConfig config = array.get_stored_config();
+  for (const wire::PartitionConfig& partition : config.store().partitions()) {
+    if (const uint64_t count = partition.last_scrub().lost_page_count(); count > 0) {
+      return make_error(StatusCode::kDataLoss, "the scrub of partition {} has lost_page_count={}",
+                        partition.id(), count);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -126,7 +152,8 @@ bool has_spare_regions(const SimulatedArray& array) {
   return free_region_count * store.geometry->get_region_bytes() > store.drive_bytes / 2;
 }
 
-Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, FaultInjector& injector,
+Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
+                                Administrator& administrator, FaultInjector& injector,
                                 const StoreFaults& faults) {
   Random& random = array.get_simulation().get_random();
   workload.start();
@@ -134,7 +161,12 @@ Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, Fault
   RETURN_IF_ERROR(array.run_for(random.draw_duration(500us, 50ms)));
   for (const uint32_t drive_index : faults.get_drive_indexes()) {
     inject_drive_fault(array, drive_index);
-    RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 1500ms)));
+    const bool is_failed_by_operator = random.draw_percent(50);
+    if (is_failed_by_operator) {
+      RETURN_IF_ERROR(administrator.wait_for_result(administrator.fail_drive(drive_index)));
+    }
+    RETURN_IF_ERROR(
+        array.run_for(random.draw_duration(1ms, is_failed_by_operator ? 100ms : 1500ms)));
   }
   if (random.draw_percent(50)) {
     workload.start_burst(60);
@@ -145,6 +177,8 @@ Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, Fault
   RETURN_IF_ERROR(workload.read_all_volumes());
   RETURN_IF_ERROR(workload.write_all_volumes());
   RETURN_IF_ERROR(injector.heal());
+  RETURN_IF_ERROR(replace_failed_drives(array, administrator));
+  RETURN_IF_ERROR(scrub_store(array, administrator));
   return workload.read_all_volumes();
 }
 

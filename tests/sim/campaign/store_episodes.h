@@ -18,9 +18,10 @@ Status run_aging_episode(SimulatedArray& array, Workload& workload);
 // such a region again only once it has zeroed it on every drive.
 bool has_spare_regions(const SimulatedArray& array);
 
-// The drives of `faults` fail, hang or slow down, and return. All I/O completes meanwhile, also
-// across a takeover.
-Status run_failed_drive_episode(SimulatedArray& array, Workload& workload, FaultInjector& injector,
+// The drives of `faults` fail, hang or slow down, and either return or are rebuilt and replaced.
+// All I/O completes meanwhile, also across a takeover. A scrub then finds nothing lost.
+Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
+                                Administrator& administrator, FaultInjector& injector,
                                 const StoreFaults& faults);
 
 }  // namespace dyad::sim

@@ -120,7 +120,10 @@ void PartitionShardStorage::add_to_report(ShardReport& report) {
   report.store_traffic = drives_.traffic;
   report.store_counters = ended_counters_;
   for (const auto& partition : partitions_) {
-    report.partitions.push_back(partition->update_progress(resources_.reactor.get_time()));
+    PartitionProgress& progress =
+        report.partitions.emplace_back(partition->update_progress(resources_.reactor.get_time()));
+    progress.bypassed_drives = drives_.get_health().get_bypassed_drives();
+    progress.drives_to_fail = drives_.get_health().get_drives_to_fail();
     report.store_counters += count_work(partition->store);
   }
 }

@@ -24,18 +24,6 @@ StatusOr<Json> handle_get_status(RequestContext& context, const std::string&) {
   return describe_array(view);
 }
 
-StatusOr<Json> handle_list_drives(RequestContext& context, const std::string&) {
-  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
-  Json drives = describe_drives(view);
-  if (drives.empty()) {
-    return absl::FailedPreconditionError(
-        view.enclosure_reachable
-            ? "the enclosure does not report its drives: it needs release 1.3.0 or later"
-            : "the enclosure is unreachable: see 'dyad status'");
-  }
-  return Json{{"drives", std::move(drives)}};
-}
-
 StatusOr<Json> handle_get_controller(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const Slot slot, parse_slot(name));
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
@@ -113,7 +101,6 @@ StatusOr<Json> handle_set_pool(RequestContext& context, const std::string& name)
 constexpr auto array_routes = std::to_array<Route>({
     {"GET", "/v1/ping", handle_ping},
     {"GET", "/v1/status", handle_get_status},
-    {"GET", "/v1/drives", handle_list_drives},
     {"GET", "/v1/pool", handle_get_pool},
     {"POST", "/v1/pool", handle_set_pool},
     {"POST", "/v1/resync-priority", handle_set_resync_priority},

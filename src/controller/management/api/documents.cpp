@@ -117,7 +117,8 @@ Json describe_array(const ArrayView& view) {
   const auto describe_total = [is_known = count_volumes_without_cache(view) == 0](uint64_t bytes) {
     return is_known ? Json(bytes) : Json();
   };
-  return {{"state", to_string(get_array_state(view))},
+  return {{"health", judge_health(view)},
+          {"state", to_string(get_array_state(view))},
           {"cause", diagnosis.cause},
           {"remedy", diagnosis.remedy},
           {"warnings", describe_obstacles(find_warnings(view))},
@@ -224,7 +225,7 @@ Json describe_drives(const ArrayView& view) {
   for (const wire::DriveInventory::Drive& drive : get_drive_inventory(view).drives()) {
     drives.push_back({{"index", drives.size()},
                       {"path", drive.path()},
-                      {"health", get_health_name(drive.health())},
+                      {"health", describe_drive_health(view, drives.size())},
                       {"latency_ms", static_cast<double>(drive.latency_us()) / 1000},
                       {"size_bytes", view.drive_bytes},
                       {"used_bytes", drive.used_bytes()},

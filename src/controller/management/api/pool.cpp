@@ -1,12 +1,13 @@
 #include "controller/management/api/pool.h"
 
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "common/base/units.h"
+#include "common/config/drive_edits.h"
 #include "common/format/volume_shard.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/api/health.h"
+#include "controller/management/telemetry/documents.h"
 #include "controller/store/format/partition_assignment.h"
 #include "controller/store/runtime/store_drives.h"
 
@@ -14,19 +15,6 @@ namespace dyad::api {
 namespace {
 
 constexpr uint64_t warning_used_percent = 90;
-
-size_t count_unavailable_devices(const ArrayView& view) {
-  const auto& inventory = get_drive_inventory(view).drives();
-  std::set<uint32_t> device_indexes;
-  for (int index = 0; index < view.config->store().drives_size(); ++index) {
-    const wire::DriveConfig& drive = view.config->store().drives(index);
-    if (drive.failed() ||
-        (index < inventory.size() && inventory[index].health() != wire::DriveInventory::OK)) {
-      device_indexes.insert(drive.device_index());
-    }
-  }
-  return device_indexes.size();
-}
 
 // Returns whether two drives that the store takes for independent are on one device.
 bool has_unknown_device_sharing(const ArrayView& view) {
@@ -58,6 +46,26 @@ void add_wait_warnings(const ArrayView& view, Slot slot, upgrade::Obstacles& war
   }
 }
 
+// The figures are of the partitions that have finished the latest scrub.
+Json describe_scrub(const wire::StoreConfig& store) {
+  if (store.scrub_number() == 0) {
+    return nullptr;
+  }
+  const auto sum = [&](auto get_figure) {
+    uint64_t total = 0;
+    for (const wire::PartitionConfig& partition : store.partitions()) {
+      const wire::ScrubConfig& scrub = partition.last_scrub();
+      total += scrub.number() == store.scrub_number() ? (scrub.*get_figure)() : 0;
+    }
+    return total;
+  };
+  return {{"running", is_scrubbing(store)},
+          {"verified_bytes", sum(&wire::ScrubConfig::verified_bytes)},
+          {"repaired_pages", sum(&wire::ScrubConfig::repaired_page_count)},
+          {"lost_pages", sum(&wire::ScrubConfig::lost_page_count)},
+          {"skipped_segments", sum(&wire::ScrubConfig::skipped_segment_count)}};
+}
+
 }  // namespace
 
 PoolStatus get_pool_status(const ArrayView& view) {
@@ -71,11 +79,34 @@ PoolStatus get_pool_status(const ArrayView& view) {
   for (const wire::VolumeConfig& volume : config.volumes()) {
     pool.unconverted_bytes += is_in_store(volume) ? 0 : volume.size_bytes();
   }
-  if (pool.unconverted_bytes == 0 && !has_unknown_device_sharing(view)) {
-    pool.tolerated_drive_failure_count = static_cast<uint32_t>(subtract_saturating(
-        config.store().geometry().parity_count(), count_unavailable_devices(view)));
+  if (config.has_store() && pool.unconverted_bytes == 0 && !has_unknown_device_sharing(view)) {
+    pool.tolerated_drive_failure_count =
+        std::max(count_tolerated_failures(config.store(), find_unavailable_drives(view)), 0);
   }
   return pool;
+}
+
+Json describe_rebuild(const ArrayView& view) {
+  if (!is_rebuilding(view.config->store())) {
+    return nullptr;
+  }
+  return telemetry::describe_copy_progress(get_live_report(view, Slot::a).store().rebuild(),
+                                           get_live_report(view, Slot::b).store().rebuild());
+}
+
+std::string_view judge_health(const ArrayView& view) {
+  const auto has_waiting_partition = [&](Slot slot) {
+    return get_live_report(view, slot).store().wait_cause_mask() != 0;
+  };
+  const RedundancyState state = get_array_state(view);
+  const bool has_drive_fault =
+      !find_drive_faults(view).empty() || is_rebuilding(view.config->store());
+  if (state == RedundancyState::offline || std::ranges::any_of(all_slots, has_waiting_partition) ||
+      view.enclosure.space.is_exhausted ||
+      (has_drive_fault && get_pool_status(view).tolerated_drive_failure_count == 0)) {
+    return "critical";
+  }
+  return has_drive_fault || state != RedundancyState::redundant ? "degraded" : "ok";
 }
 
 Json describe_pool(const ArrayView& view) {
@@ -87,7 +118,8 @@ Json describe_pool(const ArrayView& view) {
           {"snapshot_bytes", 0},
           {"unconverted_bytes", pool.unconverted_bytes},
           {"tolerated_drive_failures", pool.tolerated_drive_failure_count},
-          {"rebuild", nullptr},
+          {"rebuild", describe_rebuild(view)},
+          {"scrub", describe_scrub(view.config->store())},
           {"parity", view.config->store().geometry().parity_count()},
           {"overcommit", view.config->store().overcommit()}};
 }

@@ -22,6 +22,10 @@ struct PoolStatus {
 
 PoolStatus get_pool_status(const ArrayView& view);
 Json describe_pool(const ArrayView& view);
+// Returns null unless a partition has yet to restore its protection.
+Json describe_rebuild(const ArrayView& view);
+// Returns "ok", "degraded" or "critical", for the controllers and the drives together.
+std::string_view judge_health(const ArrayView& view);
 void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings);
 
 // Returns the name of each DriveCause with its totals, or nothing below format level 4.

@@ -65,20 +65,20 @@ Json describe_recent_io(const ArrayView& view, std::span<const Slot> slots) {
 }
 
 Json describe_resync(const ArrayView& view) {
-  uint64_t elapsed_us = 0;
-  uint64_t copied_bytes = 0;
-  uint64_t remaining_bytes = 0;
-  for (const ControllerView& controller : view.controllers) {
-    const wire::ResyncProgress& progress = controller.report.resync();
-    elapsed_us = std::max(elapsed_us, progress.elapsed_us());
-    copied_bytes += progress.copied_bytes();
-    remaining_bytes += progress.remaining_bytes();
-  }
-  if (!view.mirror_connected || view.state == RedundancyState::redundant || elapsed_us == 0) {
+  const wire::ResyncProgress& first = view.controllers[0].report.resync();
+  const wire::ResyncProgress& second = view.controllers[1].report.resync();
+  if (!view.mirror_connected || view.state == RedundancyState::redundant ||
+      first.elapsed_us() + second.elapsed_us() == 0) {
     return nullptr;
   }
-  const double seconds = convert_us_to_ms(elapsed_us) / 1000;
-  const double rate = static_cast<double>(copied_bytes) / seconds;
+  return describe_copy_progress(first, second);
+}
+
+Json describe_copy_progress(const wire::ResyncProgress& first, const wire::ResyncProgress& second) {
+  const uint64_t copied_bytes = first.copied_bytes() + second.copied_bytes();
+  const uint64_t remaining_bytes = first.remaining_bytes() + second.remaining_bytes();
+  const double seconds = convert_us_to_ms(std::max(first.elapsed_us(), second.elapsed_us())) / 1000;
+  const double rate = seconds > 0 ? static_cast<double>(copied_bytes) / seconds : 0;
   return {{"elapsed_seconds", round_figure(seconds)},
           {"copied_bytes", copied_bytes},
           {"remaining_bytes", remaining_bytes},

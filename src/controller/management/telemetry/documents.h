@@ -16,6 +16,8 @@ Json describe_io(const IoSummary& summary);
 Json describe_recent_io(const ArrayView& view, std::span<const Slot> slots);
 // Returns null unless a resync is in progress.
 Json describe_resync(const ArrayView& view);
+// Describes the two controllers' parts of a resync or a rebuild together.
+Json describe_copy_progress(const wire::ResyncProgress& first, const wire::ResyncProgress& second);
 
 Json describe_event(const wire::Event& event);
 Json describe_sample(const TimelineSample& sample);

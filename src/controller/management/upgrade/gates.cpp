@@ -196,7 +196,8 @@ void check_redundancy(const ArrayView& view, Obstacles& obstacles) {
 }
 
 void check_drives(const ArrayView& view, Obstacles& obstacles) {
-  std::ranges::move(find_drive_faults(view), std::back_inserter(obstacles));
+  std::ranges::move(find_drive_faults(view, find_rebuilt_drives(view)),
+                    std::back_inserter(obstacles));
   for (const Slot slot : all_slots) {
     const wire::ControllerReport& report = get_controller(view, slot).report;
     if (const uint64_t count = report.stalled_volume_count()) {

@@ -258,8 +258,7 @@ Task<RoundResult> SpaceManager::run_paced_round(RoundLimits limits) {
 
 Task<> SpaceManager::evacuate_region() {
   for (StreamWriter* writer : {&parts_.destage_writer, &parts_.moved_writer, &parts_.map_writer}) {
-    if (const SegmentId id = writer->get_open_segment_id();
-        id != 0 && table_.is_in_draining_region(id)) {
+    if (const SegmentId id = writer->get_open_segment_id(); id != 0 && table_.must_evacuate(id)) {
       writer->end_segment();
     }
   }

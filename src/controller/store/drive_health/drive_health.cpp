@@ -32,6 +32,7 @@ void DriveHealth::follow_drives(const DriveSet& drives) {
   for (uint32_t index = 0; index < drive_count; ++index) {
     if (drives[index].incarnation != descriptions_[index].incarnation) {
       drives_[index] = {.pending_count = drives_[index].pending_count};
+      drives_to_fail_.reset(index);
     }
   }
   descriptions_ = drives;

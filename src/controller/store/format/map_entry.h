@@ -43,6 +43,7 @@ struct MapValue {
 struct SummaryEntry {
   MapKey key;
   BlockAddress address;
+  uint64_t checksum = 0;
 
   bool operator==(const SummaryEntry&) const = default;
 };

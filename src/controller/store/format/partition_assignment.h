@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/base/time.h"
+#include "common/format/drive_mask.h"
 #include "common/format/extent.h"
 #include "common/format/reservation_ids.h"
 #include "common/format/store_geometry.h"
@@ -36,18 +38,6 @@ constexpr DriveSet make_independent_drives() {
   return drives;
 }
 
-using DriveMask = std::bitset<drive_count>;
-
-// Returns the drives whose index satisfies `predicate`.
-template <typename Predicate>
-DriveMask select_drives(Predicate predicate) {
-  DriveMask drives;
-  for (uint32_t index = 0; index < drive_count; ++index) {
-    drives[index] = predicate(index);
-  }
-  return drives;
-}
-
 // Returns how many devices have one of the `selected` drives.
 inline size_t count_devices(const DriveSet& drives, DriveMask selected = DriveMask().set()) {
   std::bitset<UINT8_MAX + 1> devices;
@@ -72,7 +62,12 @@ struct PartitionAssignment {
   Extent root_extent;
   std::vector<Extent> regions;  // In the order granted.
   DriveSet drives = make_independent_drives();
-  bool may_grow = false;  // The pool has a region that no partition holds.
+  // Failed drives after whose failure it has committed a root. They have no root that can be
+  // chosen.
+  DriveMask rootless_drives;
+  bool is_degraded = false;       // Its holder has yet to report full protection under `drives`.
+  uint32_t due_scrub_number = 0;  // 0 if no scrub is due.
+  bool may_grow = false;          // The pool has a region that no partition holds.
   // Regions that other partitions have asked for, and that the pool lacks. While it is above 0, the
   // partition returns as many as it can spare, and otherwise none.
   uint32_t pool_shortage_region_count = 0;
@@ -97,6 +92,27 @@ constexpr std::string_view describe_wait(WaitCause cause) {
   return descriptions.at(static_cast<size_t>(cause));
 }
 
+struct RebuildProgress {
+  // The most that any segment lacks, under the progress's drives. Empty until it is known.
+  std::optional<uint32_t> missing_column_count;
+  // Of this holder. All are 0 unless it is rebuilding.
+  Duration elapsed{};
+  uint64_t copied_bytes = 0;
+  uint64_t remaining_bytes = 0;
+
+  bool operator==(const RebuildProgress&) const = default;
+};
+
+struct PartitionScrub {
+  uint32_t number = 0;
+  uint64_t verified_bytes = 0;  // Without parity.
+  uint64_t repaired_page_count = 0;
+  uint64_t lost_page_count = 0;        // They need not be in use.
+  uint64_t skipped_segment_count = 0;  // They need a drive that is faulty.
+
+  bool operator==(const PartitionScrub&) const = default;
+};
+
 struct PartitionProgress {
   PartitionId id = 0;
   Epoch epoch = 0;
@@ -109,6 +125,11 @@ struct PartitionProgress {
   uint64_t used_bytes = 0;              // Of pages that count as live, without parity.
   uint64_t free_bytes = 0;              // Of free segments and unused units, without parity.
   std::optional<WaitCause> wait_cause;  // Of a wait that has lasted for a second.
+  DriveSet drives;                      // Of the assignment to which the following refer.
+  DriveMask bypassed_drives;            // See DriveHealth.
+  DriveMask drives_to_fail;
+  RebuildProgress rebuild;
+  PartitionScrub last_scrub;  // Of this holder.
 
   bool operator==(const PartitionProgress&) const = default;
 };

@@ -38,6 +38,11 @@ class GroupAppender {
   Task<AppendedGroup> append_payload(Bytes payload, uint32_t listing_bytes);
   // The next group goes to a new segment.
   void leave_open_segment();
+  void leave_degraded_segment() {
+    if (open_segment_ != nullptr && segments_.is_degraded(*open_segment_)) {
+      leave_open_segment();
+    }
+  }
 
   // Returns whether no record can become durable until drives return or space is freed.
   bool is_blocked() const;

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "controller/store/stripe/unit_state.h"
 
 namespace dyad::journal_stream {
 namespace {
@@ -67,6 +68,12 @@ std::optional<SegmentIdentity> SegmentList::find_identity(const JournalSegment& 
   return layout ? std::optional(SegmentIdentity{*layout, segment.stored.nonce}) : std::nullopt;
 }
 
+bool SegmentList::is_degraded(const JournalSegment& segment) const {
+  const std::optional<SegmentLayout> layout =
+      context.assignment.is_degraded ? pool.find_layout(segment.stored.id) : std::nullopt;
+  return layout && find_missing_columns(context, *layout).any();
+}
+
 bool SegmentList::can_open_segment(bool is_for_copies) const {
   return frontier_count_ > 0 && (is_for_copies || !has_only_copy_entries()) &&
          segments_[segments_.size() - frontier_count_]->state == JournalSegment::State::frontier;
@@ -87,6 +94,16 @@ void SegmentList::close_segment(JournalSegment& segment) {
   pool.close_segment(segment.stored.id);
   ++closed_count_;
   note_index_change();
+}
+
+void SegmentList::close_degraded_frontier() {
+  if (frontier_count_ == options.frontier_segment_count &&
+      segments_.back()->state == JournalSegment::State::frontier &&
+      can_open_segment(/*is_for_copies=*/false) &&
+      std::ranges::any_of(std::span(segments_).last(frontier_count_),
+                          [this](const SegmentHandle& segment) { return is_degraded(*segment); })) {
+    close_segment(*open_segment());
+  }
 }
 
 void SegmentList::release_segments(std::span<const SegmentHandle> released_segments) {

@@ -35,6 +35,8 @@ class SegmentList {
   SegmentHandle find_segment(SegmentId id) const;
   // A rebuild changes the layout, so ask again for each read. The pool has loaded the segment.
   std::optional<SegmentIdentity> find_identity(const JournalSegment& segment) const;
+  // Returns whether one of its drives has failed or was replaced. The pool has loaded the segment.
+  bool is_degraded(const JournalSegment& segment) const;
   // If so, nothing is read, written or released.
   bool is_section_damaged() const { return damage_wait_.has_value(); }
   // It rises whenever a segment gains a group, or is loaded, closed or released.
@@ -52,6 +54,8 @@ class SegmentList {
   SegmentHandle open_segment();
   // Every command that was submitted for the segment has ended or was cancelled.
   void close_segment(JournalSegment& segment);
+  // Closes the first segment of the frontier if any is degraded, and all are ready.
+  void close_degraded_frontier();
   void release_segments(std::span<const SegmentHandle> released_segments);
   // Call it after a change of JournalSegment::stored.
   void publish_section();

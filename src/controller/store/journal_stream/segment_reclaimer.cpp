@@ -56,6 +56,20 @@ Lsn SegmentReclaimer::get_urgent_lsn(VolumeId volume_id) const {
   return volume != volumes_.end() ? volume->second.urgent_lsn : 0;
 }
 
+void SegmentReclaimer::close_degraded_segments() {
+  appender_.leave_degraded_segment();
+  copy_appender_.leave_degraded_segment();
+  segments_.close_degraded_frontier();
+}
+
+size_t SegmentReclaimer::count_evicted_segments(const Usage& usage) const {
+  size_t count = usage.segments.size();
+  while (count > 0 && !segments_.is_degraded(*usage.segments[count - 1].segment)) {
+    --count;
+  }
+  return count;
+}
+
 uint32_t SegmentReclaimer::count_charged_segments() const {
   auto& [count, version] = used_segment_count_;
   if (version != segments_.get_index_version()) {
@@ -78,6 +92,7 @@ Task<> SegmentReclaimer::sweep_repeatedly() {
     co_await condition.wait_until(
         [&] { return is_sweep_due_ || closed_count != segments_.get_closed_count(); });
     is_sweep_due_ = false;
+    close_degraded_segments();
     closed_count = segments_.get_closed_count();
     Usage usage = co_await measure_usage();
     release_dead_segments(usage);
@@ -175,7 +190,8 @@ void SegmentReclaimer::update_volumes(Usage& usage) {
       segments_.get_root_headroom() == 0 ? 0 : get_soft_limit() / idle_length_divisor - 1;
   const size_t excess_count = subtract_saturating(
       usage.segments.size(), std::min(idle_count, get_dense_segment_count(usage)));
-  for (const SegmentUsage& segment : std::span(usage.segments).first(excess_count)) {
+  for (const SegmentUsage& segment :
+       std::span(usage.segments).first(std::max(excess_count, count_evicted_segments(usage)))) {
     for (const auto& [volume_id, last_lsn] : segment.last_live_lsns) {
       Lsn& urgent_lsn = usage.volumes.at(volume_id).urgent_lsn;
       urgent_lsn = std::max(urgent_lsn, last_lsn);
@@ -209,17 +225,22 @@ void SegmentReclaimer::count_offline_segments(const Usage& usage) {
 }
 
 void SegmentReclaimer::start_copy(const Usage& usage) {
-  if (usage.segments.size() <= get_dense_segment_count(usage) || copies_.get_running_count() > 0) {
+  if (copies_.get_running_count() > 0) {
     return;
   }
-  const auto victim = std::ranges::find_if(usage.segments, [this](const SegmentUsage& segment) {
-    return !segment.last_live_lsns.empty() &&
-           kept_length_factor * segment.live_bytes < segments_.get_segment_bytes() &&
-           std::ranges::all_of(std::views::keys(segment.last_live_lsns),
-                               std::bind_front(&SegmentReclaimer::is_stalled, this));
-  });
-  if (victim != usage.segments.end()) {
-    copies_.spawn(copy_forward(victim->segment));
+  const bool is_sparse = usage.segments.size() > get_dense_segment_count(usage);
+  const size_t evicted_count = count_evicted_segments(usage);
+  for (size_t index = 0; index < usage.segments.size(); ++index) {
+    const SegmentUsage& segment = usage.segments[index];
+    const bool is_worthwhile =
+        index < evicted_count ||
+        (is_sparse && kept_length_factor * segment.live_bytes < segments_.get_segment_bytes());
+    if (is_worthwhile && !segment.last_live_lsns.empty() &&
+        std::ranges::all_of(std::views::keys(segment.last_live_lsns),
+                            std::bind_front(&SegmentReclaimer::is_stalled, this))) {
+      copies_.spawn(copy_forward(segment.segment));
+      return;
+    }
   }
 }
 

@@ -1,7 +1,8 @@
 // Releases the segments that no replay needs, and decides how the others become free (S5).
 //
 // Destage is asked first, for the records of the oldest segments. If a volume's checkpoint stands
-// still while the journal is mostly dead, its records are copied forward instead.
+// still while the journal is mostly dead, its records are copied forward instead. The segments that
+// a failed drive has degraded go the same way at once, since they have no rows to rebuild.
 #pragma once
 
 #include "controller/store/journal_stream/index_loader.h"
@@ -41,6 +42,10 @@ class SegmentReclaimer {
     uint64_t live_bytes = 0;
   };
 
+  void close_degraded_segments();
+  // Returns how many of the oldest closed segments must go for none to be degraded. An older one
+  // may have its summary in a degraded one.
+  size_t count_evicted_segments(const Usage& usage) const;
   // Returns the used segments, less those that offline volumes keep.
   uint32_t count_charged_segments() const;
   // Returns the length in segments to which the pressure and the urgent records are relative.

@@ -107,7 +107,13 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
       space_(
           {services_, segments_, destage_writer_, moved_writer_, map_writer_, destager_, journal_},
           {.cache_page_count = settings.cache_record_count / settings.partition_count,
-           .collection_pause = settings.collection_pause}) {
+           .collection_pause = settings.collection_pause}),
+      rebuilder_(context_, segments_,
+                 {.leave_degraded_segments = [this] { leave_degraded_segments(); },
+                  .has_headroom =
+                      [this](uint64_t page_count) {
+                        return space_.admit_records(page_count) == WriteSpace::available;
+                      }}) {
   tasks_.spawn(open_partition());
 }
 
@@ -129,10 +135,20 @@ Task<> PartitionStore::open_partition() {
   reads_.open();
   destager_.open(*std::move(volumes));
   space_.open(is_takeover);
+  rebuilder_.open();
+  scrubber_.open();
   for (const Storage* volume : volumes_) {
     volume->on_progress();
   }
   on_open_();
+}
+
+void PartitionStore::leave_degraded_segments() {
+  for (StreamWriter* writer : {&map_writer_, &destage_writer_, &moved_writer_}) {
+    writer->end_degraded_segment();
+  }
+  segments_.get_table().end_degraded_table_segment();
+  journal_.note_checkpoint();
 }
 
 void PartitionStore::follow_assignment(const PartitionAssignment& assignment) {
@@ -149,6 +165,9 @@ void PartitionStore::follow_assignment(const PartitionAssignment& assignment) {
 PartitionProgress PartitionStore::get_progress() {
   PartitionProgress progress = segments_.get_progress();
   progress.is_open = is_open_;
+  progress.drives = context_.assignment.drives;
+  progress.rebuild = rebuilder_.get_progress();
+  progress.last_scrub = scrubber_.get_last_result();
   return progress;
 }
 

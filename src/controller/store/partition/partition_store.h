@@ -9,6 +9,8 @@
 #include "controller/datapath/backing_store/volume_storage.h"
 #include "controller/store/collector/space_manager.h"
 #include "controller/store/reads/host_reads.h"
+#include "controller/store/rebuild/rebuilder.h"
+#include "controller/store/rebuild/scrubber.h"
 
 namespace dyad {
 
@@ -69,6 +71,7 @@ class PartitionStore {
   class Store;
 
   Task<> open_partition();
+  void leave_degraded_segments();
 
   const std::function<void()> on_open_;
   bool is_open_ = false;
@@ -88,6 +91,8 @@ class PartitionStore {
   HostReads reads_{services_};
   PartitionDestager destager_;
   SpaceManager space_;
+  Rebuilder rebuilder_;
+  Scrubber scrubber_{context_, segments_};
   TaskGroup tasks_{context_.condition};
 };
 

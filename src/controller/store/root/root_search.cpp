@@ -118,8 +118,9 @@ Task<> RootSearch::detect_hung_drives() {
 
 bool RootSearch::has_enough_headers() const {
   const DriveSet& drives = context_.assignment.drives;
-  return count_devices(drives, [this](uint32_t index) { return !slots_[index].are_headers_read; }) <
-         get_root_copy_count(drives);
+  return count_devices(drives, [this](uint32_t index) {
+           return !slots_[index].are_headers_read && !context_.assignment.rootless_drives[index];
+         }) < get_root_copy_count(drives);
 }
 
 // Three payloads are read at once, and two more after each timeout.
@@ -146,8 +147,9 @@ bool RootSearch::is_resolved(uint32_t drive_index) const {
   const bool is_replaced =
       best.sequence > 0 &&
       best.drive_incarnations[drive_index] != context_.assignment.drives[drive_index].incarnation;
-  return slots_[drive_index].are_headers_read && !is_replaced &&
-         slots_[drive_index].get_newest_rank() <= best.get_rank();
+  return context_.assignment.rootless_drives[drive_index] ||
+         (slots_[drive_index].are_headers_read && !is_replaced &&
+          slots_[drive_index].get_newest_rank() <= best.get_rank());
 }
 
 bool RootSearch::has_enough_resolved_devices() const {

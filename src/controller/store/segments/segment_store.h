@@ -23,7 +23,7 @@ class SegmentStore {
   // These three are usable once `open` has ended.
   RootLog& get_roots() { return roots_; }
   SegmentTable& get_table() { return table_; }
-  PageReader& get_reader() { return reader_; }
+  StripeReader& get_reader() { return reader_; }
 
   // It may be called at any time. Regions are requested and returned only through it.
   PartitionProgress get_progress();

@@ -76,6 +76,7 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   std::optional<SegmentInfo> find_segment(SegmentId id) const;
   // Returns whether the segment is open, or has a SegmentHold.
   bool is_busy(SegmentId id) const { return open_ids_.contains(id) || hold_counts_.contains(id); }
+  bool is_open(SegmentId id) const { return open_ids_.contains(id); }
   // Every segment's ID is below it.
   SegmentId get_id_limit() const { return catalog_->get_totals().id_limit; }
 
@@ -86,6 +87,11 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   // unit is reused as a released segment's would be.
   bool replace_unit(const SegmentLayout& layout, uint32_t column_index, const AllocationUnit& unit);
   void return_spare_unit(const AllocationUnit& unit);
+  void end_degraded_table_segment() { writer_->end_degraded_segment(); }
+  // Returns whether no device is left for a spare unit of the segment. While restriping is set,
+  // such segments are evacuated into narrower ones.
+  bool is_too_wide(SegmentId id) const { return units_->is_too_wide(catalog_->get_entry(id)); }
+  void set_restriping(bool is_restriping) { units_->set_restriping(is_restriping); }
 
   void set_reserves(const SpaceReserves& reserves);
   SpaceUsage get_usage() const;
@@ -95,11 +101,9 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   uint64_t get_allocated_bytes(StreamKind stream) const;
   // While the pool has a shortage, one region at a time is drained: no unit is allocated in it, and
   // the collector moves its segments with VictimPolicy::evacuation. Then it is returned.
-  bool is_evacuating() const { return units_->is_draining(); }
+  bool is_evacuating() const { return units_->is_draining() || units_->is_restriping(); }
   // `id` must be loaded.
-  bool is_in_draining_region(SegmentId id) const {
-    return units_->has_draining_unit(catalog_->get_entry(id));
-  }
+  bool must_evacuate(SegmentId id) const { return units_->must_evacuate(catalog_->get_entry(id)); }
   // Also returns the regions that it can spare, if the pool has a shortage.
   PartitionProgress update_progress();
 

@@ -59,12 +59,12 @@ Task<> TableWriter::write_pages(std::vector<uint32_t> page_indexes) {
 
 Task<> TableWriter::evacuate_segments() {
   evacuated_drain_count_ = units_.get_drain_count();
-  if (units_.has_draining_unit(catalog_.get_entry(stream_.get_open_segment_id()))) {
+  if (units_.must_evacuate(catalog_.get_entry(stream_.get_open_segment_id()))) {
     stream_.end_segment();
     release_empty_segments();
   }
   for (const SegmentId id : catalog_.list_table_segments()) {
-    if (units_.has_draining_unit(catalog_.get_entry(id))) {
+    if (units_.must_evacuate(catalog_.get_entry(id))) {
       co_await write_pages(catalog_.get_pages().list_pages_in_segment(id));
     }
   }

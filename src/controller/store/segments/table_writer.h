@@ -22,6 +22,8 @@ class TableWriter {
   // Start it once all pages are loaded, and this holder has committed a root. It never ends.
   Task<> run_writes();
 
+  void end_degraded_segment() { stream_.end_degraded_segment(); }
+
   bool does_section_fit() const { return catalog_.get_section_bytes() <= max_section_bytes_; }
   // Returns how many free segments it needs to continue for any time without a root: its largest
   // size for the last root's pages, the same for the present ones, and a rewrite of every page.

@@ -76,10 +76,15 @@ void UnitAllocator::end_drain() {
   }
 }
 
-bool UnitAllocator::has_draining_unit(const SegmentEntry& entry) const {
-  return !entry.is_free() && std::ranges::any_of(entry.get_units(), [this](PackedUnit unit) {
-    return is_draining_unit(unit.unit_index);
-  });
+void UnitAllocator::set_restriping(bool is_restriping) {
+  is_restriping_ = is_restriping;
+  drain_count_ += is_restriping ? 1 : 0;
+}
+
+bool UnitAllocator::must_evacuate(const SegmentEntry& entry) const {
+  const auto is_draining = [this](PackedUnit unit) { return is_draining_unit(unit.unit_index); };
+  return !entry.is_free() && (std::ranges::any_of(entry.get_units(), is_draining) ||
+                              (is_restriping_ && is_too_wide(entry)));
 }
 
 void UnitAllocator::add_listed_units(std::span<const PackedUnit> units) {

@@ -33,7 +33,13 @@ class UnitAllocator {
   void end_drain();
   bool is_draining() const { return draining_range_.first < draining_range_.second; }
   uint64_t get_drain_count() const { return drain_count_; }
-  bool has_draining_unit(const SegmentEntry& entry) const;
+  // While it is set, the segments that are too wide are evacuated too. Setting it counts as a
+  // drain.
+  void set_restriping(bool is_restriping);
+  bool is_restriping() const { return is_restriping_; }
+  // Returns whether the entry has more columns than there are devices in use.
+  bool is_too_wide(const SegmentEntry& entry) const { return entry.data_width > get_data_width(); }
+  bool must_evacuate(const SegmentEntry& entry) const;
 
   // The scan: call mark_known for the units of every entry, then end_scan for every drive.
   void add_listed_units(std::span<const PackedUnit> units);
@@ -123,6 +129,7 @@ class UnitAllocator {
   std::array<Drive, drive_count> drives_;
   std::pair<uint32_t, uint32_t> draining_range_;
   uint64_t drain_count_ = 0;
+  bool is_restriping_ = false;
   uint32_t scanned_drive_count_ = 0;
   mutable std::optional<Capacity> capacity_;
   TaskGroup deallocations_{context_.condition};

@@ -48,8 +48,7 @@ std::optional<VictimChooser::Candidate> VictimChooser::rate_segment(SegmentId id
   }
   const double capacity = get_page_capacity(context_.get_geometry(), entry.data_width);
   const double live_count = catalog_.get_live_count(id);
-  if (policy == VictimPolicy::evacuation ? !units_.has_draining_unit(entry)
-                                         : live_count >= capacity) {
+  if (policy == VictimPolicy::evacuation ? !units_.must_evacuate(entry) : live_count >= capacity) {
     return std::nullopt;
   }
   // An empty segment costs nearly nothing, so it goes first whatever its age.

@@ -8,17 +8,9 @@ namespace {
 // A row that takes longer is reported as waiting for drives.
 constexpr Duration recovery_report_delay = 2 * store_retry_delay;
 
-// Returns the lowest `count` of `columns`.
-ColumnSet take_columns(ColumnSet columns, size_t count) {
-  for (size_t column = columns.size(); columns.count() > count;) {
-    columns.reset(--column);
-  }
-  return columns;
-}
-
 // Returns whether no page is lost any more.
-bool recover_lost_pages(StoreContext& context, const SegmentLayout& layout, const RowBuffer& rows,
-                        std::span<PageRead> reads) {
+bool recover_lost_pages(StoreContext& context, const SegmentPool& pool, const SegmentLayout& layout,
+                        const RowBuffer& rows, std::span<PageRead> reads) {
   for (uint32_t row_index = 0; row_index < reads.size(); ++row_index) {
     PageRead& read = reads[row_index];
     if (!read.is_lost || !rows.recover_page(row_index, read)) {
@@ -26,7 +18,8 @@ bool recover_lost_pages(StoreContext& context, const SegmentLayout& layout, cons
     }
     read.is_lost = false;
     const BlockAddress address = read.pointer.address;
-    if (!is_unit_bypassed(context, layout.units[address.column_index])) {
+    if (!is_unit_bypassed(context, layout.units[address.column_index]) &&
+        pool.find_layout(layout.id) == layout) {
       context.drives.write_detached(layout.get_range(context.get_geometry(), address.column_index,
                                                      address.get_offset_bytes(), page_bytes),
                                     read.destination);
@@ -37,14 +30,14 @@ bool recover_lost_pages(StoreContext& context, const SegmentLayout& layout, cons
 
 }  // namespace
 
-Task<> recover_pages(StoreContext& context, SegmentLayout layout, std::span<PageRead> reads,
-                     DriveCause cause) {
+Task<> recover_pages(StoreContext& context, const SegmentPool& pool, SegmentLayout layout,
+                     std::span<PageRead> reads, DriveCause cause) {
   const BlockAddress address = reads[0].pointer.address;
   RowBuffer rows(context, layout, address.get_offset_bytes() / page_bytes, reads.size(), cause);
   const ColumnSet other_columns = rows.find_prompt_columns().reset(address.column_index);
   if (other_columns.count() >= layout.data_width) {
     co_await rows.try_read_columns(take_columns(other_columns, layout.data_width));
-    if (recover_lost_pages(context, layout, rows, reads)) {
+    if (recover_lost_pages(context, pool, layout, rows, reads)) {
       co_return;
     }
   }
@@ -58,14 +51,21 @@ Task<> recover_pages(StoreContext& context, SegmentLayout layout, std::span<Page
     }
   });
   report_timer->start(recovery_report_delay);
+  // Only a reader without a SegmentPin can lose it.
+  const auto is_segment_in_use = [&] {
+    const std::optional<SegmentLayout> present = pool.find_layout(layout.id);
+    return present && present->generation == layout.generation;
+  };
   rows.start_remaining_reads();
   for (;;) {
     const ColumnSet tried_columns = rows.get_present_columns();
-    if (recover_lost_pages(context, layout, rows, reads) || rows.has_all_existing_columns()) {
+    if (recover_lost_pages(context, pool, layout, rows, reads) || rows.has_all_existing_columns() ||
+        !is_segment_in_use()) {
       co_return;
     }
     co_await context.condition.wait_until([&] {
-      return rows.get_present_columns() != tried_columns || rows.has_all_existing_columns();
+      return rows.get_present_columns() != tried_columns || rows.has_all_existing_columns() ||
+             !is_segment_in_use();
     });
   }
 }

@@ -14,7 +14,7 @@ namespace dyad {
 // marked as lost, and clears their marks. It reads one column for each data column, and the rest
 // only after another fault. Unless the drive is bypassed, the pages are written back in the
 // background.
-Task<> recover_pages(StoreContext& context, SegmentLayout layout, std::span<PageRead> reads,
-                     DriveCause cause);
+Task<> recover_pages(StoreContext& context, const SegmentPool& pool, SegmentLayout layout,
+                     std::span<PageRead> reads, DriveCause cause);
 
 }  // namespace dyad

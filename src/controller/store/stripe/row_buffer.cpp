@@ -5,6 +5,13 @@
 
 namespace dyad {
 
+ColumnSet take_columns(ColumnSet columns, size_t count) {
+  for (size_t column = columns.size(); columns.count() > count;) {
+    columns.reset(--column);
+  }
+  return columns;
+}
+
 RowBuffer::RowBuffer(StoreContext& context, const SegmentLayout& layout, uint32_t first_row,
                      uint32_t row_count, DriveCause cause)
     : context_(context),
@@ -42,9 +49,23 @@ Task<> RowBuffer::try_read_columns(ColumnSet columns) {
 void RowBuffer::start_remaining_reads() {
   for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
     if (!present_columns_[column]) {
-      reads_.spawn(read_until_successful(column));
+      reads_->spawn(read_until_successful(column));
     }
   }
+}
+
+bool RowBuffer::has_only_faulty_columns_left() const {
+  ColumnSet awaited_columns = get_absent_columns() & ~failed_columns_;
+  for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
+    const AllocationUnit& unit = layout_.units[column];
+    const UnitState state = get_unit_state(context_, unit);
+    if (state == UnitState::replaced ||
+        (state == UnitState::failed &&
+         context_.drives.get_condition(unit.drive_index) == DriveCondition::unresponsive)) {
+      awaited_columns.reset(column);
+    }
+  }
+  return awaited_columns.none();
 }
 
 ColumnSet RowBuffer::get_absent_columns() const {

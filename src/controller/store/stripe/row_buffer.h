@@ -6,6 +6,9 @@
 
 namespace dyad {
 
+// Returns the lowest `count` of `columns`.
+ColumnSet take_columns(ColumnSet columns, size_t count);
+
 class RowBuffer {
  public:
   // The rows have at most 256 KiB in each column.
@@ -19,8 +22,12 @@ class RowBuffer {
   // Reads the other columns that still exist, however slow or failed their drives are, until each
   // succeeds. The context's condition is notified of each.
   void start_remaining_reads();
+  void stop_remaining_reads() { reads_.emplace(context_.condition); }
   // Returns whether those reads have ended.
-  bool has_all_existing_columns() const { return reads_.get_running_count() == 0; }
+  bool has_all_existing_columns() const { return reads_->get_running_count() == 0; }
+  // Returns whether each of them that has not ended has failed once, or has an unresponsive drive
+  // that is out of use.
+  bool has_only_faulty_columns_left() const;
   // Returns whether one of them has failed, or waits for a drive that is bypassed.
   bool has_faulty_column() const {
     return (get_absent_columns() & (failed_columns_ | ~find_prompt_columns())).any();
@@ -53,7 +60,7 @@ class RowBuffer {
   const std::unique_ptr<std::byte[]> buffer_;
   ColumnSet present_columns_;
   ColumnSet failed_columns_;
-  TaskGroup reads_{context_.condition};
+  std::optional<TaskGroup> reads_{std::in_place, context_.condition};
 };
 
 }  // namespace dyad

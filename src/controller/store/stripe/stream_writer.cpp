@@ -113,11 +113,15 @@ void StreamWriter::end_segment() {
   }
 }
 
-Task<> StreamWriter::open_segment() {
-  co_await context_.condition.wait_until([this] { return !is_allocating_; });
+void StreamWriter::end_degraded_segment() {
   if (segment_ != nullptr && find_missing_columns(context_, segment_->layout).any()) {
     end_segment();
   }
+}
+
+Task<> StreamWriter::open_segment() {
+  co_await context_.condition.wait_until([this] { return !is_allocating_; });
+  end_degraded_segment();
   if (segment_ != nullptr) {
     co_return;
   }

@@ -31,6 +31,8 @@ class StreamWriter final : public PageWriter {
   SegmentId get_open_segment_id() const;
   // Lets that segment close, so that it can be collected. Its remaining rows stay unused.
   void end_segment();
+  // The same, if one of its drives has failed or was replaced.
+  void end_degraded_segment();
 
  private:
   struct OpenSegment {

@@ -11,7 +11,7 @@ namespace {
 
 // Returns what is left of `output`.
 MutableBytes write_summary_pages(BlockAddress segment, StripeShape shape,
-                                 std::span<const MapKey> keys, PrecedingSummaries& summaries,
+                                 std::span<const SummaryKey> keys, PrecedingSummaries& summaries,
                                  MutableBytes output) {
   const auto key_count = static_cast<uint32_t>(keys.size());
   for (uint32_t first_index = 0, page_index = key_count; first_index < key_count; ++page_index) {
@@ -36,10 +36,12 @@ StripeImage::StripeImage(const SegmentLayout& layout, StripeShape shape, PageBat
                          PageSpan pages, PrecedingSummaries& summaries) {
   CHECK_LE(pages.page_count, count_fitting_pages(shape.row_count * layout.data_width));
   const BlockAddress segment = layout.get_address(0, 0);
+  std::vector<SummaryKey> keys(pages.page_count);
   for (uint32_t index = 0; index < pages.page_count; ++index) {
     const Bytes page = batch.get_pages(pages.first_index + index, 1);
+    keys[index] = {batch.get_key(pages.first_index + index), compute_page_checksum(page)};
     batch.set_pointer(pages.first_index + index,
-                      {shape.get_address(segment, index), compute_page_checksum(page)});
+                      {shape.get_address(segment, index), keys[index].checksum});
   }
   charge_work(page_copy_cost * pages.page_count);
 
@@ -52,7 +54,6 @@ StripeImage::StripeImage(const SegmentLayout& layout, StripeShape shape, PageBat
   const MutableBytes parity = buffer.last(layout.parity_count * fragment_bytes);
   const MutableBytes summary(std::ranges::copy(data.subspan(shared_bytes), buffer.begin()).out,
                              parity.begin());
-  const auto keys = batch.get_keys().subspan(pages.first_index, pages.page_count);
   std::ranges::fill(write_summary_pages(segment, shape, keys, summaries, summary), std::byte{});
 
   for (uint32_t column = 0; column < layout.get_column_count(); ++column) {

@@ -74,7 +74,7 @@ Task<> StripeReader::recover_runs(std::span<const std::span<PageRead>> runs, Dri
     co_await context_.condition.wait_until(
         [&] { return recoveries.get_running_count() < max_recovery_count; });
     if (const std::optional<SegmentLayout> layout = find_layout(run[0].pointer.address)) {
-      recoveries.spawn(recover_pages(context_, *layout, run, cause));
+      recoveries.spawn(recover_pages(context_, pool_, *layout, run, cause));
     }
   }
   co_await recoveries.wait_for_all();
@@ -82,6 +82,12 @@ Task<> StripeReader::recover_runs(std::span<const std::span<PageRead>> runs, Dri
 
 Task<bool> StripeReader::read_summary(SegmentContents contents,
                                       std::vector<SummaryEntry>& entries) {
+  return read_summary_chain(contents, DriveCause::collection, entries, nullptr);
+}
+
+Task<bool> StripeReader::read_summary_chain(SegmentContents contents, DriveCause cause,
+                                            std::vector<SummaryEntry>& entries,
+                                            std::vector<SummaryEntry>* own_pages) {
   PrecedingSummaries unread{contents.last_summary};
   std::vector<std::byte> buffer(unread.size() * page_bytes);
   std::vector<PageRead> reads;
@@ -95,13 +101,16 @@ Task<bool> StripeReader::read_summary(SegmentContents contents,
     for (size_t index = 0; index < unread.size() && !unread[index].is_null(); ++index) {
       reads.push_back({unread[index], std::span(buffer).subspan(index * page_bytes, page_bytes)});
     }
-    co_await read_pages(reads, DriveCause::collection);
+    co_await read_pages(reads, cause);
     unread = {};
     for (size_t index = 0; index < reads.size(); ++index) {
       const PageRead& read = reads[index];
       const std::optional<PrecedingSummaries> preceding =
           read.is_lost ? std::nullopt
                        : decode_summary_page(read.destination, read.pointer.address, entries);
+      if (own_pages != nullptr) {
+        own_pages->push_back({.address = read.pointer.address, .checksum = read.pointer.checksum});
+      }
       is_complete &= preceding.has_value();
       if (preceding) {
         // The oldest intact page reaches furthest. Its first pointers name later pages of `reads`.

@@ -14,7 +14,17 @@ class StripeReader final : public PageReader {
   Task<> read_pages(std::span<PageRead> reads, DriveCause cause) override;
   Task<bool> read_summary(SegmentContents contents, std::vector<SummaryEntry>& entries) override;
 
+  // Also appends the summary's own pages, without keys. It needs no SegmentPin, but its result is
+  // void if the segment has been freed meanwhile.
+  Task<bool> list_all_pages(SegmentContents contents, DriveCause cause,
+                            std::vector<SummaryEntry>& entries) {
+    return read_summary_chain(contents, cause, entries, &entries);
+  }
+
  private:
+  Task<bool> read_summary_chain(SegmentContents contents, DriveCause cause,
+                                std::vector<SummaryEntry>& entries,
+                                std::vector<SummaryEntry>* own_pages);
   Task<> recover_runs(std::span<const std::span<PageRead>> runs, DriveCause cause);
   // Returns nullopt unless `address` is a page in a data column of a segment in use.
   std::optional<SegmentLayout> find_layout(BlockAddress address) const;

@@ -17,7 +17,7 @@ bool is_valid_header(const SummaryHeader& header) {
 
 }  // namespace
 
-void encode_summary_page(const SummaryHeader& header, std::span<const MapKey> keys,
+void encode_summary_page(const SummaryHeader& header, std::span<const SummaryKey> keys,
                          MutableBytes page) {
   DCHECK(is_valid_header(header) && keys.size() == header.key_count);
   auto position = std::ranges::copy(view_struct(header), page.begin()).out;
@@ -33,8 +33,9 @@ std::optional<PrecedingSummaries> decode_summary_page(Bytes page, BlockAddress a
     return std::nullopt;
   }
   for (uint32_t index = 0; index < header.key_count; ++index) {
-    entries.push_back({*take_struct<MapKey>(page),
-                       header.stripe.get_address(address, header.first_page_index + index)});
+    const auto [key, checksum] = *take_struct<SummaryKey>(page);
+    entries.push_back(
+        {key, header.stripe.get_address(address, header.first_page_index + index), checksum});
   }
   return header.preceding;
 }

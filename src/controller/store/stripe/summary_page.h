@@ -1,4 +1,5 @@
-// A stripe lists the keys of its pages, so a segment can be collected however its writer ended.
+// A stripe lists the keys and checksums of its pages. So a segment can be collected however its
+// writer ended, and verified without asking the pages' owners.
 //
 //   column:  0     1     2        Pages run down each column. The summary pages (S) follow the
 //   row 0:   p0    p2    S        last one, and zeros pad the stripe to whole rows.
@@ -36,13 +37,20 @@ struct SummaryHeader {
   uint64_t magic = expected_magic;
   StripeShape stripe;
   uint32_t first_page_index = 0;  // In the stripe, of the first key.
-  uint32_t key_count = 0;         // The keys follow the header.
+  uint32_t key_count = 0;         // So many SummaryKeys follow the header.
   uint64_t reserved = 0;
   PrecedingSummaries preceding;
 };
 static_assert(sizeof(SummaryHeader) == 160 && WireStruct<SummaryHeader>);
 
-constexpr uint32_t max_summary_key_count = (page_bytes - sizeof(SummaryHeader)) / sizeof(MapKey);
+struct SummaryKey {
+  MapKey key;
+  uint64_t checksum = 0;
+};
+static_assert(sizeof(SummaryKey) == 24 && WireStruct<SummaryKey>);
+
+constexpr uint32_t max_summary_key_count =
+    (page_bytes - sizeof(SummaryHeader)) / sizeof(SummaryKey);
 
 constexpr uint32_t count_summary_pages(uint64_t page_count) {
   return static_cast<uint32_t>(divide_round_up(page_count, max_summary_key_count));
@@ -54,7 +62,7 @@ constexpr uint32_t count_fitting_pages(uint32_t capacity) {
 }
 
 // `keys` has header.key_count elements.
-void encode_summary_page(const SummaryHeader& header, std::span<const MapKey> keys,
+void encode_summary_page(const SummaryHeader& header, std::span<const SummaryKey> keys,
                          MutableBytes page);
 
 // Appends the entries of the summary page at `address`, and returns the pages before it. Returns

@@ -19,7 +19,7 @@ void write_unreadable_record(ModelArray& array, ModelArray::Volume& volume, uint
 }
 
 TEST(PartitionDestage, FillsStripesWithTheRecordsOfSeveralVolumes) {
-  constexpr uint64_t stripe_page_count = 637;
+  constexpr uint64_t stripe_page_count = 636;
   ModelArray array(1, {.geometry = wide_geometry, .cache_frame_count = 4096});
   for (int count = 0; count < 7; ++count) {
     ASSERT_TRUE(array.fill_volume(array.create_volume(2 * stripe_page_count / 7)));
@@ -52,8 +52,10 @@ TEST(PartitionDestage, KeepsASectorThatFollowsADiscardDuringAMerge) {
   ASSERT_TRUE(array.fill_volume(volume));
   ASSERT_TRUE(array.wait_until_clean());
   ASSERT_EQ(array.write(volume, {1, 1}), WriteOutcome::appended);
-  ASSERT_TRUE(array.fixture.run_until([&] { return array.get_drives().get_traffic(DriveCause::destage_read).read_count > 0; }));
-  ASSERT_EQ(array.write(volume, SectorRange::of_pages(0), WriteKind::discard), WriteOutcome::appended);
+  ASSERT_TRUE(array.fixture.run_until(
+      [&] { return array.get_drives().get_traffic(DriveCause::destage_read).read_count > 0; }));
+  ASSERT_EQ(array.write(volume, SectorRange::of_pages(0), WriteKind::discard),
+            WriteOutcome::appended);
   ASSERT_EQ(array.write(volume, {2, 1}), WriteOutcome::appended);
   ASSERT_TRUE(array.wait_until_clean());
   EXPECT_TRUE(array.verify_volumes());

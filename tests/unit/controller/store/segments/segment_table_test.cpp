@@ -385,11 +385,10 @@ TEST(SegmentTable, EvacuatesRegionsUntilShortageIsCovered) {
 
   for (uint32_t step = 0; array.holder->store.get_progress().returned_regions.size() < 6; ++step) {
     ASSERT_TRUE(step < 100 && table.is_evacuating());
-    ASSERT_FALSE(table.is_in_draining_region(frontier.id));
+    ASSERT_FALSE(table.must_evacuate(frontier.id));
     if (const auto victim = array.run_task(table.choose_victim(VictimPolicy::evacuation)).value()) {
-      ASSERT_TRUE(table.is_in_draining_region(victim->layout.id));
-      ASSERT_FALSE(
-          table.is_in_draining_region(array.allocate_segments(StreamKind::moved, 1).at(0).id));
+      ASSERT_TRUE(table.must_evacuate(victim->layout.id));
+      ASSERT_FALSE(table.must_evacuate(array.allocate_segments(StreamKind::moved, 1).at(0).id));
       table.release_segment(victim->layout.id);
     }
     ASSERT_TRUE(array.commit_root());

@@ -141,7 +141,7 @@ TEST(Stream, WritesAndReadsFullStripeWithOneCommandPerColumn) {
   Stream stream(1, StoreGeometry::choose(15 * tib));
   const PageBatch& batch = stream.write_batch(stream.writer.get_stripe_page_count());
 
-  EXPECT_EQ(batch.size(), 637U);
+  EXPECT_EQ(batch.size(), 636U);
   EXPECT_EQ(stream.holder.drives.get_traffic(DriveCause::destage).write_count, 12U);
   EXPECT_EQ(stream.holder.drives.get_traffic(DriveCause::destage).write_bytes, 3 * mib);
   EXPECT_EQ(stream.read_batch(batch), ReadResult::intact);

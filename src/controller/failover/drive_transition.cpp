@@ -1,0 +1,89 @@
+#include "controller/failover/drive_transition.h"
+
+#include "common/config/drive_edits.h"
+
+namespace dyad {
+namespace {
+
+bool has_new_protection(const PartitionProgress& progress, const wire::PartitionConfig& partition) {
+  const std::optional<uint32_t> missing_count = progress.rebuild.missing_column_count;
+  return missing_count &&
+         (partition.changed_drive_mask() != 0 || *missing_count < partition.missing_column_count());
+}
+
+bool has_new_scrub(const PartitionProgress& progress, const wire::PartitionConfig& partition) {
+  return progress.last_scrub.number > partition.last_scrub().number();
+}
+
+void add_progress(const PartitionProgress& progress, wire::PartitionConfig& partition,
+                  Transition& transition) {
+  if (has_new_protection(progress, partition)) {
+    partition.clear_changed_drive_mask();
+    partition.set_missing_column_count(progress.rebuild.missing_column_count.value_or(0));
+    ++transition.volume_counts[is_degraded(partition) ? Transition::rebuild_advanced
+                                                      : Transition::rebuild_ended];
+  }
+  if (has_new_scrub(progress, partition)) {
+    wire::ScrubConfig& scrub = *partition.mutable_last_scrub();
+    scrub.set_number(progress.last_scrub.number);
+    scrub.set_verified_bytes(progress.last_scrub.verified_bytes);
+    scrub.set_repaired_page_count(progress.last_scrub.repaired_page_count);
+    scrub.set_lost_page_count(progress.last_scrub.lost_page_count);
+    scrub.set_skipped_segment_count(progress.last_scrub.skipped_segment_count);
+    ++transition.volume_counts[Transition::scrub_ended];
+  }
+}
+
+}  // namespace
+
+DriveSet make_drive_set(const wire::StoreConfig& store) {
+  DriveSet drives;
+  std::ranges::transform(store.drives(), drives.begin(), [](const wire::DriveConfig& drive) {
+    return DriveDescription{.device_index = static_cast<uint8_t>(drive.device_index()),
+                            .incarnation = static_cast<uint16_t>(drive.incarnation()),
+                            .is_failed = drive.failed()};
+  });
+  return drives;
+}
+
+Transition plan_drive_change(const ArrayState& state, BootId boot_id,
+                             const std::vector<PartitionProgress>& progress) {
+  Transition transition{.transaction = {.expected_generation = state.generation}};
+  std::vector<const PartitionProgress*> due_progress;
+  DriveMask bypassed_drives;
+  DriveMask drives_to_fail;
+  for (const PartitionProgress& entry : progress) {
+    const PartitionState* partition = find_reporting_partition(state, boot_id, entry);
+    // A drive's states never repeat, so equal ones show that the report is of the present.
+    if (partition == nullptr || entry.drives != make_drive_set(state.config->store())) {
+      continue;
+    }
+    bypassed_drives |= entry.bypassed_drives;
+    drives_to_fail |= entry.drives_to_fail;
+    if (has_new_protection(entry, *partition->config) || has_new_scrub(entry, *partition->config)) {
+      due_progress.push_back(&entry);
+    }
+  }
+  if (due_progress.empty() && drives_to_fail.none()) {
+    return transition;
+  }
+  wire::ArrayConfig config = *state.config;
+  for (const PartitionProgress* entry : due_progress) {
+    add_progress(*entry,
+                 *config.mutable_store()->mutable_partitions(
+                     static_cast<int>(entry->id - first_partition_id)),
+                 transition);
+  }
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (drives_to_fail[index] && !config.store().drives(static_cast<int>(index)).failed() &&
+        fail_drive(config, index, bypassed_drives).ok()) {
+      ++transition.volume_counts[Transition::drive_failed];
+    }
+  }
+  if (!due_progress.empty() || transition.volume_counts[Transition::drive_failed] > 0) {
+    add_config(transition, state, config);
+  }
+  return transition;
+}
+
+}  // namespace dyad

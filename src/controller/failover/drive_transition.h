@@ -1,0 +1,15 @@
+// Stores what the partitions' holders have learned about the drives: which to fail, how far the
+// rebuild has restored their protection, and the results of their scrubs.
+#pragma once
+
+#include "controller/failover/transition.h"
+
+namespace dyad {
+
+DriveSet make_drive_set(const wire::StoreConfig& store);
+
+// Plans one transaction for all partitions in `progress`. The result is empty if none is due.
+Transition plan_drive_change(const ArrayState& state, BootId boot_id,
+                             const std::vector<PartitionProgress>& progress);
+
+}  // namespace dyad

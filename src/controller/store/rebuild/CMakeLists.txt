@@ -1,0 +1,1 @@
+dyad_add_module(rebuild DEPENDS dyad_segments TEST_DEPENDS dyad_store_support)

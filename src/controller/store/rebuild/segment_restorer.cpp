@@ -1,0 +1,197 @@
+#include "controller/store/rebuild/segment_restorer.h"
+
+#include "controller/store/runtime/command_batch.h"
+
+namespace dyad {
+namespace {
+
+// How long rows that lack a column wait for slow or failed drives, before others get their turn.
+constexpr Duration remaining_column_timeout = 2s;
+constexpr uint32_t slice_row_count = 8;
+
+}  // namespace
+
+struct SegmentRestorer::Rows {
+  MutableBytes get_fragment(uint32_t column_index) const {
+    const size_t fragment_bytes = size_t{row_count} * page_bytes;
+    return {&restored[column_index * fragment_bytes], fragment_bytes};
+  }
+  MutableBytes get_page(uint32_t column_index, uint32_t row_index) const {
+    return get_fragment(column_index).subspan(size_t{row_index} * page_bytes, page_bytes);
+  }
+
+  uint32_t first_row;
+  uint32_t row_count;
+  RowBuffer stored;
+  std::unique_ptr<std::byte[]> restored;
+  ColumnSet requested_columns;
+  std::vector<ColumnSet> verified_columns;  // Of each row.
+};
+
+Task<RestoreResult> SegmentRestorer::restore_segment(SegmentLayout target) {
+  co_await load_checksums();
+  const uint32_t step_count = context_.get_geometry().get_max_stripe_row_count();
+  const uint32_t row_count = segment_.contents.row_count;
+  RestoreResult result = RestoreResult::done;
+  for (uint32_t row = 0; row < row_count && result == RestoreResult::done; row += step_count) {
+    result = co_await restore_rows(target, row, std::min(step_count, row_count - row));
+  }
+  co_return result;
+}
+
+bool SegmentRestorer::is_current() const {
+  const std::optional<SegmentInfo> segment = segments_.get_table().find_segment(segment_.layout.id);
+  return segment && segment->layout == segment_.layout;
+}
+
+// A page that a complete summary does not list is padding.
+Task<> SegmentRestorer::load_checksums() {
+  static constexpr std::array<std::byte, page_bytes> zero_page{};
+  const uint32_t row_count = segment_.contents.row_count;
+  std::vector<SummaryEntry> entries;
+  const bool is_complete =
+      co_await segments_.get_reader().list_all_pages(segment_.contents, cause_, entries);
+  checksums_.assign(size_t{row_count} * segment_.layout.data_width,
+                    is_complete ? std::optional(compute_page_checksum(zero_page)) : std::nullopt);
+  for (const SummaryEntry& entry : entries) {
+    const uint32_t row = entry.address.get_offset_bytes() / page_bytes;
+    if (entry.address.column_index < segment_.layout.data_width && row < row_count) {
+      checksums_[entry.address.column_index * row_count + row] = entry.checksum;
+    }
+  }
+}
+
+Task<RestoreResult> SegmentRestorer::restore_rows(const SegmentLayout& target, uint32_t first_row,
+                                                  uint32_t row_count) {
+  const SegmentLayout& layout = segment_.layout;
+  Rows rows{.first_row = first_row,
+            .row_count = row_count,
+            .stored{context_, layout, first_row, row_count, cause_},
+            .restored = std::make_unique_for_overwrite<std::byte[]>(size_t{row_count} * page_bytes *
+                                                                    layout.get_column_count()),
+            .verified_columns = std::vector<ColumnSet>(row_count)};
+  rows.requested_columns = rows.stored.find_prompt_columns();
+  if (cause_ != DriveCause::scrub) {
+    rows.requested_columns = take_columns(rows.requested_columns, layout.data_width);
+  }
+  co_await rows.stored.try_read_columns(rows.requested_columns);
+  uint32_t unverified_count = co_await recover_data(rows);
+  if (unverified_count > 0 && is_current()) {
+    co_await wait_for_remaining_columns(rows.stored);
+    const bool has_all_columns = rows.stored.has_all_existing_columns();
+    rows.stored.stop_remaining_reads();
+    unverified_count = co_await recover_data(rows);
+    if (unverified_count > 0 && !has_all_columns) {
+      co_return RestoreResult::blocked;
+    }
+  }
+  if (!is_current()) {
+    co_return RestoreResult::released;
+  }
+  counters_.lost_page_count += unverified_count;
+  if (layout.parity_count > 0) {
+    std::array<Bytes, max_data_width> data;
+    for (uint32_t column = 0; column < layout.data_width; ++column) {
+      data[column] = rows.get_fragment(column);
+    }
+    compute_parity(std::span(data).first(layout.data_width), rows.get_fragment(layout.data_width),
+                   rows.get_fragment(layout.data_width + 1));
+  }
+  const RestoreResult result = co_await write_columns(target, rows);
+  counters_.row_count += result == RestoreResult::done ? row_count : 0;
+  co_return result;
+}
+
+Task<uint32_t> SegmentRestorer::recover_data(Rows& rows) {
+  uint32_t unverified_count = 0;
+  for (uint32_t row = 0; row < rows.row_count; ++row) {
+    ColumnSet& verified = rows.verified_columns[row];
+    for (uint32_t column = 0; column < segment_.layout.data_width; ++column) {
+      verified[column] = verified[column] || recover_data_page(rows, column, row);
+    }
+    unverified_count += segment_.layout.data_width - verified.count();
+    if (row % slice_row_count == slice_row_count - 1) {
+      co_await context_.condition.sleep_for({});
+    }
+  }
+  co_return unverified_count;
+}
+
+// An unverified page keeps what its drive has, so the new parities still protect the rest of its
+// row.
+bool SegmentRestorer::recover_data_page(Rows& rows, uint32_t column_index,
+                                        uint32_t row_index) const {
+  const MutableBytes page = rows.get_page(column_index, row_index);
+  const std::optional<uint64_t> checksum =
+      checksums_[column_index * segment_.contents.row_count + rows.first_row + row_index];
+  if (checksum &&
+      rows.stored.recover_page(row_index,
+                               {{segment_.layout.get_address(column_index, 0), *checksum}, page})) {
+    return true;
+  }
+  const ColumnSet absent_columns = rows.stored.get_absent_columns();
+  if (!absent_columns[column_index]) {
+    std::ranges::copy(rows.stored.get_page(column_index, row_index), page.begin());
+  } else if (absent_columns.count() <= segment_.layout.parity_count) {
+    rows.stored.reconstruct_page(column_index, row_index, absent_columns, page);
+  } else {
+    std::ranges::fill(page, std::byte{});
+  }
+  return false;
+}
+
+Task<> SegmentRestorer::wait_for_remaining_columns(RowBuffer& stored) {
+  stored.start_remaining_reads();
+  TaskGroup timeout(context_.condition);
+  timeout.spawn(context_.condition.sleep_for(remaining_column_timeout));
+  co_await context_.condition.wait_until(
+      [&] { return stored.has_only_faulty_columns_left() || timeout.get_running_count() == 0; });
+}
+
+Task<RestoreResult> SegmentRestorer::write_columns(const SegmentLayout& target, const Rows& rows) {
+  // A repair that waits for its drive must not land in a reused unit.
+  const SegmentPin pin(segments_.get_table());
+  const SegmentHold hold(segments_.get_table(), target.id);
+  CommandBatch copies(context_, cause_);
+  CommandBatch repairs(context_, DriveCause::repair);
+  uint32_t repair_count = 0;
+  for (uint32_t column = 0; column < target.get_column_count(); ++column) {
+    const auto get_range = [&](uint32_t row_index, uint32_t row_count) {
+      return target.get_range(context_.get_geometry(), column,
+                              (rows.first_row + row_index) * page_bytes, row_count * page_bytes);
+    };
+    if (target.units[column] != segment_.layout.units[column]) {
+      copies.write(get_range(0, rows.row_count), rows.get_fragment(column));
+      continue;
+    }
+    for (uint32_t row = 0; row < rows.row_count; ++row) {
+      if (needs_repair(rows, column, row)) {
+        repairs.write(get_range(row, 1), rows.get_page(column, row));
+        ++repair_count;
+      }
+    }
+  }
+  co_await copies.wait_for_all();
+  co_await repairs.wait_for_all();
+  counters_.repaired_page_count += repair_count - repairs.get_failed_count();
+  co_return copies.get_failed_count() + repairs.get_failed_count() == 0 ? RestoreResult::done
+                                                                        : RestoreResult::blocked;
+}
+
+// A row with an unverified page keeps its parities, which are the only evidence of that page.
+bool SegmentRestorer::needs_repair(const Rows& rows, uint32_t column_index,
+                                   uint32_t row_index) const {
+  const SegmentLayout& layout = segment_.layout;
+  const ColumnSet& verified = rows.verified_columns[row_index];
+  if (is_unit_bypassed(context_, layout.units[column_index]) ||
+      !(verified[column_index] || verified.count() == layout.data_width)) {
+    return false;
+  }
+  if (!rows.stored.get_present_columns()[column_index]) {
+    return rows.requested_columns[column_index];
+  }
+  return view_text(rows.stored.get_page(column_index, row_index)) !=
+         view_text(rows.get_page(column_index, row_index));
+}
+
+}  // namespace dyad
