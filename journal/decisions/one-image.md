@@ -27,6 +27,19 @@ component has to work beside both releases anyway, so the services come last in 
 **`--dry-run`.** It used to guess obstacles from the status's warnings, and missed the load, the keys and the image's levels. A check of only the manifest
 would not work on 1.3.0, which is where it is needed first. It now stages the image.
 
+## Measurements
+
+One run each, on a 32-core VM with a load average near 60, so they are only indicative. The lab array had about 600 op/s of verified load.
+
+| Case | Longest wait of a host |
+|---|---|
+| Four changes of every component's image | 247 ms |
+| The enclosure crashes on trial, and the array rolls back | 134 ms |
+| The enclosure hangs on trial, and the array rolls back | 950 ms |
+
+Under systemd, the step from 1.3.0's package, an upgrade and a rollback passed with no host error. The emulated guests served 30 of the 40 op/s
+offered, so the waits of that run, up to 101 s, say nothing about a pause. The first attempt installed the three packages one after the other, and had not finished after 10 minutes.
+
 ## Known gaps
 
 - The package step drains each controller from the workstation. If that command is killed at that point, the controller stays drained
