@@ -8,4 +8,4 @@ Found by an independent model that reviewed the fixes.
 
 **Fix.** The failure is reported for all unindexed entries. See [torn-index-repeat-drops-entries.md](torn-index-repeat-drops-entries.md).
 
-**Test.** None in the project. The reviewer's script passes after the fix, but was not seen to fail before it.
+**Test.** None in the project. That model's script passes after the fix, but was not seen to fail before it.

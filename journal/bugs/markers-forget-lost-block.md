@@ -11,6 +11,6 @@ covers the others. A rollback verifies every block with a checksum in that one. 
 
 **Tests.** `RollbackFindsAMarkedLossAfterTheMetadataHasGrown` failed before the fix. The first version of `RollbackFindsMoreLossesThanAMarkerCanList` expected all
 losses at once, and failed with the fix too, since a rollback pauses at the first known loss. Its present version was not run without the fix.
-The reviewer's script, which showed both faults, passes.
+That model's script, which showed both faults, passes.
 
 **Cost.** After such an overflow, the next rollback reads the covering range, which can be most of the volume.

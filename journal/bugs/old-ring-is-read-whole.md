@@ -8,4 +8,4 @@ Found by an independent model that reviewed the fixes.
 
 **Fix.** That scan is bounded. The same takeover then took 0.29 s. See [ring-gap-ends-log.md](ring-gap-ends-log.md).
 
-**Test.** The reviewer's script. No test in the project checks the bound.
+**Test.** That model's script. No test in the project checks the bound.

@@ -8,6 +8,6 @@ filled the file system. Destage used up the reserve, and stalled with 2.8 MB of 
 **Fix.** While the enclosure reports exhaustion, table writes go only to the first copy, which [is complete alone](stale-table-copy-loses-old-firmware-writes.md).
 A larger reserve was rejected: an enclosure of 3f144f6 keeps its own size, and a small file system has no room for it.
 
-**Test.** `DestageIntoTheReserveLeavesTheSecondCopyToTheScrub` failed before the fix. The reviewer's script passes, with batteries and without.
+**Test.** `DestageIntoTheReserveLeavesTheSecondCopyToTheScrub` failed before the fix. That model's script passes, with batteries and without.
 
 **Cost.** The sectors that such a destage writes have one copy until space is free and the scrub has passed.

@@ -8,6 +8,6 @@ while one copy of its table sector was unreadable. A rollback to level 2 then pr
 **Fix.** Every mismatch makes its range a suspect, which the markers list and a rollback waits for. Only a mismatch with both copies is also reported as
 a loss. A suspect that has a record stays one until its destage, since its home cannot be judged before that; this part has no test of its own.
 
-**Test.** `RollbackWaitsForALostBlockThatWasReadWithOneTableCopy` failed before the fix, with either copy. The reviewer's script passes.
+**Test.** `RollbackWaitsForALostBlockThatWasReadWithOneTableCopy` failed before the fix, with either copy. That model's script passes.
 
 **Cost.** Such a read's error takes up to 250 ms, and a rollback waits until the drive returns.

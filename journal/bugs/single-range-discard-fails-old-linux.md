@@ -2,7 +2,7 @@
 
 Found by an independent model that reviewed the fixes.
 
-**Symptom.** Not reproduced. The reviewer recalled that Linux 5.13 to 6.2 fails merged discards if DMRL is 1; that was not verified.
+**Symptom.** Not reproduced. That model recalled that Linux 5.13 to 6.2 fails merged discards if DMRL is 1; that was not verified.
 
 **Cause.** The first fix for slow discards advertised one range for each command.
 

@@ -32,7 +32,7 @@ second's unknown one; it now writes only the second, which has no test of its ow
 
 `TableCopiesModelTest` runs every sequence of 4, and 1,000 random ones of 100, out of 22 operations: writes of 3f144f6, and writes, scrubs
 and repairs of this firmware that reach either copy or both. It failed before the fix, as did `RecoveryStoresAnEntryThatOnlyTheSecondCopyHas`.
-The reviewer's script passes with each of its three faults.
+That model's script passes with each of its three faults.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Journaling the live records at a restart was rejected. The cache frees supersede
 - The enclosure can still store a pending commit of level 2 just after both controllers have lost power. The array then boots at level 2, which does not
   survive that. The first form of the test showed this, by repairing the drive at the moment of the power loss.
 
-**Tests.** `WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss` fails without the fix. The reviewer's script passed 4 of 4 runs with it.
+**Tests.** `WriteForAFailedDriveAfterTheAnnouncementSurvivesAPowerLoss` fails without the fix. That model's script passed 4 of 4 runs with it.
 `AnnouncedRollbackEndsTheJournalOnlyBesideAPartnerBelowMirrorProtocol5` was not run on the old code.
 
 ## Writes that precede the journal

@@ -27,7 +27,7 @@ compilers, and its disk has ext4 with online discard. The enclosures ran alterna
 | New, disk, worker threads | 16,129; 21,775 | 69; 67 |
 | New, disk, io_uring (level 3, before the checksum table and the journal pool) | 24,609; 23,186 | 25; 28 |
 
-On tmpfs, any difference is below this machine's noise.
+On tmpfs, any difference is below the VM's noise.
 
 ## Mutations
 

@@ -1,7 +1,7 @@
 # The block map: runs of copy-on-write trees, merged by range
 
 Format level 4 needs a map from family, block and version to a pointer, for up to 25 TiB in a partition. Destage must not read it, a takeover
-must not load it, and its cache is a small fraction of it. The cost model of the design gave a single copy-on-write tree 1.7 bytes of map for each destaged
+must not load it, and its cache is a small fraction of it. An estimate before the implementation gave a single copy-on-write tree 1.7 bytes of map for each destaged
 byte at 1 TiB and 3.0 at 20 TiB, against 0.26 and 0.51 with two runs above it. [docs/store.md](../../docs/store.md#the-block-map) describes what was built.
 
 ## Choices
