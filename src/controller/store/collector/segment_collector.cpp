@@ -26,7 +26,9 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
                                 passed_count < max_passed_victim_count &&
                                 (data_victim_ids.empty() || reactor.get_time() < end_time);) {
     const std::optional<SegmentInfo> victim = co_await table_.choose_victim(limits.policy);
-    if (!victim || victim->live_page_count > limits.max_utilization * victim->page_capacity) {
+    if (!victim ||
+        (limits.policy != VictimPolicy::evacuation &&
+         victim->live_page_count > limits.max_utilization * victim->reusable_page_count)) {
       break;
     }
     const bool has_room = has_room_for(*victim, limits);
@@ -48,7 +50,7 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
       table_.release_segment(id);
     } else {
       data_victim_ids.push_back(id);
-      result.freed_page_count += victim->page_capacity;
+      result.freed_page_count += victim->reusable_page_count;
     }
     co_await services_.context.condition.sleep_for({});
   }

@@ -205,7 +205,7 @@ std::optional<SegmentInfo> SegmentTable::find_segment(SegmentId id) const {
   CHECK(is_table_loaded_);
   return catalog_->get_entry(id).is_free()
              ? std::nullopt
-             : std::optional(describe_segment(context_.get_geometry(), *catalog_, id));
+             : std::optional(describe_segment(context_, *catalog_, id));
 }
 
 std::optional<AllocationUnit> SegmentTable::take_spare_unit(const SegmentLayout& layout,

@@ -9,16 +9,27 @@ namespace {
 constexpr uint32_t segments_per_candidate = 1024;
 constexpr uint32_t rating_slice_segment_count = 2048;
 
+uint32_t count_reusable_pages(const StoreContext& context, const SegmentEntry& entry) {
+  const std::span<const PackedUnit> units = entry.get_units();
+  const size_t reusable_unit_count = std::ranges::count_if(units, [&](PackedUnit unit) {
+    return !context.assignment.drives[unit.drive_index].is_failed &&
+           !context.drives.is_suspect(unit.drive_index);
+  });
+  return get_page_capacity(context.get_geometry(), entry.data_width) * reusable_unit_count /
+         units.size();
+}
+
 }  // namespace
 
-SegmentInfo describe_segment(const StoreGeometry& geometry, const SegmentCatalog& catalog,
+SegmentInfo describe_segment(const StoreContext& context, const SegmentCatalog& catalog,
                              SegmentId id) {
   const SegmentEntry entry = catalog.get_entry(id);
   return {.layout = entry.get_layout(id),
           .stream = entry.stream,
           .contents = {entry.row_count, entry.last_summary},
           .live_page_count = catalog.get_live_count(id),
-          .page_capacity = get_page_capacity(geometry, entry.data_width)};
+          .page_capacity = get_page_capacity(context.get_geometry(), entry.data_width),
+          .reusable_page_count = count_reusable_pages(context, entry)};
 }
 
 Task<std::optional<SegmentInfo>> VictimChooser::choose_victim(
@@ -34,7 +45,7 @@ Task<std::optional<SegmentInfo>> VictimChooser::choose_victim(
     candidates_.pop_back();
     const std::optional<Candidate> rating = rate_segment(candidate.id, policy);
     if (rating && rating->generation == candidate.generation && !is_busy(candidate.id)) {
-      co_return describe_segment(context_.get_geometry(), catalog_, candidate.id);
+      co_return describe_segment(context_, catalog_, candidate.id);
     }
   }
 }
@@ -46,7 +57,7 @@ std::optional<VictimChooser::Candidate> VictimChooser::rate_segment(SegmentId id
       entry.stream != StreamKind::map) {
     return std::nullopt;
   }
-  const double capacity = get_page_capacity(context_.get_geometry(), entry.data_width);
+  const double capacity = std::max(count_reusable_pages(context_, entry), 1U);
   const double live_count = catalog_.get_live_count(id);
   if (policy == VictimPolicy::evacuation ? !units_.must_evacuate(entry) : live_count >= capacity) {
     return std::nullopt;

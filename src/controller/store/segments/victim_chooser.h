@@ -15,6 +15,8 @@ struct SegmentInfo {
   SegmentContents contents;
   uint32_t live_page_count = 0;
   uint32_t page_capacity = 0;  // What full stripes would hold, without their summaries.
+  // The part of it that a release gains: allocation avoids the units of failed and suspect drives.
+  uint32_t reusable_page_count = 0;
 };
 
 enum class VictimPolicy : uint8_t {
@@ -24,7 +26,7 @@ enum class VictimPolicy : uint8_t {
 };
 
 // The entry and the live count of `id` must be loaded, and the entry in use.
-SegmentInfo describe_segment(const StoreGeometry& geometry, const SegmentCatalog& catalog,
+SegmentInfo describe_segment(const StoreContext& context, const SegmentCatalog& catalog,
                              SegmentId id);
 
 class VictimChooser {

@@ -476,6 +476,27 @@ TEST(SegmentTable, ChoosesVictimsAmongClosedUnheldSegmentsWithDeadPages) {
   EXPECT_EQ(table.get_usage().used_bytes, 300 * page_bytes);
 }
 
+// Its live pages would take more usable units than its release frees.
+TEST(SegmentTable, ChoosesNoNearlyFullVictimWithUnitOnFailedDrive) {
+  SegmentArray array(make_assignment(full_geometry, 1));
+  ASSERT_TRUE(array.take_over());
+  SegmentTable& table = array.get_table();
+  const SegmentLayout layout = array.allocate_segments(StreamKind::destage, 1).at(0);
+  const auto has_victim = [&] {
+    return array.run_task(table.choose_victim(VictimPolicy::greedy)).value().has_value();
+  };
+  const auto capacity = static_cast<int32_t>(get_page_capacity(full_geometry, layout.data_width));
+  table.add_live_pages(layout.id, capacity * 95 / 100);
+  EXPECT_TRUE(has_victim());
+
+  array.assignment.drives[layout.units[0].drive_index].is_failed = true;
+  array.publish_assignment();
+  EXPECT_FALSE(has_victim());
+
+  table.add_live_pages(layout.id, -capacity * 10 / 100);
+  EXPECT_TRUE(has_victim());
+}
+
 // The counts of a merge exceed the section, and the table needs two directory pages.
 TEST(SegmentTable, KeepsCountsOfLargeTableAndChoosesVictimsWithFewScans) {
   constexpr uint32_t segment_count = 1 << 14;
