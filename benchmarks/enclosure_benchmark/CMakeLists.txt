@@ -1,0 +1,3 @@
+add_executable(enclosure_benchmark EXCLUDE_FROM_ALL main.cpp partition_load.cpp)
+target_link_libraries(enclosure_benchmark PRIVATE CLI11::CLI11 dyad_enclosure dyad_enclosure_client)
+set_target_properties(enclosure_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
