@@ -25,6 +25,7 @@ constexpr Duration idle_timeout = 2min;
 struct BenchmarkOptions {
   std::string parent_directory;
   uint32_t seconds = 5;
+  uint32_t warm_up_seconds = 0;
   uint32_t core_count = 6;
   uint32_t client_core_count = 4;
   LoadOptions load;
@@ -137,17 +138,23 @@ Status run_loads(const BenchmarkOptions& options, const EnclosureAccess& access,
     loads.push_back(std::make_unique<PartitionLoad>(get_loop(index), access, options.load, index));
   }
   const auto are_idle = [&] { return std::ranges::all_of(loads, &PartitionLoad::is_idle); };
-  loops->start();
-  Status status = wait_until("the prefill", idle_timeout, are_idle);
-  const Usage start_usage = measure_usage(directory, *loops);
-  const TimePoint start_time = std::chrono::steady_clock::now();
-  const TimePoint end_time = start_time + options.seconds * 1s;
-  if (status.ok()) {
+  const auto apply_load = [&](uint32_t seconds) {
+    const TimePoint end_time = std::chrono::steady_clock::now() + seconds * 1s;
     for (size_t index = 0; index < loads.size(); ++index) {
       get_loop(index).post([&load = *loads[index], end_time] { load.start_load(end_time); });
     }
     std::this_thread::sleep_until(end_time);
-    status = wait_until("the last requests", idle_timeout, are_idle);
+    return wait_until("the last requests", idle_timeout, are_idle);
+  };
+  loops->start();
+  Status status = wait_until("the prefill", idle_timeout, are_idle);
+  if (status.ok() && options.warm_up_seconds > 0) {
+    status = apply_load(options.warm_up_seconds);
+  }
+  const Usage start_usage = measure_usage(directory, *loops);
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  if (status.ok()) {
+    status = apply_load(options.seconds);
   }
   const double seconds = to_seconds(std::chrono::steady_clock::now() - start_time);
   const Usage end_usage = measure_usage(directory, *loops);
@@ -208,6 +215,7 @@ int main(int argc, char** argv) {
   app.add_option("directory", options.parent_directory, "It needs 0.8 GB for each second")
       ->required();
   app.add_option("--seconds", options.seconds)->check(CLI::Range(1, 600));
+  app.add_option("--warm-up-seconds", options.warm_up_seconds, "Of load that is not measured");
   app.add_option("--cores", options.core_count, "Drive reactors")->check(CLI::Range(1, 64));
   app.add_option("--client-cores", options.client_core_count)->check(CLI::Range(1, 64));
   app.add_option("--partitions", load.partition_count)->check(CLI::Range(1, 64));

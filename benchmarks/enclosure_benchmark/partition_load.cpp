@@ -147,11 +147,11 @@ void PartitionLoad::append_stripe(uint32_t request_index, uint32_t fragment_coun
 // The offset of `range` is relative to the partition's extent.
 void PartitionLoad::write_range(uint32_t request_index, const DriveRange& range) {
   DriveClient& client = requests_[request_index].kind == destage_stripe ? background_ : foreground_;
-  const MutableBytes data = client.write(
+  client.write(
       add_command(request_index, range.length_bytes),
       {range.drive_index, partition_index_ * extent_bytes + range.offset_bytes, range.length_bytes},
-      Durability::force_unit_access);
-  std::memcpy(data.data(), random_words_.data(), data.size());
+      Durability::force_unit_access,
+      std::as_bytes(std::span(random_words_)).first(range.length_bytes));
 }
 
 DriveCommand PartitionLoad::add_command(uint32_t request_index, uint64_t byte_count) {

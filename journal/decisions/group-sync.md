@@ -21,7 +21,7 @@ Level 2, `--scale 0.1 --cycles 1 --events swap --event-duration 2s`, with a prot
 | **O_DIRECT** | **Shared `fdatasync`** | 62 | 84 |
 | O_DIRECT, no ring trims | Shared `fdatasync` | 81 | 99 |
 
-So the page cache was a wrong guess. `FuaWriter` implements the chosen row for both back ends, and also checks the sync's result.
+So the page cache was a wrong guess. `FuaWriter` (now `DriveSyncer`) implements the chosen row for both back ends, and also checks the sync's result.
 Its first timings, at level 3, were 78 and 141 ms for a crash and 75 and 98 ms for a swap.
 
 ## Other observations at level 3

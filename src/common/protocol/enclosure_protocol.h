@@ -5,6 +5,7 @@
 #include "common/base/limits.h"
 #include "common/base/time.h"
 #include "common/format/extent.h"
+#include "common/format/reservation_ids.h"
 
 namespace dyad {
 
@@ -36,6 +37,11 @@ constexpr uint16_t verified_enclosure_protocol = 2;
 // Every controller may read the reservations from this ID on, at any epoch: a replay needs both
 // halves of the journal pool.
 constexpr VolumeId first_shared_read_id = 0xfffffffe;
+
+// The holder of a redundant reservation verifies all that it reads, and survives the loss of
+// tolerated_drive_count drives. See "Redundant reservations" in docs/enclosure.md.
+constexpr bool is_redundant_reservation(VolumeId id) { return is_partition(id); }
+constexpr uint32_t tolerated_drive_count = 2;
 
 // LinkIdentity::channel_index holds the kind in its high half and the shard index in its low half.
 constexpr uint32_t make_channel_index(ConnectionKind kind, uint32_t shard_index = 0) {

@@ -9,6 +9,14 @@ namespace dyad {
 using enclosure::ConnectionKind;
 using enclosure::Opcode;
 
+namespace {
+
+Opcode get_write_opcode(Durability durability) {
+  return durability == Durability::force_unit_access ? Opcode::write_fua : Opcode::write;
+}
+
+}  // namespace
+
 // The pending commands of one connection. A command's ID is its index in `commands_`.
 class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandler {
  public:
@@ -23,9 +31,9 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
     return connected_ ? max_command_count - get_pending_count() : 0;
   }
 
-  // Returns the buffer for a write's data.
+  // Returns the buffer for a write's data, unless `data` has it.
   MutableBytes submit_command(Opcode opcode, const DriveCommand& command,
-                              const DriveRange& range = {}, uint64_t marker = 0) {
+                              const DriveRange& range = {}, uint64_t marker = 0, Bytes data = {}) {
     CHECK(get_free_command_count() > 0 && command.handler != nullptr);
     const enclosure::CommandHeader header{.command_id = allocate_id(),
                                           .opcode = opcode,
@@ -42,8 +50,8 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
                                     .volume_id = command.volume_id,
                                     .marker = marker};
     send_staged_write();
-    if (!header.is_write()) {
-      connection_.send_drive_command(view_struct(header));
+    if (!header.is_write() || !data.empty()) {
+      connection_.send_drive_command(view_struct(header), data);
       return {};
     }
     staged_write_ = header;
@@ -181,8 +189,13 @@ void DriveClient::read(const DriveCommand& command, const DriveRange& range) {
 
 MutableBytes DriveClient::write(const DriveCommand& command, const DriveRange& range,
                                 Durability durability) {
-  const bool is_fua = durability == Durability::force_unit_access;
-  return queue_->submit_command(is_fua ? Opcode::write_fua : Opcode::write, command, range);
+  return queue_->submit_command(get_write_opcode(durability), command, range);
+}
+
+void DriveClient::write(const DriveCommand& command, const DriveRange& range, Durability durability,
+                        Bytes data) {
+  CHECK_EQ(data.size(), range.length_bytes);
+  queue_->submit_command(get_write_opcode(durability), command, range, /*marker=*/0, data);
 }
 
 void DriveClient::deallocate(const DriveCommand& command, const DriveRange& range) {

@@ -52,6 +52,9 @@ class DriveClient {
   void read(const DriveCommand& command, const DriveRange& range);
   // Returns the buffer for the data, to be filled before the next call on this client.
   MutableBytes write(const DriveCommand& command, const DriveRange& range, Durability durability);
+  // The same for data that already exists, which saves a copy. Its size is that of `range`.
+  void write(const DriveCommand& command, const DriveRange& range, Durability durability,
+             Bytes data);
   // Makes a range of any length read as zeros. It is durable after a flush.
   void deallocate(const DriveCommand& command, const DriveRange& range);
   // Makes durable all writes and deallocations, of any volume, that had completed on this

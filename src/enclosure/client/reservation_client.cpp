@@ -22,6 +22,10 @@ RequestQueue::ReplyCallback make_table_decoder(ReservationClient::TableCallback 
   };
 }
 
+RequestQueue::ReplyCallback make_status_decoder(Callback<void(Status)> on_reply) {
+  return [on_reply = std::move(on_reply)](const auto& reply) mutable { on_reply(reply.status()); };
+}
+
 }  // namespace
 
 ReservationClient::ReservationClient(Reactor& reactor, const EnclosureAccess& access)
@@ -51,9 +55,13 @@ void ReservationClient::compare_and_swap(const ReservationTransaction& transacti
 void ReservationClient::set_write_rate(uint64_t bytes_per_second, Callback<void(Status)> on_reply) {
   wire::EnclosureRequest request;
   request.set_write_bytes_per_second(bytes_per_second);
-  queue_->send_request(request, [on_reply = std::move(on_reply)](const auto& reply) mutable {
-    on_reply(reply.status());
-  });
+  queue_->send_request(request, make_status_decoder(std::move(on_reply)));
+}
+
+void ReservationClient::reload_faults(Callback<void(Status)> on_reply) {
+  wire::EnclosureRequest request;
+  request.set_reload_faults(true);
+  queue_->send_request(request, make_status_decoder(std::move(on_reply)));
 }
 
 }  // namespace dyad

@@ -32,6 +32,8 @@ class ReservationClient {
 
   // Changes the cap on the write rate of all drives together. 0 removes it.
   void set_write_rate(uint64_t bytes_per_second, Callback<void(Status)> on_reply);
+  // Makes the enclosure apply the file of common/protocol/drive_faults.h.
+  void reload_faults(Callback<void(Status)> on_reply);
 
  private:
   std::unique_ptr<enclosure::RequestQueue> queue_;

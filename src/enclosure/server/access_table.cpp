@@ -58,7 +58,7 @@ void AccessTable::apply_update(const AccessUpdate& update, Callback<void()> on_d
   for (const auto& [volume_id, access] : update.changes) {
     const auto [position, is_new] = entries_.try_emplace(volume_id);
     Entry& entry = position->second;
-    if (entry.pin_count > 0) {
+    if (entry.pin_count > 0 && !is_redundant_reservation(volume_id)) {
       draining_pin_counts_[{volume_id, entry.generation}] = entry.pin_count;
     }
     if (!access) {

@@ -31,7 +31,8 @@ struct AccessUpdate {
 //
 // An update revokes an old epoch at once. The new epoch becomes usable only when its generation is
 // published, after every reactor has drained. So two epochs of a volume never execute concurrently,
-// except for the operations that a drain has abandoned. DriveScheduler orders those.
+// except for the operations that a drain has abandoned. DriveScheduler orders those. The
+// operations of a redundant reservation are abandoned at once, so its updates wait for no drive.
 class AccessTable {
  public:
   // Identifies an operation that the next update of its volume waits for.

@@ -50,7 +50,7 @@ void Connection::update_flow_control() {
 
 void Connection::end_operation() {
   CHECK(operation_count_ > 0);
-  if (--operation_count_ == 0 && !is_open()) {
+  if (--operation_count_ == count_ordered_operations() && !is_open()) {
     set_.update_call_->schedule();
   }
 }
@@ -132,7 +132,10 @@ void ConnectionSet::update_connections() {
   for (auto position = connections_.begin(); position != connections_.end(); ++position) {
     Connection& connection = **position;
     const auto is_replaced = [&](const auto& earlier) {
-      return earlier->delays_replacement_ && is_replacement(earlier->client_, connection.client_);
+      return earlier->delays_replacement_ &&
+             (earlier->is_open() ||
+              earlier->operation_count_ > earlier->count_ordered_operations()) &&
+             is_replacement(earlier->client_, connection.client_);
     };
     if (!connection.is_ready_ && std::none_of(connections_.begin(), position, is_replaced)) {
       connection.is_ready_ = true;

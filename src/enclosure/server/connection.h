@@ -32,6 +32,8 @@ class Connection : private ChannelHandler {
   virtual bool has_pending_replies() const = 0;
   // While it returns true, input is paused. Call update_flow_control when it may have changed.
   virtual bool is_saturated() const = 0;
+  // The replacement does not wait for this many operations, which later commands cannot pass.
+  virtual size_t count_ordered_operations() const { return 0; }
 
   // These two do nothing if the connection is closed. See Channel for the difference.
   void send_message(uint16_t type, Bytes header = {}, Bytes payload = {});

@@ -23,6 +23,9 @@ Status ControlConnection::handle_message(uint16_t type, Bytes body) {
   } else if (request.has_write_bytes_per_second()) {
     core_.drive_service.set_write_rate(request.write_bytes_per_second(),
                                        [this] { send_reply({}); });
+  } else if (request.has_reload_faults()) {
+    const Status status = core_.drives.reload_faults();
+    status.ok() ? send_reply({}) : send_error(status);
   } else {
     send_error(
         make_error(StatusCode::kUnimplemented, "this connection does not support the operation"));

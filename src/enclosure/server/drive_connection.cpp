@@ -53,7 +53,7 @@ Status DriveConnection::handle_message(uint16_t type, Bytes body) {
     const bool has_result = status == DriveStatus::ok && header->opcode == Opcode::find_data;
     send_completion(header->command_id, status,
                     has_result ? view_struct(header->length_bytes) : Bytes());
-  } else if (is_journal_write(*header) && hung_drives_.is_drive_hung(header->drive_index)) {
+  } else if (is_drive_hung(*header)) {
     send_completion(header->command_id, DriveStatus::media_error);
   } else {
     execute_command(*header, body);
@@ -109,6 +109,7 @@ void DriveConnection::schedule_command(const CommandHeader& header, Bytes data) 
   command.reactor = &core_.reactor;
   command.opcode = header.opcode;
   command.is_background = is_background_;
+  command.is_redundant = is_redundant_reservation(header.volume_id);
   command.range = header.get_range();
   command.input = data;
   command.output = {};
@@ -116,6 +117,11 @@ void DriveConnection::schedule_command(const CommandHeader& header, Bytes data) 
   command.index = index;
   command.header = header;
   buffered_bytes_ += get_transfer_bytes(header);
+  if (command.is_redundant) {
+    ++redundant_command_count_;
+    stall_guard_.record_start(header.drive_index, get_transfer_bytes(header),
+                              core_.reactor.get_time());
+  }
   begin_operation();
 
   if (header.opcode == Opcode::find_data) {
@@ -216,7 +222,9 @@ void DriveConnection::start_step(Command& command) {
 void DriveConnection::finish_step(Command& command) {
   DriveRange& range = command.range;
   const bool has_succeeded = command.status == DriveStatus::ok;
-  if (command.opcode == Opcode::write || command.opcode == Opcode::deallocate) {
+  // A redundant holder does not need a deallocation to be durable, so no flush waits for its drive.
+  if (command.opcode == Opcode::write ||
+      (command.opcode == Opcode::deallocate && !command.is_redundant)) {
     sync_tracker_.mark_dirty(range.drive_index, command.sync_failure_count);
   }
   if (command.opcode == Opcode::write_fua && !has_succeeded && core_.drives.is_sync_required()) {
@@ -288,6 +296,11 @@ void DriveConnection::release_command(Command& command) {
   }
   command.merged_command_ids.clear();
   buffered_bytes_ -= get_transfer_bytes(command.header);
+  if (command.is_redundant) {
+    --redundant_command_count_;
+    stall_guard_.record_end(command.range.drive_index, get_transfer_bytes(command.header),
+                            core_.reactor.get_time());
+  }
   commands_.release(command.index);
   end_operation();
 }
@@ -299,6 +312,13 @@ void DriveConnection::audit_write(const CommandHeader& header) {
                                      .slot = get_client().slot,
                                      .boot_id = get_client().boot_id});
   }
+}
+
+bool DriveConnection::is_drive_hung(const CommandHeader& header) const {
+  if (is_redundant_reservation(header.volume_id) && header.has_range()) {
+    return stall_guard_.should_reject_command(header.drive_index, core_.reactor.get_time());
+  }
+  return is_journal_write(header) && hung_drives_.is_drive_hung(header.drive_index);
 }
 
 // After an error, only the journal pool can write its data to another drive.

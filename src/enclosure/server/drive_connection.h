@@ -4,6 +4,7 @@
 #include "enclosure/server/completion_throttle.h"
 #include "enclosure/server/drive_core.h"
 #include "enclosure/server/hung_drive_detector.h"
+#include "enclosure/server/stall_guard.h"
 #include "enclosure/server/sync_tracker.h"
 
 namespace dyad::enclosure {
@@ -43,6 +44,7 @@ class DriveConnection final : public Connection {
   void handle_close(bool is_closed_by_client) override;
   bool has_pending_replies() const override { return pending_command_count_ > 0; }
   bool is_saturated() const override;
+  size_t count_ordered_operations() const override { return redundant_command_count_; }
 
   DriveStatus check_access(const CommandHeader& header) const;
   void execute_command(const CommandHeader& header, Bytes data);
@@ -61,6 +63,7 @@ class DriveConnection final : public Connection {
   void release_command(Command& command);
   void audit_write(const CommandHeader& header);
 
+  bool is_drive_hung(const CommandHeader& header) const;
   bool is_journal_write(const CommandHeader& header) const;
   void watch_journal_write(Command& command);
   void time_out_journal_writes();
@@ -73,13 +76,15 @@ class DriveConnection final : public Connection {
   DriveCore& core_;
   const bool is_background_;
   size_t pending_command_count_ = 0;
-  uint64_t buffered_bytes_ = 0;  // The length of the reads and writes in `commands_`.
+  uint64_t buffered_bytes_ = 0;         // The length of the reads and writes in `commands_`.
+  size_t redundant_command_count_ = 0;  // In `commands_`.
   IndexTable<Command> commands_;
   MarkerBatch marker_batch_;
   std::unique_ptr<DeferredCall> marker_call_;
   SyncTracker sync_tracker_;
   CompletionThrottle throttle_;
   HungDriveDetector hung_drives_;
+  StallGuard stall_guard_;  // For redundant commands.
   std::unique_ptr<Timer> journal_timer_;
   std::unique_ptr<Timer> drain_timer_;
 };

@@ -186,9 +186,8 @@ StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
   RETURN_IF_ERROR(end_formatting(spec));
   DriveDirectory directory{.lock = std::move(locked_store.lock),
                            .store = std::move(locked_store.store)};
-  ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(spec.directory, O_RDONLY | O_DIRECTORY));
   ASSIGN_OR_RETURN(directory.drives,
-                   make_file_drives(std::move(descriptor), std::move(files), ring_loops));
+                   make_file_drives(spec.directory, std::move(files), ring_loops));
   return directory;
 }
 

@@ -130,10 +130,21 @@ StatusOr<std::shared_ptr<Medium>> Medium::open(const std::string& path, bool is_
   ASSIGN_OR_RETURN(medium->entry, DirectoryEntry::open(path));
   // This saves an inode update per read. It fails, harmlessly, unless this user owns the file.
   ::fcntl(medium->file.get(), F_SETFL, O_NOATIME);
+  struct stat attributes{};
+  if (::fstat(medium->file.get(), &attributes) != 0) {
+    return make_errno_error("cannot stat " + path);
+  }
+  medium->device_number = S_ISBLK(attributes.st_mode) ? attributes.st_rdev : attributes.st_dev;
   // The nodes of block devices are on a tmpfs.
   medium->is_in_memory = !is_device && is_on_tmpfs(medium->file);
   if (!medium->is_in_memory) {
     medium->block_bytes = enable_direct_io(medium->file);
+  }
+  if (!medium->is_in_memory && !is_device) {
+    ASSIGN_OR_RETURN(medium->cached_file,
+                     open_file(fmt::format("/proc/self/fd/{}", medium->file.get()), O_RDWR));
+    ::fcntl(medium->cached_file.get(), F_SETFL, O_NOATIME);
+    ::posix_fadvise(medium->cached_file.get(), 0, 0, POSIX_FADV_RANDOM);
   }
   return medium;
 }
@@ -219,36 +230,36 @@ void DriveFile::execute(DriveOperation& operation) {
 
 std::optional<uint64_t> DriveFile::find_transfer_offset(const DriveOperation& operation) {
   const uint64_t offset = start_offset_ + operation.range.offset_bytes;
-  return is_aligned(offset, operation.range.length_bytes) &&
-                 check_usable(operation.changes_drive()).ok()
+  return is_aligned(offset, operation.range.length_bytes) && check_operation(operation).ok()
              ? std::optional(offset)
              : std::nullopt;
 }
 
 void DriveFile::finish_operation(DriveOperation& operation, Status status) {
-  if (status.ok() && operation.changes_drive() && !medium_->is_device &&
-      medium_->entry.is_replaced()) {
+  // The sync of a FUA write checks the name.
+  if (status.ok() && operation.changes_drive() && operation.opcode != Opcode::write_fua &&
+      !medium_->is_device && medium_->entry.is_replaced()) {
     status = make_replacement_error();
   }
+  set_result(operation, status);
+}
+
+void DriveFile::set_result(DriveOperation& operation, const Status& status) {
   if (status.ok()) {
     operation.status = DriveStatus::ok;
     return;
   }
   const bool is_full = absl::IsResourceExhausted(report_error(status));
   operation.status = is_full ? DriveStatus::no_space : DriveStatus::media_error;
-  // A FUA write may include a flush of the device, and then receives the error of that flush.
-  if (operation.opcode == Opcode::write_fua && !is_full && !absl::IsDataLoss(status)) {
-    ++medium_->sync_failure_count;
-  }
 }
 
 Status DriveFile::run_operation(DriveOperation& operation, uint64_t offset) {
-  RETURN_IF_ERROR(check_usable(operation.changes_drive()));
+  RETURN_IF_ERROR(check_operation(operation));
   if (operation.opcode == Opcode::read) {
     return read_sectors(offset, operation.output);
   }
   if (operation.opcode == Opcode::write || operation.opcode == Opcode::write_fua) {
-    return write_sectors(offset, operation.input, operation.opcode == Opcode::write_fua);
+    return write_sectors(offset, operation.input, /*is_fua=*/false);
   }
   const uint64_t length_bytes = operation.range.length_bytes;
   ASSIGN_OR_RETURN(const uint64_t hole_bytes, count_hole_bytes(offset, length_bytes));
@@ -286,8 +297,12 @@ Status DriveFile::write_sectors(uint64_t offset, Bytes data, bool is_fua) {
 }
 
 Status DriveFile::read_blocks(uint64_t offset, MutableBytes output) {
-  const auto read_part = [this](MutableBytes part, off_t part_offset) {
-    return ::pread(medium_->file.get(), part.data(), part.size(), part_offset);
+  return read_from(medium_->file, offset, output);
+}
+
+Status DriveFile::read_from(const FileDescriptor& file, uint64_t offset, MutableBytes output) {
+  const auto read_part = [&](MutableBytes part, off_t part_offset) {
+    return ::pread(file.get(), part.data(), part.size(), part_offset);
   };
   if (transfer_all(offset, output, read_part)) {
     return {};
@@ -370,7 +385,8 @@ StatusOr<WriteCount> DriveFile::advance_sync_count() {
   if (count.change_count == 0) {
     return count;
   }
-  RETURN_IF_ERROR(check_usable(/*changes_drive=*/false));
+  RETURN_IF_ERROR(had_wrong_size_ ? check_usable(/*changes_drive=*/false)
+                                  : check_recorded_faults(/*changes_drive=*/false));
   // Until the first sync after a label write, only the label shows an old copy.
   if (durable_write_count_.change_count != count.change_count) {
     const StatusOr<LabelCounters> label = read_label_sector();
@@ -386,11 +402,22 @@ StatusOr<WriteCount> DriveFile::advance_sync_count() {
   }
   RETURN_IF_ERROR(present.status());
   count.sync_count = ++present->sync_count;
-  AlignedPage page{};
-  std::memcpy(page.bytes.data(), &*present, sizeof(SyncSector));
-  RETURN_IF_ERROR(write_sectors(start_offset_ + identity_.drive_bytes + sector_bytes,
-                                Bytes(page.bytes).first(sector_bytes), /*is_fua=*/false));
+  RETURN_IF_ERROR(write_sync_sector(*present));
   return count;
+}
+
+Status DriveFile::write_sync_sector(const SyncSector& sector) {
+  if (medium_->cached_file.is_open()) {
+    return ::pwrite(medium_->cached_file.get(), &sector, sizeof(sector),
+                    static_cast<off_t>(get_sync_sector_offset())) == sizeof(sector)
+               ? Status()
+               : make_errno_error("cannot write " + name_);
+  }
+  AlignedPage page;
+  const MutableBytes image = MutableBytes(page.bytes).first(sector_bytes);
+  std::ranges::fill(image, std::byte{0});
+  std::memcpy(image.data(), &sector, sizeof(sector));
+  return write_sectors(get_sync_sector_offset(), image, /*is_fua=*/false);
 }
 
 // The changes since the last sync may have gone to the wrong contents, so they fail as in a failed
@@ -404,7 +431,9 @@ void DriveFile::set_overwritten(bool is_overwritten) {
 StatusOr<DriveFile::SyncSector> DriveFile::read_sync_sector() {
   AlignedPage page;
   const MutableBytes sector = MutableBytes(page.bytes).first(sector_bytes);
-  RETURN_IF_ERROR(read_sectors(start_offset_ + identity_.drive_bytes + sector_bytes, sector));
+  RETURN_IF_ERROR(medium_->cached_file.is_open()
+                      ? read_from(medium_->cached_file, get_sync_sector_offset(), sector)
+                      : read_sectors(get_sync_sector_offset(), sector));
   Bytes input = sector;
   const SyncSector present = *take_struct<SyncSector>(input);
   // After a later label write, the label shows any copy from before it to be old.
@@ -419,6 +448,9 @@ StatusOr<DriveFile::SyncSector> DriveFile::read_sync_sector() {
 
 // It checks the present label first: new counters in an old copy would make that copy pass.
 Status DriveFile::write_label(const LabelCounters& counters) {
+  if (has_injected_failure_) {
+    return report_error(check_recorded_faults(/*changes_drive=*/true));
+  }
   const StatusOr<LabelCounters> present = read_label();
   if (present.ok() || absl::IsDataLoss(present.status())) {
     const std::lock_guard lock(label_page_mutex_);
@@ -530,17 +562,36 @@ std::string DriveFile::read_deletions() {
                          : std::string_view());
 }
 
-void DriveFile::check_directory_entry() {
-  if (const bool is_replaced = medium_->entry.is_replaced(); is_replaced != is_replaced_) {
+Status DriveFile::check_file() {
+  const bool is_replaced = !medium_->is_device && medium_->entry.is_replaced();
+  Status size_status = check_size();
+  // All reactors read these flags, so they are written only when they change.
+  if (is_replaced != is_replaced_ || size_status.ok() == had_wrong_size_) {
     is_replaced_ = is_replaced;
+    had_wrong_size_ = !size_status.ok();
   }
+  return is_replaced ? make_replacement_error() : size_status;
 }
 
 Status DriveFile::make_replacement_error() const {
   return make_error(StatusCode::kDataLoss, "{} was removed or replaced while it was in use", name_);
 }
 
+Status DriveFile::check_operation(const DriveOperation& operation) const {
+  return operation.is_redundant && !had_wrong_size_
+             ? check_recorded_faults(operation.changes_drive())
+             : check_usable(operation.changes_drive());
+}
+
 Status DriveFile::check_usable(bool changes_drive) const {
+  RETURN_IF_ERROR(check_recorded_faults(changes_drive));
+  return check_size();
+}
+
+Status DriveFile::check_recorded_faults(bool changes_drive) const {
+  if (has_injected_failure_.load(std::memory_order_relaxed)) {
+    return make_error(StatusCode::kDataLoss, "{} has an injected failure", name_);
+  }
   if (changes_drive && is_replaced_.load(std::memory_order_relaxed)) {
     return make_replacement_error();
   }
@@ -549,6 +600,10 @@ Status DriveFile::check_usable(bool changes_drive) const {
                       "{} was overwritten with an old copy or other data while it was in use",
                       name_);
   }
+  return {};
+}
+
+Status DriveFile::check_size() const {
   if (medium_->is_device) {
     return {};
   }

@@ -34,9 +34,13 @@ struct Medium {
 
   std::string path;
   FileDescriptor file;
+  // A drive file on a disk is also open without O_DIRECT, so that a sync need not read the disk to
+  // check its sync_count. Linux writes back and drops a cached page before O_DIRECT accesses it.
+  FileDescriptor cached_file;
   DirectoryEntry entry;
   bool is_device = false;  // It is one of `drive_devices`, and has a fixed size.
   bool is_in_memory = false;
+  uint64_t device_number = 0;           // Of the block device, or of the file system.
   uint32_t block_bytes = sector_bytes;  // The alignment that O_DIRECT requires.
   // See Drives::sync. A device's drives share its write cache.
   std::atomic<uint64_t> sync_failure_count = 0;
@@ -48,6 +52,9 @@ struct Medium {
 // would extend it, and the lost sectors would read as zeros. I/O also fails once write_label has
 // found that the drive was overwritten with an old copy or another drive, until it or probe_medium
 // finds the current label.
+//
+// Other operations check the file's size and name themselves. Redundant ones use the last result of
+// check_file, which each sync calls.
 class DriveFile {
  public:
   // Creates a sparse file with a label. It is durable after open().
@@ -78,6 +85,7 @@ class DriveFile {
   const std::string& get_initial_deletions() const { return initial_deletions_; }
 
   // Sets the result of `operation`. Unless the medium is in memory, its buffer is page-aligned.
+  // A FUA write then still needs a sync.
   void execute(DriveOperation& operation);
   // One thread at a time calls each of these three.
   Status sync();
@@ -88,8 +96,11 @@ class DriveFile {
   // nullopt at version 1 and after a failure. One thread at a time calls it.
   std::optional<WriteCount> sync_with_count();
 
-  // Makes changes fail while another file has the name of this one. Reads stay right.
-  void check_directory_entry();
+  // Fails, and makes later changes fail, while the file has the wrong size or another file has its
+  // name. In the second case, reads stay right.
+  Status check_file();
+  // While it is set, every access fails.
+  void set_injected_failure(bool has_failure) { has_injected_failure_ = has_failure; }
 
   // Returns the medium's offset for a read or write that needs only one transfer, and that would
   // pass the checks of execute(). It does not block.
@@ -97,6 +108,7 @@ class DriveFile {
   // Sets the result of an operation that has ended with `status`. A change fails if the file has
   // lost its name by now, since the next start would lack it.
   void finish_operation(DriveOperation& operation, Status status);
+  void set_result(DriveOperation& operation, const Status& status);
 
   // Fails unless the drive accepts changes and a read of it succeeds. It counts no error.
   Status probe_medium();
@@ -124,6 +136,7 @@ class DriveFile {
   Status read_sectors(uint64_t offset, MutableBytes output);
   Status write_sectors(uint64_t offset, Bytes data, bool is_fua);
   Status read_blocks(uint64_t offset, MutableBytes output);
+  Status read_from(const FileDescriptor& file, uint64_t offset, MutableBytes output);
   Status write_blocks(uint64_t offset, Bytes data, bool is_fua);
   StatusOr<uint64_t> count_hole_bytes(uint64_t offset, uint64_t length_bytes);
   StatusOr<uint64_t> zero_prefix(uint64_t offset, uint64_t length_bytes);
@@ -135,9 +148,16 @@ class DriveFile {
   // These two require `label_page_mutex_`. They fail with kDataLoss if the count has gone back.
   StatusOr<SyncSector> read_sync_sector();
   StatusOr<WriteCount> advance_sync_count();
+  Status write_sync_sector(const SyncSector& sector);
+  uint64_t get_sync_sector_offset() const {
+    return start_offset_ + identity_.drive_bytes + sector_bytes;
+  }
   void set_overwritten(bool is_overwritten);  // It requires `label_page_mutex_`.
   Status make_replacement_error() const;
+  Status check_size() const;
+  Status check_recorded_faults(bool changes_drive) const;
   Status check_usable(bool changes_drive) const;
+  Status check_operation(const DriveOperation& operation) const;
   Status report_error(Status error);
 
   const std::shared_ptr<Medium> medium_;
@@ -154,6 +174,8 @@ class DriveFile {
   std::atomic<uint64_t> min_change_count_ = 0;
   std::atomic<bool> is_overwritten_ = false;
   std::atomic<bool> is_replaced_ = false;
+  std::atomic<bool> had_wrong_size_ = false;
+  std::atomic<bool> has_injected_failure_ = false;
   std::atomic<TimePoint> next_log_time_ = TimePoint::min();
   std::atomic<uint64_t> error_count_ = 0;
   mutable std::mutex last_error_mutex_;

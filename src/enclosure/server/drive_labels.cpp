@@ -51,8 +51,9 @@ std::array<uint64_t, drive_count> DriveLabels::get_change_counts() const {
   return counts;
 }
 
-void DriveLabels::advance_change_counts(Callback<void()> on_done) {
+void DriveLabels::advance_change_counts(uint32_t tolerated_count, Callback<void()> on_done) {
   const auto waiter = std::make_shared<Waiter>();
+  waiter->tolerated_count = tolerated_count;
   waiter->on_done = [on_done = std::move(on_done)](const Status& /*status*/) mutable { on_done(); };
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
     Label& label = labels_[drive_index];
@@ -66,7 +67,8 @@ void DriveLabels::advance_change_counts(Callback<void()> on_done) {
   waiter->finish_write({});
 }
 
-void DriveLabels::record_commit_count(uint64_t commit_count, Callback<void(Status)> on_done) {
+void DriveLabels::record_commit_count(uint64_t commit_count, uint32_t tolerated_count,
+                                      Callback<void(Status)> on_done) {
   commit_count_ = commit_count;
   std::array<uint32_t, drive_count> candidates{};
   std::iota(candidates.begin(), candidates.end(), 0);
@@ -78,13 +80,18 @@ void DriveLabels::record_commit_count(uint64_t commit_count, Callback<void(Statu
   });
   const auto waiter = std::make_shared<Waiter>(
       Waiter{.pending_count = 0, .needs_only_one = true, .on_done = std::move(on_done)});
-  request_write(candidates[0], waiter);
-  request_write(candidates[1], waiter);
+  for (const uint32_t drive_index :
+       std::span(candidates).first(std::max(tolerated_count, 1U) + 1)) {
+    request_write(drive_index, waiter);
+  }
 }
 
 void DriveLabels::request_write(uint32_t drive_index, const std::shared_ptr<Waiter>& waiter) {
   ++waiter->pending_count;
   labels_[drive_index].next.commit_count = commit_count_;
+  // Those that have stopped waiting would accumulate behind a hung write.
+  std::erase_if(labels_[drive_index].next_waiters,
+                [](const auto& other) { return !other->on_done; });
   labels_[drive_index].next_waiters.push_back(waiter);
   start_write(drive_index);
 }
@@ -119,7 +126,7 @@ void DriveLabels::Waiter::finish_write(const Status& status) {
   first_error.Update(status);
   --pending_count;
   const bool has_succeeded = needs_only_one && status.ok();
-  if (on_done && (has_succeeded || pending_count == 0)) {
+  if (on_done && (has_succeeded || pending_count <= tolerated_count)) {
     std::exchange(on_done, nullptr)(has_succeeded ? status : first_error);
   }
 }

@@ -19,10 +19,13 @@ class DriveLabels {
   std::array<uint64_t, drive_count> get_change_counts() const;
 
   // Advances the change_count of each drive that has changed since its last advance, or since the
-  // start. A drive that fails keeps its count until a later call.
-  void advance_change_counts(Callback<void()> on_done);
-  // Succeeds once one label has `commit_count`. It writes two, so that no one drive delays it.
-  void record_commit_count(uint64_t commit_count, Callback<void(Status)> on_done);
+  // start. A drive that fails keeps its count until a later call. `on_done` does not wait for the
+  // last `tolerated_count` drives.
+  void advance_change_counts(uint32_t tolerated_count, Callback<void()> on_done);
+  // Succeeds once one label has `commit_count`. It writes enough of them that neither one drive nor
+  // `tolerated_count` drives delay it.
+  void record_commit_count(uint64_t commit_count, uint32_t tolerated_count,
+                           Callback<void(Status)> on_done);
 
  private:
   // A caller that waits for the writes of several labels.
@@ -30,6 +33,7 @@ class DriveLabels {
     void finish_write(const Status& status);
 
     uint32_t pending_count = 1;  // The caller holds one count until it has requested all writes.
+    uint32_t tolerated_count = 0;
     bool needs_only_one = false;
     Status first_error;
     Callback<void(Status)> on_done;

@@ -26,8 +26,8 @@ StatusOr<uint64_t> estimate_used_bytes(DriveFile& file, const Extent& extent, si
 
 }  // namespace
 
-DriveMonitor::DriveMonitor(std::span<const std::unique_ptr<DriveFile>> files)
-    : drives_(files.size()) {
+DriveMonitor::DriveMonitor(std::span<const std::unique_ptr<DriveFile>> files, FaultInjector& faults)
+    : faults_(faults), drives_(files.size()) {
   for (size_t drive_index = 0; drive_index < files.size(); ++drive_index) {
     drives_[drive_index].file = files[drive_index].get();
   }
@@ -74,16 +74,23 @@ void DriveMonitor::start_probe(Drive& drive, TimePoint now) {
     }
     drive.probe_start_time = now;
   }
-  // On tmpfs, a worker that is preempted in a seek would delay the drive's writes.
-  if (drive.file->get_medium().is_in_memory) {
+  if (faults_.is_delayed(drive.file->get_index())) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    faults_.delay_work(drive.file->get_index(), [this, &drive, extents = extents_, start_time] {
+      const Duration delay = std::chrono::steady_clock::now() - start_time;
+      workers_.submit_work([this, &drive, extents, delay] { run_probe(drive, extents, delay); });
+    });
+  } else if (drive.file->get_medium().is_in_memory) {
+    // On tmpfs, a worker that is preempted in a seek would delay the drive's writes.
     run_probe(drive, extents_);
   } else {
     workers_.submit_work([this, &drive, extents = extents_] { run_probe(drive, extents); });
   }
 }
 
-void DriveMonitor::run_probe(Drive& drive, const std::shared_ptr<const VolumeExtents>& extents) {
-  const TimePoint start_time = std::chrono::steady_clock::now();
+void DriveMonitor::run_probe(Drive& drive, const std::shared_ptr<const VolumeExtents>& extents,
+                             Duration injected_delay) {
+  const TimePoint start_time = std::chrono::steady_clock::now() - injected_delay;
   Status status = drive.file->probe_medium();
   const Duration latency = std::chrono::steady_clock::now() - start_time;
 

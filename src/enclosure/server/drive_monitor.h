@@ -2,6 +2,7 @@
 
 #include "common/protocol/enclosure.pb.h"
 #include "enclosure/server/drive_file.h"
+#include "enclosure/server/fault_injector.h"
 #include "enclosure/server/worker_pool.h"
 
 namespace dyad::enclosure {
@@ -15,8 +16,8 @@ class DriveMonitor {
   // A drive is UNRESPONSIVE once its probe has been pending for this long.
   static constexpr Duration probe_timeout = 5s;
 
-  // The files must outlive the monitor.
-  explicit DriveMonitor(std::span<const std::unique_ptr<DriveFile>> files);
+  // The files must outlive the monitor, and `faults` must stop before it is destroyed.
+  DriveMonitor(std::span<const std::unique_ptr<DriveFile>> files, FaultInjector& faults);
 
   // Starts the next probe if it is due, and waits for no device. The result is a new object once a
   // second, and whenever a drive's health has changed. One thread calls it.
@@ -47,7 +48,8 @@ class DriveMonitor {
 
   void update_extents(const ReservationTable& table);
   void start_probe(Drive& drive, TimePoint now);
-  void run_probe(Drive& drive, const std::shared_ptr<const VolumeExtents>& extents);
+  void run_probe(Drive& drive, const std::shared_ptr<const VolumeExtents>& extents,
+                 Duration injected_delay = {});
   void measure_volumes(Drive& drive, const std::shared_ptr<const VolumeExtents>& extents,
                        uint64_t used_bytes);
 
@@ -55,6 +57,7 @@ class DriveMonitor {
   static bool update_health(Drive& drive, TimePoint now);
   wire::DriveInventory build_inventory() const;
 
+  FaultInjector& faults_;
   std::shared_ptr<const VolumeExtents> extents_ = std::make_shared<VolumeExtents>();
   uint64_t extents_generation_ = 0;
   size_t next_drive_index_ = 0;

@@ -18,17 +18,15 @@ std::optional<Access> find_access(const ReservationTable& table, VolumeId volume
                 .extents = ExtentSet(reservation.extents)};
 }
 
-// The core depends only on what identifies a replaced connection. Background connections get a
-// third of the cores to themselves, so that no host command waits behind a batch of destage.
+// The core depends only on what identifies a replaced connection. Each kind of connection of each
+// controller is spread over all cores, so any mix of traffic loads them evenly. With few shards, a
+// shard's two connections are on different cores.
 size_t select_core(Slot slot, uint32_t channel_index, size_t core_count) {
-  const size_t background_count = (core_count + 1) / 3;
-  const bool is_background =
-      get_connection_kind(channel_index) == ConnectionKind::background && background_count > 0;
-  const size_t group_count = is_background ? background_count : core_count - background_count;
+  const bool is_background = get_connection_kind(channel_index) == ConnectionKind::background;
+  const size_t index =
+      (get_shard_index(channel_index) + (is_background ? core_count / 2 : 0)) % core_count;
   // The controllers count from opposite ends, which evens out their remainders.
-  const size_t index = get_shard_index(channel_index) % group_count;
-  return (is_background ? 0 : background_count) +
-         (slot == Slot::a ? index : group_count - 1 - index);
+  return slot == Slot::a ? index : core_count - 1 - index;
 }
 
 }  // namespace

@@ -23,6 +23,11 @@ class ExtentSet {
   bool overlaps(const Extent& extent) const;
   ExtentSet get_intersection(const ExtentSet& other) const;
   std::vector<Extent> get_extents() const;
+  // Requires !empty().
+  Extent get_first_extent() const {
+    const auto& [offset, end_offset] = *ends_by_offset_.begin();
+    return {offset, end_offset - offset};
+  }
 
  private:
   // No two ranges overlap or are adjacent.

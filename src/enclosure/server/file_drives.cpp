@@ -1,11 +1,13 @@
 #include "enclosure/server/file_drives.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "common/base/check.h"
 #include "common/base/log.h"
 #include "enclosure/server/drive_monitor.h"
-#include "enclosure/server/fua_writer.h"
+#include "enclosure/server/drive_syncer.h"
 #include "enclosure/server/space_reserve.h"
 #include "enclosure/server/transfer_ring.h"
 #include "enclosure/server/worker_pool.h"
@@ -23,24 +25,37 @@ bool is_transfer(const DriveOperation& operation) {
   return operation.opcode != Opcode::deallocate && operation.opcode != Opcode::find_data;
 }
 
+bool needs_sync(const DriveOperation& operation) {
+  return operation.opcode == Opcode::write_fua && operation.status == DriveStatus::ok;
+}
+
 class FileDrives final : public Drives {
  public:
-  FileDrives(FileDescriptor directory, std::vector<std::unique_ptr<DriveFile>> files,
-             std::span<EventLoop* const> ring_loops)
-      : write_counts_(directory), reserve_(std::move(directory)), monitor_(files) {
+  FileDrives(std::string directory_path, FileDescriptor directory,
+             std::vector<std::unique_ptr<DriveFile>> files, std::span<EventLoop* const> ring_loops)
+      : directory_path_(std::move(directory_path)),
+        write_counts_(directory),
+        reserve_(std::move(directory)),
+        monitor_(files, faults_),
+        syncer_(std::make_unique<DriveSyncer>(files, write_counts_)) {
     CHECK_EQ(files.size(), drive_count);
+    std::map<uint64_t, uint32_t> device_indexes;
     for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
       Drive& drive = drives_[drive_index];
       drive.file = std::move(files[drive_index]);
       const Medium& medium = drive.file->get_medium();
       is_sync_required_ |= !medium.is_in_memory;
       block_bytes_ = std::max(block_bytes_, medium.block_bytes);
-      drive.sync_queue = &sync_queues_[&medium];
+      devices_.device_indexes[drive_index] =
+          device_indexes.try_emplace(medium.device_number, device_indexes.size()).first->second;
     }
+    devices_.device_count = static_cast<uint32_t>(device_indexes.size());
     for (EventLoop* loop : is_sync_required_ ? ring_loops : std::span<EventLoop* const>()) {
       add_ring(*loop);
     }
   }
+
+  ~FileDrives() override { faults_.stop(); }
 
   Status verify_write_counts() {
     for (const Drive& drive : drives_) {
@@ -51,23 +66,23 @@ class FileDrives final : public Drives {
 
   bool try_execute(DriveOperation& operation) override {
     DriveFile& file = *drives_[operation.range.drive_index].file;
-    if (!file.get_medium().is_in_memory || operation.range.length_bytes > max_inline_bytes) {
+    if (!file.get_medium().is_in_memory || operation.range.length_bytes > max_inline_bytes ||
+        faults_.is_delayed(operation.range.drive_index)) {
       return false;
     }
-    const uint64_t failure_count = file.get_medium().sync_failure_count;
+    operation.initial_failure_count = file.get_medium().sync_failure_count;
     file.execute(operation);
-    if (operation.opcode == Opcode::write_fua && operation.status == DriveStatus::ok) {
-      sync_drive(drives_[operation.range.drive_index]);
-      if (file.get_medium().sync_failure_count != failure_count) {
-        operation.status = DriveStatus::media_error;
-      }
+    if (needs_sync(operation)) {
+      syncer_->finish_write(operation);
     }
     return true;
   }
 
   void submit(DriveOperation& operation) override {
-    if (operation.opcode == Opcode::write_fua) {
-      drives_[operation.range.drive_index].fua_writer.submit_write(*this, operation);
+    const uint32_t drive_index = operation.range.drive_index;
+    operation.initial_failure_count = get_sync_failure_count(drive_index);
+    if (faults_.is_delayed(drive_index)) {
+      faults_.delay_work(drive_index, [this, &operation] { submit_to_worker(operation); });
     } else if (!is_transfer(operation) || !try_submit_to_ring(operation)) {
       submit_to_worker(operation);
     }
@@ -75,22 +90,17 @@ class FileDrives final : public Drives {
 
   void stop() override {
     is_stopping_ = true;
+    faults_.stop();
     rings_.clear();
     workers_.reset();
+    syncer_.reset();
   }
 
   void sync(uint32_t drive_index, Reactor& reactor, Callback<void()> on_done) override {
-    Drive& drive = drives_[drive_index];
-    if (!is_sync_required_) {
-      sync_drive(drive);
-      reactor.post(std::move(on_done));
-      return;
-    }
-    const std::lock_guard lock(drive.sync_queue->mutex);
-    drive.sync_queue->requests.push_back({&reactor, std::move(on_done)});
-    if (!std::exchange(drive.sync_queue->has_worker, true)) {
-      workers_->sync.submit_work([this, &drive] { run_syncs(drive); });
-    }
+    run_after_fault(drive_index,
+                    [this, drive_index, &reactor, on_done = std::move(on_done)]() mutable {
+                      syncer_->sync_drive(drive_index, reactor, std::move(on_done));
+                    });
   }
 
   uint64_t get_sync_failure_count(uint32_t drive_index) const override {
@@ -103,10 +113,10 @@ class FileDrives final : public Drives {
 
   void write_label(uint32_t drive_index, const LabelCounters& counters, Reactor& reactor,
                    Callback<void(Status)> on_done) override {
-    run_blocking_work(
-        [this, drive_index, counters, &reactor, on_done = std::move(on_done)]() mutable {
-          post_result(reactor, std::move(on_done), update_label(drives_[drive_index], counters));
-        });
+    run_label_work(drive_index, [this, drive_index, counters, &reactor,
+                                 on_done = std::move(on_done)]() mutable {
+      post_result(reactor, std::move(on_done), update_label(drives_[drive_index], counters));
+    });
   }
 
   std::string get_initial_deletions(uint32_t drive_index) const override {
@@ -115,8 +125,8 @@ class FileDrives final : public Drives {
 
   void write_deletions(uint32_t drive_index, const std::string& record, Reactor& reactor,
                        Callback<void(Status)> on_done) override {
-    run_blocking_work([this, drive_index, record, &reactor,
-                       on_done = std::move(on_done)]() mutable {
+    run_label_work(drive_index, [this, drive_index, record, &reactor,
+                                 on_done = std::move(on_done)]() mutable {
       post_result(reactor, std::move(on_done), drives_[drive_index].file->write_deletions(record));
     });
   }
@@ -140,6 +150,19 @@ class FileDrives final : public Drives {
     return monitor_.poll_inventory(table, std::chrono::steady_clock::now());
   }
 
+  Status reload_faults() override {
+    ASSIGN_OR_RETURN(const DriveFaults faults, load_drive_faults(directory_path_));
+    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+      drives_[drive_index].file->set_injected_failure(faults[drive_index] == DriveFault::failed);
+      if (faults[drive_index] != DriveFault::none) {
+        log_warning("{} has the injected fault {}", get_name(drive_index),
+                    static_cast<char>(faults[drive_index]));
+      }
+    }
+    faults_.set_faults(faults);
+    return {};
+  }
+
   std::string get_name(uint32_t drive_index) const override {
     return drives_[drive_index].file->get_name();
   }
@@ -148,24 +171,8 @@ class FileDrives final : public Drives {
   bool supports_version_1() const override { return !are_on_devices(); }
 
  private:
-  struct SyncRequest {
-    Reactor* reactor;
-    Callback<void()> on_done;
-  };
-
-  // Linux reports a writeback error to only one sync of an open file, so one worker at a time syncs
-  // a medium. The requests that arrive meanwhile, from any reactor, share its next sync.
-  struct SyncQueue {
-    std::mutex mutex;
-    std::vector<SyncRequest> requests;
-    bool has_worker = false;
-  };
-
   struct alignas(64) Drive {
     std::unique_ptr<DriveFile> file;
-    SyncQueue* sync_queue = nullptr;
-    std::mutex sync_mutex;  // On tmpfs, each reactor syncs by itself.
-    FuaWriter fua_writer;
     std::atomic<bool> may_use_ring = false;  // Its label durably has version 2.
     std::atomic<uint32_t> ring_transfer_count = 0;
   };
@@ -175,20 +182,35 @@ class FileDrives final : public Drives {
     WorkerPool foreground{32};
     WorkerPool background{12};
     WorkerPool deallocation{4};
-    WorkerPool sync{drive_count};  // A busy drive keeps its thread.
+    WorkerPool metadata{2 * drive_count + 1};  // Labels, deletion records and the space poll.
   };
 
   // On tmpfs, `work` does not wait for a device.
   void run_blocking_work(Callback<void()> work) {
     if (is_sync_required_) {
-      workers_->foreground.submit_work(std::move(work));
+      workers_->metadata.submit_work(std::move(work));
     } else {
       work();
     }
   }
 
+  // `work` does not block.
+  void run_after_fault(uint32_t drive_index, Callback<void()> work) {
+    if (faults_.is_delayed(drive_index)) {
+      faults_.delay_work(drive_index, std::move(work));
+    } else {
+      work();
+    }
+  }
+
+  void run_label_work(uint32_t drive_index, Callback<void()> work) {
+    run_after_fault(drive_index, [this, work = std::move(work)]() mutable {
+      run_blocking_work(std::move(work));
+    });
+  }
+
   void add_ring(EventLoop& loop) {
-    auto ring = TransferRing::create(loop, [this](DriveOperation& operation, int result) {
+    auto ring = TransferRing::create(loop, devices_, [this](DriveOperation& operation, int result) {
       finish_ring_transfer(operation, result);
     });
     if (ring.ok()) {
@@ -202,7 +224,7 @@ class FileDrives final : public Drives {
     Drive& drive = drives_[operation.range.drive_index];
     const auto ring = std::ranges::find_if(
         rings_, [&](const auto& other) { return &other->get_reactor() == operation.reactor; });
-    if (ring == rings_.end() || (*ring)->is_full()) {
+    if (ring == rings_.end()) {
       return false;
     }
     // The count rises before the flag is read, so update_label sees one or the other.
@@ -230,16 +252,24 @@ class FileDrives final : public Drives {
       drive.file->finish_operation(operation,
                                    make_errno_error("cannot access " + drive.file->get_name()));
     }
-    operation.reactor->post(operation);
+    finish_execution(operation);
+  }
+
+  void finish_execution(DriveOperation& operation) {
+    if (needs_sync(operation)) {
+      syncer_->submit_write(operation);
+    } else {
+      operation.reactor->post(operation);
+    }
   }
 
   void submit_to_worker(DriveOperation& operation) {
     WorkerPool& transfer_pool =
         operation.is_background ? workers_->background : workers_->foreground;
     WorkerPool& pool = is_transfer(operation) ? transfer_pool : workers_->deallocation;
-    pool.submit_work([&file = *drives_[operation.range.drive_index].file, &operation] {
-      file.execute(operation);
-      operation.reactor->post(operation);
+    pool.submit_work([this, &operation] {
+      drives_[operation.range.drive_index].file->execute(operation);
+      finish_execution(operation);
     });
   }
 
@@ -259,34 +289,11 @@ class FileDrives final : public Drives {
     return {};
   }
 
-  // The medium counts a failure. A device is copied as a whole, so one drive's count covers it.
-  void sync_drive(Drive& drive) {
-    const std::lock_guard lock(drive.sync_mutex);
-    if (const std::optional<WriteCount> count = drive.file->sync_with_count()) {
-      write_counts_.store_count(*drive.file, *count);
-    }
-  }
-
-  void run_syncs(Drive& drive) {
-    SyncQueue& queue = *drive.sync_queue;
-    std::unique_lock lock(queue.mutex);
-    while (!queue.requests.empty()) {
-      std::vector<SyncRequest> requests = std::exchange(queue.requests, {});
-      lock.unlock();
-      sync_drive(drive);
-      for (SyncRequest& request : requests) {
-        request.reactor->post(std::move(request.on_done));
-      }
-      lock.lock();
-    }
-    queue.has_worker = false;
-  }
-
   bool are_on_devices() const { return drives_[0].file->get_medium().is_device; }
 
   void poll_file_system() {
     for (Drive& drive : drives_) {
-      drive.file->check_directory_entry();
+      drive.file->check_file().IgnoreError();
     }
     const TimePoint now = std::chrono::steady_clock::now();
     const FileSystemSpace space = reserve_.update_reserve(reserve_bytes_, now);
@@ -295,8 +302,9 @@ class FileDrives final : public Drives {
     next_measurement_time_ = now + space_measurement_interval;
   }
 
+  const std::string directory_path_;
   std::array<Drive, drive_count> drives_;
-  std::map<const Medium*, SyncQueue> sync_queues_;
+  FaultInjector faults_;
   bool is_sync_required_ = false;
   uint32_t block_bytes_ = sector_bytes;
   std::atomic<bool> is_stopping_ = false;
@@ -309,17 +317,22 @@ class FileDrives final : public Drives {
   FileSystemSpace space_;
   DriveMonitor monitor_;
 
+  DeviceQueues devices_;
   std::vector<std::unique_ptr<TransferRing>> rings_;
+  std::unique_ptr<DriveSyncer> syncer_;
   std::unique_ptr<Workers> workers_ = std::make_unique<Workers>();
 };
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Drives>> make_file_drives(FileDescriptor directory,
+StatusOr<std::unique_ptr<Drives>> make_file_drives(const std::string& directory_path,
                                                    std::vector<std::unique_ptr<DriveFile>> files,
                                                    std::span<EventLoop* const> ring_loops) {
-  auto drives = std::make_unique<FileDrives>(std::move(directory), std::move(files), ring_loops);
+  ASSIGN_OR_RETURN(FileDescriptor directory, open_file(directory_path, O_RDONLY | O_DIRECTORY));
+  auto drives = std::make_unique<FileDrives>(directory_path, std::move(directory), std::move(files),
+                                             ring_loops);
   RETURN_IF_ERROR(drives->verify_write_counts());
+  RETURN_IF_ERROR(drives->reload_faults());
   return drives;
 }
 

@@ -12,8 +12,11 @@ namespace dyad::enclosure {
 // - Otherwise they are blocking calls on worker threads. These cannot outlive the process, which
 //   release 1.2.0 relies on when it opens drives of version 1 without locking them.
 //
+// A FUA write is then passed to DriveSyncer. With RWF_DSYNC, a file system would sync once for each
+// write (journal/decisions/group-sync.md).
+//
 // It fails if WriteCountFile shows a drive to be an old copy.
-StatusOr<std::unique_ptr<Drives>> make_file_drives(FileDescriptor directory,
+StatusOr<std::unique_ptr<Drives>> make_file_drives(const std::string& directory_path,
                                                    std::vector<std::unique_ptr<DriveFile>> files,
                                                    std::span<EventLoop* const> ring_loops);
 

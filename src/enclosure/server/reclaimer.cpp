@@ -1,5 +1,7 @@
 #include "enclosure/server/reclaimer.h"
 
+#include <algorithm>
+
 #include "common/base/check.h"
 #include "common/base/limits.h"
 
@@ -16,123 +18,181 @@ Reclaimer::Reclaimer(Reactor& reactor, Drives& drives, DriveScheduler& scheduler
       drives_(drives),
       scheduler_(scheduler),
       on_progress_(std::move(on_progress)),
-      start_timer_(reactor.create_timer([this] { start_pass(); })) {
-  deallocation_.run = [](Job& job) {
-    static_cast<Deallocation&>(job).reclaimer->finish_deallocation();
-  };
-  deallocation_.reactor = &reactor;
-  deallocation_.opcode = Opcode::deallocate;
-  deallocation_.reclaimer = this;
+      step_timer_(reactor.create_timer([this] { start_next_step(); })) {
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    Drive& drive = drive_states_[drive_index];
+    drive.run = [](Job& job) {
+      auto& resumed_drive = static_cast<Drive&>(job);
+      resumed_drive.reclaimer->resume_step(resumed_drive);
+    };
+    drive.reactor = &reactor;
+    drive.opcode = Opcode::deallocate;
+    drive.range.drive_index = drive_index;
+    drive.reclaimer = this;
+  }
 }
 
 void Reclaimer::add_dirty_extents(const ExtentSet& extents) {
   if (!extents.empty()) {
-    dirty_extents_.add_all(extents);
-    for (ExtentSet& drive_extents : dirty_drive_extents_) {
-      drive_extents.add_all(extents);
+    for (Drive& drive : drive_states_) {
+      drive.unzeroed_extents.add_all(extents);
     }
-    start_timer_->start(Duration::zero());
+    step_timer_->start(Duration::zero());
   }
 }
 
-bool Reclaimer::request_clean_extents(const ExtentSet& extents) {
+bool Reclaimer::request_clean_extents(const ExtentSet& extents, uint32_t tolerated_count) {
   add_dirty_extents(extents.get_intersection(unverified_extents_));
   unverified_extents_.remove_all(extents);
-  const ExtentSet dirty_part = extents.get_intersection(dirty_extents_);
-  urgent_extents_.add_all(dirty_part);
+  uint32_t dirty_count = 0;
+  bool has_available_drive = false;
+  for (Drive& drive : drive_states_) {
+    const ExtentSet unzeroed_part = extents.get_intersection(drive.unzeroed_extents);
+    drive.urgent_extents.add_all(unzeroed_part);
+    const bool is_unsynced = !extents.get_intersection(drive.unsynced_extents).empty();
+    drive.needs_sync |= is_unsynced;
+    if (is_unsynced || !unzeroed_part.empty()) {
+      ++dirty_count;
+      has_available_drive |= drive.error.ok() && !drive.is_overdue;
+    }
+  }
+  if (dirty_count > 0) {
+    step_timer_->start(Duration::zero());
+  }
   DEBUG_ONLY(check_invariants());
-  return dirty_part.empty();
+  return dirty_count <= tolerated_count && !has_available_drive;
 }
 
-void Reclaimer::start_pass() {
-  if (pass_ || dirty_extents_.empty()) {
-    return;
+void Reclaimer::remove_extents(const ExtentSet& extents) {
+  for (Drive& drive : drive_states_) {
+    drive.unzeroed_extents.remove_all(extents);
+    drive.unsynced_extents.remove_all(extents);
+    drive.urgent_extents.remove_all(extents);
+    drive.is_step_void |= drive.phase != Phase::idle &&
+                          extents.overlaps({drive.range.offset_bytes, drive.range.length_bytes});
   }
-  const bool is_urgent = !urgent_extents_.empty();
-  pass_ = Pass{.extents = is_urgent ? urgent_extents_ : dirty_extents_, .is_urgent = is_urgent};
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    for (const Extent& extent :
-         pass_->extents.get_intersection(dirty_drive_extents_[drive_index]).get_extents()) {
-      pass_->remaining_ranges.push_back({drive_index, extent.offset_bytes, extent.length_bytes});
-      pass_->failure_counts[drive_index] = drives_.get_sync_failure_count(drive_index);
+}
+
+Status Reclaimer::get_last_error() const {
+  for (const Drive& drive : drive_states_) {
+    if (drive.is_overdue && drive.phase == Phase::queued) {
+      return make_error(StatusCode::kDataLoss, "{} has not finished a write of their former holder",
+                        drives_.get_name(drive.range.drive_index));
+    }
+    if (!drive.unzeroed_extents.empty()) {
+      RETURN_IF_ERROR(drive.error);
     }
   }
-  continue_pass();
+  return {};
 }
 
-void Reclaimer::continue_pass() {
-  if (pass_->failure_counts.empty()) {
-    finish_pass();
-  } else if (pass_->remaining_ranges.empty()) {
-    pass_->pending_sync_count = static_cast<uint32_t>(pass_->failure_counts.size());
-    for (const auto& [drive_index, failure_count] : pass_->failure_counts) {
-      drives_.sync(drive_index, reactor_, [this] { finish_sync(); });
+void Reclaimer::start_next_step() {
+  const TimePoint now = reactor_.get_time();
+  TimePoint next_time = TimePoint::max();
+  bool has_timely_step = false;
+  Drive* next_drive = nullptr;
+  for (Drive& drive : drive_states_) {
+    if (drive.phase == Phase::idle && !drive.unsynced_extents.empty() &&
+        (drive.unzeroed_extents.empty() || (drive.needs_sync && drive.urgent_extents.empty()))) {
+      start_sync(drive);
     }
-  } else if (!pass_->is_urgent && !urgent_extents_.empty()) {
-    // Little work is lost: a later pass skips the holes that this one made.
-    pass_.reset();
-    start_pass();
-  } else if (const DriveRange range = pass_->remaining_ranges.back();
-             scheduler_.count_unchanging_bytes(range) < range.length_bytes) {
-    skip_drive(range.drive_index, "has not finished a write of their former holder");
-  } else {
-    deallocation_.range = range;
-    drives_.submit(deallocation_);
+    if (drive.phase != Phase::idle) {
+      if (const TimePoint overdue_time = drive.phase_start_time + overdue_duration;
+          now < overdue_time) {
+        next_time = std::min(next_time, overdue_time);
+        has_timely_step |= drive.phase != Phase::syncing && !drive.was_overdue;
+      } else if (!std::exchange(drive.is_overdue, true)) {
+        on_progress_();
+      }
+    } else if (now < drive.retry_time) {
+      next_time = std::min(next_time, drive.retry_time);
+    } else if (!drive.unzeroed_extents.empty() &&
+               (next_drive == nullptr ||
+                (next_drive->urgent_extents.empty() && !drive.urgent_extents.empty()))) {
+      next_drive = &drive;
+    }
+  }
+  if (next_drive != nullptr && !has_timely_step) {
+    queue_step(*next_drive);
+    next_time = std::min(next_time, next_drive->was_overdue ? now : now + overdue_duration);
+  }
+  if (next_time != TimePoint::max()) {
+    step_timer_->start(next_time - now);
   }
 }
 
-void Reclaimer::finish_deallocation() {
-  if (deallocation_.status != DriveStatus::ok) {
-    skip_drive(deallocation_.range.drive_index, "failed a deallocation");
+void Reclaimer::queue_step(Drive& drive) {
+  const bool is_urgent = !drive.urgent_extents.empty();
+  const Extent extent =
+      (is_urgent ? drive.urgent_extents : drive.unzeroed_extents).get_first_extent();
+  drive.needs_sync |= is_urgent;
+  drive.range = {drive.range.drive_index, extent.offset_bytes, extent.length_bytes};
+  if (drive.unsynced_extents.empty()) {
+    drive.failure_count = drives_.get_sync_failure_count(drive.range.drive_index);
+  }
+  drive.phase = Phase::queued;
+  drive.phase_start_time = reactor_.get_time();
+  if (scheduler_.add_operation(drive)) {
+    resume_step(drive);
+  }
+}
+
+// Both the scheduler and the drives post a step.
+void Reclaimer::resume_step(Drive& drive) {
+  if (drive.phase == Phase::queued && !drive.is_step_void) {
+    drive.phase = Phase::deallocating;
+    drives_.submit(drive);
     return;
   }
-  DriveRange& range = pass_->remaining_ranges.back();
-  range.offset_bytes += deallocation_.zero_bytes;
-  range.length_bytes -= deallocation_.zero_bytes;
-  if (range.length_bytes == 0) {
-    pass_->remaining_ranges.pop_back();
+  scheduler_.remove_operation(drive);
+  if (drive.phase == Phase::deallocating && drive.status != DriveStatus::ok) {
+    fail_drive(drive, "failed a deallocation");
+  } else if (!drive.is_step_void) {
+    const ExtentSet zeroed_extents({{drive.range.offset_bytes, drive.zero_bytes}});
+    drive.error = {};
+    drive.unsynced_extents.add_all(zeroed_extents);
+    drive.unzeroed_extents.remove_all(zeroed_extents);
+    drive.urgent_extents.remove_all(zeroed_extents);
   }
-  continue_pass();
+  end_phase(drive);
 }
 
-void Reclaimer::skip_drive(uint32_t drive_index, std::string_view cause) {
-  pass_->error = make_error(StatusCode::kDataLoss, "{} {}", drives_.get_name(drive_index), cause);
-  pass_->failure_counts.erase(drive_index);
-  std::erase_if(pass_->remaining_ranges,
-                [&](const DriveRange& range) { return range.drive_index == drive_index; });
-  continue_pass();
-}
-
-void Reclaimer::finish_sync() {
-  if (--pass_->pending_sync_count == 0) {
-    finish_pass();
-  }
-}
-
-void Reclaimer::finish_pass() {
-  const Pass pass = *std::exchange(pass_, std::nullopt);
-  last_error_ = pass.error;
-  for (const auto& [drive_index, failure_count] : pass.failure_counts) {
-    if (drives_.get_sync_failure_count(drive_index) == failure_count) {
-      dirty_drive_extents_[drive_index].remove_all(pass.extents);
+void Reclaimer::start_sync(Drive& drive) {
+  drive.phase = Phase::syncing;
+  drive.phase_start_time = reactor_.get_time();
+  drive.needs_sync = false;
+  drives_.sync(drive.range.drive_index, reactor_, [this, &drive] {
+    if (drives_.get_sync_failure_count(drive.range.drive_index) == drive.failure_count) {
+      drive.unsynced_extents = {};
+      on_progress_();
     } else {
-      last_error_ = make_error(StatusCode::kDataLoss, "a drive sync failed");
+      fail_drive(drive, "failed a sync");
     }
-  }
-  // After a failure too, so that the other drives get to the remaining extents.
-  urgent_extents_.remove_all(pass.extents);
-  if (!last_error_.ok()) {
-    start_timer_->start(retry_delay);
-    return;
-  }
-  dirty_extents_.remove_all(pass.extents);
-  start_pass();
+    end_phase(drive);
+  });
+}
+
+void Reclaimer::fail_drive(Drive& drive, std::string_view cause) {
+  drive.error =
+      make_error(StatusCode::kDataLoss, "{} {}", drives_.get_name(drive.range.drive_index), cause);
+  drive.unzeroed_extents.add_all(std::exchange(drive.unsynced_extents, {}));
+  drive.retry_time = reactor_.get_time() + retry_delay;
   on_progress_();
 }
 
+void Reclaimer::end_phase(Drive& drive) {
+  drive.phase = Phase::idle;
+  drive.was_overdue = std::exchange(drive.is_overdue, false);
+  drive.is_step_void = false;
+  start_next_step();
+  DEBUG_ONLY(check_invariants());
+}
+
 void Reclaimer::check_invariants() const {
-  DCHECK(urgent_extents_.empty() || !dirty_extents_.empty());
-  DCHECK(dirty_extents_.empty() || pass_ || start_timer_->is_pending());
+  for (const Drive& drive : drive_states_) {
+    DCHECK(drive.unzeroed_extents.get_intersection(drive.unsynced_extents).empty());
+    DCHECK(drive.urgent_extents.empty() || !drive.unzeroed_extents.empty());
+  }
 }
 
 }  // namespace dyad::enclosure

@@ -7,11 +7,17 @@ namespace dyad::enclosure {
 
 // Durably zeroes released extents in the background, on the control reactor.
 //
-// Every unreserved range is either durably zero or dirty, and a dirty range is never granted. So
-// a grant needs no drive I/O, and zeroing never touches a reservation.
+// - On each drive, every unreserved range is either durably zero or dirty. A range is granted only
+//   if it is dirty on no drive, or on as few unavailable ones as its holder tolerates.
+// - Zeroing never touches a reservation: a step covers only dirty ranges when it starts, and
+//   DriveScheduler makes the commands of a later holder wait for it.
+// - One deallocation step runs at a time, apart from those of drives that are or just were overdue.
 class Reclaimer {
  public:
-  // `on_progress` runs when some extents have ceased to be dirty.
+  // A drive is unavailable after a failure, and while its step or sync is older than this.
+  static constexpr Duration overdue_duration = 40ms;
+
+  // `on_progress` runs when some extents have ceased to be dirty, or a drive became unavailable.
   Reclaimer(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
             Callback<void()> on_progress);
 
@@ -21,50 +27,50 @@ class Reclaimer {
   // copy they hold live data, so they are zeroed only when a transaction asks for them.
   void add_unverified_extents(const ExtentSet& extents) { unverified_extents_.add_all(extents); }
 
-  // Returns true if none of `extents` is dirty. Otherwise they are zeroed before all others.
-  bool request_clean_extents(const ExtentSet& extents);
+  // Returns true if `extents` are dirty on at most `tolerated_count` drives, all unavailable.
+  // Otherwise they are zeroed before all others.
+  bool request_clean_extents(const ExtentSet& extents, uint32_t tolerated_count);
+  // Call it before `extents` are granted. They are no longer zeroed on any drive.
+  void remove_extents(const ExtentSet& extents);
 
-  // Returns the error of the latest pass.
-  const Status& get_last_error() const { return last_error_; }
+  // Returns why a drive is unavailable, or OK.
+  Status get_last_error() const;
 
  private:
-  void start_pass();
-  void continue_pass();
-  void finish_deallocation();
-  void skip_drive(uint32_t drive_index, std::string_view cause);
-  void finish_sync();
-  void finish_pass();
+  enum class Phase : uint8_t { idle, queued, deallocating, syncing };
 
-  void check_invariants() const;
-
-  // Deallocates a snapshot of the dirty or urgent extents, one step at a time, then syncs.
-  // A drive that fails stops no other.
-  struct Pass {
-    ExtentSet extents;
-    bool is_urgent;
-    // The initial sync failure count of each drive that has work and has not failed.
-    std::map<uint32_t, uint64_t> failure_counts;
-    Status error;
-    std::vector<DriveRange> remaining_ranges;
-    uint32_t pending_sync_count;
-  };
-
-  struct Deallocation : DriveOperation {
+  struct Drive : DriveOperation {
     Reclaimer* reclaimer = nullptr;
+    Phase phase = Phase::idle;
+    TimePoint phase_start_time;
+    bool is_overdue = false;
+    bool was_overdue = false;   // In its last phase.
+    bool is_step_void = false;  // A grant has overtaken the step, so its result counts for nothing.
+    bool needs_sync = false;    // A transaction waits for some of `unsynced_extents`.
+    // These two are disjoint, and their union is dirty.
+    ExtentSet unzeroed_extents;
+    ExtentSet unsynced_extents;
+    ExtentSet urgent_extents;    // A subset of `unzeroed_extents`.
+    uint64_t failure_count = 0;  // From before the first step since the last sync.
+    Status error;                // Of its last step or sync.
+    TimePoint retry_time;
   };
+
+  void start_next_step();
+  void queue_step(Drive& drive);
+  void resume_step(Drive& drive);
+  void start_sync(Drive& drive);
+  void fail_drive(Drive& drive, std::string_view cause);
+  void end_phase(Drive& drive);
+  void check_invariants() const;
 
   Reactor& reactor_;
   Drives& drives_;
   DriveScheduler& scheduler_;
   Callback<void()> on_progress_;
   ExtentSet unverified_extents_;
-  ExtentSet dirty_extents_;
-  ExtentSet urgent_extents_;                                // A subset of dirty_extents_.
-  std::array<ExtentSet, drive_count> dirty_drive_extents_;  // Their union is dirty_extents_.
-  std::optional<Pass> pass_;
-  Deallocation deallocation_;
-  Status last_error_;
-  std::unique_ptr<Timer> start_timer_;
+  std::array<Drive, drive_count> drive_states_;
+  std::unique_ptr<Timer> step_timer_;
 };
 
 }  // namespace dyad::enclosure

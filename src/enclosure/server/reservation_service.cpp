@@ -70,7 +70,8 @@ bool ReservationService::try_request(Request& request) {
     request.on_done(plan.status());
     return true;
   }
-  const bool are_extents_clean = reclaimer_.request_clean_extents(plan->granted_extents);
+  const bool are_extents_clean = reclaimer_.request_clean_extents(
+      plan->granted_extents, plan->is_redundant ? tolerated_drive_count : 0);
   const bool are_deletions_recorded =
       plan->granted_extents.empty() ||
       deletion_recorder_.request_record(committer_.get_durable_state().table);
@@ -87,7 +88,7 @@ bool ReservationService::try_request(Request& request) {
                    "the drive labels do not have the deleted volume IDs yet: retry the request"));
     return true;
   }
-  const Status& error = reclaimer_.get_last_error();
+  const Status error = reclaimer_.get_last_error();
   request.on_done(make_error(StatusCode::kUnavailable,
                              "the requested extents are still being zeroed: {}",
                              error.ok() ? "retry the request" : get_message(error)));
@@ -95,6 +96,7 @@ bool ReservationService::try_request(Request& request) {
 }
 
 void ReservationService::execute_transaction(Request& request, TransactionPlan plan) {
+  reclaimer_.remove_extents(plan.granted_extents);
   active_ = ActiveTransaction{std::move(plan), std::move(request.on_done)};
   if (const auto reserve_bytes = find_reserve_bytes(request.transaction->updates)) {
     drives_.set_reserve_bytes(*reserve_bytes);

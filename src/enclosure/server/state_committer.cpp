@@ -28,10 +28,11 @@ StateCommitter::StateCommitter(Reactor& reactor, ReservationStore& store, Drives
 // not have reached a label. So a run begins by advancing both.
 void StateCommitter::start_run(Callback<void()> on_started) {
   if (state_.history) {
-    labels_.advance_change_counts([this, on_started = std::move(on_started)]() mutable {
-      commit_pending_changes(std::move(on_started));
-      refresh_timer_->start(refresh_interval);
-    });
+    labels_.advance_change_counts(count_tolerated_drives(),
+                                  [this, on_started = std::move(on_started)]() mutable {
+                                    commit_pending_changes(std::move(on_started));
+                                    refresh_timer_->start(refresh_interval);
+                                  });
   } else if (is_history_required_) {
     commit_pending_changes(std::move(on_started));
   } else {
@@ -53,8 +54,8 @@ void StateCommitter::commit_markers(MarkerBatch batch, Callback<void(MarkerBatch
         commit_pending_changes();
       };
   // The request waits for the labels outside the commit queue, so a slow drive delays no takeover.
-  if (state_.history) {
-    labels_.advance_change_counts(std::move(queue_request));
+  if (state_.history && count_tolerated_drives() == 0) {
+    labels_.advance_change_counts(0, std::move(queue_request));
   } else {
     queue_request();
   }
@@ -74,11 +75,18 @@ bool StateCommitter::requires_history(const std::map<VolumeId, Reservation>& res
          (format_level && *format_level >= counted_store_format_level);
 }
 
+uint32_t StateCommitter::count_tolerated_drives() const {
+  const auto entry = state_.table.reservations.lower_bound(first_partition_id);
+  return entry != state_.table.reservations.end() && is_redundant_reservation(entry->first)
+             ? tolerated_drive_count
+             : 0;
+}
+
 void StateCommitter::refresh_counters() {
   refresh_timer_->start(refresh_interval);
   if (!is_refreshing_) {
     is_refreshing_ = true;
-    labels_.advance_change_counts([this] {
+    labels_.advance_change_counts(count_tolerated_drives(), [this] {
       is_refreshing_ = false;
       if (labels_.get_change_counts() != state_.history->counters.change_counts) {
         commit_pending_changes();
@@ -167,7 +175,7 @@ void StateCommitter::submit_update() {
   store_.commit_update(update_, reactor_, [this](const Status& status) {
     if (status.ok() && update_->history) {
       labels_.record_commit_count(
-          update_->history->counters.commit_count,
+          update_->history->counters.commit_count, count_tolerated_drives(),
           [this](const Status& label_status) { finish_commit(label_status); });
     } else {
       finish_commit(status);

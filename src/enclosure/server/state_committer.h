@@ -17,8 +17,9 @@ using MarkerBatch = std::vector<MarkerUpdate>;
 //   marker update with an old epoch follows the transaction that raised the epoch.
 // - A failed commit is retried until it succeeds. Its outcome is unknown until then, and a reply
 //   that assumed either outcome could be contradicted after a restart.
-// - At file version 2, a commit takes effect only once a label records its commit_count, and a
-//   marker is stored only with change counts that were advanced after its request.
+// - At file version 2, a commit takes effect only once a label records its commit_count. Unless
+//   the table has a redundant reservation, a marker is stored only with change counts that were
+//   advanced after its request.
 // - The file version rises with the array's format level, and never falls. Labels have version 2
 //   only once the store has, so a crash at any step leaves files that verify.
 class StateCommitter {
@@ -49,6 +50,8 @@ class StateCommitter {
 
   // Returns whether the store has version 2 once `reservations` are stored.
   bool requires_history(const std::map<VolumeId, Reservation>& reservations) const;
+  // Returns for how many drives nothing may wait.
+  uint32_t count_tolerated_drives() const;
   void refresh_counters();
 
   void start_commit();

@@ -18,14 +18,16 @@ struct DriveOperation : Job {
   Reactor* reactor = nullptr;
   Opcode opcode = Opcode::read;  // One that has a range.
   bool is_background = false;
-  DriveRange range;     // It is not empty.
-  Bytes input;          // A write's data.
-  MutableBytes output;  // A read's buffer.
+  bool is_redundant = false;  // See is_redundant_reservation.
+  DriveRange range;           // It is not empty.
+  Bytes input;                // A write's data.
+  MutableBytes output;        // A read's buffer.
 
   DriveStatus status = DriveStatus::ok;  // The result: ok, media_error or no_space.
   // After find_data or deallocate, this prefix of the range reads as zeros. A fence waits for a
   // deallocation, so it zeroes a bounded prefix, which is a positive multiple of sector_bytes.
   uint64_t zero_bytes = 0;
+  uint64_t initial_failure_count = 0;  // For the use of Drives.
 
   bool changes_drive() const { return opcode != Opcode::read && opcode != Opcode::find_data; }
 };
@@ -80,6 +82,11 @@ class Drives {
   virtual std::shared_ptr<const wire::DriveInventory> poll_inventory(
       const ReservationTable& /*table*/) {
     return nullptr;
+  }
+
+  // Applies the file of common/protocol/drive_faults.h. Only the control reactor calls it.
+  virtual Status reload_faults() {
+    return absl::UnimplementedError("the drives have no directory");
   }
 
   // The results of the remaining functions never change.

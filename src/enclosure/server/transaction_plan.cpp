@@ -93,6 +93,7 @@ Status plan_update(const ReservationTable& table, VolumeId volume_id, const Rese
   if (has_same_extents) {
     return {};
   }
+  plan.is_redundant &= next.extents.empty() || is_redundant_reservation(volume_id);
   ASSIGN_OR_RETURN(const ExtentSet next_extents,
                    validate_extents(volume_id, next.extents, table.drive_bytes));
   return plan_extent_change(current != nullptr ? ExtentSet(current->extents) : ExtentSet(),

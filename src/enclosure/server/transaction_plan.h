@@ -10,6 +10,8 @@ namespace dyad::enclosure {
 struct TransactionPlan {
   ExtentSet granted_extents;
   ExtentSet released_extents;
+  // Only redundant reservations change their extents, so not every drive must have zeroed them.
+  bool is_redundant = true;
   // The volumes that are created or removed, or whose epoch or extents change.
   std::vector<VolumeId> access_changes;
 };

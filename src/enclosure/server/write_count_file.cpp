@@ -65,11 +65,11 @@ Status WriteCountFile::verify_drive(const DriveFile& drive) {
                     stored.count.change_count, stored.count.sync_count);
 }
 
-void WriteCountFile::store_count(const DriveFile& drive, const WriteCount& count) {
+void WriteCountFile::store_count(const DriveFile& drive, const WriteCount& count, bool is_durable) {
   StoredWriteCount stored = seal_write_count(drive, count);
   const iovec vector{&stored, sizeof(stored)};
-  if (::pwritev2(file_.get(), &vector, 1, get_write_count_offset(drive), RWF_DSYNC) !=
-      sizeof(stored)) {
+  if (::pwritev2(file_.get(), &vector, 1, get_write_count_offset(drive),
+                 is_durable ? RWF_DSYNC : 0) != sizeof(stored)) {
     const Status error = make_errno_error(std::string("cannot write ") + file_name);
     if (!has_failed_.exchange(true)) {
       log_warning("{}", get_message(error));

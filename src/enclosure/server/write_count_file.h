@@ -18,9 +18,9 @@ class WriteCountFile {
   // counts cannot show that, it lowers the record to them. It also fails if this file is
   // unreadable.
   Status verify_drive(const DriveFile& drive);
-  // Durably stores a `count` that `drive` durably has. After a failure, which it logs, only the
-  // store can show the drive to be old.
-  void store_count(const DriveFile& drive, const WriteCount& count);
+  // Stores a `count` that `drive` durably has. After a failure, which it logs, only the store can
+  // show the drive to be old. So it is after a power loss, unless `is_durable`, which costs a sync.
+  void store_count(const DriveFile& drive, const WriteCount& count, bool is_durable = true);
 
  private:
   FileDescriptor file_;

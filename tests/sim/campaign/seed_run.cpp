@@ -215,7 +215,7 @@ class SeedRun {
       RETURN_IF_ERROR(run_aging_episode(array_, workload_));
       RETURN_IF_ERROR(run_episode());
     }
-    return store_faults_ && has_spare_regions(array_) && random_.draw_percent(50)
+    return store_faults_ && random_.draw_percent(50)
                ? run_failed_drive_episode(array_, workload_, administrator_, injector_,
                                           *store_faults_)
                : Status();

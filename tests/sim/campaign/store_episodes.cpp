@@ -146,12 +146,6 @@ Status run_aging_episode(SimulatedArray& array, Workload& workload) {
   return array.wait_until_settled();
 }
 
-bool has_spare_regions(const SimulatedArray& array) {
-  const StoreSpec& store = array.get_options().store;
-  const uint64_t free_region_count = list_free_regions(array.get_stored_config()).size();
-  return free_region_count * store.geometry->get_region_bytes() > store.drive_bytes / 2;
-}
-
 Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
                                 Administrator& administrator, FaultInjector& injector,
                                 const StoreFaults& faults) {

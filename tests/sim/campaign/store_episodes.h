@@ -14,10 +14,6 @@ std::string describe_store(const StoreSpec& store);
 // Fills every volume, and overwrites it without a fault, so that the collector has work.
 Status run_aging_episode(SimulatedArray& array, Workload& workload);
 
-// Returns whether the pool is so large that no partition returns a region. The enclosure grants
-// such a region again only once it has zeroed it on every drive.
-bool has_spare_regions(const SimulatedArray& array);
-
 // The drives of `faults` fail, hang or slow down, and either return or are rebuilt and replaced.
 // All I/O completes meanwhile, also across a takeover. A scrub then finds nothing lost.
 Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,

@@ -1,5 +1,8 @@
 #include "unit/enclosure/server/enclosure_fixture.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "common/protocol/array_config.pb.h"
 #include "enclosure/server/write_audit_file.h"
 #include "support/run_until.h"
@@ -36,6 +39,19 @@ DriveRange get_page_range(VolumeId volume_id, uint64_t page_index, uint32_t driv
 }
 
 std::string make_page(char fill) { return std::string(page_bytes, fill); }
+
+std::string read_bytes_at(const std::string& path, uint64_t offset, size_t byte_count) {
+  std::string contents(byte_count, 0);
+  contents.resize(::pread(open_file(path, O_RDONLY)->get(), contents.data(), byte_count,
+                          static_cast<off_t>(offset)));
+  return contents;
+}
+
+void write_bytes_at(const std::string& path, uint64_t offset, std::string_view contents) {
+  ASSERT_EQ(::pwrite(open_file(path, O_WRONLY)->get(), contents.data(), contents.size(),
+                     static_cast<off_t>(offset)),
+            contents.size());
+}
 
 TestDriveClient::TestDriveClient(EventLoop& loop, const EnclosureAccess& access, Epoch epoch,
                                  uint32_t shard_index, DrivePriority priority)
@@ -92,7 +108,10 @@ DriveStatus TestDriveClient::wait_for_status(size_t tag) {
 }
 
 std::string TestDriveClient::read_data(VolumeId volume_id, const DriveRange& range) {
-  const size_t tag = submit_read(volume_id, range);
+  return wait_for_data(submit_read(volume_id, range));
+}
+
+std::string TestDriveClient::wait_for_data(size_t tag) {
   EXPECT_EQ(wait_for_status(tag), DriveStatus::ok);
   return std::move(completions_[tag]->data);
 }

@@ -25,6 +25,9 @@ Reservation make_reservation(VolumeId volume_id, Epoch epoch, Slot holder);
 Reservation make_system_volume(uint32_t format_level);
 DriveRange get_page_range(VolumeId volume_id, uint64_t page_index = 0, uint32_t drive_index = 0);
 std::string make_page(char fill);
+// These two keep the file's inode, as a restore under a running process does.
+std::string read_bytes_at(const std::string& path, uint64_t offset, size_t byte_count);
+void write_bytes_at(const std::string& path, uint64_t offset, std::string_view contents);
 
 // Holds the argument of a callback once it has run.
 template <typename T>
@@ -47,6 +50,7 @@ class TestDriveClient final : private DriveCompletionHandler {
 
   bool is_complete(size_t tag) const { return completions_[tag].has_value(); }
   DriveStatus wait_for_status(size_t tag);
+  std::string wait_for_data(size_t tag);
   std::string read_data(VolumeId volume_id, const DriveRange& range);
   void wait_for_connection(int connect_count);
   void wait_until_fenced(VolumeId volume_id);

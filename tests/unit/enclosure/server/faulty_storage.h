@@ -92,6 +92,7 @@ struct FaultyDrives final : Drives {
     files->write_deletions(drive_index, record, reactor, std::move(on_done));
   }
 
+  Status reload_faults() override { return files->reload_faults(); }
   FileSystemSpace get_space() override { return files->get_space(); }
   std::string get_name(uint32_t drive_index) const override { return files->get_name(drive_index); }
   uint32_t get_block_bytes() const override { return files->get_block_bytes(); }

@@ -14,20 +14,6 @@
 namespace dyad::enclosure {
 namespace {
 
-// These two keep the file's inode, as a restore under a running process does.
-std::string read_bytes_at(const std::string& path, uint64_t offset, size_t byte_count) {
-  std::string contents(byte_count, 0);
-  contents.resize(::pread(open_file(path, O_RDONLY)->get(), contents.data(), byte_count,
-                          static_cast<off_t>(offset)));
-  return contents;
-}
-
-void write_bytes_at(const std::string& path, uint64_t offset, std::string_view contents) {
-  ASSERT_EQ(::pwrite(open_file(path, O_WRONLY)->get(), contents.data(), contents.size(),
-                     static_cast<off_t>(offset)),
-            contents.size());
-}
-
 TEST(Formatting, IsNeverImplicit) {
   const TemporaryDirectory parent;
   for (const std::string& path : {parent.get_path(), parent.get_path("unmounted")}) {
