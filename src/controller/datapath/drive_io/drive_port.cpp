@@ -23,10 +23,10 @@ void DrivePort::read_range(const DriveRange& range, uint64_t tag) {
   queue_.client_->read(register_command({.tag = tag, .transfer_bytes = range.length_bytes}), range);
 }
 
-MutableBytes DrivePort::begin_range_write(const DriveRange& range, Durability durability,
-                                          uint64_t tag) {
-  return queue_.client_->write(register_command({.tag = tag, .transfer_bytes = range.length_bytes}),
-                               range, durability);
+void DrivePort::write_range(const DriveRange& range, Bytes data, Durability durability,
+                            uint64_t tag) {
+  queue_.client_->write(register_command({.tag = tag, .transfer_bytes = range.length_bytes}), range,
+                        durability, data);
 }
 
 void DrivePort::deallocate_range(const DriveRange& range, uint64_t tag) {
@@ -51,16 +51,17 @@ uint32_t DrivePort::read_into(uint64_t address, MutableBytes destination, uint64
 
 MutableBytes DrivePort::begin_write(uint64_t address, uint64_t length_bytes, Durability durability,
                                     uint64_t tag) {
-  return begin_range_write(get_layout().map_prefix(address, length_bytes), durability, tag);
+  const DriveRange range = get_layout().map_prefix(address, length_bytes);
+  return queue_.client_->write(register_command({.tag = tag, .transfer_bytes = range.length_bytes}),
+                               range, durability);
 }
 
 uint32_t DrivePort::write(uint64_t address, Bytes data, Durability durability, uint64_t tag) {
   uint32_t command_count = 0;
   for (uint64_t offset = 0; offset < data.size(); ++command_count) {
-    const MutableBytes buffer =
-        begin_write(address + offset, data.size() - offset, durability, tag);
-    std::memcpy(buffer.data(), &data[offset], buffer.size());
-    offset += buffer.size();
+    const DriveRange range = get_layout().map_prefix(address + offset, data.size() - offset);
+    write_range(range, data.subspan(offset, range.length_bytes), durability, tag);
+    offset += range.length_bytes;
   }
   return command_count;
 }

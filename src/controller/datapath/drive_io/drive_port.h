@@ -48,7 +48,7 @@ class DrivePort {
 
   // These three take a range of a drive instead of an address.
   void read_range(const DriveRange& range, uint64_t tag);
-  MutableBytes begin_range_write(const DriveRange& range, Durability durability, uint64_t tag);
+  void write_range(const DriveRange& range, Bytes data, Durability durability, uint64_t tag);
   void deallocate_range(const DriveRange& range, uint64_t tag);
 
   // Reads a range within one stripe unit, whose data goes to the handler.

@@ -78,7 +78,8 @@ bool EnclosureDrives::send_command(CommandId id) {
     return false;
   }
   entry.is_sent = entry.was_sent = true;
-  // Any reply on the new connection shows that a cancelled write on the old one has ended.
+  // After any reply on the new connection, a cancelled write on the old one has ended, or precedes
+  // every later command that overlaps it.
   if (is_cancelled || command.kind == confirm_epoch) {
     port.confirm_epoch(id);
     return true;
@@ -87,10 +88,8 @@ bool EnclosureDrives::send_command(CommandId id) {
   if (command.kind == read) {
     port.read_range(command.range, id);
   } else if (command.kind == write) {
-    const MutableBytes buffer =
-        port.begin_range_write(command.range, Durability::force_unit_access, id);
-    std::memcpy(buffer.data(), command.source.data(), buffer.size());
-    charge_work(page_copy_cost * divide_round_up(buffer.size(), page_bytes));
+    port.write_range(command.range, command.source, Durability::force_unit_access, id);
+    charge_work(page_copy_cost * divide_round_up(command.source.size(), page_bytes));
   } else if (command.kind == deallocate) {
     port.deallocate_range(command.range, id);
   } else {

@@ -2,7 +2,7 @@
 //
 // Invariants:
 // - A command that a lost connection interrupts is sent again. That repeats a write with the same
-//   data, after the enclosure has drained the old connection, so its outcome becomes known (S2).
+//   data, which the enclosure orders after the first attempt, so its outcome becomes known (S2).
 // - The enclosure orders overlapping commands by their arrival, and a later one could pass a
 //   cancelled write on the other connection. So none is sent until that write has ended.
 // - A write that times out ends as failed, and is then a cancelled one.
