@@ -62,6 +62,12 @@ Status set_drive_write_rate(const LabArray& array, uint64_t bytes_per_second) {
                                            : Status();
 }
 
+Status reload_drive_faults(const LabArray& array) {
+  return call_enclosure(array, [](ReservationClient& client, auto on_reply) {
+    client.reload_faults(std::move(on_reply));
+  });
+}
+
 StatusOr<ReservationTable> read_reservation_table(const LabArray& array) {
   StatusOr<ReservationTable> table;
   RETURN_IF_ERROR(call_enclosure(array, [&](ReservationClient& client, auto on_reply) {

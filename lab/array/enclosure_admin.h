@@ -11,6 +11,8 @@ Status override_drive_write_rate(const LabArray& array, uint64_t bytes_per_secon
 // Changes it for later starts too. The enclosure need not be running.
 Status set_drive_write_rate(const LabArray& array, uint64_t bytes_per_second);
 
+Status reload_drive_faults(const LabArray& array);
+
 StatusOr<ReservationTable> read_reservation_table(const LabArray& array);
 
 }  // namespace dyad::lab

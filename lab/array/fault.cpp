@@ -1,9 +1,12 @@
 #include "lab/array/fault.h"
 
+#include <absl/strings/numbers.h>
+
 #include <fstream>
 
 #include "common/base/file_tree.h"
 #include "common/base/polling.h"
+#include "lab/array/drive_faults.h"
 #include "lab/array/keyword.h"
 #include "lab/array/lab_network.h"
 #include "lab/array/links.h"
@@ -129,6 +132,12 @@ StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,
   if (fault.kind == FaultKind::cut) {
     RETURN_IF_ERROR(validate_link_name(target));
     fault.link_name = target;
+  } else if (fault.has_drive_target()) {
+    if (!absl::SimpleAtoi(std::string(target), &fault.drive_index) ||
+        fault.drive_index >= drive_count) {
+      return make_input_error("invalid drive '{}': expected an index from 0 to {}", target,
+                              drive_count - 1);
+    }
   } else if (fault.kind != FaultKind::heal) {
     ASSIGN_OR_RETURN(fault.nodes, parse_nodes(target));
   } else if (!target.empty()) {
@@ -138,7 +147,8 @@ StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,
     if (fault.nodes.front() != Node::enclosure) {
       return make_input_error("{} applies only to the enclosure", name);
     }
-  } else if (fault.kind >= FaultKind::power_loss && fault.nodes.front() == Node::enclosure) {
+  } else if (fault.kind >= FaultKind::power_loss && !fault.has_drive_target() &&
+             fault.nodes.front() == Node::enclosure) {
     return make_input_error("{} applies only to controllers: use 'kill enclosure'", name);
   }
   if (fault.kind == FaultKind::overwrite_cache && fault.nodes.size() > 1) {
@@ -183,6 +193,16 @@ Status inject_fault(const LabArray& array, const Fault& fault) {
     case FaultKind::swap_drives:
       RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
       return start_enclosure_on_spare(array);
+    case FaultKind::fail_drive:
+      return set_drive_fault(array, fault.drive_index, DriveFault::failed);
+    case FaultKind::hang_drive:
+      return set_drive_fault(array, fault.drive_index, DriveFault::hung);
+    case FaultKind::slow_drive:
+      return set_drive_fault(array, fault.drive_index, DriveFault::slow);
+    case FaultKind::repair_drive:
+      return set_drive_fault(array, fault.drive_index, DriveFault::none);
+    case FaultKind::corrupt_drive:
+      return corrupt_drive(array.get_layout(), fault.drive_index);
     case FaultKind::cut:
       if (array.get_layout().options.has_network_namespaces) {
         return LabNetwork(array.get_layout()).cut_link(fault.link_name);

@@ -18,17 +18,25 @@ enum class FaultKind : uint8_t {
   overwrite_cache,
   copy_drives,
   swap_drives,
+  fail_drive,
+  hang_drive,
+  slow_drive,
+  repair_drive,
+  corrupt_drive,
 };
 constexpr auto fault_names = std::to_array<std::string_view>(
     {"kill", "pause", "resume", "restart", "replace", "cut", "heal", "power-loss",
-     "battery-failure", "overwrite-cache", "copy-drives", "swap-drives"});
+     "battery-failure", "overwrite-cache", "copy-drives", "swap-drives", "fail-drive", "hang-drive",
+     "slow-drive", "repair-drive", "corrupt-drive"});
 
 struct Fault {
   FaultKind kind = FaultKind::heal;
-  std::vector<Node> nodes;    // Empty for cut and heal.
+  std::vector<Node> nodes;    // Empty for cut, heal and the faults of a drive.
+  uint32_t drive_index = 0;   // For the faults of a drive.
   std::string link_name;      // For cut.
   std::string firmware_path;  // For replace. The default is the array's factory image.
 
+  bool has_drive_target() const { return kind >= FaultKind::fail_drive; }
   // Returns whether it ends the processes that run on its nodes.
   bool ends_boot() const {
     return !nodes.empty() && kind != FaultKind::pause && kind != FaultKind::resume;

@@ -159,9 +159,11 @@ void add_fault_command(const Command& parent) {
   const std::string& name =
       command.add_argument("FAULT",
                            "kill, pause, resume, restart, replace, power-loss, battery-failure, "
-                           "overwrite-cache, copy-drives, swap-drives, cut or heal");
+                           "overwrite-cache, copy-drives, swap-drives, cut, heal, fail-drive, "
+                           "hang-drive, slow-drive, repair-drive or corrupt-drive");
   const std::string& target = command.add_option(
-      "TARGET", "a, b, both or enclosure; for cut: mirror, enclosure-a|b or hosts-a|b");
+      "TARGET",
+      "a, b, both or enclosure; for cut: mirror, enclosure-a|b or hosts-a|b; for a drive: 0 to 23");
   const std::string& firmware =
       command.add_option("--firmware", "The image of a replacement (default: the factory image)");
   command.set_action([&](const GlobalOptions&) {

@@ -15,6 +15,9 @@ bool FaultModel::apply_fault(const lab::Fault& fault) {
   if (fault.kind == FaultKind::heal) {
     cut_links_.clear();
   }
+  if (fault.has_drive_target()) {
+    return fault.kind != FaultKind::repair_drive;
+  }
   bool is_failure = false;
   for (const lab::Node node : fault.nodes) {
     is_failure |= fault.kind != FaultKind::resume && is_responsive(node);

@@ -3,6 +3,7 @@
 import os
 from pathlib import Path
 
+import pytest
 from api_harness import send_request
 from firmware_images import pack_image
 from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
@@ -39,6 +40,21 @@ def test_failed_drive_of_an_idle_array_is_named_everywhere(lab, tmp_path):
     os.truncate(path, file_bytes)
     wait_until(lambda: "drive_failed has ended" in lab.run_command("events").stdout, "its end")
     assert list_failed_drives(lab) == []
+
+
+@pytest.mark.parametrize(("fault", "health"), [("fail", "failed"), ("hang", "unresponsive")])
+def test_injected_drive_fault_outlasts_a_restart_until_its_repair(lab, fault, health):
+    def get_health():
+        return lab.run_json("drive", "list")["drives"][7]["health"]
+
+    lab.create(format_level=4)
+    assert "from 0 to 23" in lab.inject_fault(f"{fault}-drive", "24", check=False).stderr
+    lab.inject_fault("kill", "enclosure")
+    lab.inject_fault(f"{fault}-drive", "7")
+    lab.inject_fault("restart", "enclosure")
+    wait_until(lambda: get_health() == health, f"health={health}")
+    lab.inject_fault("repair-drive", "7")
+    wait_until(lambda: get_health() != health, "the repair")
 
 
 def test_used_bytes_follow_the_writes_of_each_volume(lab):
