@@ -1,13 +1,45 @@
 # The enclosure's commit path at format level 4
 
-`enclosure_benchmark` produced all figures, on 32-core VMs with one virtio disk (128 tags, mq-deadline) and ext4 without a journal.
+`enclosure_benchmark` produced the figures, on 32-core VMs with one virtio disk (256 requests, mq-deadline) and ext4 without a journal.
 
 ## Problem
 
-The enclosure did not carry level 4's traffic on a disk. Counted with `perf stat`, a group of 8 fragments cost:
+The enclosure did not carry level 4's traffic on a disk. Counted with `perf stat`, a group of 8 fragments took 112 system calls, 16 syncs and 65 block
+requests. Each fragment had its data, a read and a write of `sync_count`, an extent block, two inodes, `write-counts`, and two flushes in series. Each marker also
+rewrote the label of every changed drive.
 
-| | Before |
-|---|---|
-| System calls | 112 |
-| Syncs | 16, in pairs that ran in series |
-| Block requests | 65: for each fragment the data, a read and a write of `sync_count`, an extent block, two inodes, `write-counts` and two flushes |
+Under the full load, stack samples showed about 33 io_uring threads at a time in `blk_mq_get_tag`. Once the block queue is full, each further command gets a thread,
+and every step of a sync waits behind all of them.
+
+## Options
+
+An idle VM, three runs of 3 s. The load is 700 groups/s of 12 x 56 KiB, 100 stripes/s and 40,000 reads/s, into holes. That is at the disk's limit for new
+space, so the waits are mostly backlog, and vary widely. All rows but the first have one sync for each commit. From the third on, they have 128 reads, 2 MiB of
+foreground writes and 1.5 MiB of background commands in flight.
+
+| Variant | Group's p50, ms | Read's p50, ms | Enclosure's cores |
+|---|---|---|---|
+| Before | 96, 144, 223 | 5, 8, 30 | 5.0 |
+| One sync, no limits | 161, 69, 187 | 67, 7, 379 | 5.0 |
+| With limits | 289, 147, 506 | 3, 4, 91 | 3.9 |
+| Only 64 reads | 136, 67, 292 | 397, 374, 620 | 3.3 |
+| No read of `sync_count` | 37, 46, 395 | 2, 2, 75 | 3.8 |
+| No `sync_count` | 66, 21, 438 | 3, 2, 112 | 3.7 |
+| All space preallocated | 22, 38, 215 | 2, 2, 257 | 2.8 |
+| Syncs aligned to 4 ms | 73, 380, 361 | 2, 36, 12 | 3.5 |
+| One `syncfs`, no `sync_count` | 10, 132, 388 | 2, 7, 138 | 3.1 |
+| One flush for all files, which is not durable | 7, 14, 355 | 1, 2, 62 | 3.0 |
+
+- **Chosen:** one sync, `sync_count` through the page cache, and limits that favor the journal: 128 reads, 96 writes of any size, 1 MiB in the background.
+- **`write-counts` is not synced.** With one sync, a power loss during a commit leaves exactly the files that an old copy would, so exact detection across
+  a power loss needs two. A partition's checksums and parity cover two old drives anyway. Volumes of level 3 keep both syncs.
+- **One flush for all files** would be right only for overwrites, and only without shared extents. A write into a hole needs its own file's metadata.
+- **`syncfs`** also waits for every other dirty file of the file system.
+- **Preallocation** is not built. It must not run for each unit, since `fallocate` locks the file and can wait for its I/O. Large chunks cost gigabytes
+  in a small array, and a deallocation would have to find them, since `SEEK_DATA` skips them.
+- **Batching the syncs on tmpfs** was not built. They are a tenth of the enclosure's time there, and one iteration rarely has two writes for one drive.
+- **Cores.** With both kinds of connections on all cores, the waits on tmpfs were the same, for 10% more CPU time.
+- **Wrong guess:** that the syncs explained the whole gap to a program that overwrites one file. Writing new space is slower on this disk: 780 MB/s
+  instead of 1,200 at 64 KiB.
+
+The journal stream also [gathers behind two groups in flight](../../docs/store.md#the-journal-stream), because the disk's limit is partly in commands.
