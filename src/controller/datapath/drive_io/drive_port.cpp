@@ -59,9 +59,10 @@ MutableBytes DrivePort::begin_write(uint64_t address, uint64_t length_bytes, Dur
 uint32_t DrivePort::write(uint64_t address, Bytes data, Durability durability, uint64_t tag) {
   uint32_t command_count = 0;
   for (uint64_t offset = 0; offset < data.size(); ++command_count) {
-    const DriveRange range = get_layout().map_prefix(address + offset, data.size() - offset);
-    write_range(range, data.subspan(offset, range.length_bytes), durability, tag);
-    offset += range.length_bytes;
+    const MutableBytes buffer =
+        begin_write(address + offset, data.size() - offset, durability, tag);
+    std::memcpy(buffer.data(), &data[offset], buffer.size());
+    offset += buffer.size();
   }
   return command_count;
 }
