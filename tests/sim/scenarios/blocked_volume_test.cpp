@@ -22,6 +22,7 @@ ArrayOptions make_blocked_volume_options() {
 Status hang_destage_write(HomeScenario& scenario, VolumeId volume_id = 1) {
   RETURN_IF_ERROR(scenario.array.run_for(3s));  // Earlier records are destaged.
   RETURN_IF_ERROR(scenario.array.write_block({volume_id, tested_block.block_index}).status());
+  RETURN_IF_ERROR(scenario.array.run_for(20ms));  // The journal's writes for it have ended.
   StorageFaults& faults = scenario.array.get_enclosure().get_storage_faults();
   faults.extra_write_delay = 1h;
   RETURN_IF_ERROR(scenario.array.run_for(3s));
