@@ -88,8 +88,8 @@ bool DriveScheduler::take_changed_flag(uint32_t drive_index) {
 
 DriveScheduler::Entry DriveScheduler::make_entry(DriveOperation& operation) const {
   const DriveRange& range = operation.range;
-  const Class transfer_class =
-      operation.is_background && !operation.is_redundant ? background : foreground;
+  const bool is_exempt = operation.is_redundant && operation.opcode == Opcode::write_fua;
+  const Class transfer_class = operation.is_background && !is_exempt ? background : foreground;
   return {.start_offset = range.offset_bytes & ~block_mask_,
           .end_offset = (range.offset_bytes + range.length_bytes + block_mask_) & ~block_mask_,
           .operation = &operation,

@@ -11,8 +11,8 @@ namespace dyad::enclosure {
 // - An operation starts only after the earlier ones that conflict with it have been removed. Two
 //   operations conflict if they share a block and one of them changes it.
 // - A drive runs only a few background operations and one deallocation step at a time. Foreground
-//   operations pass the others. Redundant writes are exempt, since they would keep their turn
-//   during their sync: Drives alone limits them, and their reads.
+//   operations pass the others. Redundant FUA writes are exempt, since they would keep their turn
+//   during their sync: Drives alone limits them.
 //
 // It is thread-safe. A drive's lock is held only to scan its queue, never during I/O.
 class DriveScheduler {
