@@ -8,6 +8,8 @@ namespace {
 // Measured from the first durable copy, so that uniformly slow drives get no additional writes.
 constexpr Duration slow_copy_timeout = 10ms;
 constexpr Duration copy_retry_timeout = 100ms;
+// Two slow drives cannot delay the first copy. If all are late, more copies would add to a backlog.
+constexpr Duration first_copy_timeout = 1s;
 
 class RootWrite {
  public:
@@ -30,6 +32,7 @@ class RootWrite {
   RootSlotTable& slots_;
   const RootImage& image_;
   std::array<CopyState, drive_count> states_{};
+  const TimePoint start_time_ = context_.reactor.get_time();
   size_t slow_copy_count_ = 0;
   bool has_changed_ = false;
   std::optional<NamedWait> wait_;
@@ -108,7 +111,10 @@ void RootWrite::on_timeout() {
     wait_.emplace(context_, WaitCause::failed_drives);
     std::ranges::replace(states_, CopyState::failed, CopyState::idle);
   }
-  slow_copy_count_ = copies_.get_running_count();
+  if (std::ranges::count(states_, CopyState::durable) > 0 ||
+      context_.reactor.get_time() - start_time_ >= first_copy_timeout) {
+    slow_copy_count_ = copies_.get_running_count();
+  }
   has_changed_ = true;
   timer_->start(copy_retry_timeout);
   context_.condition.notify();
