@@ -42,4 +42,4 @@ foreground writes and 1.5 MiB of background commands in flight.
 - **Wrong guess:** that the syncs explained the whole gap to a program that overwrites one file. Writing new space is slower on this disk: 780 MB/s
   instead of 1,200 at 64 KiB.
 
-The journal stream also [gathers behind two groups in flight](../../docs/store.md#the-journal-stream), because the disk's limit is partly in commands.
+The journal stream also [gathers behind two groups in flight](../../docs/store-formats.md#the-journal-stream), because the disk's limit is partly in commands.

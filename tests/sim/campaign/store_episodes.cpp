@@ -66,6 +66,13 @@ Status replace_failed_drives(SimulatedArray& array, Administrator& administrator
     if (select_failed_drives(array.get_stored_config().store())[index]) {
       RETURN_IF_ERROR(
           array.poll_until([&] { return !is_rebuilding(array.get_stored_config().store()); }, 20s));
+      // The controller that gets the command may not have read that transaction yet.
+      RETURN_IF_ERROR(array.wait_until([&] {
+        return std::ranges::none_of(all_slots, [&](Slot slot) {
+          return is_rebuilding(
+              array.get_controller(slot).get_control_plane()->get_view().config->store());
+        });
+      }));
       RETURN_IF_ERROR(administrator.wait_for_result(administrator.replace_drive(index)));
     }
   }
