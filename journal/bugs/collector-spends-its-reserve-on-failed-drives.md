@@ -16,3 +16,4 @@ limit for all victims would instead have reduced what a healthy pool holds. Evac
 **Tests.** `SegmentTable.ChoosesNoNearlyFullVictimWithUnitOnFailedDrive` fails without the fix. Three attempts to reach the stall in the
 partition's model did not, so only the lab showed it. After the fix, none of nine runs ended in that wait. Four stalled without it. In the three that were examined,
 the enclosure granted no returned region, because it could not zero it on the failed drives.
+Once grants skipped failed drives, five of five runs passed.
