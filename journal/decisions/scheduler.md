@@ -62,12 +62,14 @@ So it is one model in separate parts, but not less code.
 | First version | 20; 184 | 197; 702 | 362; 640 | 35; 242 | 8 |
 | An excess write counts as small after 90 ms; parts by priority; earlier short batches | 18; 148 | 169; 798 | 348; 866 | 30; 165 | 0 |
 | Writes pass one that overlaps a write-through; a first window of 32 KiB on the drives | 17; 129 | 129; 490 | 330; 827 | 27; 136 | Not run |
+| A reserve of 1%; an excess write counts as small after 200 ms; a bound on the passing | 18; 148 | 136; 490 | 339; 769 | 28; 130 | 0 |
+| Not chosen: a host is charged when a write starts, and is never promoted by age | 27; 204 | 185; 649 | 350; 789 | 34; 197 | 1 |
 
-The drives were 104% busy by the model in all four. The model overstates a journaled write's cost under overload, by up to half.
+The drives were 103 to 104% busy by the model in all of them. The levels of the cache were tuned on these seeds. The model overstates a journaled write's cost under overload, by up to half.
 
 ## At full size
 
-The same case, on a 32-core VM whose host was busy: its CPUs waited 260 to 540 s in a run, against 54 s above. The old and the new version ran
+The same case, before the reserve of 1%, on a 32-core VM whose host was busy: its CPUs waited 260 to 540 s in a run, against 54 s above. The old and the new version ran
 alternately, twice each, so these figures are only indicative. They are the longest small waits, and include the outage of 2 s.
 
 | Version | Restart | Swap | The last 15 s | Retries |
@@ -86,6 +88,10 @@ where the median rose from 0.5 to 4.5 ms. Before the cache was full, the rate fe
 
 - With weights of 625 to 16, excess writes starved whenever the other small writes were overloaded too.
 - A first window of 256 KiB for each volume is over 250 ms on drives of 2 MiB/s. Hosts timed out, their retries were journaled too, and seed 52 failed.
+- Without a reserve, and with the promotion after 90 ms, a flood of 2 MiB took the last frames at format level 3. A light host on its volume waited
+  41 ms without a fault and 147 ms in a crash. Now it waits 0.5 and 23 ms.
+- Charging a host only when a write starts left a new owner unable to tell the flood: all of its retries were queued as small, and the light host waited 59 ms.
+- Writes that passed one behind a write-through could go on for 2 s, in which that write-through did not complete.
 - The penalty also applied on a limited volume, where it gave reads 90% of the limit.
 - Ticking every 2 ms while the partner lacks frames was meant to help caches of 64 KiB. Seeds 1 to 3,000 then had two failures and three overloaded
   seeds, and without it none and one. Four of those five have that cache, which frees about ten frames for each checkpoint of several serial syncs.
@@ -95,6 +101,8 @@ where the median rose from 0.5 to 4.5 ms. Before the cache was full, the rate fe
 
 - Small writes wait longer than before in the steady state of some mixes, and above the aim of 100 ms. With a cache of 2 s of the drives' rate,
   the reserve lasts about one batch of destage.
+- A large write that a host retries on the other controller can lose its turn there, and an overdue write's claim does not slow the other controller's writes.
+- A flood whose own writes wait over 200 ms delays the other hosts.
 - No work moves off a saturated core.
 - A retry still sends its data again.
 - The collector, the merges and resync do not use `BackgroundJob` yet.

@@ -24,7 +24,7 @@ dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_campaign)
 # every volume in the store of level 4.
 set(store_suites
     *Failover* *Handover* Backpressure Resize Firmware *FieldFailure* SlowResync SlowFailure
-    EightHostCluster *Quarantine Seeds/SafetyRule Seeds/SwappedCache Seeds/CacheScrub
+    EightHostCluster Seeds/LoadProperty *Quarantine Seeds/SafetyRule Seeds/SwappedCache Seeds/CacheScrub
     Seeds/RecentCacheCopy CacheAfterAReplay AbandonedHistory OldEnclosureCopy BoundedWork)
 list(JOIN store_suites ".*:" store_filter)
 string(APPEND store_filter ".*:JournaledMode.PowerLoss*:JournaledMode.IsUsed*"

@@ -5,10 +5,12 @@
 namespace dyad {
 namespace {
 
-// Fractions of the cache that are free. The levels give the weights 625, 16 and 1.
+// Fractions of the cache that are free. The distances from the reserve give the last two tiers the
+// weights 16 and 1.
 constexpr double small_write_level = 0.01;
-constexpr double excess_write_level = 0.025;
-constexpr double large_write_level = 0.05;
+constexpr double reserve_fraction = 0.01;
+constexpr double excess_write_level = 0.0325;
+constexpr double large_write_level = 0.055;
 constexpr double paced_fraction = 0.08;
 constexpr double nearly_full_fraction = 0.015;
 // A volume that cannot destage leaves this much of the cache to the others.
@@ -131,7 +133,13 @@ Decision CacheBudget::check_rate(const Demand& demand) {
     tier.pacer.cancel_debt();
     return {};
   }
-  const double ratio = static_cast<double>(free_frame_count_) / tier.level_frame_count;
+  const uint64_t reserve_count =
+      &tier == &tiers_.front() ? 0 : scale_frame_count(frame_count_, reserve_fraction);
+  if (reserve_count > 0 && free_frame_count_ <= reserve_count) {
+    return frame_shortage;
+  }
+  const double ratio = static_cast<double>(free_frame_count_ - reserve_count) /
+                       (tier.level_frame_count - static_cast<double>(reserve_count));
   // The second term lets the rate rise from 0.
   const double base_rate = destage_bytes_per_second_ + tier.level_frame_count * page_bytes;
   // Both small tiers together take half.

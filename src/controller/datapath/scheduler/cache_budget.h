@@ -3,10 +3,11 @@
 // The free space is the one signal that all of them see. Within the last 8% of the cache, each tier
 // of writes may start at the rate
 //
-//   destage rate * (free space / the tier's level)^4
+//   destage rate * ((free space - reserve) / (the tier's level - reserve))^4
 //
-// So the free space settles where the tiers together take what destage frees. A tier's weight is
-// its level to the power of -4, and what one tier does not use goes to the others.
+// So the free space settles where the tiers together take what destage frees, and what one tier
+// does not use goes to the others. The reserve is for the first tier: small writes within their
+// host's share. The second has the other small writes, and the third the large ones.
 //
 // Invariants:
 // - A volume with almost no records waits for no other volume's destage.

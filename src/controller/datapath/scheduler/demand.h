@@ -7,8 +7,8 @@
 
 namespace dyad {
 
-// The priority of a new small request. That of a large one starts at 0, and both grow with time.
-constexpr Duration small_request_priority = 200ms;
+// An excess write of this priority has waited 200 ms, and gets the resources of a small one.
+constexpr Duration max_penalized_priority = 310ms;
 
 // A request's rank among those that wait. The highest goes first.
 struct Rank {
@@ -33,9 +33,9 @@ struct Demand {
   VolumeLimiter* limiter = nullptr;    // Null without limits.
   LatencyWindow* small_write_window = nullptr;  // The volume's own.
 
-  // Returns whether it is an excess write that still ranks below a new small one.
+  // Returns whether it is an excess write that leaves resources to the small ones.
   bool is_penalized() const {
-    return request_class == RequestClass::excess_write && rank.priority < small_request_priority;
+    return request_class == RequestClass::excess_write && rank.priority < max_penalized_priority;
   }
 };
 

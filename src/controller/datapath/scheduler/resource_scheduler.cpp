@@ -5,6 +5,8 @@
 namespace dyad {
 namespace {
 
+// The wait after which a large request goes before a new small one.
+constexpr Duration small_request_priority = 200ms;
 // What a host loses for being ahead of its share. It is bounded, because an open-loop host may need
 // more than an equal share, and its queue would otherwise grow without limit.
 constexpr Duration max_lead_penalty = 90ms;

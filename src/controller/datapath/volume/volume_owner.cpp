@@ -10,6 +10,8 @@ namespace {
 // A discard can end a stall without its cause having ended. So the volume counts as stalled for
 // this much longer, and destages new records at once.
 constexpr Duration stall_check_duration = 500ms;
+// Later writes can starve a write-through. So once one is this old, none passes a write that waits.
+constexpr Duration max_passed_write_age = 100ms;
 constexpr size_t max_rewritten_record_count = 64;  // In one tick.
 
 }  // namespace
@@ -139,7 +141,8 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   }
   if (overlaps_any(write_through_.get_requests(), request)) {
     request.progress.requires_record = true;  // The block is hot, so it belongs in the cache.
-    return Admission::overlaps;
+    const TimePoint start_time = write_through_.get_requests().front()->progress.admission_time;
+    return now - start_time < max_passed_write_age ? Admission::overlaps : Admission::blocked;
   }
   if (needs_shared_access(request)) {
     if (const auto admission = get_shared_access().check_write(queued_writes_)) {

@@ -192,7 +192,7 @@ TEST_F(ResourceSchedulerTest, HostWithinItsSharePassesAWindowThatAFloodHasFilled
   write.request_class = excess_write;
   write.rank = get_rank(excess_write, 0ms);
   EXPECT_EQ(get_reason(write), WaitReason::mirror_link);
-  write.rank = get_rank(excess_write, 100ms);
+  write.rank = get_rank(excess_write, 200ms);
   EXPECT_EQ(get_reason(write), WaitReason::none);
 }
 
