@@ -33,8 +33,21 @@ raises it in the same transaction, and the holder lowers it with a report that n
 The first design kept only a mask of the drives that were not yet rebuilt. That shows no tolerance until the whole rebuild has ended, although the segments without
 redundancy are done first.
 
+## A first run on real processes
+
+Two drives of 24 were failed by command, with 2 GiB of data, no host load, and one core for each controller. The 32-core VM had a load average of about 55, so the times are only indicative.
+
+| | |
+|---|---|
+| Used space of the two drives | 224.8 MB |
+| Written by the rebuild | 224.7 MB |
+| Read by it | 1,728 MB |
+| Until one failure was tolerated again; two | 1.1 s; 3.1 s |
+| A scrub of 2.1 GiB | 7.3 s |
+
 ## What went wrong
 
+- That run also wrote 318 repairs on healthy drives. A late read counted as a failed one, and its drive was prompt again when the reconstruction ended.
 - An idle partition never finished its rebuild if only the second segment of the journal's frontier had the failed drive: only the first was checked.
 - A rebuild that pinned its segment would have delayed every release of the partition while it waited for an absent drive. It pins only while it writes, and
   every repair first checks that the layout is unchanged.

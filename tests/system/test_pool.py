@@ -97,18 +97,25 @@ def test_granted_regions_survive_a_takeover(lab):
 
 
 def test_failed_drives_are_rebuilt_replaced_and_scrubbed(lab):
-    lab.create(**STORE_OPTIONS)
+    lab.create(**STORE_OPTIONS, volumes=1, volume_size="256MiB", cache_size="16MiB")
     assert lab.wait_until_balanced()["health"] == "ok"
+    history = lab.run_job("fill", "rw=write bs=128k")
+    lab.wait_until_writes_are_destaged(256 * 8)
     lab.expect_failure("is in use", "drive", "replace", "3")
     lab.expect_failure("there is no drive 24", "drive", "fail", "24")
 
     for index in ("3", "16", "5"):
         pool = lab.run_json("drive", "fail", index, "--wait")
         assert (pool["rebuild"], pool["tolerated_drive_failures"]) == (None, 2)
-    assert lab.run_json("status")["health"] == "degraded"
+    status = lab.run_json("status")
+    assert status["health"] == "degraded"
+    assert status["controllers"][0]["drive_traffic"]["rebuild"]["write_bytes"] > 0
     assert lab.run_json("drive", "list")["drives"][3]["health"] == "failed"
 
     for index in ("3", "16", "5"):
         lab.run_command("drive", "replace", index, "--wait")
     assert lab.run_json("status")["health"] == "ok"
-    assert "0 pages lost" in lab.run_command("pool", "scrub", "--wait").stdout
+    scrub = lab.run_json("pool", "scrub", "--wait")["scrub"]
+    assert scrub["verified_bytes"] >= GIB // 4
+    assert (scrub["repaired_pages"], scrub["lost_pages"]) == (0, 0)
+    run_program(DYAD, "check", history, lab.run_job("verify", "rw=read bs=128k"))

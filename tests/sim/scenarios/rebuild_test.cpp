@@ -166,6 +166,14 @@ TEST_F(RebuildTest, ScrubRepairsDataAndParityOfTwoCorruptDrives) {
   EXPECT_OK(verify_without_drives(4, 17));
 }
 
+TEST_F(RebuildTest, ScrubWaitsForSlowDrive) {
+  faults[7].extra_read_delay = 30ms;
+  EXPECT_EQ(run_scrub(), std::pair(0UL, 0UL));
+  corrupt_drive(7);
+
+  EXPECT_GT(run_scrub().first, 0);
+}
+
 TEST_F(RebuildTest, ScrubCountsPagesThatFourCorruptDrivesDestroy) {
   for (const uint32_t drive_index : {1, 7, 12, 20}) {
     corrupt_drive(drive_index);

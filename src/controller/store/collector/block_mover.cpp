@@ -94,7 +94,7 @@ std::vector<BlockMover::ReadWindow> BlockMover::take_windows(std::span<BlockMove
 // The pages' checksums decide what was read, so the commands' results do not matter.
 Task<> BlockMover::read_windows(const SegmentLayout& layout, std::span<const ReadWindow> windows) {
   StoreContext& context = services_.context;
-  CommandBatch commands(context, DriveCause::collection, LateReads::fail);
+  CommandBatch commands(context, DriveCause::collection, LateReads::abandon);
   for (const ReadWindow& window : windows) {
     const BlockAddress address = window.moves.front().source.address;
     const auto length_bytes = static_cast<uint32_t>(window.buffer.size());

@@ -9,6 +9,8 @@ using Kind = StoreCommand::Kind;
 
 constexpr uint64_t slow_write_round_count = DriveHealth::overdue_round_count / 4;
 constexpr Duration slow_write_window = 1s;
+// Shorter ones are routine on a busy machine.
+constexpr Duration reported_bypass_duration = 1s;
 constexpr Duration probe_interval = 50ms;
 constexpr uint32_t recovery_read_count = 3;
 // Fewer errors in a row may be bad sectors, so reads still use the drive, and repair them.
@@ -32,6 +34,9 @@ void DriveHealth::follow_drives(const DriveSet& drives) {
   for (uint32_t index = 0; index < drive_count; ++index) {
     if (drives[index].incarnation != descriptions_[index].incarnation) {
       drives_[index] = {.pending_count = drives_[index].pending_count};
+    }
+    if (drives[index] != descriptions_[index]) {
+      bypassed_drives_.reset(index);
       drives_to_fail_.reset(index);
     }
   }
@@ -108,12 +113,6 @@ bool DriveHealth::can_send(uint32_t drive_index) const {
   const Drive& drive = drives_[drive_index];
   return drive.condition < DriveCondition::slow ||
          drive.pending_count < max_slow_drive_command_count;
-}
-
-DriveMask DriveHealth::get_bypassed_drives() const {
-  return select_drives([this](uint32_t index) {
-    return drives_[index].condition >= DriveCondition::slow && !descriptions_[index].is_failed;
-  });
 }
 
 void DriveHealth::survey_lane(Lane lane, Survey& survey, std::vector<Probe>& probes) {
@@ -220,21 +219,32 @@ void DriveHealth::update_conditions(const Survey& survey, TimePoint now) {
   }
 }
 
+// Faults count only while few drives have any. Otherwise the last two to recover from a common
+// outage would be failed.
 void DriveHealth::update_drives_to_fail(TimePoint now) {
-  DriveMask doubtful = get_bypassed_drives();
-  drives_to_fail_.reset();
+  const auto select_in_use = [this](auto predicate) {
+    return select_drives([&](uint32_t index) {
+      return !descriptions_[index].is_failed && predicate(drives_[index]);
+    });
+  };
+  const DriveMask bypassed =
+      select_in_use([](const Drive& drive) { return drive.condition >= DriveCondition::slow; });
+  const DriveMask unwritable = select_in_use([](const Drive& drive) {
+    return drive.write_fault_count > 0 && drive.condition != DriveCondition::healthy;
+  });
+  const bool are_faults_isolated =
+      count_devices(descriptions_, bypassed | unwritable) <= max_parity_count;
   for (uint32_t index = 0; index < drive_count; ++index) {
     Drive& drive = drives_[index];
-    const bool stays_bypassed =
-        has_held_for(doubtful[index], max_bypass_duration, now, drive.bypass_start_time);
-    if (!descriptions_[index].is_failed) {
-      drives_to_fail_[index] = stays_bypassed || drive.write_fault_count >= max_write_fault_count;
-      doubtful[index] = doubtful[index] ||
-                        (drive.write_fault_count > 0 && drive.condition != DriveCondition::healthy);
+    if (!are_faults_isolated) {
+      drive.write_fault_count = std::min(drive.write_fault_count, 1U);
     }
-  }
-  if (count_devices(descriptions_, doubtful | drives_to_fail_) > max_parity_count) {
-    drives_to_fail_.reset();
+    bypassed_drives_[index] =
+        has_held_for(bypassed[index], reported_bypass_duration, now, drive.bypass_start_time);
+    drives_to_fail_[index] =
+        has_held_for(bypassed[index] && are_faults_isolated, max_bypass_duration, now,
+                     drive.isolation_start_time) ||
+        (unwritable[index] && drive.write_fault_count >= max_write_fault_count);
   }
 }
 

@@ -68,8 +68,8 @@ class DriveHealth {
   }
   // Of the commands in flight on drives that reads bypass, as of the last tick.
   Load get_stalled_load(Lane lane) const { return lanes_[static_cast<size_t>(lane)].stalled_load; }
-  // Both omit the drives that the configuration has failed.
-  DriveMask get_bypassed_drives() const;
+  // Both omit the drives that the configuration has failed, and a bypass of under a second.
+  DriveMask get_bypassed_drives() const { return bypassed_drives_; }
   DriveMask get_drives_to_fail() const { return drives_to_fail_; }
 
  private:
@@ -106,6 +106,7 @@ class DriveHealth {
     std::optional<TimePoint> slow_write_time;
     std::optional<TimePoint> probe_time;
     std::optional<TimePoint> bypass_start_time;
+    std::optional<TimePoint> isolation_start_time;  // Of a bypass while few drives have faults.
   };
   // Which drives have a command in flight that is as the name says.
   struct Survey {
@@ -129,6 +130,7 @@ class DriveHealth {
   std::array<Drive, drive_count> drives_;
   uint32_t pending_count_ = 0;
   bool has_unhealthy_drive_ = false;
+  DriveMask bypassed_drives_;
   DriveMask drives_to_fail_;
 };
 

@@ -24,7 +24,6 @@ struct SegmentRestorer::Rows {
   uint32_t row_count;
   RowBuffer stored;
   std::unique_ptr<std::byte[]> restored;
-  ColumnSet requested_columns;
   std::vector<ColumnSet> verified_columns;  // Of each row.
 };
 
@@ -70,19 +69,18 @@ Task<RestoreResult> SegmentRestorer::restore_rows(const SegmentLayout& target, u
             .restored = std::make_unique_for_overwrite<std::byte[]>(size_t{row_count} * page_bytes *
                                                                     layout.get_column_count()),
             .verified_columns = std::vector<ColumnSet>(row_count)};
-  rows.requested_columns = rows.stored.find_prompt_columns();
-  if (cause_ != DriveCause::scrub) {
-    rows.requested_columns = take_columns(rows.requested_columns, layout.data_width);
-  }
-  co_await rows.stored.try_read_columns(rows.requested_columns);
+  const ColumnSet prompt_columns = rows.stored.find_prompt_columns();
+  co_await rows.stored.try_read_columns(cause_ == DriveCause::scrub
+                                            ? prompt_columns
+                                            : take_columns(prompt_columns, layout.data_width));
   uint32_t unverified_count = co_await recover_data(rows);
-  if (unverified_count > 0 && is_current()) {
+  if ((unverified_count > 0 || has_unscrubbed_column(rows.stored)) && is_current()) {
     co_await wait_for_remaining_columns(rows.stored);
     const bool has_all_columns = rows.stored.has_all_existing_columns();
     rows.stored.stop_remaining_reads();
     unverified_count = co_await recover_data(rows);
-    if (unverified_count > 0 && !has_all_columns) {
-      co_return RestoreResult::blocked;
+    if ((unverified_count > 0 && !has_all_columns) || has_unscrubbed_column(rows.stored)) {
+      co_return is_current() ? RestoreResult::blocked : RestoreResult::released;
     }
   }
   if (!is_current()) {
@@ -140,6 +138,13 @@ bool SegmentRestorer::recover_data_page(Rows& rows, uint32_t column_index,
   return false;
 }
 
+bool SegmentRestorer::has_unscrubbed_column(const RowBuffer& stored) const {
+  return cause_ == DriveCause::scrub &&
+         (stored.get_absent_columns() & ~stored.get_unreadable_columns() &
+          ~find_missing_columns(context_, segment_.layout))
+             .any();
+}
+
 Task<> SegmentRestorer::wait_for_remaining_columns(RowBuffer& stored) {
   stored.start_remaining_reads();
   TaskGroup timeout(context_.condition);
@@ -174,8 +179,9 @@ Task<RestoreResult> SegmentRestorer::write_columns(const SegmentLayout& target, 
   co_await copies.wait_for_all();
   co_await repairs.wait_for_all();
   counters_.repaired_page_count += repair_count - repairs.get_failed_count();
-  co_return copies.get_failed_count() + repairs.get_failed_count() == 0 ? RestoreResult::done
-                                                                        : RestoreResult::blocked;
+  // A rebuild needs only its copies.
+  const CommandBatch& required = cause_ == DriveCause::scrub ? repairs : copies;
+  co_return required.get_failed_count() == 0 ? RestoreResult::done : RestoreResult::blocked;
 }
 
 // A row with an unverified page keeps its parities, which are the only evidence of that page.
@@ -183,12 +189,12 @@ bool SegmentRestorer::needs_repair(const Rows& rows, uint32_t column_index,
                                    uint32_t row_index) const {
   const SegmentLayout& layout = segment_.layout;
   const ColumnSet& verified = rows.verified_columns[row_index];
-  if (is_unit_bypassed(context_, layout.units[column_index]) ||
+  if (get_unit_state(context_, layout.units[column_index]) != UnitState::available ||
       !(verified[column_index] || verified.count() == layout.data_width)) {
     return false;
   }
   if (!rows.stored.get_present_columns()[column_index]) {
-    return rows.requested_columns[column_index];
+    return rows.stored.get_unreadable_columns()[column_index];
   }
   return view_text(rows.stored.get_page(column_index, row_index)) !=
          view_text(rows.get_page(column_index, row_index));

@@ -49,6 +49,8 @@ class SegmentRestorer {
   // Returns how many data pages stay unverified.
   Task<uint32_t> recover_data(Rows& rows);
   bool recover_data_page(Rows& rows, uint32_t column_index, uint32_t row_index) const;
+  // Returns whether a scrub has no answer yet from a drive that is in use.
+  bool has_unscrubbed_column(const RowBuffer& stored) const;
   Task<> wait_for_remaining_columns(RowBuffer& stored);
   Task<RestoreResult> write_columns(const SegmentLayout& target, const Rows& rows);
   bool needs_repair(const Rows& rows, uint32_t column_index, uint32_t row_index) const;

@@ -10,7 +10,7 @@ void CommandBatch::cancel_pending() {
   for (Entry& command : commands_) {
     if (command.result == CommandResult::pending) {
       context_.drives.cancel(command.id);
-      command.result = CommandResult::failed;
+      command.result = CommandResult::abandoned;
     }
   }
   failed_count_ += std::exchange(pending_count_, 0);
@@ -49,7 +49,7 @@ uint32_t CommandBatch::submit(StoreCommand command) {
 void CommandBatch::on_command_result(uint32_t tag, CommandResult result) {
   DCHECK_EQ(commands_[tag].result, CommandResult::pending);
   commands_[tag].result = result;
-  failed_count_ += result == CommandResult::failed ? 1 : 0;
+  failed_count_ += result != CommandResult::ok ? 1 : 0;
   context_.condition.notify();
   if (--pending_count_ == 0 && waiting_task_) {
     std::exchange(waiting_task_, nullptr).resume();  // The task may destroy this batch.
@@ -62,7 +62,7 @@ void CommandBatch::on_late_read(uint32_t tag) {
     return;
   }
   context_.drives.cancel(commands_[tag].id);
-  on_command_result(tag, CommandResult::failed);
+  on_command_result(tag, CommandResult::abandoned);
 }
 
 }  // namespace dyad

@@ -7,7 +7,7 @@
 namespace dyad {
 
 // What becomes of a read whose drive is found to be slow.
-enum class LateReads : uint8_t { wait, fail };
+enum class LateReads : uint8_t { wait, abandon };
 
 // Drive commands that one task awaits together. They are numbered from 0, in the order submitted.
 // Destroying the batch cancels those that have not ended, so declare it after their buffers.
@@ -24,11 +24,11 @@ class CommandBatch : private StoreCommandHandler {
   uint32_t deallocate(const DriveRange& range);
   uint32_t confirm_epoch();
   uint32_t advance_marker(uint64_t marker);
-  // The commands that have not ended count as failed. No task may be in wait_for_all.
+  // Abandons the commands that have not ended. No task may be in wait_for_all.
   void cancel_pending();
 
   uint32_t get_pending_count() const { return pending_count_; }
-  uint32_t get_failed_count() const { return failed_count_; }
+  uint32_t get_failed_count() const { return failed_count_; }  // With the abandoned ones.
   CommandResult get_result(uint32_t index) const { return commands_[index].result; }
 
   // Resumes directly from the last completion. For any other predicate on the results, wait for the

@@ -45,7 +45,8 @@ using DriveTrafficByCause = std::array<DriveTraffic, drive_cause_count>;
 enum class CommandResult : uint8_t {
   pending,
   ok,
-  failed,  // The drive failed it, or it timed out. A write may have taken effect in part.
+  failed,     // The drive failed it, or it timed out. A write may have taken effect in part.
+  abandoned,  // Its CommandBatch has stopped waiting, which says nothing about the range.
 };
 
 // How one shard sees a drive at present. Each value has the effects of those before it.

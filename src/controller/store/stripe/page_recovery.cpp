@@ -10,7 +10,8 @@ constexpr Duration recovery_report_delay = 2 * store_retry_delay;
 
 // Returns whether no page is lost any more.
 bool recover_lost_pages(StoreContext& context, const SegmentPool& pool, const SegmentLayout& layout,
-                        const RowBuffer& rows, std::span<PageRead> reads) {
+                        const RowBuffer& rows, UnreadRun run) {
+  const std::span<PageRead> reads = run.reads;
   for (uint32_t row_index = 0; row_index < reads.size(); ++row_index) {
     PageRead& read = reads[row_index];
     if (!read.is_lost || !rows.recover_page(row_index, read)) {
@@ -18,7 +19,7 @@ bool recover_lost_pages(StoreContext& context, const SegmentPool& pool, const Se
     }
     read.is_lost = false;
     const BlockAddress address = read.pointer.address;
-    if (!is_unit_bypassed(context, layout.units[address.column_index]) &&
+    if (run.is_damaged && !is_unit_bypassed(context, layout.units[address.column_index]) &&
         pool.find_layout(layout.id) == layout) {
       context.drives.write_detached(layout.get_range(context.get_geometry(), address.column_index,
                                                      address.get_offset_bytes(), page_bytes),
@@ -31,13 +32,13 @@ bool recover_lost_pages(StoreContext& context, const SegmentPool& pool, const Se
 }  // namespace
 
 Task<> recover_pages(StoreContext& context, const SegmentPool& pool, SegmentLayout layout,
-                     std::span<PageRead> reads, DriveCause cause) {
-  const BlockAddress address = reads[0].pointer.address;
-  RowBuffer rows(context, layout, address.get_offset_bytes() / page_bytes, reads.size(), cause);
+                     UnreadRun run, DriveCause cause) {
+  const BlockAddress address = run.reads[0].pointer.address;
+  RowBuffer rows(context, layout, address.get_offset_bytes() / page_bytes, run.reads.size(), cause);
   const ColumnSet other_columns = rows.find_prompt_columns().reset(address.column_index);
   if (other_columns.count() >= layout.data_width) {
     co_await rows.try_read_columns(take_columns(other_columns, layout.data_width));
-    if (recover_lost_pages(context, pool, layout, rows, reads)) {
+    if (recover_lost_pages(context, pool, layout, rows, run)) {
       co_return;
     }
   }
@@ -59,7 +60,7 @@ Task<> recover_pages(StoreContext& context, const SegmentPool& pool, SegmentLayo
   rows.start_remaining_reads();
   for (;;) {
     const ColumnSet tried_columns = rows.get_present_columns();
-    if (recover_lost_pages(context, pool, layout, rows, reads) || rows.has_all_existing_columns() ||
+    if (recover_lost_pages(context, pool, layout, rows, run) || rows.has_all_existing_columns() ||
         !is_segment_in_use()) {
       co_return;
     }

@@ -10,11 +10,14 @@
 
 namespace dyad {
 
-// `reads` are consecutive pages of one column, of at most 256 KiB. It recovers those that are
-// marked as lost, and clears their marks. It reads one column for each data column, and the rest
-// only after another fault. Unless the drive is bypassed, the pages are written back in the
-// background.
+struct UnreadRun {
+  std::span<PageRead> reads;  // Consecutive pages of one column, of at most 256 KiB.
+  bool is_damaged = false;    // Its drive has answered, with an error or with wrong data.
+};
+
+// Recovers the pages that are marked as lost, and clears their marks. It reads one column for each
+// data column, and the rest only after another fault. It repairs a damaged run in the background.
 Task<> recover_pages(StoreContext& context, const SegmentPool& pool, SegmentLayout layout,
-                     std::span<PageRead> reads, DriveCause cause);
+                     UnreadRun run, DriveCause cause);
 
 }  // namespace dyad

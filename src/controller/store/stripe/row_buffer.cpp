@@ -31,7 +31,7 @@ ColumnSet RowBuffer::find_prompt_columns() const {
 }
 
 Task<> RowBuffer::try_read_columns(ColumnSet columns) {
-  CommandBatch commands(context_, cause_, LateReads::fail);
+  CommandBatch commands(context_, cause_, LateReads::abandon);
   std::array<uint32_t, max_column_count> command_indexes{};
   for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
     if (columns[column]) {
@@ -41,12 +41,15 @@ Task<> RowBuffer::try_read_columns(ColumnSet columns) {
   co_await commands.wait_for_all();
   for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
     if (columns[column]) {
-      present_columns_[column] = commands.get_result(command_indexes[column]) == CommandResult::ok;
+      const CommandResult result = commands.get_result(command_indexes[column]);
+      present_columns_[column] = result == CommandResult::ok;
+      failed_columns_[column] = result == CommandResult::failed;
     }
   }
 }
 
 void RowBuffer::start_remaining_reads() {
+  failed_columns_.reset();
   for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
     if (!present_columns_[column]) {
       reads_->spawn(read_until_successful(column));

@@ -35,6 +35,8 @@ class RowBuffer {
 
   ColumnSet get_present_columns() const { return present_columns_; }
   ColumnSet get_absent_columns() const;
+  // Returns the absent columns whose drives have failed a read of them.
+  ColumnSet get_unreadable_columns() const { return failed_columns_ & ~present_columns_; }
   MutableBytes get_page(uint32_t column_index, uint32_t row_index) const {
     return get_fragment(column_index).subspan(size_t{row_index} * page_bytes, page_bytes);
   }

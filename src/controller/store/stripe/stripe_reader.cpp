@@ -3,7 +3,6 @@
 #include "common/base/check.h"
 #include "common/base/work_meter.h"
 #include "controller/store/runtime/command_batch.h"
-#include "controller/store/stripe/page_recovery.h"
 #include "controller/store/stripe/summary_page.h"
 
 namespace dyad {
@@ -29,7 +28,7 @@ Task<> StripeReader::read_pages(std::span<PageRead> reads, DriveCause cause) {
     }
   }
   absl::InlinedVector<PageRun, 4> runs;
-  CommandBatch commands(context_, cause, LateReads::fail);
+  CommandBatch commands(context_, cause, LateReads::abandon);
   while (!reads.empty()) {
     const BlockAddress address = reads[0].pointer.address;
     const std::optional<SegmentLayout> layout = find_layout(address);
@@ -51,29 +50,29 @@ Task<> StripeReader::read_pages(std::span<PageRead> reads, DriveCause cause) {
     }
   }
   co_await commands.wait_for_all();
-  std::vector<std::span<PageRead>> damaged_runs;
+  std::vector<UnreadRun> unread_runs;
   for (const PageRun& run : runs) {
     charge_work(page_copy_cost * run.reads.size());
-    const bool is_read =
-        run.command_index && commands.get_result(*run.command_index) == CommandResult::ok;
+    const CommandResult result =
+        run.command_index ? commands.get_result(*run.command_index) : CommandResult::abandoned;
     for (PageRead& read : run.reads) {
-      read.is_lost = !is_read || !has_expected_checksum(read);
+      read.is_lost = result != CommandResult::ok || !has_expected_checksum(read);
     }
     if (std::ranges::any_of(run.reads, &PageRead::is_lost)) {
-      damaged_runs.push_back(run.reads);
+      unread_runs.push_back({run.reads, result != CommandResult::abandoned});
     }
   }
-  if (!damaged_runs.empty()) {
-    co_await recover_runs(damaged_runs, cause);
+  if (!unread_runs.empty()) {
+    co_await recover_runs(unread_runs, cause);
   }
 }
 
-Task<> StripeReader::recover_runs(std::span<const std::span<PageRead>> runs, DriveCause cause) {
+Task<> StripeReader::recover_runs(std::span<const UnreadRun> runs, DriveCause cause) {
   TaskGroup recoveries(context_.condition);
-  for (const std::span<PageRead> run : runs) {
+  for (const UnreadRun& run : runs) {
     co_await context_.condition.wait_until(
         [&] { return recoveries.get_running_count() < max_recovery_count; });
-    if (const std::optional<SegmentLayout> layout = find_layout(run[0].pointer.address)) {
+    if (const std::optional<SegmentLayout> layout = find_layout(run.reads[0].pointer.address)) {
       recoveries.spawn(recover_pages(context_, pool_, *layout, run, cause));
     }
   }

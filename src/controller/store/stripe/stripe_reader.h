@@ -1,7 +1,6 @@
 #pragma once
 
-#include "controller/store/runtime/page_io.h"
-#include "controller/store/runtime/store_context.h"
+#include "controller/store/stripe/page_recovery.h"
 
 namespace dyad {
 
@@ -25,7 +24,7 @@ class StripeReader final : public PageReader {
   Task<bool> read_summary_chain(SegmentContents contents, DriveCause cause,
                                 std::vector<SummaryEntry>& entries,
                                 std::vector<SummaryEntry>* own_pages);
-  Task<> recover_runs(std::span<const std::span<PageRead>> runs, DriveCause cause);
+  Task<> recover_runs(std::span<const UnreadRun> runs, DriveCause cause);
   // Returns nullopt unless `address` is a page in a data column of a segment in use.
   std::optional<SegmentLayout> find_layout(BlockAddress address) const;
   // Returns the first elements of `reads` that one command can read.

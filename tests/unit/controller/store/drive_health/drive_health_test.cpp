@@ -40,7 +40,8 @@ class DriveHealthTest : public testing::Test {
       for (const DriveHealth::Probe& probe : health.record_tick(now_)) {
         start_command(Kind::read, probe.drive_index);
       }
-      ever_bypassed |= health.get_bypassed_drives();
+      ever_bypassed |= select_drives(
+          [this](uint32_t index) { return health.get_condition(index) >= DriveCondition::slow; });
     }
   }
 
@@ -136,8 +137,25 @@ TEST_F(DriveHealthTest, FailsTwoDrivesThatKeepFailingButNotThree) {
   EXPECT_TRUE(health.get_drives_to_fail().none());
 
   failing.reset(3);
-  run_for(100ms);
+  run_for(1s);
+  EXPECT_TRUE(health.get_drives_to_fail().none());
+  run_for(DriveHealth::max_bypass_duration);
   EXPECT_EQ(health.get_drives_to_fail(), failing);
+}
+
+TEST_F(DriveHealthTest, FailsNoDriveThatIsLastToRecoverFromCommonOutage) {
+  failing.set();
+  for (int count = 0; count < 10; ++count) {
+    start_on_all_drives(Kind::write);
+    run_for(2s);
+  }
+
+  failing = DriveMask().set(5);
+  start_on_all_drives(Kind::write);
+  run_for(1s);
+
+  EXPECT_EQ(health.get_bypassed_drives(), failing);
+  EXPECT_TRUE(health.get_drives_to_fail().none());
 }
 
 TEST_F(DriveHealthTest, FailsDriveWhoseWritesKeepTimingOut) {

@@ -163,6 +163,16 @@ TEST(Stream, RepairsPagesThatDriveLost) {
   EXPECT_EQ(stream.read_batch(batch), ReadResult::intact);
 }
 
+TEST(Stream, ReconstructsFromOnlyAsManyColumnsAsTheRowHasData) {
+  Stream stream(1, tiny_geometry);
+  const PageBatch& batch = stream.write_batch(1);
+  stream.holder.context.assignment.drives[stream.get_drive_index(0)].is_failed = true;
+
+  EXPECT_EQ(stream.read_batch(batch), ReadResult::intact);
+  EXPECT_EQ(stream.holder.drives.get_traffic(DriveCause::host_read).read_count, 3U);
+  EXPECT_EQ(stream.holder.drives.get_traffic(DriveCause::repair).write_count, 0U);
+}
+
 TEST(Stream, WaitsForThreeFailingDrivesUntilOneReturns) {
   Stream stream(1, tiny_geometry);
   const PageBatch& batch = stream.write_batch(5);
