@@ -11,9 +11,9 @@ namespace {
 // Neither queue can overflow, because each has at least this many entries.
 constexpr uint32_t max_ring_transfer_count = 1024;
 
-// Together they fit a queue of 256 requests. A background transfer takes a slot for each
+// Together they about fill a queue of 256 requests. A background transfer takes a slot for each
 // background_slot_bytes that it has begun, so at most 1 MiB of them precede a foreground one.
-constexpr std::array<uint32_t, transfer_class_count> max_slot_counts{128, 96, 32};
+constexpr std::array<uint32_t, transfer_class_count> max_slot_counts{176, 64, 32};
 constexpr uint64_t background_slot_bytes = 32 * kib;
 
 uint32_t count_slots(const DriveOperation& operation) {
