@@ -30,7 +30,8 @@ foreground writes and 1.5 MiB of background commands in flight.
 | One `syncfs`, no `sync_count` | 10, 132, 388 | 2, 7, 138 | 3.1 |
 | One flush for all files, which is not durable | 7, 14, 355 | 1, 2, 62 | 3.0 |
 
-- **Chosen:** one sync, `sync_count` through the page cache, and limits that favor the journal: 128 reads, 96 writes of any size, 1 MiB in the background.
+- **Chosen:** one sync, `sync_count` through the page cache, and limits of 176 reads, 64 writes of any size, and 1 MiB in the background.
+  With 128 reads and 96 writes, a saturated disk gave the reads half of their rate.
 - **`write-counts` is not synced.** With one sync, a power loss during a commit leaves exactly the files that an old copy would, so exact detection across
   a power loss needs two. A partition's checksums and parity cover two old drives anyway. Volumes of level 3 keep both syncs.
 - **One flush for all files** would be right only for overwrites, and only without shared extents. A write into a hole needs its own file's metadata.
@@ -41,5 +42,23 @@ foreground writes and 1.5 MiB of background commands in flight.
 - **Cores.** With both kinds of connections on all cores, the waits on tmpfs were the same, for 10% more CPU time.
 - **Wrong guess:** that the syncs explained the whole gap to a program that overwrites one file. Writing new space is slower on this disk: 780 MB/s
   instead of 1,200 at 64 KiB.
+
+## Result
+
+| For a group of 8 fragments, at 500 groups/s | Before | After |
+|---|---|---|
+| Syncs | 16 | 8, concurrent |
+| Block requests | 65 | 40 |
+| Disk reads | 8 | 0 |
+| System calls | 112 | 102 |
+| Context switches | 85 | 55 |
+
+A marker now writes three labels, and not those of all changed drives. With the load above, on a busy VM whose disk others also used, a group's p50 fell from
+513 and 1,028 ms to 61 and 165 ms, while a read's rose from 51 and 203 ms to 337 and 362 ms. That disk was saturated in every run.
+
+`journal_limit` with the same rates has a p50 of 1.6 ms on the idle VM, and 10 to 27 ms on the busy one, but it overwrites one file. What remains is the cost of holes:
+each write goes to an io_uring thread, and each sync writes an extent block, an inode and the label page before its flush.
+
+A root write also added three copies every 100 ms while all its copies were late, which fed a backlog. It now waits 1 s for the first copy.
 
 The journal stream also [gathers behind two groups in flight](../../docs/store-formats.md#the-journal-stream), because the disk's limit is partly in commands.
