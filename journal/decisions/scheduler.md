@@ -106,3 +106,5 @@ where the median rose from 0.5 to 4.5 ms. Before the cache was full, the rate fe
 - No work moves off a saturated core.
 - A retry still sends its data again.
 - The collector, the merges and resync do not use `BackgroundJob` yet.
+- With level 3 as their default, three directed tests still fail. The quiet volume beside a flood on the mirror link is 3.8 times slower, where it was 51 times and
+  may be 2. `MixedTraffic` needs over 8.4 MB of bulk writes in 250 ms, and gets 4.1 MB with 32 KiB (it was 5.9) and exactly 8.4 with 256 KiB (it passed). None is diagnosed.
