@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
+
 from api_harness import send_request
 from firmware_images import pack_image
 from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
