@@ -1,5 +1,6 @@
 #include "controller/store/drives/shard_drives.h"
 
+#include "common/base/log.h"
 #include "controller/store/drives/enclosure_drives.h"
 
 namespace dyad {
@@ -35,7 +36,14 @@ void ShardDrives::schedule_tick() {
 }
 
 void ShardDrives::run_tick() {
+  const auto has_timeout = [this](uint32_t index) { return health_.has_write_timeout(index); };
+  const DriveMask old_timeouts = select_drives(has_timeout);
   const std::vector<DriveHealth::Probe> probes = health_.record_tick(reactor_.get_time());
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (has_timeout(index) && !old_timeouts[index]) {
+      log_warning("drive {} has an overdue command, so its writes go elsewhere", index);
+    }
+  }
   for (const Connection& connection : connections_) {
     const DriveHealth::Load load = health_.get_stalled_load(connection.lane);
     connection.queue.set_stalled_load(load.command_count, load.transfer_bytes);
