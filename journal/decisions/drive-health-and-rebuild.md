@@ -45,8 +45,12 @@ Two drives of 24 were failed by command, with 2 GiB of data, no host load, and o
 | Until one failure was tolerated again; two | 1.1 s; 3.1 s |
 | A scrub of 2.1 GiB | 7.3 s |
 
+With 4 hosts at about 3,600 op/s, one drive then hung and another failed. Both were failed after 10 s and rebuilt, and no host waited over 32 ms.
+With a full cache and drives capped at 80 MB/s, the longest wait was 1,021 ms with a hung drive, and 833 ms without a fault. Each is one run.
+
 ## What went wrong
 
+- After an outage of all drives, each was suspect for 10 s. The allocator then ignored suspicion, and kept choosing two drives that had failed since (seeds 11222 and 13162).
 - That run also wrote 318 repairs on healthy drives. A late read counted as a failed one, and its drive was prompt again when the reconstruction ended.
 - An idle partition never finished its rebuild if only the second segment of the journal's frontier had the failed drive: only the first was checked.
 - A rebuild that pinned its segment would have delayed every release of the partition while it waited for an absent drive. It pins only while it writes, and

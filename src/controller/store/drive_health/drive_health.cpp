@@ -189,6 +189,18 @@ void DriveHealth::record_events(Survey& survey, TimePoint now) {
   }
 }
 
+// After a common outage, every drive has a recent fault, which would hide those that still fail.
+DriveMask DriveHealth::find_suspects(TimePoint now) const {
+  for (const Duration window : {suspect_duration, suspect_duration / 10, suspect_duration / 100}) {
+    const DriveMask suspects = keep_minority(select_drives(
+        [&](uint32_t index) { return is_within(drives_[index].fault_time, window, now); }));
+    if (suspects.any()) {
+      return suspects;
+    }
+  }
+  return {};
+}
+
 void DriveHealth::update_conditions(const Survey& survey, TimePoint now) {
   const DriveMask unresponsive = keep_minority(survey.overdue_read);
   const DriveMask late = keep_minority(select_drives(
@@ -196,6 +208,7 @@ void DriveHealth::update_conditions(const Survey& survey, TimePoint now) {
   // Writes can be slow while reads are prompt, as under a rate cap or with slow syncs.
   const bool are_other_writes_prompt =
       count_devices(descriptions_, survey.slow_write) <= max_parity_count;
+  const DriveMask suspects = find_suspects(now);
   has_unhealthy_drive_ = false;
   for (uint32_t index = 0; index < drive_count; ++index) {
     Drive& drive = drives_[index];
@@ -209,9 +222,7 @@ void DriveHealth::update_conditions(const Survey& survey, TimePoint now) {
                drive.consecutive_error_count >= bypass_error_count) {
       drive.condition = DriveCondition::slow;
     } else {
-      drive.condition = is_within(drive.fault_time, suspect_duration, now)
-                            ? DriveCondition::suspect
-                            : DriveCondition::healthy;
+      drive.condition = suspects[index] ? DriveCondition::suspect : DriveCondition::healthy;
     }
     has_unhealthy_drive_ |=
         !descriptions_[index].is_failed &&

@@ -121,6 +121,7 @@ class DriveHealth {
   void survey_lane(Lane lane, Survey& survey, std::vector<Probe>& probes);
   void add_to_survey(Lane lane, const Command& command, Survey& survey) const;
   void record_events(Survey& survey, TimePoint now);
+  DriveMask find_suspects(TimePoint now) const;
   void update_conditions(const Survey& survey, TimePoint now);
   void update_drives_to_fail(TimePoint now);
   void add_drive_probes(const Survey& survey, TimePoint now, std::vector<Probe>& probes);

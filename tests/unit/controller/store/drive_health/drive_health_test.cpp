@@ -158,6 +158,23 @@ TEST_F(DriveHealthTest, FailsNoDriveThatIsLastToRecoverFromCommonOutage) {
   EXPECT_TRUE(health.get_drives_to_fail().none());
 }
 
+TEST_F(DriveHealthTest, CommonOutageDoesNotHideLaterFault) {
+  failing.set();
+  start_on_all_drives(Kind::write);
+  run_for(10ms);
+  failing.reset();
+  run_for(2s);
+
+  failing.set(5);
+  start_command(Kind::write, 5);
+  run_for(10ms);
+
+  EXPECT_EQ(select_drives([this](uint32_t index) {
+              return health.get_condition(index) != DriveCondition::healthy;
+            }),
+            failing);
+}
+
 TEST_F(DriveHealthTest, FailsDriveWhoseWritesKeepTimingOut) {
   write_latencies[5] = 1s;
   for (int count = 0; count < 4; ++count) {
