@@ -1,6 +1,6 @@
 # Slow transactions after a handover leave two optimized controllers
 
-**Open.** No data is at risk: the old owner forwards.
+No data was at risk: the old owner forwards.
 
 **Found by** the audit's `roll_back_at_each_step` on an overloaded 32-core VM, as a `two-owners` violation of 64 ms. It passed in 33
 other runs on that machine.
@@ -17,12 +17,16 @@ other runs on that machine.
 
 ## Cause
 
-This is inferred from the log and the code, and has no reproducing test yet. Only `Coordinator::announce_state` publishes path
+Only `Coordinator::announce_state` published path
 states, and the coordinator's loop reaches it when no transaction is open or due. `NotificationDelay` expires after 20 ms, but
 that only wakes the loop. The new owner has no transaction to commit, and publishes on time. So the overlap lasts as long as the
 transactions that follow the handover. With the drives in memory and idle CPUs they take under 1 ms.
 
-## Possible fix
+## Fix
 
-The old owner publishes its path states before it begins another transaction, or from the timer's callback. A simulator
-scenario needs a handover, a configuration change right after it, and commits of 50 ms.
+When the new owner's report shows that it has notified its hosts, an old owner whose loop is busy publishes its path states from that
+callback. Publishing before each further transaction was rejected: a drain takes several, so hosts would read their path states at
+once, which the delay exists to prevent.
+
+`Failover.OldOwnerEndsOptimizedStateDuringItsNextTransaction` pauses the enclosure during the next transaction, and fails without the fix.
+A first version slowed the drives' syncs instead, and passed without it: the simulated store's commits do not use them.

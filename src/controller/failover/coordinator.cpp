@@ -118,6 +118,7 @@ Task<Status> Coordinator::start_serving(CacheFile cache_file, ShardSet& shards,
                          store_.note_generation(get_session() != nullptr
                                                     ? get_session()->get_partner_generation()
                                                     : 0);
+                         publish_overdue_handover();
                          wake_loop();
                        });
   wake_loop();
@@ -425,6 +426,14 @@ Task<> Coordinator::announce_state() {
     for (auto& on_change : observers_) {
       on_change();
     }
+  }
+}
+
+// The loop announces nothing while it waits for a transaction, which can be slow.
+void Coordinator::publish_overdue_handover() {
+  if (!resume_loop_ && get_session() != nullptr &&
+      notification_delay_.take_overdue_handover(get_session()->get_partner_report())) {
+    publish_catalog([] {});
   }
 }
 

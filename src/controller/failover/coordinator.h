@@ -83,6 +83,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   bool assign_volumes();
   Lsn sum_unannounced_checkpoints() const;
   Task<> announce_state();
+  void publish_overdue_handover();
   void publish_catalog(Callback<void()> on_applied);
 
   // Completion and confirmation of the configuration, in coordinator_config.cpp.

@@ -39,6 +39,17 @@ class NotificationDelay {
     return true;
   }
 
+  // Returns true, once, when the new owner may be reporting a handed-over volume as optimized.
+  bool take_overdue_handover(const wire::ControllerReport* partner_report) {
+    if (!may_new_owner_have_notified(partner_report)) {
+      return false;
+    }
+    first_handover_generation_.reset();
+    timer_->cancel();
+    has_begun_ = true;
+    return true;
+  }
+
  private:
   static constexpr Duration duration = 20ms;
 

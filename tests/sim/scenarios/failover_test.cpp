@@ -72,6 +72,25 @@ TEST_F(AfterHandover, HostsAreNotifiedAfterTheBacklogAndBeforeTheArrayIsBalanced
   EXPECT_OK(verify_and_heal());
 }
 
+TEST(Failover, OldOwnerEndsOptimizedStateDuringItsNextTransaction) {
+  Scenario scenario;
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.wait_until_settled());
+  scenario.administrator.select_controller(Slot::a);
+  scenario.administrator.move_volume(1, Slot::b);
+  ASSERT_OK(array.wait_for_message("handed_over="));
+  ASSERT_OK(array.run_for(5ms));
+  array.get_enclosure().get_process()->pause();
+  scenario.administrator.move_volume(2, Slot::a);
+  const auto is_optimized = [&](size_t path_index) {
+    return array.get_hosts().front().get_initiator().get_ana_state(path_index, 1) ==
+           nvme::AnaState::optimized;
+  };
+
+  ASSERT_OK(array.wait_until([&] { return is_optimized(nvme_ports.size()); }, 100ms));
+  EXPECT_OK(array.wait_until([&] { return !is_optimized(0); }, 15ms));
+}
+
 TEST_F(AfterHandover, CrashOfTheOldOwnerNotifiesHostsAtOnce) {
   a.kill();
   EXPECT_OK(array.wait_until([&] { return is_path_to_b_optimized(); }, 15ms));
