@@ -10,6 +10,8 @@ constexpr Duration max_deallocation_delay = 20ms;
 // A batch frees no frame until it is committed, so batches are short while writers need frames.
 constexpr Duration max_batch_age = 100ms;
 constexpr Duration nearly_full_max_batch_age = 20ms;
+// A longer log fills its batches without waiting.
+constexpr size_t max_gathering_record_count = 64;
 
 }  // namespace
 
@@ -85,6 +87,7 @@ void VolumeDestager::track_time(TimePoint now) {
 void VolumeDestager::start_checkpoint(TimePoint now, CachePressure pressure) {
   const VolumeScope scope(log_.get_volume_id());
   const bool is_nearly_full = pressure == CachePressure::nearly_full;
+  is_cache_nearly_full_ = is_nearly_full;
   // A stalled volume may be waiting for the space that a deallocation frees.
   if (is_nearly_full && !get_health().is_stalled) {
     home_.get_context().nearly_full_time = now;
@@ -129,9 +132,22 @@ bool VolumeDestager::submit_step() {
   return is_step_full;
 }
 
+// Commits run one at a time, and take as long for one record as for many. So while writes wait for
+// frames, a short log first lets its checkpoint end, and the writes that this admits commit.
+bool VolumeDestager::should_gather_records() {
+  if (!is_cache_nearly_full_ || log_.get_record_count() > max_gathering_record_count) {
+    return false;
+  }
+  if (closed_batch_ != nullptr || checkpoint_runner_.is_running()) {
+    return true;
+  }
+  return log_.get_commit_lsn() < log_.get_last_lsn() &&
+         home_.get_context().reactor.get_time() - checkpoint_time_ < nearly_full_max_batch_age;
+}
+
 bool VolumeDestager::open_batch() {
   const Lsn submitted_lsn = writer_.get_submitted_lsn();
-  if (submitted_lsn == log_.get_commit_lsn()) {
+  if (submitted_lsn == log_.get_commit_lsn() || should_gather_records()) {
     return false;
   }
   WriteLists& lists = home_.get_write_lists();
@@ -194,6 +210,7 @@ Task<DriveStatus> VolumeDestager::persist_checkpoint(Lsn lsn) {
   checkpoint_commands_.persist_checkpoint(lsn);
   AWAIT_OR_RETURN(checkpoint_commands_.wait_for_commands());
   drive_error_count_ = 0;
+  checkpoint_time_ = home_.get_context().reactor.get_time();
   log_.release_through(lsn);
   on_checkpoint_();
   co_return DriveStatus::ok;

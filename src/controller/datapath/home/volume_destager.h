@@ -37,6 +37,7 @@ class VolumeDestager final : public Destager {
   const CachedRecord* find_unreadable_record() const;
   // Returns whether it submitted a full step of records.
   bool submit_step();
+  bool should_gather_records();
   // Returns false if no record may be written yet.
   bool open_batch();
   void close_batch();
@@ -63,6 +64,7 @@ class VolumeDestager final : public Destager {
   TaskRunner commit_runner_;
   TaskRunner checkpoint_runner_;
   Lsn durable_lsn_;
+  TimePoint checkpoint_time_;
   DestageGoal goal_;
 
   // The conditions under which the records above durable_lsn were submitted.
@@ -80,6 +82,7 @@ class VolumeDestager final : public Destager {
   std::optional<TimePoint> delay_start_time_;
   std::optional<TimePoint> attach_time_;
   bool is_delayed_ = false;
+  bool is_cache_nearly_full_ = false;
 };
 
 }  // namespace dyad
