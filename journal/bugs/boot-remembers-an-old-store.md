@@ -13,3 +13,12 @@ store, and the next boot judges by the cache file. That gives the same protectio
 Resetting the witness in place was not tried: the boot has also read the old copy's configuration.
 
 `OldMedia.BootThatFirstSawThemAcceptsTheRightOnes` fails without the fix.
+
+## A running controller stored the old copy's position
+
+Level 4's seed 13637 at commit 92ace72 looked like the same bug, but has another cause, at every level from 3 on. Controller a was paused, judged
+b stalled, and reached the old copy 18 ms before b had posted its refusal. It did not use that enclosure, but took its verdict on b as confirmation,
+and stored the copy's run in its cache file. Every later boot of a then refused the right files. No data was lost.
+
+Two places decided whether the partner could still refuse a restarted enclosure. The position is now stored only once the enclosure may be used.
+`OldEnclosureCopy.IsNotRecordedInTheCacheFileBeforeThePartnerCanRefuseIt` fails without the fix.

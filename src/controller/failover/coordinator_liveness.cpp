@@ -398,10 +398,12 @@ void Coordinator::check_partner_refusal(const HeartbeatReply& reply) {
 }
 
 // Returns whether the partner may be reconnecting, or has yet to check its cache file's position.
+// The detector's verdict that the partner has stalled can be older than the enclosure's process.
 bool Coordinator::may_partner_refuse_enclosure() const {
-  return !detector_.get_protected_boot_id() || (detector_.get_live_partner_boot_id() != 0 &&
-                                                heartbeats_.get_partner_report().cache_id() == 0 &&
-                                                reactor_.get_time() < partner_boot_deadline_);
+  return refusals_.is_awaiting_partner() || !detector_.get_protected_boot_id() ||
+         (detector_.get_live_partner_boot_id() != 0 &&
+          heartbeats_.get_partner_report().cache_id() == 0 &&
+          reactor_.get_time() < partner_boot_deadline_);
 }
 
 // A partner that already serves is not stopped: the cache file may be the wrong one.

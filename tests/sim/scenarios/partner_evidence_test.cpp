@@ -194,6 +194,40 @@ TEST(OldEnclosureCopy, IsRefusedByAResumedControllerIfItLacksOnlyThePartnersLast
   ASSERT_OK(scenario.verify_and_heal());
 }
 
+// a reaches the copy before b posts its refusal, and still has its verdict that b has stalled.
+TEST(OldEnclosureCopy, IsNotRecordedInTheCacheFileBeforeThePartnerCanRefuseIt) {
+  IdleScenario scenario({.format_level = 3});
+  SimulatedArray& array = scenario.array;
+  EnclosureNode& enclosure = array.get_enclosure();
+  array.pause_controller(Slot::b);
+  ASSERT_OK(array.wait_for_message("recovered="));
+  ASSERT_OK(array.run_for(100ms));
+  array.pause_controller(Slot::a);
+  ASSERT_OK(array.run_for(50ms));
+  scenario.b.kill();
+  scenario.b.start();
+  const auto advance_store = [&] {
+    const uint64_t commit_count = get_position(enclosure.get_stored_state()).commit_count;
+    return array.poll_until(
+        [&] { return get_position(enclosure.get_stored_state()).commit_count > commit_count; }, 3s);
+  };
+  const EnclosureMedia copy = enclosure.get_media();
+  ASSERT_OK(array.poll_until([&] { return array.get_owner(1) == Slot::b; }, 3s));
+  ASSERT_OK(advance_store());
+  ASSERT_OK(array.run_for(100ms));
+
+  array.pause_controller(Slot::b);
+  enclosure.kill();
+  enclosure.start_on_wrong_media(copy);
+  scenario.a.resume();
+  ASSERT_OK(array.run_for(300ms));
+  scenario.b.resume();
+  ASSERT_OK(array.wait_for_message("refusing the enclosure, as the partner does"));
+  enclosure.restore_own_media();
+  array.heal();
+  EXPECT_OK(scenario.verify_and_heal());
+}
+
 TEST(OldEnclosureCopy, IsNotServedFromABlankCacheWhileTheBootingPartnerRefusesIt) {
   for (const Duration boot_delay : {0ms, 2ms, 50ms}) {
     ArrayOptions options =
