@@ -173,6 +173,9 @@ void SimulatedArray::mark_store_activity() {
 }
 
 std::string SimulatedArray::find_unsettled_cause() {
+  if (enclosure_.get_firmware().has_defective_image()) {
+    return "the enclosure runs a defective image";
+  }
   for (ControllerNode& controller : controllers_) {
     const std::string& name = controller.get_machine().name;
     if (!controller.is_healthy() || controller.get_control_plane() == nullptr) {
