@@ -55,10 +55,12 @@ class FullPool : public StoreScenario {
     HostNode& host = array.get_hosts().front();
     for (uint64_t block_count = 0;; ++block_count) {
       std::optional<history::WriteId> result;
+      const Duration start_time = array.get_simulation().get_time();
       host.submit_io({OperationType::write, volume_id, block_count * page_bytes},
                      [&](history::WriteId write_id) { result = write_id; });
       RETURN_IF_ERROR(array.wait_until([&] { return result.has_value(); }, 20s));
       if (result == lost_contents) {
+        refusal_latency = array.get_simulation().get_time() - start_time;
         return block_count;
       }
     }
@@ -81,7 +83,18 @@ class FullPool : public StoreScenario {
 
   const uint64_t usable_bytes = compute_usable_bytes(array.get_stored_config());
   uint32_t written_bytes = 0;
+  Duration refusal_latency{};  // Of the last write that fill_pool submitted.
 };
+
+TEST_F(FullPool, RefusesWritesAfterOneWaitForARegion) {
+  EXPECT_LT(refusal_latency, 2500ms);
+
+  const Duration start_time = array.get_simulation().get_time();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId result,
+                       array.write_block({1, written_bytes / page_bytes}));
+  EXPECT_EQ(result, lost_contents);
+  EXPECT_LT(array.get_simulation().get_time() - start_time, 100ms);
+}
 
 TEST_F(FullPool, KeepsItsDataThroughATakeover) {
   a.kill();
