@@ -107,6 +107,22 @@ TEST(DestageStarvation, BusyVolumeDoesNotKeepTheTurnOfItsShard) {
   EXPECT_OK(array.poll_until([&] { return array.get_reservation(3).marker > 0; }, 1s));
 }
 
+// The store destages by age, so the record may stay for as long as those of the busy volume do.
+TEST(DestageStarvation, SingleRecordInTheStoreLeavesWithinOneTurnoverOfTheCache) {
+  ArrayOptions options = make_starvation_options(Redundancy::mirrored);
+  options.format_level = store_format_level;
+  options.volumes.assign(3, {.size_bytes = 64 * mib});
+  IdleScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.wait_until_settled());
+  RequestLoop busy{array, 0, {.type = OperationType::write, .length_bytes = 32 * kib}, 1};
+  ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker > 0; }, 5s));
+  ASSERT_OK(array.write_block({3, 0}));
+  const Lsn end_lsn = array.get_reservation(1).marker + options.cache_bytes / page_bytes;
+  ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker >= end_lsn; }, 20s));
+  EXPECT_GT(array.get_reservation(3).marker, 0);
+}
+
 // No volume is flooded, but the drives need longer than the hosts' I/O timeout for all outstanding
 // writes. A host repeats a write that times out, so each would be journaled many times.
 TEST(JournalOverload, SmallWritesToManyVolumesKeepThePauseLimit) {

@@ -216,8 +216,8 @@ bool PartitionDestager::is_batch_worthwhile() const {
               std::min<uint64_t>(batch_page_count_, cache_record_count_ / checkpoints_per_cache));
 }
 
-// Urgent volumes go first. Each volume's share of the turns is its share of the records, so that
-// all records stay about equally long in the cache, where later ones may replace them.
+// Urgent volumes go first. A turn takes up to a batch, and each volume gets the turns that its
+// records need. So all stay about equally long in the cache, where later ones may replace them.
 DestageSource* PartitionDestager::choose_source(bool may_add_merges) {
   const auto can_gather = [&](const DestageSource* source) {
     return source->can_gather(next_batch_number_, may_add_merges);
@@ -231,7 +231,8 @@ DestageSource* PartitionDestager::choose_source(bool may_add_merges) {
     const bool is_eligible =
         has_urgent_source ? is_urgent(*source) : pressure_ != CachePressure::low || is_due(*source);
     if (is_eligible && can_gather(source)) {
-      const auto weight = static_cast<int64_t>(source->count_pending_pages() + 1);
+      const auto weight =
+          static_cast<int64_t>(source->count_pending_pages() / batch_page_count_ + 1);
       source->turn_credit += weight;
       total_weight += weight;
       chosen = chosen == nullptr || source->turn_credit > chosen->turn_credit ? source : chosen;
