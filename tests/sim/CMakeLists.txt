@@ -25,7 +25,8 @@ dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_campaign)
 set(store_suites
     *Failover* *Handover* Backpressure Resize Firmware *FieldFailure* SlowResync SlowFailure
     EightHostCluster Seeds/LoadProperty *Quarantine Seeds/SafetyRule Seeds/SwappedCache Seeds/CacheScrub
-    Seeds/RecentCacheCopy CacheAfterAReplay AbandonedHistory OldEnclosureCopy BoundedWork)
+    Seeds/RecentCacheCopy CacheAfterAReplay AbandonedHistory OldEnclosureCopy BoundedWork
+    Protocols/SwappedMedia OldMedia VolumeLimits ThrottledVolume Writes/JournalCopy FullPartnerCache)
 list(JOIN store_suites ".*:" store_filter)
 string(APPEND store_filter ".*:JournaledMode.PowerLoss*:JournaledMode.IsUsed*"
        "-*/1?:*/2?:*/3?"  # Ten seeds of each.
