@@ -16,3 +16,13 @@ So one lost write and an ordinary delay were enough. The search took a delay of 
 
 The root's model test allowed 20 ms for a takeover with two hung drives, and now allows 220 ms in that case only. A lost write and two drives
 that hang for over 100 ms are three faults, and still give an old root.
+
+## No timeout is safe against three faults
+
+A root on w devices is found by a search that omits two, beside two that lost their write, only if w is at least 5. With three copies, the timeout
+only defines when a slow drive counts as faulty: the search is correct if lost copies, failed drives and drives slower than the timeout are two in all.
+
+| Option | Gain | Cost |
+|---|---|---|
+| **Three copies and 100 ms** | | KI-78. A takeover waits 100 to 200 ms for a hung drive, so the model's 220 ms shows a real exception to rule S10 |
+| Five copies and no timeout. Not built | Two lost writes beside two slow drives are safe, and no takeover waits | Each root writes 5/3 as much, and waits for the slowest of five. With two failed it needs seven devices, so five or six still need the timeout |
