@@ -12,6 +12,8 @@ Why a part has its design, and which alternatives were rejected.
 
 - [One admission policy](decisions/admission-policy.md)
 - [Asynchronous drive I/O](decisions/asynchronous-enclosure.md)
+- [Filling the cache of an aged pool](decisions/benchmark-profiles.md)
+- [The block map: runs of copy-on-write trees, merged by range](decisions/block-map.md)
 - [Bounded work on a shard](decisions/bounded-work.md)
 - [Build time and the debug tier](decisions/build-time.md)
 - [Cache space and journal layout](decisions/cache-and-journal.md)
@@ -19,6 +21,8 @@ Why a part has its design, and which alternatives were rejected.
 - [Only a current configuration gives a final answer](decisions/current-configuration.md)
 - [Damaged or torn journal records](decisions/damaged-journal-records.md)
 - [Design review](decisions/design-review.md)
+- [Drive health, the rebuild and the scrub](decisions/drive-health-and-rebuild.md)
+- [The enclosure's commit path at format level 4](decisions/enclosure-commit-path.md)
 - [The enclosure's data path and rate cap](decisions/enclosure-data-path.md)
 - [Fencing in a multi-core enclosure](decisions/enclosure-fencing.md)
 - [One event loop on two pollers](decisions/event-loop.md)
@@ -36,6 +40,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Idle loops count as iowait](decisions/idle-iowait.md)
 - [The iSCSI front end](decisions/iscsi-front-end.md)
 - [The mode `journaled` and the journal pool](decisions/journal-pool.md)
+- [The journal of format level 4 is a stream of short stripes](decisions/journal-stream.md)
 - [The lab's CPUs and the link proxy's limit](decisions/lab-cpu-placement.md)
 - [The Linux guest and the host settings](decisions/linux-guest.md)
 - [The live cache](decisions/live-cache.md)
@@ -45,13 +50,21 @@ Why a part has its design, and which alternatives were rejected.
 - [DH-HMAC-CHAP](decisions/nvme-authentication.md)
 - [The round trip that proves an NVMe host's liveness](decisions/nvme-liveness-probe.md)
 - [Bounding the NVMe target's memory](decisions/nvme-memory-budgets.md)
+- [Release 2.0 runs beside 1.3.0 and nothing older](decisions/oldest-supported-firmware.md)
+- [One image for every component](decisions/one-image.md)
 - [Ownership: one compare-and-swap and one loop](decisions/ownership.md)
+- [Parallel CI](decisions/parallel-ci.md)
+- [Partitions own the storage, and the planner moves them with their volumes](decisions/partition-ownership.md)
+- [Destage, collection and space in a partition](decisions/partition-store.md)
 - [The record format of level 2](decisions/pattern-records.md)
 - [The journal pool's preallocation and capacity](decisions/pool-capacity.md)
 - [Portal takeover](decisions/portal-takeover.md)
 - [One barrier for every revocation](decisions/revocation-barrier.md)
+- [Roots and the segment table](decisions/roots-and-segment-table.md)
+- [One scheduler replaces the admission policy](decisions/scheduler.md)
 - [Encrypting secrets on the drives, and retiring a machine](decisions/sealed-secrets.md)
 - [Shutdown, and recovery with data loss](decisions/shutdown-and-recovery.md)
+- [The store's interfaces, and its stripes](decisions/store-interfaces-and-stripes.md)
 - [Cache files that change under a controller](decisions/swapped-cache-files.md)
 - [Telemetry: where to measure, and where to keep events](decisions/telemetry.md)
 - [Changes to fault tests](decisions/test-changes.md)
@@ -70,9 +83,11 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [The first runs at full scale](measurements/dedicated-cpus.md)
 - [Seeds that exceed a pause limit](measurements/failing-seeds.md)
 - [The independent audit](measurements/independent-audit.md)
+- [The first runs of format level 4](measurements/level-4-first-runs.md)
 - [The longest wait at full load](measurements/longest-wait.md)
 - [The survivor's memory grows with failovers (measured, not changed)](measurements/memory-grows-per-failover.md)
 - [Can the simulator fail?](measurements/mutations.md)
+- [The overloaded seeds of format level 3](measurements/overloaded-seeds-at-level-3.md)
 - [Measurements during the development of 1.3.0](measurements/round-3-measurements.md)
 - [Separate machines](measurements/separate-machines.md)
 - [The slowest cycles](measurements/slowest-cycles.md)
@@ -95,12 +110,14 @@ The symptom, cause and fix of each defect.
 - [A return of the addresses hung a Linux host](bugs/address-return-hangs-linux.md)
 - [All four paths failed together after a swap](bugs/adopted-paths-fail-together.md)
 - [Other hosts' connections closed a valid discovery queue](bugs/authentication-burst-closes-discovery.md)
+- [A boot that first saw an old store refused the right one](bugs/boot-remembers-an-old-store.md)
 - [Limited volumes held the buffers that another volume's read needed](bugs/buffer-reserve-starves-command.md)
 - [One host's READ CAPACITY loop stopped all writes](bugs/capacity-polling-stops-solo-writes.md)
 - [Two link flaps reset every path](bugs/carrier-flap-resets-all-paths.md)
 - [Nobody served addresses that were removed with the carrier](bugs/carrier-loss-with-address-removal.md)
 - [`dyad check` passed a history with missing blocks](bugs/check-accepts-missing-blocks.md)
 - [Clearing and setting an IQN changed its LUNs](bugs/clear-iqn-swaps-luns.md)
+- [The collector spent its reserve while drives failed](bugs/collector-spends-its-reserve-on-failed-drives.md)
 - [A failover aborted a COMPARE AND WRITE that had taken effect](bugs/compare-and-write-aborted.md)
 - [Held commands were dropped](bugs/compare-and-write-dropped-from-hold.md)
 - [A comparison starved behind slow commits](bugs/compare-and-write-starves-behind-commits.md)
@@ -150,6 +167,7 @@ The symptom, cause and fix of each defect.
 - [`host set-iqn --force` skipped the LUN reuse guard](bugs/forced-iqn-change-reuses-lun.md)
 - [A forwarded large write lost its turn in a full cache](bugs/forwarded-write-loses-its-turn.md)
 - [A limited volume's requests kept a large one out of the forwarding window](bugs/forwarding-window-starves-large-write.md)
+- [Free units stayed allocated in a full file system](bugs/free-units-stay-in-a-full-file-system.md)
 - [Freed caches and secrets escaped `dyad node erase`](bugs/freed-files-escape-erasure.md)
 - [A full file system blocked the discard that frees it](bugs/full-file-system-blocks-discard.md)
 - [A delayed PREEMPT took effect after a report had shown that it had not](bugs/ghost-command-after-read.md)
@@ -278,7 +296,9 @@ The symptom, cause and fix of each defect.
 - [A skipped controller kept the new secret](bugs/skipped-controller-keeps-staged-secret.md)
 - [A forwarded iSCSI write got BUSY between its slices](bugs/sliced-forwarded-write-gets-busy.md)
 - [A large write outlived its liveness proof](bugs/sliced-write-outlives-proof.md)
+- [A slow connection made a new holder choose an old root](bugs/slow-connection-chose-old-root.md)
 - [A mildly slow solo owner was never replaced](bugs/slow-solo-owner.md)
+- [Slow transactions after a handover leave two optimized controllers](bugs/slow-transactions-delay-path-states.md)
 - [A stale cache's refusal stopped a serving partner](bugs/stale-cache-stops-serving-partner.md)
 - [SCSI errors from a stale catalog](bugs/stale-catalog.md)
 - [A takeover and a shutdown waited for a checkpoint that was never read](bugs/stale-checkpoint-blocks-takeover.md)

@@ -145,9 +145,12 @@ TEST_F(StoreScenario, ServesThroughACrashWhileTwoDrivesDamageEveryWrite) {
   a.kill();
   ASSERT_OK(run_under_load(300ms));
   ASSERT_OK(verify_and_heal());
-  ASSERT_OK(workload.write_all_volumes());
-  ASSERT_OK(wait_until_clean());
-  ASSERT_OK(workload.read_all_volumes());
+  // One pass fills few segments, whose data columns may all avoid the two drives.
+  for (int pass = 0; pass < 8; ++pass) {
+    ASSERT_OK(workload.write_all_volumes());
+    ASSERT_OK(wait_until_clean());
+    ASSERT_OK(workload.read_all_volumes());
+  }
   ASSERT_OK(array.run_for(200ms));  // For the controllers' next reports.
   ASSERT_OK(verify_and_heal());
   EXPECT_GT(array.get_simulation().count_messages("has written for repair"), 0);
