@@ -147,14 +147,18 @@ TEST(CacheAfterAReplay, IsNotQuarantinedAfterThePartnerHasTakenTheVolumeBack) {
   scenario.expect_contents(last_address, journaled_contents);
 }
 
+Status take_over_from_paused_b(SimulatedArray& array) {
+  array.pause_controller(Slot::b);
+  RETURN_IF_ERROR(array.wait_for_message("recovered="));
+  return array.run_for(100ms);
+}
+
 TEST(OldEnclosureCopy, IsRefusedByAControllerThatWasPausedWhileItsPartnerRefusesIt) {
   for (const uint32_t format_level : {2, 3}) {
     IdleScenario scenario({.format_level = format_level});
     SimulatedArray& array = scenario.array;
     EnclosureNode& enclosure = array.get_enclosure();
-    array.pause_controller(Slot::b);
-    ASSERT_OK(array.wait_for_message("recovered="));
-    ASSERT_OK(array.run_for(100ms));
+    ASSERT_OK(take_over_from_paused_b(array));
     const EnclosureMedia copy = enclosure.get_media();
     ASSERT_OK(array.write_block({}));
     ASSERT_OK(array.run_for(2s));
@@ -174,9 +178,7 @@ TEST(OldEnclosureCopy, IsRefusedByAResumedControllerIfItLacksOnlyThePartnersLast
   IdleScenario scenario({.format_level = 3});
   SimulatedArray& array = scenario.array;
   EnclosureNode& enclosure = array.get_enclosure();
-  array.pause_controller(Slot::b);
-  ASSERT_OK(array.wait_for_message("recovered="));
-  ASSERT_OK(array.run_for(100ms));
+  ASSERT_OK(take_over_from_paused_b(array));
   const Lsn checkpoint_lsn = array.get_reservation(1).marker;
   ASSERT_OK(array.write_block({}));
   ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }, 5s));
@@ -199,9 +201,7 @@ TEST(OldEnclosureCopy, IsNotRecordedInTheCacheFileBeforeThePartnerCanRefuseIt) {
   IdleScenario scenario({.format_level = 3});
   SimulatedArray& array = scenario.array;
   EnclosureNode& enclosure = array.get_enclosure();
-  array.pause_controller(Slot::b);
-  ASSERT_OK(array.wait_for_message("recovered="));
-  ASSERT_OK(array.run_for(100ms));
+  ASSERT_OK(take_over_from_paused_b(array));
   array.pause_controller(Slot::a);
   ASSERT_OK(array.run_for(50ms));
   scenario.b.kill();

@@ -94,31 +94,42 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(size_t{12}, size_t{64}),
                      testing::Values(uint32_t{64 * kib}, uint32_t{512 * kib})));
 
-// The busy volume always has another batch, and the other volume's records pin the same segments.
+// The busy volume always has another batch, and volume 3 has one record.
+struct BusyVolumeScenario : IdleScenario {
+  explicit BusyVolumeScenario(uint32_t format_level) : IdleScenario(make_options(format_level)) {}
+
+  static ArrayOptions make_options(uint32_t format_level) {
+    ArrayOptions options = make_starvation_options(Redundancy::mirrored);
+    options.format_level = format_level;
+    options.volumes.assign(3, {.size_bytes = 64 * mib});
+    return options;
+  }
+
+  Status start_writes() {
+    RETURN_IF_ERROR(array.wait_until_settled());
+    busy.emplace(array, 0, HostIo{.type = OperationType::write, .length_bytes = 32 * kib}, 1);
+    RETURN_IF_ERROR(array.poll_until([&] { return array.get_reservation(1).marker > 0; }, 5s));
+    return array.write_block({3, 0}).status();
+  }
+
+  std::optional<RequestLoop> busy;
+};
+
+// The other volume's records pin the same segments.
 TEST(DestageStarvation, BusyVolumeDoesNotKeepTheTurnOfItsShard) {
-  ArrayOptions options = make_starvation_options(Redundancy::mirrored);
-  options.volumes.assign(3, {.size_bytes = 64 * mib});
-  IdleScenario scenario(options);
+  BusyVolumeScenario scenario(/*format_level=*/3);
   SimulatedArray& array = scenario.array;
-  ASSERT_OK(array.wait_until_settled());
-  RequestLoop busy{array, 0, {.type = OperationType::write, .length_bytes = 32 * kib}, 1};
-  ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker > 0; }, 5s));
-  ASSERT_OK(array.write_block({3, 0}));
+  ASSERT_OK(scenario.start_writes());
   EXPECT_OK(array.poll_until([&] { return array.get_reservation(3).marker > 0; }, 1s));
 }
 
 // The store destages by age, so the record may stay for as long as those of the busy volume do.
 TEST(DestageStarvation, SingleRecordInTheStoreLeavesWithinOneTurnoverOfTheCache) {
-  ArrayOptions options = make_starvation_options(Redundancy::mirrored);
-  options.format_level = store_format_level;
-  options.volumes.assign(3, {.size_bytes = 64 * mib});
-  IdleScenario scenario(options);
+  BusyVolumeScenario scenario(store_format_level);
   SimulatedArray& array = scenario.array;
-  ASSERT_OK(array.wait_until_settled());
-  RequestLoop busy{array, 0, {.type = OperationType::write, .length_bytes = 32 * kib}, 1};
-  ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker > 0; }, 5s));
-  ASSERT_OK(array.write_block({3, 0}));
-  const Lsn end_lsn = array.get_reservation(1).marker + options.cache_bytes / page_bytes;
+  ASSERT_OK(scenario.start_writes());
+  const Lsn end_lsn =
+      array.get_reservation(1).marker + array.get_options().cache_bytes / page_bytes;
   ASSERT_OK(array.poll_until([&] { return array.get_reservation(1).marker >= end_lsn; }, 20s));
   EXPECT_GT(array.get_reservation(3).marker, 0);
 }
