@@ -80,7 +80,7 @@ writes. So the faster hardware hides the cost of small checkpoints and journal g
 | Test | Result |
 |---|---|
 | `DestageStarvation` | A volume with one record got a turn only after as many batches of the busy volume as that had records, divided by two. Turns now follow batches |
-| `JournalOverload.SmallWritesToManyVolumesKeepThePauseLimit` | It misses the limit of 2 s with both geometries, on drives of 3 MiB/s. Not diagnosed |
+| `JournalOverload.SmallWritesToManyVolumesKeepThePauseLimit` | It misses the limit of 2 s with both geometries, on drives of 3 MiB/s. The probable cause, from reading: `StreamSink::is_ready` lacks the window for a whole shard that level 3's pool has (`can_start_request`), so only windows for each volume limit the journal's queue |
 | `NoisyNeighbor`, two tests | The quiet volume's p99 rises 2.6 and 7.7 times, or 173 and 92 times with the large units and a cache of 16 MiB. The limit is 2. Not diagnosed |
 | `ForwardedWriteStarvation` | A write of 1 MiB waits 1.7 to 1.8 s, against a limit of 1 s. Not diagnosed |
 
