@@ -103,7 +103,8 @@ TEST_F(PartitionRead, KeepsItsSegmentFromBeingReused) {
     ASSERT_TRUE(array_->fill_volume(*volume_));
     ASSERT_TRUE(array_->wait_until_clean());
     ASSERT_TRUE(array_->fill_volume(array_->create_volume(100)));
-    ASSERT_EQ(array_->write(*volume_, SectorRange::of_pages(0, 20), WriteKind::discard), WriteOutcome::appended);
+    ASSERT_EQ(array_->write(*volume_, SectorRange::of_pages(0, 20), WriteKind::discard),
+              WriteOutcome::appended);
     ASSERT_TRUE(array_->wait_until_clean());
     array_->run_for(600ms);
     ASSERT_GT(array_->get_store().get_statistics().collector.victim_count, 0U);
