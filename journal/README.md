@@ -303,6 +303,7 @@ The symptom, cause and fix of each defect.
 - [SCSI errors from a stale catalog](bugs/stale-catalog.md)
 - [A takeover and a shutdown waited for a checkpoint that was never read](bugs/stale-checkpoint-blocks-takeover.md)
 - [A compare-and-write got the read error of an earlier one](bugs/stale-comparison-error.md)
+- [A stale directive restarted the enclosure twice](bugs/stale-directive-restarts-service.md)
 - [A stale copy of a map node read as zeros](bugs/stale-map-copy-reads-zeros.md)
 - [A stale second table copy lost blocks that earlier firmware had written](bugs/stale-table-copy-loses-old-firmware-writes.md)
 - [A stalled rollback had no journal](bugs/stalled-rollback-ends-journal.md)

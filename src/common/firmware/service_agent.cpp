@@ -4,6 +4,13 @@
 
 namespace dyad::upgrade {
 
+void bind_directive(const wire::ServiceReport& report, wire::BootDirective& directive) {
+  directive.set_expected_image_id(report.image_id());
+  if (report.has_boot_failure()) {
+    *directive.mutable_expected_boot_failure() = report.boot_failure();
+  }
+}
+
 wire::ServiceReport ServiceAgent::get_report() const {
   auto report = make_platform_report<wire::ServiceReport>(platform_);
   const Status space_error = platform_.check_free_space();
@@ -12,10 +19,16 @@ wire::ServiceReport ServiceAgent::get_report() const {
   return report;
 }
 
-void ServiceAgent::apply_directive(const wire::BootDirective& directive) {
-  if (std::exchange(is_busy_, true)) {
+void ServiceAgent::apply_directive(wire::BootDirective directive) {
+  const auto report = make_platform_report<wire::ServiceReport>(platform_);
+  const bool is_stale = directive.expected_image_id() != report.image_id() ||
+                        directive.expected_boot_failure().SerializeAsString() !=
+                            report.boot_failure().SerializeAsString();
+  if (is_stale || std::exchange(is_busy_, true)) {
     return;
   }
+  directive.clear_expected_image_id();
+  directive.clear_expected_boot_failure();
   platform_.set_boot_directive(directive, [this, directive](const Status& status) {
     record_result(status);
     is_busy_ = status.ok() && directive.has_next_image();

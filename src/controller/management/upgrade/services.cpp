@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/boot/package_image.h"
+#include "common/firmware/service_agent.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/gates.h"
@@ -40,7 +41,9 @@ Obstacles find_service_obstacles(const ArrayView& view, const State& state,
 }
 
 bool is_restart_due(const ArrayView& view, const State& state, const Service& service) {
-  if (state.step() != service.get_step() || state.paused() || !needs_restart(state, service)) {
+  // After a failed trial, the driver's next transition begins the rollback.
+  if (state.step() != service.get_step() || state.paused() || !needs_restart(state, service) ||
+      has_failed_trial(state, service)) {
     return false;
   }
   Obstacles obstacles = find_service_obstacles(view, state, service);
@@ -95,6 +98,11 @@ bool has_exhausted_retries(const State& state, const Service& service) {
   return lacks_service_image(state, service) &&
          count_boot_failures(state, service.report.boot_failure(),
                              get_required_image(state, service)) >= max_boot_failure_count;
+}
+
+bool has_failed_trial(const State& state, const Service& service) {
+  return state.on_trial() && state.has_source() &&
+         count_boot_failures(state, service.report.boot_failure(), state.target()) > 0;
 }
 
 bool needs_restart(const State& state, const Service& service) {
@@ -166,6 +174,7 @@ std::optional<wire::BootDirective> find_service_directive(const ArrayView& view,
   if (directive.SerializeAsString() == service.report.directive().SerializeAsString()) {
     return std::nullopt;
   }
+  bind_directive(service.report, directive);
   return directive;
 }
 

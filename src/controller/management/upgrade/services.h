@@ -37,6 +37,8 @@ std::vector<Service> list_services(const ArrayView& view);
 const wire::FirmwareImage& get_required_image(const State& state, const Service& service);
 // Whether the service runs another image because the required one failed too often.
 bool has_exhausted_retries(const State& state, const Service& service);
+// Whether the target has failed in the service during the trial, which aborts the upgrade.
+bool has_failed_trial(const State& state, const Service& service);
 bool needs_restart(const State& state, const Service& service);
 // Returns the step of the first service that needs a restart.
 std::optional<Step> find_service_step(const ArrayView& view, const State& state);

@@ -117,7 +117,7 @@ bool end_trial(const ArrayView& view, ExpiredTimeouts expired, State& state) {
     }
   }
   for (const Service& service : list_services(view)) {
-    if (count_boot_failures(state, service.report.boot_failure(), state.target()) > 0) {
+    if (has_failed_trial(state, service)) {
       abort_upgrade(view, state.source(), describe_boot_failure(service, state.target()), state);
       return true;
     }

@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "common/firmware/service_agent.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/upgrade_status.h"
 #include "support/memory_firmware.h"
+#include "support/run_until.h"
+#include "support/status_assertions.h"
 
 namespace dyad::upgrade {
 namespace {
@@ -67,10 +70,85 @@ TEST_F(ServicesTest, PackageProgramStandsInForAnImageOfItsVersion) {
 TEST_F(ServicesTest, ImageIsConfirmedOnlyAfterTheTrial) {
   report_.set_image_id("new");
   *report_.mutable_directive() = find_directive().value_or(wire::BootDirective());
+  report_.mutable_directive()->clear_expected_image_id();
   EXPECT_TRUE(report_.directive().configured() && !report_.directive().confirmed());
   EXPECT_FALSE(find_directive());
   state_.set_on_trial(false);
   EXPECT_TRUE(find_directive().value_or(wire::BootDirective()).confirmed());
+}
+
+TEST_F(ServicesTest, TargetThatFailedItsTrialIsNotBootedAgain) {
+  report_.mutable_boot_failure()->set_image_id("new");
+  report_.mutable_boot_failure()->set_failure_count(1);
+  EXPECT_FALSE(find_directive());
+}
+
+// Runs the service's agent. The controller's view changes only in refresh_report.
+class StaleReportTest : public ServicesTest {
+ protected:
+  StaleReportTest() {
+    firmware_.images["new"] = {state_.target(), encode_memory_image(state_.target())};
+    boot_service();
+    refresh_report();
+    send_directive();
+    EXPECT_EQ(restart_count_, 1);
+    reboot_service(supervisor::ExitKind::restart);
+  }
+
+  void boot_service() {
+    platform_ = std::make_unique<MemoryPlatform>(*loop_, firmware_, [this] { ++restart_count_; });
+    agent_ = std::make_unique<ServiceAgent>(*platform_);
+  }
+
+  void reboot_service(supervisor::ExitKind kind) {
+    firmware_.policy.record_exit({.kind = kind});
+    boot_service();
+  }
+
+  void refresh_report() { report_ = agent_->get_report(); }
+
+  void send_directive() {
+    agent_->apply_directive(find_directive().value_or(wire::BootDirective()));
+    bool is_drained = false;
+    loop_->post([&] { is_drained = true; });
+    EXPECT_OK(run_until(*loop_, [&] { return is_drained; }));
+  }
+
+  std::unique_ptr<EventLoop> loop_ = create_event_loop().value();
+  MemoryFirmware firmware_{make_manifest("old")};
+  std::unique_ptr<MemoryPlatform> platform_;
+  std::unique_ptr<ServiceAgent> agent_;
+  int restart_count_ = 0;
+};
+
+TEST_F(StaleReportTest, DoesNotRestartTheNewImage) {
+  send_directive();
+  EXPECT_EQ(restart_count_, 1);
+  refresh_report();
+  send_directive();
+  refresh_report();
+  EXPECT_EQ(report_.image_id(), "new");
+  EXPECT_TRUE(report_.directive().configured());
+  EXPECT_FALSE(find_directive());
+}
+
+TEST_F(StaleReportTest, DoesNotBootAFailedImageAgain) {
+  reboot_service(supervisor::ExitKind::failure);
+  send_directive();
+  EXPECT_EQ(restart_count_, 1);
+
+  state_.set_attempt(state_.attempt() + 1);
+  refresh_report();
+  send_directive();
+  EXPECT_EQ(restart_count_, 2);
+}
+
+TEST_F(StaleReportTest, DoesNotConfirmTheNewImage) {
+  reset_assignment(state_, make_manifest("old"));
+  state_.set_on_trial(false);
+  ASSERT_TRUE(find_directive().value_or(wire::BootDirective()).confirmed());
+  send_directive();
+  EXPECT_TRUE(firmware_.policy.get_state().on_trial());
 }
 
 TEST_F(ServicesTest, ConvergenceFailsAfterThreeBoots) {
