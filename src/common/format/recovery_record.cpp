@@ -45,6 +45,11 @@ bool RecoveryRecord::is_cut_off(Epoch epoch, Lsn lsn) const {
   });
 }
 
+Epoch RecoveryRecord::find_epoch(Lsn lsn) const {
+  const auto next = std::ranges::upper_bound(epoch_starts, lsn, {}, &EpochStart::first_lsn);
+  return next == epoch_starts.begin() ? 0 : static_cast<Epoch>(std::prev(next)->epoch);
+}
+
 void RecoveryRecord::begin_epoch(Epoch epoch, Lsn first_lsn, Lsn checkpoint_lsn) {
   std::erase_if(epoch_starts,
                 [&](const EpochStart& start) { return start.first_lsn >= first_lsn; });

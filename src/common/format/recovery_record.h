@@ -67,6 +67,8 @@ struct RecoveryRecord {
   }
   // Returns whether a later epoch began at or below `lsn`, which voids the record (safety rule 7).
   bool is_cut_off(Epoch epoch, Lsn lsn) const;
+  // Returns the epoch of the log's record at `lsn`, or 0 if it precedes all of epoch_starts.
+  Epoch find_epoch(Lsn lsn) const;
 
   // Also drops the entries that can no longer affect a record above the checkpoint.
   void begin_epoch(Epoch epoch, Lsn first_lsn, Lsn checkpoint_lsn);

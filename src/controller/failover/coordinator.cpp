@@ -371,7 +371,8 @@ bool Coordinator::assign_volumes() {
   feed_.note_assignments(store_.get_state(), observe(), assignments);
   shards_->apply_assignments(
       std::move(assignments),
-      make_partition_assignments(store_.get_state(), options_.shard_options.access.boot_id));
+      make_partition_assignments(store_.get_state(), options_.shard_options.access.boot_id,
+                                 options_.initial_lsn));
   shards_->assign_journal_pool(make_pool_assignment(store_.get_state(), observe()));
   return true;
 }

@@ -100,6 +100,21 @@ std::vector<FamilyId> list_family_ids(const wire::StoreConfig& store, PartitionI
   return family_ids;
 }
 
+// A marker at `initial_lsn` is that of the volume's creation, and implies no root.
+std::vector<VolumeCheckpoint> list_volume_checkpoints(const ArrayState& state,
+                                                      const PartitionState& partition,
+                                                      Lsn initial_lsn) {
+  std::vector<VolumeCheckpoint> checkpoints;
+  for (const VolumeId volume_id : partition.volume_ids) {
+    const VolumeState& volume = state.volumes.at(volume_id);
+    if (const Lsn lsn = volume.get_checkpoint_lsn(); lsn > initial_lsn) {
+      checkpoints.push_back(
+          {.volume_id = volume_id, .epoch = volume.record.find_epoch(lsn), .lsn = lsn});
+    }
+  }
+  return checkpoints;
+}
+
 }  // namespace
 
 Transition plan_region_change(const ArrayState& state, BootId boot_id,
@@ -128,8 +143,8 @@ Transition plan_region_change(const ArrayState& state, BootId boot_id,
   return transition;
 }
 
-std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& state,
-                                                            BootId boot_id) {
+std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& state, BootId boot_id,
+                                                            Lsn initial_lsn) {
   std::vector<PartitionAssignment> assignments;
   if (state.partitions.empty()) {
     return assignments;
@@ -153,6 +168,7 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
          .epoch = partition.reservation.epoch,
          .array_id = array_id,
          .root_sequence_floor = partition.reservation.marker,
+         .volume_checkpoints = list_volume_checkpoints(state, partition, initial_lsn),
          .geometry = get_store_geometry(store),
          .root_extent = to_extent(partition.config->root_extent()),
          .regions = list_extents(partition.config->regions()),

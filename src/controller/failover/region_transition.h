@@ -14,8 +14,8 @@ Transition plan_region_change(const ArrayState& state, BootId boot_id,
                               const std::vector<PartitionProgress>& progress,
                               Duration time_since_change);
 
-// Returns the partitions that `boot_id` holds.
-std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& state,
-                                                            BootId boot_id);
+// Returns the partitions that `boot_id` holds. Every volume's log started above `initial_lsn`.
+std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& state, BootId boot_id,
+                                                            Lsn initial_lsn = 0);
 
 }  // namespace dyad

@@ -171,6 +171,64 @@ TEST_F(StoreScenario, NamesItsWaitWhileNoDriveIsReadable) {
   EXPECT_OK(verify_and_heal());
 }
 
+// The parameter is the LSN at which volumes begin. Volumes 1 and 3 share a partition. Volume 3 is
+// never written, so no root lists it.
+class StaleRoot : public testing::TestWithParam<Lsn> {};
+INSTANTIATE_TEST_SUITE_P(InitialLsn, StaleRoot, testing::Values(0, Lsn{1} << 40));
+
+TEST_P(StaleRoot, IsRefusedBelowTheCheckpointOfAVolume) {
+  ArrayOptions options = make_store_options(256 * kib);
+  options.volumes.emplace_back();
+  options.initial_lsn = GetParam();
+  IdleScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  ASSERT_OK(array.wait_until_settled());
+  const auto wait_for_checkpoint = [&](Lsn record_count) {
+    return array.wait_until(
+        [&] { return array.get_reservation(1).marker >= GetParam() + record_count; }, 5s);
+  };
+  ASSERT_OK(array.write_block({}));
+  ASSERT_OK(wait_for_checkpoint(1));
+  // Until the partition's marker is raised again, it does not exclude the copied roots.
+  const auto get_partition_marker = [&] {
+    return array.get_reservation(first_partition_id).marker;
+  };
+  const uint64_t first_marker = get_partition_marker();
+  ASSERT_OK(array.wait_until([&] { return get_partition_marker() > first_marker; }, 6s));
+  const uint64_t partition_marker = get_partition_marker();
+  SimulatedDrives& drives = array.get_enclosure().get_media().drives;
+  const SimulatedDrives old_drives = drives;
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.write_block({}));
+  ASSERT_OK(wait_for_checkpoint(2));
+  ASSERT_OK(array.run_for(200ms));  // For the release of b's copy.
+  ASSERT_EQ(get_partition_marker(), partition_marker);
+
+  const Extent extent = to_extent(array.get_stored_config().store().partitions(0).root_extent());
+  const auto copy_roots = [&](const SimulatedDrives& source) {
+    std::vector<std::byte> data(extent.length_bytes);
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      const DriveRange range{index, extent.offset_bytes, extent.length_bytes};
+      source.read_range(range, data);
+      drives.write_range(range, data);
+    }
+  };
+  const SimulatedDrives new_drives = drives;
+  copy_roots(old_drives);
+  array.get_enclosure().get_storage_faults().extra_deallocation_delay = 1us;  // No pause limit.
+  scenario.a.kill();
+  const auto get_wait_mask = [&] {
+    return get_own_report(array, Slot::b).store().wait_cause_mask();
+  };
+  EXPECT_OK(array.poll_until([&] { return get_wait_mask() != 0; }, 3s));
+  EXPECT_EQ(get_wait_mask(), 1U << static_cast<uint32_t>(WaitCause::damaged_metadata));
+
+  scenario.b.kill();
+  copy_roots(new_drives);
+  scenario.b.start();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.read_block({}));
+  EXPECT_EQ(contents, expected_contents);
+}
+
 // Volumes 1 and 3 share a partition, which b holds, and only a's cache has a record of volume 1.
 TEST(OfflineVolume, IsRecoveredByADrainedController) {
   ArrayOptions options = make_store_options(256 * kib);

@@ -39,4 +39,18 @@ StatusOr<AppliedVolumes> decode_applied_volumes(Bytes section) {
   return volumes;
 }
 
+Status check_applied_volumes(Bytes section, std::span<const VolumeCheckpoint> checkpoints) {
+  ASSIGN_OR_RETURN(const AppliedVolumes volumes, decode_applied_volumes(section));
+  for (const VolumeCheckpoint& checkpoint : checkpoints) {
+    const auto entry = volumes.find(checkpoint.volume_id);
+    const AppliedVolume applied = entry != volumes.end() ? entry->second : AppliedVolume();
+    if (applied.lsn < checkpoint.lsn || applied.epoch < checkpoint.epoch) {
+      return make_input_error(
+          "volume_id={} has applied_lsn={} of epoch={}, before its checkpoint_lsn={} of epoch={}",
+          checkpoint.volume_id, applied.lsn, applied.epoch, checkpoint.lsn, checkpoint.epoch);
+    }
+  }
+  return {};
+}
+
 }  // namespace dyad

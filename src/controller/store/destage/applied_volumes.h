@@ -11,7 +11,7 @@
 
 #include "common/base/ids.h"
 #include "common/base/status.h"
-#include "controller/store/format/map_entry.h"
+#include "controller/store/format/partition_assignment.h"
 
 namespace dyad {
 
@@ -45,5 +45,7 @@ constexpr size_t get_applied_volumes_bytes(size_t volume_count) {
 std::string encode_applied_volumes(const AppliedVolumes& volumes);
 // An empty `section` is that of a new partition.
 StatusOr<AppliedVolumes> decode_applied_volumes(Bytes section);
+// Fails if `section` is malformed, or is that of a root from before one of `checkpoints`.
+Status check_applied_volumes(Bytes section, std::span<const VolumeCheckpoint> checkpoints);
 
 }  // namespace dyad

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/format/drive_mask.h"
 #include "common/format/extent.h"
@@ -49,6 +50,15 @@ inline size_t count_devices(const DriveSet& drives, DriveMask selected = DriveMa
   return devices.count();
 }
 
+// A volume's marker. A root with this applied LSN has been committed (rule S6).
+struct VolumeCheckpoint {
+  VolumeId volume_id = 0;
+  Epoch epoch = 0;  // Of the record at `lsn`, or 0 if the recovery record no longer lists it.
+  Lsn lsn = 0;
+
+  bool operator==(const VolumeCheckpoint&) const = default;
+};
+
 // One epoch of one partition that this boot holds. Within an epoch, `id`, `epoch`, `array_id`,
 // `geometry` and `root_extent` do not change.
 struct PartitionAssignment {
@@ -58,6 +68,9 @@ struct PartitionAssignment {
   // The reservation's marker: a root with this sequence has been committed.
   // It is 0 only while no data depends on any root.
   uint64_t root_sequence_floor = 0;
+  // Of its volumes that have had a checkpoint, offline ones included.
+  // The chosen root must have those of the epoch's first assignment.
+  std::vector<VolumeCheckpoint> volume_checkpoints;
   StoreGeometry geometry;
   Extent root_extent;
   std::vector<Extent> regions;  // In the order granted.
@@ -81,7 +94,7 @@ struct PartitionAssignment {
 enum class WaitCause : uint8_t {
   failed_drives,     // More drives fail than the parity covers (rule S10).
   no_space,          // No segment is free.
-  damaged_metadata,  // A root, or a page of the segment table, cannot be reconstructed.
+  damaged_metadata,  // No root is recent enough, or a root or a page of the segment table is lost.
 };
 constexpr size_t wait_cause_count = static_cast<size_t>(WaitCause::damaged_metadata) + 1;
 

@@ -117,8 +117,13 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
   tasks_.spawn(open_partition());
 }
 
+Status PartitionStore::check_root(const RootSections& sections) const {
+  return check_applied_volumes(view_bytes(sections[static_cast<size_t>(RootSection::volumes)]),
+                               context_.assignment.volume_checkpoints);
+}
+
 Task<> PartitionStore::open_partition() {
-  co_await segments_.open();
+  co_await segments_.open(std::bind_front(&PartitionStore::check_root, this));
   RootLog& roots = segments_.get_roots();
   journal_.open();
   co_await roots.commit_root();
@@ -151,12 +156,13 @@ void PartitionStore::leave_degraded_segments() {
   journal_.note_checkpoint();
 }
 
-void PartitionStore::follow_assignment(const PartitionAssignment& assignment) {
+void PartitionStore::follow_assignment(PartitionAssignment assignment) {
   CHECK(assignment.id == context_.assignment.id && assignment.epoch == context_.assignment.epoch);
+  assignment.volume_checkpoints = context_.assignment.volume_checkpoints;
   if (assignment == context_.assignment) {
     return;
   }
-  context_.assignment = assignment;
+  context_.assignment = std::move(assignment);
   context_.condition.notify();
   destager_.follow_assignment();
   space_.update_plan();

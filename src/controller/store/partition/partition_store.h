@@ -3,6 +3,7 @@
 // Invariants:
 // - It reads no host data, and destages, collects and admits nothing, until it has committed a root
 //   of its own (rule S6). Until then, its volumes' operations wait.
+// - It writes nothing on a root from before a checkpoint of one of its volumes.
 // - It can be destroyed at any point, after the storage of its volumes. That is a crash.
 #pragma once
 
@@ -47,8 +48,8 @@ class PartitionStore {
                  const PartitionSettings& settings);
 
   const PartitionAssignment& get_assignment() const { return context_.assignment; }
-  // `assignment` has the same ID and epoch.
-  void follow_assignment(const PartitionAssignment& assignment);
+  // `assignment` has the same ID and epoch. Its volume_checkpoints are ignored.
+  void follow_assignment(PartitionAssignment assignment);
   // Call it regularly: it is also how the partition asks for regions, and returns them.
   PartitionProgress get_progress();
   bool is_open() const { return is_open_; }
@@ -70,6 +71,7 @@ class PartitionStore {
   class Storage;
   class Store;
 
+  Status check_root(const RootSections& sections) const;
   Task<> open_partition();
   void leave_degraded_segments();
 

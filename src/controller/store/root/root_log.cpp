@@ -14,9 +14,9 @@ size_t get_section_index(RootSection section) { return static_cast<size_t>(secti
 
 }  // namespace
 
-Task<> RootLog::choose_root() {
+Task<> RootLog::choose_root(RootCheck check) {
   marker_ = context_.assignment.root_sequence_floor;
-  StoredRoot root = co_await search_.emplace(context_, slots_).choose_root();
+  StoredRoot root = co_await search_.emplace(context_, slots_).choose_root(std::move(check));
   begun_sequence_ = root.header.sequence;
   sections_ = root.sections;
   inherited_sections_ = std::move(root.sections);

@@ -27,7 +27,7 @@ class RootLog final : public RootCommitter {
   explicit RootLog(StoreContext& context) : context_(context) {}
 
   // Reads the sections of the newest root. It writes nothing.
-  Task<> choose_root();
+  Task<> choose_root(RootCheck check = nullptr);
   // Returns false if a section exceeds its limit, or is of an unknown kind.
   bool are_sections_valid() const;
   // Call it once, after choose_root. `table` must exist for as long as the reactor runs this log.

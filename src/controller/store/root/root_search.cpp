@@ -16,7 +16,7 @@ constexpr Duration search_report_delay = 3 * hung_read_timeout;
 
 }  // namespace
 
-Task<StoredRoot> RootSearch::choose_root() {
+Task<StoredRoot> RootSearch::choose_root(RootCheck check) {
   std::optional<NamedWait> wait;
   const auto report_timer =
       context_.reactor.create_timer([&] { wait.emplace(context_, WaitCause::failed_drives); });
@@ -30,16 +30,14 @@ Task<StoredRoot> RootSearch::choose_root() {
     return has_enough_resolved_devices() &&
            (hung_read_count_ == started_read_count_ || !is_awaiting_healthy_drive());
   });
-  if (!is_best_root_acceptable()) {
-    log_error(
-        "partition={} epoch={} root_sequence_floor={} refuses its best root, epoch={} "
-        "sequence={}",
-        context_.assignment.id, context_.assignment.epoch, context_.assignment.root_sequence_floor,
-        best_root_.header.epoch, best_root_.header.sequence);
+  if (const Status status = check_best_root(check); !status.ok()) {
+    log_error("partition={} epoch={} refuses its best root, epoch={} sequence={}: {}",
+              context_.assignment.id, context_.assignment.epoch, best_root_.header.epoch,
+              best_root_.header.sequence, get_message(status));
     report_timer->cancel();
     wait.emplace(context_, WaitCause::damaged_metadata);
     co_await context_.condition.wait_until(
-        [this] { return is_best_root_acceptable() && has_enough_resolved_devices(); });
+        [&] { return check_best_root(check).ok() && has_enough_resolved_devices(); });
   }
   is_chosen_ = true;
   co_return best_root_;
@@ -170,11 +168,17 @@ bool RootSearch::is_awaiting_healthy_drive() const {
   return false;
 }
 
-// A second opening in one epoch could give two different roots the same rank.
-bool RootSearch::is_best_root_acceptable() const {
+Status RootSearch::check_best_root(const RootCheck& check) const {
   const RootHeader& best = best_root_.header;
-  return best.sequence >= context_.assignment.root_sequence_floor &&
-         (best.sequence == 0 || best.epoch < context_.assignment.epoch);
+  const PartitionAssignment& assignment = context_.assignment;
+  if (best.sequence < assignment.root_sequence_floor) {
+    return make_input_error("it is below root_sequence_floor={}", assignment.root_sequence_floor);
+  }
+  // A second opening in one epoch could give two different roots the same rank.
+  if (best.sequence > 0 && best.epoch >= assignment.epoch) {
+    return make_input_error("it is not of an earlier epoch");
+  }
+  return check ? check(best_root_.sections) : Status();
 }
 
 }  // namespace dyad

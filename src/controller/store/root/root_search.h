@@ -5,6 +5,7 @@
 // two unresolved devices, the best root is the last committed one or a successor of it.
 #pragma once
 
+#include "common/base/status.h"
 #include "controller/store/root/drive_slots.h"
 #include "controller/store/runtime/store_context.h"
 
@@ -15,13 +16,17 @@ struct StoredRoot {
   RootSections sections;
 };
 
+// Fails if a root with these sections cannot be the last committed one or a successor of it.
+using RootCheck = std::function<Status(const RootSections&)>;
+
 // Until it is destroyed, it also verifies each drive that has a waiting write.
 class RootSearch {
  public:
   RootSearch(StoreContext& context, RootSlotTable& slots) : context_(context), slots_(slots) {}
 
   // Waits, with a NamedWait, while three devices are unresolved or the best root is unacceptable.
-  Task<StoredRoot> choose_root();
+  // `check` may be null.
+  Task<StoredRoot> choose_root(RootCheck check);
 
  private:
   Task<> inspect_drive(uint32_t drive_index);
@@ -35,7 +40,7 @@ class RootSearch {
   bool is_resolved(uint32_t drive_index) const;
   bool has_enough_resolved_devices() const;
   bool is_awaiting_healthy_drive() const;
-  bool is_best_root_acceptable() const;
+  Status check_best_root(const RootCheck& check) const;
 
   StoreContext& context_;
   RootSlotTable& slots_;

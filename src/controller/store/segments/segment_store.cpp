@@ -4,8 +4,8 @@
 
 namespace dyad {
 
-Task<> SegmentStore::open() {
-  co_await roots_.choose_root();
+Task<> SegmentStore::open(RootCheck check) {
+  co_await roots_.choose_root(std::move(check));
   const std::string& encoded = roots_.get_section(RootSection::segment_table);
   const std::optional<TableSection> section = decode_table_section(view_bytes(encoded));
   if (!section || !roots_.are_sections_valid()) {

@@ -17,8 +17,9 @@ class SegmentStore {
   explicit SegmentStore(StoreContext& context) : context_(context) {}
 
   // Chooses the root, in two round trips. The epoch must be above that of every earlier opening.
-  // With three devices unreadable or a damaged root, it waits with a NamedWait.
-  Task<> open();
+  // With three devices unreadable or a damaged root, or while `check` refuses the best root, it
+  // waits with a NamedWait.
+  Task<> open(RootCheck check = nullptr);
 
   // These three are usable once `open` has ended.
   RootLog& get_roots() { return roots_; }

@@ -279,6 +279,11 @@ void ModelArray::delete_volume(VolumeId volume_id) {
 
 void ModelArray::take_over() {
   crash();
+  assignment.volume_checkpoints.clear();
+  for (const auto& [id, volume] : volumes) {
+    assignment.volume_checkpoints.push_back(
+        {id, volume.assignment.record.find_epoch(volume.marker_lsn), volume.marker_lsn});
+  }
   holder_ = std::make_unique<Holder>(*this, fixture.get_reactor());
   for (auto& [id, volume] : volumes) {
     if (!volume.is_offline) {
