@@ -66,7 +66,15 @@ def test_a_spare_of_the_previous_release_fetches_firmware_and_joins(lab):
     lab.run_command("controller", "drain", "b")
     lab.inject_fault("replace", "b", "--firmware", PREVIOUS_IMAGE)
     lab.run_command("controller", "rejoin", "b")
-    status = lab.wait_until_balanced()
+    # `balanced` is also true while the convergence keeps b evacuated.
+    status = lab.wait_for_status(
+        lambda status: (
+            status["state"] == "redundant"
+            and status["balanced"]
+            and not status["upgrade"]["in_progress"]
+        ),
+        "a redundant, balanced array after the convergence",
+    )
     assert status["controllers"][1]["image_id"] == image_id
     assert get_owners(status) == ["a", "b", "a", "b"]
     assert "this firmware cannot read format level 4" in (lab.directory / "b.log").read_text()
