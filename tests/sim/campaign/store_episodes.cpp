@@ -17,6 +17,8 @@ constexpr uint64_t drive_rate_factor = 8;
 constexpr uint64_t min_store_cache_bytes = 192 * kib;
 // The caches and requests of mixed traffic are about this much larger.
 constexpr uint32_t mixed_traffic_scale = 8;
+// After a fault, which may have restarted the enclosure.
+constexpr Duration reconnection_delay = 250ms;
 
 StoreGeometry draw_geometry(Random& random) {
   const auto unit_bytes = random.choose_value<uint32_t>({16 * kib, 16 * kib, 32 * kib, 64 * kib});
@@ -59,6 +61,19 @@ void inject_drive_fault(SimulatedArray& array, uint32_t drive_index) {
        {"slow down", {.extra_read_delay = delay, .extra_write_delay = delay}}});
   array.get_simulation().record_fault("{} drive {}", verb, drive_index);
   array.get_enclosure().get_drive_faults().at(drive_index) = fault;
+}
+
+// Until `reconnection_time`, a controller may still use a connection to the enclosure's previous
+// process. It then reports that, and the operator repeats the command once.
+Status fail_drive_by_command(SimulatedArray& array, Administrator& administrator,
+                             uint32_t drive_index, Duration reconnection_time) {
+  const bool may_be_reconnecting = array.get_simulation().get_time() < reconnection_time;
+  Status status = administrator.wait_for_result(administrator.fail_drive(drive_index));
+  if (may_be_reconnecting && (absl::IsUnavailable(status) || absl::IsUnknown(status))) {
+    RETURN_IF_ERROR(array.run_for(reconnection_delay));
+    return administrator.wait_for_result(administrator.fail_drive(drive_index));
+  }
+  return status;
 }
 
 Status replace_failed_drives(SimulatedArray& array, Administrator& administrator) {
@@ -157,6 +172,8 @@ Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
                                 Administrator& administrator, FaultInjector& injector,
                                 const StoreFaults& faults) {
   Random& random = array.get_simulation().get_random();
+  const Duration reconnection_time =
+      array.get_simulation().get_last_fault_time() + reconnection_delay;
   workload.start();
   workload.start_burst(60);
   RETURN_IF_ERROR(array.run_for(random.draw_duration(500us, 50ms)));
@@ -164,7 +181,7 @@ Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
     inject_drive_fault(array, drive_index);
     const bool is_failed_by_operator = random.draw_percent(50);
     if (is_failed_by_operator) {
-      RETURN_IF_ERROR(administrator.wait_for_result(administrator.fail_drive(drive_index)));
+      RETURN_IF_ERROR(fail_drive_by_command(array, administrator, drive_index, reconnection_time));
     }
     RETURN_IF_ERROR(
         array.run_for(random.draw_duration(1ms, is_failed_by_operator ? 100ms : 1500ms)));
