@@ -15,6 +15,11 @@ constexpr Duration merge_wait_time = 10ms;
 // The scheduler may stop selecting the partition while a batch is open.
 constexpr Duration max_open_batch_age = 100ms;
 constexpr Duration destage_stall_time = 100ms;
+// Records become urgent in a takeover, whose backlog of host requests should have the cores and the
+// drives first. So destage then pauses for as long as fast hosts need to fill 1% of the cache.
+constexpr Duration takeover_pause_per_record = 25ns;
+constexpr Duration max_takeover_pause = 50ms;
+constexpr Duration min_takeover_pause_interval = 5s;  // Without urgent records.
 
 // A checkpoint costs a run, a root and a marker for each volume, and frees the cache's frames. See
 // journal/decisions/partition-store.md.
@@ -116,6 +121,11 @@ void PartitionDestager::track_time(TimePoint now) {
     source->track_time(now);
     source->write_marker();
   }
+  if (has_urgent_records() &&
+      std::exchange(last_urgent_time_, now) + min_takeover_pause_interval < now) {
+    pause_end_time_ = now + std::min<Duration>(takeover_pause_per_record * cache_record_count_,
+                                               max_takeover_pause);
+  }
   const DestageStatistics statistics = get_statistics();
   const bool has_progress = std::exchange(observed_statistics_, statistics) != statistics;
   const bool has_work = !is_open_ || !closed_batches_.empty() || checkpointer_.is_running();
@@ -130,7 +140,8 @@ void PartitionDestager::track_time(TimePoint now) {
 DestageDemand PartitionDestager::get_demand() const {
   DestageDemand demand{.is_dirty = open_batch_ != nullptr || !closed_batches_.empty() ||
                                    checkpointer_.has_insertions(),
-                       .last_write_time = tick_time_};
+                       .last_write_time = tick_time_,
+                       .retry_time = pause_end_time_};
   bool has_healthy_urgent_source = false;
   for (const DestageSource* source : sources_) {
     const VolumeLog& log = source->get_volume().log;

@@ -103,6 +103,8 @@ class PartitionDestager final : public Destager {
 
   // As of the last tick.
   TimePoint tick_time_;
+  TimePoint last_urgent_time_ = TimePoint::min();
+  TimePoint pause_end_time_ = TimePoint::min();
   CachePressure pressure_ = CachePressure::low;
   DestageStatistics observed_statistics_;
   std::optional<TimePoint> wait_start_time_;
