@@ -59,6 +59,7 @@ class PartitionDestager final : public Destager {
   bool has_urgent_records() const {
     return std::ranges::any_of(sources_, &DestageSource::awaits_urgent_insertion);
   }
+  bool has_batches_in_flight() const { return !closed_batches_.empty(); }
   // Returns how many pages are yet to be written, if no further record is appended.
   uint64_t count_pending_pages() const;
   DestageStatistics get_statistics() const;

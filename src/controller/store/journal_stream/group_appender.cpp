@@ -12,6 +12,9 @@ constexpr size_t max_group_count = 8;  // In flight.
 // Each failure makes a drive suspect, so this many get past two failed drives.
 constexpr uint32_t max_immediate_retry_count = max_parity_count;
 constexpr Duration idle_source_interval = 10ms;
+// A group of so many pages costs about 1.4 times their bytes.
+constexpr uint64_t efficient_group_record_count = 24;
+constexpr int short_group_interval_factor = 4;
 // Bounds the index of a segment whose records are smaller than pages.
 constexpr uint64_t min_segment_bytes_per_record = page_bytes / 2;
 
@@ -95,7 +98,7 @@ void GroupAppender::submit_groups() {
   if (const auto has_earlier_records = std::exchange(has_earlier_records_, std::nullopt)) {
     gather_policy_.note_arrival(now, *has_earlier_records);
   }
-  if (groups_.size() == max_group_count || !is_group_due(now)) {
+  if (groups_.size() == max_group_count || defer_short_group(now) || !is_group_due(now)) {
     return;
   }
   PayloadRequest* request = requests_.empty() ? nullptr : requests_.front();
@@ -107,12 +110,24 @@ void GroupAppender::submit_groups() {
   }
   const uint64_t queued_count = queued_count_;
   submit_group(request);
+  last_group_time_ = now;
   if (!requests_.empty() || !source_queue_.empty()) {
     submit_timer_->start({});  // One group is enough work for one iteration of the reactor.
   } else if (queued_count > 0) {
     gather_policy_.note_group(now, queued_count);
   }
   DEBUG_ONLY(check_invariants());
+}
+
+bool GroupAppender::defer_short_group(TimePoint now) {
+  const TimePoint end_time =
+      last_group_time_ + short_group_interval_factor * segments_.options.gather_interval;
+  const bool is_deferred = is_bandwidth_short_ && requests_.empty() && !source_queue_.empty() &&
+                           queued_count_ < efficient_group_record_count && now < end_time;
+  if (is_deferred) {
+    submit_timer_->start(end_time - now);
+  }
+  return is_deferred;
 }
 
 bool GroupAppender::is_group_due(TimePoint now) {

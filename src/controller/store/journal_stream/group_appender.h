@@ -31,6 +31,7 @@ class GroupAppender {
   // Queues the records that the source's log has gained.
   void poll_source(RecordSource& source);
   void wake_sources();
+  void set_bandwidth_short(bool is_short) { is_bandwidth_short_ = is_short; }
 
   // Writes one group before any waiting records. `payload` begins with a listing of
   // `listing_bytes`, and has at most FragmentLimits::get_narrow_payload_bytes. The task may be
@@ -72,6 +73,8 @@ class GroupAppender {
   void state_idle_commits();
   void submit_groups();
   bool is_group_due(TimePoint now);
+  // Returns whether the next group should wait for more records, and starts the timer if so.
+  bool defer_short_group(TimePoint now);
   // Opens a segment whose next group can have `payload_bytes`. Returns false if there is none.
   bool prepare_segment(uint32_t payload_bytes);
   // Returns false if too few of the open segment's drives are in use.
@@ -88,6 +91,8 @@ class GroupAppender {
   StoreContext& context_;
   const bool is_for_copies_;
   GatherPolicy gather_policy_;
+  bool is_bandwidth_short_ = false;
+  TimePoint last_group_time_ = TimePoint::min();
   std::map<VolumeId, RecordSource*> sources_;
   std::deque<RecordSource*> source_queue_;
   std::deque<PayloadRequest*> requests_;

@@ -58,6 +58,10 @@ void JournalStream::set_growth_limit(uint64_t segment_count) {
   parts_->reclaimer.set_growth_limit(segment_count);
 }
 
+void JournalStream::set_bandwidth_short(bool is_short) {
+  parts_->appender.set_bandwidth_short(is_short);
+}
+
 uint64_t JournalStream::get_length_bytes() const {
   return parts_->segments.count_used_segments() * parts_->segments.get_segment_bytes();
 }

@@ -52,6 +52,8 @@ class JournalStream {
   // The partition has room for `segment_count` more segments without collection. The pressure and
   // the urgent records follow that if it is below the journal's own limit.
   void set_growth_limit(uint64_t segment_count);
+  // Short groups then wait for more records, since they cost up to six times their bytes.
+  void set_bandwidth_short(bool is_short);
 
   // Of the segments that have groups, without parity.
   uint64_t get_length_bytes() const;

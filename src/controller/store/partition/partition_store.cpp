@@ -102,7 +102,7 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
                std::move(services.may_replay), settings.journal),
       destager_(services_, segments_.get_roots(), destage_writer_, services.scheduler,
                 settings.cache_record_count,
-                {.on_tick = [this] { space_.update_plan(); },
+                {.on_tick = [this] { run_tick(); },
                  .allows_checkpoint = [this] { return space_.allows_checkpoint(); }}),
       space_(
           {services_, segments_, destage_writer_, moved_writer_, map_writer_, destager_, journal_},
@@ -154,6 +154,15 @@ void PartitionStore::leave_degraded_segments() {
   }
   segments_.get_table().end_degraded_table_segment();
   journal_.note_checkpoint();
+}
+
+void PartitionStore::run_tick() {
+  space_.update_plan();
+  journal_.set_bandwidth_short(starvation_detector_.add_sample(
+      {.time = context_.reactor.get_time(),
+       .is_waiting_for_drives = destager_.has_urgent_records() && destager_.has_batches_in_flight(),
+       .journaled_count = journal_.get_statistics().record_count,
+       .destaged_count = destager_.get_statistics().inserted_page_count}));
 }
 
 void PartitionStore::follow_assignment(PartitionAssignment assignment) {

@@ -9,6 +9,7 @@
 
 #include "controller/datapath/backing_store/volume_storage.h"
 #include "controller/store/collector/space_manager.h"
+#include "controller/store/partition/starvation_detector.h"
 #include "controller/store/reads/host_reads.h"
 #include "controller/store/rebuild/rebuilder.h"
 #include "controller/store/rebuild/scrubber.h"
@@ -74,10 +75,12 @@ class PartitionStore {
   Status check_root(const RootSections& sections) const;
   Task<> open_partition();
   void leave_degraded_segments();
+  void run_tick();
 
   const std::function<void()> on_open_;
   bool is_open_ = false;
   std::vector<Storage*> volumes_;
+  StarvationDetector starvation_detector_;
 
   StoreContext context_;
   SegmentStore segments_{context_};
