@@ -11,10 +11,14 @@ namespace {
 constexpr uint64_t min_window_record_count = 8;
 constexpr uint64_t max_window_record_count = 128;
 constexpr Duration rate_period = 100ms;
-// Hosts can keep a pool over half full indefinitely, so such shards go first for only a part of
-// each period.
+// Hosts can keep a pool over half full or a journal late indefinitely, so those go first for only a
+// part of each period.
 constexpr Duration precedence_period = 2s;
 constexpr Duration precedence_duration = 1700ms;
+
+bool is_precedence_time(TimePoint now) {
+  return now.time_since_epoch() % precedence_period < precedence_duration;
+}
 
 void publish_state(bool& state, bool new_state, std::atomic<int>& shard_count) {
   if (std::exchange(state, new_state) != new_state) {
@@ -31,18 +35,24 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
     period_end_time_ = now + rate_period;
   }
   bool is_urgent = false;
+  bool is_journal_late = false;
   for (Destager* destager : destagers_) {
     DEBUG_ONLY(destager->check_invariants());
     destager->track_time(now);
     const DestageDemand demand = destager->get_demand();
     is_urgent |= demand.is_urgent && demand.health.can_use_drives();
+    is_journal_late |= demand.is_journal_late;
   }
+  publish_state(is_journal_late_, is_journal_late, totals_.late_journal_shard_count);
   publish_state(is_urgent_, is_urgent, totals_.urgent_shard_count);
   publish_journal_pressure(is_urgent ? journal_pressure : JournalPressure::low);
   const bool has_turn = may_destage_urgent_records(now);
   const bool is_nearly_full = pressure == CachePressure::nearly_full;
   const bool has_spare_bandwidth =
       totals_.urgent_shard_count == 0 || (!is_urgent && is_nearly_full);
+  const bool yields_to_journal = totals_.late_journal_shard_count > 0 && !is_nearly_full &&
+                                 journal_pressure < JournalPressure::over_half_full &&
+                                 is_precedence_time(now);
 
   bool is_dirty = false;
   selected_.clear();
@@ -56,7 +66,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
     demand = destager->get_demand();  // A restart makes written records urgent again.
     const bool is_due = pressure != CachePressure::low || demand.is_retrying ||
                         now - demand.last_write_time >= destage_idle_delay;
-    if ((demand.is_urgent && has_turn) || (is_due && has_spare_bandwidth)) {
+    if (!yields_to_journal && ((demand.is_urgent && has_turn) || (is_due && has_spare_bandwidth))) {
       selected_.push_back(destager);
     }
   }
@@ -82,8 +92,7 @@ JournalPressure DestageScheduler::get_highest_journal_pressure() const {
 
 bool DestageScheduler::may_destage_urgent_records(TimePoint now) const {
   return journal_pressure_ >= get_highest_journal_pressure() ||
-         (is_journal_space_urgent() &&
-          now.time_since_epoch() % precedence_period >= precedence_duration);
+         (is_journal_space_urgent() && !is_precedence_time(now));
 }
 
 // Slow drives need seconds for full windows, which would void the precedence of a shard whose pool

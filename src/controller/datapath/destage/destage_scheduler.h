@@ -19,6 +19,7 @@ struct DestageWindow {
 // How many of a controller's shards are in each state.
 struct DestageTotals {
   std::atomic<int> urgent_shard_count = 0;
+  std::atomic<int> late_journal_shard_count = 0;
   // Element i counts the urgent shards whose JournalPressure is above i.
   std::array<std::atomic<int>, static_cast<size_t>(JournalPressure::over_three_quarters_full)>
       pressure_shard_counts{};
@@ -29,7 +30,7 @@ struct DestageTotals {
 // Urgent records go first, on all shards, unless their volume cannot use the drives now. Other
 // records wait, so that overwrites are absorbed, until the cache passes its threshold or their
 // volume is idle. Among the shards with urgent records, those with the highest journal pressure go
-// first.
+// first. While any shard's journal is late, only a shortage of space justifies destage.
 class DestageScheduler {
  public:
   // All shards of a controller share `totals`. `poll_call` leads to a call of poll.
@@ -80,6 +81,7 @@ class DestageScheduler {
   std::array<uint64_t, 2> period_start_counts_{};
   TimePoint period_end_time_ = TimePoint::min();
   bool is_urgent_ = false;
+  bool is_journal_late_ = false;
   JournalPressure journal_pressure_ = JournalPressure::low;  // It is low without urgent records.
   bool may_submit_ = false;
 };

@@ -18,7 +18,8 @@ struct DestageDemand {
   bool is_urgent = false;  // Committed records up to a DestageGoal::urgent_lsn are not yet written.
   bool is_retrying = false;  // A drive has failed an attempt since the last checkpoint.
   DestageHealth health;
-  TimePoint last_write_time;                // Of a host.
+  bool is_journal_late = false;  // Hosts' writes are queued for the drives that it would use.
+  TimePoint last_write_time;     // Of a host.
   TimePoint retry_time = TimePoint::min();  // Until then it is neither selected nor checkpointed.
 };
 

@@ -140,6 +140,7 @@ void PartitionDestager::track_time(TimePoint now) {
 DestageDemand PartitionDestager::get_demand() const {
   DestageDemand demand{.is_dirty = open_batch_ != nullptr || !closed_batches_.empty() ||
                                    checkpointer_.has_insertions(),
+                       .is_journal_late = is_journal_late_,
                        .last_write_time = tick_time_,
                        .retry_time = pause_end_time_};
   bool has_healthy_urgent_source = false;

@@ -44,6 +44,8 @@ class PartitionDestager final : public Destager {
   void follow_assignment() { checkpointer_.check_deleted_families(); }
   // All records are then urgent, since only destage shows which blocks they have replaced.
   void set_space_short(bool is_short) { is_space_short_ = is_short; }
+  // See DestageDemand::is_journal_late.
+  void set_journal_late(bool is_late) { is_journal_late_ = is_late; }
 
   // The result must be passed to remove_source before it is destroyed.
   std::unique_ptr<DestageSource> add_source(StoredVolume& volume, VolumeMarker& marker,
@@ -92,6 +94,7 @@ class PartitionDestager final : public Destager {
   Callback<void()> on_tick_;
   bool is_open_ = false;
   bool is_space_short_ = false;
+  bool is_journal_late_ = false;
   std::vector<DestageSource*> sources_;
   DestageSource* current_source_ = nullptr;  // It continues until the batch is full.
 

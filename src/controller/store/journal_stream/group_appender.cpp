@@ -8,7 +8,7 @@
 namespace dyad::journal_stream {
 namespace {
 
-constexpr size_t max_group_count = 8;  // In flight.
+constexpr size_t max_group_count = 24;  // In flight.
 // Each failure makes a drive suspect, so this many get past two failed drives.
 constexpr uint32_t max_immediate_retry_count = max_parity_count;
 constexpr Duration idle_source_interval = 10ms;

@@ -62,6 +62,8 @@ class JournalStream {
   bool is_full() const;
   // Returns whether so many records wait for the drives that new writes should wait too.
   bool is_backlogged() const;
+  // Returns whether so many records wait for the drives that background writes should wait.
+  bool is_late() const;
   // Returns the LSN up to which destage should take the volume's records first, or 0.
   Lsn get_urgent_lsn(VolumeId volume_id) const;
   // Returns how many more segments it may allocate if no further write is admitted: for the records

@@ -53,8 +53,8 @@ class StreamSink final : public JournalSink {
   }
 
  private:
-  // A busy disk commits a group in 20 to 50 ms, and one volume may have 20,000 writes/s.
-  static constexpr uint64_t max_undurable_record_count = 1024;
+  // A busy disk commits a group in 20 to 150 ms, and one volume may have 20,000 writes/s.
+  static constexpr uint64_t max_undurable_record_count = 3072;
 
   const SegmentList& segments_;
   GroupAppender& appender_;

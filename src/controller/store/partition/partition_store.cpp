@@ -158,6 +158,7 @@ void PartitionStore::leave_degraded_segments() {
 
 void PartitionStore::run_tick() {
   space_.update_plan();
+  destager_.set_journal_late(journal_.is_late());
   journal_.set_bandwidth_short(starvation_detector_.add_sample(
       {.time = context_.reactor.get_time(),
        .is_waiting_for_drives = destager_.has_urgent_records() && destager_.has_batches_in_flight(),
