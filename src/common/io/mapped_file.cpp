@@ -142,7 +142,7 @@ void populate_in_parallel(MutableBytes bytes, bool (*populate_chunk)(MutableByte
       range = range.subspan(byte_count);
     }
   };
-  const unsigned thread_count = std::clamp(count_allowed_cpus() / 2, 1U, max_populate_thread_count);
+  const unsigned thread_count = std::min(count_allowed_cpus(), max_populate_thread_count);
   const size_t range_bytes = round_up(divide_round_up(bytes.size(), thread_count), huge_page_bytes);
   std::vector<std::jthread> threads;
   for (size_t offset = 0; offset < bytes.size(); offset += range_bytes) {
