@@ -58,7 +58,7 @@ The signal is shared by a controller's shards, because the busiest partition fal
 | Target | Measured | Cause |
 |---|---|---|
 | On a disk, 1 s in planned events | With batteries: swap 1,477 ms, its failback 1,678, the rejoin after a cold restart 1,288 | The cache was 99% full. The disk leaves 200 to 300 MB/s to destage, which is about what the load dirties. Not profiled |
-| The same without batteries | A cycle with a hang 1,068 ms, and one with a swap 3,716. The run was stopped before its report | Not diagnosed |
+| The same without batteries | A cycle with a hang 1,068 ms, and one with a swap 3,716. The run was stopped before its report. On a VM whose CPUs waited 27 s for the hypervisor: no fault 4,631, crash 4,487, swap 5,443, failback 2,208, at 101,000 op/s | The disk was 99% busy with 31,000 writes/s, but only 554 MB/s. That is about twice the store's commands, so the rest is probably the syncs' metadata. Preallocated or reused journal space is the next thing to try |
 | Crash 20; 40 ms. Planned 15; 30 ms | 27 to 61; 5 to 63 | The hosts' retry takes 10 to 19 ms, and the backlog the rest |
 | Hang 140; 160 ms | 214 to 789 | Detection takes 96 to 110 ms. In the two slower runs, a host retried only after 970 ms. Not diagnosed |
 | Cold restart 0.4; 0.8 s | 0.66 to 1.6 s | In the fastest run, volumes recovered 230 ms after the process started, and the last host retried 227 ms later. With a full cache, the drives' cap allows about 255,000 op/s (calculated), so a backlog lasts longer than the outage. With a rejoin 1 s after the restart, that once gave it a wait of 1,773 ms |

@@ -88,6 +88,19 @@ TEST_F(DestageSchedulerTest, UrgentRecordsExcludeOthersUnlessTheyAreStalled) {
   EXPECT_EQ(second_.step_count, poll_count / 2);
 }
 
+TEST_F(DestageSchedulerTest, YieldsToALateJournalUnlessTheCacheIsNearlyFullOrThePeriodEnds) {
+  first_.demand.is_urgent = true;
+  second_.demand.is_journal_late = true;
+  run_tick(CachePressure::above_threshold);
+  EXPECT_EQ(first_.step_count + second_.step_count, 0);
+  EXPECT_EQ(first_.checkpoint_count, 1);
+
+  run_tick(CachePressure::nearly_full);
+  EXPECT_EQ(first_.step_count, poll_count);
+  run_tick(CachePressure::above_threshold, start_time + 1800ms);
+  EXPECT_EQ(first_.step_count, 2 * poll_count);
+}
+
 TEST_F(DestageSchedulerTest, SkipsADestagerBeforeItsRetryTime) {
   first_.demand.retry_time = start_time + 20ms;
   run_tick(CachePressure::nearly_full);
