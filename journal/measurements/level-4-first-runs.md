@@ -89,3 +89,8 @@ writes. So the faster hardware hides the cost of small checkpoints and journal g
 It waits 2.2 s: 2 s are the timeout in which other partitions may return a region. A partition cannot tell whether they will, so a shorter timeout, or one
 that starts with its request, would refuse writes for which the pool has space. Removing the wait needs each holder to report that it has nothing
 to return, and the assignment to carry that. It was not built. `FullPool`'s tests also pass on their earlier drives of 1,536 KiB, apart from the precondition of 1 MiB of usable capacity.
+
+## Seeds 60,001 to 63,000
+
+At commit a5d684b, three miss a pause limit, and none fails otherwise. 61328 writes at its drives' cap, and 62306 has a window of 6 KiB. In 62368, the survivor's
+I/O thread is starved for 12 ms an iteration, with that window, and no write completes for 1.8 s. It was not traced further.
