@@ -203,7 +203,7 @@ Status add_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, std::op
                       "every partition has volumes and prefers the other controller: move a "
                       "volume to the requested owner first");
   }
-  if (chosen->volume_id > max_volume_id) {
+  if (chosen->volume_id > max_new_volume_id) {
     return make_error(StatusCode::kResourceExhausted, "the array has used every volume ID");
   }
   if (slot) {

@@ -24,6 +24,13 @@ class StoreEdits : public testing::Test {
   PartitionId get_partition_of(std::string_view name) const {
     return get_partition_id(config_, get_volume(name));
   }
+  PartitionLoads make_loads_that_favor(std::string_view name) const {
+    PartitionLoads loads;
+    for (const wire::PartitionConfig& partition : config_.store().partitions()) {
+      loads[partition.id()].load_percent = partition.id() == get_partition_of(name) ? 5 : 40;
+    }
+    return loads;
+  }
   Status validate_config() const { return validate_array_config(config_, test_store_drive_bytes); }
 
   static StatusOr<uint64_t> compute_capacity(uint32_t device_count, uint32_t parity_count) {
@@ -59,14 +66,19 @@ TEST_F(StoreEdits, NewVolumesFillThePartitionsEvenlyWithConsecutiveIds) {
 }
 
 TEST_F(StoreEdits, ANewVolumeAvoidsLoadedPartitionsAndSkipsIdsOfOtherShards) {
-  PartitionLoads loads;
-  for (const wire::PartitionConfig& partition : config_.store().partitions()) {
-    loads[partition.id()].load_percent = partition.id() == get_partition_of("vol2") ? 5 : 40;
-  }
+  const PartitionLoads loads = make_loads_that_favor("vol2");
   ASSERT_OK(add_volume({.name = "new", .size_bytes = mib, .partition_loads = loads}));
   EXPECT_EQ(get_partition_of("new"), get_partition_of("vol2"));
   EXPECT_EQ(get_volume("new").id(), 10);
   EXPECT_OK(validate_config());
+}
+
+TEST_F(StoreEdits, SkippingIdsOfOtherShardsNeverPassesTheLimitOfTheMap) {
+  config_.set_last_volume_id(max_new_volume_id - 1);
+  // The last ID belongs to the shard of vol2.
+  const PartitionLoads loads = make_loads_that_favor("vol1");
+  EXPECT_TRUE(absl::IsResourceExhausted(
+      add_volume({.name = "new", .size_bytes = mib, .partition_loads = loads})));
 }
 
 TEST_F(StoreEdits, FreeSpaceChoosesThePartitionOnlyOnceThePoolHasNoRegion) {
