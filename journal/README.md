@@ -83,6 +83,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [The first runs at full scale](measurements/dedicated-cpus.md)
 - [Seeds that exceed a pause limit](measurements/failing-seeds.md)
 - [The independent audit](measurements/independent-audit.md)
+- [Format level 4 at full size](measurements/level-4-at-full-size.md)
 - [The first runs of format level 4](measurements/level-4-first-runs.md)
 - [The longest wait at full load](measurements/longest-wait.md)
 - [The survivor's memory grows with failovers (measured, not changed)](measurements/memory-grows-per-failover.md)

@@ -11,12 +11,11 @@ namespace dyad {
 
 // A segment belongs to one stream. The values are stored.
 enum class StreamKind : uint8_t {
-  journal = 1,          // Commit groups, in the journal's own format.
-  journal_summary = 2,  // This and the following ones have whole rows, and summaries.
-  destage = 3,
-  moved = 4,  // Blocks that the collector has moved.
-  map = 5,
-  segment_table = 6,
+  journal = 1,  // Commit groups, in the journal's own format.
+  destage = 2,  // This and the following ones have whole rows, and summaries.
+  moved = 3,    // Blocks that the collector has moved.
+  map = 4,
+  segment_table = 5,
 };
 
 struct AllocationUnit {

@@ -1,5 +1,5 @@
-// Reads and writes of whole pages in the log, with parity and checksums. Host data, the map, the
-// segment table and the journal's summaries all use them.
+// Reads and writes of whole pages in the log, with parity and checksums. Host data, the map and the
+// segment table all use them.
 #pragma once
 
 #include <span>

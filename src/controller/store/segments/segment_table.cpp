@@ -19,10 +19,6 @@ constexpr Duration allocation_retry_delay = 100ms;
 constexpr uint32_t scan_slice_segment_count = 128;
 constexpr uint32_t list_slice_segment_count = 4096;
 
-bool is_journal_stream(StreamKind stream) {
-  return stream == StreamKind::journal || stream == StreamKind::journal_summary;
-}
-
 std::span<const AllocationUnit> get_units(const SegmentLayout& layout) {
   return std::span(layout.units).first(layout.get_column_count());
 }
@@ -100,7 +96,7 @@ std::optional<SegmentLayout> SegmentTable::try_allocate_segment(StreamKind strea
   DCHECK(catalog_->get_entry(id).is_free() && !released_ids_.contains(id));
   catalog_->set_entry(id, entry);
   open_ids_.insert(id);
-  if (is_journal_stream(stream)) {
+  if (stream == StreamKind::journal) {
     journal_ids_.insert(id);
   } else if (stream == StreamKind::segment_table) {
     table_capture_numbers_[id] = roots_.get_next_capture_number();
@@ -305,7 +301,6 @@ uint64_t SegmentTable::get_reserve_segment_count(StreamKind stream) const {
     case StreamKind::journal:
       segment_count += reserves_.destage_segment_count;
       [[fallthrough]];
-    case StreamKind::journal_summary:
     case StreamKind::destage:
       segment_count += reserves_.moved_segment_count;
       [[fallthrough]];
@@ -394,7 +389,7 @@ Task<> SegmentTable::scan_table() {
       for (const PackedUnit unit : entry.get_units()) {
         units_->mark_known(unit);
       }
-      if (is_journal_stream(entry.stream)) {
+      if (entry.stream == StreamKind::journal) {
         journal_ids_.insert(id);
       }
     } else if (!released_ids_.contains(id)) {
