@@ -20,6 +20,14 @@ groups:
           summary: Host I/O is waiting on {{ $labels.array }}.
           remedy: &see_status Run 'dyad status' for the cause and its remedy.
 
+      - alert: DyadHealthCritical
+        expr: min by (array) (dyad_array_health{health="critical"}) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: I/O waits on {{ $labels.array }}, or it has a faulty drive and tolerates no other.
+          remedy: *see_status
+
       - alert: DyadSingleCopyData
         expr: sum by (array) (dyad_single_copy_bytes) > 0
         for: 2m
@@ -29,11 +37,24 @@ groups:
           remedy: Keep the running controller up, and check the drives' write rate.
 
       - alert: DyadDriveFailed
-        expr: min by (array, drive) (dyad_drive_healthy) == 0
+        # A slow drive alone does not fire it: that drive recovers, or the array fails it.
+        expr: >
+          min by (array, drive) (dyad_drive_healthy) == 0
+          and on (array) dyad_array_warnings{code=~"drive_(failed|failing|unresponsive)"} > 0
         labels: {severity: critical}
         annotations:
-          summary: Drive {{ $labels.drive }} of {{ $labels.array }} fails commands or does not answer.
+          summary: Drive {{ $labels.drive }} of {{ $labels.array }} is faulty or out of use.
           remedy: &check_drives Run 'dyad status' and 'dyad drive list'.
+
+      - alert: DyadRebuildStalled
+        expr: >
+          max by (array) (dyad_pool_rebuilding) == 1
+          and max by (array) (changes(dyad_pool_rebuild_remaining_bytes[10m])) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The rebuild of {{ $labels.array }} makes no progress.
+          remedy: Run 'dyad status'. Restore the absent drives, or free space in a full pool.
 
       - alert: DyadDriveSpaceExhausted
         expr: max by (array) (dyad_array_warnings{code="drive_space_exhausted"}) > 0
@@ -63,6 +84,26 @@ groups:
         annotations:
           summary: Volume {{ $labels.volume }} on {{ $labels.array }} returned a media error.
           remedy: *check_drives
+
+      - alert: DyadHealthDegraded
+        expr: max by (array) (dyad_array_health{health="degraded"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The health of {{ $labels.array }} is degraded.
+          remedy: *see_status
+
+      - alert: DyadRebuilding
+        expr: >
+          min by (array) (dyad_pool_tolerated_drive_failures)
+          and max by (array) (dyad_pool_rebuilding) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Array {{ $labels.array }} is rebuilding, and tolerates {{ $value }} more drive failure(s).
+            {{- with printf "max(dyad_pool_rebuild_eta_seconds{array=%q})" $labels.array | query }}
+            The ETA is {{ first . | value | humanizeDuration }}.{{ end }}
+          remedy: Remove no other drive until 'dyad drive list' shows no rebuild.
 
       - alert: DyadNotRedundant
         expr: max by (array) (dyad_array_state{state="redundant"}) == 0

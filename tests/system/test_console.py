@@ -4,6 +4,7 @@ Each test leaves screenshots in its temporary directory: see pytest's --basetemp
 """
 
 import os
+import re
 import shutil
 
 import pytest
@@ -11,9 +12,17 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
-from api_harness import load_profile, read_token
+from api_harness import load_profile, read_token, send_request
 from firmware_images import NEW_VERSION, pack_image
-from lab_harness import CURRENT_IMAGE, DYAD, run_fleet_console, run_program, wait_until
+from lab_harness import (
+    CURRENT_IMAGE,
+    DYAD,
+    PREVIOUS_IMAGE,
+    run_fleet_console,
+    run_program,
+    wait_until,
+)
+from system.fleet.fleet_commands import Fleet
 
 CHROMIUM_FLAGS = [
     "--headless",
@@ -232,6 +241,58 @@ def test_grid_marks_a_paused_upgrade_and_an_unanswered_query(lab, browser, tmp_p
         browser.wait_for_text("#connection-error", "still unanswered")
 
 
+def test_failed_drive_and_its_rebuild_show_beside_a_previous_release(make_lab, browser, tmp_path):
+    lab = make_lab("new")
+    lab.create(format_level=4, drive_size="2GiB", cores=1, volumes=1, volume_size="128MiB")
+    make_lab("old").create(firmware=PREVIOUS_IMAGE)
+    fleet = Fleet(tmp_path)
+    fleet.inventory.write_text(
+        "".join(f"[[array]]\nname = '{name}'\nprofile = '{name}'\n" for name in ("new", "old"))
+    )
+
+    def get_metrics():
+        return send_request(lab, "a", "GET", "/metrics")[1].decode()
+
+    def wait_for_row(pattern):
+        wait_until(lambda: re.search(pattern, fleet.run_command("status").stdout), pattern)
+
+    wait_for_row(r"new +\S* +ok +redundant +2 ")
+    wait_for_row(r"old +\S* +unknown +redundant +unknown +1\.3\.0 ")
+    assert 'dyad_array_health{controller="a",health="ok"} 1' in get_metrics()
+    lab.run_job("fill", "rw=write bs=128k")
+    lab.wait_until_writes_are_destaged(128 * 8)
+
+    # At this rate, the rebuild outlasts the checks of its progress.
+    run_program(DYAD, "lab", "drive-rate", lab.directory, "100KB")
+    lab.run_command("drive", "fail", "3")
+    wait_for_row(r"new .* degraded +redundant +1 .* rebuild: .* at .*/s, .* ETA .*; Drive 3 has")
+    assert [status["health"] for status in fleet.list_statuses()] == ["degraded", None]
+    assert {
+        'dyad_array_health{controller="a",health="ok"} 0',
+        'dyad_array_health{controller="a",health="degraded"} 1',
+        'dyad_drive_healthy{controller="a",drive="3"} 0',
+        'dyad_pool_rebuilding{controller="a"} 1',
+    } <= set(get_metrics().splitlines())
+    assert "dyad_pool_rebuild_bytes_per_second{" in get_metrics()
+    with run_fleet_console(fleet.inventory) as address:
+        browser.driver.get(address)
+        browser.wait_for_text("#versions .array.degraded", "new")
+        browser.wait_for_text("#attention", "ETA")
+        assert browser.list_texts("#summary .badge") == ["1 degraded", "1 redundant"]
+        browser.save_screenshot("grid-rebuild")
+    browser.sign_in(lab, read_token(lab))
+    browser.wait_for_text("#notices", "Rebuild: ")
+    assert browser.list_texts("#state .badge") == ["degraded", "redundant"]
+    assert browser.list_texts("#figures div")[0] == "Tolerated drive failures1"
+    browser.save_screenshot("rebuild")
+
+    run_program(DYAD, "lab", "drive-rate", lab.directory, "0")
+    wait_for_row(r"new .* degraded +redundant +2 .*  Drive 3 has failed")
+    lab.run_command("drive", "replace", "3", "--wait")
+    browser.wait_for_text("#state .ok", "ok")
+    assert 'dyad_pool_rebuilding{controller="a"} 0' in get_metrics()
+
+
 def test_grid_groups_arrays_by_version_and_follows_a_takeover(make_lab, browser, tmp_path):
     labs = [make_lab(f"array{index}") for index in range(2)]
     for lab in labs:
@@ -248,7 +309,7 @@ def test_grid_groups_arrays_by_version_and_follows_a_takeover(make_lab, browser,
         browser.driver.get(address.partition("#")[0])
         browser.wait_for_text("#connection-error", "Open the whole address")
         browser.driver.get(address)
-        browser.wait_for_text("#summary", "2 redundant")
+        browser.wait_for_text("#summary", "2 ok")
         assert browser.list_texts("#versions h2")[1:] == [
             f"Firmware {NEW_VERSION}",
             "Firmware unknown",

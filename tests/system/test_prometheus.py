@@ -27,7 +27,26 @@ ALERT_CASES = {
         'dyad_array_state{controller="b",state="offline"}': ("1", "0"),
     },
     "DyadSingleCopyData": {"dyad_single_copy_bytes{}": ("4096", "0")},
-    "DyadDriveFailed": {'dyad_drive_healthy{drive="7"}': ("0", "1")},
+    "DyadHealthCritical": {
+        'dyad_array_health{controller="a",health="critical"}': ("1", "1"),
+        'dyad_array_health{controller="b",health="critical"}': ("1", "0"),
+    },
+    "DyadHealthDegraded": {'dyad_array_health{health="degraded"}': ("1", "0")},
+    "DyadDriveFailed": {
+        'dyad_drive_healthy{drive="7"}': ("0", "0"),
+        'dyad_drive_healthy{drive="8"}': ("1", "1"),
+        'dyad_array_warnings{code="drive_failed"}': ("1", "_"),
+        'dyad_array_warnings{code="drive_slow"}': ("_", "1"),
+    },
+    "DyadRebuilding": {
+        "dyad_pool_rebuilding{}": ("1", "0"),
+        "dyad_pool_tolerated_drive_failures{}": ("0", "0"),
+        "dyad_pool_rebuild_eta_seconds{}": ("90", "_"),
+    },
+    "DyadRebuildStalled": {
+        "dyad_pool_rebuilding{}": ("1", "1"),
+        "dyad_pool_rebuild_remaining_bytes{}": ("100", "100-1x70 30+0"),
+    },
     "DyadDriveSpaceExhausted": {'dyad_array_warnings{code="drive_space_exhausted"}': ("1", "_")},
     "DyadDriveSpaceLow": {  # Block devices report 0 for both.
         "dyad_file_system_free_bytes{}": ("19", "0"),
@@ -95,6 +114,12 @@ def build_alert_test(name, should_fire):
     }
 
 
+def run_rule_tests(tests, directory):
+    path = directory / "alert_tests.yml"
+    path.write_text(yaml.safe_dump({"rule_files": [str(RULES_PATH)], "tests": tests}))
+    run_program("promtool", "test", "rules", path)
+
+
 def write_prometheus_config(lab, directory):
     """Adapts the shipped example to the lab, and returns its path."""
     profile = load_profile(lab)
@@ -142,10 +167,23 @@ def run_prometheus(lab, directory):
 
 def test_each_alert_fires_on_its_condition_and_only_then(tmp_path):
     tests = [build_alert_test(rule["alert"], fires) for rule in RULES for fires in (True, False)]
-    path = tmp_path / "alert_tests.yml"
-    path.write_text(yaml.safe_dump({"rule_files": [str(RULES_PATH)], "tests": tests}))
     run_program("promtool", "check", "rules", RULES_PATH)
-    run_program("promtool", "test", "rules", path)
+    run_rule_tests(tests, tmp_path)
+
+
+def test_rebuild_alert_names_the_tolerated_failures_and_the_eta(tmp_path):
+    (rule,) = [rule for rule in RULES if rule["alert"] == "DyadRebuilding"]
+    summary = (
+        "Array array1 is rebuilding, and tolerates 0 more drive failure(s). The ETA is 1m 30s."
+    )
+    alert = {
+        "exp_labels": rule["labels"] | {"array": "array1"},
+        "exp_annotations": rule["annotations"] | {"summary": summary},
+    }
+    test = build_alert_test(rule["alert"], should_fire=True) | {
+        "alert_rule_test": [{"alertname": rule["alert"], "eval_time": "5m", "exp_alerts": [alert]}]
+    }
+    run_rule_tests([test], tmp_path)
 
 
 def test_metrics_pass_the_linter_and_include_all_that_the_rules_and_the_manual_name(lab):

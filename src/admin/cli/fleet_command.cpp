@@ -9,8 +9,10 @@
 #include <map>
 #include <set>
 
+#include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
 #include "admin/cli/fleet_console_command.h"
+#include "admin/cli/fleet_summary.h"
 #include "admin/cli/option_set.h"
 #include "admin/fleet/runner.h"
 #include "common/base/file.h"
@@ -84,21 +86,33 @@ std::string summarize_components(const Json& components) {
   });
 }
 
+std::string format_array_detail(const Json& array, const fleet::Snapshot& snapshot) {
+  std::string detail = snapshot.in_progress ? snapshot.step : snapshot.failure;
+  if (detail.empty()) {
+    detail = array.at("reachable") == true ? find_problem(array) : format_member(array, "cause");
+  }
+  const Json rebuild = get_pool_member(array, "rebuild");
+  return rebuild.is_null() ? detail
+                           : fmt::format("rebuild: {}{}{}", summarize_copy(rebuild),
+                                         detail.empty() ? "" : "; ", detail);
+}
+
 std::string format_fleet_status(const Json& arrays) {
-  TextTable table{{"ARRAY", "DOMAIN", "STATE", "FIRMWARE", "UPGRADE", "FORMAT", "PATHS",
-                   "COMPONENTS", "DETAIL"}};
+  TextTable table{{"ARRAY", "DOMAIN", "HEALTH", "STATE", "TOLERATES", "FIRMWARE", "UPGRADE",
+                   "FORMAT", "PATHS", "COMPONENTS", "DETAIL"}};
   for (const Json& array : arrays) {
     const auto snapshot = fleet::parse_snapshot(array).value_or(fleet::Snapshot());
     const bool is_reachable = array.at("reachable");
-    const std::string cause =
-        snapshot.failure.empty() ? format_member(array, "cause") : snapshot.failure;
+    const Json tolerated_count = get_pool_member(array, "tolerated_drive_failures");
     table.push_back({format_member(array, "inventory_name"), format_member(array, "failure_domain"),
+                     array.at("health").is_null() ? "unknown" : format_member(array, "health"),
                      is_reachable ? format_member(array, "state") : "unreachable",
+                     tolerated_count.is_null() ? "unknown" : tolerated_count.dump(),
                      snapshot.running_version, snapshot.phase,
                      is_reachable ? array.value("format_level", Json()).dump() : "",
                      is_reachable ? std::to_string(snapshot.health.host_path_count) : "",
                      summarize_components(array.value("components", Json())),
-                     snapshot.in_progress ? snapshot.step : cause});
+                     format_array_detail(array, snapshot)});
   }
   return format_table(table);
 }

@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/cli/fleet_summary.h"
 #include "admin/cli/option_set.h"
 #include "admin/fleet/fleet_client.h"
 #include "common/config/array_config.h"
@@ -19,24 +20,6 @@ using api::Json;
 
 constexpr const char* listen_host = "127.0.0.1";
 constexpr Duration min_query_interval = 2s;
-
-// Returns the most severe problem of a reachable array, or an empty string.
-std::string find_problem(const Json& status) {
-  const auto get_first_cause = [](const Json& entries) {
-    return entries.empty() ? Json("") : entries.front().at("cause");
-  };
-  const Json& upgrade = status.at("upgrade");
-  const bool is_paused = upgrade.at("in_progress") == true && upgrade.at("paused") == true;
-  for (const Json& text : {status.at("cause"), upgrade.at("failure"),
-                           get_first_cause(status.value("warnings", Json())),
-                           Json(is_paused ? "The upgrade is paused." : ""),
-                           get_first_cause(upgrade.at("obstacles"))}) {
-    if (text != "") {
-      return text.get<std::string>();
-    }
-  }
-  return "";
-}
 
 void add_status_members(const Json& status, Json& cell) {
   std::set<std::string> versions;
@@ -52,6 +35,9 @@ void add_status_members(const Json& status, Json& cell) {
   cell["upgrade_phase"] = upgrade.at("in_progress") == true ? upgrade.at("phase") : Json();
   cell["versions"] = versions;
   cell["cause"] = find_problem(status);
+  cell["health"] = status.at("health");
+  cell["tolerated_drive_failures"] = get_pool_member(status, "tolerated_drive_failures");
+  cell["rebuild"] = get_pool_member(status, "rebuild");
   cell["state"] = status.at("state");
 }
 

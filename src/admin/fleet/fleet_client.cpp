@@ -104,6 +104,8 @@ Json describe_array(const InventoryEntry& entry, const StatusOr<Json>& status) {
                       ? *status
                       : api::describe_unreachable_array(
                             load_profile(entry.profile_path).value_or(Profile()), status.status());
+  // Only the array judges its health, and releases before 2.0.0 do not.
+  document.emplace("health", nullptr);
   document["inventory_name"] = entry.name;
   document["failure_domain"] = entry.failure_domain;
   document["reachable"] = status.ok();

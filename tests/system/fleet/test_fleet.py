@@ -113,6 +113,8 @@ def test_unreachable_array_is_reported_and_blocks_no_other(fleet, lab, tmp_path)
 
     assert list_results(report) == ["unreachable", "done", "done"]
     assert [status["state"] for status in fleet.list_statuses()] == ["offline"] + ["redundant"] * 2
+    assert [status["health"] for status in fleet.list_statuses()] == [None, "ok", "ok"]
+    assert "unknown  unreachable" in fleet.run_command("status").stdout
     canary = report["arrays"][1]
     assert canary["wave"] == 1
     assert canary["version_before"] == read_manifest(PREVIOUS_IMAGE)["version"]

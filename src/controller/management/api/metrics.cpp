@@ -4,6 +4,8 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <nlohmann/json.hpp>
+
 #include "common/base/limits.h"
 #include "common/base/recent_log.h"
 #include "controller/control_plane/drive_health.h"
@@ -126,6 +128,11 @@ void add_io_metrics(MetricWriter& writer, const IoScope& scope) {
 
 void add_array_metrics(MetricWriter& writer, const ArrayView& view) {
   const wire::ArrayConfig& config = *view.config;
+  const std::string_view health = judge_health(view);
+  writer.begin_family("array_health", "1 for the health that this controller's status reports.");
+  for (const std::string_view name : array_health_names) {
+    writer.add_sample(format_label("health", name), name == health);
+  }
   writer.begin_family("array_state", "1 for the state that this controller sees the array in.");
   for (const RedundancyState state : {RedundancyState::redundant, RedundancyState::resyncing,
                                       RedundancyState::solo, RedundancyState::offline}) {
@@ -213,6 +220,22 @@ void add_pool_metrics(MetricWriter& writer, const ArrayView& view) {
              std::mem_fn(&Traffic::read_bytes), std::mem_fn(&Traffic::write_bytes));
 }
 
+// A figure has no sample without a rebuild, or while it is unknown.
+void add_rebuild_metrics(MetricWriter& writer, const ArrayView& view) {
+  const Json rebuild = describe_rebuild(view);
+  writer.add_metric("pool_rebuilding", "1 until a rebuild has restored the protection.",
+                    !rebuild.is_null());
+  for (const auto& [key, help] :
+       {std::pair("remaining_bytes", "Data that the rebuild has yet to copy."),
+        std::pair("bytes_per_second", "Mean rate of the rebuild."),
+        std::pair("eta_seconds", "Remaining duration of the rebuild at its mean rate.")}) {
+    writer.begin_family(fmt::format("pool_rebuild_{}", key), help);
+    if (!rebuild.is_null() && !rebuild.at(key).is_null()) {
+      writer.add_sample("", rebuild.at(key).get<double>());
+    }
+  }
+}
+
 void add_warning_metrics(MetricWriter& writer, const ArrayView& view) {
   std::map<std::string, size_t> counts_by_code;
   for (const upgrade::Obstacle& warning : find_warnings(view)) {
@@ -232,8 +255,11 @@ void add_drive_metrics(MetricWriter& writer, const ArrayView& view) {
       writer.add_sample(format_label("drive", std::to_string(index++)), get_value(drive));
     }
   };
-  add_family("drive_healthy", "1 if the drive's health is 'ok'.",
-             [](const Drive& drive) { return drive.health() == wire::DriveInventory::OK; });
+  writer.begin_family("drive_healthy", "1 if the drive's health is 'ok'.");
+  for (uint32_t index = 0; std::cmp_less(index, get_drive_inventory(view).drives_size()); ++index) {
+    writer.add_sample(format_label("drive", std::to_string(index)),
+                      describe_drive_health(view, index) == "ok");
+  }
   add_family("drive_latency_seconds", "Duration of the latest probe's read.",
              [](const Drive& drive) { return convert_us_to_seconds(drive.latency_us()); });
   add_family("drive_used_bytes", "Space in use on the drive.", std::mem_fn(&Drive::used_bytes));
@@ -302,6 +328,7 @@ std::string format_metrics(const MetricSources& sources) {
   MetricWriter writer(view.local_slot);
   add_array_metrics(writer, view);
   add_pool_metrics(writer, view);
+  add_rebuild_metrics(writer, view);
   add_warning_metrics(writer, view);
   add_drive_metrics(writer, view);
   add_pause_metrics(writer, sources);

@@ -24,7 +24,9 @@ PoolStatus get_pool_status(const ArrayView& view);
 Json describe_pool(const ArrayView& view);
 // Returns null unless a partition has yet to restore its protection.
 Json describe_rebuild(const ArrayView& view);
-// Returns "ok", "degraded" or "critical", for the controllers and the drives together.
+
+constexpr std::array<std::string_view, 3> array_health_names{"ok", "degraded", "critical"};
+// Returns one of array_health_names, for the controllers and the drives together.
 std::string_view judge_health(const ArrayView& view);
 void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings);
 

@@ -55,9 +55,10 @@ function renderSession() {
   const matchesFilter = ({ name }) => name.toLowerCase().includes(filter);
   const createController = (controller) => panels.createController(controller, status.volumes);
 
-  document.title = `${status.name}: ${status.state}`;
+  // Releases before 2.0.0 report no health.
+  document.title = `${status.name}: ${status.health ?? status.state}`;
   setContent("name", status.name);
-  setContent("state", createBadge(status.state));
+  setContent("state", status.health ? createBadge(status.health) : null, createBadge(status.state));
   setContent("source", `Reported by controller ${status.reported_by}`, role && `, ${role} token`);
   setContent("notices", panels.createNotices(status));
   setContent("figures", panels.createFigures(status));

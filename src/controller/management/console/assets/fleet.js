@@ -1,4 +1,4 @@
-// The grid of all arrays, by firmware version and state.
+// The grid of all arrays, by firmware version and health.
 
 import {
   createBadge,
@@ -9,7 +9,7 @@ import {
   refreshPeriodically,
   setContent,
 } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatNumber, formatRateAndEta, formatTime } from "./format.js";
 
 const refreshIntervalMs = 1000;
 const queryTimeoutMs = 120_000;
@@ -24,16 +24,19 @@ function groupArrays(arrays, getKey) {
   return keys.map((key) => [key, arrays.filter((array) => getKey(array) === key)]);
 }
 
-function createStateCounts(arrays) {
-  return groupArrays(arrays, (array) => array.state).map(([state, group]) =>
-    createBadge(state, `${group.length} ${state}`),
+// An unreachable array has no health, nor does one with a release before 2.0.0.
+const getHealthOrState = (array) => array.health ?? array.state;
+
+function createHealthCounts(arrays) {
+  return groupArrays(arrays, getHealthOrState).map(([health, group]) =>
+    createBadge(health, `${group.length} ${health}`),
   );
 }
 
 function createCell(array) {
   const hasWarning = array.state === "redundant" && array.cause;
   const attributes = {
-    class: `array ${hasWarning ? "warning" : array.state}`,
+    class: `array ${hasWarning ? "warning" : array.state} ${array.health ?? ""}`,
     title: [array.name, array.failure_domain, array.cause].filter(Boolean).join("\n"),
     ...(array.management_address && { href: `https://${array.management_address}/` }),
     target: "_blank",
@@ -42,6 +45,7 @@ function createCell(array) {
     "a",
     attributes,
     createElement("strong", {}, array.name),
+    array.health ? createElement("span", {}, array.health) : null,
     createElement("span", {}, array.state),
     array.upgrade_phase ? createElement("span", { class: "muted" }, array.upgrade_phase) : null,
   );
@@ -52,24 +56,30 @@ function createVersionPanel([versions, arrays]) {
   return createElement(
     "section",
     { class: "panel" },
-    createElement("div", { class: "heading" }, title, createStateCounts(arrays)),
+    createElement("div", { class: "heading" }, title, createHealthCounts(arrays)),
     createElement("div", { class: "arrays" }, arrays.map(createCell)),
   );
 }
 
 function createAttentionPanel(arrays) {
   const rows = arrays
-    .filter((array) => array.cause)
+    .filter((array) => array.cause || (array.health ?? "ok") !== "ok")
     .map((array) => [
       createText(array.name),
       createText(array.failure_domain),
+      array.health ? createBadge(array.health) : "unknown",
       createBadge(array.state),
+      formatNumber(array.tolerated_drive_failures),
+      array.rebuild ? formatRateAndEta(array.rebuild) : "",
       createText(array.cause),
     ]);
   if (rows.length === 0) {
     return null;
   }
-  const table = createTable(["Array", "Failure domain", "State", "Cause"], rows);
+  const table = createTable(
+    ["Array", "Failure domain", "Health", "State", "Tolerated drive failures", "Rebuild", "Cause"],
+    rows,
+  );
   return createElement(
     "section",
     { class: "panel" },
@@ -101,7 +111,7 @@ async function refresh() {
   try {
     const { arrays } = await fetchGrid();
     const formatVersions = (array) => array.versions.join(" and ") || "unknown";
-    setContent("summary", createStateCounts(arrays));
+    setContent("summary", createHealthCounts(arrays));
     setContent("source", `${arrays.length} arrays at ${formatTime(Date.now())} UTC`);
     setContent("attention", createAttentionPanel(arrays));
     setContent("versions", groupArrays(arrays, formatVersions).map(createVersionPanel));

@@ -18,6 +18,12 @@ export function formatSize(byteCount) {
   return `${formatNumber(byteCount / 1024 ** exponent)} ${units[exponent]}`;
 }
 
+// Takes the progress of a resync or a rebuild.
+export function formatRateAndEta({ bytes_per_second, eta_seconds }) {
+  const eta = eta_seconds === null ? "unknown" : `${formatNumber(eta_seconds)} s`;
+  return `at ${formatSize(bytes_per_second)}/s, ETA ${eta}`;
+}
+
 // Both use UTC, as the logs and `dyad events` do.
 export function formatTime(unixTimeMs) {
   return new Date(unixTimeMs).toISOString().slice(11, 19);

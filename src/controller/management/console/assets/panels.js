@@ -8,7 +8,13 @@ import {
   createTable,
   createText,
 } from "./dom.js";
-import { formatDateTime, formatMilliseconds, formatNumber, formatSize } from "./format.js";
+import {
+  formatDateTime,
+  formatMilliseconds,
+  formatNumber,
+  formatRateAndEta,
+  formatSize,
+} from "./format.js";
 
 function createDefinitions(valuesByTerm, attributes = {}) {
   return Object.entries(valuesByTerm).map(([term, value]) =>
@@ -16,12 +22,13 @@ function createDefinitions(valuesByTerm, attributes = {}) {
   );
 }
 
-function createResyncNotice({ copied_bytes, remaining_bytes, bytes_per_second, eta_seconds }) {
+function createCopyNotice(title, progress) {
+  const { copied_bytes, remaining_bytes } = progress;
   const totalBytes = copied_bytes + remaining_bytes;
   return createNotice(
     "resyncing",
-    `Resync: ${formatSize(copied_bytes)} of ${formatSize(totalBytes)}`,
-    `at ${formatSize(bytes_per_second)}/s, ETA ${formatNumber(eta_seconds)} s`,
+    `${title}: ${formatSize(copied_bytes)} of ${formatSize(totalBytes)}`,
+    formatRateAndEta(progress),
     createElement("progress", { value: copied_bytes, max: totalBytes }),
   );
 }
@@ -29,13 +36,15 @@ function createResyncNotice({ copied_bytes, remaining_bytes, bytes_per_second, e
 export function createNotices(status) {
   return [
     status.cause ? createNotice(status.state, status.cause, status.remedy) : null,
-    status.resync ? createResyncNotice(status.resync) : null,
+    status.resync ? createCopyNotice("Resync", status.resync) : null,
+    status.pool?.rebuild ? createCopyNotice("Rebuild", status.pool.rebuild) : null,
     ...(status.warnings ?? []).map(({ cause, remedy }) => createNotice("warning", cause, remedy)),
   ];
 }
 
 export function createFigures(status) {
   const figures = {
+    "Tolerated drive failures": formatNumber(status.pool?.tolerated_drive_failures),
     "Op/s, last 10 s": formatNumber(status.io?.ops_per_second),
     "p99, last 10 s": formatMilliseconds(status.io?.latency_p99_ms),
     "Longest pause, last 10 s": formatMilliseconds(status.io?.longest_pause_ms),
