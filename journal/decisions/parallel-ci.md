@@ -28,6 +28,9 @@ On 32 idle cores, the run's 6,600 CPU-seconds, most of them in the first phase, 
 36 s. That is a limit of about 5.6 minutes, plus the installation of packages. The first phase's tail is the release build followed
 by the longest guest test.
 
+On all 32 CPUs, with the packages installed and no compiler cache or previous release, commit ee06e1f8 took 492 s: 339, 117 and 37 s for the
+three phases. A few builds ran beside it under `nice`. The functional tests ended the first phase, 10 s after lint.
+
 ## Decisions
 
 | Question | Choice | Rejected |
