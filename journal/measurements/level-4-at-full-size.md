@@ -53,12 +53,47 @@ A first version let the reserve take 85% of the space beyond a fill of 80%, with
 **The disk** writes new space at about 780 MB/s, and the journal needs 470. The enclosure's priority for the journal did not suffice: destage took 46% of the bytes while hosts fell behind.
 The signal is shared by a controller's shards, because the busiest partition falls behind first.
 
+## The disk without batteries
+
+**The cause of the long waits is not established, and no change was kept.** The runs are `large` with `--no-battery --no-fill`, on b07de53 or just after it, with experimental switches.
+Each has 6 s of warm-up and 8 s with no fault. All but the first skip the final read-back, and the first lasted 10 s. The disk is virtio, with ext4 and the mount option `discard`.
+The last column is the time that the VM's CPUs waited for the hypervisor, over the whole run and its start. On VM 2 it covers two consecutive rows, and on VM 1 also a run that was stopped.
+
+| VM | Variant | Longest wait; p50, ms | Op/s | Disk: MB/s; writes/s; flushes/s | CPU wait, s |
+|---|---|---|---|---|---|
+| 1 | Unchanged | 1,070; 31 | 148,600 | 618; 26,500; 1,300 | 80 |
+| 2 | Unchanged | 3,012; 713 | 130,600 | 545; 24,000; 1,160 | 83 |
+| 2 | No sync for a partition's writes, which is not durable | 1,459; 19 | 143,100 | 556; 16,400; 51 | 83 |
+| 2 | `fallocate` of 64 MiB at its first write, on the reactor* | 2,575; 705 | 134,300 | 567; 23,900; 1,290 | 104 |
+| 2 | No `sync_count`* | 1,273; 24 | 149,900 | 604; 23,500; 1,330 | 104 |
+| 2 | Only the journal takes freed units first* | 1,554; 99 | 145,800 | 607; 25,300; 1,260 | 63 |
+| 2 | 16 ms of gathering, and 32 KiB for each command* | 153; 13 | 150,100 | 672; 32,000; 1,730 | 63 |
+| 2 | Syncs begin at multiples of 8 ms* | 56; 14 | 150,000 | 628; 29,300; 580 | 5 |
+| 2 | Unchanged | 1,797; 40 | 148,900 | 623; 34,800; 1,610 | 5 |
+| 3 | The same alignment, only while over 12 files are syncing | 643; 19 | 148,800 | 605; 24,300; 850 | 9 |
+| 3 | Unchanged | 292; 19 | 149,900 | 636; 33,300; 1,500 | 7 |
+| 3 | That alignment again | 290; 16 | 149,900 | 610; 25,100; 880 | 11 |
+| 3 | Unchanged | 291; 21 | 150,000 | 630; 30,200; 1,500 | 21 |
+
+\* With deallocation off.
+
+One cycle with a swap on VM 3 waited 863, 570 and 713 ms in the crash, the swap and the failback. With the conditional alignment it waited 315, 472 and 315 ms.
+
+- **Bytes.** Each host byte became 1.26 to 1.35 for the journal, 0.24 to 0.31 for destage and 0.01 for the map. So the load needs about 600 MB/s, of the 780 that the disk had for new space.
+  Every run that got under 600 MB/s fell behind, even the one without syncs. Little headroom on a disk whose rate varies is the likeliest cause, but no run measured the disk's own rate beside the load.
+- **Commands.** Traces of `block_rq_issue` show that about half of the unchanged runs' writes are not data. One has 16,100 fragments/s, 8,500 metadata writes/s, and 7,700 writes/s of one page, which vanish without `sync_count`.
+- **Wrong guesses.** Deallocation: the disk had no discard in any run without a fault. Preallocation: as many metadata writes remained for each fragment. Reuse by the journal: these runs may be too short
+  to free many units, and it showed no gain. The syncs alone: without any, hosts still waited 1.5 s.
+- **Aligned syncs** save 40 to 65% of the flushes, and about half of the metadata writes if conditional. They shortened the longest wait in two of four pairs, and can add 8 ms to a write, so they were not kept.
+- **Larger groups** cut the commands for each host write from 0.15 to 0.11, in one run. They and the alignment are the options to repeat, with ten cycles each: the unchanged code alone ranges from 291 to 3,012 ms.
+- **With batteries,** nothing was measured. In two runs, one of them without syncs, `fill-cache` had not ended after 49 and 55 s.
+
 ## What stands in the way
 
 | Target | Measured | Cause |
 |---|---|---|
 | On a disk, 1 s in planned events | With batteries: swap 1,477 ms, its failback 1,678, the rejoin after a cold restart 1,288 | The cache was 99% full. The disk leaves 200 to 300 MB/s to destage, which is about what the load dirties. Not profiled |
-| The same without batteries | A cycle with a hang 1,068 ms, and one with a swap 3,716. The run was stopped before its report. On a VM whose CPUs waited 27 s for the hypervisor: no fault 4,631, crash 4,487, swap 5,443, failback 2,208, at 101,000 op/s | The disk was 99% busy with 31,000 writes/s, but only 554 MB/s. That is about twice the store's commands, so the rest is probably the syncs' metadata. Preallocated or reused journal space is the next thing to try |
+| The same without batteries | A cycle with a hang 1,068 ms, and one with a swap 3,716. The run was stopped before its report. On a VM whose CPUs waited 27 s for the hypervisor: no fault 4,631, crash 4,487, swap 5,443, failback 2,208, at 101,000 op/s | The disk was 99% busy with 31,000 writes/s, but only 554 MB/s. On a quieter VM, one cycle with a swap kept the promises. [No option](#the-disk-without-batteries) has removed the long waits |
 | Crash 20; 40 ms. Planned 15; 30 ms | 27 to 61; 5 to 63 | The hosts' retry takes 10 to 19 ms, and the backlog the rest |
 | Hang 140; 160 ms | 214 to 789 | Detection takes 96 to 110 ms. In the two slower runs, a host retried only after 970 ms. Not diagnosed |
 | Cold restart 0.4; 0.8 s | 0.66 to 1.6 s | In the fastest run, volumes recovered 230 ms after the process started, and the last host retried 227 ms later. With a full cache, the drives' cap allows about 255,000 op/s (calculated), so a backlog lasts longer than the outage. With a rejoin 1 s after the restart, that once gave it a wait of 1,773 ms |
