@@ -284,6 +284,7 @@ The symptom, cause and fix of each defect.
 - [Level 3 without a journal at the end of a rollback](bugs/rollback-level-without-journal.md)
 - [A released LUN was reused after a rollback, with `--lun`, or at the volume limit](bugs/rollback-reuses-released-lun.md)
 - [A rollback served lost blocks](bugs/rollback-serves-lost-blocks.md)
+- [A rollback with an overfilled cache exceeded the pause limit](bugs/rollback-with-an-overfilled-cache.md)
 - [A rollback stopped the array if the caches could not be saved](bugs/rollback-with-unsavable-cache.md)
 - [An outage of a table copy's drive hid a lost block from a rollback](bugs/second-copy-outage-hides-lost-block.md)
 - [A sector write lost its neighbors in a drive outage](bugs/sector-write-loses-neighbors.md)

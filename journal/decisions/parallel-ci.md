@@ -66,3 +66,6 @@ once on all CPUs.
 
 The supervisor's hang timeout of 900 ms and the links' handshake timeout of 1 s are not settings, so a longer stall can still
 disturb a functional test.
+
+Of the first three runs on 32 CPUs, two passed. The third failed [the demo's rollback](../bugs/rollback-with-an-overfilled-cache.md), which is open.
+A change of timing can also [fail the simulator's seeds](../measurements/overloaded-seeds-at-level-3.md), but then in every run of that commit.
