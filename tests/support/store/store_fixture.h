@@ -52,6 +52,8 @@ class StoreFixture {
 
   sim::Simulation simulation;
   DriveMedia media;
+  SchedulerTotals scheduler_totals;
+  BackgroundJobs jobs{scheduler_totals};  // No host waits, unless a test calls its tick.
 
  private:
   template <typename T>
@@ -67,7 +69,7 @@ class StoreFixture {
 struct TestHolder {
   TestHolder(StoreFixture& fixture, PartitionAssignment assignment)
       : drives(fixture.simulation, fixture.get_reactor(), fixture.media),
-        context{fixture.get_reactor(), drives, std::move(assignment)} {}
+        context{fixture.get_reactor(), drives, fixture.jobs, std::move(assignment)} {}
 
   MemoryDrives drives;
   StoreContext context;

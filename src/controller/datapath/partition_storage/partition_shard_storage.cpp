@@ -100,6 +100,7 @@ std::unique_ptr<PartitionShardStorage::Partition> PartitionShardStorage::open_pa
       .drives = *drives,
       .map_cache = map_cache_,
       .scheduler = resources_.destage,
+      .jobs = resources_.jobs,
       .may_replay = std::bind_front(&VolumeDirectory::may_replay, &resources_.volumes),
       .on_open = [this] { resources_.poll_call.schedule(); }};
   return std::unique_ptr<Partition>(new Partition{
@@ -126,6 +127,15 @@ void PartitionShardStorage::add_to_report(ShardReport& report) {
     progress.drives_to_fail = drives_.get_health().get_drives_to_fail();
     report.store_counters += count_work(partition->store);
   }
+}
+
+uint64_t PartitionShardStorage::get_drive_cost() const {
+  uint64_t cost = 0;
+  for (const DriveTraffic& traffic : drives_.traffic) {
+    cost += compute_drive_cost(traffic.read_count + traffic.write_count,
+                               traffic.read_bytes + traffic.write_bytes);
+  }
+  return cost;
 }
 
 std::unique_ptr<VolumeStorage> PartitionShardStorage::open_volume(

@@ -20,6 +20,7 @@ class PartitionShardStorage final : public ShardStorage {
     DriveQueue& foreground_drives;
     DriveQueue& background_drives;
     DestageScheduler& destage;
+    BackgroundJobs& jobs;
     DeferredCall& poll_call;  // It leads to a call of poll, and then of tick.
     const VolumeDirectory& volumes;
     uint64_t cache_record_count;  // Of the whole controller.
@@ -33,6 +34,8 @@ class PartitionShardStorage final : public ShardStorage {
   // Call it before the volumes' assignments, in the same callback.
   void assign_partitions(std::vector<PartitionAssignment> assignments);
   void add_to_report(ShardReport& report);
+  // Returns compute_drive_cost of all commands so far.
+  uint64_t get_drive_cost() const;
 
   std::unique_ptr<VolumeStorage> open_volume(VolumeLog& log, const VolumeAssignment& assignment,
                                              std::function<void()> on_progress) override;

@@ -1,9 +1,9 @@
 // The entry point for work that no host waits for: destage, and collection, merges, rebuild, scrub
 // and conversion.
 //
-// A job states how much is left and when that is due. It may take the rate that meets its deadline,
-// or any rate while no host request waits. If it falls behind that rate it is late, and large
-// writes yield to it. Small requests never do.
+// A job may take any rate while no host request waits. Otherwise it takes the rate that meets its
+// deadline, or its share of the drives' work if that is more. If it falls behind its deadline's
+// rate it is late, and large writes yield to it. Small requests never do.
 //
 //   BackgroundJob job(shard.resources.get_background_jobs());
 //   job.set_goal(remaining_cost, deadline);
@@ -38,18 +38,26 @@ class BackgroundJob {
     remaining_cost_ = remaining_cost;
     deadline_ = deadline;
   }
+  // The fraction of the controller's drive work that it may take while hosts wait. The jobs that
+  // use their shares divide it, so it need not know how many partitions run one.
+  void set_share(double fraction) { share_ = fraction; }
   // Returns 0 if a step may start. Otherwise ask again after that long.
   Duration get_delay(TimePoint now);
   void charge_step(uint64_t cost);
   bool is_late(TimePoint now);
 
  private:
+  friend class BackgroundJobs;
+
   void refill_bucket(TimePoint now);
 
   BackgroundJobs& jobs_;
   uint64_t remaining_cost_ = 0;
   TimePoint deadline_ = TimePoint::max();
   TokenBucket bucket_;
+  double share_ = 0;
+  TokenBucket share_bucket_;
+  TimePoint request_time_ = TimePoint::min();  // Of the last call of get_delay.
 };
 
 // One shard's jobs.
@@ -57,11 +65,14 @@ class BackgroundJobs {
  public:
   explicit BackgroundJobs(SchedulerTotals& totals)
       : rate_(totals.background_bytes),
+        drive_rate_(totals.drive_cost),
+        sharing_jobs_(totals.sharing_job_count),
         late_jobs_(totals.late_job_count),
         busy_(totals.busy_count) {}
 
-  // Returns whether it must be called again even if the shard is idle.
-  bool tick(bool are_hosts_waiting, Duration elapsed, TimePoint now);
+  // `drive_cost` is that of all of the shard's commands so far. Returns whether it must be called
+  // again even if the shard is idle.
+  bool tick(bool are_hosts_waiting, uint64_t drive_cost, Duration elapsed, TimePoint now);
   // These three cover all shards.
   bool has_late_job() const { return late_jobs_.get_total() > 0; }
   bool are_hosts_waiting() const { return busy_.get_total() > 0; }
@@ -73,6 +84,8 @@ class BackgroundJobs {
   std::vector<BackgroundJob*> jobs_;
   uint64_t charged_cost_ = 0;
   SharedRate rate_;
+  SharedRate drive_rate_;
+  SharedSum sharing_jobs_;
   SharedSum late_jobs_;
   SharedSum busy_;
 };

@@ -83,7 +83,8 @@ bool ResourceScheduler::tick(const SchedulerSample& sample, TimePoint now) {
   bool has_published =
       cache_.tick(std::max(written_.get_bytes_per_second(), released_.get_bytes_per_second()), now);
   has_published |= large_pacer_.tick();
-  has_published |= background_.tick(std::exchange(has_waited_, false), elapsed, now);
+  has_published |=
+      background_.tick(std::exchange(has_waited_, false), sample.drive_cost, elapsed, now);
   return has_published || small_backlogs_.get_term() > 0;
 }
 

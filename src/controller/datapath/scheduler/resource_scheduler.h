@@ -30,6 +30,7 @@ namespace dyad {
 struct SchedulerSample {
   uint64_t written_record_count = 0;   // By destage.
   uint64_t released_record_count = 0;  // By checkpoints, the partner's included.
+  uint64_t drive_cost = 0;             // Of the store's commands.
   // The longest wait of a small write for the core, the mirror link or the drives.
   Duration small_write_wait{};
   bool is_journaling = false;

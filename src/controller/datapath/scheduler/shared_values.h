@@ -18,11 +18,13 @@ struct SchedulerTotals {
   Sum released_bytes = 0;
   Sum small_write_bytes = 0;
   Sum background_bytes = 0;
+  Sum drive_cost = 0;
   std::array<Sum, 3> cache_weights{};  // For each tier of CacheBudget.
   Sum large_request_weight = 0;
   // These count shards or jobs.
   Sum claim_count = 0;
   Sum small_backlog_count = 0;
+  Sum sharing_job_count = 0;
   Sum late_job_count = 0;
   Sum busy_count = 0;
   // When a shard of either controller last had writes that waited for frames or for its journal.

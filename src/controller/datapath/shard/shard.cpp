@@ -45,6 +45,7 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                           .foreground_drives = context_.foreground_drives,
                           .background_drives = context_.background_drives,
                           .destage = context_.destage,
+                          .jobs = context_.resources.get_background_jobs(),
                           .poll_call = *poll_call_,
                           .volumes = *this,
                           .cache_record_count = pool.get_frame_count()},
@@ -405,6 +406,7 @@ SchedulerSample Shard::sample_volumes(bool has_single_copy_data, TimePoint now) 
   SchedulerSample sample{
       .written_record_count = context_.destage.get_written_record_count(),
       .released_record_count = context_.cache.released_record_count,
+      .drive_cost = partition_storage_.get_drive_cost(),
       .is_destage_urgent = has_single_copy_data || context_.destage.is_journal_space_urgent()};
   for (const auto& volume : volumes_) {
     const VolumeOwner* owner = volume->get_owner();

@@ -89,7 +89,7 @@ class PartitionStore::Storage final : public VolumeStorage {
 PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment assignment,
                                const PartitionSettings& settings)
     : on_open_(std::move(services.on_open)),
-      context_{services.reactor, services.drives, std::move(assignment)},
+      context_{services.reactor, services.drives, services.jobs, std::move(assignment)},
       map_({.context = context_,
             .pool = segments_.get_table(),
             .root = segments_.get_roots(),

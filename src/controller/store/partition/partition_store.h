@@ -30,6 +30,7 @@ struct PartitionServices {
   StoreDrives& drives;  // Of this partition and epoch.
   MapPageCache& map_cache;
   DestageScheduler& scheduler;
+  BackgroundJobs& jobs;
   ReplayTest may_replay;
   // It runs once the partition is open, and should make the shard tick and report.
   std::function<void()> on_open;

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "common/io/condition.h"
+#include "controller/datapath/scheduler/background_job.h"
 #include "controller/store/format/partition_assignment.h"
 #include "controller/store/runtime/store_drives.h"
 
@@ -19,6 +20,7 @@ constexpr Duration store_retry_delay = 20ms;
 struct StoreContext {
   Reactor& reactor;
   StoreDrives& drives;
+  BackgroundJobs& jobs;  // The shard's. See PacedJob.
   PartitionAssignment assignment;
   // It is notified after every drive command, after each task that it has resumed, and after each
   // change of the assignment. Any other change that a task may be waiting for must notify it.

@@ -18,8 +18,9 @@ class BackgroundJobTest : public testing::Test {
         job_.charge_step(step_cost);
         ++step_count;
       }
-      jobs_.tick(false, step_interval, now_);
-      other_shard_.tick(are_hosts_waiting, step_interval, now_);
+      drive_cost_ += step_cost;
+      jobs_.tick(false, 0, step_interval, now_);
+      other_shard_.tick(are_hosts_waiting, drive_cost_, step_interval, now_);
     }
     return step_count;
   }
@@ -28,6 +29,7 @@ class BackgroundJobTest : public testing::Test {
   BackgroundJobs jobs_{totals_};
   BackgroundJobs other_shard_{totals_};
   BackgroundJob job_{jobs_};
+  uint64_t drive_cost_ = 0;
   TimePoint now_{1h};
 };
 
@@ -43,6 +45,12 @@ TEST_F(BackgroundJobTest, TakesIdleDrivesAndOwesNothingForThem) {
   job_.set_goal(2000 * step_cost, now_ + 11s);
   EXPECT_EQ(run_job(1s, 1ms, false), 1000);
   EXPECT_NEAR(run_job(1s, 1ms, true), 100, 5);
+}
+
+TEST_F(BackgroundJobTest, TakesItsShareOfTheDrivesWhileHostsWait) {
+  job_.set_share(0.25);
+  EXPECT_EQ(run_job(1s, 1ms, false), 1000);
+  EXPECT_NEAR(run_job(2s, 1ms, true), 500, 25);
 }
 
 TEST_F(BackgroundJobTest, IsLateOnEveryShardUntilItGetsItsRate) {

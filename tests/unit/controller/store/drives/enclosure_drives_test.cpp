@@ -37,7 +37,9 @@ class EnclosureDrivesTest : public testing::Test {
   DriveQueue background{reactor, access, 0, DrivePriority::background, *poll_call};
   ShardDrives shard{reactor, foreground, background};
   EnclosureDrives drives;
-  StoreContext context{reactor, drives};
+  SchedulerTotals totals;
+  BackgroundJobs jobs{totals};
+  StoreContext context{reactor, drives, jobs};
 };
 
 TEST_F(EnclosureDrivesTest, RepeatsWriteThatLostConnectionInterrupts) {

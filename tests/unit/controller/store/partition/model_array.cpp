@@ -119,6 +119,7 @@ struct ModelArray::Holder {
                .drives = drives,
                .map_cache = map_cache,
                .scheduler = scheduler,
+               .jobs = array.fixture.jobs,
                .may_replay =
                    [&array](VolumeId id, Epoch, Lsn, Lsn last_lsn) {
                      return array.volumes.contains(id) &&
