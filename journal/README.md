@@ -60,6 +60,7 @@ Why a part has its design, and which alternatives were rejected.
 - [The journal pool's preallocation and capacity](decisions/pool-capacity.md)
 - [Portal takeover](decisions/portal-takeover.md)
 - [One barrier for every revocation](decisions/revocation-barrier.md)
+- [The marker names the root](decisions/root-marker.md)
 - [Roots and the segment table](decisions/roots-and-segment-table.md)
 - [One scheduler replaces the admission policy](decisions/scheduler.md)
 - [Encrypting secrets on the drives, and retiring a machine](decisions/sealed-secrets.md)

@@ -19,6 +19,8 @@ that hang for over 100 ms are three faults, and still give an old root.
 
 ## No timeout is safe against three faults
 
+[A marker for each root](../decisions/root-marker.md) later replaced the quorum and its timeout.
+
 A root on w devices is found by a search that omits two, beside two that lost their write, only if w is at least 5. With three copies, the timeout
 only defines when a slow drive counts as faulty: the search is correct if lost copies, failed drives and drives slower than the timeout are two in all.
 

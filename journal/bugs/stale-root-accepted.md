@@ -22,7 +22,7 @@ named cause, writes nothing, and continues if a late drive has a newer root.
   outranks the right one, and offline volumes would not count.
 - Raising the partition's marker with every root would also detect the loss of a root that raised no volume's marker,
   such as one that only names new journal segments. It would add a write of the enclosure's store to every commit, so
-  that case remains undetected for up to 5 s (KI-73).
+  that case remains undetected for up to 5 s (KI-73). [A marker for each root](../decisions/root-marker.md) later ended it.
 
 ## Test
 

@@ -46,6 +46,7 @@ void write_mutated_root(Input& input, StoreFixture& fixture, const PartitionAssi
   std::string slot(view_text(image.get_slot_bytes(1)));
   slot.replace(0, sizeof(header), view_text(view_struct(header)));
   fixture.media.write(get_root_range(assignment, 0, 1, image.get_header()), view_bytes(slot));
+  fixture.media.marker = image.get_header().get_rank().to_marker();
 }
 
 }  // namespace

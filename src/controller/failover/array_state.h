@@ -28,7 +28,7 @@ struct VolumeState {
 
 struct PartitionState {
   const wire::PartitionConfig* config = nullptr;
-  Reservation reservation;           // It has no value. Its marker is a root's sequence.
+  Reservation reservation;           // It has no value. Its marker is a root's rank.
   std::vector<VolumeId> volume_ids;  // Those that have reservations.
   // Its holder holds one of its volumes. Otherwise it is idle, and no host depends on its holder.
   bool is_serving = false;

@@ -167,14 +167,12 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
         {.id = id,
          .epoch = partition.reservation.epoch,
          .array_id = array_id,
-         .root_sequence_floor = partition.reservation.marker,
+         .root_marker = partition.reservation.marker,
          .volume_checkpoints = list_volume_checkpoints(state, partition, initial_lsn),
          .geometry = get_store_geometry(store),
          .root_extent = to_extent(partition.config->root_extent()),
          .regions = list_extents(partition.config->regions()),
          .drives = make_drive_set(store),
-         .rootless_drives =
-             select_failed_drives(store) & ~DriveMask(partition.config->changed_drive_mask()),
          .is_degraded = is_degraded(*partition.config),
          .due_scrub_number = partition.config->last_scrub().number() < store.scrub_number()
                                  ? store.scrub_number()

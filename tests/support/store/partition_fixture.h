@@ -33,7 +33,7 @@ inline PartitionAssignment make_assignment(const StoreGeometry& geometry, uint32
 inline PartitionAssignment begin_next_epoch(PartitionAssignment& assignment,
                                             const DriveMedia& media) {
   ++assignment.epoch;
-  assignment.root_sequence_floor = media.marker;
+  assignment.root_marker = media.marker;
   return assignment;
 }
 

@@ -62,7 +62,7 @@ Task<> Checkpointer::run_checkpoints() {
     inserted_record_count_ = 0;
     last_start_time_ = services_.context.reactor.get_time();
     co_await publish_checkpoint();
-    co_await root_.commit_root();
+    co_await root_.write_root();
     for (DestageSource* source : sources_) {
       source->note_durable_root();
     }

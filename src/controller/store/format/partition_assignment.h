@@ -65,9 +65,9 @@ struct PartitionAssignment {
   PartitionId id = 0;
   Epoch epoch = 0;
   uint64_t array_id = 0;  // From the array's UUID. It tells another array's roots from its own.
-  // The reservation's marker: a root with this sequence has been committed.
-  // It is 0 only while no data depends on any root.
-  uint64_t root_sequence_floor = 0;
+  // The reservation's marker, which has the rank of the last committed root, or 0. In the epoch's
+  // first assignment, it must be of the transaction that began the epoch, or later.
+  uint64_t root_marker = 0;
   // Of its volumes that have had a checkpoint, offline ones included.
   // The chosen root must have those of the epoch's first assignment.
   std::vector<VolumeCheckpoint> volume_checkpoints;
@@ -75,9 +75,6 @@ struct PartitionAssignment {
   Extent root_extent;
   std::vector<Extent> regions;  // In the order granted.
   DriveSet drives = make_independent_drives();
-  // Failed drives after whose failure it has committed a root. They have no root that can be
-  // chosen.
-  DriveMask rootless_drives;
   bool is_degraded = false;       // Its holder has yet to report full protection under `drives`.
   uint32_t due_scrub_number = 0;  // 0 if no scrub is due.
   bool may_grow = false;          // The pool has a region that no partition holds.

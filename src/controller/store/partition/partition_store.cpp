@@ -168,6 +168,7 @@ void PartitionStore::run_tick() {
 
 void PartitionStore::follow_assignment(PartitionAssignment assignment) {
   CHECK(assignment.id == context_.assignment.id && assignment.epoch == context_.assignment.epoch);
+  assignment.root_marker = context_.assignment.root_marker;
   assignment.volume_checkpoints = context_.assignment.volume_checkpoints;
   if (assignment == context_.assignment) {
     return;

@@ -8,10 +8,9 @@ namespace dyad {
 struct DriveSlots {
   std::array<std::optional<RootHeader>, root_slot_count> headers;  // Empty if known to be invalid.
   bool are_headers_read = false;
-  // The older slot may be overwritten: the newest has an intact payload, or there is none, or this
-  // holder has committed a root that supersedes both.
+  // The older slot may be overwritten: the newest has an intact payload, or neither reaches the
+  // marker, or this holder has written a root that supersedes both.
   bool is_writable = false;
-  bool has_waiting_write = false;
 
   RootRank get_rank(uint32_t slot_index) const {
     return headers[slot_index] ? headers[slot_index]->get_rank() : RootRank{};
@@ -27,7 +26,7 @@ size_t count_devices(const DriveSet& drives, Predicate predicate) {
   return count_devices(drives, select_drives(predicate));
 }
 
-// A committed root is on this many devices, so a search must resolve all devices but one fewer.
+// A root is written to this many devices.
 inline size_t get_root_copy_count(const DriveSet& drives) {
   return std::min<size_t>(max_parity_count + 1, count_devices(drives));
 }

@@ -18,6 +18,17 @@ uint64_t get_stored_bytes(const RootHeader& header) {
 
 }  // namespace
 
+RootRank RootRank::from_marker(uint64_t marker) {
+  return {static_cast<Epoch>(marker >> sequence_bit_count),
+          marker % (uint64_t{1} << sequence_bit_count)};
+}
+
+uint64_t RootRank::to_marker() const {
+  const uint64_t marker = uint64_t{epoch} << sequence_bit_count | sequence;
+  CHECK(from_marker(marker) == *this);
+  return marker;
+}
+
 uint64_t RootHeader::get_payload_bytes() const {
   return std::accumulate(section_bytes.begin(), section_bytes.end(), uint64_t{0});
 }
@@ -34,8 +45,6 @@ RootImage::RootImage(const PartitionAssignment& assignment, uint64_t sequence,
               .sequence = sequence},
       buffer_(sector_bytes, '\0') {
   std::ranges::transform(sections, header_.section_bytes.begin(), &std::string::size);
-  std::ranges::transform(assignment.drives, header_.drive_incarnations.begin(),
-                         &DriveDescription::incarnation);
   CHECK_LE(header_.get_payload_bytes(), get_max_root_payload_bytes(assignment.geometry));
   const uint64_t stored_bytes = get_stored_bytes(header_);
   buffer_.reserve(stored_bytes + sector_bytes);

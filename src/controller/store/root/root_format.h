@@ -20,8 +20,14 @@ using RootSections = std::array<std::string, max_root_section_count>;
 
 // Roots are ordered by epoch and then by sequence (S6). Every stored root is above the default.
 struct RootRank {
+  // A marker has the epoch above these bits. They last for 20 years at 100 roots a second.
+  static constexpr uint32_t sequence_bit_count = 36;
+
+  static RootRank from_marker(uint64_t marker);
+  uint64_t to_marker() const;
+
   Epoch epoch = 0;
-  uint64_t sequence = 0;
+  uint64_t sequence = 0;  // From 1 in each epoch.
 
   auto operator<=>(const RootRank&) const = default;
 };
@@ -35,9 +41,7 @@ struct RootHeader {
   Epoch epoch = 0;
   uint64_t sequence = 0;
   std::array<uint32_t, max_root_section_count> section_bytes{};
-  // A drive with another incarnation may have had a later root.
-  std::array<uint16_t, drive_count> drive_incarnations{};
-  std::array<uint64_t, 4> reserved{};
+  std::array<uint64_t, 10> reserved{};
   uint64_t payload_checksum = 0;
   uint64_t header_checksum = 0;  // Of the fields before it.
 

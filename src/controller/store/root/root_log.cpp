@@ -7,19 +7,13 @@
 namespace dyad {
 namespace {
 
-// The marker only detects drives that have lost all recent roots, and costs the enclosure a write.
-constexpr Duration marker_update_delay = 5s;
-
 size_t get_section_index(RootSection section) { return static_cast<size_t>(section); }
 
 }  // namespace
 
 Task<> RootLog::choose_root(RootCheck check) {
-  marker_ = context_.assignment.root_sequence_floor;
-  StoredRoot root = co_await search_.emplace(context_, slots_).choose_root(std::move(check));
-  begun_sequence_ = root.header.sequence;
-  sections_ = root.sections;
-  inherited_sections_ = std::move(root.sections);
+  sections_ = co_await search_.emplace(context_, slots_, std::move(check)).choose_root();
+  inherited_sections_ = sections_;
 }
 
 bool RootLog::are_sections_valid() const {
@@ -59,20 +53,29 @@ void RootLog::publish_section(RootSection section, std::string state) {
   sections_[get_section_index(section)] = std::move(state);
 }
 
-Task<> RootLog::commit_root() {
-  const uint64_t capture_number = get_next_capture_number();
-  requested_capture_count_ = capture_number;
+uint64_t RootLog::request_capture() {
+  requested_capture_count_ = get_next_capture_number();
   context_.condition.notify();
+  return requested_capture_count_;
+}
+
+Task<> RootLog::commit_root() {
+  const uint64_t capture_number = request_capture();
   co_await context_.condition.wait_until([&] { return is_committed(capture_number); });
+}
+
+Task<> RootLog::write_root() {
+  const uint64_t capture_number = request_capture();
+  co_await context_.condition.wait_until([&] { return written_.capture_count >= capture_number; });
 }
 
 Task<> RootLog::run_commits(const TableSectionSource& table) {
   for (;;) {
     co_await context_.condition.wait_until([this] {
       return requested_capture_count_ > begun_capture_count_ ||
-             (has_committed_in_epoch() && committed_drives_ != context_.assignment.drives);
+             (has_committed_in_epoch() && written_drives_ != context_.assignment.drives);
     });
-    if (!has_committed_in_epoch() && !table.does_section_fit()) {
+    if (written_.sequence == 0 && !table.does_section_fit()) {
       // The table must write pages, which it may not do before a commit.
       co_await write_next_root(inherited_sections_);
     }
@@ -80,14 +83,14 @@ Task<> RootLog::run_commits(const TableSectionSource& table) {
     publish_section(RootSection::segment_table, table.capture_section());
     ++begun_capture_count_;
     co_await write_next_root(sections_);
-    ++committed_capture_count_;
   }
 }
 
 Task<> RootLog::write_next_root(const RootSections& sections) {
-  const RootImage image(context_.assignment, ++begun_sequence_, sections);
-  committed_drives_ = context_.assignment.drives;
-  co_await write_root(context_, slots_, image);
+  const Position position{written_.sequence + 1, begun_capture_count_};
+  const RootImage image(context_.assignment, position.sequence, sections);
+  written_drives_ = context_.assignment.drives;
+  co_await write_root_copies(context_, slots_, image);
   if (search_) {
     search_.reset();
     inherited_sections_ = {};
@@ -95,28 +98,21 @@ Task<> RootLog::write_next_root(const RootSections& sections) {
       drive.is_writable = true;
     }
   }
-  if (marker_ == 0) {
-    co_await advance_marker(begun_sequence_);
-  }
-  committed_sequence_ = begun_sequence_;
+  written_ = position;
   context_.condition.notify();
 }
 
 Task<> RootLog::run_marker_updates() {
   for (;;) {
-    co_await context_.condition.wait_until([this] { return committed_sequence_ > marker_; });
-    co_await context_.condition.sleep_for(marker_update_delay);
-    co_await advance_marker(committed_sequence_);
-  }
-}
-
-Task<> RootLog::advance_marker(uint64_t sequence) {
-  while (marker_ < sequence) {
+    co_await context_.condition.wait_until(
+        [this] { return written_.sequence > committed_.sequence; });
+    const Position position = written_;
     CommandBatch commands(context_, DriveCause::root);
-    commands.advance_marker(sequence);
+    commands.advance_marker(RootRank{context_.assignment.epoch, position.sequence}.to_marker());
     co_await commands.wait_for_all();
     if (commands.get_failed_count() == 0) {
-      marker_ = sequence;
+      committed_ = position;
+      context_.condition.notify();
     } else {
       co_await context_.condition.sleep_for(store_retry_delay);
     }

@@ -83,11 +83,7 @@ std::optional<uint32_t> RootWrite::choose_drive() const {
 Task<> RootWrite::write_copy(uint32_t drive_index) {
   DriveSlots& drive = slots_[drive_index];
   states_[drive_index] = CopyState::writing;
-  if (!drive.is_writable) {
-    drive.has_waiting_write = true;
-    context_.condition.notify();
-    co_await context_.condition.wait_until([&] { return drive.is_writable; });
-  }
+  co_await context_.condition.wait_until([&] { return drive.is_writable; });
   const uint32_t slot_index = 1 - drive.get_newest_index();
   drive.headers[slot_index].reset();
   CommandBatch commands(context_, DriveCause::root);
@@ -139,7 +135,7 @@ bool RootWrite::has_device_copy(uint32_t drive_index, CopyState state) const {
 
 }  // namespace
 
-Task<> write_root(StoreContext& context, RootSlotTable& slots, const RootImage& image) {
+Task<> write_root_copies(StoreContext& context, RootSlotTable& slots, const RootImage& image) {
   RootWrite write(context, slots, image);
   co_await write.write_copies();
 }

@@ -29,8 +29,12 @@ class RootCommitter {
   // The most that the section may hold, so that every root fits its slot.
   virtual size_t get_max_section_bytes(RootSection section) const = 0;
   virtual void publish_section(RootSection section, std::string state) = 0;
-  // Ends when a root that began after the call is durable. Concurrent callers share roots.
+  // Ends when a root that began after the call is durable, and no new holder can choose an earlier
+  // one. Concurrent callers share roots.
   virtual Task<> commit_root() = 0;
+  // Ends as soon as that root is durable. It suffices for raising a volume's marker, since that
+  // excludes the earlier roots by itself.
+  virtual Task<> write_root() { return commit_root(); }
 };
 
 }  // namespace dyad

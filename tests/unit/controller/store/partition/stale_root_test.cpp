@@ -5,7 +5,8 @@
 namespace dyad {
 namespace {
 
-// The partition's marker is still that of its first root, so it excludes none.
+// The holder fails before the partition's marker is raised, so only a volume's marker excludes the
+// old root.
 class StaleRoot : public testing::Test {
  protected:
   void write_checkpoint() {
@@ -18,7 +19,7 @@ class StaleRoot : public testing::Test {
     const DriveMedia old_media = media;
     write_checkpoint();
     array.crash();
-    EXPECT_EQ(media.marker, old_media.marker);
+    media.marker = old_media.marker;
     return old_media;
   }
 

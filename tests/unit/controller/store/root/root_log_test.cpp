@@ -32,8 +32,6 @@ struct RootArray : StoreFixture {
       : StoreFixture(seed), assignment(make_assignment(tiny_geometry, 0, device_count)) {}
 
   bool take_over(Duration timeout = 20ms) {
-    // A hung drive that is not yet suspect costs up to two timeouts of 100 ms.
-    timeout += std::ranges::count(media.faults, DriveFault::hung) > 0 ? 200ms : 0ms;
     holder.emplace(*this, begin_next_epoch(assignment, media));
     return run_task(holder->open(), timeout);
   }
@@ -190,7 +188,7 @@ TEST(RootLog, SharesOneRootAmongConcurrentCommits) {
   ASSERT_TRUE(array.take_over());
   TaskGroup tasks(array.holder->context.condition);
   tasks.spawn(array.holder->commit("first"));
-  ASSERT_TRUE(array.run_until([&] { return array.holder->drives.get_pending_count() > 0; }));
+  ASSERT_TRUE(array.run_until([&] { return array.holder->roots.get_next_capture_number() > 1; }));
   for (uint32_t count = 0; count < 10; ++count) {
     tasks.spawn(array.holder->commit("later"));
   }
@@ -222,7 +220,7 @@ TEST(RootLog, WaitsForTwoSlowDrivesThatHaveTheOnlyCopies) {
   TaskGroup tasks(array.holder->context.condition);
   tasks.spawn(array.holder->open());
   const auto has_opened = [&] { return tasks.get_running_count() == 0; };
-  ASSERT_FALSE(array.run_until(has_opened, 90ms));
+  ASSERT_FALSE(array.run_until(has_opened, 10s));
 
   array.media.faults.fill(DriveFault::none);
 
@@ -230,19 +228,22 @@ TEST(RootLog, WaitsForTwoSlowDrivesThatHaveTheOnlyCopies) {
   EXPECT_EQ(array.holder->get_state(), "new");
 }
 
-TEST(RootLog, WaitsWhileThreeDevicesAreUnreadable) {
+TEST(RootLog, WaitsWhileAllCopiesAreUnreadable) {
   for (const DriveFault fault : {DriveFault::failing, DriveFault::hung}) {
     RootArray array;
     ASSERT_TRUE(array.take_over() && array.commit("state"));
+    const std::vector<uint32_t> copies = array.list_drives_from_rank(array.get_committed_rank());
     array.holder.emplace(array, begin_next_epoch(array.assignment, array.media));
-    std::fill_n(array.media.faults.begin(), 3, fault);
+    for (const uint32_t drive_index : copies) {
+      array.media.faults[drive_index] = fault;
+    }
     TaskGroup tasks(array.holder->context.condition);
     tasks.spawn(array.holder->open());
     const auto has_opened = [&] { return tasks.get_running_count() == 0; };
     ASSERT_FALSE(array.run_until(has_opened, 1s));
     EXPECT_TRUE(array.holder->context.is_waiting_for(WaitCause::failed_drives));
 
-    array.media.faults[1] = DriveFault::none;
+    array.media.faults[copies[1]] = DriveFault::none;
 
     ASSERT_TRUE(array.run_until(has_opened));
     EXPECT_EQ(array.holder->get_state(), "state");
@@ -250,13 +251,39 @@ TEST(RootLog, WaitsWhileThreeDevicesAreUnreadable) {
   }
 }
 
-TEST(RootLog, CountsDriveReplacedSinceRootAsUnreadable) {
+TEST(RootLog, OpensFromOneCopyWhileAllOtherDrivesHang) {
   RootArray array;
   ASSERT_TRUE(array.take_over() && array.commit("state"));
-  array.media.faults[0] = array.media.faults[1] = DriveFault::failing;
-  ++array.assignment.drives[2].incarnation;
+  const uint32_t drive_index = array.list_drives_from_rank(array.get_committed_rank())[2];
+  array.media.faults.fill(DriveFault::hung);
+  array.media.faults[drive_index] = DriveFault::none;
 
-  EXPECT_TRUE(array.does_opening_wait_for(WaitCause::failed_drives));
+  ASSERT_TRUE(array.take_over(1ms));
+  EXPECT_EQ(array.holder->get_state(), "state");
+}
+
+TEST(RootLog, RefusesThePreviousRootAfterAllCopiesWereLost) {
+  RootArray array;
+  ASSERT_TRUE(array.take_over() && array.commit("old"));
+  array.media.faults.fill(DriveFault::losing_writes);
+  ASSERT_TRUE(array.commit("new"));
+  array.media.faults = {};
+
+  EXPECT_TRUE(array.does_opening_wait_for(WaitCause::damaged_metadata));
+}
+
+TEST(RootLog, RefusesAnUncommittedRootOfAnEarlierEpoch) {
+  RootArray array;
+  ASSERT_TRUE(array.take_over() && array.commit("first"));
+  const uint64_t marker = array.media.marker;
+  ASSERT_TRUE(array.commit("second") && array.commit("third"));
+  array.media.marker = marker;
+  ASSERT_TRUE(array.take_over());
+  array.media.faults.fill(DriveFault::losing_writes);
+  ASSERT_TRUE(array.commit("fourth"));
+  array.media.faults = {};
+
+  EXPECT_TRUE(array.does_opening_wait_for(WaitCause::damaged_metadata));
 }
 
 TEST(RootLog, RestoresCopiesAfterDriveFails) {
@@ -273,18 +300,20 @@ TEST(RootLog, RestoresCopiesAfterDriveFails) {
   EXPECT_EQ(std::ranges::count(copies, drive_index), 0);
 }
 
-TEST(RootLog, RaisesMarkerWithFirstRootAndThenInBackground) {
+TEST(RootLog, RaisesMarkerBeforeACommitEndsAndAfterAWrite) {
   RootArray array;
-  ASSERT_TRUE(array.take_over() && array.commit("first"));
-  EXPECT_EQ(array.media.marker, 1);
-  ASSERT_TRUE(array.commit("second") && array.commit("third"));
-  EXPECT_EQ(array.media.marker, 1);
-  EXPECT_TRUE(array.run_until([&] { return array.media.marker == 3; }));
+  ASSERT_TRUE(array.take_over() && array.commit("first") && array.commit("second"));
+  EXPECT_EQ(RootRank::from_marker(array.media.marker), (RootRank{1, 2}));
+
+  ASSERT_TRUE(array.run_task(array.holder->roots.write_root()));
+  EXPECT_EQ(array.list_drives_from_rank({1, 3}).size(), 3);
+  EXPECT_EQ(RootRank::from_marker(array.media.marker), (RootRank{1, 2}));
+  EXPECT_TRUE(array.run_until([&] { return array.media.marker == RootRank{1, 3}.to_marker(); }));
 }
 
 TEST(RootLog, RefusesStaleAndForeignRoots) {
   const std::vector<std::function<void(RootArray&)>> changes{
-      [](RootArray& array) { array.media.marker = 2; },
+      [](RootArray& array) { ++array.media.marker; },
       [](RootArray& array) { ++array.assignment.array_id; },
       [](RootArray& array) { ++array.assignment.id; },
       [](RootArray& array) { --array.assignment.epoch; }};

@@ -171,6 +171,7 @@ TEST(SegmentTable, LoadsOneEntryWithTwoReads) {
   ASSERT_TRUE(array.take_over());
   const SegmentLayout layout = array.allocate_segments(StreamKind::destage, 3000).at(1500);
   ASSERT_TRUE(array.commit_root() && array.choose_root());
+  ASSERT_TRUE(array.run_until([&] { return array.holder->drives.get_pending_count() == 0; }));
   const DriveTraffic& traffic = array.holder->drives.get_traffic(DriveCause::root);
   const uint64_t read_count = traffic.read_count;
 
