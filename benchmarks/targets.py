@@ -129,10 +129,6 @@ class Lab:
     def read_idle_polling_seconds(self, slot: str) -> float:
         return float(self.read_cpu_report(slot, r"idle_polling_seconds=([0-9.]+)"))
 
-    def read_thread_busy_seconds(self, slot: str) -> list[float]:
-        text = self.read_cpu_report(slot, r"thread_busy_seconds=\[(.*)\]")
-        return [float(value) for value in text.split()]
-
     def read_busy_seconds(self) -> float:
         busy_seconds = 0.0
         for slot in "ab":
@@ -149,12 +145,14 @@ class Lab:
     def wait_until_clean(self) -> None:
         wait_until(lambda: not self.query_json("status")["dirty_bytes"], "the destage")
 
-    def read_metrics(self, slot: str) -> str:
+    def read_metrics(self, slot: str, timeout: float = 60) -> str:
         profile = tomllib.loads((self.directory / "profile.toml").read_text())
         token = (self.directory / profile["token_file"]).read_text().strip()
         context = ssl.create_default_context(cafile=self.directory / profile["certificate_file"])
         address = profile["controller"][slot]["management_address"]
-        with closing(http.client.HTTPSConnection(address, context=context, timeout=60)) as client:
+        with closing(
+            http.client.HTTPSConnection(address, context=context, timeout=timeout)
+        ) as client:
             client.request("GET", "/metrics", headers={"Authorization": f"Bearer {token}"})
             response = client.getresponse()
             if response.status != http.client.OK:

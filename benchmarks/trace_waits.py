@@ -12,8 +12,12 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
+from typing import IO
 
 from command_line import run_program
 from targets import Lab, LabOptions
@@ -23,13 +27,15 @@ WAIT_PATTERN = re.compile(
 )
 WRITE_PATTERN = re.compile(r'^dyad_transferred_bytes_total.*"write"} (\S+)', re.M)
 RETRY_PATTERN = re.compile(r"^dyad_retries_total\S* (\S+)", re.M)
+BUSY_PATTERN = re.compile(r"^dyad_io_thread_busy_seconds_total\S* (\S+)", re.M)
 MAX_CAUSE_COUNT = 3
+METRICS_TIMEOUT_SECONDS = 0.5
+START_TIME = time.monotonic()
 
 
 @dataclass(frozen=True)
 class Sample:
     time: float
-    process_id: int
     written_bytes: float
     retry_count: float
     busy_seconds: list[float]
@@ -37,58 +43,84 @@ class Sample:
 
 
 def read_sample(lab: Lab, slot: str) -> Sample | None:
-    """Returns None while the controller is down."""
-    lab.controller_ids.clear()
+    """Returns None while the controller is down, paused or booting."""
     try:
-        text = lab.read_metrics(slot)
+        text = lab.read_metrics(slot, METRICS_TIMEOUT_SECONDS)
         return Sample(
             time=time.monotonic(),
-            process_id=lab.get_controller_id(slot),
             written_bytes=float(WRITE_PATTERN.findall(text)[0]),
             retry_count=float(RETRY_PATTERN.findall(text)[0]),
-            busy_seconds=lab.read_thread_busy_seconds(slot),
+            busy_seconds=[float(value) for value in BUSY_PATTERN.findall(text)],
             wait_seconds={
                 (size, cause): float(value) for cause, size, value in WAIT_PATTERN.findall(text)
             },
         )
-    except (OSError, http.client.HTTPException, subprocess.CalledProcessError):
+    except (OSError, IndexError, KeyError, http.client.HTTPException):
         return None
 
 
-def format_interval(first: Sample, last: Sample) -> str:
-    seconds = last.time - first.time
-    loads = [
-        f"{100 * (end - start) / seconds:.0f}"
-        for start, end in zip(first.busy_seconds, last.busy_seconds, strict=True)
-    ]
-    columns = [
-        f"{(last.written_bytes - first.written_bytes) / seconds / 1e6:.0f}",
-        f"{(last.retry_count - first.retry_count) / seconds:.0f}",
-        "/".join(loads),
-    ]
-    for size in ("small", "large"):
-        counts = [
-            (round((value - first.wait_seconds[key]) / seconds), key[1])
-            for key, value in last.wait_seconds.items()
+@dataclass(frozen=True)
+class Interval:
+    slot: str
+    first: Sample
+    last: Sample
+
+    def compute_rate(self, first_value: float, last_value: float) -> float:
+        return (last_value - first_value) / (self.last.time - self.first.time)
+
+    def list_loads(self) -> list[float]:
+        pairs = zip(self.first.busy_seconds, self.last.busy_seconds, strict=True)
+        return [100 * self.compute_rate(*pair) for pair in pairs]
+
+    def count_waiting_requests(self, size: str) -> dict[str, int]:
+        return {
+            key[1]: round(self.compute_rate(self.first.wait_seconds[key], value))
+            for key, value in self.last.wait_seconds.items()
             if key[0] == size
+        }
+
+    def format_row(self) -> str:
+        first, last = self.first, self.last
+        columns = [
+            f"{last.time - START_TIME:.1f} {self.slot}",
+            f"{self.compute_rate(first.written_bytes, last.written_bytes) / 1e6:.0f}",
+            f"{self.compute_rate(first.retry_count, last.retry_count):.0f}",
+            "/".join(f"{load:.0f}" for load in self.list_loads()),
         ]
-        highest = sorted(counts, reverse=True)[:MAX_CAUSE_COUNT]
-        columns.append(",".join(f"{cause}={count}" for count, cause in highest if count) or "-")
-    return " ".join(columns)
+        for size in ("small", "large"):
+            top = Counter(self.count_waiting_requests(size)).most_common(MAX_CAUSE_COUNT)
+            columns.append(",".join(f"{cause}={count}" for cause, count in top if count) or "-")
+        return " ".join(columns)
 
 
-def trace_array(lab: Lab, run: subprocess.Popen[bytes], interval_seconds: float) -> None:
-    print("SECONDS SLOT MB/s RETRIES/s LOADS SMALL LARGE")
-    start_time = time.monotonic()
-    samples: dict[str, Sample | None] = {}
-    while run.poll() is None:
-        for slot in "ab":
-            first, last = samples.get(slot), read_sample(lab, slot)
-            samples[slot] = last
-            if first and last and first.process_id == last.process_id:
-                row = format_interval(first, last)
-                print(f"{last.time - start_time:.0f} {slot} {row}", flush=True)
-        time.sleep(interval_seconds)
+def trace_scenario(
+    arguments: argparse.Namespace,
+    run_arguments: Sequence[str | Path],
+    on_interval: Callable[[Interval], None],
+    stdout: IO[str] | None = None,
+    stderr: IO[str] | None = None,
+) -> int:
+    """Returns the exit code of `dyad lab run`."""
+    with tempfile.TemporaryDirectory(prefix="dyad-", dir=arguments.memory_dir) as parent:
+        program = arguments.build_dir / "bin/dyad"
+        command = [program, "lab", "run", *run_arguments, "--directory", parent]
+        options = LabOptions(arguments.build_dir, arguments.memory_dir, Path(parent))
+        samples: dict[str, Sample | None] = {}
+        with subprocess.Popen(command, stdout=stdout, stderr=stderr) as run:
+            try:
+                while run.poll() is None:
+                    for profile, slot in product(Path(parent).glob("*/array/profile.toml"), "ab"):
+                        first, last = (
+                            samples.get(slot),
+                            read_sample(Lab(options, profile.parent), slot),
+                        )
+                        samples[slot] = last
+                        if first and last and sum(last.busy_seconds) > sum(first.busy_seconds):
+                            on_interval(Interval(slot, first, last))
+                    time.sleep(arguments.interval)
+            finally:
+                run.terminate()
+    return run.returncode
 
 
 def main() -> None:
@@ -99,20 +131,12 @@ def main() -> None:
     parser.add_argument("--memory-dir", type=Path, default=Path("/dev/shm"), help="for the lab")
     arguments = parser.parse_args()
 
-    with tempfile.TemporaryDirectory(prefix="dyad-", dir=arguments.memory_dir) as parent:
-        program = arguments.build_dir / "bin/dyad"
-        command = [program, "lab", "run", arguments.scenario, "--directory", parent]
-        with subprocess.Popen(command) as run:
-            try:
-                while not (profiles := list(Path(parent).glob("*/array/profile.toml"))):
-                    if run.poll() is not None:
-                        sys.exit(run.returncode)
-                    time.sleep(0.1)
-                options = LabOptions(arguments.build_dir, arguments.memory_dir, Path(parent))
-                trace_array(Lab(options, profiles[0].parent), run, arguments.interval)
-            finally:
-                run.terminate()
-    sys.exit(run.returncode)
+    print("SECONDS SLOT MB/s RETRIES/s LOADS SMALL LARGE")
+    sys.exit(
+        trace_scenario(
+            arguments, [arguments.scenario], lambda row: print(row.format_row(), flush=True)
+        )
+    )
 
 
 if __name__ == "__main__":

@@ -15,7 +15,9 @@ std::string format_path_line(std::string_view key, const std::string& path) {
                       : fmt::format("{} = {}", key, format_toml_string(path));
 }
 
-bool is_build_image(std::string_view name) { return name == "current" || name == "previous"; }
+bool is_build_image(std::string_view name) {
+  return name == "current" || name == "previous" || name == "level-4-next";
+}
 
 }  // namespace
 

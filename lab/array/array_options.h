@@ -48,7 +48,8 @@ struct ArrayOptions {
 // Sets the firmware path, and a core count for `array_count` arrays on this process's CPUs.
 ArrayOptions make_default_options(uint32_t array_count = 1);
 
-// An image is named by its path, or as "current" or "previous" for those of the build.
+// An image is named by its path, or as "current", "previous" or "level-4-next" for those of the
+// build.
 StatusOr<std::string> resolve_firmware_path(const std::string& name);
 // Does the same for the key "firmware", whose path is relative to the table's file.
 std::string read_firmware_path(const TomlTable& table, const std::string& default_path);

@@ -78,22 +78,36 @@ Status run_and_report(const scenario::Scenario& scenario, const scenario::RunOpt
   return make_error(StatusCode::kAborted, "the run failed: {}", cause.substr(0, cause.find('\n')));
 }
 
+struct ScenarioOverrides {
+  double scale = 1;
+  bool lacks_battery = false;
+};
+
 void add_run_command(const Command& parent) {
   const Command command =
       parent.add_subcommand("run", "Play a fault timeline under load, and check every promise");
   const std::string& path = command.add_argument("SCENARIO", "A TOML file; see docs/lab.md");
   const bool& is_dry_run =
       command.add_flag("--dry-run", "Only validate the file, and print its settings and steps");
-  command.set_action(
-      [&path, &is_dry_run, run_options = add_run_options(command)](const GlobalOptions& global) {
-        ASSIGN_OR_RETURN(const scenario::Scenario scenario, scenario::load_scenario(path));
-        if (is_dry_run) {
-          fmt::print("{}", describe_scenario(scenario));
-          return Status();
-        }
-        ASSIGN_OR_RETURN(const auto options, read_run_options(run_options, RunKind::scenario));
-        return run_and_report(scenario, options, RunKind::scenario, global.json);
-      });
+  OptionSet<ScenarioOverrides> override_set(command);
+  override_set.add_option("--scale", "Multiply the hosts, cores, sizes and the drives' rate",
+                          &ScenarioOverrides::scale, parse_number);
+  override_set.add_flag("--no-battery", "As for 'lab up'", &ScenarioOverrides::lacks_battery, true);
+  command.set_action([&path, &is_dry_run, override_set,
+                      run_options = add_run_options(command)](const GlobalOptions& global) {
+    ASSIGN_OR_RETURN(const ScenarioOverrides overrides, override_set.read_options({}));
+    ASSIGN_OR_RETURN(const scenario::Scenario scenario,
+                     scenario::load_scenario(path, [&](scenario::Scenario& settings) {
+                       settings.array.lacks_battery |= overrides.lacks_battery;
+                       return scale_scenario(settings, overrides.scale);
+                     }));
+    if (is_dry_run) {
+      fmt::print("{}", describe_scenario(scenario));
+      return Status();
+    }
+    ASSIGN_OR_RETURN(const auto options, read_run_options(run_options, RunKind::scenario));
+    return run_and_report(scenario, options, RunKind::scenario, global.json);
+  });
 }
 
 // Adds the run options to `command`, whose scenario is the text that `generate_text` returns.

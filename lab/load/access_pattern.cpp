@@ -110,8 +110,8 @@ uint64_t AccessPattern::get_pass_bytes() const {
   return pass_bytes;
 }
 
-BlockRange AccessPattern::draw_range(Direction direction) {
-  Region& region = select_region(direction);
+BlockRange AccessPattern::draw_range(Direction direction, TimePoint scheduled_time) {
+  Region& region = select_region(direction, scheduled_time);
   const BlockRange range = region.written_intervals.empty()
                                ? draw_region_range(region, direction)
                                : draw_written_range(region, draw_size(direction));
@@ -132,9 +132,15 @@ BlockRange AccessPattern::draw_region_range(Region& region, Direction direction)
   return {region.volume, region.offset_bytes + offset_bytes, static_cast<uint32_t>(length_bytes)};
 }
 
-AccessPattern::Region& AccessPattern::select_region(Direction direction) {
+AccessPattern::Region& AccessPattern::select_region(Direction direction, TimePoint scheduled_time) {
   if (volume_distribution_) {
-    return regions_[volume_distribution_->draw_rank(random_)];
+    const uint64_t rank = volume_distribution_->draw_rank(random_);
+    if (job_->hot_set_period == 0s) {
+      return regions_[rank];
+    }
+    const uint64_t period_index = scheduled_time.time_since_epoch() / job_->hot_set_period;
+    return regions_[permute_index(rank, regions_.size(),
+                                  mix_bits(seeds_.hot_block_seed + period_index))];
   }
   if (finished_region_count_ == regions_.size()) {
     finished_region_count_ = 0;

@@ -37,7 +37,7 @@ class AccessPattern {
 
   // Returns the byte count of one pass over all regions.
   uint64_t get_pass_bytes() const;
-  BlockRange draw_range(Direction direction);
+  BlockRange draw_range(Direction direction, TimePoint scheduled_time);
 
  private:
   struct Region {
@@ -55,7 +55,7 @@ class AccessPattern {
   AccessPattern(const JobSpec& job, PatternSeeds seeds)
       : job_(&job), seeds_(seeds), random_(seeds.sequence_seed) {}
   Status add_region(const TargetVolume& volume, uint64_t clone_index, size_t volume_count);
-  Region& select_region(Direction direction);
+  Region& select_region(Direction direction, TimePoint scheduled_time);
   BlockRange draw_region_range(Region& region, Direction direction);
   static BlockRange draw_written_range(Region& region, uint64_t max_bytes);
   uint32_t draw_size(Direction direction);

@@ -52,6 +52,7 @@ struct JobSpec {
   VolumeOrder volume_order = VolumeOrder::round_robin;
   uint64_t operations_per_volume = 1;
   double volume_theta = 0;
+  Duration hot_set_period{};  // 0: the first volume is always the busiest.
   std::optional<double> block_theta;
   bool uses_random_map = true;
   std::optional<Amount> size;
@@ -67,6 +68,9 @@ struct JobSpec {
   bool is_time_based = false;
   ByDirection<uint64_t> rates{};
   bool is_poisson = false;
+  // Arrivals come for burst_duration, and then pause for idle_duration.
+  Duration burst_duration{};
+  Duration idle_duration{};
   uint64_t writes_per_flush = 0;
 
   bool is_stonewall = false;
@@ -78,6 +82,11 @@ struct JobSpec {
   bool is_mixed() const { return directions[read_direction] && directions[write_direction]; }
   uint32_t get_min_bytes(Direction direction) const;
   uint32_t get_buffer_bytes() const;
+  // Returns the time at which `interval` of bursts has passed since `time`. Bursts follow the
+  // monotonic clock, so they coincide on all hosts of a machine.
+  TimePoint add_burst_time(TimePoint time, Duration interval) const;
+  // Multiplies the rates of an open loop, or the depth of a closed one.
+  void scale_load(double factor);
 };
 
 // Included files are relative to `file_name`. ${NAME} is replaced from the environment.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <cmath>
 #include <filesystem>
 
 #include "common/base/file.h"
@@ -53,6 +54,12 @@ Status validate_job(const JobSpec& job) {
   }
   if (job.is_mixed() && (job.rates[read_direction] == 0) != (job.rates[write_direction] == 0)) {
     return make_input_error("rate_iops must limit both reads and writes, or neither");
+  }
+  if ((job.burst_duration > 0s) != (job.idle_duration > 0s)) {
+    return make_input_error("thinktime and thinktime_iotime are supported only together");
+  }
+  if (job.hot_set_period > 0s && job.volume_order != VolumeOrder::zipf) {
+    return make_input_error("hot_set_period needs file_service_type=zipf");
   }
   return {};
 }
@@ -143,6 +150,26 @@ uint32_t JobSpec::get_buffer_bytes() const {
     }
   }
   return buffer_bytes;
+}
+
+TimePoint JobSpec::add_burst_time(TimePoint time, Duration interval) const {
+  if (burst_duration == 0s) {
+    return time + interval;
+  }
+  const Duration period = burst_duration + idle_duration;
+  const Duration phase = time.time_since_epoch() % period;
+  const Duration offset = std::min(phase, burst_duration) + interval;
+  return time - phase + offset / burst_duration * period + offset % burst_duration;
+}
+
+void JobSpec::scale_load(double factor) {
+  const auto scale_up = [factor](uint64_t value) {
+    return static_cast<uint64_t>(std::ceil(factor * static_cast<double>(value)));
+  };
+  if (rates == ByDirection<uint64_t>{}) {
+    depth = scale_up(depth);
+  }
+  std::ranges::transform(rates, rates.begin(), scale_up);
 }
 
 StatusOr<std::vector<JobSpec>> parse_job_file(std::string_view text, std::string_view file_name) {

@@ -52,11 +52,10 @@ bool parse_number(Text text, uint64_t& result, uint64_t min_value = 0,
   return parse_scaled(text, units, max_value, result) && result >= min_value;
 }
 
-bool parse_time(Text text, Duration& result) {
-  static const Units units{{"", 1s / 1us},    {"us", 1},         {"usec", 1},
-                           {"ms", 1000},      {"msec", 1000},    {"s", 1s / 1us},
-                           {"sec", 1s / 1us}, {"m", 1min / 1us}, {"min", 1min / 1us},
-                           {"h", 1h / 1us},   {"d", 24h / 1us}};
+bool parse_time(Text text, Duration& result, Duration default_unit = 1s) {
+  const Units units{{"", default_unit / 1us}, {"us", 1},       {"usec", 1},       {"ms", 1000},
+                    {"msec", 1000},           {"s", 1s / 1us}, {"sec", 1s / 1us}, {"m", 1min / 1us},
+                    {"min", 1min / 1us},      {"h", 1h / 1us}, {"d", 24h / 1us}};
   uint64_t microseconds = 0;
   const bool is_valid = parse_scaled(text, units, 365 * 24h / 1us, microseconds);
   result = std::chrono::microseconds(is_valid ? microseconds : 0);
@@ -228,6 +227,12 @@ const std::map<std::string, Setter>& get_setters() {
       {"runtime", [](JobSpec& job, Text text) { return parse_time(text, job.runtime); }},
       {"ramp_time", [](JobSpec& job, Text text) { return parse_time(text, job.ramp_time); }},
       {"startdelay", [](JobSpec& job, Text text) { return parse_time(text, job.start_delay); }},
+      {"thinktime",
+       [](JobSpec& job, Text text) { return parse_time(text, job.idle_duration, 1us); }},
+      {"thinktime_iotime",
+       [](JobSpec& job, Text text) { return parse_time(text, job.burst_duration); }},
+      {"hot_set_period",
+       [](JobSpec& job, Text text) { return parse_time(text, job.hot_set_period); }},
       {"time_based", [](JobSpec& job, Text text) { return parse_flag(text, job.is_time_based); }},
       {"rate_iops",
        [](JobSpec& job, Text text) { return parse_by_direction(text, job.rates, parse_rate); }},
@@ -267,7 +272,8 @@ std::string_view describe_valid_values(Text name) {
        "roundrobin, random, sequential or zipf:THETA, with THETA up to 10 but not 1"},
       {{"random_distribution"}, "random or zipf:THETA, with THETA up to 10 but not 1"},
       {{"size", "offset", "offset_increment"}, "an integer size such as 256m, or a percentage"},
-      {{"runtime", "ramp_time", "startdelay"}, "an integer time such as 30, 500ms or 10m"},
+      {{"runtime", "ramp_time", "startdelay", "thinktime", "thinktime_iotime", "hot_set_period"},
+       "an integer time such as 30, 500ms or 10m"},
       {{"rate_process"}, "linear or poisson"},
       {{"continue_on_error"}, "none, io, verify or all"},
       {{"norandommap", "time_based", "stonewall", "do_verify", "zero_buffers"},

@@ -29,7 +29,7 @@ void JobStream::start(TimePoint now) {
     if (job_.directions[direction] && job_.rates[direction] > 0) {
       is_open_loop_ = true;
       arrival_times_[direction] =
-          start_time_ + (job_.is_poisson ? draw_interval(direction) : Duration());
+          job_.add_burst_time(start_time_, job_.is_poisson ? draw_interval(direction) : 0s);
     }
   }
   issue_due_requests();
@@ -46,8 +46,9 @@ void JobStream::issue_due_requests() {
       return;
     }
     const Direction direction = choose_direction();
-    const TimePoint scheduled_time =
-        is_open_loop_ ? arrival_times_[direction] : std::max(now, start_time_);
+    const TimePoint scheduled_time = is_open_loop_
+                                         ? arrival_times_[direction]
+                                         : job_.add_burst_time(std::max(now, start_time_), 0s);
     if (std::max(scheduled_time, now) >= end_time_) {
       stop_issuing();
     } else if (scheduled_time > now) {
@@ -104,11 +105,11 @@ void JobStream::issue_operation(Direction direction, TimePoint scheduled_time, T
       OperationType::read, job_.writes_zeroes ? OperationType::write_zeroes : OperationType::write,
       OperationType::deallocate};
   const OperationType type = is_reading_back_ ? OperationType::read : types[direction];
-  const BlockRange range = pattern_.draw_range(direction);
+  const BlockRange range = pattern_.draw_range(direction, scheduled_time);
   issued_bytes_ += range.length_bytes;
   ++issued_count_;
   if (is_open_loop_) {
-    arrival_times_[direction] += draw_interval(direction);
+    arrival_times_[direction] = job_.add_burst_time(scheduled_time, draw_interval(direction));
   }
   if (type != OperationType::read && ++unflushed_write_count_ == job_.writes_per_flush) {
     unflushed_write_count_ = 0;

@@ -22,6 +22,7 @@ struct Arguments {
   std::vector<std::string> written_history_paths;
   std::optional<uint64_t> seed;
   std::optional<uint32_t> host_index;
+  double load_scale = 1;
   bool is_json = false;
 };
 
@@ -91,6 +92,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--ready-file", load.ready_path, "Create this file when I/O begins");
   app.add_option("--seed", arguments.seed, "Replaces every job's randseed");
   app.add_option("--host-index", arguments.host_index, "Distinguishes hosts that share a seed");
+  app.add_option("--load-scale", arguments.load_scale,
+                 "Multiplies each job's rate_iops, or its iodepth if it has no rate")
+      ->check(CLI::Range(0.001, 1.0));
   app.add_flag("--exclusive", load.verification.is_exclusive, "No other host writes these volumes");
   app.add_flag("--allow-foreign-data", load.verification.allow_foreign_data,
                "Accept initial data from other programs");
@@ -134,6 +138,7 @@ StatusOr<bool> run_host(Arguments& arguments) {
   for (JobSpec& job : options.jobs) {
     job.seed = arguments.seed.value_or(job.seed.value_or(random_seed));
     warn_about_overridden_mix(job);
+    job.scale_load(arguments.load_scale);
   }
   options.signal_descriptor = signals.get();
   options.host_seed = arguments.host_index.value_or(0);

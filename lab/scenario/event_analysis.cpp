@@ -56,6 +56,8 @@ EventResult* count_transfer(const Timeline& timeline, const history::Operation& 
     return nullptr;
   }
   EventResult& result = results[find_event_index(timeline.events, time)];
+  result.first_transfer_delay = std::min(result.first_transfer_delay.value_or(Duration::max()),
+                                         time - result.event.begin_time);
   const uint64_t length_bytes = uint64_t{operation.sector_count} * sector_bytes;
   if (operation.type == history::OperationType::read) {
     result.host_totals += {.read_count = 1, .read_bytes = length_bytes};

@@ -27,6 +27,7 @@ struct EventResult {
   SizeClassResult small_requests;
   SizeClassResult large_requests;
   TimePoint longest_wait_start_time;
+  std::optional<Duration> first_transfer_delay;  // From its beginning to the first success.
   std::vector<Duration> host_waits;  // The longest of each host of the load, in ascending order.
   lab::IoTotals host_totals;         // What succeeded during the event, on auxiliary hosts too.
   // From its beginning until single_copy_bytes was 0 again, if it rose from 0 in this event.

@@ -81,18 +81,23 @@ std::vector<std::string> list_host_nqns(const Load& load) {
   return nqns;
 }
 
+Status HostLauncher::start_neighbors(ChildGroup& group) {
+  return load_.neighbor_count == 0
+             ? Status()
+             : start_hosts(group, {.name = "neighbor",
+                                   .job_text = load_.neighbor_job_text,
+                                   .first_load_index =
+                                       load_.host_count + count_auxiliary_hosts(layout_.cpus),
+                                   .variables = {load_.neighbor_count, "STREAMS=1"},
+                                   .load_scale = load_.neighbor_scale});
+}
+
 Status HostLauncher::start_load(ChildGroup& group) {
-  if (load_.neighbor_count > 0) {
-    RETURN_IF_ERROR(start_hosts(
-        group, {.name = "neighbor",
-                .job_text = load_.neighbor_job_text,
-                .first_load_index = load_.host_count + count_auxiliary_hosts(layout_.cpus),
-                .variables = {load_.neighbor_count, "STREAMS=1"}}));
-  }
   HostRun run{.name = "load",
               .job_path = load_.job_path,
               .job_text = load_.job_text,
-              .first_load_index = 0};
+              .first_load_index = 0,
+              .load_scale = load_.host_scale};
   const uint32_t stream_count = std::max(load_.stream_count, load_.host_count);
   for (uint32_t index = 0; index < load_.host_count; ++index) {
     run.variables.push_back(fmt::format("STREAMS={}", (stream_count + index) / load_.host_count));
@@ -209,6 +214,7 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
         .cpus =
             run.first_load_index == 0 ? plan.get_load_host_cpus(index) : plan.get_shared_cpus()};
     if (run.first_load_index) {
+      spec.arguments.push_back(fmt::format("--load-scale={}", run.load_scale));
       std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));
     }
     if (!run.own_flags.empty()) {

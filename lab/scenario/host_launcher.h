@@ -39,7 +39,8 @@ class HostLauncher {
         next_seed_(seed),
         histories_(histories) {}
 
-  // These two run until SIGTERM.
+  // These three run until SIGTERM.
+  Status start_neighbors(ChildGroup& group);
   Status start_load(ChildGroup& group);
   Status start_cache_fill(ChildGroup& group);
   uint64_t get_fill_bytes_per_second() const;
@@ -60,6 +61,7 @@ class HostLauncher {
     std::optional<uint32_t> first_load_index;
     std::vector<std::string> variables;  // One host is started for each.
     std::vector<std::string> own_flags;  // Empty, or one for each host.
+    double load_scale = 1;
   };
 
   Status restrict_to_written(std::span<const lab::VolumeSize> volumes, HostRun& run);

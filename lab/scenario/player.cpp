@@ -112,12 +112,23 @@ class Player {
 
   Status start_load() {
     options_.report_progress("starting the load");
+    if (std::ranges::none_of(scenario_.steps, [](const Step& step) {
+          return std::holds_alternative<StartNeighbors>(step.action);
+        })) {
+      RETURN_IF_ERROR(start_neighbors());
+    }
     RETURN_IF_ERROR(launcher_.start_load(load_hosts_));
     running_host_count_ = scenario_.load.host_count;
     RETURN_IF_ERROR(observe_until("the hosts to begin I/O", scenario_.step_timeout,
                                   [&] { return launcher_.have_all_begun(); }));
     observer_.begin_event("start");
     return {};
+  }
+
+  Status start_neighbors() {
+    return std::exchange(has_started_neighbors_, true)
+               ? make_input_error("the neighbor hosts are already running")
+               : launcher_.start_neighbors(load_hosts_);
   }
 
   Status stop_load() {
@@ -230,6 +241,12 @@ class Player {
   }
 
   Status perform_action(const ReadBack&, const Step&) { return run_pass(PassKind::read_back); }
+
+  Status perform_action(const StartNeighbors&, const Step& step) {
+    RETURN_IF_ERROR(start_neighbors());
+    return observe_until("the neighbor hosts to begin I/O", step.timeout,
+                         [&] { return launcher_.have_all_begun(); });
+  }
 
   Status perform_action(AccessStep action, const Step& step) {
     if ((action == AccessStep::hold_writes) != (access_probe_ == nullptr)) {
@@ -399,6 +416,7 @@ class Player {
   ChildGroup fill_hosts_;
   std::unique_ptr<AccessProbe> access_probe_;
   uint32_t running_host_count_ = 0;
+  bool has_started_neighbors_ = false;
   uint64_t cycle_count_ = 0;  // Of the top-level repeats, skipped cycles included.
   uint64_t drive_write_rate_;
 };

@@ -152,12 +152,19 @@ Json build_size_class_json(const SizeClassResult& requests) {
 }
 
 Json build_event_json(const EventResult& result) {
+  lab::IoTotals drive_totals;
+  for (const auto& [cause, totals] : result.event.drive_traffic) {
+    drive_totals += totals;
+  }
   return {
       {"name", result.event.name},
       {"time_ms", to_milliseconds(result.offset)},
+      {"begin_time_ms", to_milliseconds(result.event.begin_time.time_since_epoch())},
+      {"drive_written_bytes", drive_totals.write_bytes},
       {"duration_ms", to_milliseconds(result.duration)},
       {"outage_ms", to_milliseconds(result.outage)},
       {"dirty_bytes", to_json_number(result.event.dirty_bytes)},
+      {"first_transfer_ms", to_json_milliseconds(result.first_transfer_delay)},
       {"resync_ms", to_json_milliseconds(result.resync_time)},
       {"operation_count", result.waits.get_count()},
       {"p99_ms", to_milliseconds(result.waits.get_percentile(99))},

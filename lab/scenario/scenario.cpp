@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include <cmath>
+
 #include "common/base/file_tree.h"
 #include "common/base/limits.h"
 #include "common/base/units.h"
@@ -16,11 +18,13 @@ using Words = std::vector<std::string>;
 constexpr uint32_t max_stream_count = 1'000'000;
 constexpr uint32_t max_overwrite_pass_count = 100;
 constexpr uint64_t max_repeat_count = 1'000'000;
+constexpr double min_scale = 0.01;
 
 enum class Verb : uint8_t {
   fill_cache,
   saturate_cache,
   read_back,
+  start_neighbors,
   hold_writes,
   revoke_access,
   check_access,
@@ -38,10 +42,14 @@ enum class Verb : uint8_t {
 };
 
 StatusOr<Verb> parse_verb(std::string_view word) {
-  std::vector<std::string_view> names{
-      "fill-cache",   "saturate-cache", "read-back", "hold-writes", "revoke-access",
-      "check-access", "upgrade",        "rollback",  "run",         "drive-rate",
-      "drain",        "rejoin",         "wait",      "dyad"};
+  std::vector<std::string_view> names{"fill-cache",   "saturate-cache",
+                                      "read-back",    "start-neighbors",
+                                      "hold-writes",  "revoke-access",
+                                      "check-access", "upgrade",
+                                      "rollback",     "run",
+                                      "drive-rate",   "drain",
+                                      "rejoin",       "wait",
+                                      "dyad"};
   names.insert(names.end(), lab::fault_names.begin(), lab::fault_names.end());
   ASSIGN_OR_RETURN(const Verb verb, lab::parse_keyword<Verb>("action", word, names));
   return std::min(verb, Verb::first_fault);
@@ -81,6 +89,8 @@ StatusOr<Action> parse_action(std::string_view text, const std::string& firmware
       return FillCache{.throttles_drives = false};
     case Verb::read_back:
       return ReadBack{};
+    case Verb::start_neighbors:
+      return StartNeighbors{};
     case Verb::hold_writes:
       return AccessStep::hold_writes;
     case Verb::revoke_access:
@@ -227,23 +237,32 @@ std::string describe_steps(const std::vector<Step>& steps, const std::string& in
 
 }  // namespace
 
-StatusOr<Scenario> load_scenario(const std::string& path) {
+StatusOr<Scenario> load_scenario(const std::string& path, const SettingsEditor& adjust_settings) {
   ASSIGN_OR_RETURN(const std::string text, read_file(path, mib));
-  return parse_scenario(text, path);
+  return parse_scenario(text, path, adjust_settings);
 }
 
-StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& path) {
+StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& path,
+                                  const SettingsEditor& adjust_settings) {
   ASSIGN_OR_RETURN(const TomlTable file, TomlTable::parse(text, path));
   Scenario scenario{.description = path, .array = lab::make_default_options()};
   ASSIGN_OR_RETURN(scenario.directory,
                    get_canonical_path(path.substr(0, path.rfind('/') + 1) + "."));
+  TomlTable included_file = file;
   if (const std::string included_path = file.get_path("include", ""); !included_path.empty()) {
-    ASSIGN_OR_RETURN(const TomlTable included_file, TomlTable::load(included_path));
+    ASSIGN_OR_RETURN(included_file, TomlTable::load(included_path));
     read_settings(included_file, scenario);
-    RETURN_IF_ERROR(included_file.validate());
   }
   read_settings(file, scenario);
-  scenario.steps = read_steps(file, scenario);
+  if (adjust_settings) {
+    RETURN_IF_ERROR(adjust_settings(scenario));
+  }
+  if (included_file.contains("steps")) {
+    scenario.steps = read_steps(included_file, scenario);
+  }
+  if (file.contains("steps") || scenario.steps.empty()) {
+    scenario.steps = read_steps(file, scenario);
+  }
 
   const Load& load = scenario.load;
   if (load.job_path.empty() == load.job_text.empty()) {
@@ -252,8 +271,36 @@ StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& path
   if (load.stream_count != 0 && load.stream_count < load.host_count) {
     file.get_table("load").reject_value("streams", "expected at least one stream for each host");
   }
+  RETURN_IF_ERROR(included_file.validate());
   RETURN_IF_ERROR(file.validate());
   return scenario;
+}
+
+Status scale_scenario(Scenario& scenario, double scale) {
+  if (!(scale >= min_scale && scale <= 1)) {
+    return make_input_error("scale={} is out of range: expected {} to 1", scale, min_scale);
+  }
+  // Returns the factor that the rounding leaves.
+  const auto scale_count = [scale](uint32_t& count) {
+    const double exact_count = scale * count;
+    count = static_cast<uint32_t>(std::ceil(exact_count - 1e-9));
+    return count > 0 ? std::min(exact_count / count, 1.0) : 1;
+  };
+  Load& load = scenario.load;
+  load.host_scale = scale_count(load.host_count);
+  load.neighbor_scale = scale_count(load.neighbor_count);
+  if (load.stream_count > 0) {
+    load.host_scale = scale_count(load.stream_count);
+  }
+  lab::ArrayOptions& array = scenario.array;
+  scale_count(array.core_count);
+  for (uint64_t* bytes :
+       {&array.volume_bytes, &array.cache_bytes, &array.drive_bytes, &array.drive_write_rate}) {
+    if (scale < 1) {
+      *bytes = round_up(static_cast<uint64_t>(scale * static_cast<double>(*bytes)), mib);
+    }
+  }
+  return {};
 }
 
 std::string describe_scenario(const Scenario& scenario) {

@@ -1,6 +1,7 @@
 // A scenario file: an array, a load and a timeline of steps. docs/lab.md has the format.
 #pragma once
 
+#include <functional>
 #include <variant>
 
 #include "lab/array/fault.h"
@@ -22,6 +23,7 @@ struct FillCache {
   bool throttles_drives = true;
 };
 struct ReadBack {};
+struct StartNeighbors {};
 // The steps of an AccessProbe.
 enum class AccessStep : uint8_t { hold_writes, revoke_access, check_access };
 struct SetDriveRate {
@@ -36,8 +38,8 @@ struct Repeat {
   std::vector<Step> steps;
 };
 
-using Action = std::variant<Wait, Run, FillCache, ReadBack, AccessStep, SetDriveRate,
-                            OperatorCommand, lab::Fault, Repeat>;
+using Action = std::variant<Wait, Run, FillCache, ReadBack, StartNeighbors, AccessStep,
+                            SetDriveRate, OperatorCommand, lab::Fault, Repeat>;
 
 struct Step {
   std::string text;  // The value of `do`.
@@ -59,6 +61,9 @@ struct Load {
   // Further hosts, with a job of their own.
   uint32_t neighbor_count = 0;
   std::string neighbor_job_text;
+  // Each host's --load-scale. They make up for the rounding of scaled counts of hosts.
+  double host_scale = 1;
+  double neighbor_scale = 1;
 };
 
 struct Scenario {
@@ -73,9 +78,17 @@ struct Scenario {
   std::vector<Step> steps;
 };
 
-StatusOr<Scenario> load_scenario(const std::string& path);
+// Changes a file's settings before its steps, which depend on them, are read.
+using SettingsEditor = std::function<Status(Scenario&)>;
+
+StatusOr<Scenario> load_scenario(const std::string& path,
+                                 const SettingsEditor& adjust_settings = {});
 // `path` names the text in errors, and is the base of relative paths.
-StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& path);
+StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& path,
+                                  const SettingsEditor& adjust_settings = {});
+
+// Multiplies the hosts, the streams, the cores, the sizes and the drives' rate by `scale`.
+Status scale_scenario(Scenario& scenario, double scale);
 
 // Lists the effective settings and the steps.
 std::string describe_scenario(const Scenario& scenario);

@@ -115,12 +115,7 @@ void report_idle_polling(const FileDescriptor& signals, EventLoopGroup& loops,
   for (size_t index = 0; index < loop_count; ++index) {
     total += loops.get_loop(index).get_spin_time();
   }
-  std::string busy_text;
-  for (const Duration busy_time : loops.list_busy_times()) {
-    busy_text += fmt::format(" {:.6f}", to_milliseconds(busy_time) / 1000);
-  }
-  log_info("idle_polling_seconds={:.6f} thread_busy_seconds=[{} ]", to_milliseconds(total) / 1000,
-           busy_text);
+  log_info("idle_polling_seconds={:.6f}", to_milliseconds(total) / 1000);
 }
 
 // Leaves a cache that survives a reboot, unless the cache is invalid.
@@ -224,6 +219,7 @@ Status run_controller(const std::string& config_path,
        .event_file_path = config.cache_file + ".events",
        .control_reactor = control_loop.get(),
        .io_reactors = io_loops->get_reactors(),
+       .list_busy_times = [&] { return io_loops->list_busy_times(); },
        .list_listen_errors = [&] { return listen_retrier.list_errors(); },
        .find_warnings = api::find_warnings});
   std::unique_ptr<api::Server> api_server;

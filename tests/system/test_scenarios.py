@@ -51,6 +51,21 @@ def test_format_level_4_keeps_every_promise_without_batteries(tmp_path):
     assert result.stdout.endswith("Verdict: PASS, every promise held\n")
 
 
+def test_every_mixed_workload_is_valid_and_scales():
+    paths = sorted(SOURCE_DIRECTORY.glob("scenarios/mixed/*.toml"))
+    assert len(paths) == 10
+    for path in paths:
+        flags = ["--dry-run", "--scale=0.25", "--no-battery"]
+        text = run_program(DYAD, "lab", "run", path, *flags).stdout
+        for expected in (
+            "cores = 2",
+            f"volume_size = {20 << 20}",
+            "no_battery = true",
+            "kill both",
+        ):
+            assert f"  {expected}\n" in text
+
+
 def test_activation_of_a_format_level_and_a_rollback_keep_every_promise(tmp_path):
     path = shutil.copytree(SOURCE_DIRECTORY / "scenarios", tmp_path / "scenarios") / "rollback.toml"
     text = path.read_text()

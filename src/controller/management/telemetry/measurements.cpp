@@ -3,7 +3,8 @@
 namespace dyad::telemetry {
 
 IoStatistics read_statistics(const CounterDirectory& directory, TimePoint now) {
-  IoStatistics statistics{.uptime = now - directory.boot_time};
+  IoStatistics statistics{.uptime = now - directory.boot_time,
+                          .thread_busy_times = directory.thread_busy_times};
   for (const IoCounters* counters : directory.totals) {
     statistics.total.accumulate(*counters);
   }

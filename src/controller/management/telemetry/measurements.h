@@ -49,6 +49,7 @@ struct CounterDirectory {
   using Entries = std::vector<std::pair<uint32_t, std::shared_ptr<const IoCounters>>>;
 
   TimePoint boot_time;
+  std::vector<Duration> thread_busy_times;
   std::vector<const IoCounters*> totals;
   Entries volumes;
   Entries hosts;
@@ -57,6 +58,7 @@ struct CounterDirectory {
 // The sums of a directory's counters at one instant.
 struct IoStatistics {
   Duration uptime{};
+  std::vector<Duration> thread_busy_times;
   IoCounters total;
   std::map<VolumeId, IoCounters> volumes;
   std::map<HostId, IoCounters> hosts;

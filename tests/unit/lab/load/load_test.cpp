@@ -29,7 +29,10 @@ TEST(JobFile, InheritsGlobalOptionsWithABomAndCrlf) {
 
 TEST(JobFile, NamesTheLineAndCauseOfAnError) {
   for (const auto& [text, expected] :
-       {std::pair("[a]\n\nthinktime=1", "f:3: unsupported option 'thinktime'"),
+       {std::pair("[a]\n\nzonemode=1", "f:3: unsupported option 'zonemode'"),
+        {"[a]\nthinktime=1",
+         "f: job a: thinktime and thinktime_iotime are supported only together"},
+        {"[a]\nhot_set_period=1", "f: job a: hot_set_period needs file_service_type=zipf"},
         {"bs=4k", "f:1: option 'bs' is outside a section"},
         {"[a]\niodepth=0", "f:2: unsupported value '0' for option 'iodepth': expected 1 to 65536"},
         {"[a]\nnumjobs=4096\n[b]", "f: the sum of numjobs exceeds the limit of 4096"},
@@ -50,6 +53,41 @@ TEST(JobFile, IncludesAFileRelativeToTheIncludingFileAndRefusesACycle) {
   std::ofstream(path) << "include job.fio\n";
   EXPECT_TRUE(get_message(parse_job_file("[a]\ninclude job.fio", path).status())
                   .ends_with("includes are nested more than 8 deep"));
+}
+
+TEST(JobFile, ArrivalsSkipTheThinkTime) {
+  ASSERT_OK_AND_ASSIGN(const auto jobs,
+                       parse_job_file("[a]\nthinktime=800000\nthinktime_iotime=200ms", "f"));
+  const TimePoint origin(7s);
+  EXPECT_EQ(jobs[0].add_burst_time(origin + 50ms, 100ms), origin + 150ms);
+  EXPECT_EQ(jobs[0].add_burst_time(origin + 150ms, 100ms), origin + 1050ms);
+  EXPECT_EQ(jobs[0].add_burst_time(origin + 600ms, 0s), origin + 1s);
+  EXPECT_EQ(jobs[0].add_burst_time(origin, 450ms), origin + 2050ms);
+}
+
+TEST(JobFile, ScalesTheRateOfAnOpenLoopAndTheDepthOfAClosedOne) {
+  ASSERT_OK_AND_ASSIGN(auto jobs,
+                       parse_job_file("[global]\niodepth=8\n[a]\nrate_iops=100\n[b]", "f"));
+  for (JobSpec& job : jobs) {
+    job.scale_load(0.25);
+  }
+  EXPECT_EQ(std::pair(jobs[0].rates[read_direction], jobs[0].depth), std::pair(25UL, 8UL));
+  EXPECT_EQ(std::pair(jobs[1].rates[read_direction], jobs[1].depth), std::pair(0UL, 2UL));
+}
+
+TEST(AccessPattern, HostsAgreeOnTheHotVolumeOfEachPeriod) {
+  ASSERT_OK_AND_ASSIGN(const auto jobs,
+                       parse_job_file("[a]\nfile_service_type=zipf:10\nhot_set_period=2", "f"));
+  const std::vector<TargetVolume> volumes(16, {.identity{.size_bytes = mib, .block_bytes = 512}});
+  ASSERT_OK_AND_ASSIGN(auto first, AccessPattern::create(jobs[0], 0, volumes, {5, 1}));
+  ASSERT_OK_AND_ASSIGN(auto second, AccessPattern::create(jobs[0], 0, volumes, {5, 2}));
+  std::set<const TargetVolume*> hot_volumes;
+  for (TimePoint time; time < TimePoint(20s); time += 2s) {
+    const TargetVolume* volume = first.draw_range(read_direction, time).volume;
+    EXPECT_EQ(second.draw_range(read_direction, time + 1999ms).volume, volume);
+    hot_volumes.insert(volume);
+  }
+  EXPECT_GE(hot_volumes.size(), 4);
 }
 
 TEST(Distributions, ZipfFrequenciesFollowThePowerLaw) {
@@ -81,7 +119,7 @@ TEST(AccessPattern, AlternatingReadsAndWritesEachReachEveryVolume) {
   std::set<std::pair<Direction, const TargetVolume*>> accesses;
   for (size_t index = 0; index < volumes.size(); ++index) {
     for (const Direction direction : {read_direction, write_direction}) {
-      accesses.emplace(direction, pattern.draw_range(direction).volume);
+      accesses.emplace(direction, pattern.draw_range(direction, {}).volume);
     }
   }
   EXPECT_EQ(accesses.size(), 2 * volumes.size());
