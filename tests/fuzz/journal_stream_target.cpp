@@ -42,7 +42,7 @@ void check_indexed_ranges(const stream::ListedGroup& group, const stream::Fragme
   std::array<std::byte, page_bytes> page;
   for (const auto& [volume_id, runs] : segment.runs) {
     for (const stream::RecordRun& run : runs) {
-      for (const auto& [stored, location_index] : run.records) {
+      for (const auto& [stored, location_index, is_adoptable] : run.records) {
         CHECK_LE(stored.get_payload_bytes(), page.size());
         image.read_payload(stored.payload_offset,
                            std::span(page).first(stored.get_payload_bytes()));

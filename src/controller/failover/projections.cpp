@@ -257,6 +257,7 @@ wire::StoreReport make_store_report(const ShardReport& shards,
   wire::StoreReport report;
   report.set_checkpoint_count(shards.store_counters.checkpoint_count);
   report.set_merge_step_count(shards.store_counters.merge_step_count);
+  report.set_adopted_page_count(shards.store_counters.adopted_page_count);
   report.set_collected_segment_count(shards.store_counters.collected_segment_count);
   for (const PartitionProgress& progress : shards.partitions) {
     if (progress.wait_cause) {

@@ -157,6 +157,9 @@ void SimulatedArray::mark_store_activity() {
     if (report.merge_step_count() > 0) {
       simulation_.mark_state("the store has merged runs");
     }
+    if (report.adopted_page_count() > 0) {
+      simulation_.mark_state("the store has adopted a page");
+    }
     if (report.collected_segment_count() > 0) {
       simulation_.mark_state("the store has freed a segment");
     }

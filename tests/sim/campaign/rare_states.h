@@ -84,6 +84,7 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"map page read for a host", "has read for map_read", RareState::store},
     {"partial page merged", "has read for destage_read", RareState::store},
     {"runs of the map merged", "has merged runs", RareState::store},
+    {"journaled page adopted", "has adopted a page", RareState::store},
     {"segment collected", "has freed a segment", RareState::store},
     {"write waits for the collector", "waits for space in the pool", RareState::store},
     {"live pages collected", "has written for collection", RareState::store},

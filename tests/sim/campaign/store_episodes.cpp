@@ -42,6 +42,9 @@ void shrink_structures(Random& random, Tuning& tuning) {
                 .max_leaf_record_count = random.choose_value({16U, 64U}),
                 .max_index_child_count = random.choose_value({3U, 16U})};
   tuning.journal.summary_interval_bytes = random.choose_value({16 * kib, 128 * kib});
+  if (random.draw_percent(60)) {
+    tuning.journal = make_eager_adoption_options(tuning.journal);
+  }
 }
 
 // Returns 0 if the drives have no room for the partitions.

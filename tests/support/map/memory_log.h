@@ -62,6 +62,7 @@ class MemoryLog final : public SegmentPool,
   }
   void close_segment(SegmentId /*id*/) override { std::abort(); }
   void release_segment(SegmentId /*id*/) override { std::abort(); }
+  void convert_segment(SegmentId /*id*/) override { std::abort(); }
   void add_live_pages(SegmentId id, int32_t page_count) override;
   bool is_loaded(SegmentId id) const override { return loaded_ids_.contains(id); }
   Task<> load_segment(SegmentId id) override;

@@ -28,6 +28,7 @@ class MemorySegmentPool final : public SegmentPool {
   void extend_segment(SegmentId id, const SegmentContents& contents) override;
   void close_segment(SegmentId id) override;
   void release_segment(SegmentId id) override;
+  void convert_segment(SegmentId /*id*/) override { std::abort(); }
   void add_live_pages(SegmentId id, int32_t page_count) override {
     segments_.at(id).live_page_count += page_count;
   }

@@ -21,6 +21,7 @@ StoreCounters& StoreCounters::operator+=(const StoreCounters& other) {
   checkpoint_count += other.checkpoint_count;
   merge_step_count += other.merge_step_count;
   collected_segment_count += other.collected_segment_count;
+  adopted_page_count += other.adopted_page_count;
   return *this;
 }
 

@@ -110,6 +110,7 @@ struct StoreCounters {
   uint64_t checkpoint_count = 0;
   uint64_t merge_step_count = 0;
   uint64_t collected_segment_count = 0;
+  uint64_t adopted_page_count = 0;
 
   StoreCounters& operator+=(const StoreCounters& other);
 };

@@ -21,7 +21,8 @@ StoreCounters count_work(const PartitionStore& store) {
   const PartitionStatistics statistics = store.get_statistics();
   return {.checkpoint_count = statistics.destage.checkpoint_count,
           .merge_step_count = statistics.map.merge_step_count,
-          .collected_segment_count = statistics.collector.victim_count};
+          .collected_segment_count = statistics.collector.victim_count,
+          .adopted_page_count = statistics.destage.adopted_page_count};
 }
 
 std::optional<WaitCause> find_wait_cause(const PartitionStore& store) {

@@ -78,6 +78,7 @@ void SpaceManager::update_plan() {
                                           count_withheld_pages(plan_time_));
   parts_.destager.set_space_short(needs_early_destage(inputs));
   parts_.journal.set_growth_limit(count_journal_growth_segments());
+  parts_.journal.set_space_ample(is_space_ample(inputs.usage));
   is_collection_due_ =
       needs_headroom() || needs_evacuation() || needs_compaction() || is_sweep_due();
   has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
@@ -142,6 +143,13 @@ uint64_t SpaceManager::count_journal_growth_segments() const {
              ? UINT32_MAX
              : std::max(plan_.headroom_page_count, plan_.min_headroom_page_count) /
                    plan_.segment_page_count;
+}
+
+bool SpaceManager::is_space_ample(const SpaceUsage& usage) const {
+  return plan_time_ >= shortage_end_time_ ||
+         static_cast<double>(usage.used_bytes) <
+             settings_.max_adoption_fill *
+                 static_cast<double>(usage.allocated_bytes + usage.free_bytes);
 }
 
 bool SpaceManager::has_room_for_moves() const {

@@ -21,6 +21,7 @@ struct SpaceSettings {
   uint64_t cache_page_count = 0;
   // After a takeover, the drives are left to destage for this long, unless writes would wait.
   Duration collection_pause = 20s;
+  double max_adoption_fill = 0;  // See JournalStreamOptions.
 };
 
 class SpaceManager {
@@ -67,6 +68,7 @@ class SpaceManager {
   uint64_t count_withheld_pages(TimePoint now) const;
   bool needs_early_destage(const SpaceInputs& inputs) const;
   uint64_t count_journal_growth_segments() const;
+  bool is_space_ample(const SpaceUsage& usage) const;
   bool has_room_for_moves() const;
   bool needs_headroom() const;
   // Returns the share of live pages in the allocated segments below which it collects without need.

@@ -38,10 +38,10 @@ void Checkpointer::check_deleted_families() {
 
 void Checkpointer::note_insertion(const DestageBatch& batch) {
   has_insertions_ = true;
-  inserted_record_count_ += std::max<uint64_t>(batch.record_count, batch.pages.size());
+  inserted_record_count_ += std::max<uint64_t>(batch.record_count, batch.entries.size());
   SegmentId previous_id = 0;
-  for (size_t index = 0; index < batch.pages.size(); ++index) {
-    const SegmentId id = batch.pages.get_pointer(index).address.segment_id;
+  for (const DestageBatch::Entry& entry : batch.entries) {
+    const SegmentId id = entry.value.pointer.address.segment_id;
     if (std::exchange(previous_id, id) != id) {
       holds_.try_emplace(id, services_.pool, id);
     }

@@ -33,6 +33,7 @@ DestageSource::DestageSource(const BlockServices& services, StoredVolume& volume
       volume_(volume),
       log_(volume.log),
       marker_(marker),
+      adopt_page_(std::move(callbacks.adopt_page)),
       on_checkpoint_(std::move(callbacks.on_checkpoint)),
       merger_(services, volume, std::move(callbacks.on_merge_read)),
       cursor_(log_, log_.get_checkpoint_lsn()),
@@ -171,14 +172,24 @@ bool DestageSource::gather_record(DestageBatch& batch, CachedRecord& record, boo
   const auto sector_count =
       std::ranges::count(log_.find_latest_records(descriptor.page_index), &record);
   if (sector_count == sectors_per_page && !merger_.is_abandoned(record)) {
-    return gather_whole_record(batch, record);
+    return try_adopt_page(batch, descriptor) || gather_whole_record(batch, record);
   }
   return sector_count == 0 || gather_partial_page(batch, record, may_add_merges);
 }
 
+// Only the sink of this epoch is known to have listed the page under this epoch's key.
+bool DestageSource::try_adopt_page(DestageBatch& batch, const RecordDescriptor& descriptor) {
+  const std::optional<BlockPointer> pointer =
+      descriptor.epoch == volume_.assignment.target.epoch ? adopt_page_(descriptor) : std::nullopt;
+  if (pointer) {
+    batch.add_adopted_page(services_.pool, volume_.get_key(descriptor.page_index), *pointer);
+  }
+  return pointer.has_value();
+}
+
 bool DestageSource::gather_whole_record(DestageBatch& batch, CachedRecord& record) {
   const RecordDescriptor& descriptor = record.descriptor;
-  const MutableBytes page = batch.pages.add_page(volume_.get_key(descriptor.page_index));
+  const MutableBytes page = batch.add_page(volume_.get_key(descriptor.page_index), 0);
   if (descriptor.kind == RecordKind::pattern) {
     log_.copy_sectors(record, 0, page);
     volume_.cipher.encrypt(descriptor.get_volume_offset(), page, page);
@@ -187,12 +198,11 @@ bool DestageSource::gather_whole_record(DestageBatch& batch, CachedRecord& recor
   }
   // It follows the copy, so it also detects a corruption of the cache during the copy.
   if (!log_.verify_data(record)) {
-    batch.pages.remove_last_page();
+    batch.remove_last_page();
     missing_record_ = descriptor;
     is_waiting_for_data_ = true;
     return false;
   }
-  batch.lost_sectors.push_back(0);
   return true;
 }
 
@@ -259,9 +269,9 @@ void DestageSource::add_merged_page(DestageBatch& batch, uint64_t page_index,
   if (contents.lost_sectors == 0 && contents.data == decltype(contents.data)()) {
     end_slice(batch, {page_index, page_index + 1});
   } else {
-    volume_.cipher.encrypt(page_index * page_bytes, contents.data,
-                           batch.pages.add_page(volume_.get_key(page_index)));
-    batch.lost_sectors.push_back(static_cast<uint8_t>(contents.lost_sectors));
+    volume_.cipher.encrypt(
+        page_index * page_bytes, contents.data,
+        batch.add_page(volume_.get_key(page_index), static_cast<uint8_t>(contents.lost_sectors)));
   }
   const Lsn merged_lsn = find_last_lsn(log_.find_latest_records(page_index));
   if (merged_lsn > visited_lsn) {
@@ -278,7 +288,7 @@ void DestageSource::end_slice(DestageBatch& batch, PageRange discarded_pages) {
                                batch.slices.back().discarded_pages.empty();
   (continues_slice ? batch.slices.back() : batch.slices.emplace_back()) = {
       .source = this,
-      .end_index = batch.pages.size(),
+      .end_index = batch.entries.size(),
       .discarded_pages = discarded_pages,
       .applied_lsn = get_gathered_lsn(),
       .commit_lsn = log_.get_commit_lsn()};
@@ -288,11 +298,10 @@ void DestageSource::insert_slice(const DestageBatch& batch, size_t first_index,
                                  const DestageBatch::Slice& slice) {
   BlockMap& map = services_.map;
   for (size_t index = first_index; index < slice.end_index; ++index) {
-    const MapKey& key = batch.pages.get_key(index);
-    map.insert(key, {.pointer = batch.pages.get_pointer(index),
-                     .lost_sectors = batch.lost_sectors[index]});
-    if (batch.lost_sectors[index] != 0 || volume_.lost_pages.get_count() > 0) {
-      volume_.lost_pages.update_page(key.block_index, batch.lost_sectors[index] != 0);
+    const auto& [key, value] = batch.entries[index];
+    map.insert(key, value);
+    if (value.lost_sectors != 0 || volume_.lost_pages.get_count() > 0) {
+      volume_.lost_pages.update_page(key.block_index, value.lost_sectors != 0);
     }
   }
   if (const PageRange pages = slice.discarded_pages;

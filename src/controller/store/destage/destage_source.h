@@ -21,9 +21,13 @@
 
 namespace dyad {
 
+// Returns where the journal has the record's whole page, if destage should map it there.
+using PageAdopter = Callback<std::optional<BlockPointer>(const RecordDescriptor&)>;
+
 class DestageSource {
  public:
   struct Callbacks {
+    PageAdopter adopt_page;
     Callback<void()> on_merge_read;
     Callback<void()> on_checkpoint;  // After each release of records.
   };
@@ -60,7 +64,7 @@ class DestageSource {
   bool can_gather(uint64_t batch_number, bool may_add_merges) const;
   // Returns how many records and merges it has taken, which is at most `max_record_count`.
   size_t gather_records(DestageBatch& batch, size_t max_record_count, bool may_add_merges);
-  // The batch is durable. `first_index` is the slice's first page.
+  // The batch is durable. `first_index` is the slice's first entry.
   void insert_slice(const DestageBatch& batch, size_t first_index,
                     const DestageBatch::Slice& slice);
 
@@ -84,6 +88,8 @@ class DestageSource {
   bool gather_partial_page(DestageBatch& batch, const CachedRecord& record, bool may_add_merges);
   bool finish_merge(DestageBatch& batch, PageMerger::Merge& merge);
   bool copy_cached_sectors(uint64_t page_index, PageContents& contents);
+  // Returns false if the page must be written.
+  bool try_adopt_page(DestageBatch& batch, const RecordDescriptor& descriptor);
   // The cursor will visit no record up to `visited_lsn`.
   void add_merged_page(DestageBatch& batch, uint64_t page_index, const PageContents& contents,
                        Lsn visited_lsn);
@@ -93,6 +99,7 @@ class DestageSource {
   StoredVolume& volume_;
   VolumeLog& log_;
   VolumeMarker& marker_;
+  PageAdopter adopt_page_;
   Callback<void()> on_checkpoint_;
   PageMerger merger_;
   LogCursor cursor_;

@@ -58,10 +58,12 @@ void PartitionDestager::open(AppliedVolumes volumes) {
 
 std::unique_ptr<DestageSource> PartitionDestager::add_source(StoredVolume& volume,
                                                              VolumeMarker& marker,
+                                                             PageAdopter adopt_page,
                                                              Callback<void()> on_checkpoint) {
   auto source = std::make_unique<DestageSource>(
       services_, volume, marker,
-      DestageSource::Callbacks{.on_merge_read = [this] { scheduler_.note_progress(); },
+      DestageSource::Callbacks{.adopt_page = std::move(adopt_page),
+                               .on_merge_read = [this] { scheduler_.note_progress(); },
                                .on_checkpoint = std::move(on_checkpoint)});
   sources_.push_back(source.get());
   return source;
@@ -279,7 +281,7 @@ Task<> PartitionDestager::write_batch(DestageBatch& batch) {
   // The parity is computed in a callback of its own, after the hosts' requests that have arrived.
   co_await services_.context.condition.sleep_for({});
   co_await writer_.write_batch(batch.pages);
-  batch.is_written = true;
+  batch.mark_written();
   if (!batch.pages.empty()) {
     window_.record_batch(in_flight_page_count, services_.context.reactor.get_time() - start_time);
   }
@@ -312,7 +314,8 @@ void PartitionDestager::insert_batch(DestageBatch& batch) {
     }
     first_index = slice.end_index;
   }
-  statistics_.inserted_page_count += batch.pages.size();
+  statistics_.inserted_page_count += batch.entries.size();
+  statistics_.adopted_page_count += batch.entries.size() - batch.pages.size();
   scheduler_.get_window().written_record_count += batch.record_count;
   checkpointer_.note_insertion(batch);
   is_stalled_ = false;

@@ -17,6 +17,7 @@ namespace dyad {
 
 struct DestageStatistics {
   uint64_t inserted_page_count = 0;
+  uint64_t adopted_page_count = 0;    // Of those.
   uint64_t discarded_page_count = 0;  // Mapped or not.
   uint64_t dropped_family_count = 0;
   uint64_t checkpoint_count = 0;
@@ -49,7 +50,7 @@ class PartitionDestager final : public Destager {
 
   // The result must be passed to remove_source before it is destroyed.
   std::unique_ptr<DestageSource> add_source(StoredVolume& volume, VolumeMarker& marker,
-                                            Callback<void()> on_checkpoint);
+                                            PageAdopter adopt_page, Callback<void()> on_checkpoint);
   void remove_source(DestageSource& source);
 
   // Returns whether failed drives, damaged metadata or a lack of space stop all volumes.

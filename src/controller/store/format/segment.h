@@ -9,9 +9,10 @@
 
 namespace dyad {
 
-// A segment belongs to one stream. The values are stored.
+// A segment belongs to one stream. Adoption moves it from the journal to destage. The values are
+// stored.
 enum class StreamKind : uint8_t {
-  journal = 1,  // Commit groups, in the journal's own format.
+  journal = 1,  // Commit groups, in the journal's own format. Aligned ones have rows and summaries.
   destage = 2,  // This and the following ones have whole rows, and summaries.
   moved = 3,    // Blocks that the collector has moved.
   map = 4,
@@ -55,7 +56,8 @@ struct SegmentLayout {
 };
 static_assert(sizeof(SegmentLayout) == 104 && WireStruct<SegmentLayout>);
 
-// The durable stripes of a segment that has summaries.
+// The durable stripes of a segment that has summaries. In a segment that the journal has written,
+// only the rows with a page that a summary lists are stripes.
 struct SegmentContents {
   uint32_t row_count = 0;
   BlockPointer last_summary;  // Each summary page points to the one before it.

@@ -43,6 +43,22 @@ struct JournalStreamOptions {
   uint32_t command_cost_bytes = 6 * kib;
   // The records of a volume whose checkpoint stands still for this long are copied forward.
   Duration stall_timeout = 1s;
+  // Groups are aligned for adoption while this share of the records are whole pages that replace no
+  // record in the cache. Above 1, nothing is adopted. See journal/decisions/adoption.md.
+  double min_adopted_cold_share = 0.6;
+  // Whole pages must fill this share of an aligned group, and of a segment that destage adopts
+  // from.
+  double min_adopted_density = 0.6;
+  // In a pool without free regions, adoption ends once this share of the partition's space is live.
+  double max_adoption_fill = 0.6;
 };
+
+// For tests, whose groups are too small and too hot for the defaults.
+constexpr JournalStreamOptions make_eager_adoption_options(JournalStreamOptions options = {}) {
+  options.min_adopted_cold_share = 0;
+  options.min_adopted_density = 0;
+  options.max_adoption_fill = 1;
+  return options;
+}
 
 }  // namespace dyad

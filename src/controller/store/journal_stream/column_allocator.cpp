@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "controller/store/journal_stream/aligned_group.h"
 
 namespace dyad::journal_stream {
 
@@ -60,6 +61,36 @@ GroupLocation ColumnAllocator::allocate_group(uint32_t payload_bytes, uint32_t c
   }
   sort_columns();
   return location;
+}
+
+uint32_t ColumnAllocator::get_aligned_page_capacity() const {
+  const uint32_t max_fragment_bytes =
+      std::min(limits_.max_fragment_bytes, limits_.unit_bytes - get_aligned_offset_bytes());
+  return columns_.size() == column_count_ ? count_aligned_pages(max_fragment_bytes, get_max_width())
+                                          : 0;
+}
+
+GroupLocation ColumnAllocator::allocate_aligned_group(uint32_t page_count) {
+  CHECK(page_count > 0 && page_count <= get_aligned_page_capacity());
+  const uint32_t offset_bytes = get_aligned_offset_bytes();
+  const uint32_t fragment_bytes = get_aligned_fragment_bytes(page_count, get_max_width());
+  GroupLocation location{
+      .group_index = group_count_++,
+      .fragment_sector_count = static_cast<uint16_t>(fragment_bytes / sector_bytes),
+      .width = static_cast<uint8_t>(get_max_width()),
+      .parity_count = static_cast<uint8_t>(parity_count_)};
+  location.payload_bytes = location.width * location.get_body_bytes();
+  for (uint32_t index = 0; index < column_count_; ++index) {
+    location.column_indexes[index] = index;
+    location.sector_offsets[index] = offset_bytes / sector_bytes;
+  }
+  end_offsets_.fill(offset_bytes + fragment_bytes);
+  sort_columns();
+  return location;
+}
+
+uint32_t ColumnAllocator::get_aligned_offset_bytes() const {
+  return round_up(std::ranges::max(end_offsets_), page_bytes);
 }
 
 uint32_t ColumnAllocator::get_max_fragment_bytes(uint32_t width) const {

@@ -26,8 +26,13 @@ class ColumnAllocator {
   uint32_t get_capacity_bytes() const;
   // `payload_bytes` is at most the capacity.
   GroupLocation allocate_group(uint32_t payload_bytes, uint32_t command_cost_bytes);
+  // Returns the most whole pages that the next group can have if it is aligned.
+  uint32_t get_aligned_page_capacity() const;
+  // `page_count` is from 1 to that capacity.
+  GroupLocation allocate_aligned_group(uint32_t page_count);
 
  private:
+  uint32_t get_aligned_offset_bytes() const;
   uint32_t get_max_width() const { return columns_.size() - parity_count_; }
   uint32_t get_max_fragment_bytes(uint32_t width) const;
   void sort_columns();

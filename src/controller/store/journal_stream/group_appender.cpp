@@ -158,6 +158,7 @@ bool GroupAppender::prepare_segment(uint32_t payload_bytes) {
       open_layout_ = segments_.pool.find_layout(open_segment_->stored.id).value();
       columns_.emplace(open_layout_, segments_.limits);
       open_record_count_ = 0;
+      open_summaries_ = {};
     }
     if (choose_columns() && columns_->get_capacity_bytes() >= payload_bytes &&
         open_record_count_ < segments_.get_segment_bytes() / min_segment_bytes_per_record) {
@@ -201,23 +202,21 @@ void GroupAppender::submit_group(PayloadRequest* request) {
   spare_groups_.pop_back();
   group.segment = open_segment_;
   group.request = request;
-  const uint32_t command_cost_bytes = segments_.options.command_cost_bytes;
+  group.contents.reset();
   if (request != nullptr) {
-    group.image.reset(columns_->allocate_group(request->payload.size(), command_cost_bytes));
+    group.image.reset(
+        columns_->allocate_group(request->payload.size(), segments_.options.command_cost_bytes));
     group.image.write_payload(0, request->payload);
-    group.listing = view_text(request->payload.first(request->listing_bytes));
+    group.listed = {group.image.get_location(),
+                    std::string(view_text(request->payload.first(request->listing_bytes)))};
   } else {
-    RecordSelection& selection = group.selection;
-    selection.take_records(source_queue_, columns_->get_capacity_bytes(),
-                           segments_.limits.get_max_listing_bytes());
-    group.image.reset(columns_->allocate_group(selection.get_payload_bytes(), command_cost_bytes));
-    group.listing = selection.encode_records(group.image);
-    group.image.write_payload(0, view_bytes(group.listing));
-    queued_count_ -= selection.get_record_count();
-    submitted_count_ += selection.get_record_count();
-    open_record_count_ += selection.get_record_count();
+    encode_records(group);
+    group.image.write_payload(0, view_bytes(group.listed.listing));
+    queued_count_ -= group.selection.get_record_count();
+    submitted_count_ += group.selection.get_record_count();
+    open_record_count_ += group.selection.get_record_count();
   }
-  group.image.seal(open_segment_->stored.nonce, group.listing.size());
+  group.image.seal(open_segment_->stored.nonce, group.listed.listing.size());
 
   const GroupLocation& location = group.image.get_location();
   group.commands.emplace(context_, DriveCause::journal);
@@ -228,6 +227,34 @@ void GroupAppender::submit_group(PayloadRequest* request) {
         group.image.get_fragment(index));
   }
   context_.condition.notify();
+}
+
+void GroupAppender::encode_records(Group& group) {
+  AdoptionPolicy& policy = segments_.adoption_policy;
+  const uint32_t width = open_layout_.data_width;
+  const uint32_t page_capacity = columns_->get_aligned_page_capacity();
+  const bool may_align =
+      policy.prefers_aligned_groups() && policy.is_worth_aligning(page_capacity, width);
+  GroupCapacity capacity{.payload_bytes = columns_->get_capacity_bytes(),
+                         .listing_bytes = segments_.limits.get_max_listing_bytes()};
+  if (may_align) {
+    capacity.listing_bytes = std::min(capacity.listing_bytes, header_page_payload_bytes);
+    capacity.page_count = page_capacity;
+  }
+  RecordSelection& selection = group.selection;
+  selection.take_records(source_queue_, capacity);
+  selection.sample_records(policy);
+  if (may_align && selection.fits_header_row(width) &&
+      policy.is_worth_aligning(selection.get_page_count(), width)) {
+    group.image.reset(columns_->allocate_aligned_group(selection.get_page_count()));
+    AlignedPayload payload(group.image);
+    group.listed = selection.encode_records(group.image, &payload);
+    group.contents = payload.write_summary(open_layout_, open_summaries_);
+  } else {
+    group.image.reset(columns_->allocate_group(selection.get_payload_bytes(),
+                                               segments_.options.command_cost_bytes));
+    group.listed = selection.encode_records(group.image, nullptr);
+  }
 }
 
 Task<> GroupAppender::complete_groups() {
@@ -253,7 +280,10 @@ void GroupAppender::count_group(Group& group) {
   }
   ++statistics_.group_count;
   statistics_.record_count += group.selection.get_record_count();
-  group.segment->add_group({group.image.get_location(), std::move(group.listing)});
+  if (group.contents) {
+    segments_.pool.extend_segment(group.segment->stored.id, *group.contents);
+  }
+  group.segment->add_group(std::move(group.listed));
   segments_.note_index_change();
   if (group.request != nullptr) {
     group.request->result = {group.segment, group.image.get_location()};

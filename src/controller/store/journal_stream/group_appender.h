@@ -62,7 +62,8 @@ class GroupAppender {
 
   struct Group {
     SegmentHandle segment;
-    std::string listing;
+    ListedGroup listed;
+    std::optional<SegmentContents> contents;  // Of the segment, after this group if it is aligned.
     RecordSelection selection;
     PayloadRequest* request = nullptr;
     GroupImage image;
@@ -81,6 +82,8 @@ class GroupAppender {
   bool choose_columns();
   Task<> wait_for_frontier();
   void submit_group(PayloadRequest* request);
+  // Takes records from the sources, and chooses the group's location.
+  void encode_records(Group& group);
   Task<> complete_groups();
   void count_group(Group& group);
   void abandon_groups();
@@ -105,6 +108,7 @@ class GroupAppender {
   SegmentLayout open_layout_;
   std::optional<ColumnAllocator> columns_;
   uint64_t open_record_count_ = 0;
+  PrecedingSummaries open_summaries_;          // Of its aligned groups.
   std::deque<std::unique_ptr<Group>> groups_;  // In flight, oldest first.
   std::vector<std::unique_ptr<Group>> spare_groups_;
   uint32_t failure_count_ = 0;  // Since the last group that counted.

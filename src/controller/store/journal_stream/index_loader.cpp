@@ -66,7 +66,8 @@ Task<> IndexLoader::load_segment(SegmentHandle segment) {
                 segments_.context.assignment.id, stored.id);
     summaries.clear();
     segment->summary_hosts.clear();
-    stored = {.nonce = stored.nonce, .id = stored.id};
+    stored = {
+        .nonce = stored.nonce, .id = stored.id, .has_adopted_pages = stored.has_adopted_pages};
   }
   std::vector<ListedGroup> tail;
   if (!stored.is_sealed) {

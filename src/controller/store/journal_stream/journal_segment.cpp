@@ -25,7 +25,10 @@ void JournalSegment::index_group(const ListedGroup& group) {
     RecordRun& run = volume_runs.back();
     run.commit_lsn = std::max(run.commit_lsn, header->commit_lsn);
     for (uint32_t index = 0; index < header->record_count; ++index) {
-      run.records.push_back({*take_struct<StoredRecord>(input), location_index});
+      const auto stored = *take_struct<StoredRecord>(input);
+      const bool is_adoptable = group.is_adoptable && stored.get_payload_bytes() == page_bytes;
+      run.records.push_back({stored, location_index, is_adoptable});
+      adoptable_page_count += is_adoptable ? 1 : 0;
     }
     charge_work(record_visit_cost * (1 + header->record_count / 4));
   }

@@ -16,8 +16,9 @@ struct StoredSegment {
   // The summaries list the groups below this index. The last of them ends at this offset.
   uint32_t summarized_group_count = 0;
   uint32_t summarized_end_offset = 0;
-  uint8_t is_sealed = 0;  // No other group counts, so a replay scans nothing.
-  std::array<uint8_t, 3> reserved{};
+  uint8_t is_sealed = 0;          // No other group counts, so a replay scans nothing.
+  uint8_t has_adopted_pages = 0;  // The map may refer to it.
+  std::array<uint8_t, 2> reserved{};
   SummaryPointer last_summary;
 };
 static_assert(sizeof(StoredSegment) == 80 && WireStruct<StoredSegment>);
@@ -25,6 +26,7 @@ static_assert(sizeof(StoredSegment) == 80 && WireStruct<StoredSegment>);
 struct IndexedRecord {
   StoredRecord stored;
   uint32_t location_index = 0;  // In JournalSegment::locations.
+  bool is_adoptable = false;
 };
 
 // Consecutive records of one volume and epoch, from any number of groups. It may have none.
@@ -61,6 +63,7 @@ struct JournalSegment {
   bool has_groups = false;
   bool is_copied = false;  // Later segments have all its live records.
   bool is_for_copies = false;
+  uint32_t adoptable_page_count = 0;
   std::set<SegmentId> summary_hosts;  // The segments that have its summaries.
   std::vector<GroupLocation> locations;
   std::map<VolumeId, std::vector<RecordRun>> runs;  // Both levels only grow.

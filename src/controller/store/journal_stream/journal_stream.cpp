@@ -1,5 +1,6 @@
 #include "controller/store/journal_stream/journal_stream.h"
 
+#include "controller/store/journal_stream/page_adopter.h"
 #include "controller/store/journal_stream/stream_reader.h"
 #include "controller/store/journal_stream/stream_sink.h"
 #include "controller/store/journal_stream/summary_writer.h"
@@ -42,9 +43,11 @@ void JournalStream::open() {
 }
 
 std::unique_ptr<JournalSink> JournalStream::create_sink(VolumeLog& log, FamilyCipher& cipher,
+                                                        const MapKey& first_key,
                                                         Callback<void()> on_progress) {
-  return std::make_unique<journal_stream::StreamSink>(
-      parts_->segments, parts_->appender, parts_->reclaimer, log, cipher, std::move(on_progress));
+  return std::make_unique<journal_stream::StreamSink>(parts_->segments, parts_->appender,
+                                                      parts_->reclaimer, log, cipher, first_key,
+                                                      std::move(on_progress));
 }
 
 std::unique_ptr<JournalReader> JournalStream::create_reader(const VolumeLog& log,
@@ -54,10 +57,20 @@ std::unique_ptr<JournalReader> JournalStream::create_reader(const VolumeLog& log
       parts_->segments, parts_->loader, parts_->reader, log, cipher, std::move(on_progress));
 }
 
+Callback<std::optional<BlockPointer>(const RecordDescriptor&)> JournalStream::create_adopter(
+    VolumeId volume_id) {
+  return std::bind_front(&journal_stream::PageAdopter::adopt_page,
+                         journal_stream::PageAdopter(parts_->segments, volume_id));
+}
+
 void JournalStream::note_checkpoint() { parts_->reclaimer.request_sweep(); }
 
 void JournalStream::set_growth_limit(uint64_t segment_count) {
   parts_->reclaimer.set_growth_limit(segment_count);
+}
+
+void JournalStream::set_space_ample(bool is_ample) {
+  parts_->segments.adoption_policy.set_space_ample(is_ample);
 }
 
 void JournalStream::set_bandwidth_short(bool is_short) {

@@ -5,6 +5,7 @@
 //   (S2, S6). So opening needs no scan, and the first groups wait only for the first root.
 // - A record is durable once every fragment of its group and of all earlier groups is (S4).
 // - A segment is released only when no replay needs its records, or they were copied forward (S5).
+//   One with adopted pages then goes to the destage stream (S7).
 #pragma once
 
 #include <memory>
@@ -14,6 +15,7 @@
 #include "controller/datapath/journal/journal_reader.h"
 #include "controller/datapath/journal/journal_sink.h"
 #include "controller/store/cipher/family_cipher.h"
+#include "controller/store/format/map_entry.h"
 #include "controller/store/journal_stream/journal_options.h"
 #include "controller/store/runtime/root_committer.h"
 #include "controller/store/runtime/segment_pool.h"
@@ -40,10 +42,14 @@ class JournalStream {
   void open();
 
   // The result must not outlive this object, `log` or `cipher`. A volume has at most one sink.
+  // `first_key` is that of its block 0.
   std::unique_ptr<JournalSink> create_sink(VolumeLog& log, FamilyCipher& cipher,
-                                           Callback<void()> on_progress);
+                                           const MapKey& first_key, Callback<void()> on_progress);
   std::unique_ptr<JournalReader> create_reader(const VolumeLog& log, FamilyCipher& cipher,
                                                Callback<void()> on_progress);
+  // The result returns where a record's whole page is, if destage should map it there. The page's
+  // summary has the key that the sink gave it. The caller takes a SegmentHold at once.
+  Callback<std::optional<BlockPointer>(const RecordDescriptor&)> create_adopter(VolumeId volume_id);
 
   // Call it when may_replay has turned false for some records, as after a checkpoint or a deletion.
   // Their segments are otherwise released up to 100 ms later.
@@ -52,6 +58,8 @@ class JournalStream {
   // The partition has room for `segment_count` more segments without collection. The pressure and
   // the urgent records follow that if it is below the journal's own limit.
   void set_growth_limit(uint64_t segment_count);
+  // Adoption leaves more dead space than destage, so it begins only while this is set.
+  void set_space_ample(bool is_ample);
   // Short groups then wait for more records, since they cost up to six times their bytes.
   void set_bandwidth_short(bool is_short);
 

@@ -51,9 +51,10 @@ bool is_well_formed_listing(const ListedGroup& group) {
 std::string encode_summary(const Summary& summary) {
   std::string output;
   append_struct(output, summary.previous);
-  for (const auto& [location, listing] : summary.groups) {
-    append_struct(output, ListingHeader{location, static_cast<uint32_t>(listing.size())});
-    output.append(listing);
+  for (const ListedGroup& group : summary.groups) {
+    append_struct(output,
+                  ListingHeader{group.location, static_cast<uint32_t>(group.listing.size())});
+    output.append(group.listing);
   }
   return output;
 }

@@ -33,9 +33,8 @@ struct StoredRecord {
   uint64_t sector_count : 4 = 0;
   uint64_t commit_distance : 16 = 0;
   uint32_t encrypted_argument = 0;
-  // Of the data. It is explicit, so a writer may align whole pages for destage to adopt.
-  uint32_t payload_offset = 0;
-  uint64_t checksum = 0;  // Of the encrypted data, as in a BlockPointer.
+  uint32_t payload_offset = 0;  // Of the data.
+  uint64_t checksum = 0;        // Of the encrypted data, as in a BlockPointer.
 
   uint32_t get_payload_bytes() const {
     return kind == RecordKind::data ? sector_count * sector_bytes : 0;
@@ -54,6 +53,8 @@ RecordDescriptor decode_descriptor(const StoredRecord& record, VolumeId volume_i
 struct ListedGroup {
   GroupLocation location;
   std::string listing;
+  // It is aligned, has intact data, and this holder saw its completion. It is not stored.
+  bool is_adoptable = false;
 };
 
 // Checks that the listing is a sequence of runs, whose data is within the group's payload.

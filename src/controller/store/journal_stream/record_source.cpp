@@ -6,6 +6,9 @@
 namespace dyad::journal_stream {
 namespace {
 
+// Each sample costs a lookup in the cache's index.
+constexpr Lsn sample_lsn_interval = 7;
+
 // Returns the checksum of the encrypted data.
 uint64_t encrypt_record(RecordSource& source, CachedRecord& record, GroupImage& image,
                         uint32_t payload_offset) {
@@ -26,12 +29,12 @@ uint64_t encrypt_record(RecordSource& source, CachedRecord& record, GroupImage& 
 
 }  // namespace
 
-void RecordSelection::take_records(std::deque<RecordSource*>& queue, uint32_t capacity_bytes,
-                                   uint32_t max_listing_bytes) {
+void RecordSelection::take_records(std::deque<RecordSource*>& queue,
+                                   const GroupCapacity& capacity) {
   for (bool has_room = true; has_room && !queue.empty();) {
     RecordSource& source = *queue.front();
     const size_t run_count = runs_.size();
-    has_room = take_run(source, capacity_bytes, max_listing_bytes);
+    has_room = take_run(source, capacity);
     if (runs_.size() > run_count) {
       queue.pop_front();
       source.is_queued = source.submitted_lsn < source.queued_lsn;
@@ -42,11 +45,11 @@ void RecordSelection::take_records(std::deque<RecordSource*>& queue, uint32_t ca
   }
 }
 
-bool RecordSelection::take_run(RecordSource& source, uint32_t capacity_bytes,
-                               uint32_t max_listing_bytes) {
+bool RecordSelection::take_run(RecordSource& source, const GroupCapacity& capacity) {
   const auto has_room = [&](uint32_t added_listing_bytes, uint32_t added_data_bytes) {
-    return listing_bytes_ + added_listing_bytes <= max_listing_bytes &&
-           get_payload_bytes() + added_listing_bytes + added_data_bytes <= capacity_bytes;
+    return listing_bytes_ + added_listing_bytes <= capacity.listing_bytes &&
+           get_payload_bytes() + added_listing_bytes + added_data_bytes <= capacity.payload_bytes &&
+           page_count_ + added_data_bytes / page_bytes <= capacity.page_count;
   };
   const auto find_next_record = [&] {
     return source.submitted_lsn < source.queued_lsn ? source.submitted.get_next() : nullptr;
@@ -70,14 +73,24 @@ bool RecordSelection::take_run(RecordSource& source, uint32_t capacity_bytes,
       return false;
     }
     CHECK_EQ(record->descriptor.lsn, source.submitted_lsn + 1);
-    records_.push_back(record);
-    ++runs_.back().header.record_count;
-    listing_bytes_ += sizeof(StoredRecord);
-    data_bytes_ += record->descriptor.get_payload_bytes();
+    add_record(*record);
     ++source.submitted_lsn;
     source.submitted.advance();
   }
   return true;
+}
+
+void RecordSelection::add_record(CachedRecord& record) {
+  const uint32_t data_bytes = record.descriptor.get_payload_bytes();
+  records_.push_back(&record);
+  ++runs_.back().header.record_count;
+  listing_bytes_ += sizeof(StoredRecord);
+  data_bytes_ += data_bytes;
+  if (data_bytes == page_bytes) {
+    ++page_count_;
+  } else if (data_bytes > 0) {
+    last_header_fragment_index_ = header_row_.allocate_data(data_bytes).fragment_index;
+  }
 }
 
 void RecordSelection::clear() {
@@ -85,28 +98,52 @@ void RecordSelection::clear() {
   records_.clear();
   listing_bytes_ = 0;
   data_bytes_ = 0;
+  page_count_ = 0;
+  header_row_ = {};
+  last_header_fragment_index_ = 0;
 }
 
-std::string RecordSelection::encode_records(GroupImage& image) {
-  std::string listing;
-  listing.reserve(listing_bytes_);
-  uint32_t payload_offset = listing_bytes_;
+void RecordSelection::sample_records(AdoptionPolicy& policy) const {
+  auto next_record = records_.begin();
+  for (const auto& [source, header] : runs_) {
+    for (uint32_t index = 0; index < header.record_count; ++index) {
+      const RecordDescriptor& descriptor = (*next_record++)->descriptor;
+      if (descriptor.lsn % sample_lsn_interval == 0) {
+        policy.add_sample(descriptor.get_payload_bytes() == page_bytes &&
+                          source->log.find_latest_records(descriptor.page_index)[0] == nullptr);
+      }
+    }
+  }
+}
+
+ListedGroup RecordSelection::encode_records(GroupImage& image, AlignedPayload* aligned_payload) {
+  ListedGroup group{.location = image.get_location(), .is_adoptable = aligned_payload != nullptr};
+  group.listing.reserve(listing_bytes_);
+  uint32_t packed_offset = listing_bytes_;
   auto next_record = records_.begin();
   for (const auto& [source, header] : runs_) {
     const VolumeScope scope(header.volume_id);
-    append_struct(listing, header);
+    append_struct(group.listing, header);
     for (uint32_t index = 0; index < header.record_count; ++index) {
       CachedRecord& record = **next_record++;
       StoredRecord stored = encode_descriptor(record.descriptor, source->cipher);
-      if (stored.get_payload_bytes() > 0) {
-        stored.payload_offset = payload_offset;
-        stored.checksum = encrypt_record(*source, record, image, payload_offset);
-        payload_offset += stored.get_payload_bytes();
+      if (const uint32_t data_bytes = stored.get_payload_bytes(); data_bytes > 0) {
+        stored.payload_offset = aligned_payload != nullptr
+                                    ? aligned_payload->allocate_data(data_bytes)
+                                    : std::exchange(packed_offset, packed_offset + data_bytes);
+        stored.checksum = encrypt_record(*source, record, image, stored.payload_offset);
+        // The checksum would hide a corruption in the cache. A replay also checks the plaintext.
+        group.is_adoptable &= record.data_state == DataState::present;
       }
-      append_struct(listing, stored);
+      if (aligned_payload != nullptr && stored.get_payload_bytes() == page_bytes) {
+        MapKey key = source->first_key;
+        key.block_index = stored.page_index;
+        aligned_payload->list_page({key, stored.checksum});
+      }
+      append_struct(group.listing, stored);
     }
   }
-  return listing;
+  return group;
 }
 
 }  // namespace dyad::journal_stream

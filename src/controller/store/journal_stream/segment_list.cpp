@@ -115,7 +115,11 @@ void SegmentList::release_segments(std::span<const SegmentHandle> released_segme
   note_index_change();
   publish_section();
   for (const SegmentHandle& segment : released_segments) {
-    pool.release_segment(segment->stored.id);
+    if (segment->stored.has_adopted_pages != 0) {
+      pool.convert_segment(segment->stored.id);
+    } else {
+      pool.release_segment(segment->stored.id);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 // - A segment leaves the published section before the pool gets it back (S7).
 #pragma once
 
+#include "controller/store/journal_stream/adoption_policy.h"
 #include "controller/store/journal_stream/journal_options.h"
 #include "controller/store/journal_stream/journal_segment.h"
 #include "controller/store/runtime/root_committer.h"
@@ -30,6 +31,7 @@ class SegmentList {
   SegmentPool& pool;
   const JournalStreamOptions options;
   const FragmentLimits limits;
+  AdoptionPolicy adoption_policy{options};
 
   const std::vector<SegmentHandle>& get_segments() const { return segments_; }
   SegmentHandle find_segment(SegmentId id) const;
@@ -56,6 +58,7 @@ class SegmentList {
   void close_segment(JournalSegment& segment);
   // Closes the first segment of the frontier if any is degraded, and all are ready.
   void close_degraded_frontier();
+  // Those with adopted pages become segments of the destage stream, and the others free.
   void release_segments(std::span<const SegmentHandle> released_segments);
   // Call it after a change of JournalSegment::stored.
   void publish_section();

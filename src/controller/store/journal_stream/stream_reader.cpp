@@ -1,9 +1,6 @@
 #include "controller/store/journal_stream/stream_reader.h"
 
-#include <ranges>
-
 #include "common/base/volume_scope.h"
-#include "common/base/work_meter.h"
 
 namespace dyad::journal_stream {
 namespace {
@@ -41,7 +38,7 @@ JournalReader::DescriptorLookup StreamReader::find_descriptor(Lsn lsn) {
     collect_evidence();
   }
   Finding finding = Finding::absent;
-  for (const Copy& copy : find_copies(lsn)) {
+  for (const RecordLocator::Copy& copy : locator_.find_copies(lsn)) {
     const RecordDescriptor descriptor = get_descriptor(*copy.run, lsn);
     if (!descriptor.is_well_formed()) {
       finding = Finding::corrupt;
@@ -66,33 +63,6 @@ bool StreamReader::poll() {
     loads_.spawn(load_data(descriptor));
   }
   return !requested_records_.empty();
-}
-
-std::span<const StreamReader::Copy> StreamReader::find_copies(Lsn lsn) {
-  if (copies_version_ == segments_.get_index_version() && lsn >= copies_first_lsn_ &&
-      lsn < copies_end_lsn_) {
-    return copies_;
-  }
-  copies_.clear();
-  copies_first_lsn_ = lsn;
-  copies_end_lsn_ = UINT64_MAX;
-  copies_version_ = segments_.get_index_version();
-  for (const SegmentHandle& segment : std::views::reverse(segments_.get_segments())) {
-    charge_work(record_visit_cost);
-    const auto runs = segment->runs.find(log_.get_volume_id());
-    if (runs == segment->runs.end()) {
-      continue;
-    }
-    for (const RecordRun& run : std::views::reverse(runs->second)) {
-      if (lsn < run.first_lsn) {
-        copies_end_lsn_ = std::min(copies_end_lsn_, run.first_lsn);
-      } else if (lsn < run.get_end_lsn()) {
-        copies_end_lsn_ = std::min(copies_end_lsn_, run.get_end_lsn());
-        copies_.push_back({segment, &run});
-      }
-    }
-  }
-  return copies_;
 }
 
 RecordDescriptor StreamReader::get_descriptor(const RecordRun& run, Lsn lsn) const {
@@ -146,9 +116,9 @@ Task<> StreamReader::load_data(RecordDescriptor descriptor) {
 Task<ReadResult> StreamReader::read_copies(const RecordDescriptor& descriptor, MutableBytes data) {
   const SegmentPin pin(segments_.pool);
   std::vector<std::pair<SegmentHandle, IndexedRecord>> copies;
-  for (const auto& [segment, run] : find_copies(descriptor.lsn)) {
-    if (get_descriptor(*run, descriptor.lsn) == descriptor) {
-      copies.emplace_back(segment, run->records[descriptor.lsn - run->first_lsn]);
+  for (const RecordLocator::Copy& copy : locator_.find_copies(descriptor.lsn)) {
+    if (get_descriptor(*copy.run, descriptor.lsn) == descriptor) {
+      copies.emplace_back(copy.segment.lock(), copy.get_record(descriptor.lsn));
     }
   }
   ReadResult best_result = ReadResult::lost;

@@ -5,6 +5,7 @@
 #include "controller/datapath/cache/volume_log.h"
 #include "controller/datapath/journal/journal_reader.h"
 #include "controller/store/journal_stream/index_loader.h"
+#include "controller/store/journal_stream/record_locator.h"
 
 namespace dyad::journal_stream {
 
@@ -20,14 +21,6 @@ class StreamReader final : public JournalReader {
   bool poll() override;
 
  private:
-  // A record has several if it was journaled again, or copied forward.
-  struct Copy {
-    SegmentHandle segment;
-    const RecordRun* run = nullptr;
-  };
-
-  // Returns the runs that have `lsn`, newest first. They are valid until the callback ends.
-  std::span<const Copy> find_copies(Lsn lsn);
   RecordDescriptor get_descriptor(const RecordRun& run, Lsn lsn) const;
   void collect_evidence();
   Task<> report_load();
@@ -42,11 +35,7 @@ class StreamReader final : public JournalReader {
   FamilyCipher& cipher_;
   Callback<void()> on_progress_;
   bool has_evidence_ = false;
-  // `copies_` holds for the LSNs from the first up to the end, at this version of the index.
-  std::vector<Copy> copies_;
-  Lsn copies_first_lsn_ = 0;
-  Lsn copies_end_lsn_ = 0;
-  uint64_t copies_version_ = 0;
+  RecordLocator locator_{segments_, log_.get_volume_id()};
   std::set<std::pair<Lsn, Epoch>> requested_records_;
   std::deque<RecordDescriptor> waiting_requests_;
   TaskGroup loads_;

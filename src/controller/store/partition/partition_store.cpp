@@ -13,7 +13,8 @@ class PartitionStore::Store final : public BackingStore {
         volume_(volume),
         marker_(std::move(marker)),
         source_(partition.destager_.add_source(
-            volume, *marker_, [&partition, on_checkpoint = std::move(on_checkpoint)]() mutable {
+            volume, *marker_, partition.journal_.create_adopter(volume.log.get_volume_id()),
+            [&partition, on_checkpoint = std::move(on_checkpoint)]() mutable {
               partition.journal_.note_checkpoint();
               on_checkpoint();
             })) {}
@@ -67,7 +68,8 @@ class PartitionStore::Storage final : public VolumeStorage {
                                    std::move(on_checkpoint));
   }
   std::unique_ptr<JournalSink> create_journal_sink(Lsn /*start_lsn*/) override {
-    return partition_.journal_.create_sink(volume_.log, volume_.cipher, on_progress);
+    return partition_.journal_.create_sink(volume_.log, volume_.cipher, volume_.get_key(0),
+                                           on_progress);
   }
   std::unique_ptr<JournalReader> create_journal_reader() override {
     return partition_.journal_.create_reader(volume_.log, volume_.cipher, on_progress);
@@ -107,7 +109,8 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
       space_(
           {services_, segments_, destage_writer_, moved_writer_, map_writer_, destager_, journal_},
           {.cache_page_count = settings.cache_record_count / settings.partition_count,
-           .collection_pause = settings.collection_pause}),
+           .collection_pause = settings.collection_pause,
+           .max_adoption_fill = settings.journal.max_adoption_fill}),
       rebuilder_(context_, segments_,
                  {.leave_degraded_segments = [this] { leave_degraded_segments(); },
                   .has_headroom =

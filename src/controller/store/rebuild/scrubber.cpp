@@ -18,7 +18,7 @@ Task<PartitionScrub> Scrubber::scrub_segments(uint32_t number) {
   PartitionScrub result{.number = number};
   for (SegmentId id = 1, id_limit = table.get_id_limit(); id < id_limit; ++id) {
     const TimePoint start_time = context_.reactor.get_time();
-    // A journal segment has no rows.
+    // A journal segment has only the rows of its aligned groups.
     if (const std::optional<SegmentInfo> segment = table.find_segment(id)) {
       RestoreCounters counters;
       SegmentRestorer restorer(context_, segments_, *segment, DriveCause::scrub, counters);

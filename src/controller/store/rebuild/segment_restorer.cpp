@@ -52,10 +52,12 @@ Task<> SegmentRestorer::load_checksums() {
       co_await segments_.get_reader().list_all_pages(segment_.contents, cause_, entries);
   checksums_.assign(size_t{row_count} * segment_.layout.data_width,
                     is_complete ? std::optional(compute_page_checksum(zero_page)) : std::nullopt);
+  is_stripe_row_.assign(row_count, !is_complete);
   for (const SummaryEntry& entry : entries) {
     const uint32_t row = entry.address.get_offset_bytes() / page_bytes;
     if (entry.address.column_index < segment_.layout.data_width && row < row_count) {
       checksums_[entry.address.column_index * row_count + row] = entry.checksum;
+      is_stripe_row_[row] = true;
     }
   }
 }
@@ -120,6 +122,10 @@ Task<uint32_t> SegmentRestorer::recover_data(Rows& rows) {
 bool SegmentRestorer::recover_data_page(Rows& rows, uint32_t column_index,
                                         uint32_t row_index) const {
   const MutableBytes page = rows.get_page(column_index, row_index);
+  if (!is_stripe_row_[rows.first_row + row_index]) {
+    std::ranges::fill(page, std::byte{});
+    return true;
+  }
   const std::optional<uint64_t> checksum =
       checksums_[column_index * segment_.contents.row_count + rows.first_row + row_index];
   if (checksum &&
@@ -193,11 +199,14 @@ bool SegmentRestorer::needs_repair(const Rows& rows, uint32_t column_index,
       !(verified[column_index] || verified.count() == layout.data_width)) {
     return false;
   }
+  // Zeros make another row readable again, but a replay may still need what it has.
+  const bool is_stripe_row = is_stripe_row_[rows.first_row + row_index];
   if (!rows.stored.get_present_columns()[column_index]) {
-    return rows.stored.get_unreadable_columns()[column_index];
+    return rows.stored.get_unreadable_columns()[column_index] &&
+           (is_stripe_row || segment_.stream != StreamKind::journal);
   }
-  return view_text(rows.stored.get_page(column_index, row_index)) !=
-         view_text(rows.get_page(column_index, row_index));
+  return is_stripe_row && view_text(rows.stored.get_page(column_index, row_index)) !=
+                              view_text(rows.get_page(column_index, row_index));
 }
 
 }  // namespace dyad

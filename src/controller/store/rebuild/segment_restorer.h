@@ -62,6 +62,8 @@ class SegmentRestorer {
   RestoreCounters& counters_;
   // Of each data page, by column and then row. Empty where a part of the summary is lost.
   std::vector<std::optional<uint64_t>> checksums_;
+  // False for a row of the journal that is in no stripe. It has no parity, and nothing to restore.
+  std::vector<bool> is_stripe_row_;
 };
 
 }  // namespace dyad

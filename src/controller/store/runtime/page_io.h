@@ -34,9 +34,9 @@ class PageBatch {
   // Valid once the batch has been written.
   const BlockPointer& get_pointer(size_t index) const { return pointers_[index]; }
 
+  void hold_segment(SegmentPool& pool, SegmentId id) { holds_.emplace_back(pool, id); }
   // For PageWriter.
   void set_pointer(size_t index, const BlockPointer& pointer) { pointers_[index] = pointer; }
-  void hold_segment(SegmentPool& pool, SegmentId id) { holds_.emplace_back(pool, id); }
 
  private:
   const size_t page_capacity_;

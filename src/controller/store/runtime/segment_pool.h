@@ -29,6 +29,8 @@ class SegmentPool {
   virtual void extend_segment(SegmentId id, const SegmentContents& contents) = 0;
   virtual void close_segment(SegmentId id) = 0;
   virtual void release_segment(SegmentId id) = 0;
+  // Moves a closed and loaded segment of the journal to the destage stream, with its contents.
+  virtual void convert_segment(SegmentId id) = 0;
   virtual void add_live_pages(SegmentId id, int32_t page_count) = 0;
 
   // Returns whether find_layout can answer without a read of the segment table. It then always can.

@@ -146,6 +146,16 @@ void SegmentTable::release_segment(SegmentId id) {
   table_capture_numbers_.erase(id);
 }
 
+void SegmentTable::convert_segment(SegmentId id) {
+  CHECK(catalog_->has_entry(id) && !open_ids_.contains(id));
+  SegmentEntry entry = catalog_->get_entry(id);
+  if (entry.stream == StreamKind::journal) {
+    entry.stream = StreamKind::destage;
+    catalog_->set_entry(id, entry);
+    journal_ids_.erase(id);
+  }
+}
+
 void SegmentTable::add_live_pages(SegmentId id, int32_t page_count) {
   CHECK(catalog_->has_entry(id));
   if (!catalog_->get_entry(id).is_free()) {

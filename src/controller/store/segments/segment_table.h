@@ -57,6 +57,7 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   // An ID that is not loaded is released once it is, so a root may miss that release. One that is
   // already free is ignored.
   void release_segment(SegmentId id) override;
+  void convert_segment(SegmentId id) override;
   // The segment must be loaded. A released one is ignored.
   void add_live_pages(SegmentId id, int32_t page_count) override;
   bool is_loaded(SegmentId id) const override { return catalog_->has_entry(id); }

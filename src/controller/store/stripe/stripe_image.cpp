@@ -7,30 +7,6 @@
 #include "controller/store/stripe/erasure_code.h"
 
 namespace dyad {
-namespace {
-
-// Returns what is left of `output`.
-MutableBytes write_summary_pages(BlockAddress segment, StripeShape shape,
-                                 std::span<const SummaryKey> keys, PrecedingSummaries& summaries,
-                                 MutableBytes output) {
-  const auto key_count = static_cast<uint32_t>(keys.size());
-  for (uint32_t first_index = 0, page_index = key_count; first_index < key_count; ++page_index) {
-    const SummaryHeader header{
-        .stripe = shape,
-        .first_page_index = first_index,
-        .key_count = std::min(key_count - first_index, max_summary_key_count),
-        .preceding = summaries};
-    const MutableBytes page = output.first(page_bytes);
-    encode_summary_page(header, keys.subspan(first_index, header.key_count), page);
-    std::shift_right(summaries.begin(), summaries.end(), 1);
-    summaries[0] = {shape.get_address(segment, page_index), compute_page_checksum(page)};
-    first_index += header.key_count;
-    output = output.subspan(page_bytes);
-  }
-  return output;
-}
-
-}  // namespace
 
 StripeImage::StripeImage(const SegmentLayout& layout, StripeShape shape, PageBatch& batch,
                          PageSpan pages, PrecedingSummaries& summaries) {

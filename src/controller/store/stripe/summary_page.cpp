@@ -25,6 +25,26 @@ void encode_summary_page(const SummaryHeader& header, std::span<const SummaryKey
   std::fill(position, page.end(), std::byte{});
 }
 
+MutableBytes write_summary_pages(BlockAddress segment, StripeShape shape,
+                                 std::span<const SummaryKey> keys, PrecedingSummaries& summaries,
+                                 MutableBytes output) {
+  const auto key_count = static_cast<uint32_t>(keys.size());
+  for (uint32_t first_index = 0, page_index = key_count; first_index < key_count; ++page_index) {
+    const SummaryHeader header{
+        .stripe = shape,
+        .first_page_index = first_index,
+        .key_count = std::min(key_count - first_index, max_summary_key_count),
+        .preceding = summaries};
+    const MutableBytes page = output.first(page_bytes);
+    encode_summary_page(header, keys.subspan(first_index, header.key_count), page);
+    std::shift_right(summaries.begin(), summaries.end(), 1);
+    summaries[0] = {shape.get_address(segment, page_index), compute_page_checksum(page)};
+    first_index += header.key_count;
+    output = output.subspan(page_bytes);
+  }
+  return output;
+}
+
 std::optional<PrecedingSummaries> decode_summary_page(Bytes page, BlockAddress address,
                                                       std::vector<SummaryEntry>& entries) {
   CHECK_EQ(page.size(), page_bytes);

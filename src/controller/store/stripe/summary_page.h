@@ -65,6 +65,12 @@ constexpr uint32_t count_fitting_pages(uint32_t capacity) {
 void encode_summary_page(const SummaryHeader& header, std::span<const SummaryKey> keys,
                          MutableBytes page);
 
+// Writes the summary pages of a stripe with `keys` to `output`, and adds them to `summaries`.
+// `segment` is any address in the segment. Returns what is left of `output`.
+MutableBytes write_summary_pages(BlockAddress segment, StripeShape shape,
+                                 std::span<const SummaryKey> keys, PrecedingSummaries& summaries,
+                                 MutableBytes output);
+
 // Appends the entries of the summary page at `address`, and returns the pages before it. Returns
 // nullopt, and appends nothing, if the page is malformed.
 std::optional<PrecedingSummaries> decode_summary_page(Bytes page, BlockAddress address,

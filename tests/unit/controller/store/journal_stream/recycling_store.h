@@ -53,6 +53,7 @@ class RecyclingStore final : public SegmentPool, public RootCommitter {
       pinned_ids_.insert(id);
     }
   }
+  void convert_segment(SegmentId /*id*/) override { std::abort(); }
   void add_live_pages(SegmentId /*id*/, int32_t /*page_count*/) override {}
   bool is_loaded(SegmentId /*id*/) const override { return true; }
   Task<> load_segment(SegmentId /*id*/) override { co_return; }

@@ -119,7 +119,8 @@ void TestPartition::take_over() {
                             [this] { return holder_->cache.frames.ensure_available(1); });
     } else {
       volume.state = VolumeState::journaling;
-      volume.sink = get_stream().create_sink(*volume.log, cipher, holder_->make_waker(volume_id));
+      volume.sink = get_stream().create_sink(*volume.log, cipher, {0, volume_id, first_version_id},
+                                             holder_->make_waker(volume_id));
     }
     holder_->polls[volume_id]->schedule();
   }
@@ -255,8 +256,9 @@ void TestPartition::poll_replay(VolumeId volume_id) {
   volume.state = VolumeState::damaged;
   if (state == JournalReplay::State::complete) {
     volume.state = VolumeState::journaling;
-    volume.sink = get_stream().create_sink(*volume.log, holder_->ciphers.at(volume_id),
-                                           holder_->make_waker(volume_id));
+    volume.sink =
+        get_stream().create_sink(*volume.log, holder_->ciphers.at(volume_id),
+                                 {0, volume_id, first_version_id}, holder_->make_waker(volume_id));
   }
 }
 

@@ -12,6 +12,7 @@ namespace {
 struct WriteCost {
   double written_bytes_per_byte = 0;
   double commands_per_write = 0;
+  double adopted_share = 0;
   Duration longest_wait{};
 };
 
@@ -47,66 +48,103 @@ void print_traffic(ModelArray& array, const DriveTrafficByCause& start_traffic,
   }
 }
 
-// A partition's share of the reference load is 11,250 writes/s.
-WriteCost measure_overwrites(bool is_skewed) {
-  constexpr Duration write_interval = 89us;
-  constexpr uint32_t volume_count = 12;
-  ModelArray array(1, make_scaled_settings());
-  const uint64_t volume_page_count = count_usable_pages(array.settings) * 9 / 10 / volume_count;
-  const uint64_t page_count = volume_page_count * volume_count;
-  for (uint32_t count = 0; count < volume_count; ++count) {
-    EXPECT_TRUE(array.fill_volume(array.create_volume(volume_page_count)));
-  }
-  FastRandom random(1);
-  const load::ZipfDistribution zipf(page_count, 0.99);
-  WriteCost cost;
-  const auto write_pages = [&](bool uses_zipf, uint64_t write_count) {
-    cost.longest_wait = {};
-    for (uint64_t count = 0; count < write_count; ++count) {
-      constexpr uint64_t scattering_prime = 1'000'003;
-      const uint64_t index = uses_zipf ? zipf.draw_rank(random) * scattering_prime % page_count
-                                       : random.draw_below(page_count);
-      const Duration start_time = array.fixture.simulation.get_time();
-      ASSERT_EQ(array.write(array.volumes.at(1 + index / volume_page_count),
-                            SectorRange::of_pages(index % volume_page_count)),
-                WriteOutcome::appended);
-      cost.longest_wait =
-          std::max(cost.longest_wait, array.fixture.simulation.get_time() - start_time);
-      array.run_for(write_interval);
-    }
-  };
-  write_pages(false, 2 * page_count);
-  write_pages(is_skewed, page_count);
+struct Workload {
+  uint32_t fill_percent = 90;  // Of the usable capacity.
+  // A partition's share of the reference load is 11,250 writes/s.
+  Duration page_interval = 89us;
+  uint32_t zipf_percent = 0;  // Of the pages. The others are uniform.
+  uint32_t uniform_write_page_count = 1;
+};
 
-  DriveTrafficByCause start_traffic;
-  for (size_t index = 0; index < drive_cause_count; ++index) {
-    start_traffic[index] = array.get_drives().get_traffic(static_cast<DriveCause>(index));
+class CostRun {
+ public:
+  CostRun(const ArraySettings& settings, const Workload& workload)
+      : array_(1, settings),
+        workload_(workload),
+        volume_page_count_(count_usable_pages(settings) * workload.fill_percent / 100 /
+                           volume_count) {}
+
+  WriteCost measure_overwrites() {
+    for (uint32_t count = 0; count < volume_count; ++count) {
+      EXPECT_TRUE(array_.fill_volume(array_.create_volume(volume_page_count_)));
+    }
+    write_pages({.page_interval = workload_.page_interval}, 2 * page_count_);
+    write_pages(workload_, page_count_);
+
+    DriveTrafficByCause start_traffic;
+    for (size_t index = 0; index < drive_cause_count; ++index) {
+      start_traffic[index] = array_.get_drives().get_traffic(static_cast<DriveCause>(index));
+    }
+    const DriveTraffic start = array_.sum_traffic();
+    const uint64_t adopted_count = get_adopted_page_count();
+    const Duration longest_wait = write_pages(workload_, 2 * page_count_);
+    const DriveTraffic end = array_.sum_traffic();
+    const auto write_count = static_cast<double>(2 * page_count_);
+    const auto divide = [&](uint64_t count) { return static_cast<double>(count) / write_count; };
+    const WriteCost cost{
+        .written_bytes_per_byte = divide(end.write_bytes - start.write_bytes) / page_bytes,
+        .commands_per_write =
+            divide(end.read_count + end.write_count - start.read_count - start.write_count),
+        .adopted_share = divide(get_adopted_page_count() - adopted_count),
+        .longest_wait = longest_wait};
+    print_traffic(array_, start_traffic, write_count);
+    fmt::print(
+        "{} pages: {:.2f} bytes per byte, {:.3f} commands per write, {:.2f} adopted, longest wait "
+        "{:.1f} ms\n",
+        page_count_, cost.written_bytes_per_byte, cost.commands_per_write, cost.adopted_share,
+        to_milliseconds(cost.longest_wait));
+    EXPECT_TRUE(array_.verify_volumes());
+    return cost;
   }
-  const DriveTraffic start = array.sum_traffic();
-  write_pages(is_skewed, 2 * page_count);
-  const DriveTraffic end = array.sum_traffic();
-  const auto write_count = static_cast<double>(2 * page_count);
-  cost.written_bytes_per_byte =
-      static_cast<double>(end.write_bytes - start.write_bytes) / page_bytes / write_count;
-  cost.commands_per_write =
-      static_cast<double>(end.read_count + end.write_count - start.read_count - start.write_count) /
-      write_count;
-  print_traffic(array, start_traffic, write_count);
-  fmt::print("{} pages: {:.2f} bytes per byte, {:.3f} commands per write, longest wait {:.1f} ms\n",
-             page_count, cost.written_bytes_per_byte, cost.commands_per_write,
-             to_milliseconds(cost.longest_wait));
-  EXPECT_TRUE(array.verify_volumes());
-  return cost;
-}
+
+ private:
+  static constexpr uint32_t volume_count = 12;
+
+  uint64_t get_adopted_page_count() {
+    return array_.get_store().get_statistics().destage.adopted_page_count;
+  }
+
+  // Returns the longest wait.
+  Duration write_pages(const Workload& workload, uint64_t total_page_count) {
+    constexpr uint64_t scattering_prime = 1'000'003;
+    Duration longest_wait{};
+    uint64_t zipf_count = 0;
+    for (uint64_t count = 0; count < total_page_count && !testing::Test::HasFailure();) {
+      const bool uses_zipf = 100 * zipf_count < workload.zipf_percent * (count + 1);
+      const uint64_t index = uses_zipf ? zipf_.draw_rank(random_) * scattering_prime % page_count_
+                                       : random_.draw_below(page_count_);
+      const uint64_t page_index = index % volume_page_count_;
+      const uint64_t page_count = std::min<uint64_t>(
+          uses_zipf ? 1 : workload.uniform_write_page_count, volume_page_count_ - page_index);
+      const Duration start_time = array_.fixture.simulation.get_time();
+      EXPECT_EQ(array_.write(array_.volumes.at(1 + index / volume_page_count_),
+                             SectorRange::of_pages(page_index, page_count)),
+                WriteOutcome::appended);
+      longest_wait = std::max(longest_wait, array_.fixture.simulation.get_time() - start_time);
+      array_.run_for(workload.page_interval * page_count);
+      zipf_count += uses_zipf ? 1 : 0;
+      count += page_count;
+    }
+    return longest_wait;
+  }
+
+  ModelArray array_;
+  const Workload workload_;
+  const uint64_t volume_page_count_;
+  const uint64_t page_count_ = volume_page_count_ * volume_count;
+  FastRandom random_{1};
+  const load::ZipfDistribution zipf_{page_count_, 0.99};
+};
 
 TEST(PartitionCost, UniformOverwritesWriteAtMostThreeAndAFifthBytesPerByte) {
-  const WriteCost cost = measure_overwrites(false);
+  const WriteCost cost = CostRun(make_scaled_settings(), {}).measure_overwrites();
   EXPECT_LT(cost.written_bytes_per_byte, 3.2);
   EXPECT_LT(cost.longest_wait, 20ms);
 }
 
 TEST(PartitionCost, ZipfOverwritesWriteAtMostOneAndAHalfBytesPerByte) {
-  const WriteCost cost = measure_overwrites(true);
+  const WriteCost cost =
+      CostRun(make_scaled_settings(), {.zipf_percent = 100}).measure_overwrites();
   EXPECT_LT(cost.written_bytes_per_byte, 1.5);
   EXPECT_LT(cost.longest_wait, 20ms);
 }

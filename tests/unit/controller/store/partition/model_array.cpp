@@ -129,7 +129,8 @@ struct ModelArray::Holder {
               begin_next_epoch(array.assignment, array.fixture.media),
               {.cache_record_count = array.settings.cache_frame_count,
                .collection_pause = array.settings.collection_pause,
-               .map = array.settings.map}) {
+               .map = array.settings.map,
+               .journal = array.settings.journal}) {
     tick_timer->start(model_tick_interval);
   }
 
@@ -308,8 +309,10 @@ void ModelArray::reopen_volume(Volume& volume) {
 void ModelArray::open_volume(Volume& volume) {
   cache_.cleanup.start_slice(SIZE_MAX);
   volume.log.release_through(volume.marker_lsn);
-  volume.assignment.record.begin_epoch(++volume.assignment.target.epoch,
-                                       volume.log.get_last_lsn() + 1, volume.marker_lsn);
+  if (!keeps_volume_epochs) {
+    volume.assignment.record.begin_epoch(++volume.assignment.target.epoch,
+                                         volume.log.get_last_lsn() + 1, volume.marker_lsn);
+  }
   volume.storage = get_store().open_volume(volume.log, volume.assignment,
                                            std::make_unique<ModelMarker>(fixture, volume),
                                            [this] { holder_->poll_call->schedule(); });

@@ -30,6 +30,7 @@ struct ArraySettings {
   size_t map_cache_bytes = 256 * kib;
   bool is_journaled = false;  // Records are committed by the journal.
   BlockMapSettings map;
+  JournalStreamOptions journal;
   Duration collection_pause = 0s;
 };
 
@@ -129,6 +130,7 @@ class ModelArray {
   PartitionAssignment assignment;
   uint32_t pool_region_count;
   bool allows_unavailable_reads = false;
+  bool keeps_volume_epochs = false;  // A takeover then changes only the epoch of the partition.
   uint64_t raced_read_count = 0;
 
  private:

@@ -25,6 +25,11 @@ ArraySettings draw_settings(sim::Random& random) {
                     .step_leaf_count = 4,
                     .max_leaf_record_count = 48};
   }
+  if (random.draw_percent(40)) {
+    settings.is_journaled = true;
+    settings.journal = make_eager_adoption_options();
+    settings.geometry.max_fragment_bytes = settings.geometry.unit_bytes;
+  }
   return settings;
 }
 
