@@ -98,23 +98,19 @@ StatusOr<std::set<EventKind>> parse_events(const std::string& text) {
   return kinds;
 }
 
-StatusOr<std::set<EventKind>> choose_events(const BenchmarkOptions& options) {
-  ASSIGN_OR_RETURN(
-      std::set<EventKind> kinds,
-      parse_events(options.events.empty() ? std::string(all_benchmark_events) : options.events));
-  if (options.max_format_level > format_levels.max && kinds.erase(EventKind::upgrade) > 0 &&
-      !options.events.empty()) {
-    return make_input_error("the events upgrade and rollback need a released format level, not {}",
-                            options.max_format_level);
-  }
-  return kinds;
+// An array of an unreleased level boots its factory image, and upgrades to the next build.
+bool has_unreleased_level(const BenchmarkOptions& options) {
+  return options.max_format_level > format_levels.max;
 }
 
 std::string format_firmware_key(const BenchmarkOptions& options) {
-  // An unreleased level needs the array's factory image, which is the default.
-  return options.max_format_level > format_levels.max
-             ? ""
-             : ", firmware = " + format_toml_string(options.firmware);
+  return has_unreleased_level(options) ? ""
+                                       : ", firmware = " + format_toml_string(options.firmware);
+}
+
+std::string format_upgrade_key(const BenchmarkOptions& options) {
+  return has_unreleased_level(options) ? ", firmware = \"level-4-next\""
+                                       : format_firmware_key(options);
 }
 
 std::string format_run_action(Duration duration) {
@@ -163,7 +159,7 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
              format_step("rejoin " + slot, "rejoin") + end_cycle;
     case EventKind::upgrade:
     case EventKind::rollback:
-      return begin_cycle("upgrade", "upgrade", format_firmware_key(options)) + end_cycle +
+      return begin_cycle("upgrade", "upgrade", format_upgrade_key(options)) + end_cycle +
              begin_cycle("rollback", "rollback") + end_cycle;
   }
 }
@@ -184,7 +180,7 @@ std::string format_steps(const BenchmarkOptions& options, std::set<EventKind> ki
   std::string steps;
   if (kinds.erase(EventKind::upgrade) > 0) {
     steps += format_cycles(options, EventKind::upgrade);
-    if (!kinds.empty()) {
+    if (!kinds.empty() && !has_unreleased_level(options)) {
       steps += format_step("upgrade", "setup", format_firmware_key(options)) +
                format_step("dyad upgrade activate", "setup");
     }
@@ -255,7 +251,9 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
   if (!(options.scale >= 0.005 && options.scale <= 4)) {
     return make_input_error("scale={} is out of range: expected 0.005 to 4", options.scale);
   }
-  ASSIGN_OR_RETURN(const std::set<EventKind> kinds, choose_events(options));
+  ASSIGN_OR_RETURN(
+      const std::set<EventKind> kinds,
+      parse_events(options.events.empty() ? std::string(all_benchmark_events) : options.events));
   ASSIGN_OR_RETURN(const DataPlan plan, plan_data(options));
   ASSIGN_OR_RETURN(const uint64_t stream_rate, choose_stream_rate(options));
   const auto apply_scale = [&](uint64_t value) { return options.apply_scale(value); };
@@ -297,8 +295,10 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("network_namespaces", options.has_network_namespaces),
       fmt::arg("timer_flag", options.uses_linux_defaults ? ", \"--linux-defaults\"" : ""),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
-      fmt::arg("firmware", format_toml_string(
-                               kinds.contains(EventKind::upgrade) ? "previous" : options.firmware)),
+      fmt::arg("firmware", format_toml_string(kinds.contains(EventKind::upgrade) &&
+                                                      !has_unreleased_level(options)
+                                                  ? "previous"
+                                                  : options.firmware)),
       fmt::arg("block_bytes", workload.block_bytes), fmt::arg("path_policy", workload.path_policy),
       fmt::arg("global_options", format_job_lines("[global] norandommap time_based runtime=1000h")),
       fmt::arg("host_jobs", format_job_lines(workload.host_jobs)),
