@@ -259,7 +259,6 @@ OptionSet<Options> add_rollout_options(const Command& command, const Options& de
                    &Options::max_latency, parse_positive_duration);
     set.add_flag("--ignore-load", "Also upgrade arrays whose load is too high for one controller",
                  &Options::ignores_load, true);
-    command.add_flag("--assume-multipath", "Has no effect");
     set.add_flag("--retry", "Install an image again that an earlier run rolled back",
                  &Options::ignores_earlier_regression, true);
     set.add_flag("--allow-downgrade", "Also install the image on arrays with newer firmware",

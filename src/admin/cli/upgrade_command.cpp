@@ -218,7 +218,6 @@ void set_roll_action(const Command& command, const std::string& wait_description
 void set_image_action(const Command& command, const std::string& wait_description,
                       Status (*action)(ArraySession&, const RollOptions&, const std::string&)) {
   const std::string& image_path = command.add_argument("IMAGE", "A signed firmware image");
-  command.add_flag("--assume-multipath", "Has no effect");
   set_roll_action(command, wait_description,
                   [&, action](ArraySession& session, const RollOptions& options) {
                     const auto image = read_file(image_path, image::max_image_bytes);
