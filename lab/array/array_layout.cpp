@@ -85,6 +85,11 @@ void ArrayLayout::remove_cache(Slot slot) const {
   CacheStorage(get_path(get_cache_file(slot))).remove_data_files();
 }
 
+void ArrayLayout::remove_caches() const {
+  remove_cache(Slot::a);
+  remove_cache(Slot::b);
+}
+
 Endpoint ArrayLayout::get_listen_endpoint(Slot slot, Service service) const {
   return options.has_network_namespaces
              ? get_namespace_endpoint(slot, service, options.has_ipv6_portals)

@@ -59,6 +59,7 @@ struct ArrayLayout {
   std::vector<std::string> list_state_paths() const;
   // Removes a stopped controller's cache, which may be in shared memory.
   void remove_cache(Slot slot) const;
+  void remove_caches() const;
 
   Endpoint get_listen_endpoint(Slot slot, Service service) const;
   Endpoint get_enclosure_endpoint() const {

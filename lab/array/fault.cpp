@@ -72,7 +72,6 @@ Status replace_controllers(const LabArray& array, const Fault& fault) {
   RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
   RETURN_IF_ERROR(power_off_nodes(array, fault.nodes));
   for (const Node node : fault.nodes) {
-    layout.remove_cache(to_slot(node));
     RETURN_IF_ERROR(reset_controller(layout, to_slot(node), image_path));
   }
   return start_nodes(array, fault.nodes);

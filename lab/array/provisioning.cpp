@@ -282,6 +282,7 @@ StatusOr<wire::FirmwareImage> verify_firmware(const ArrayLayout& layout,
 Status reset_controller(const ArrayLayout& layout, Slot slot, const std::string& image_path) {
   const std::string cache_directory = layout.get_path(layout.get_cache_directory(slot));
   const std::string firmware_directory = layout.get_path(ArrayLayout::get_firmware_directory(slot));
+  layout.remove_cache(slot);
   RETURN_IF_ERROR(remove_tree(cache_directory));
   RETURN_IF_ERROR(remove_tree(firmware_directory));
   RETURN_IF_ERROR(remove_tree(layout.get_path(ArrayLayout::get_service_directory(to_node(slot)))));
@@ -291,6 +292,7 @@ Status reset_controller(const ArrayLayout& layout, Slot slot, const std::string&
 }
 
 Status remove_array_state(const ArrayLayout& layout) {
+  layout.remove_caches();
   for (const std::string& path : layout.list_state_paths()) {
     RETURN_IF_ERROR(remove_tree(path));
   }

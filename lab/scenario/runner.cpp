@@ -132,6 +132,7 @@ Status stop_array(const lab::LabArray& array, bool keeps_files) {
     return {};
   }
   const lab::ArrayLayout& layout = array.get_layout();
+  layout.remove_caches();
   RETURN_IF_ERROR(remove_tree(layout.get_path(layout.cache_directory)));
   RETURN_IF_ERROR(remove_tree(layout.get_path(layout.drive_directory)));
   return lab::release_port_block(layout.ports, layout.directory);

@@ -231,6 +231,16 @@ def test_battery_saves_the_live_cache_in_a_power_loss(disk_lab):
     assert get_cache_path(lab, "a").is_file() and not live_path.exists()
 
 
+def test_removing_a_lab_removes_the_live_caches_of_killed_controllers(disk_lab):
+    create_dirty_array(disk_lab)
+    live_paths = [get_cache_path(disk_lab, slot).readlink() for slot in "ab"]
+    disk_lab.inject_fault("kill", "both")
+    assert all(path.exists() for path in live_paths)
+
+    disk_lab.stop("--remove")
+    assert not any(path.exists() for path in live_paths)
+
+
 def is_trusted_after_a_reboot(lab, slot):
     """Returns whether the retention ID in the cache's header is 0."""
     with get_cache_path(lab, slot).open("rb") as cache_file:
