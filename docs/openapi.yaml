@@ -321,6 +321,46 @@ paths:
       x-example-status: 409
       parameters: [*key]
       responses: &pool_responses {"200": *pool_response, default: *error}
+  /v1/pool/abandon-drives:
+    post:
+      summary: Give up more faulty drives than the parity covers, and the data that needs them
+      x-example-status: 409
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [drives]
+              properties:
+                drives: {type: array, items: {type: string}}
+                accept_data_loss: {type: boolean, description: "Without it, nothing changes."}
+            example: {drives: ["3", "9", "16"], accept_data_loss: true}
+      responses: *pool_responses
+  /v1/volumes/{name}/lost-blocks:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}, example: vol1}
+    get:
+      summary: List one part of the ranges that give media errors, at format level 4
+      description: Only the volume's owner answers. Its partner returns 503.
+      x-example-status: 409
+      parameters:
+        - {name: offset_bytes, in: query, schema: {type: integer}, description: The previous part's next_offset_bytes.}
+      responses:
+        "200":
+          description: The part, in ascending order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  final: {type: boolean, description: "False during a rebuild, which may find more."}
+                  ranges:
+                    type: array
+                    items: {type: object, properties: {offset_bytes: {type: integer}, length_bytes: {type: integer}}}
+                  next_offset_bytes: {type: [integer, "null"], description: Null after the last part.}
+        default: *error
   /v1/drives/{index}/fail:
     parameters: &drive_index
       - {name: index, in: path, required: true, schema: {type: integer}, example: 3}
@@ -834,7 +874,7 @@ components:
             running: {type: boolean}
             verified_bytes: {type: integer}
             repaired_pages: {type: integer}
-            lost_pages: {type: integer, description: They need not be in use.}
+            lost_pages: {type: integer, description: The volumes' blocks that give media errors.}
             skipped_segments: {type: integer, description: They need a faulty drive.}
         parity: {type: integer}
         overcommit: {type: boolean}

@@ -31,6 +31,7 @@ Controller::Controller(ControllerOptions options)
               [this] { return options_.has_battery && options_.cache_medium->can_use_battery(); },
           .get_firmware_report = [this] { return options_.get_firmware_report(); },
           .is_machine_congested = options_.is_machine_congested,
+          .get_unix_time = options_.get_unix_time,
           .on_progress = std::move(options_.on_progress),
           .on_exit = [this](Status cause) { options_.on_exit(std::move(cause)); },
           .failover_observer = options_.failover_observer});

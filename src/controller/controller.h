@@ -53,6 +53,8 @@ struct ControllerOptions {
   bool (*can_accept_connection)() = [] { return true; };  // See FrontEndOptions.
   // Returns whether tasks have waited much for CPUs, memory or disks since the previous call.
   std::function<bool()> is_machine_congested = [] { return false; };
+  // It only schedules the scrubs. Without a value, none starts by itself.
+  std::function<std::optional<std::chrono::seconds>()> get_unix_time = [] { return std::nullopt; };
   Callback<wire::FirmwareReport()> get_firmware_report;
   // The configuration is loaded. If the firmware report excludes its format level, the controller
   // goes no further: it only keeps the view current, and refuses changes.

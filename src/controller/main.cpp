@@ -81,10 +81,16 @@ ControllerOptions make_options(const ControllerConfig& config) {
                      .resync_newest_first = config.resync_newest_first,
                      .destage_threshold_percent = config.destage_threshold_percent,
                      .map_cache_bytes = config.map_cache_size},
-          .is_machine_congested = [meter = PressureMeter({"cpu", "io", "memory"})]() mutable {
-            constexpr double congested_percent = 30;
-            return meter.read_percentage().value_or(0) >= congested_percent;
-          }};
+          .is_machine_congested =
+              [meter = PressureMeter({"cpu", "io", "memory"})]() mutable {
+                constexpr double congested_percent = 30;
+                return meter.read_percentage().value_or(0) >= congested_percent;
+              },
+          .get_unix_time =
+              [] {
+                return std::chrono::floor<std::chrono::seconds>(
+                    std::chrono::system_clock::now().time_since_epoch());
+              }};
 }
 
 // An array with a small cache keeps its memory small instead.

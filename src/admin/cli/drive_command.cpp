@@ -24,6 +24,31 @@ Status list_drives(ArraySession& session) {
   return session.print_result(session.client.get_document("/v1/drives"), format_drives);
 }
 
+StatusOr<Json> wait_for_rebuild(ArraySession& session) {
+  const auto is_rebuilt = [](const Json& pool) { return pool.at("rebuild").is_null(); };
+  return explain_timeout(session.client.wait_until("/v1/pool", is_rebuilt, pool_wait_timeout),
+                         "the rebuild continues");
+}
+
+void add_abandon_command(const Command& parent) {
+  const Command command = parent.add_subcommand(
+      "abandon", "Give up more faulty drives than the parity covers, and the data that needs them");
+  const std::vector<std::string>& indexes = command.add_list("N", "The drives' indexes", true);
+  const bool& accepts_loss =
+      command.add_flag("--accept-data-loss", "Without it, the command changes nothing");
+  const bool& waits = command.add_flag("--wait", "Wait until the rebuild has ended");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    StatusOr<Json> pool = session.post_change(
+        "/v1/pool/abandon-drives", {{"drives", indexes}, {"accept_data_loss", accepts_loss}});
+    pool = pool.ok() && waits ? wait_for_rebuild(session) : pool;
+    return session.print_result(pool, [](const Json& result) {
+      return fmt::format(
+          "The drives are abandoned. Run 'dyad volume lost-blocks' for each volume.\npool: {}\n",
+          summarize_pool(result));
+    });
+  });
+}
+
 void add_edit_command(const Command& parent, const std::string& verb,
                       const std::string& description, const std::string& outcome) {
   const Command command = parent.add_subcommand(verb, description);
@@ -35,11 +60,7 @@ void add_edit_command(const Command& parent, const std::string& verb,
       return make_input_error("N: expected the index of a drive, not '{}'", index);
     }
     StatusOr<Json> pool = session.post_change(fmt::format("/v1/drives/{}/{}", drive_index, verb));
-    if (pool.ok() && waits) {
-      const auto is_rebuilt = [](const Json& present) { return present.at("rebuild").is_null(); };
-      pool = explain_timeout(session.client.wait_until("/v1/pool", is_rebuilt, pool_wait_timeout),
-                             "the rebuild continues");
-    }
+    pool = pool.ok() && waits ? wait_for_rebuild(session) : pool;
     return session.print_result(pool, [&](const Json& result) {
       return fmt::format("Drive {} is {}.\npool: {}\n", drive_index, outcome,
                          summarize_pool(result));
@@ -54,6 +75,7 @@ void add_drive_commands(const Command& program) {
   set_array_action(parent.add_subcommand("list", "List each drive's health, latency and space"),
                    list_drives);
   add_edit_command(parent, "fail", "Stop using a drive, and rebuild its data", "out of use");
+  add_abandon_command(parent);
   add_edit_command(parent, "replace", "Take the blank drive in a failed one's bay into use",
                    "in use");
 }

@@ -5,6 +5,7 @@
 #include "common/base/text_table.h"
 #include "common/base/units.h"
 #include "common/config/names.h"
+#include "controller/control_plane/lost_ranges.h"
 
 namespace dyad::cli {
 namespace {
@@ -179,6 +180,53 @@ void add_reservations_command(const Command& parent) {
   });
 }
 
+// Joins the parts in which the API returns the list.
+StatusOr<Json> fetch_lost_blocks(ArraySession& session, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+  LostRanges lost;
+  bool is_final = true;
+  for (Json offset_bytes = 0; !offset_bytes.is_null();) {
+    ASSIGN_OR_RETURN(const Json part,
+                     session.client.get_document(
+                         fmt::format("{}/lost-blocks?offset_bytes={}", path, offset_bytes.dump())));
+    for (const Json& range : part.at("ranges")) {
+      lost.append_range({range.at("offset_bytes"), range.at("length_bytes")});
+    }
+    is_final &= part.at("final") == true;
+    offset_bytes = part.at("next_offset_bytes");
+  }
+  Json ranges = Json::array();
+  uint64_t lost_bytes = 0;
+  for (const auto& [offset_bytes, length_bytes] : lost.ranges) {
+    ranges.push_back({{"offset_bytes", offset_bytes}, {"length_bytes", length_bytes}});
+    lost_bytes += length_bytes;
+  }
+  return Json{{"name", name},
+              {"final", is_final},
+              {"lost_bytes", lost_bytes},
+              {"ranges", std::move(ranges)}};
+}
+
+std::string format_lost_blocks(const Json& lost) {
+  TextTable table{{"OFFSET_BYTES", "LENGTH_BYTES"}};
+  for (const Json& range : lost.at("ranges")) {
+    table.push_back({format_member(range, "offset_bytes"), format_member(range, "length_bytes")});
+  }
+  const std::string list = table.size() == 1 ? fmt::format("Volume {} has no lost blocks.\n",
+                                                           format_member(lost, "name"))
+                                             : format_table(table);
+  return lost.at("final") == true ? list : list + "The rebuild is running, and may find more.\n";
+}
+
+void add_lost_blocks_command(const Command& parent) {
+  const Command command =
+      parent.add_subcommand("lost-blocks", "List the ranges of a volume that give media errors");
+  const std::string& name = command.add_argument("NAME", "The volume");
+  set_array_action(command, [&](ArraySession& session) {
+    return session.print_result(fetch_lost_blocks(session, name), format_lost_blocks);
+  });
+}
+
 void add_delete_command(const Command& parent) {
   const Command command = parent.add_subcommand("delete", "Delete a volume and its data");
   const std::string& name = command.add_argument("NAME", "The volume");
@@ -202,6 +250,7 @@ void add_volume_commands(const Command& program) {
   add_move_command(parent);
   add_limit_command(parent);
   add_reservations_command(parent);
+  add_lost_blocks_command(parent);
   add_delete_command(parent);
   add_recover_command(parent);
 }

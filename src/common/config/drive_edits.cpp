@@ -33,6 +33,14 @@ Status check_drive_index(const wire::ArrayConfig& config, uint32_t drive_index) 
                           drive_index, drive_count - 1);
 }
 
+Status check_volumes_in_store(const wire::ArrayConfig& config, uint32_t drive_index) {
+  return std::ranges::all_of(config.volumes(), is_in_store)
+             ? Status()
+             : make_error(StatusCode::kFailedPrecondition,
+                          "volumes outside the store have their only copy on drive {}",
+                          drive_index);
+}
+
 // Stores `changed`, in which the drive is as the edit leaves it.
 Status apply_drive_change(wire::ArrayConfig& config, wire::StoreConfig changed,
                           uint32_t drive_index, DriveMask unavailable) {
@@ -71,7 +79,8 @@ int count_tolerated_failures(const wire::StoreConfig& store, DriveMask unavailab
 }
 
 bool is_degraded(const wire::PartitionConfig& partition) {
-  return partition.changed_drive_mask() != 0 || partition.missing_column_count() > 0;
+  return partition.changed_drive_mask() != 0 || partition.abandoned_drive_mask() != 0 ||
+         partition.missing_column_count() > 0;
 }
 
 bool is_rebuilding(const wire::StoreConfig& store) {
@@ -83,10 +92,7 @@ Status fail_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask una
   if (get_drive(config.store(), drive_index).failed()) {
     return {};
   }
-  if (!std::ranges::all_of(config.volumes(), is_in_store)) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "volumes outside the store have their only copy on drive {}", drive_index);
-  }
+  RETURN_IF_ERROR(check_volumes_in_store(config, drive_index));
   wire::StoreConfig changed = config.store();
   changed.mutable_drives(static_cast<int>(drive_index))->set_failed(true);
   const size_t device_count = select_devices(changed, ~select_failed_drives(changed)).count();
@@ -120,8 +126,54 @@ Status replace_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask 
   wire::StoreConfig changed = config.store();
   wire::DriveConfig& replacement = *changed.mutable_drives(static_cast<int>(drive_index));
   replacement.set_failed(false);
+  replacement.set_abandoned(false);
   replacement.set_incarnation(drive.incarnation() + 1);
   return apply_drive_change(config, std::move(changed), drive_index, unavailable);
+}
+
+Status abandon_drives(wire::ArrayConfig& config, DriveMask drives, DriveMask dead_drives) {
+  RETURN_IF_ERROR(check_store_exists(config));
+  drives &=
+      select_drives([&](uint32_t index) { return !get_drive(config.store(), index).abandoned(); });
+  if (drives.none()) {
+    return {};
+  }
+  wire::StoreConfig changed = config.store();
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (!drives[index]) {
+      continue;
+    }
+    RETURN_IF_ERROR(check_volumes_in_store(config, index));
+    if (!dead_drives[index]) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "drive {} answers, so its data can still be read", index);
+    }
+    wire::DriveConfig& drive = *changed.mutable_drives(static_cast<int>(index));
+    drive.set_failed(true);
+    drive.set_abandoned(true);
+    drive.set_incarnation(drive.incarnation() + 1);
+  }
+  // A rebuild may also need a failed drive because others have corrupt pages.
+  const bool may_block_rebuild =
+      is_rebuilding(config.store()) && (drives & ~select_failed_drives(config.store())).none();
+  if (count_tolerated_failures(config.store(), dead_drives) >= 0 && !may_block_rebuild) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the parity covers the faulty drives, so no loss needs to be accepted: use "
+                      "'dyad drive fail'");
+  }
+  const size_t device_count = select_devices(changed, ~select_failed_drives(changed)).count();
+  if (device_count <= changed.geometry().parity_count()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "only {} devices would remain, which cannot hold a segment", device_count);
+  }
+  for (wire::PartitionConfig& partition : *changed.mutable_partitions()) {
+    // The holder has already counted the columns of a drive that failed earlier.
+    const DriveMask uncounted = drives & ~select_failed_drives(config.store());
+    partition.set_changed_drive_mask(partition.changed_drive_mask() | uncounted.to_ulong());
+    partition.set_abandoned_drive_mask(partition.abandoned_drive_mask() | drives.to_ulong());
+  }
+  *config.mutable_store() = std::move(changed);
+  return {};
 }
 
 Status start_scrub(wire::ArrayConfig& config) {
@@ -136,6 +188,21 @@ bool is_scrubbing(const wire::StoreConfig& store) {
   return std::ranges::any_of(store.partitions(), [&](const wire::PartitionConfig& partition) {
     return partition.last_scrub().number() < store.scrub_number();
   });
+}
+
+wire::ScrubConfig sum_scrub_results(const wire::StoreConfig& store) {
+  wire::ScrubConfig total;
+  for (const wire::PartitionConfig& partition : store.partitions()) {
+    if (const wire::ScrubConfig& scrub = partition.last_scrub();
+        scrub.number() == store.scrub_number()) {
+      total.set_verified_bytes(total.verified_bytes() + scrub.verified_bytes());
+      total.set_repaired_page_count(total.repaired_page_count() + scrub.repaired_page_count());
+      total.set_lost_page_count(total.lost_page_count() + scrub.lost_page_count());
+      total.set_skipped_segment_count(total.skipped_segment_count() +
+                                      scrub.skipped_segment_count());
+    }
+  }
+  return total;
 }
 
 }  // namespace dyad

@@ -4,10 +4,11 @@
 //   in use -> failed (fail_drive) -> in use, with the next incarnation (replace_drive)
 //
 // Each partition has an upper bound of the columns that any of its data lacks. These edits raise
-// it, and only the partition's holder lowers it. So no edit can take the last copy of anything
-// (S10).
+// it, and only the partition's holder lowers it. So no edit but abandon_drives can take the last
+// copy of anything (S10).
 #pragma once
 
+#include <chrono>
 #include "common/config/store_config.h"
 #include "common/format/drive_mask.h"
 
@@ -26,8 +27,16 @@ Status fail_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask una
 // Gives up whatever the failed drive holds.
 Status replace_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask unavailable);
 
+// Fails `drives`, and gives up their contents although data needs them. That data is then lost,
+// instead of awaited. `dead_drives` has those that fail or hang at present.
+Status abandon_drives(wire::ArrayConfig& config, DriveMask drives, DriveMask dead_drives);
+
+constexpr std::chrono::days scrub_interval{14};
+
 // Does nothing while a scrub is running.
 Status start_scrub(wire::ArrayConfig& config);
 bool is_scrubbing(const wire::StoreConfig& store);
+// Of the partitions that have finished the latest scrub.
+wire::ScrubConfig sum_scrub_results(const wire::StoreConfig& store);
 
 }  // namespace dyad

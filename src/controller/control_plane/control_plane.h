@@ -13,6 +13,7 @@
 #include "common/protocol/array_config.pb.h"
 #include "common/protocol/controller_report.pb.h"
 #include "common/protocol/enclosure_status.h"
+#include "controller/control_plane/lost_ranges.h"
 #include "controller/control_plane/wait_times.h"
 
 namespace dyad {
@@ -87,6 +88,11 @@ class ControlPlane {
   // Adds a callback for each change of the generation, the mirror session or the partner's
   // presence. Reports change without a call.
   virtual void add_observer(Callback<void()> on_change) = 0;
+
+  // Only the controller that serves a volume in the store can answer. Another gives kUnavailable.
+  virtual void find_lost_ranges(LostRangeQuery query) {
+    query.on_done(absl::UnavailableError("this controller serves no volume"));
+  }
 
   // While a restart is pending, this controller's iSCSI paths are in the standby state.
   virtual void set_restart_pending(bool /*is_pending*/) {}

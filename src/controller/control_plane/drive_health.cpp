@@ -85,13 +85,17 @@ std::vector<uint32_t> list_device_indexes(const wire::DriveInventory& inventory)
 }
 
 DriveMask find_unavailable_drives(const ArrayView& view) {
-  DriveMask drives = select_drives([&](uint32_t index) {
-    return get_inventory_drive(view, index).health() != wire::DriveInventory::OK;
-  });
+  DriveMask drives = find_dead_drives(view);
   for (const ControllerView& controller : view.controllers) {
     drives |= controller.online ? controller.report.store().bypassed_drive_mask() : 0;
   }
   return drives;
+}
+
+DriveMask find_dead_drives(const ArrayView& view) {
+  return select_drives([&](uint32_t index) {
+    return get_inventory_drive(view, index).health() != wire::DriveInventory::OK;
+  });
 }
 
 std::string_view describe_drive_health(const ArrayView& view, uint32_t drive_index) {
@@ -102,11 +106,6 @@ std::string_view describe_drive_health(const ArrayView& view, uint32_t drive_ind
   return health == wire::DriveInventory::OK && find_unavailable_drives(view)[drive_index]
              ? "slow"
              : get_health_name(health);
-}
-
-DriveMask find_rebuilt_drives(const ArrayView& view) {
-  const bool is_rebuilt = view.config->has_store() && !is_rebuilding(view.config->store());
-  return is_rebuilt ? select_failed_drives(view.config->store()) : DriveMask();
 }
 
 upgrade::Obstacles find_drive_faults(const ArrayView& view, DriveMask ignored_drives) {

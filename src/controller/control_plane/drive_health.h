@@ -20,13 +20,13 @@ std::vector<uint32_t> list_device_indexes(const wire::DriveInventory& inventory)
 
 // Returns the drives that the enclosure finds faulty, or that a controller's reads bypass.
 DriveMask find_unavailable_drives(const ArrayView& view);
+// Returns those that the enclosure finds faulty: they hang, or give errors.
+DriveMask find_dead_drives(const ArrayView& view);
 // Returns the enclosure's verdict. Where that is milder, it is "failed" for a drive that is out of
 // use, and "slow" for one that reads bypass.
 std::string_view describe_drive_health(const ArrayView& view, uint32_t drive_index);
 
 // Returns an entry for each drive that is not healthy, and one if writes wait for drive space.
 upgrade::Obstacles find_drive_faults(const ArrayView& view, DriveMask ignored_drives = {});
-// Returns the failed drives, once no data depends on them.
-DriveMask find_rebuilt_drives(const ArrayView& view);
 
 }  // namespace dyad

@@ -281,7 +281,8 @@ Task<bool> Coordinator::commit_store_change() {
     co_return false;
   }
   const BootId boot_id = options_.shard_options.access.boot_id;
-  Transition transition = plan_drive_change(store_.get_state(), boot_id, partition_progress_);
+  Transition transition =
+      plan_drive_change(store_.get_state(), boot_id, partition_progress_, options_.get_unix_time());
   if (transition.is_empty()) {
     transition = plan_region_change(store_.get_state(), boot_id, partition_progress_,
                                     reactor_.get_time() - region_change_time_);

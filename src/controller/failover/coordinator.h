@@ -34,6 +34,7 @@ struct CoordinatorOptions {
   std::function<bool()> has_battery;
   Callback<wire::FirmwareReport() const> get_firmware_report;
   std::function<bool()> is_machine_congested;
+  std::function<std::optional<std::chrono::seconds>()> get_unix_time;
   Callback<void()> on_progress;
   std::function<void(Status)> on_exit;
   FailoverObserver* failover_observer = nullptr;
@@ -59,6 +60,10 @@ class Coordinator : public ControlPlane, public CatalogSource {
   ArrayView get_view() const override;
   void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override;
   void confirm_config(Callback<void(Status)> on_done) override;
+  void find_lost_ranges(LostRangeQuery query) override {
+    shards_ != nullptr ? shards_->find_lost_ranges(std::move(query))
+                       : ControlPlane::find_lost_ranges(std::move(query));
+  }
   void report_host_paths() override { exchange_reports(); }
   void set_restart_pending(bool is_pending) override;
   void add_observer(Callback<void()> on_change) override {

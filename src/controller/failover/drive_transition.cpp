@@ -8,7 +8,8 @@ namespace {
 bool has_new_protection(const PartitionProgress& progress, const wire::PartitionConfig& partition) {
   const std::optional<uint32_t> missing_count = progress.rebuild.missing_column_count;
   return missing_count &&
-         (partition.changed_drive_mask() != 0 || *missing_count < partition.missing_column_count());
+         (partition.changed_drive_mask() != 0 || partition.abandoned_drive_mask() != 0 ||
+          *missing_count < partition.missing_column_count());
 }
 
 bool has_new_scrub(const PartitionProgress& progress, const wire::PartitionConfig& partition) {
@@ -19,6 +20,7 @@ void add_progress(const PartitionProgress& progress, wire::PartitionConfig& part
                   Transition& transition) {
   if (has_new_protection(progress, partition)) {
     partition.clear_changed_drive_mask();
+    partition.clear_abandoned_drive_mask();
     partition.set_missing_column_count(progress.rebuild.missing_column_count.value_or(0));
     ++transition.volume_counts[is_degraded(partition) ? Transition::rebuild_advanced
                                                       : Transition::rebuild_ended];
@@ -34,6 +36,13 @@ void add_progress(const PartitionProgress& progress, wire::PartitionConfig& part
   }
 }
 
+// A time in the future is from a wrong clock, and must not suspend the scrubs.
+bool is_scrub_due(const wire::StoreConfig& store, std::chrono::seconds unix_time) {
+  return !is_scrubbing(store) && !is_rebuilding(store) &&
+         std::chrono::abs(unix_time - std::chrono::seconds(store.scrub_unix_time_s())) >=
+             scrub_interval;
+}
+
 }  // namespace
 
 DriveSet make_drive_set(const wire::StoreConfig& store) {
@@ -47,7 +56,8 @@ DriveSet make_drive_set(const wire::StoreConfig& store) {
 }
 
 Transition plan_drive_change(const ArrayState& state, BootId boot_id,
-                             const std::vector<PartitionProgress>& progress) {
+                             const std::vector<PartitionProgress>& progress,
+                             std::optional<std::chrono::seconds> unix_time) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
   std::vector<const PartitionProgress*> due_progress;
   DriveMask bypassed_drives;
@@ -64,7 +74,9 @@ Transition plan_drive_change(const ArrayState& state, BootId boot_id,
       due_progress.push_back(&entry);
     }
   }
-  if (due_progress.empty() && drives_to_fail.none()) {
+  const bool starts_scrub =
+      unix_time && !progress.empty() && is_scrub_due(state.config->store(), *unix_time);
+  if (due_progress.empty() && drives_to_fail.none() && !starts_scrub) {
     return transition;
   }
   wire::ArrayConfig config = *state.config;
@@ -80,7 +92,15 @@ Transition plan_drive_change(const ArrayState& state, BootId boot_id,
       ++transition.volume_counts[Transition::drive_failed];
     }
   }
-  if (!due_progress.empty() || transition.volume_counts[Transition::drive_failed] > 0) {
+  // A new store only begins its first interval.
+  if (starts_scrub && config.store().scrub_unix_time_s() != 0) {
+    CHECK(start_scrub(config).ok());
+  }
+  if (unix_time && (starts_scrub || transition.volume_counts[Transition::scrub_ended] > 0)) {
+    config.mutable_store()->set_scrub_unix_time_s(unix_time->count());
+  }
+  if (starts_scrub || !due_progress.empty() ||
+      transition.volume_counts[Transition::drive_failed] > 0) {
     add_config(transition, state, config);
   }
   return transition;

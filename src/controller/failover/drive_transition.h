@@ -9,7 +9,9 @@ namespace dyad {
 DriveSet make_drive_set(const wire::StoreConfig& store);
 
 // Plans one transaction for all partitions in `progress`. The result is empty if none is due.
+// With `unix_time`, it also starts a scrub that is due.
 Transition plan_drive_change(const ArrayState& state, BootId boot_id,
-                             const std::vector<PartitionProgress>& progress);
+                             const std::vector<PartitionProgress>& progress,
+                             std::optional<std::chrono::seconds> unix_time);
 
 }  // namespace dyad

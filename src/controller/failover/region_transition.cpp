@@ -100,6 +100,15 @@ std::vector<FamilyId> list_family_ids(const wire::StoreConfig& store, PartitionI
   return family_ids;
 }
 
+// A drive that had failed before the partition's last report has no root that can be chosen.
+DriveMask select_abandoned_drives(const wire::StoreConfig& store,
+                                  const wire::PartitionConfig& partition) {
+  const DriveMask abandoned = partition.abandoned_drive_mask();
+  return abandoned.none() ? abandoned
+                          : abandoned | (select_failed_drives(store) &
+                                         ~DriveMask(partition.changed_drive_mask()));
+}
+
 // A marker at `initial_lsn` is that of the volume's creation, and implies no root.
 std::vector<VolumeCheckpoint> list_volume_checkpoints(const ArrayState& state,
                                                       const PartitionState& partition,
@@ -173,6 +182,7 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
          .root_extent = to_extent(partition.config->root_extent()),
          .regions = list_extents(partition.config->regions()),
          .drives = make_drive_set(store),
+         .abandoned_drives = select_abandoned_drives(store, *partition.config),
          .is_degraded = is_degraded(*partition.config),
          .due_scrub_number = partition.config->last_scrub().number() < store.scrub_number()
                                  ? store.scrub_number()

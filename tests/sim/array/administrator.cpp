@@ -190,6 +190,12 @@ CommandResult Administrator::replace_drive(uint32_t drive_index) {
   });
 }
 
+CommandResult Administrator::abandon_drives(DriveMask drives) {
+  return submit_edit(
+      fmt::format("abandon drives {}", drives.to_string()),
+      [=](wire::ArrayConfig& config) { return dyad::abandon_drives(config, drives, drives); });
+}
+
 CommandResult Administrator::start_scrub() { return submit_edit("scrub", dyad::start_scrub); }
 
 CommandResult Administrator::submit_edit(const std::string& description,

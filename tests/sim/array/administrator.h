@@ -1,6 +1,7 @@
 // Issues management commands, as the API server would, to a controller that has its configuration.
 #pragma once
 
+#include "common/format/drive_mask.h"
 #include "sim/array/workload.h"
 
 namespace dyad::sim {
@@ -22,6 +23,7 @@ class Administrator {
   CommandResult rejoin_controllers();
   CommandResult fail_drive(uint32_t drive_index);
   CommandResult replace_drive(uint32_t drive_index);
+  CommandResult abandon_drives(DriveMask drives);
   CommandResult start_scrub();
   CommandResult submit_edit(const std::string& description,
                             Callback<Status(wire::ArrayConfig&)> edit,

@@ -46,6 +46,7 @@ struct ControllerNodeOptions {
   Tuning tuning;
   bool battery_backed = true;
   Duration clock_offset = 1h;
+  const std::chrono::seconds* unix_time = nullptr;  // Without it, no scrub starts by itself.
 };
 
 struct VolumeOptions {

@@ -140,6 +140,10 @@ void ControllerNode::construct_firmware() {
       .control_reactor = &reactor,
       .io_reactors = process.get_worker_reactors(),
       .cache_medium = &medium,
+      .get_unix_time =
+          [time = options_.unix_time] {
+            return time != nullptr ? std::optional(*time) : std::nullopt;
+          },
       .get_firmware_report = [&agent] { return agent.get_firmware_report(); },
       .on_configured =
           [this, &process, &agent](ControlPlane& control_plane) {

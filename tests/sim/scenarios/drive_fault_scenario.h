@@ -23,6 +23,13 @@ inline ArrayOptions make_drive_fault_options(bool has_batteries = true) {
   return options;
 }
 
+// The volumes then fill so many segments that any three drives share some.
+inline void use_small_segments(ArrayOptions& options) {
+  options.store.geometry->unit_bytes = 16 * kib;
+  options.store.geometry->max_fragment_bytes = 8 * kib;
+  options.store.geometry->root_slot_bytes = 16 * kib;
+}
+
 struct DriveFaultScenario : IdleScenario {
   explicit DriveFaultScenario(ArrayOptions options = make_drive_fault_options())
       : IdleScenario(std::move(options)) {

@@ -77,6 +77,32 @@ TEST_F(RebuildTest, HungAndFailingDrivesAreFailedAndRebuiltWithoutOperator) {
   EXPECT_OK(verify_without_drives(4, 17));
 }
 
+TEST_F(RebuildTest, IdleArrayFailsAndRebuildsFaultyDrives) {
+  for (const auto& [drive_index, fault] :
+       {std::pair(3, failed_drive),
+        {16, hung_drive},
+        {20, {.extra_read_delay = 50ms, .extra_write_delay = 50ms}}}) {
+    faults.at(drive_index) = fault;
+    ASSERT_OK(array.poll_until([&] { return get_store().drives(drive_index).failed(); }, 20s));
+    ASSERT_OK(wait_until_rebuilt());
+  }
+  EXPECT_OK(verify_without_drives(4, 17));
+}
+
+TEST_F(RebuildTest, DriveThatKeepsNoRepairIsFailed) {
+  corrupt_drive(7);
+  corrupt_drive(20);
+  array.get_enclosure().set_write_fault_selector([](const DriveRange& range) {
+    return WriteFault{.kind = range.drive_index == 7 ? WriteFault::lost : WriteFault::none};
+  });
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_OK(workload.read_all_volumes());
+  }
+  ASSERT_OK(array.poll_until([&] { return get_store().drives(7).failed(); }, 20s));
+  ASSERT_OK(wait_until_rebuilt());
+  EXPECT_EQ(select_failed_drives(get_store()), DriveMask().set(7));
+}
+
 TEST_F(RebuildTest, RestoresRedundancyOfLeastProtectedSegmentsFirst) {
   faults.fill({.extra_read_delay = 100ms});  // So that reports catch each phase.
   ASSERT_OK(fail_drive(3));
@@ -118,9 +144,20 @@ TEST_F(RebuildTest, RepairsCorruptColumnInsteadOfCopyingIt) {
   EXPECT_OK(verify_without_drives(7, 17));
 }
 
-TEST_F(RebuildTest, WaitsForThirdDriveAndLosesNothing) {
+class ManySegmentRebuildTest : public testing::Test, protected RebuildScenario {
+ protected:
+  static ArrayOptions make_options() {
+    ArrayOptions options = make_drive_fault_options();
+    use_small_segments(options);
+    return options;
+  }
+
+  ManySegmentRebuildTest() : RebuildScenario(make_options()) {}
+};
+
+TEST_F(ManySegmentRebuildTest, WaitsForThirdDriveAndLosesNothing) {
   array.get_enclosure().get_storage_faults().extra_sync_delay = 1us;  // No pause limit applies.
-  faults[9] = failed_drive;
+  faults[9] = faults[16] = failed_drive;
   ASSERT_OK(fail_drive(3));
   ASSERT_OK(fail_drive(16));
   ASSERT_OK(array.run_for(15s));
@@ -135,7 +172,52 @@ TEST_F(RebuildTest, WaitsForThirdDriveAndLosesNothing) {
   EXPECT_OK(verify_without_drives(4, 17));
 }
 
-TEST_F(RebuildTest, ReplacementIsUsedAsBlankDrive) {
+TEST_F(ManySegmentRebuildTest, LosesNothingIfThreeDrivesLeaveAndReturnMeanwhile) {
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 1us;  // No pause limit applies.
+  faults.fill({.extra_read_delay = 20ms});
+  ASSERT_OK(fail_drive(3));
+  faults[5] = faults[9] = faults[20] = hung_drive;
+  ASSERT_OK(array.run_for(15s));
+  EXPECT_TRUE(is_rebuilding(get_store()));
+  faults.fill({});
+  faults[3] = failed_drive;
+  ASSERT_OK(wait_until_rebuilt());
+  EXPECT_EQ(select_failed_drives(get_store()), DriveMask().set(3));
+  EXPECT_OK(verify_without_drives(4, 17));
+}
+
+TEST_F(ManySegmentRebuildTest, RebuildsDriveThatFailsAsAnotherRebuildEnds) {
+  ASSERT_OK(fail_drive(3));
+  ASSERT_OK(array.wait_for_message("has rebuilt"));
+  ASSERT_OK(fail_drive(16));
+  ASSERT_OK(wait_until_rebuilt());
+  EXPECT_OK(verify_without_drives(4, 17));
+}
+
+TEST_F(ManySegmentRebuildTest, ReplacesOneDriveWhileAnotherIsRebuilt) {
+  ASSERT_OK(fail_drive(3));
+  ASSERT_OK(wait_until_rebuilt());
+  faults.fill({.extra_read_delay = 20ms});
+  ASSERT_OK(fail_drive(16));
+  ASSERT_OK(administrator.wait_for_result(administrator.replace_drive(3)));
+  ASSERT_TRUE(is_rebuilding(get_store()));
+  std::ranges::for_each(faults, [](DriveFault& fault) { fault.extra_read_delay = {}; });
+  ASSERT_OK(wait_until_rebuilt());
+  EXPECT_EQ(run_scrub(), std::pair(0UL, 0UL));
+  EXPECT_OK(verify_without_drives(4, 17));
+}
+
+TEST_F(ManySegmentRebuildTest, DriveThatReturnsAfterItsRebuildCausesNoScrubError) {
+  ASSERT_OK(fail_drive(3));
+  ASSERT_OK(fail_drive(16));
+  ASSERT_OK(wait_until_rebuilt());
+  ASSERT_OK(workload.write_all_volumes());
+  faults[3] = {};
+  EXPECT_EQ(run_scrub(), std::pair(0UL, 0UL));
+  EXPECT_OK(verify_without_drives(4, 17));
+}
+
+TEST_F(RebuildTest, ReplacementIsBlankAndTakesDataBack) {
   EXPECT_FALSE(administrator.wait_for_result(administrator.replace_drive(3)).ok());
   ASSERT_OK(fail_drive(3));
   ASSERT_OK(wait_until_rebuilt());
@@ -146,8 +228,8 @@ TEST_F(RebuildTest, ReplacementIsUsedAsBlankDrive) {
 
   EXPECT_EQ(get_store().drives(3).incarnation(), 1);
   EXPECT_EQ(run_scrub(), std::pair(0UL, 0UL));
-  ASSERT_OK(array.run_for(DriveHealth::suspect_duration));
-  ASSERT_OK(workload.write_all_volumes());
+  ASSERT_OK(array.run_for(1s));
+  // No host has written, so it can only have taken data from the other drives.
   corrupt_drive(3);
   EXPECT_GT(run_scrub().first, 0);
   EXPECT_OK(verify_without_drives(4, 17));
@@ -164,6 +246,31 @@ TEST_F(RebuildTest, ScrubRepairsDataAndParityOfTwoCorruptDrives) {
   EXPECT_EQ(lost_count, 0);
   EXPECT_EQ(run_scrub(), std::pair(0UL, 0UL));
   EXPECT_OK(verify_without_drives(4, 17));
+}
+
+TEST_F(RebuildTest, ScrubContinuesThroughTakeover) {
+  const auto count_read_bytes = [](ControllerNode& controller) {
+    const ArrayView view = controller.get_control_plane()->get_view();
+    const wire::StoreReport& report = view.controllers[to_index(view.local_slot)].report.store();
+    return report.traffic(static_cast<int>(DriveCause::scrub)).read_bytes();
+  };
+  run_scrub();
+  ASSERT_OK(array.run_for(200ms));
+  const uint64_t a_bytes = count_read_bytes(a);
+  const uint64_t b_bytes = count_read_bytes(b);
+  const uint64_t verified_bytes = sum_scrub_results(get_store()).verified_bytes();
+
+  array.get_enclosure().get_storage_faults().extra_sync_delay = 1us;  // No pause limit applies.
+  faults.fill({.extra_read_delay = 500ms});
+  ASSERT_OK(administrator.wait_for_result(administrator.start_scrub()));
+  ASSERT_OK(array.run_for(8s));
+  ASSERT_TRUE(is_scrubbing(get_store()));
+  a.kill();
+  faults.fill({});
+  ASSERT_OK(array.poll_until([&] { return !is_scrubbing(get_store()); }, 20s));
+  ASSERT_OK(array.run_for(200ms));
+  EXPECT_LT(count_read_bytes(b) - 2 * b_bytes, a_bytes * 9 / 10);
+  EXPECT_GT(sum_scrub_results(get_store()).verified_bytes(), verified_bytes * 9 / 10);
 }
 
 TEST_F(RebuildTest, ScrubWaitsForSlowDrive) {
@@ -196,6 +303,24 @@ TEST_F(RebuildTest, ScrubRewritesUnreadableSector) {
     repaired_count += is_repaired ? 1 : 0;
   }
   EXPECT_GT(repaired_count, 0);
+}
+
+TEST(ScrubSchedule, StartsOneScrubInEachInterval) {
+  std::chrono::seconds unix_time = std::chrono::days(20'000);
+  ArrayOptions options = make_drive_fault_options();
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.unix_time = &unix_time;
+  }
+  DriveFaultScenario scenario(options);
+  const auto count_scrubs_after = [&](std::chrono::seconds duration) {
+    unix_time += duration;
+    EXPECT_OK(scenario.array.run_for(2s));
+    return scenario.array.get_stored_config().store().scrub_number();
+  };
+  EXPECT_EQ(count_scrubs_after(scrub_interval - 1s), 0);
+  EXPECT_EQ(count_scrubs_after(1s), 1);
+  EXPECT_EQ(count_scrubs_after(scrub_interval - 1s), 1);
+  EXPECT_EQ(count_scrubs_after(1s), 2);
 }
 
 class JournaledRebuildTest : public testing::Test, protected RebuildScenario {

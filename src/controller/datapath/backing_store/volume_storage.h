@@ -22,6 +22,10 @@ class VolumeStorage {
   // The recovery record must have a journal. At most one reader exists at a time.
   virtual std::unique_ptr<JournalReader> create_journal_reader() = 0;
 
+  // Returns whether abandoned drives may have taken the journal's last records without a trace. It
+  // is final once a replay has read all that it needs.
+  virtual bool may_lack_journal_tail() const { return false; }
+
   // Returns the LSN up to which destage should go first, to free journal space or to bound a
   // replay.
   virtual Lsn get_urgent_lsn() const = 0;

@@ -191,6 +191,12 @@ JournalReplay::State JournalReplay::finish() {
   if (has_lacked_frame_) {
     return State::cache_full;
   }
+  if (may_lack_tail()) {
+    note_damage(end_lsn_ + 1);
+    if (has_failed()) {
+      return State::damaged;
+    }
+  }
   log_.discard_uncommitted(
       [&](const RecordDescriptor& descriptor) { return descriptor.lsn > end_lsn_; });
   if (damage_policy_ == DamagePolicy::skip) {

@@ -47,6 +47,9 @@ class JournalReplay {
 
   bool is_waiting_for_frame() const { return !deferred_records_.empty(); }
 
+  // If it returns true at the end of the replay, the record after the last one counts as damaged.
+  Callback<bool()> may_lack_tail = [] { return false; };
+
   // Returns the last LSN whose descriptor the journal has lost and the cache has, or 0.
   Lsn get_last_unjournaled_lsn() const { return last_unjournaled_lsn_; }
   // Returns the first LSN that was found damaged, or 0.

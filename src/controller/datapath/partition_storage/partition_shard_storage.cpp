@@ -139,6 +139,15 @@ uint64_t PartitionShardStorage::get_drive_cost() const {
   return cost;
 }
 
+void PartitionShardStorage::find_lost_ranges(LostRangeQuery query) {
+  for (const auto& partition : partitions_) {
+    if (LostBlockFinder* finder = partition->store.find_lost_block_finder(query.volume_id)) {
+      return finder->answer_query(std::move(query));
+    }
+  }
+  query.on_done(absl::UnavailableError("this controller does not serve the volume"));
+}
+
 std::unique_ptr<VolumeStorage> PartitionShardStorage::open_volume(
     VolumeLog& log, const VolumeAssignment& assignment, std::function<void()> on_progress) {
   const auto partition =

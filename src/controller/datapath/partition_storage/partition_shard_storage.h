@@ -6,6 +6,7 @@
 // - A volume is opened only in a partition that is held, and its epoch ends with that one (S1).
 #pragma once
 
+#include "controller/control_plane/lost_ranges.h"
 #include "controller/datapath/assignment/shard_options.h"
 #include "controller/datapath/backing_store/shard_storage.h"
 #include "controller/store/drives/enclosure_drives.h"
@@ -34,6 +35,7 @@ class PartitionShardStorage final : public ShardStorage {
   // Call it before the volumes' assignments, in the same callback.
   void assign_partitions(std::vector<PartitionAssignment> assignments);
   void add_to_report(ShardReport& report);
+  void find_lost_ranges(LostRangeQuery query);
   // Returns compute_drive_cost of all commands so far.
   uint64_t get_drive_cost() const;
 

@@ -38,6 +38,9 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   void apply_assignments(std::vector<VolumeAssignment> assignments);
   void assign_journal_pool(const PoolAssignment* assignment);
   ShardReport make_report();
+  void find_lost_ranges(LostRangeQuery query) {
+    partition_storage_.find_lost_ranges(std::move(query));
+  }
 
   void open_link(DetachedChannel channel, SessionId session_id, LinkGauge& gauge);
   MirrorLink* get_link() const { return context_.link.get(); }

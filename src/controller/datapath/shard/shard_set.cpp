@@ -216,6 +216,18 @@ void ShardSet::exchange_outcomes(OutcomeMessages received,
   });
 }
 
+void ShardSet::find_lost_ranges(LostRangeQuery query) {
+  const uint32_t shard_index = get_shard_index(query.volume_id);
+  query.on_done = [this, on_done = std::move(query.on_done)](StatusOr<LostRanges> result) mutable {
+    control_reactor_.post([on_done = std::move(on_done), result = std::move(result)]() mutable {
+      on_done(std::move(result));
+    });
+  };
+  get_reactor(shard_index).post([this, shard_index, query = std::move(query)]() mutable {
+    shards_[shard_index]->find_lost_ranges(std::move(query));
+  });
+}
+
 void ShardSet::set_isolated(bool is_isolated) {
   run_on_shards([this, is_isolated](uint32_t shard_index) {
     shards_[shard_index]->set_isolated(is_isolated);

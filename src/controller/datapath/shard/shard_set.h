@@ -2,6 +2,7 @@
 
 #include "common/io/task.h"
 #include "common/link/channel.h"
+#include "controller/control_plane/lost_ranges.h"
 #include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/assignment/shard_options.h"
 #include "controller/datapath/cache/frame_pool.h"
@@ -39,6 +40,7 @@ class ShardSet : public VolumeService {
   void assign_journal_pool(std::shared_ptr<const PoolAssignment> assignment);
   // The report shows the effect of every earlier call. Its volumes are in no particular order.
   void collect_report(Callback<void(ShardReport)> on_collected);
+  void find_lost_ranges(LostRangeQuery query);
   // Reads the state of the probes without waiting for any shard, and starts the next ones.
   DataPathSample sample_health(SessionId session_id);
 

@@ -18,6 +18,7 @@ VolumeTakeover::VolumeTakeover(ShardContext& shard, VolumeStorage& storage, Volu
                                const VolumeAssignment& assignment,
                                const std::function<void()>& on_progress)
     : shard_(shard),
+      storage_(storage),
       log_(log),
       assignment_(assignment),
       needs_replay_(!assignment.record.has_partner() ||
@@ -72,6 +73,14 @@ bool VolumeTakeover::was_partner() const {
          record.cache_ids[0] != shard_.cache.file.get_identity().cache_id;
 }
 
+// In `solo`, only the owner's cache has them.
+bool VolumeTakeover::has_every_acknowledged_record() const {
+  const RecoveryRecord& record = assignment_.record;
+  const CacheId cache_id = shard_.cache.file.get_identity().cache_id;
+  return !log_.is_damaged() &&
+         (record.has_partner() ? record.lists_cache(cache_id) : record.cache_ids[0] == cache_id);
+}
+
 void VolumeTakeover::replay_journal() {
   if (slice_timer_->is_pending() || !finish_discard() || shard_.reactor.get_time() < retry_time_) {
     return;
@@ -121,6 +130,9 @@ void VolumeTakeover::start_replay() {
         return frame_source_.make_frame_available(shard_.link == nullptr,
                                                   shard_.reactor.get_time());
       });
+  replay_->may_lack_tail = [this] {
+    return storage_.may_lack_journal_tail() && !has_every_acknowledged_record();
+  };
 }
 
 void VolumeTakeover::complete_replay() {

@@ -41,6 +41,7 @@ class VolumeTakeover {
 
  private:
   bool was_partner() const;
+  bool has_every_acknowledged_record() const;
   void replay_journal();
   void start_replay();
   void complete_replay();
@@ -51,6 +52,7 @@ class VolumeTakeover {
   void fail_recovery(std::string_view cause);
 
   ShardContext& shard_;
+  const VolumeStorage& storage_;
   VolumeLog& log_;
   const VolumeAssignment& assignment_;
   const bool needs_replay_;

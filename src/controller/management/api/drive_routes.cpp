@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/config/drive_edits.h"
+#include "common/config/store_config.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/api/documents.h"
 #include "controller/management/api/pool.h"
@@ -41,6 +42,65 @@ StatusOr<Json> handle_edit_drive(RequestContext& context, const std::string& nam
   return describe_pool(view);
 }
 
+StatusOr<Json> handle_abandon_drives(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"drives", "accept_data_loss"}));
+  ASSIGN_OR_RETURN(const auto names, fields.get_value<std::vector<std::string>>("drives"));
+  ASSIGN_OR_RETURN(const bool accepts_loss, fields.get_value<bool>("accept_data_loss", false));
+  DriveMask drives;
+  for (const std::string& name : names) {
+    uint32_t drive_index = 0;
+    if (!absl::SimpleAtoi(name, &drive_index) || drive_index >= drive_count) {
+      return make_input_error("expected a drive from 0 to {}, not '{}'", drive_count - 1, name);
+    }
+    drives.set(drive_index);
+  }
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
+    const Status status = abandon_drives(config, drives, find_dead_drives(view));
+    return !status.ok() || accepts_loss
+               ? status
+               : absl::FailedPreconditionError(
+                     "every block that needs these drives would give media errors until it is "
+                     "written, even if they return. Nothing is lost if one of them is restored. If "
+                     "none can be, repeat the command with --accept-data-loss");
+  }));
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  return describe_pool(view);
+}
+
+StatusOr<Json> handle_list_lost_blocks(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"offset_bytes"}));
+  ASSIGN_OR_RETURN(const auto offset_text, fields.get_value<std::string>("offset_bytes", "0"));
+  uint64_t offset_bytes = 0;
+  if (!absl::SimpleAtoi(offset_text, &offset_bytes) || offset_bytes % page_bytes != 0) {
+    return make_input_error("offset_bytes: expected a multiple of {}, not '{}'", page_bytes,
+                            offset_text);
+  }
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(*view.config, name));
+  if (!is_in_store(*volume) || !get_volume_view(view, volume->id()).owner) {
+    return make_error(StatusCode::kFailedPrecondition, "volume '{}' {}", name,
+                      is_in_store(*volume) ? "is offline: see 'dyad status'"
+                                           : "is not in the store of format level 4, so only the "
+                                             "controllers' logs list its lost blocks");
+  }
+  using Result = StatusOr<LostRanges>;
+  ASSIGN_OR_RETURN(const LostRanges lost,
+                   context.call_control_plane<Result>(
+                       [id = volume->id(), offset_bytes](ControlPlane& control_plane,
+                                                         Callback<void(Result)> on_done) {
+                         control_plane.find_lost_ranges({id, offset_bytes, std::move(on_done)});
+                       }));
+  Json ranges = Json::array();
+  for (const LostRanges::Range& range : lost.ranges) {
+    ranges.push_back({{"offset_bytes", range.offset_bytes}, {"length_bytes", range.length_bytes}});
+  }
+  return Json{
+      {"name", name},
+      {"final", !is_rebuilding(view.config->store())},
+      {"ranges", std::move(ranges)},
+      {"next_offset_bytes", lost.next_offset_bytes ? Json(*lost.next_offset_bytes) : Json()}};
+}
+
 StatusOr<Json> handle_start_scrub(RequestContext& context, const std::string&) {
   RETURN_IF_ERROR(context.read_fields({}).status());
   RETURN_IF_ERROR(context.update_config(
@@ -53,6 +113,8 @@ constexpr auto drive_routes = std::to_array<Route>({
     {"GET", "/v1/drives", handle_list_drives},
     {"POST", "/v1/drives/*/fail", handle_edit_drive<fail_drive>},
     {"POST", "/v1/drives/*/replace", handle_edit_drive<replace_drive>},
+    {"POST", "/v1/pool/abandon-drives", handle_abandon_drives},
+    {"GET", "/v1/volumes/*/lost-blocks", handle_list_lost_blocks},
     {"POST", "/v1/pool/scrub", handle_start_scrub},
 });
 

@@ -33,7 +33,8 @@ bool has_unknown_device_sharing(const ArrayView& view) {
 
 void add_wait_warnings(const ArrayView& view, Slot slot, upgrade::Obstacles& warnings) {
   constexpr std::array<const char*, wait_cause_count> remedies{
-      "Run 'dyad drive list', and restore the drives.",
+      "Run 'dyad drive list', and restore the drives. If they are destroyed, 'dyad drive abandon' "
+      "gives up the data that needs them.",
       "Delete a volume, or discard unused blocks, for example with fstrim.",
       "Restore the drives' own files. The controller's log names the partition."};
   for (size_t index = 0; index < wait_cause_count; ++index) {
@@ -46,24 +47,16 @@ void add_wait_warnings(const ArrayView& view, Slot slot, upgrade::Obstacles& war
   }
 }
 
-// The figures are of the partitions that have finished the latest scrub.
 Json describe_scrub(const wire::StoreConfig& store) {
   if (store.scrub_number() == 0) {
     return nullptr;
   }
-  const auto sum = [&](auto get_figure) {
-    uint64_t total = 0;
-    for (const wire::PartitionConfig& partition : store.partitions()) {
-      const wire::ScrubConfig& scrub = partition.last_scrub();
-      total += scrub.number() == store.scrub_number() ? (scrub.*get_figure)() : 0;
-    }
-    return total;
-  };
+  const wire::ScrubConfig total = sum_scrub_results(store);
   return {{"running", is_scrubbing(store)},
-          {"verified_bytes", sum(&wire::ScrubConfig::verified_bytes)},
-          {"repaired_pages", sum(&wire::ScrubConfig::repaired_page_count)},
-          {"lost_pages", sum(&wire::ScrubConfig::lost_page_count)},
-          {"skipped_segments", sum(&wire::ScrubConfig::skipped_segment_count)}};
+          {"verified_bytes", total.verified_bytes()},
+          {"repaired_pages", total.repaired_page_count()},
+          {"lost_pages", total.lost_page_count()},
+          {"skipped_segments", total.skipped_segment_count()}};
 }
 
 }  // namespace

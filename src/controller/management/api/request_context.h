@@ -67,6 +67,14 @@ class RequestContext {
     return call_service<Result>(services_.upgrade_agent, "upgrade agent", std::move(operation));
   }
   template <typename Result>
+  Result call_control_plane(Callback<void(ControlPlane&, Callback<void(Result)>)> operation) {
+    Result result =
+        call_service<Result>(services_.control_plane, "control plane", std::move(operation));
+    // A client asks the partner only if a reply has no generation.
+    current_generation_ = result.ok() ? current_generation_ : std::nullopt;
+    return result;
+  }
+  template <typename Result>
   Result call_monitor(Callback<void(telemetry::Monitor&, Callback<void(Result)>)> operation) {
     return call_service<Result>(services_.monitor, "telemetry", std::move(operation));
   }

@@ -148,9 +148,10 @@ upgrade::Obstacles find_warnings(const ArrayView& view) {
     warnings.push_back({code, format_sentence(cause), format_sentence(remedy)});
   }
   if (const std::string description = describe_lost_blocks(view); !description.empty()) {
-    warnings.push_back(
-        {"blocks_lost", description + ".",
-         "Restore the blocks that the controllers' logs list. A write clears the error."});
+    warnings.push_back({"blocks_lost", description + ".",
+                        fmt::format("Restore the blocks that {}. A write clears the error.",
+                                    view.config->has_store() ? "'dyad volume lost-blocks' lists"
+                                                             : "the controllers' logs list")});
   }
   check_store_commits(view, warnings);
   check_pathless_hosts(view, warnings);

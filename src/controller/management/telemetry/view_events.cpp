@@ -1,5 +1,6 @@
 #include "controller/management/telemetry/view_events.h"
 
+#include "controller/management/telemetry/drive_events.h"
 #include "controller/management/upgrade/upgrade_status.h"
 
 namespace dyad::telemetry {
@@ -58,6 +59,7 @@ void record_view_changes(const ArrayView& previous, const ArrayView& view, Event
     events.record_event(
         events.make_event("drain", is_drained(view) ? "The drain began" : "The drain ended"));
   }
+  record_drive_events(previous.config->store(), view.config->store(), events);
   if (get_upgrade_step_id(view) != get_upgrade_step_id(previous)) {
     events.merge_event(make_upgrade_event(view, events));
   }

@@ -6,7 +6,7 @@
 namespace dyad::telemetry {
 
 // Records an event for each difference between two successive views that an administrator should
-// know of: in the enclosure link, destage, drains and the upgrade.
+// know of: in the enclosure link, destage, drains, the drives and the upgrade.
 void record_view_changes(const ArrayView& previous, const ArrayView& view, EventLog& events);
 
 }  // namespace dyad::telemetry

@@ -1,5 +1,6 @@
 #include "controller/store/block_map/block_map.h"
 
+#include <ranges>
 #include "common/base/check.h"
 
 namespace dyad {
@@ -51,6 +52,26 @@ void BlockMap::request_sweep(FamilyId family_id) {
 
 bool BlockMap::is_memtable_full() const {
   return levels_.memtable.get_record_count() >= context_.settings.memtable_record_count;
+}
+
+Task<std::vector<SummaryEntry>> BlockMap::find_segment_pages(SegmentLayout layout) {
+  absl::btree_map<BlockAddress, SummaryEntry> pages;
+  const auto add_page = [&](const SummaryEntry& page) {
+    if (page.address.segment_id == layout.id && page.address.generation == layout.generation) {
+      pages.emplace(page.address, page);
+    }
+  };
+  for (MapPosition first = 0; first <= max_map_position;) {
+    const MapScanStep step = co_await scan({first});
+    std::ranges::for_each(step.pages, add_page);
+    for (const MapEntry& entry : step.entries) {
+      add_page({make_map_key(entry.position, entry.version_id), entry.pointer.address,
+                entry.pointer.checksum});
+    }
+    first = step.interval.last + 1;
+  }
+  const auto values = std::views::values(pages);
+  co_return std::vector(values.begin(), values.end());
 }
 
 BlockMapStatistics BlockMap::get_statistics() const {

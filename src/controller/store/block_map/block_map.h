@@ -12,6 +12,7 @@
 #pragma once
 
 #include "controller/store/block_map/map_lookups.h"
+#include "controller/store/block_map/map_scan.h"
 #include "controller/store/block_map/map_writer.h"
 
 namespace dyad {
@@ -71,6 +72,13 @@ class BlockMap {
   Task<bool> may_have_pages(std::span<const SummaryEntry> summary) {
     return writer_.may_have_pages(summary);
   }
+
+  Task<MapScanStep> scan(MapInterval interval) {
+    return scan_runs(context_, levels_.runs, interval);
+  }
+  // Stands in for the lost summary of a segment that is not busy, but reads the whole map. The
+  // result has at least the live pages.
+  Task<std::vector<SummaryEntry>> find_segment_pages(SegmentLayout layout);
 
   BlockMapStatistics get_statistics() const;
 

@@ -39,11 +39,11 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
     holds.emplace_back(table_, id);
     const bool is_relocation = victim->stream == StreamKind::map && victim->live_page_count > 0;
     if (!has_room ||
-        (is_relocation && ++relocation_count > limits.max_victim_count / relocation_divisor) ||
-        !co_await empty_segment(*victim)) {
+        (is_relocation && ++relocation_count > limits.max_victim_count / relocation_divisor)) {
       ++passed_count;
       continue;
     }
+    co_await empty_segment(*victim);
     ++result.victim_count;
     if (victim->stream == StreamKind::map) {
       holds.pop_back();
@@ -82,8 +82,8 @@ Task<> SegmentCollector::release_empty_map_segments() {
       continue;
     }
     const SegmentHold hold(table_, id);
-    const std::optional<std::vector<SummaryEntry>> summary = co_await read_summary(*segment);
-    if (summary && !co_await services_.map.may_have_pages(*summary)) {
+    const std::vector<SummaryEntry> summary = co_await read_summary(*segment);
+    if (!co_await services_.map.may_have_pages(summary)) {
       table_.release_segment(id);
       ++victim_count_;
       has_released = true;
@@ -108,26 +108,23 @@ bool SegmentCollector::has_room_for(const SegmentInfo& victim, const RoundLimits
                  std::max<uint64_t>(table_.get_usage().segment_bytes, 1) * victim.page_capacity;
 }
 
-Task<std::optional<std::vector<SummaryEntry>>> SegmentCollector::read_summary(
-    const SegmentInfo& segment) {
+Task<std::vector<SummaryEntry>> SegmentCollector::read_summary(const SegmentInfo& segment) {
   std::vector<SummaryEntry> summary;
   if (co_await services_.reader.read_summary(segment.contents, summary)) {
     co_return summary;
   }
-  log_error("partition {}: a part of the summary of segment {} is lost, so it is not collected",
+  log_error("partition {}: a part of the summary of segment {} is lost, so the map is searched",
             services_.context.assignment.id, segment.layout.id);
-  damaged_segments_.emplace_back(table_, segment.layout.id);
-  co_return std::nullopt;
+  co_return co_await services_.map.find_segment_pages(segment.layout);
 }
 
-Task<bool> SegmentCollector::empty_segment(const SegmentInfo& victim) {
-  const std::optional<std::vector<SummaryEntry>> summary = co_await read_summary(victim);
-  if (summary && victim.stream != StreamKind::map) {
-    co_await mover_.move_live_pages(victim.layout, *summary);
-  } else if (summary && co_await services_.map.may_have_pages(*summary)) {
-    co_await services_.map.relocate_pages(*summary);
+Task<> SegmentCollector::empty_segment(const SegmentInfo& victim) {
+  const std::vector<SummaryEntry> summary = co_await read_summary(victim);
+  if (victim.stream != StreamKind::map) {
+    co_await mover_.move_live_pages(victim.layout, summary);
+  } else if (co_await services_.map.may_have_pages(summary)) {
+    co_await services_.map.relocate_pages(summary);
   }
-  co_return summary.has_value();
 }
 
 CollectorStatistics SegmentCollector::get_statistics() const {

@@ -51,17 +51,14 @@ class SegmentCollector {
 
  private:
   bool has_room_for(const SegmentInfo& victim, const RoundLimits& limits) const;
-  // Returns nullopt, and keeps the segment from being chosen again, if a part is lost.
-  Task<std::optional<std::vector<SummaryEntry>>> read_summary(const SegmentInfo& segment);
-  // Returns false if the segment must be kept.
-  Task<bool> empty_segment(const SegmentInfo& victim);
+  // Searches the map instead if a part is lost.
+  Task<std::vector<SummaryEntry>> read_summary(const SegmentInfo& segment);
+  Task<> empty_segment(const SegmentInfo& victim);
 
   const BlockServices services_;
   SegmentTable& table_;
   RootCommitter& root_;
   BlockMover mover_;
-  // A part of their summaries is lost, so they may have live pages, which are still readable.
-  std::vector<SegmentHold> damaged_segments_;
   uint64_t round_start_count_ = 0;
   uint64_t round_count_ = 0;
   uint64_t victim_count_ = 0;

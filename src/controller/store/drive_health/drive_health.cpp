@@ -57,6 +57,7 @@ void DriveHealth::record_start(Lane lane, uint32_t command_index, Kind kind,
       .kind = kind,
       .is_pending = true};
   ++drives_[range.drive_index].pending_count;
+  drives_[range.drive_index].has_recent_read |= lane == Lane::foreground && kind == Kind::read;
   ++pending_count_;
 }
 
@@ -95,6 +96,20 @@ void DriveHealth::record_end(Lane lane, uint32_t command_index, Outcome outcome)
     state.prompt_write_round = std::max(state.prompt_write_round, command.start_round);
     drive.write_fault_count = 0;
   }
+}
+
+void DriveHealth::record_repair(uint32_t drive_index, bool is_intact) {
+  uint32_t& count = drives_[drive_index].futile_repair_count;
+  count = is_intact && count < max_futile_repair_count ? 0 : count + 1;
+  has_unhealthy_drive_ |= count >= max_futile_repair_count;
+}
+
+std::optional<DriveHealth::Probe> DriveHealth::take_patrol_probe() {
+  patrol_index_ = (patrol_index_ + 1) % drive_count;
+  Drive& drive = drives_[patrol_index_];
+  const bool is_due = !std::exchange(drive.has_recent_read, false) && drive.pending_count == 0 &&
+                      !descriptions_[patrol_index_].is_failed;
+  return is_due ? std::optional(Probe{Lane::foreground, patrol_index_}) : std::nullopt;
 }
 
 std::vector<DriveHealth::Probe> DriveHealth::record_tick(TimePoint now) {
@@ -219,7 +234,8 @@ void DriveHealth::update_conditions(const Survey& survey, TimePoint now) {
     if (unresponsive[index]) {
       drive.condition = DriveCondition::unresponsive;
     } else if (late[index] || has_overdue_write ||
-               drive.consecutive_error_count >= bypass_error_count) {
+               drive.consecutive_error_count >= bypass_error_count ||
+               drive.futile_repair_count >= max_futile_repair_count) {
       drive.condition = DriveCondition::slow;
     } else {
       drive.condition = suspects[index] ? DriveCondition::suspect : DriveCondition::healthy;

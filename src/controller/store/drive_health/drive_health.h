@@ -33,6 +33,12 @@ class DriveHealth {
   // A drive that reads have bypassed for this long is to be failed.
   static constexpr Duration max_bypass_duration = 10s;
 
+  // Each drive is read at least once in 2 x drive_count of these, so an idle array finds faults
+  // too.
+  static constexpr Duration patrol_interval = 100ms;
+  // Reads bypass a drive for good once so many repairs in a row have been read back wrong.
+  static constexpr uint32_t max_futile_repair_count = 4;
+
   enum class Outcome : uint8_t { success, error, unknown };
   struct Probe {
     Lane lane = Lane::foreground;
@@ -49,6 +55,10 @@ class DriveHealth {
   void record_start(Lane lane, uint32_t command_index, StoreCommand::Kind kind,
                     const DriveRange& range);
   void record_end(Lane lane, uint32_t command_index, Outcome outcome);
+  // Call it with the outcome of reading a repaired page back.
+  void record_repair(uint32_t drive_index, bool is_intact);
+  // Call it after each patrol_interval. Returns a read to send, unless the drive has had others.
+  std::optional<Probe> take_patrol_probe();
   // Returns the reads to send, of one sector each.
   std::vector<Probe> record_tick(TimePoint now);
   bool needs_tick() const { return pending_count_ > 0 || has_unhealthy_drive_; }
@@ -97,6 +107,8 @@ class DriveHealth {
     uint32_t consecutive_error_count = 0;
     uint32_t write_fault_count = 0;  // Since a write last succeeded in time.
     bool was_last_read_overdue = false;
+    uint32_t futile_repair_count = 0;
+    bool has_recent_read = false;  // In the foreground, since its last turn in the patrol.
     // Events since the last tick.
     bool has_new_error = false;
     bool has_new_write_error = false;
@@ -130,6 +142,7 @@ class DriveHealth {
   std::array<LaneState, lane_count> lanes_;
   std::array<Drive, drive_count> drives_;
   uint32_t pending_count_ = 0;
+  uint32_t patrol_index_ = 0;
   bool has_unhealthy_drive_ = false;
   DriveMask bypassed_drives_;
   DriveMask drives_to_fail_;

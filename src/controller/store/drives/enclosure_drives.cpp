@@ -1,6 +1,7 @@
 #include "controller/store/drives/enclosure_drives.h"
 
 #include "common/base/check.h"
+#include "common/base/crc64.h"
 #include "common/base/work_meter.h"
 
 namespace dyad {
@@ -26,6 +27,9 @@ StoreDrives::CommandId EnclosureDrives::submit(const StoreCommand& command,
                                                StoreCommandHandler& handler, uint32_t tag) {
   const CommandId id = entries_.allocate();
   entries_[id] = {.command = command, .handler = &handler, .tag = tag};
+  if (command.cause == DriveCause::repair && command.source.size() == page_bytes) {
+    entries_[id].repair_checksum = compute_crc64(command.source);
+  }
   if (!send_command(id)) {
     get_connection(entries_[id]).unsent_ids.push_back(id);
     shard_.schedule_tick();
@@ -81,6 +85,7 @@ bool EnclosureDrives::send_command(CommandId id) {
   // After any reply on the new connection, a cancelled write on the old one has ended, or precedes
   // every later command that overlaps it.
   if (is_cancelled || command.kind == confirm_epoch) {
+    entry.repair_checksum.reset();
     port.confirm_epoch(id);
     return true;
   }
@@ -136,9 +141,30 @@ void EnclosureDrives::complete_command(CommandId id, DriveStatus status, Bytes d
     CHECK_EQ(data.size(), entry.command.destination.size());  // DriveClient has validated it.
     std::memcpy(entry.command.destination.data(), data.data(), data.size());
   }
+  const std::optional<uint64_t> repair_checksum = entry.repair_checksum;
+  const DriveRange range = entry.command.range;
   release_command(id);
+  if (is_ok && repair_checksum) {
+    repair_checks_.start_check(range, *repair_checksum);
+  }
   if (handler != nullptr) {
     handler->on_command_result(tag, is_ok ? CommandResult::ok : CommandResult::failed);
+  }
+}
+
+void EnclosureDrives::RepairChecks::start_check(const DriveRange& range, uint64_t checksum) {
+  if (std::unique_ptr<Check>& check = checks[range.drive_index]; check == nullptr) {
+    check = std::make_unique<Check>(Check{.checksum = checksum});
+    drives.submit({.cause = DriveCause::repair, .range = range, .destination = check->page}, *this,
+                  range.drive_index);
+  }
+}
+
+void EnclosureDrives::RepairChecks::on_command_result(uint32_t drive_index, CommandResult result) {
+  const std::unique_ptr<Check> check = std::move(checks[drive_index]);
+  if (result == CommandResult::ok) {
+    drives.shard_.health_.record_repair(drive_index, compute_crc64(check->page) == check->checksum);
+    drives.shard_.schedule_tick();
   }
 }
 

@@ -54,6 +54,7 @@ class EnclosureDrives final : public StoreDrives {
     uint32_t tag = 0;
     bool is_sent = false;  // On the present connection.
     bool was_sent = false;
+    std::optional<uint64_t> repair_checksum;
   };
   struct Connection final : DriveCompletionHandler {
     Connection(EnclosureDrives& owner, Lane own_lane)
@@ -70,6 +71,23 @@ class EnclosureDrives final : public StoreDrives {
     const Lane lane;
     DrivePort port;
     std::deque<CommandId> unsent_ids;
+  };
+
+  // Reads one repaired page of each drive back at a time, to find a drive that keeps none.
+  struct RepairChecks final : StoreCommandHandler {
+    struct Check {
+      uint64_t checksum = 0;
+      std::array<std::byte, page_bytes> page{};
+    };
+
+    explicit RepairChecks(EnclosureDrives& owner) : drives(owner) {}
+    // Call it when the write has succeeded.
+    void start_check(const DriveRange& range, uint64_t checksum);
+    void on_command_result(uint32_t drive_index, CommandResult result) override;
+    void on_late_read(uint32_t /*tag*/) override {}
+
+    EnclosureDrives& drives;
+    std::array<std::unique_ptr<Check>, drive_count> checks;
   };
 
   Connection& get_connection(const Entry& entry) {
@@ -94,6 +112,7 @@ class EnclosureDrives final : public StoreDrives {
   std::vector<CommandId> cancelled_write_ids_;  // They may still take effect.
   Connection foreground_{*this, Lane::foreground};
   Connection background_{*this, Lane::background};
+  RepairChecks repair_checks_{*this};
   bool is_fenced_ = false;
 };
 

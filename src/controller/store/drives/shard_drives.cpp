@@ -22,7 +22,29 @@ ShardDrives::ShardDrives(Reactor& reactor, DriveQueue& foreground, DriveQueue& b
     : reactor_(reactor),
       connections_{Connection(*this, foreground, Lane::foreground),
                    Connection(*this, background, Lane::background)},
-      tick_timer_(reactor.create_timer([this] { run_tick(); })) {}
+      tick_timer_(reactor.create_timer([this] { run_tick(); })),
+      patrol_timer_(reactor.create_timer([this] { run_patrol(); })) {}
+
+void ShardDrives::follow_drives(const DriveSet& drives) {
+  health_.follow_drives(drives);
+  if (!patrol_timer_->is_pending()) {
+    patrol_timer_->start(DriveHealth::patrol_interval);
+  }
+}
+
+void ShardDrives::run_patrol() {
+  patrol_timer_->start(DriveHealth::patrol_interval);
+  if (const std::optional<DriveHealth::Probe> probe = health_.take_patrol_probe()) {
+    send_probe(*probe);
+  }
+}
+
+void ShardDrives::send_probe(const DriveHealth::Probe& probe) {
+  const auto prober = std::ranges::find(partitions_, false, &EnclosureDrives::is_fenced);
+  if (prober != partitions_.end()) {
+    (*prober)->send_probe(probe);
+  }
+}
 
 void ShardDrives::record_start(Lane lane, StoreCommand::Kind kind, const DriveRange& range) {
   health_.record_start(lane, get_queue(lane).get_last_command_index(), kind, range);
@@ -48,11 +70,8 @@ void ShardDrives::run_tick() {
     const DriveHealth::Load load = health_.get_stalled_load(connection.lane);
     connection.queue.set_stalled_load(load.command_count, load.transfer_bytes);
   }
-  const auto prober = std::ranges::find(partitions_, false, &EnclosureDrives::is_fenced);
-  if (prober != partitions_.end()) {
-    for (const DriveHealth::Probe& probe : probes) {
-      (*prober)->send_probe(probe);
-    }
+  for (const DriveHealth::Probe& probe : probes) {
+    send_probe(probe);
   }
   for (EnclosureDrives* partition : partitions_) {
     partition->expire_commands();

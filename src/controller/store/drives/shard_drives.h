@@ -13,7 +13,8 @@ class ShardDrives {
  public:
   ShardDrives(Reactor& reactor, DriveQueue& foreground, DriveQueue& background);
 
-  void follow_drives(const DriveSet& drives) { health_.follow_drives(drives); }
+  // The first call begins the patrol.
+  void follow_drives(const DriveSet& drives);
   const DriveHealth& get_health() const { return health_; }
 
   DriveTrafficByCause traffic;
@@ -38,12 +39,15 @@ class ShardDrives {
   void record_start(Lane lane, StoreCommand::Kind kind, const DriveRange& range);
   void schedule_tick();
   void run_tick();
+  void run_patrol();
+  void send_probe(const DriveHealth::Probe& probe);
 
   Reactor& reactor_;
   DriveHealth health_;
   std::array<Connection, lane_count> connections_;
   std::vector<EnclosureDrives*> partitions_;
   const std::unique_ptr<Timer> tick_timer_;
+  const std::unique_ptr<Timer> patrol_timer_;
 };
 
 }  // namespace dyad

@@ -75,6 +75,9 @@ struct PartitionAssignment {
   Extent root_extent;
   std::vector<Extent> regions;  // In the order granted.
   DriveSet drives = make_independent_drives();
+  // Empty unless an operator has given drives up since the holder last reported a root. If no other
+  // drive has a root that can be chosen, the root is lost.
+  DriveMask abandoned_drives;
   bool is_degraded = false;       // Its holder has yet to report full protection under `drives`.
   uint32_t due_scrub_number = 0;  // 0 if no scrub is due.
   bool may_grow = false;          // The pool has a region that no partition holds.
@@ -117,7 +120,7 @@ struct PartitionScrub {
   uint32_t number = 0;
   uint64_t verified_bytes = 0;  // Without parity.
   uint64_t repaired_page_count = 0;
-  uint64_t lost_page_count = 0;        // They need not be in use.
+  uint64_t lost_page_count = 0;        // The volumes' blocks that give media errors.
   uint64_t skipped_segment_count = 0;  // They need a drive that is faulty.
 
   bool operator==(const PartitionScrub&) const = default;

@@ -32,9 +32,10 @@ bool ColumnReads::can_abandon_pending_reads() const {
       return false;
     }
   }
-  return unreadable_columns_.count() + commands_.get_failed_count() +
-             commands_.get_pending_count() <=
-         layout_.parity_count;
+  return is_abandoned(context_, layout_) || unreadable_columns_.count() +
+                                                    commands_.get_failed_count() +
+                                                    commands_.get_pending_count() <=
+                                                layout_.parity_count;
 }
 
 Task<ColumnSet> ColumnReads::wait_for_all() {
@@ -81,6 +82,10 @@ Task<ReadResult> GroupReader::read_payload(SegmentHandle segment, GroupLocation 
   if (image.reconstruct(valid_fragments)) {
     image.read_payload(offset_bytes, destination);
     co_return ReadResult::intact;
+  }
+  if (is_abandoned(context, identity->layout)) {
+    context.report_loss(Loss::journal);
+    co_return ReadResult::lost;
   }
   if (valid_fragments.count() + unreadable_columns.count() < location.width) {
     co_return ReadResult::lost;

@@ -121,6 +121,10 @@ Task<std::vector<ListedGroup>> IndexLoader::scan_segment(SegmentHandle segment,
   std::optional<NamedWait> wait;
   while (true) {
     const std::optional<SegmentIdentity> identity = segments_.find_identity(*segment);
+    if (segments_.pool.is_entry_lost(stored.id)) {
+      context.report_loss(Loss::journal);
+      co_return std::vector<ListedGroup>();
+    }
     if (identity) {
       SegmentScanner scanner(segments_, *identity, stored);
       std::optional<std::vector<ListedGroup>> groups = co_await scanner.scan_groups();

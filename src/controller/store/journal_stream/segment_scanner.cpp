@@ -1,4 +1,5 @@
 #include "controller/store/journal_stream/segment_scanner.h"
+#include "controller/store/stripe/unit_state.h"
 
 namespace dyad::journal_stream {
 namespace {
@@ -59,6 +60,10 @@ Task<bool> SegmentScanner::read_rows(uint32_t offset_bytes, uint32_t length_byte
     }
   }
   unreadable_columns_ |= failed_columns;
+  if (is_abandoned(context_, layout)) {
+    context_.report_loss(Loss::journal);
+    co_return true;
+  }
   co_return unreadable_columns_.count() <= layout.parity_count;
 }
 

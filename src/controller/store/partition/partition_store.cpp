@@ -4,6 +4,17 @@
 #include "common/base/log.h"
 
 namespace dyad {
+namespace {
+
+Task<> stop_unless_ok(StoreContext& context, Status status) {
+  if (!status.ok()) {
+    log_error("partition {}: {}", context.assignment.id, get_message(status));
+    const NamedWait wait(context, WaitCause::damaged_metadata);
+    co_await std::suspend_always();
+  }
+}
+
+}  // namespace
 
 class PartitionStore::Store final : public BackingStore {
  public:
@@ -17,10 +28,23 @@ class PartitionStore::Store final : public BackingStore {
             [&partition, on_checkpoint = std::move(on_checkpoint)]() mutable {
               partition.journal_.note_checkpoint();
               on_checkpoint();
-            })) {}
+            })),
+        finder_(partition.services_, partition.segments_.get_table(), partition.maintenance_,
+                volume) {
+    partition.stores_.push_back(this);
+    if (partition.is_open_) {
+      finder_.open();
+    }
+  }
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
-  ~Store() override { partition_.destager_.remove_source(*source_); }
+  ~Store() override {
+    std::erase(partition_.stores_, this);
+    partition_.destager_.remove_source(*source_);
+  }
+
+  const StoredVolume& get_volume() const { return volume_; }
+  LostBlockFinder& get_finder() { return finder_; }
 
   void follow_assignment() override {}
   std::unique_ptr<StoreReader> create_reader(StoreReadHandler& handler) override {
@@ -38,15 +62,14 @@ class PartitionStore::Store final : public BackingStore {
     health.is_stalled |= partition_.destager_.is_stalled();
     return health;
   }
-  StoreStatus get_status() const override {
-    return {.lost_blocks = volume_.lost_pages.summarize_pages()};
-  }
+  StoreStatus get_status() const override { return {.lost_blocks = finder_.get_lost_blocks()}; }
 
  private:
   PartitionStore& partition_;
   StoredVolume& volume_;
   const std::unique_ptr<VolumeMarker> marker_;
   const std::unique_ptr<DestageSource> source_;
+  LostBlockFinder finder_;
 };
 
 class PartitionStore::Storage final : public VolumeStorage {
@@ -73,6 +96,10 @@ class PartitionStore::Storage final : public VolumeStorage {
   }
   std::unique_ptr<JournalReader> create_journal_reader() override {
     return partition_.journal_.create_reader(volume_.log, volume_.cipher, on_progress);
+  }
+  bool may_lack_journal_tail() const override {
+    return partition_.maintenance_.get_losses(volume_.placement.family_id).may_lack_journal_tail !=
+           0;
   }
   Lsn get_urgent_lsn() const override {
     return partition_.journal_.get_urgent_lsn(volume_.log.get_volume_id());
@@ -111,12 +138,13 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
           {.cache_page_count = settings.cache_record_count / settings.partition_count,
            .collection_pause = settings.collection_pause,
            .max_adoption_fill = settings.journal.max_adoption_fill}),
-      rebuilder_(context_, segments_,
+      rebuilder_(context_, segments_, settings.partition_count,
                  {.leave_degraded_segments = [this] { leave_degraded_segments(); },
                   .has_headroom =
                       [this](uint64_t page_count) {
                         return space_.admit_records(page_count) == WriteSpace::available;
                       }}) {
+  context_.report_loss = std::bind_front(&PartitionStore::record_loss, this);
   tasks_.spawn(open_partition());
 }
 
@@ -128,16 +156,16 @@ Status PartitionStore::check_root(const RootSections& sections) const {
 Task<> PartitionStore::open_partition() {
   co_await segments_.open(std::bind_front(&PartitionStore::check_root, this));
   RootLog& roots = segments_.get_roots();
+  co_await stop_unless_ok(context_, maintenance_.open());
+  if (roots.was_root_lost()) {
+    publish_lost_root();
+  }
   journal_.open();
   co_await roots.commit_root();
 
   StatusOr<AppliedVolumes> volumes =
       decode_applied_volumes(view_bytes(roots.get_section(RootSection::volumes)));
-  if (const Status status = volumes.ok() ? map_.open() : volumes.status(); !status.ok()) {
-    log_error("partition {}: {}", context_.assignment.id, get_message(status));
-    const NamedWait wait(context_, WaitCause::damaged_metadata);
-    co_await std::suspend_always();
-  }
+  co_await stop_unless_ok(context_, volumes.ok() ? map_.open() : volumes.status());
   const bool is_takeover = !volumes->empty();
   is_open_ = true;
   reads_.open();
@@ -145,6 +173,9 @@ Task<> PartitionStore::open_partition() {
   space_.open(is_takeover);
   rebuilder_.open();
   scrubber_.open();
+  for (Store* store : stores_) {
+    store->get_finder().open();
+  }
   for (const Storage* volume : volumes_) {
     volume->on_progress();
   }
@@ -157,6 +188,69 @@ void PartitionStore::leave_degraded_segments() {
   }
   segments_.get_table().end_degraded_table_segment();
   journal_.note_checkpoint();
+}
+
+// The map becomes one lost page over the families that have had a checkpoint. The caches still have
+// every record after those.
+void PartitionStore::publish_lost_root() {
+  log_error("partition {}: its root is lost, with all blocks that no cache has",
+            context_.assignment.id);
+  AppliedVolumes volumes;
+  for (const auto& [volume_id, epoch, lsn] : context_.assignment.volume_checkpoints) {
+    volumes[volume_id] = {volume_id, epoch, lsn, /*family_id=*/volume_id, first_version_id};
+  }
+  RootLog& roots = segments_.get_roots();
+  roots.publish_section(RootSection::volumes, encode_applied_volumes(volumes));
+  if (!volumes.empty()) {
+    const StoredRun base{
+        .root = {.pointer = {.address = {.segment_id = max_segment_id}},
+                 .interval = {MapInterval::of_family(volumes.begin()->first).first,
+                              MapInterval::of_family(volumes.rbegin()->first).last},
+                 .max_version_id = first_version_id,
+                 .leaf_count = 1}};
+    roots.publish_section(RootSection::block_map, encode_map_state({&base, 1}));
+  }
+  record_loss(Loss::journal);
+}
+
+// The cache of a served volume has all its records, so it does not depend on the journal.
+void PartitionStore::record_loss(Loss loss) {
+  for (const FamilyId family_id : context_.assignment.family_ids) {
+    const bool is_served = std::ranges::any_of(stores_, [&](const Store* store) {
+      return store->get_volume().placement.family_id == family_id;
+    });
+    FamilyLosses losses = maintenance_.get_losses(family_id);
+    losses.may_have_lost_blocks = 1;
+    losses.may_lack_journal_tail |= loss == Loss::journal && !is_served ? 1 : 0;
+    maintenance_.set_losses(losses);
+  }
+  for (Store* store : stores_) {
+    store->get_finder().request_count();
+  }
+}
+
+Task<uint64_t> PartitionStore::count_lost_blocks() {
+  for (Store* store : stores_) {
+    if (store->get_finder().get_lost_blocks().count > 0) {
+      store->get_finder().request_count();
+    }
+  }
+  co_await context_.condition.wait_until([this] {
+    return std::ranges::none_of(
+        stores_, [](Store* store) { return store->get_finder().is_count_pending(); });
+  });
+  uint64_t block_count = 0;
+  for (Store* store : stores_) {
+    block_count += store->get_finder().get_lost_blocks().count;
+  }
+  co_return block_count;
+}
+
+LostBlockFinder* PartitionStore::find_lost_block_finder(VolumeId volume_id) const {
+  const auto store = std::ranges::find(stores_, volume_id, [](const Store* candidate) {
+    return candidate->get_volume().log.get_volume_id();
+  });
+  return store != stores_.end() ? &(*store)->get_finder() : nullptr;
 }
 
 void PartitionStore::run_tick() {

@@ -9,6 +9,7 @@
 
 #include "controller/datapath/backing_store/volume_storage.h"
 #include "controller/store/collector/space_manager.h"
+#include "controller/store/partition/lost_block_finder.h"
 #include "controller/store/partition/starvation_detector.h"
 #include "controller/store/reads/host_reads.h"
 #include "controller/store/rebuild/rebuilder.h"
@@ -63,6 +64,9 @@ class PartitionStore {
                                              std::unique_ptr<VolumeMarker> marker,
                                              std::function<void()> on_progress);
 
+  // Returns null unless the volume is served.
+  LostBlockFinder* find_lost_block_finder(VolumeId volume_id) const;
+
   // For ShardStorage's questions about the journal, and for note_checkpoint after a deletion.
   JournalStream& get_journal() { return journal_; }
   // Returns how many pages hosts may write now. BackingStore::admit_records decides each write.
@@ -76,15 +80,20 @@ class PartitionStore {
   Status check_root(const RootSections& sections) const;
   Task<> open_partition();
   void leave_degraded_segments();
+  void record_loss(Loss loss);
+  void publish_lost_root();
+  Task<uint64_t> count_lost_blocks();
   void run_tick();
 
   const std::function<void()> on_open_;
   bool is_open_ = false;
   std::vector<Storage*> volumes_;
+  std::vector<Store*> stores_;  // Of the volumes that are served.
   StarvationDetector starvation_detector_;
 
   StoreContext context_;
   SegmentStore segments_{context_};
+  MaintenanceState maintenance_{context_, segments_.get_roots()};
   StreamWriter map_writer_{context_, segments_.get_table(), StreamKind::map, DriveCause::map};
   StreamWriter destage_writer_{context_, segments_.get_table(), StreamKind::destage,
                                DriveCause::destage};
@@ -98,7 +107,7 @@ class PartitionStore {
   PartitionDestager destager_;
   SpaceManager space_;
   Rebuilder rebuilder_;
-  Scrubber scrubber_{context_, segments_};
+  Scrubber scrubber_{context_, segments_, maintenance_, [this] { return count_lost_blocks(); }};
   TaskGroup tasks_{context_.condition};
 };
 

@@ -8,8 +8,19 @@ namespace dyad {
 namespace {
 
 constexpr uint32_t survey_slice_segment_count = 1024;
+// A replacement has its share once it lacks at most this part of another drive's units, and one
+// more.
+constexpr uint32_t imbalance_divisor = 32;
 
 }  // namespace
+
+Rebuilder::Rebuilder(StoreContext& context, SegmentStore& segments, uint32_t partition_count,
+                     Hooks hooks)
+    : context_(context),
+      segments_(segments),
+      hooks_(std::move(hooks)),
+      max_rebuild_count_(std::clamp(array_rebuild_count / partition_count,
+                                    min_partition_rebuild_count, max_partition_rebuild_count)) {}
 
 RebuildProgress Rebuilder::get_progress() const {
   RebuildProgress progress;
@@ -32,7 +43,13 @@ bool Rebuilder::is_rebuild_due() const {
 Task<> Rebuilder::run_rebuilds() {
   SegmentTable& table = segments_.get_table();
   for (;;) {
-    co_await context_.condition.wait_until([this] { return is_rebuild_due(); });
+    co_await context_.condition.wait_until([this] {
+      return is_rebuild_due() || !is_balanced_ || balanced_drives_ != context_.assignment.drives;
+    });
+    if (!is_rebuild_due()) {
+      co_await rebalance_drives();
+      continue;
+    }
     if (!start_time_) {
       start_time_ = context_.reactor.get_time();
       copied_bytes_ = remaining_bytes_ = 0;
@@ -66,6 +83,19 @@ Task<> Rebuilder::run_rebuilds() {
   }
 }
 
+// Three drives that fail together are not taken out of use, and may have all copies of the root.
+Task<> Rebuilder::run_root_moves() {
+  for (DriveMask avoided;;) {
+    co_await context_.condition.sleep_for(root_move_interval);
+    const DriveMask bypassed = select_drives([this](uint32_t index) {
+      return context_.drives.get_condition(index) >= DriveCondition::slow;
+    });
+    if ((bypassed & ~std::exchange(avoided, bypassed)).any()) {
+      co_await segments_.get_roots().commit_root();
+    }
+  }
+}
+
 // No segment that is allocated meanwhile has a unit on a drive that has already failed.
 Task<Rebuilder::Survey> Rebuilder::survey_segments() {
   const SegmentTable& table = segments_.get_table();
@@ -84,64 +114,142 @@ Task<Rebuilder::Survey> Rebuilder::survey_segments() {
     }
     survey.missing_bytes += uint64_t{missing_count} * segment->contents.row_count * page_bytes;
     survey.needs_restripe |= table.is_too_wide(id);
+    if (request_evacuation_if_due(*segment, missing_count)) {
+      continue;
+    }
     (missing_count < segment->layout.parity_count ? survey.other_ids : survey.urgent_ids)
         .push_back(id);
   }
   co_return survey;
 }
 
+// Returns whether the segment is left to the collector.
+bool Rebuilder::request_evacuation_if_due(const SegmentInfo& segment, uint32_t missing_count) {
+  SegmentTable& table = segments_.get_table();
+  const SegmentLayout& layout = segment.layout;
+  if (is_abandoned(context_, layout)) {
+    table.report_damage(layout);
+    return true;
+  }
+  // The count of a busy segment lacks its newest pages, and the table counts none of its own.
+  const bool is_sparse =
+      segment.stream != StreamKind::segment_table && !table.is_busy(layout.id) &&
+      uint64_t{segment.live_page_count} * layout.get_column_count() <
+          uint64_t{missing_count} * segment.contents.row_count * layout.data_width;
+  if (!is_sparse || table.get_available_bytes(StreamKind::moved) == 0) {
+    return false;
+  }
+  table.request_evacuation(layout, EvacuationCause::sparse);
+  return true;
+}
+
 // Another failure ends it, since other segments may be more urgent then.
 Task<> Rebuilder::rebuild_segments(std::span<const SegmentId> ids) {
+  PacedJob job(context_);
+  job.set_share(rebuild_share);
   TaskGroup rebuilds(context_.condition);
   for (size_t index = 0; index < ids.size() && surveyed_drives_ == context_.assignment.drives;
        ++index) {
-    rebuilds.spawn(rebuild_segment(ids[index]));
+    rebuilds.spawn(rebuild_segment(ids[index], job));
     co_await context_.condition.sleep_for({});
     co_await context_.condition.wait_until(
-        [&] { return rebuilds.get_running_count() < concurrent_rebuild_count; });
+        [&] { return rebuilds.get_running_count() < max_rebuild_count_; });
   }
   co_await rebuilds.wait_for_all();
 }
 
-Task<> Rebuilder::rebuild_segment(SegmentId id) {
-  SegmentTable& table = segments_.get_table();
-  const std::optional<SegmentInfo> segment = table.find_segment(id);
-  if (!segment || segment->stream == StreamKind::journal || table.is_open(id)) {
+Task<> Rebuilder::rebuild_segment(SegmentId id, PacedJob& job) {
+  const std::optional<SegmentInfo> segment = segments_.get_table().find_segment(id);
+  if (segment && !is_abandoned(context_, segment->layout)) {
+    const uint64_t copied_bytes =
+        co_await move_columns(*segment, find_missing_columns(context_, segment->layout), job);
+    copied_bytes_ += copied_bytes;
+    remaining_bytes_ = subtract_saturating(remaining_bytes_, copied_bytes);
+  }
+}
+
+Task<> Rebuilder::rebalance_drives() {
+  balanced_drives_ = context_.assignment.drives;
+  is_balanced_ = true;
+  if (std::ranges::none_of(balanced_drives_, &DriveDescription::incarnation)) {
     co_return;
   }
-  const ColumnSet missing_columns = find_missing_columns(context_, segment->layout);
-  SegmentLayout target = segment->layout;
-  std::vector<uint32_t> columns;
-  for (uint32_t column = 0; column < target.get_column_count(); ++column) {
-    if (missing_columns[column] &&
-        hooks_.has_headroom(context_.get_geometry().get_unit_row_count())) {
-      if (const std::optional<AllocationUnit> unit = table.take_spare_unit(target, column)) {
-        target.units[column] = *unit;
-        columns.push_back(column);
-      }
+  SegmentTable& table = segments_.get_table();
+  co_await table.load_table();
+  PacedJob job(context_);
+  job.set_share(rebalance_share);
+  for (SegmentId id = 1;
+       id < table.get_id_limit() && balanced_drives_ == context_.assignment.drives; ++id) {
+    charge_work(record_visit_cost * drive_count);
+    const std::optional<SegmentInfo> segment = table.find_segment(id);
+    const std::optional<uint32_t> column =
+        segment ? choose_rebalanced_column(segment->layout) : std::nullopt;
+    if (column) {
+      co_await move_columns(*segment, ColumnSet().set(*column), job);
+    }
+    if (id % (survey_slice_segment_count / drive_count) == 0) {
+      co_await context_.condition.sleep_for({});
     }
   }
-  if (columns.empty()) {
-    co_return;
+}
+
+// A spare unit goes to the emptiest device that the segment lacks, which is then the replacement's.
+std::optional<uint32_t> Rebuilder::choose_rebalanced_column(const SegmentLayout& layout) const {
+  const SegmentTable& table = segments_.get_table();
+  const auto units = std::span(layout.units).first(layout.get_column_count());
+  const auto count_units = [&](const AllocationUnit& unit) {
+    return table.get_used_unit_count(unit.drive_index);
+  };
+  const auto source = std::ranges::max_element(units, {}, count_units);
+  const uint32_t source_count = count_units(*source);
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    const DriveDescription& drive = balanced_drives_[index];
+    const auto shares_device = [&](const AllocationUnit& unit) {
+      return balanced_drives_[unit.drive_index].device_index == drive.device_index;
+    };
+    if (drive.incarnation > 0 && !drive.is_failed && std::ranges::none_of(units, shares_device) &&
+        table.get_used_unit_count(index) + 1 + source_count / imbalance_divisor < source_count) {
+      return source - units.begin();
+    }
+  }
+  return std::nullopt;
+}
+
+Task<uint64_t> Rebuilder::move_columns(SegmentInfo segment, ColumnSet columns, PacedJob& job) {
+  SegmentTable& table = segments_.get_table();
+  if (segment.stream == StreamKind::journal || table.is_open(segment.layout.id)) {
+    co_return 0;
+  }
+  SegmentLayout target = segment.layout;
+  for (uint32_t column = 0; column < target.get_column_count(); ++column) {
+    const std::optional<AllocationUnit> unit =
+        columns[column] && hooks_.has_headroom(context_.get_geometry().get_unit_row_count())
+            ? table.take_spare_unit(target, column)
+            : std::nullopt;
+    columns[column] = unit.has_value();
+    target.units[column] = unit.value_or(target.units[column]);
+  }
+  if (columns.none()) {
+    co_return 0;
   }
   RestoreCounters counters;
-  SegmentRestorer restorer(context_, segments_, *segment, DriveCause::rebuild, counters);
+  SegmentRestorer restorer(context_, segments_, segment, DriveCause::rebuild, job, counters);
   const RestoreResult result = co_await restorer.restore_segment(target);
-  if (counters.lost_page_count > 0) {
-    log_error("partition {}: segment {} has lost_page_count={}, which the rebuild cannot restore",
-              context_.assignment.id, id, counters.lost_page_count);
-  }
-  SegmentLayout layout = segment->layout;
-  for (const uint32_t column : columns) {
-    if (result != RestoreResult::done) {
+  SegmentLayout layout = segment.layout;
+  uint64_t copied_bytes = 0;
+  for (uint32_t column = 0; column < target.get_column_count(); ++column) {
+    if (!columns[column]) {
+      continue;
+    }
+    if (result != RestoreResult::done || is_abandoned(context_, layout)) {
       table.return_spare_unit(target.units[column]);
     } else if (table.replace_unit(layout, column, target.units[column])) {
       layout.units[column] = target.units[column];
       ++replaced_unit_count_;
-      copied_bytes_ += counters.row_count * page_bytes;
-      remaining_bytes_ = subtract_saturating(remaining_bytes_, counters.row_count * page_bytes);
+      copied_bytes += counters.row_count * page_bytes;
     }
   }
+  co_return copied_bytes;
 }
 
 }  // namespace dyad

@@ -5,8 +5,8 @@
 // Invariants:
 // - A spare unit enters the table only once all its rows are durable.
 // - The reported protection holds for every root that can be chosen: a root has been committed
-// since
-//   it was measured, under the same drives.
+//   since it was measured, under the same drives.
+// - An abandoned segment gets no spare unit. It is evacuated, which records its losses in the map.
 #pragma once
 
 #include "controller/store/rebuild/segment_restorer.h"
@@ -23,11 +23,14 @@ class Rebuilder {
     std::function<bool(uint64_t page_count)> has_headroom;
   };
 
-  Rebuilder(StoreContext& context, SegmentStore& segments, Hooks hooks)
-      : context_(context), segments_(segments), hooks_(std::move(hooks)) {}
+  // `partition_count` is that of the array.
+  Rebuilder(StoreContext& context, SegmentStore& segments, uint32_t partition_count, Hooks hooks);
 
   // Call it once the partition may write.
-  void open() { tasks_.spawn(run_rebuilds()); }
+  void open() {
+    tasks_.spawn(run_rebuilds());
+    tasks_.spawn(run_root_moves());
+  }
   RebuildProgress get_progress() const;
 
  private:
@@ -41,13 +44,25 @@ class Rebuilder {
 
   bool is_rebuild_due() const;
   Task<> run_rebuilds();
+  Task<> run_root_moves();
   Task<Survey> survey_segments();
   Task<> rebuild_segments(std::span<const SegmentId> ids);
-  Task<> rebuild_segment(SegmentId id);
+  bool request_evacuation_if_due(const SegmentInfo& segment, uint32_t missing_count);
+  Task<> rebuild_segment(SegmentId id, PacedJob& job);
+  // Moves units from the fullest drives to the replacements, in one pass over the segments.
+  Task<> rebalance_drives();
+  // Returns the column of `layout` that a replacement should take over.
+  std::optional<uint32_t> choose_rebalanced_column(const SegmentLayout& layout) const;
+  // Gives as many of `columns` as it can a spare unit. Returns the bytes that it has copied to
+  // them.
+  Task<uint64_t> move_columns(SegmentInfo segment, ColumnSet columns, PacedJob& job);
 
   StoreContext& context_;
   SegmentStore& segments_;
   const Hooks hooks_;
+  const size_t max_rebuild_count_;
+  DriveSet balanced_drives_ = context_.assignment.drives;
+  bool is_balanced_ = false;  // Under balanced_drives_.
   DriveSet surveyed_drives_;
   std::optional<uint32_t> missing_column_count_;  // Under surveyed_drives_.
   std::optional<TimePoint> start_time_;

@@ -8,30 +8,50 @@ Task<> Scrubber::run_scrubs() {
   for (;;) {
     co_await context_.condition.wait_until(
         [this] { return context_.assignment.due_scrub_number > last_result_.number; });
-    last_result_ = co_await scrub_segments(context_.assignment.due_scrub_number);
+    ScrubCursor cursor = state_.get_scrub_cursor();
+    if (cursor.number != context_.assignment.due_scrub_number) {
+      cursor = {.number = context_.assignment.due_scrub_number};
+    }
+    co_await scrub_segments(cursor);
+    // Only the newest root counts, so writing another repairs every damaged copy.
+    co_await segments_.get_roots().commit_root();
+    const uint64_t lost_block_count = co_await count_lost_blocks_();
+    last_result_ = {.number = cursor.number,
+                    .verified_bytes = cursor.verified_bytes,
+                    .repaired_page_count = cursor.repaired_page_count,
+                    .lost_page_count = lost_block_count,
+                    .skipped_segment_count = cursor.skipped_segment_count};
   }
 }
 
-Task<PartitionScrub> Scrubber::scrub_segments(uint32_t number) {
+Task<> Scrubber::scrub_segments(ScrubCursor& cursor) {
   SegmentTable& table = segments_.get_table();
   co_await table.load_table();
-  PartitionScrub result{.number = number};
-  for (SegmentId id = 1, id_limit = table.get_id_limit(); id < id_limit; ++id) {
-    const TimePoint start_time = context_.reactor.get_time();
-    // A journal segment has only the rows of its aligned groups.
-    if (const std::optional<SegmentInfo> segment = table.find_segment(id)) {
-      RestoreCounters counters;
-      SegmentRestorer restorer(context_, segments_, *segment, DriveCause::scrub, counters);
-      const RestoreResult outcome = co_await restorer.restore_segment(segment->layout);
-      result.verified_bytes += counters.row_count * segment->layout.data_width * page_bytes;
-      result.repaired_page_count += counters.repaired_page_count;
-      result.lost_page_count += counters.lost_page_count;
-      result.skipped_segment_count += outcome == RestoreResult::blocked ? 1 : 0;
+  PacedJob job(context_);
+  job.set_share(scrub_share);
+  TimePoint commit_time = context_.reactor.get_time() + scrub_commit_interval;
+  for (const SegmentId id_limit = table.get_id_limit(); cursor.next_id < id_limit;) {
+    if (const std::optional<SegmentInfo> segment = table.find_segment(cursor.next_id)) {
+      co_await scrub_segment(*segment, job, cursor);
     }
-    co_await context_.condition.sleep_for((context_.reactor.get_time() - start_time) *
-                                          scrub_pause_factor);
+    ++cursor.next_id;
+    state_.set_scrub_cursor(cursor);
+    if (context_.reactor.get_time() >= commit_time) {
+      co_await segments_.get_roots().commit_root();
+      commit_time = context_.reactor.get_time() + scrub_commit_interval;
+    }
+    co_await context_.condition.sleep_for({});
   }
-  co_return result;
+}
+
+// A journal segment has only the rows of its aligned groups.
+Task<> Scrubber::scrub_segment(SegmentInfo segment, PacedJob& job, ScrubCursor& cursor) {
+  RestoreCounters counters;
+  SegmentRestorer restorer(context_, segments_, segment, DriveCause::scrub, job, counters);
+  const RestoreResult result = co_await restorer.restore_segment(segment.layout);
+  cursor.verified_bytes += counters.row_count * segment.layout.data_width * page_bytes;
+  cursor.repaired_page_count += counters.repaired_page_count;
+  cursor.skipped_segment_count += result == RestoreResult::blocked ? 1 : 0;
 }
 
 }  // namespace dyad

@@ -33,7 +33,14 @@ Task<RestoreResult> SegmentRestorer::restore_segment(SegmentLayout target) {
   const uint32_t row_count = segment_.contents.row_count;
   RestoreResult result = RestoreResult::done;
   for (uint32_t row = 0; row < row_count && result == RestoreResult::done; row += step_count) {
-    result = co_await restore_rows(target, row, std::min(step_count, row_count - row));
+    const uint32_t count = std::min(step_count, row_count - row);
+    const uint32_t column_count = target.get_column_count();
+    const PacedStep step = co_await job_.begin_step(
+        compute_drive_cost(column_count, uint64_t{column_count} * count * page_bytes));
+    result = co_await restore_rows(target, row, count);
+  }
+  if (counters_.lost_page_count > 0) {
+    segments_.get_table().report_damage(segment_.layout);
   }
   co_return result;
 }

@@ -7,6 +7,7 @@
 // - It pins nothing while it reads. The segment may be freed meanwhile, which ends the work.
 #pragma once
 
+#include "controller/store/runtime/paced_job.h"
 #include "controller/store/segments/segment_store.h"
 #include "controller/store/stripe/row_buffer.h"
 
@@ -29,11 +30,12 @@ class SegmentRestorer {
  public:
   // `cause` is `scrub` to read and verify every column. Otherwise it reads only what it needs.
   SegmentRestorer(StoreContext& context, SegmentStore& segments, const SegmentInfo& segment,
-                  DriveCause cause, RestoreCounters& counters)
+                  DriveCause cause, PacedJob& job, RestoreCounters& counters)
       : context_(context),
         segments_(segments),
         segment_(segment),
         cause_(cause),
+        job_(job),
         counters_(counters) {}
 
   // `target` is the segment's layout, with a spare unit in each column to fill.
@@ -59,6 +61,7 @@ class SegmentRestorer {
   SegmentStore& segments_;
   const SegmentInfo segment_;
   const DriveCause cause_;
+  PacedJob& job_;
   RestoreCounters& counters_;
   // Of each data page, by column and then row. Empty where a part of the summary is lost.
   std::vector<std::optional<uint64_t>> checksums_;

@@ -12,7 +12,10 @@ size_t get_section_index(RootSection section) { return static_cast<size_t>(secti
 }  // namespace
 
 Task<> RootLog::choose_root(RootCheck check) {
-  sections_ = co_await search_.emplace(context_, slots_, std::move(check)).choose_root();
+  const std::optional<RootSections> sections =
+      co_await search_.emplace(context_, slots_, std::move(check)).choose_root();
+  was_root_lost_ = !sections;
+  sections_ = sections.value_or(RootSections());
   inherited_sections_ = sections_;
 }
 
@@ -39,8 +42,9 @@ size_t RootLog::get_max_section_bytes(RootSection section) const {
   switch (section) {
     case RootSection::segment_table:
       return 6 * sixteenth_bytes - sector_bytes;  // The rest is the header's.
+    case RootSection::maintenance:
+      return sixteenth_bytes;
     case RootSection::block_map:
-      return 4 * sixteenth_bytes;
     case RootSection::volumes:
     case RootSection::journal:
       return 3 * sixteenth_bytes;

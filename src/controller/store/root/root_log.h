@@ -28,6 +28,8 @@ class RootLog final : public RootCommitter {
 
   // Reads the sections of the root to continue from. It writes nothing.
   Task<> choose_root(RootCheck check = nullptr);
+  // If so, the sections are empty. The caller must publish the loss before the first root.
+  bool was_root_lost() const { return was_root_lost_; }
   // Returns false if a section exceeds its limit, or is of an unknown kind.
   bool are_sections_valid() const;
   // Call it once, after choose_root. `table` must exist for as long as the reactor runs this log.
@@ -65,6 +67,7 @@ class RootLog final : public RootCommitter {
   std::optional<RootSearch> search_;  // Until the first root is written.
   RootSections inherited_sections_;   // Likewise.
   RootSections sections_;
+  bool was_root_lost_ = false;
   Position written_;
   Position committed_;
   uint64_t requested_capture_count_ = 0;

@@ -17,7 +17,7 @@ RootSearch::RootSearch(StoreContext& context, RootSlotTable& slots, RootCheck ch
       check_(std::move(check)),
       marked_rank_(RootRank::from_marker(context.assignment.root_marker)) {}
 
-Task<RootSections> RootSearch::choose_root() {
+Task<std::optional<RootSections>> RootSearch::choose_root() {
   if (marked_rank_ == RootRank{}) {
     offer_root({}, {});
   }
@@ -25,8 +25,17 @@ Task<RootSections> RootSearch::choose_root() {
     tasks_.spawn(inspect_drive(index));
   }
   tasks_.spawn(report_wait());
-  co_await context_.condition.wait_until([this] { return chosen_sections_.has_value(); });
-  co_return *chosen_sections_;
+  co_await context_.condition.wait_until([this] { return chosen_sections_ || is_root_lost(); });
+  const std::optional<RootSections> sections = chosen_sections_;
+  chosen_sections_ = sections.value_or(RootSections());
+  co_return sections;
+}
+
+bool RootSearch::is_root_lost() const {
+  const DriveMask abandoned = context_.assignment.abandoned_drives;
+  return abandoned.any() && (abandoned | select_drives([this](uint32_t index) {
+                               return slots_[index].is_writable;
+                             })).all();
 }
 
 Task<> RootSearch::inspect_drive(uint32_t drive_index) {

@@ -21,13 +21,14 @@ class RootSearch {
   RootSearch(StoreContext& context, RootSlotTable& slots, RootCheck check);
 
   // Waits, with a NamedWait, until a drive returns an acceptable root. The sections are empty in a
-  // new partition.
-  Task<RootSections> choose_root();
+  // new partition. Returns nullopt if only abandoned drives can have one.
+  Task<std::optional<RootSections>> choose_root();
 
  private:
   Task<> inspect_drive(uint32_t drive_index);
   Task<> read_until_successful(DriveRange range, MutableBytes destination);
   void offer_root(RootRank rank, RootSections sections);
+  bool is_root_lost() const;
   Task<> report_wait();
 
   StoreContext& context_;

@@ -18,6 +18,7 @@ enum class RootSection : uint8_t {
   block_map = 2,
   volumes = 3,  // The applied LSNs. They are published in the same callback as the map.
   journal = 4,
+  maintenance = 5,  // See MaintenanceState.
 };
 
 class RootCommitter {

@@ -38,6 +38,10 @@ class SegmentPool {
   virtual Task<> load_segment(SegmentId id) = 0;
   // Returns nullopt if the segment is free or does not exist.
   virtual std::optional<SegmentLayout> find_layout(SegmentId id) const = 0;
+  // Returns whether the segment's entry was on abandoned drives. It is loaded, and counts as free.
+  virtual bool is_entry_lost(SegmentId /*id*/) const { return false; }
+  // Call it when a page is lost. The segment is then evacuated, which records the loss in the map.
+  virtual void report_damage(const SegmentLayout& /*layout*/) {}
 
  private:
   friend class SegmentHold;

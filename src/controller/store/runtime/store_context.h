@@ -17,6 +17,11 @@ namespace dyad {
 // How long to wait before commands that drives failed are tried again.
 constexpr Duration store_retry_delay = 20ms;
 
+enum class Loss : uint8_t {
+  pages,    // Of data, the map or the segment table.
+  journal,  // Groups of which nothing may remain, not even evidence.
+};
+
 struct StoreContext {
   Reactor& reactor;
   StoreDrives& drives;
@@ -26,6 +31,8 @@ struct StoreContext {
   // change of the assignment. Any other change that a task may be waiting for must notify it.
   Condition condition{reactor};
   std::array<uint32_t, wait_cause_count> wait_counts{};
+  // Call it before a root can be without what shows the loss.
+  std::function<void(Loss)> report_loss = [](Loss /*loss*/) {};
 
   const StoreGeometry& get_geometry() const { return assignment.geometry; }
   bool is_waiting_for(WaitCause cause) const { return wait_counts[static_cast<size_t>(cause)] > 0; }

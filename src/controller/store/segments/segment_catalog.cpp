@@ -60,6 +60,29 @@ uint32_t SegmentCatalog::get_live_count(SegmentId id) const {
       std::clamp<int64_t>(get_stored_count(id) + change_count, 0, max_live_count));
 }
 
+bool SegmentCatalog::is_entry_lost(SegmentId id) const {
+  return get_entry(id).is_lost != 0 || (id < totals_.id_limit && !changed_entries_.contains(id) &&
+                                        pages_.is_lost(get_entry_page_index(id)));
+}
+
+bool SegmentCatalog::record_lost_entries() {
+  if (!pages_.has_lost_pages()) {
+    return false;
+  }
+  totals_.used_unit_counts = {};
+  totals_.data_unit_counts = {};
+  totals_.live_page_count = 0;
+  for (SegmentId id = 1; id < totals_.id_limit; ++id) {
+    if (is_entry_lost(id)) {
+      changed_entries_[id] = {.is_lost = 1};
+    }
+    add_to_totals(get_entry(id), 1);
+    totals_.live_page_count += get_live_count(id);
+  }
+  pages_.forget_lost_pages();
+  return true;
+}
+
 std::vector<SegmentId> SegmentCatalog::list_table_segments() const {
   std::vector<SegmentId> ids;
   for (const auto& [id, entry] : changed_entries_) {

@@ -26,6 +26,10 @@ class SegmentCatalog {
   // An ID that was never used has a free entry.
   SegmentEntry get_entry(SegmentId id) const;
   uint32_t get_live_count(SegmentId id) const;
+  // The entry must be loaded. See SegmentEntry::is_lost.
+  bool is_entry_lost(SegmentId id) const;
+  // Call it once all pages are loaded. Returns whether any was lost, and then corrects the totals.
+  bool record_lost_entries();
   size_t get_table_segment_count() const { return table_segment_count_; }
   // Ascending.
   std::vector<SegmentId> list_table_segments() const;

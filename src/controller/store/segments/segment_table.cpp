@@ -133,6 +133,7 @@ void SegmentTable::release_segment(SegmentId id) {
     catalog_->clear_live_count(id);
   }
   journal_ids_.erase(id);
+  evacuated_ids_.erase(id);
   released_ids_.insert(id);
   released_data_unit_count_ += entry.data_width;
   const SegmentLayout layout = entry.get_layout(id);
@@ -175,6 +176,22 @@ std::optional<SegmentLayout> SegmentTable::find_layout(SegmentId id) const {
   const SegmentEntry entry = catalog_->get_entry(id);
   return !entry.is_free() || released_ids_.contains(id) ? std::optional(entry.get_layout(id))
                                                         : std::nullopt;
+}
+
+void SegmentTable::request_evacuation(const SegmentLayout& layout, EvacuationCause cause) {
+  SegmentEntry entry = catalog_->get_entry(layout.id);
+  if (entry.is_free() || entry.generation != layout.generation ||
+      entry.stream == StreamKind::journal || entry.evacuation_cause >= cause) {
+    return;
+  }
+  entry.evacuation_cause = cause;
+  catalog_->set_entry(layout.id, entry);
+  evacuated_ids_.insert(layout.id);
+  units_->note_evacuation();
+  if (cause == EvacuationCause::damaged) {
+    context_.report_loss(Loss::pages);
+  }
+  context_.condition.notify();
 }
 
 Task<> SegmentTable::load_table() {
@@ -383,6 +400,10 @@ Task<> SegmentTable::run_maintenance() {
   co_await context_.condition.wait_until(
       [this] { return is_table_needed_ || roots_.has_committed_in_epoch(); });
   co_await catalog_->get_pages().load_all_pages();
+  if (catalog_->record_lost_entries()) {
+    units_->invalidate_capacity();
+    context_.report_loss(Loss::pages);
+  }
   co_await scan_table();
   is_table_loaded_ = true;
   signal_space_change();
@@ -401,6 +422,10 @@ Task<> SegmentTable::scan_table() {
       }
       if (entry.stream == StreamKind::journal) {
         journal_ids_.insert(id);
+      }
+      if (entry.evacuation_cause != EvacuationCause::none) {
+        evacuated_ids_.insert(id);
+        units_->note_evacuation();
       }
     } else if (!released_ids_.contains(id)) {
       free_id(id);
@@ -467,7 +492,9 @@ bool SegmentTable::can_free_oldest_release() const {
 void SegmentTable::free_id(SegmentId id) {
   if (catalog_->has_live_count(id)) {
     catalog_->clear_live_count(id);
-    free_ids_.insert(id);
+    if (!catalog_->is_entry_lost(id)) {
+      free_ids_.insert(id);
+    }
   }
 }
 

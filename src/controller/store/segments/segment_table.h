@@ -63,6 +63,12 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   bool is_loaded(SegmentId id) const override { return catalog_->has_entry(id); }
   Task<> load_segment(SegmentId id) override;
   std::optional<SegmentLayout> find_layout(SegmentId id) const override;
+  bool is_entry_lost(SegmentId id) const override { return catalog_->is_entry_lost(id); }
+  void report_damage(const SegmentLayout& layout) override {
+    request_evacuation(layout, EvacuationCause::damaged);
+  }
+  // It is stored, and ends with the segment's release. The journal's segments are ignored.
+  void request_evacuation(const SegmentLayout& layout, EvacuationCause cause);
 
   // These wait for the whole table, which loads in the background.
   Task<> load_table();
@@ -99,10 +105,15 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   // Returns how much `stream` can allocate without waiting for a release or a grant, even if two
   // devices fail.
   uint64_t get_available_bytes(StreamKind stream) const;
+  uint32_t get_used_unit_count(uint32_t drive_index) const {
+    return catalog_->get_totals().used_unit_counts[drive_index];
+  }
   uint64_t get_allocated_bytes(StreamKind stream) const;
   // While the pool has a shortage, one region at a time is drained: no unit is allocated in it, and
   // the collector moves its segments with VictimPolicy::evacuation. Then it is returned.
-  bool is_evacuating() const { return units_->is_draining() || units_->is_restriping(); }
+  bool is_evacuating() const {
+    return units_->is_draining() || units_->is_restriping() || !evacuated_ids_.empty();
+  }
   // `id` must be loaded.
   bool must_evacuate(SegmentId id) const { return units_->must_evacuate(catalog_->get_entry(id)); }
   // Also returns the regions that it can spare, if the pool has a shortage.
@@ -146,6 +157,7 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   IntervalSet free_ids_;                    // Before the scan ends, only some.
   absl::btree_set<SegmentId> journal_ids_;  // Likewise. With the summaries' segments.
   absl::flat_hash_set<SegmentId> open_ids_;
+  absl::flat_hash_set<SegmentId> evacuated_ids_;  // They have an EvacuationCause.
   absl::flat_hash_map<SegmentId, int32_t> hold_counts_;
   ReleaseQueue releases_;
   absl::flat_hash_set<SegmentId> released_ids_;  // Those in `releases_`.

@@ -25,6 +25,13 @@ constexpr uint32_t unit_index_limit = 1U << 27;
 
 constexpr size_t stream_kind_limit = 8;
 
+// Why the collector must empty a segment, however full it is. The values are stored.
+enum class EvacuationCause : uint8_t {
+  none,
+  sparse,   // It lacks a column, and its live pages are fewer than a rebuild would write.
+  damaged,  // It has lost pages.
+};
+
 // A free entry keeps its last layout, for the generation and for reads that are still in flight.
 struct SegmentEntry {
   std::array<PackedUnit, max_column_count> units{};
@@ -36,7 +43,10 @@ struct SegmentEntry {
   StreamKind stream{};  // 0 if the ID is free.
   uint8_t data_width = 0;
   uint8_t parity_count = 0;
-  std::array<uint8_t, 5> reserved{};
+  EvacuationCause evacuation_cause{};
+  // The entry was on abandoned drives. Its ID stays free for good, since pointers may name it.
+  uint8_t is_lost = 0;
+  std::array<uint8_t, 3> reserved{};
 
   bool is_free() const { return stream == StreamKind{}; }
   // The entry must be well formed, and in use.

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/work_meter.h"
+#include "controller/store/stripe/unit_state.h"
 
 namespace dyad {
 namespace {
@@ -171,6 +172,8 @@ Task<> TablePages::read_until_intact(std::vector<Page*> pages, DriveCause cause)
           (!page.page_index || is_table_page_well_formed(*page.page_index, buffers[index]))) {
         page.contents = std::make_unique<TablePage>(buffers[index]);
         charge_work(page_copy_cost);
+      } else if (reads[index].is_lost) {
+        give_up_if_abandoned(page);
       }
     }
     context_.condition.notify();
@@ -180,6 +183,26 @@ Task<> TablePages::read_until_intact(std::vector<Page*> pages, DriveCause cause)
     }
     wait.emplace(context_, WaitCause::damaged_metadata);
     co_await context_.condition.sleep_for(lost_page_retry_delay);
+  }
+}
+
+void TablePages::give_up_if_abandoned(Page& page) {
+  const SegmentId id = page.pointer.address.segment_id;
+  const std::optional<SegmentLayout> layout =
+      pool_.is_loaded(id) ? pool_.find_layout(id) : std::nullopt;
+  if (!layout || !is_abandoned(context_, *layout)) {
+    return;
+  }
+  log_error("partition {}: a page of the segment table is lost, with the segments that it lists",
+            context_.assignment.id);
+  page.contents = std::make_unique<TablePage>();
+  if (page.page_index) {
+    lost_page_indexes_.insert(*page.page_index);
+  }
+  for (uint32_t index = 0; index < directories_.size(); ++index) {
+    if (&directories_[index].page == &page) {
+      lost_directory_indexes_.insert(index);
+    }
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include <deque>
 
+#include <set>
 #include "controller/store/runtime/page_io.h"
 #include "controller/store/runtime/store_context.h"
 #include "controller/store/segments/table_format.h"
@@ -26,9 +27,21 @@ class TablePages {
              std::span<const BlockPointer> directory_pointers);
 
   bool is_loaded(uint32_t page_index) const;
-  // Both wait, with a NamedWait, while a page is lost.
+  // Both wait, with a NamedWait, while a page is lost. One on abandoned drives becomes zeros.
   Task<> load_page(uint32_t page_index);
   Task<> load_all_pages();
+  // Returns whether the page, or its directory, was on abandoned drives.
+  bool is_lost(uint32_t page_index) const {
+    return lost_page_indexes_.contains(page_index) ||
+           lost_directory_indexes_.contains(page_index / directory_pointer_count);
+  }
+  bool has_lost_pages() const {
+    return !lost_page_indexes_.empty() || !lost_directory_indexes_.empty();
+  }
+  void forget_lost_pages() {
+    lost_page_indexes_.clear();
+    lost_directory_indexes_.clear();
+  }
   // The page must be loaded.
   const TablePage& get_page(uint32_t page_index) const;
 
@@ -62,6 +75,7 @@ class TablePages {
   // The reads continue if the caller is cancelled.
   Task<> load_pages(std::span<Page> pages, DriveCause cause);
   Task<> read_until_intact(std::vector<Page*> pages, DriveCause cause);
+  void give_up_if_abandoned(Page& page);
   void set_page(Page& page, const BlockPointer& pointer, Bytes contents);
   void count_page(const BlockPointer& pointer, int32_t page_count);
 
@@ -71,6 +85,8 @@ class TablePages {
   std::deque<Directory> directories_;
   absl::btree_map<SegmentId, uint32_t> segment_page_counts_;
   uint64_t stored_page_count_ = 0;
+  std::set<uint32_t> lost_page_indexes_;
+  std::set<uint32_t> lost_directory_indexes_;
   TaskGroup reads_{context_.condition};
 };
 

@@ -84,7 +84,8 @@ void UnitAllocator::set_restriping(bool is_restriping) {
 bool UnitAllocator::must_evacuate(const SegmentEntry& entry) const {
   const auto is_draining = [this](PackedUnit unit) { return is_draining_unit(unit.unit_index); };
   return !entry.is_free() && (std::ranges::any_of(entry.get_units(), is_draining) ||
-                              (is_restriping_ && is_too_wide(entry)));
+                              (is_restriping_ && is_too_wide(entry)) ||
+                              entry.evacuation_cause != EvacuationCause::none);
 }
 
 void UnitAllocator::add_listed_units(std::span<const PackedUnit> units) {

@@ -33,6 +33,8 @@ class UnitAllocator {
   void end_drain();
   bool is_draining() const { return draining_range_.first < draining_range_.second; }
   uint64_t get_drain_count() const { return drain_count_; }
+  // A segment has got an EvacuationCause, which counts as a drain.
+  void note_evacuation() { ++drain_count_; }
   // While it is set, the segments that are too wide are evacuated too. Setting it counts as a
   // drain.
   void set_restriping(bool is_restriping);

@@ -29,7 +29,8 @@ SegmentInfo describe_segment(const StoreContext& context, const SegmentCatalog& 
           .contents = {entry.row_count, entry.last_summary},
           .live_page_count = catalog.get_live_count(id),
           .page_capacity = get_page_capacity(context.get_geometry(), entry.data_width),
-          .reusable_page_count = count_reusable_pages(context, entry)};
+          .reusable_page_count = count_reusable_pages(context, entry),
+          .evacuation_cause = entry.evacuation_cause};
 }
 
 Task<std::optional<SegmentInfo>> VictimChooser::choose_victim(

@@ -17,6 +17,7 @@ struct SegmentInfo {
   uint32_t page_capacity = 0;  // What full stripes would hold, without their summaries.
   // The part of it that a release gains: allocation avoids the units of failed and suspect drives.
   uint32_t reusable_page_count = 0;
+  EvacuationCause evacuation_cause{};
 };
 
 enum class VictimPolicy : uint8_t {

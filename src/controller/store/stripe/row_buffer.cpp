@@ -114,10 +114,17 @@ DriveRange RowBuffer::get_range(uint32_t column_index) const {
 }
 
 Task<> RowBuffer::read_until_successful(uint32_t column_index) {
-  while (get_unit_state(context_, layout_.units[column_index]) != UnitState::replaced) {
+  const auto is_gone = [&] {
+    return get_unit_state(context_, layout_.units[column_index]) == UnitState::replaced;
+  };
+  while (!is_gone()) {
     CommandBatch commands(context_, cause_);
     commands.read(get_range(column_index), get_fragment(column_index));
-    co_await commands.wait_for_all();
+    co_await context_.condition.wait_until(
+        [&] { return commands.get_pending_count() == 0 || is_gone(); });
+    if (is_gone()) {
+      co_return;
+    }
     if (commands.get_failed_count() == 0) {
       present_columns_.set(column_index);
       co_return;

@@ -77,6 +77,12 @@ Task<> StripeReader::recover_runs(std::span<const UnreadRun> runs, DriveCause ca
     }
   }
   co_await recoveries.wait_for_all();
+  for (const UnreadRun& run : runs) {
+    const std::optional<SegmentLayout> layout = find_layout(run.reads[0].pointer.address);
+    if (layout && std::ranges::any_of(run.reads, &PageRead::is_lost)) {
+      pool_.report_damage(*layout);
+    }
+  }
 }
 
 Task<bool> StripeReader::read_summary(SegmentContents contents,

@@ -35,4 +35,13 @@ inline ColumnSet find_missing_columns(const StoreContext& context, const Segment
   return columns;
 }
 
+// Returns whether more of the segment is gone than its parity covers. That implies an operator's
+// consent, since only abandon_drives can cause it (S10).
+inline bool is_abandoned(const StoreContext& context, const SegmentLayout& layout) {
+  return std::ranges::count_if(std::span(layout.units).first(layout.get_column_count()),
+                               [&](const AllocationUnit& unit) {
+                                 return get_unit_state(context, unit) == UnitState::replaced;
+                               }) > layout.parity_count;
+}
+
 }  // namespace dyad

@@ -33,6 +33,21 @@ class DriveEdits : public testing::Test {
   wire::ArrayConfig config_;
 };
 
+TEST_F(DriveEdits, AbandonsOnlyDeadDrivesThatDataNeeds) {
+  create_store_on_devices(drive_count);
+  EXPECT_TRUE(absl::IsFailedPrecondition(abandon_drives(config_, 0b011, /*dead_drives=*/0b011)));
+  EXPECT_TRUE(absl::IsFailedPrecondition(abandon_drives(config_, 0b1111, /*dead_drives=*/0b111)));
+  EXPECT_TRUE(absl::IsFailedPrecondition(abandon_drives(config_, 0x3fffff, 0x3fffff)));
+  EXPECT_EQ(select_failed_drives(config_.store()), DriveMask());
+
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(abandon_drives(config_, 0b111, /*dead_drives=*/0b111));
+    EXPECT_EQ(select_failed_drives(config_.store()), DriveMask(0b111));
+    EXPECT_EQ(config_.store().drives(2).incarnation(), 1);
+    EXPECT_EQ(count_tolerated(), -1);
+  }
+}
+
 TEST_F(DriveEdits, ThirdFailureNeedsRebuild) {
   create_store_on_devices(drive_count);
   ASSERT_OK(fail_drive(config_, 0, {}));

@@ -1,0 +1,54 @@
+"""A third drive fails at format level 4, and an operator accepts the loss."""
+
+from lab_harness import wait_until
+
+DEAD_DRIVES = ("3", "9", "16", "17", "21")
+
+
+def test_lost_blocks_are_listed_until_they_are_overwritten(lab):
+    def list_lost_blocks():
+        return lab.run_json("volume", "lost-blocks", "vol1")
+
+    def get_events():
+        return lab.run_command("events").stdout
+
+    lab.create(
+        format_level=4, drive_size="2GiB", volumes=1, volume_size="512MiB", cache_size="16MiB"
+    )
+    lab.wait_until_balanced()
+    lab.run_job("fill", "rw=write bs=128k")
+    lab.wait_until_writes_are_destaged(512 * 8)
+    assert "no lost blocks" in lab.run_command("volume", "lost-blocks", "vol1").stdout
+    lab.expect_failure("drive 3 answers", "drive", "abandon", "3", "--accept-data-loss")
+
+    for index in DEAD_DRIVES:
+        lab.inject_fault("fail-drive", index)
+    wait_until(
+        lambda: (
+            sum(drive["health"] != "ok" for drive in lab.run_json("drive", "list")["drives"])
+            == len(DEAD_DRIVES)
+        ),
+        "the faulty drives",
+    )
+    lab.expect_failure("last copy", "drive", "fail", "3")
+    lab.expect_failure("--accept-data-loss", "drive", "abandon", *DEAD_DRIVES)
+    pool = lab.run_json("drive", "abandon", *DEAD_DRIVES, "--accept-data-loss", "--wait")
+    assert pool["tolerated_drive_failures"] == 2
+    lost = list_lost_blocks()
+    assert lost["lost_bytes"] > 1024 * 4096
+    wait_until(lambda: "rebuild has restored the protection" in get_events(), "the event")
+    assert get_events().count("Drive 9 was abandoned") == 1
+
+    lab.run_command("volume", "move", "vol1", "b")
+    lab.wait_until_balanced()
+    assert list_lost_blocks() == lost
+    lab.inject_fault("kill", "b")
+    lab.wait_for_state("solo")
+    assert list_lost_blocks() == lost
+    message = f"{lost['lost_bytes'] // 4096} block(s) of 4 KiB are lost"
+    wait_until(lambda: message in lab.run_command("status").stdout, "the warning")
+
+    lab.run_job("restore", "rw=write bs=128k")
+    assert list_lost_blocks()["ranges"] == []
+    assert lab.run_json("pool", "scrub", "--wait")["scrub"]["lost_pages"] == 0
+    wait_until(lambda: "The scrub verified" in get_events(), "the scrub's event")
