@@ -230,6 +230,7 @@ class Player {
              (!fill.throttles_drives && get_time() - *peak_time >= saturation_duration);
     });
     fill_hosts_.signal_children(SIGTERM);
+    follows_fill_ = true;
     status.Update(lab::override_drive_write_rate(array_, drive_write_rate_));
     // The cache drains from here on, so the next step must not wait for the writers to exit.
     return status;
@@ -268,7 +269,11 @@ class Player {
     return lab::set_drive_write_rate(array_, drive_write_rate_);
   }
 
-  Status perform_action(const OperatorCommand& command, const Step& step) {
+  Status perform_action(OperatorCommand command, const Step& step) {
+    // A fill's hosts exit during the next step, and one path of each may close before the other.
+    if (command.is_drain && std::exchange(follows_fill_, false)) {
+      command.arguments.emplace_back("--force");
+    }
     if (!command.changes_firmware) {
       observer_.expect_failback();
       return run_command(command, step.timeout);
@@ -414,6 +419,7 @@ class Player {
   HostLauncher launcher_;
   ChildGroup load_hosts_;
   ChildGroup fill_hosts_;
+  bool follows_fill_ = false;  // A fill has ended since the last drain.
   std::unique_ptr<AccessProbe> access_probe_;
   uint32_t running_host_count_ = 0;
   bool has_started_neighbors_ = false;

@@ -113,7 +113,8 @@ StatusOr<Action> parse_action(std::string_view text, const std::string& firmware
     case Verb::drain:
     case Verb::rejoin:
       RETURN_IF_ERROR(parse_slot(argument).status());
-      return OperatorCommand{.arguments = {"controller", words[0], argument}};
+      return OperatorCommand{.arguments = {"controller", words[0], argument},
+                             .is_drain = verb == Verb::drain};
     case Verb::wait:
       return make_action<Wait>(parse_condition(text.substr(text.find(words[0]) + words[0].size())));
     case Verb::dyad:

@@ -32,6 +32,7 @@ struct SetDriveRate {
 struct OperatorCommand {
   std::vector<std::string> arguments;  // Of `dyad --array LAB`.
   bool changes_firmware = false;       // Both controllers must run another image afterwards.
+  bool is_drain = false;
 };
 struct Repeat {
   uint64_t count = 0;
