@@ -254,6 +254,7 @@ The symptom, cause and fix of each defect.
 - [A recovered volume lost later writes](bugs/recovered-volume-loses-later-writes.md)
 - [A recovery dropped the journal, and then lost later writes](bugs/recovery-drops-journal.md)
 - [A volume is `redundant` while a corrupt record is repaired](bugs/redundant-during-repair.md)
+- [Partitions exchanged regions that none of them needed](bugs/regions-exchanged-for-headroom.md)
 - [The runbook for reinstalling firmware failed](bugs/reinstall-runbook-refused.md)
 - [A live cache stayed in memory after its link was removed](bugs/removed-cache-link-leaks-live-cache.md)
 - [A repeated `dyad init` formatted an unmounted directory](bugs/repeated-init-formats-unmounted-directory.md)

@@ -20,6 +20,7 @@ struct RegionChange {
   const PartitionState* partition = nullptr;
   std::vector<Extent> regions;
   size_t missing_count = 0;
+  size_t optional_count = 0;  // Beyond the missing ones.
   size_t returned_count = 0;
   size_t granted_count = 0;
 
@@ -37,35 +38,45 @@ RegionChange remove_returned_regions(const PartitionState& partition,
   change.returned_count = std::erase_if(change.regions, [&](const Extent& region) {
     return std::ranges::count(progress.returned_regions, region) > 0;
   });
-  change.missing_count = subtract_saturating(
+  const size_t absent_count = subtract_saturating(
       std::min(progress.requested_region_count, max_region_count), change.regions.size());
+  change.optional_count = std::min<size_t>(absent_count, progress.optional_region_count);
+  change.missing_count = absent_count - change.optional_count;
   return change;
 }
 
-void grant_regions(size_t region_count, std::span<const Extent>& free_regions,
-                   RegionChange& change) {
+// Returns how many regions were left to grant.
+size_t grant_regions(size_t region_count, std::span<const Extent>& free_regions,
+                     RegionChange& change) {
   region_count = std::min(region_count, free_regions.size());
   std::ranges::copy(free_regions.first(region_count), std::back_inserter(change.regions));
   free_regions = free_regions.subspan(region_count);
   change.granted_count += region_count;
-  change.missing_count = subtract_saturating(change.missing_count, region_count);
+  return region_count;
 }
 
-// Regions that this transaction releases are not free yet: the enclosure first zeroes them.
-void grant_missing_regions(const ArrayState& state, std::vector<RegionChange>& changes) {
-  const std::vector<Extent> all_free_regions = list_free_regions(*state.config);
-  std::span<const Extent> free_regions = all_free_regions;
-  // In turns, so that scarce regions are shared.
+// One region at a time, so that scarce regions are shared.
+void grant_in_turns(size_t RegionChange::* count, std::span<const Extent>& free_regions,
+                    std::vector<RegionChange>& changes) {
   for (size_t previous_count = 0;
        std::exchange(previous_count, free_regions.size()) != free_regions.size();) {
     for (RegionChange& change : changes) {
-      grant_regions(std::min<size_t>(change.missing_count, 1), free_regions, change);
+      change.*count -= grant_regions(std::min<size_t>(change.*count, 1), free_regions, change);
     }
   }
-  const bool is_any_missing = std::ranges::any_of(state.config->store().partitions(),
-                                                  &wire::PartitionConfig::missing_region_count);
-  const size_t max_margin =
-      is_any_missing ? 0 : free_regions.size() / grant_margin_divisor / state.partitions.size();
+}
+
+// Regions that this transaction releases are not free yet: the enclosure first zeroes them.
+void grant_requested_regions(const ArrayState& state, std::vector<RegionChange>& changes) {
+  const std::vector<Extent> all_free_regions = list_free_regions(*state.config);
+  std::span<const Extent> free_regions = all_free_regions;
+  grant_in_turns(&RegionChange::missing_count, free_regions, changes);
+  if (std::ranges::any_of(state.config->store().partitions(),
+                          &wire::PartitionConfig::missing_region_count)) {
+    return;
+  }
+  grant_in_turns(&RegionChange::optional_count, free_regions, changes);
+  const size_t max_margin = free_regions.size() / grant_margin_divisor / state.partitions.size();
   for (RegionChange& change : changes) {
     if (change.granted_count > 0) {
       grant_regions(std::min(change.regions.size() / grant_margin_divisor, max_margin),
@@ -135,8 +146,9 @@ Transition plan_region_change(const ArrayState& state, BootId boot_id,
       changes.push_back(remove_returned_regions(*partition, entry));
     }
   }
-  if (std::ranges::any_of(changes, &RegionChange::missing_count)) {
-    grant_missing_regions(state, changes);
+  if (std::ranges::any_of(changes, &RegionChange::missing_count) ||
+      std::ranges::any_of(changes, &RegionChange::optional_count)) {
+    grant_requested_regions(state, changes);
   }
   std::erase_if(changes,
                 [&](const RegionChange& change) { return !change.is_due(time_since_change); });

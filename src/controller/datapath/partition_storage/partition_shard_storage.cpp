@@ -37,6 +37,7 @@ std::optional<WaitCause> find_wait_cause(const PartitionStore& store) {
 
 bool needs_region_change(const PartitionProgress& progress, const PartitionProgress& reported) {
   return progress.requested_region_count > reported.requested_region_count ||
+         progress.optional_region_count < reported.optional_region_count ||
          progress.returned_regions.size() > reported.returned_regions.size();
 }
 

@@ -132,6 +132,8 @@ struct PartitionProgress {
   bool is_open = false;  // It has committed a root in this epoch (rule S6).
   // The partition asks for regions until it has this many. It asks ahead of need.
   uint32_t requested_region_count = 0;
+  // How many of those are only ahead of need. No other partition returns a region for them.
+  uint32_t optional_region_count = 0;
   // Regions to which no root that could be chosen refers, and which it will not use. Each is listed
   // until an assignment lacks it. A later assignment may grant it again.
   std::vector<Extent> returned_regions;

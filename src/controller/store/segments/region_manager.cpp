@@ -44,24 +44,29 @@ void RegionManager::apply_assignment() {
   context_.condition.notify();
 }
 
-uint32_t RegionManager::choose_requested_region_count(uint64_t required_count) {
+RegionRequest RegionManager::choose_request(uint64_t required_count) {
   const uint64_t free_count = units_.get_assured_segment_count();
   const uint64_t min_free_count = get_min_free_segment_count(required_count);
   has_shrunk_ = has_shrunk_ && free_count >= min_free_count;
   const uint64_t headroom_count =
       context_.assignment.may_grow && !has_shrunk_ ? get_headroom_segment_count() : 0;
-  const uint64_t region_count = regions_.size() - returned_regions_.size();
+  const auto region_count = static_cast<uint32_t>(regions_.size() - returned_regions_.size());
   if (free_count >= std::max(min_free_count, required_count + headroom_count) ||
       !returned_regions_.empty() || units_.get_data_width() == 0) {
-    return static_cast<uint32_t>(region_count);
+    return {region_count};
   }
   // A grant is a transaction, so it asks for half more than the headroom.
-  const uint64_t target_count = std::max(min_free_count, required_count + headroom_count * 3 / 2);
+  const uint32_t missing_count =
+      count_missing_regions(std::max(min_free_count, required_count + headroom_count * 3 / 2));
+  return {region_count + missing_count, missing_count - count_missing_regions(min_free_count)};
+}
+
+uint32_t RegionManager::count_missing_regions(uint64_t target_free_count) const {
   const StoreGeometry& geometry = context_.get_geometry();
   const uint64_t unit_count =
-      (target_count - free_count) * (units_.get_data_width() + geometry.parity_count);
+      subtract_saturating(target_free_count, units_.get_assured_segment_count()) *
+      (units_.get_data_width() + geometry.parity_count);
   return static_cast<uint32_t>(
-      region_count +
       divide_round_up(unit_count, uint64_t{geometry.region_unit_count} * drive_count));
 }
 

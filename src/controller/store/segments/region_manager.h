@@ -6,6 +6,12 @@
 
 namespace dyad {
 
+// See PartitionProgress.
+struct RegionRequest {
+  uint32_t requested_count = 0;
+  uint32_t optional_count = 0;
+};
+
 class RegionManager {
  public:
   RegionManager(StoreContext& context, UnitAllocator& units) : context_(context), units_(units) {}
@@ -15,7 +21,7 @@ class RegionManager {
   void apply_assignment();
 
   // `required_count` is the number of free segments that the partition needs without any headroom.
-  uint32_t choose_requested_region_count(uint64_t required_count);
+  RegionRequest choose_request(uint64_t required_count);
   // Returns empty regions, and begins to drain another one if they are too few. It drains none with
   // a unit index that `collect_fixed_units` returns. This holder must have committed a root.
   void return_spare_regions(uint64_t required_count,
@@ -26,6 +32,7 @@ class RegionManager {
 
  private:
   bool can_spare_region(const Extent& region, uint64_t min_free_count) const;
+  uint32_t count_missing_regions(uint64_t target_free_count) const;
   void begin_drain(const IntervalSet& fixed_units);
   void end_drain();
   uint64_t get_headroom_segment_count() const;

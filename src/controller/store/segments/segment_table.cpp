@@ -293,11 +293,13 @@ PartitionProgress SegmentTable::update_progress() {
   if (roots_.has_committed_in_epoch() && is_table_loaded_) {
     regions_->return_spare_regions(required_count, [this] { return collect_journal_units(); });
   }
+  const RegionRequest request = regions_->choose_request(required_count);
   const SpaceUsage usage = get_usage();
   return {.id = context_.assignment.id,
           .epoch = context_.assignment.epoch,
           .is_open = roots_.has_committed_in_epoch(),
-          .requested_region_count = regions_->choose_requested_region_count(required_count),
+          .requested_region_count = request.requested_count,
+          .optional_region_count = request.optional_count,
           .returned_regions = regions_->get_returned_regions(),
           .used_bytes = usage.used_bytes,
           .free_bytes = usage.free_bytes};

@@ -151,6 +151,13 @@ TEST_F(RegionPlan, AStarvingPartitionGetsTheRegionsThatTheOtherControllerReturns
   EXPECT_EQ(get_assignment(Slot::b).pool_shortage_region_count, 0);
 }
 
+TEST_F(RegionPlan, ARequestAheadOfNeedTakesFreeRegionsButCausesNoShortage) {
+  const PartitionProgress progress{.requested_region_count = 60, .optional_region_count = 50};
+  EXPECT_EQ(report_progress(Slot::a, progress), "region_granted=48");
+  EXPECT_EQ(report_progress(Slot::a, progress), "");
+  EXPECT_EQ(get_assignment(Slot::b).pool_shortage_region_count, 0);
+}
+
 TEST_F(RegionPlan, AShortageRisesAtOnceAndFallsOnlyAfterADelay) {
   const auto report_request = [&](uint32_t region_count, Duration time_since_change) {
     report_progress(Slot::a, {.requested_region_count = region_count}, time_since_change);
