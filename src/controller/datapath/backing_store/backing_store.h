@@ -27,6 +27,7 @@ struct StoreStatus {
 struct DestageGoal {
   // The records up to this LSN go before those of other volumes, however empty the cache is.
   Lsn urgent_lsn = 0;
+  Lsn single_copy_lsn = 0;  // At most urgent_lsn. The records up to it are in no journal.
   // A corrupt record counts as lost only once an attached partner has had time to repair it.
   bool is_partner_attached = false;
 };

@@ -35,14 +35,17 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
     period_end_time_ = now + rate_period;
   }
   bool is_urgent = false;
+  bool has_single_copy_records = false;
   bool is_journal_late = false;
   for (Destager* destager : destagers_) {
     DEBUG_ONLY(destager->check_invariants());
     destager->track_time(now);
     const DestageDemand demand = destager->get_demand();
     is_urgent |= demand.is_urgent && demand.health.can_use_drives();
+    has_single_copy_records |= demand.has_single_copy_records && demand.health.can_use_drives();
     is_journal_late |= demand.is_journal_late;
   }
+  publish_state(has_single_copy_records_, has_single_copy_records, totals_.single_copy_shard_count);
   publish_state(is_journal_late_, is_journal_late, totals_.late_journal_shard_count);
   publish_state(is_urgent_, is_urgent, totals_.urgent_shard_count);
   publish_journal_pressure(is_urgent ? journal_pressure : JournalPressure::low);

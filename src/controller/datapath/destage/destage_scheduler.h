@@ -19,6 +19,7 @@ struct DestageWindow {
 // How many of a controller's shards are in each state.
 struct DestageTotals {
   std::atomic<int> urgent_shard_count = 0;
+  std::atomic<int> single_copy_shard_count = 0;
   std::atomic<int> late_journal_shard_count = 0;
   // Element i counts the urgent shards whose JournalPressure is above i.
   std::array<std::atomic<int>, static_cast<size_t>(JournalPressure::over_three_quarters_full)>
@@ -48,6 +49,8 @@ class DestageScheduler {
   bool is_journal_space_urgent() const {
     return get_highest_journal_pressure() >= JournalPressure::over_half_full;
   }
+  // Returns whether any shard of the controller has DestageDemand::has_single_copy_records.
+  bool is_destaging_single_copies() const { return totals_.single_copy_shard_count > 0; }
   // Returns how many records the shard has written. A later checkpoint frees their frames.
   uint64_t get_written_record_count() const { return window_.written_record_count; }
 
@@ -81,6 +84,7 @@ class DestageScheduler {
   std::array<uint64_t, 2> period_start_counts_{};
   TimePoint period_end_time_ = TimePoint::min();
   bool is_urgent_ = false;
+  bool has_single_copy_records_ = false;
   bool is_journal_late_ = false;
   JournalPressure journal_pressure_ = JournalPressure::low;  // It is low without urgent records.
   bool may_submit_ = false;

@@ -16,7 +16,8 @@ enum class CachePressure : uint8_t { low, above_threshold, nearly_full };
 struct DestageDemand {
   bool is_dirty = false;   // Records exist above the checkpoint.
   bool is_urgent = false;  // Committed records up to a DestageGoal::urgent_lsn are not yet written.
-  bool is_retrying = false;  // A drive has failed an attempt since the last checkpoint.
+  bool has_single_copy_records = false;  // Of volumes that can destage. Only the store sets it.
+  bool is_retrying = false;              // A drive has failed an attempt since the last checkpoint.
   DestageHealth health;
   bool is_journal_late = false;  // Hosts' writes are queued for the drives that it would use.
   TimePoint last_write_time;     // Of a host.

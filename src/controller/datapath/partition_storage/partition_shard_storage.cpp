@@ -101,6 +101,7 @@ std::unique_ptr<PartitionShardStorage::Partition> PartitionShardStorage::open_pa
       .reactor = resources_.reactor,
       .drives = *drives,
       .map_cache = map_cache_,
+      .batch_pool = batch_pool_,
       .scheduler = resources_.destage,
       .jobs = resources_.jobs,
       .may_replay = std::bind_front(&VolumeDirectory::may_replay, &resources_.volumes),

@@ -61,6 +61,7 @@ class PartitionShardStorage final : public ShardStorage {
   Callback<void()> request_report_;
   ShardDrives drives_;
   MapPageCache map_cache_;
+  DestageBatchPool batch_pool_;
   StoreCounters ended_counters_;  // Of the epochs that have ended.
   std::vector<std::unique_ptr<Partition>> partitions_;
   std::vector<std::unique_ptr<Partition>> ended_partitions_;  // Until finish_assignments.

@@ -51,9 +51,12 @@ bool VolumeJournal::tick(bool may_trim) {
 }
 
 Lsn VolumeJournal::get_urgent_lsn() const {
+  return std::max(storage_.get_urgent_lsn(), get_single_copy_lsn());
+}
+
+Lsn VolumeJournal::get_single_copy_lsn() const {
   const RecoveryRecord& record = assignment_.record;
-  return std::max(storage_.get_urgent_lsn(),
-                  record.has_journal() ? record.journal_start_lsn - 1 : 0);
+  return record.has_journal() ? record.journal_start_lsn - 1 : 0;
 }
 
 size_t VolumeJournal::count_unjournaled_records() const {

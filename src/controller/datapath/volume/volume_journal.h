@@ -43,6 +43,7 @@ class VolumeJournal {
 
   // Returns the LSN up to which destage should go first, for redundancy or for journal space.
   Lsn get_urgent_lsn() const;
+  Lsn get_single_copy_lsn() const;
   // Returns how many of the log's records the journal lacks.
   size_t count_unjournaled_records() const;
 

@@ -477,8 +477,9 @@ bool VolumeOwner::tick(bool may_trim) {
   } else {
     stall_check_end_time_.reset();
   }
-  store_->set_destage_goal(
-      {.urgent_lsn = urgent_lsn, .is_partner_attached = is_partner_attached()});
+  store_->set_destage_goal({.urgent_lsn = urgent_lsn,
+                            .single_copy_lsn = journal_->get_single_copy_lsn(),
+                            .is_partner_attached = is_partner_attached()});
   return journal_->tick(may_trim);
 }
 

@@ -53,6 +53,9 @@ class DestageSource {
   // Returns whether a merge's read began after `time`, as did all the others.
   bool has_only_reads_after(TimePoint time) const;
   bool is_gathered() const { return get_gathered_lsn() >= log_.get_commit_lsn(); }
+  bool has_single_copy_records() const {
+    return get_gathered_lsn() < std::min(goal_.single_copy_lsn, log_.get_commit_lsn());
+  }
   // These three compare DestageGoal::urgent_lsn with the stages.
   bool has_urgent_records() const { return get_gathered_lsn() < get_urgent_lsn(); }
   bool awaits_urgent_insertion() const { return inserted_lsn_ < get_urgent_lsn(); }

@@ -32,10 +32,12 @@ constexpr Duration nearly_full_checkpoint_interval = 20ms;
 
 PartitionDestager::PartitionDestager(const BlockServices& services, RootCommitter& root,
                                      PageWriter& writer, DestageScheduler& scheduler,
-                                     uint64_t cache_record_count, Callbacks callbacks)
+                                     DestageBatchPool& batch_pool, uint64_t cache_record_count,
+                                     Callbacks callbacks)
     : services_(services),
       writer_(writer),
       scheduler_(scheduler),
+      batch_pool_(batch_pool),
       cache_record_count_(cache_record_count),
       batch_page_count_(round_up(min_batch_page_count, writer.get_stripe_page_count())),
       window_(batch_page_count_, services.context.get_geometry().data_width),
@@ -154,7 +156,9 @@ DestageDemand PartitionDestager::get_demand() const {
     }
     if (source->awaits_urgent_insertion() || is_urgent(*source)) {
       demand.is_urgent = true;
-      has_healthy_urgent_source |= !source->get_health().is_stalled;
+      const bool is_healthy = !source->get_health().is_stalled;
+      has_healthy_urgent_source |= is_healthy;
+      demand.has_single_copy_records |= is_healthy && source->has_single_copy_records();
     }
   }
   demand.health.is_stalled = is_stalled_ || (demand.is_urgent && !has_healthy_urgent_source);
@@ -171,7 +175,7 @@ void PartitionDestager::start_checkpoint(TimePoint now, CachePressure pressure) 
 
 DestageStep PartitionDestager::submit_records() {
   if (open_batch_ == nullptr &&
-      (closed_batches_.size() >= WriteWindow::max_batch_count ||
+      ((!closed_batches_.empty() && !batch_pool_.has_room()) ||
        !window_.has_room(count_unwritten_pages()) || !is_batch_worthwhile())) {
     return DestageStep::incomplete;
   }
@@ -259,11 +263,7 @@ DestageSource* PartitionDestager::choose_source(bool may_add_merges) {
 }
 
 void PartitionDestager::open_batch() {
-  if (spare_batches_.empty()) {
-    spare_batches_.push_back(std::make_unique<DestageBatch>(batch_page_count_));
-  }
-  open_batch_ = std::move(spare_batches_.back());
-  spare_batches_.pop_back();
+  open_batch_ = batch_pool_.acquire_batch(batch_page_count_);
   open_batch_->max_page_count = window_.get_batch_page_count();
   open_batch_->number = next_batch_number_;
   open_batch_time_ = services_.context.reactor.get_time();
@@ -294,13 +294,9 @@ Task<> PartitionDestager::insert_batches() {
              services_.map.has_room();
     });
     insert_batch(*closed_batches_.front());
-    spare_batches_.push_back(std::move(closed_batches_.front()));
     closed_batches_.pop_front();
     request_checkpoint_if_due();
     scheduler_.note_progress();
-    if (closed_batches_.empty() && count_pending_pages() == 0) {
-      spare_batches_.clear();
-    }
   }
 }
 
@@ -319,7 +315,6 @@ void PartitionDestager::insert_batch(DestageBatch& batch) {
   scheduler_.get_window().written_record_count += batch.record_count;
   checkpointer_.note_insertion(batch);
   is_stalled_ = false;
-  batch.clear();
 }
 
 void PartitionDestager::request_checkpoint_if_due() {

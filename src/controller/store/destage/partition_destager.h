@@ -10,8 +10,8 @@
 #include <deque>
 
 #include "controller/datapath/destage/destage_scheduler.h"
+#include "controller/store/destage/batch_pool.h"
 #include "controller/store/destage/checkpointer.h"
-#include "controller/store/destage/write_window.h"
 
 namespace dyad {
 
@@ -35,7 +35,8 @@ class PartitionDestager final : public Destager {
   // `cache_record_count` is the capacity of the controller's cache, to which batches and
   // checkpoints are scaled.
   PartitionDestager(const BlockServices& services, RootCommitter& root, PageWriter& writer,
-                    DestageScheduler& scheduler, uint64_t cache_record_count, Callbacks callbacks);
+                    DestageScheduler& scheduler, DestageBatchPool& batch_pool,
+                    uint64_t cache_record_count, Callbacks callbacks);
   PartitionDestager(const PartitionDestager&) = delete;
   PartitionDestager& operator=(const PartitionDestager&) = delete;
   ~PartitionDestager() override;
@@ -61,6 +62,9 @@ class PartitionDestager final : public Destager {
   // Returns whether records have a single copy, or keep the journal too long.
   bool has_urgent_records() const {
     return std::ranges::any_of(sources_, &DestageSource::awaits_urgent_insertion);
+  }
+  bool is_controller_destaging_single_copies() const {
+    return scheduler_.is_destaging_single_copies();
   }
   bool has_batches_in_flight() const { return !closed_batches_.empty(); }
   // Returns how many pages are yet to be written, if no further record is appended.
@@ -89,6 +93,7 @@ class PartitionDestager final : public Destager {
   const BlockServices services_;
   PageWriter& writer_;
   DestageScheduler& scheduler_;
+  DestageBatchPool& batch_pool_;
   const uint64_t cache_record_count_;
   const size_t batch_page_count_;
   WriteWindow window_;
@@ -99,10 +104,9 @@ class PartitionDestager final : public Destager {
   std::vector<DestageSource*> sources_;
   DestageSource* current_source_ = nullptr;  // It continues until the batch is full.
 
-  std::unique_ptr<DestageBatch> open_batch_;
+  DestageBatchPool::Handle open_batch_;
   TimePoint open_batch_time_;
-  std::deque<std::unique_ptr<DestageBatch>> closed_batches_;  // Oldest first.
-  std::vector<std::unique_ptr<DestageBatch>> spare_batches_;
+  std::deque<DestageBatchPool::Handle> closed_batches_;  // Oldest first.
   uint64_t next_batch_number_ = 1;
   DestageStatistics statistics_;
 

@@ -12,7 +12,7 @@ namespace dyad {
 
 class WriteWindow {
  public:
-  // With the open one. More would only lengthen the drives' queues.
+  // Of a shard, with the open ones. More would only lengthen the drives' queues.
   static constexpr size_t max_batch_count = 3;
   static constexpr Duration target_latency = 100ms;
 

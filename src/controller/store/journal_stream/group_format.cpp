@@ -61,8 +61,10 @@ std::optional<FragmentHeader> parse_fragment(Bytes input, const SegmentIdentity&
 
 void GroupImage::reset(const GroupLocation& location) {
   location_ = location;
-  fragments_.resize(std::max<size_t>(
-      fragments_.size(), location.get_fragment_count() * location.get_fragment_bytes()));
+  const size_t image_bytes = size_t{location.get_fragment_count()} * location.get_fragment_bytes();
+  if (image_bytes > fragments_.size()) {
+    fragments_ = std::vector<std::byte>(image_bytes);  // A resize would double the capacity.
+  }
 }
 
 MutableBytes GroupImage::get_fragment(uint32_t fragment_index) {

@@ -84,6 +84,7 @@ Task<> IndexLoader::load_segment(SegmentHandle segment) {
   for (ListedGroup& group : tail) {
     segment->add_group(std::move(group));
   }
+  segment->shrink_index();
   segment->state = JournalSegment::State::closed;
 }
 

@@ -57,6 +57,14 @@ void JournalSegment::add_summary(const SummaryPointer& summary, size_t group_cou
   }
 }
 
+void JournalSegment::shrink_index() {
+  for (auto& [volume_id, volume_runs] : runs) {
+    for (RecordRun& run : volume_runs) {
+      run.records.shrink_to_fit();
+    }
+  }
+}
+
 void JournalSegment::drop_summaries() {
   stored.last_summary = {};
   stored.is_sealed = 1;

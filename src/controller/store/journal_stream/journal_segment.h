@@ -55,6 +55,8 @@ struct JournalSegment {
   void add_group(ListedGroup group);
   // Moves the first `group_count` unsummarized groups below `summary`.
   void add_summary(const SummaryPointer& summary, size_t group_count);
+  // Frees the index's spare capacity, which is a third of it on average.
+  void shrink_index();
   // Makes the root entry list no record, for a closed segment that only hosts others' summaries.
   void drop_summaries();
 

@@ -73,6 +73,8 @@ void JournalStream::set_space_ample(bool is_ample) {
   parts_->segments.adoption_policy.set_space_ample(is_ample);
 }
 
+void JournalStream::set_destage_busy(bool is_busy) { parts_->reclaimer.set_destage_busy(is_busy); }
+
 void JournalStream::set_bandwidth_short(bool is_short) {
   parts_->appender.set_bandwidth_short(is_short);
 }

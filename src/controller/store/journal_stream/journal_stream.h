@@ -60,6 +60,9 @@ class JournalStream {
   void set_growth_limit(uint64_t segment_count);
   // Adoption leaves more dead space than destage, so it begins only while this is set.
   void set_space_ample(bool is_ample);
+  // The journal then grows to nearly half its limit, instead of a quarter, before records are
+  // urgent.
+  void set_destage_busy(bool is_busy);
   // Short groups then wait for more records, since they cost up to six times their bytes.
   void set_bandwidth_short(bool is_short);
 

@@ -91,6 +91,7 @@ SegmentHandle SegmentList::open_segment() {
 void SegmentList::close_segment(JournalSegment& segment) {
   CHECK(segment.state == JournalSegment::State::open);
   segment.state = JournalSegment::State::closed;
+  segment.shrink_index();
   pool.close_segment(segment.stored.id);
   ++closed_count_;
   note_index_change();

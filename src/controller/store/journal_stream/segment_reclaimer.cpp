@@ -84,6 +84,16 @@ uint32_t SegmentReclaimer::get_soft_limit() const {
                               segments_.get_max_used_segment_count());
 }
 
+// The open segment is one of those that may wait. Another keeps a busy destage's journal below
+// half of the limit, where it would stop the other shards.
+size_t SegmentReclaimer::get_idle_segment_count() const {
+  if (segments_.get_root_headroom() == 0) {
+    return 0;
+  }
+  const uint32_t limit = get_soft_limit();
+  return std::max(limit / idle_length_divisor - 1, is_destage_busy_ ? limit / 2 - 2 : 0);
+}
+
 Task<> SegmentReclaimer::sweep_repeatedly() {
   Condition& condition = segments_.context.condition;
   co_await condition.wait_until([this] { return loader_.is_loaded(); });
@@ -185,11 +195,8 @@ size_t SegmentReclaimer::get_dense_segment_count(const Usage& usage) const {
 }
 
 void SegmentReclaimer::update_volumes(Usage& usage) {
-  // The open segment is one of those that may wait.
-  const size_t idle_count =
-      segments_.get_root_headroom() == 0 ? 0 : get_soft_limit() / idle_length_divisor - 1;
   const size_t excess_count = subtract_saturating(
-      usage.segments.size(), std::min(idle_count, get_dense_segment_count(usage)));
+      usage.segments.size(), std::min(get_idle_segment_count(), get_dense_segment_count(usage)));
   for (const SegmentUsage& segment :
        std::span(usage.segments).first(std::max(excess_count, count_evicted_segments(usage)))) {
     for (const auto& [volume_id, last_lsn] : segment.last_live_lsns) {

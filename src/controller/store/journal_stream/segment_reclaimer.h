@@ -17,6 +17,7 @@ class SegmentReclaimer {
 
   void request_sweep();
   void set_growth_limit(uint64_t segment_count) { growth_limit_ = segment_count; }
+  void set_destage_busy(bool is_busy) { is_destage_busy_ = is_busy; }
 
   JournalPressure get_pressure() const;
   bool is_full() const;
@@ -50,6 +51,8 @@ class SegmentReclaimer {
   uint32_t count_charged_segments() const;
   // Returns the length in segments to which the pressure and the urgent records are relative.
   uint32_t get_soft_limit() const;
+  // Returns how many closed segments may wait for an ordinary destage.
+  size_t get_idle_segment_count() const;
   Task<> sweep_repeatedly();
   Task<Usage> measure_usage();
   SegmentUsage measure_segment(const SegmentHandle& segment, Usage& usage) const;
@@ -73,6 +76,7 @@ class SegmentReclaimer {
   uint64_t growth_limit_ = UINT32_MAX;
   // The result of SegmentList::count_used_segments, and the index version for which it holds.
   mutable std::pair<uint32_t, uint64_t> used_segment_count_{};
+  bool is_destage_busy_ = false;
   bool is_sweep_due_ = true;
   const std::unique_ptr<Timer> sweep_timer_;
   TaskGroup copies_;

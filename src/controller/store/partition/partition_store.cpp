@@ -130,7 +130,7 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
       journal_(context_, segments_.get_table(), segments_.get_roots(),
                std::move(services.may_replay), settings.journal),
       destager_(services_, segments_.get_roots(), destage_writer_, services.scheduler,
-                settings.cache_record_count,
+                services.batch_pool, settings.cache_record_count,
                 {.on_tick = [this] { run_tick(); },
                  .allows_checkpoint = [this] { return space_.allows_checkpoint(); }}),
       space_(
@@ -256,6 +256,7 @@ LostBlockFinder* PartitionStore::find_lost_block_finder(VolumeId volume_id) cons
 void PartitionStore::run_tick() {
   space_.update_plan();
   destager_.set_journal_late(journal_.is_late());
+  journal_.set_destage_busy(destager_.is_controller_destaging_single_copies());
   journal_.set_bandwidth_short(starvation_detector_.add_sample(
       {.time = context_.reactor.get_time(),
        .is_waiting_for_drives = destager_.has_urgent_records() && destager_.has_batches_in_flight(),

@@ -30,6 +30,7 @@ struct PartitionServices {
   Reactor& reactor;
   StoreDrives& drives;  // Of this partition and epoch.
   MapPageCache& map_cache;
+  DestageBatchPool& batch_pool;
   DestageScheduler& scheduler;
   BackgroundJobs& jobs;
   ReplayTest may_replay;

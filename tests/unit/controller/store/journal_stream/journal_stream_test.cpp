@@ -254,6 +254,25 @@ TEST(JournalStream, BoundsItsLengthAndNamesTheOldestRecordsForDestage) {
   EXPECT_EQ(stream.get_pressure(), JournalPressure::low);
 }
 
+TEST(JournalStream, GrowsToNearlyHalfItsLimitWhileDestageIsBusy) {
+  constexpr uint64_t max_length_bytes = 16 * 48 * kib;
+  TestPartition partition(1, {.options = {.max_length_bytes = max_length_bytes}});
+  start_serving(partition);
+  JournalStream& stream = partition.get_stream();
+  stream.set_destage_busy(true);
+  while (stream.get_urgent_lsn(1) == 0) {
+    write_records(partition, 1, 1);
+    partition.run_for(1ms);
+  }
+  EXPECT_EQ(stream.get_length_bytes(), max_length_bytes / 2);
+  EXPECT_EQ(stream.get_pressure(), JournalPressure::filling);
+
+  const Lsn busy_lsn = stream.get_urgent_lsn(1);
+  stream.set_destage_busy(false);
+  partition.run_for(200ms);
+  EXPECT_GT(stream.get_urgent_lsn(1), busy_lsn);
+}
+
 // Volume 1 writes and checkpoints. Volume 2 adds a record to every segment, and then goes offline.
 class StalledVolume : public testing::Test {
  protected:

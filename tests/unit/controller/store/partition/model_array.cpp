@@ -118,6 +118,7 @@ struct ModelArray::Holder {
         store({.reactor = reactor,
                .drives = drives,
                .map_cache = map_cache,
+               .batch_pool = batch_pool,
                .scheduler = scheduler,
                .jobs = array.fixture.jobs,
                .may_replay =
@@ -136,6 +137,7 @@ struct ModelArray::Holder {
 
   ModelDrives drives;
   MapPageCache map_cache;
+  DestageBatchPool batch_pool;
   DestageTotals totals;
   std::unique_ptr<DeferredCall> poll_call;
   std::unique_ptr<Timer> tick_timer;
