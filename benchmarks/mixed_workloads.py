@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs the workloads of scenarios/mixed/ with and without a battery, and prints a row for each run.
 
-Times are in milliseconds. The events named `start` and `setup`, which fill the cache, do not count.
+Times are in milliseconds. The load's first second does not count.
 
   SMALL     The longest wait of a request below 64 KiB, and its event
   EXCESS    The most by which such a wait exceeded its event's longest pause, or the boot
@@ -81,7 +81,7 @@ def format_core_loads(intervals: list[Interval], event: Event) -> str:
 
 
 def format_figures(report: dict[str, Any], intervals: list[Interval], scale: float) -> list[str]:
-    events = [event for event in report["events"] if event["name"] not in ("start", "setup")]
+    events = [event for event in report["events"] if event["name"] != "start"]
     by_name = {event["name"]: event for event in events}
     if "none" not in by_name:
         return ["-"] * (len(HEADER) - 2)

@@ -5,6 +5,7 @@
 #include "controller/cache_boot.h"
 #include "controller/datapath/cache/frame_allocator.h"
 #include "controller/failover/coordinator.h"
+#include "controller/frontend/common/connection_balancer.h"
 #include "controller/host_targets.h"
 
 namespace dyad {
@@ -40,6 +41,10 @@ Controller::Controller(ControllerOptions options)
 }
 
 Controller::~Controller() = default;
+
+uint64_t Controller::get_connection_move_count() const {
+  return connection_balancer_ ? connection_balancer_->get_move_count() : 0;
+}
 
 void Controller::set_adopted_addresses(const std::set<std::string>& addresses) {
   front_end_->set_adopted_addresses(addresses);
@@ -106,6 +111,15 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   log_info("cache {:016x} indexed in {:.0f} ms", file->get_identity().cache_id,
            to_milliseconds(reactor.get_time() - scan_time));
 
+  if (options_.list_busy_times) {
+    connection_balancer_ = std::make_unique<ConnectionBalancer>(
+        reactor, options_.list_busy_times, options_.tuning.balance_threshold_percent / 100.0);
+  }
+  const auto add_connection = [this](std::shared_ptr<ConnectionPlacement> placement) {
+    if (connection_balancer_) {
+      connection_balancer_->add_connection(std::move(placement));
+    }
+  };
   front_end_ = create_host_targets({.slot = options_.slot,
                                     .boot_id = boot_id_,
                                     .firmware_version = options_.get_firmware_report().version(),
@@ -114,7 +128,8 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
                                     .io_reactors = options_.io_reactors,
                                     .volumes = options_.wrap_volumes(shards_.get()),
                                     .catalog_source = coordinator_.get(),
-                                    .can_accept_connection = options_.can_accept_connection});
+                                    .can_accept_connection = options_.can_accept_connection,
+                                    .on_connection = add_connection});
   Status status = co_await coordinator_->start_serving(*file, *shards_, *front_end_);
   std::vector<Endpoint> portals;
   for (const wire::PortConfig& port : get_slot_config(config, options_.slot).nvme_ports()) {

@@ -17,6 +17,7 @@
 
 namespace dyad {
 
+class ConnectionBalancer;
 class Coordinator;
 class FailoverObserver;
 class FrontEnd;
@@ -43,6 +44,8 @@ struct ControllerOptions {
 
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;
+  // See EventLoopGroup::list_busy_times. Without it, host connections never move.
+  std::function<std::vector<Duration>()> list_busy_times;
   CacheMedium* cache_medium = nullptr;
 
   // Optional, for telemetry. The front ends use the service that wrap_volumes returns.
@@ -76,6 +79,7 @@ class Controller {
   std::optional<CacheFile> get_cache_file() const { return cache_file_; }
 
   bool is_serving() const { return front_end_ != nullptr; }
+  uint64_t get_connection_move_count() const;
   // See FrontEnd. The controller must be listening for hosts.
   void set_adopted_addresses(const std::set<std::string>& addresses);
 
@@ -90,6 +94,7 @@ class Controller {
   const std::shared_ptr<EnclosureWitness> witness_ = std::make_shared<EnclosureWitness>();
   std::optional<CacheFile> cache_file_;
   std::unique_ptr<ShardSet> shards_;
+  std::unique_ptr<ConnectionBalancer> connection_balancer_;
   std::unique_ptr<FrontEnd> front_end_;
   std::unique_ptr<Coordinator> coordinator_;
   bool has_been_redundant_ = false;

@@ -80,6 +80,7 @@ ControllerOptions make_options(const ControllerConfig& config) {
           .tuning = {.solo_write_through = config.solo_write_through,
                      .resync_newest_first = config.resync_newest_first,
                      .destage_threshold_percent = config.destage_threshold_percent,
+                     .balance_threshold_percent = config.balance_threshold_percent,
                      .map_cache_bytes = config.map_cache_size},
           .is_machine_congested =
               [meter = PressureMeter({"cpu", "io", "memory"})]() mutable {
@@ -225,7 +226,11 @@ Status run_controller(const std::string& config_path,
        .event_file_path = config.cache_file + ".events",
        .control_reactor = control_loop.get(),
        .io_reactors = io_loops->get_reactors(),
-       .list_busy_times = [&] { return io_loops->list_busy_times(); },
+       .read_thread_statistics =
+           [&] {
+             return telemetry::ThreadStatistics{io_loops->list_busy_times(),
+                                                controller->get_connection_move_count()};
+           },
        .list_listen_errors = [&] { return listen_retrier.list_errors(); },
        .find_warnings = api::find_warnings});
   std::unique_ptr<api::Server> api_server;
@@ -244,6 +249,7 @@ Status run_controller(const std::string& config_path,
 
   options.control_reactor = &listen_retrier;
   options.io_reactors = io_loops->get_reactors();
+  options.list_busy_times = [&] { return io_loops->list_busy_times(); };
   options.cache_medium = medium.get();
   options.has_battery = config.cache_battery_backed;
   options.failover_observer = &failover_observers;

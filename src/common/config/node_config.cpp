@@ -78,6 +78,8 @@ StatusOr<ControllerConfig> load_controller_config(const std::string& path) {
       .resync_newest_first = file.get_bool("resync_newest_first", defaults.resync_newest_first),
       .destage_threshold_percent = static_cast<uint32_t>(file.get_integer(
           "destage_threshold_percent", 0, 100, defaults.destage_threshold_percent)),
+      .balance_threshold_percent = static_cast<uint32_t>(file.get_integer(
+          "balance_threshold_percent", 0, 100, defaults.balance_threshold_percent)),
       .map_cache_size = file.get_size("map_cache_size", defaults.map_cache_size),
       .poll_duration = get_poll_duration(file),
       .first_cpu = get_first_cpu(file)};
@@ -92,11 +94,12 @@ StatusOr<ControllerConfig> load_controller_config(const std::string& path) {
 }
 
 Status save_controller_config(const std::string& path, const ControllerConfig& config) {
-  // Release 1.3.0 refuses a file that has this key.
-  const std::string map_cache_line =
-      config.map_cache_size != ControllerConfig().map_cache_size
-          ? fmt::format("map_cache_size = {}\n", config.map_cache_size)
-          : "";
+  // Release 1.3.0 refuses a file that has one of these keys.
+  const auto format_changed_line = [&](std::string_view key, auto ControllerConfig::* member) {
+    return config.*member != ControllerConfig().*member
+               ? fmt::format("{} = {}\n", key, config.*member)
+               : "";
+  };
   const std::string text =
       format_string_line("slot", to_string(config.slot)) +
       format_string_line("enclosure", to_string(config.enclosure)) +
@@ -111,7 +114,10 @@ Status save_controller_config(const std::string& path, const ControllerConfig& c
       fmt::format("solo_write_through = {}\n", config.solo_write_through) +
       fmt::format("resync_newest_first = {}\n", config.resync_newest_first) +
       fmt::format("destage_threshold_percent = {}\n", config.destage_threshold_percent) +
-      map_cache_line + format_duration_line("poll_duration", config.poll_duration) +
+      format_changed_line("balance_threshold_percent",
+                          &ControllerConfig::balance_threshold_percent) +
+      format_changed_line("map_cache_size", &ControllerConfig::map_cache_size) +
+      format_duration_line("poll_duration", config.poll_duration) +
       format_first_cpu_line(config.first_cpu);
   return write_file_atomically(path, text, config_file_mode);
 }

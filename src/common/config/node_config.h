@@ -36,6 +36,8 @@ struct ControllerConfig {
   bool resync_newest_first = true;
   // The share of the cache that may be dirty before destage starts.
   uint32_t destage_threshold_percent = 50;
+  // See Tuning.
+  uint32_t balance_threshold_percent = 70;
   // The memory for the block maps of format level 4, which the partitions share.
   uint64_t map_cache_size = gib;
   // How long an idle reactor polls before it sleeps: see create_event_loop.

@@ -222,12 +222,15 @@ class IscsiHost {
 
 class IscsiCampaign {
  public:
-  explicit IscsiCampaign(uint64_t seed)
+  IscsiCampaign(uint64_t seed, const ControllerNodeOptions& controller)
       : array_({.seed = seed,
+                .controllers = {controller, controller},
                 .volumes = std::vector<VolumeOptions>(shared_lun),
                 .hosts = std::vector<host::InitiatorOptions>(host_count)}) {}
 
   const Simulation& get_simulation() { return array_.get_simulation(); }
+  // The NVMe hosts are idle until the first episode.
+  uint64_t get_early_move_count() const { return early_move_count_; }
 
   Status run_episodes() {
     RETURN_IF_ERROR(injector_.heal());
@@ -243,6 +246,9 @@ class IscsiCampaign {
                                                          hosts_.size(), counts_));
     }
     RETURN_IF_ERROR(wait_for_hosts());
+    for (const Slot slot : all_slots) {
+      early_move_count_ += array_.get_controller(slot).get_connection_move_count();
+    }
     for (int episode = 0; episode < 3; ++episode) {
       workload_.start();
       for (uint32_t count = random_.draw_between(1, 4); count > 0; --count) {
@@ -274,22 +280,34 @@ class IscsiCampaign {
   CounterBlock counts_{};
   std::deque<Process> processes_;
   std::vector<IscsiHost*> hosts_;
+  uint64_t early_move_count_ = 0;
 };
 
-TEST(IscsiHosts, SeeNoErrorAndLoseNothingUnderRandomFaults) {
+// Returns the campaigns' total of get_early_move_count.
+uint64_t run_campaigns(uint32_t default_seed_count, const ControllerNodeOptions& controller) {
   const char* count_text = std::getenv("DYAD_ISCSI_SEED_COUNT");
   const uint32_t seed_count =
-      iscsi::parse_number(count_text != nullptr ? count_text : "200").value();
+      count_text != nullptr ? iscsi::parse_number(count_text).value() : default_seed_count;
+  uint64_t move_count = 0;
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
-    IscsiCampaign campaign(seed);
+    IscsiCampaign campaign(seed, controller);
     const Status verdict = campaign.run_episodes();
     if (!verdict.ok()) {
       for (const TraceEvent& event : campaign.get_simulation().get_trace()) {
         fmt::print("{}\n", format_trace_event(event));
       }
+      ADD_FAILURE() << "seed=" << seed << ": " << verdict;
+      break;
     }
-    ASSERT_TRUE(verdict.ok()) << "seed=" << seed << ": " << verdict;
+    move_count += campaign.get_early_move_count();
   }
+  return move_count;
+}
+
+TEST(IscsiHosts, SeeNoErrorAndLoseNothingUnderRandomFaults) { run_campaigns(200, {}); }
+
+TEST(IscsiHosts, SeeNoErrorAndLoseNothingWhileTheirSessionsMove) {
+  EXPECT_GT(run_campaigns(60, {.moves_connections = true}), 0);
 }
 
 // One session to b, which has not yet seen the configuration change that a stores.

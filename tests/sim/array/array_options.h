@@ -45,6 +45,8 @@ struct ControllerNodeOptions {
   ProcessOptions process{.reactor_count = 3};  // Reactor 0 is the control reactor.
   Tuning tuning;
   bool battery_backed = true;
+  // Each I/O reactor in turn counts as saturated, so host connections keep moving.
+  bool moves_connections = false;
   Duration clock_offset = 1h;
   const std::chrono::seconds* unix_time = nullptr;  // Without it, no scrub starts by itself.
 };

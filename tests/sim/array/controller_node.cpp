@@ -3,6 +3,21 @@
 #include "controller/controller.h"
 
 namespace dyad::sim {
+namespace {
+
+// Returns a ControllerOptions::list_busy_times in which one reactor at a time is always busy.
+std::function<std::vector<Duration>()> make_rotating_load(Process& process) {
+  static constexpr Duration rotation_interval = 300ms;
+  return [&reactor = process.get_reactor(0), last_time = process.get_reactor(0).get_time(),
+          busy_times = std::vector<Duration>(process.get_worker_reactors().size())]() mutable {
+    const TimePoint now = reactor.get_time();
+    busy_times[now.time_since_epoch() / rotation_interval % busy_times.size()] +=
+        now - std::exchange(last_time, now);
+    return busy_times;
+  };
+}
+
+}  // namespace
 
 using supervisor::ExitKind;
 
@@ -17,6 +32,10 @@ ControllerNode::ControllerNode(Network& network, const ArrayOptions& options, Sl
       machine_(network.add_machine(std::string(to_string(slot)), options_.clock_offset)),
       cache_(simulation_, options_.battery_backed),
       firmware_(make_image(factory_version, options)) {}
+
+uint64_t ControllerNode::get_connection_move_count() const {
+  return controller_ != nullptr ? controller_->get_connection_move_count() : 0;
+}
 
 void ControllerNode::start() {
   if (std::exchange(is_supervised_, true)) {
@@ -128,7 +147,7 @@ void ControllerNode::construct_firmware() {
   auto& agent = process.create_object<upgrade::Agent>(
       reactor, platform,
       upgrade::AgentOptions{.secret = array_secret, .enclosure_endpoint = enclosure_endpoint_});
-  process.create_object<Controller>(ControllerOptions{
+  controller_ = &process.create_object<Controller>(ControllerOptions{
       .slot = slot_,
       .enclosure_endpoint = enclosure_endpoint_,
       .secret = array_secret,
@@ -139,6 +158,7 @@ void ControllerNode::construct_firmware() {
       .has_battery = options_.battery_backed,
       .control_reactor = &reactor,
       .io_reactors = process.get_worker_reactors(),
+      .list_busy_times = options_.moves_connections ? make_rotating_load(process) : nullptr,
       .cache_medium = &medium,
       .get_unix_time =
           [time = options_.unix_time] {
@@ -215,6 +235,7 @@ void ControllerNode::end_process(Duration socket_close_delay) {
   ++exit_count_;
   control_plane_ = nullptr;
   agent_ = nullptr;
+  controller_ = nullptr;
   Process::kill(std::move(process_), socket_close_delay);
 }
 

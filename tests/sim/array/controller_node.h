@@ -10,6 +10,10 @@
 #include "sim/runtime/cache_device.h"
 #include "support/memory_firmware.h"
 
+namespace dyad {
+class Controller;
+}  // namespace dyad
+
 namespace dyad::sim {
 
 // Every image runs the same code. A version that ends in one of these suffixes has that defect.
@@ -78,6 +82,7 @@ class ControllerNode {
   // These two return null until the running boot has loaded the configuration.
   ControlPlane* get_control_plane() { return control_plane_; }
   upgrade::Agent* get_agent() { return agent_; }
+  uint64_t get_connection_move_count() const;  // Of the current boot.
 
  private:
   bool has_defective_image() const;
@@ -114,6 +119,7 @@ class ControllerNode {
   bool has_been_unhealthy_ = false;
   ControlPlane* control_plane_ = nullptr;
   upgrade::Agent* agent_ = nullptr;
+  const Controller* controller_ = nullptr;
 };
 
 }  // namespace dyad::sim

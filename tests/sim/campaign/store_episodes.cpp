@@ -119,6 +119,7 @@ void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& op
   options.enclosure.write_bytes_per_second *= drive_rate_factor;
   options.cache_bytes = std::max(options.cache_bytes, min_store_cache_bytes);
   for (ControllerNodeOptions& controller : options.controllers) {
+    controller.moves_connections = options.seed % 2 == 0;
     controller.tuning.map_cache_bytes = random.choose_value({uint64_t{0}, 64 * kib, 4 * mib});
     if (!has_mixed_traffic && random.draw_percent(75)) {
       shrink_structures(random, controller.tuning);

@@ -16,6 +16,8 @@ struct Tuning {
   bool resync_newest_first = true;
   // The cache usage above which busy volumes destage.
   uint32_t destage_threshold_percent = 50;
+  // The load of an I/O thread above which work moves off it. 100 moves none.
+  uint32_t balance_threshold_percent = 70;
   // For the block maps of format level 4. The shards share it equally.
   uint64_t map_cache_bytes = uint64_t{1} << 30;
   // The simulator lowers these, so that its tiny stores merge and summarize as large ones do.

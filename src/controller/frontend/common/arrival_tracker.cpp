@@ -46,6 +46,14 @@ void ArrivalTracker::finish_input(bool has_unconsumed_bytes, bool is_paused) {
   }
 }
 
+// A move is a pause after which no input need follow.
+void ArrivalTracker::resume_after_move(uint64_t access_generation) {
+  backlog_.push_back({.generation = access_generation, .last_command_index = queue_depth_});
+  backlog_timer_->start(backlog_check_interval);
+  has_new_input_ = true;
+  is_paused_ = true;
+}
+
 void ArrivalTracker::extend_backlog() {
   const uint64_t generation = source_.get_access_generation();
   if (backlog_.empty() || backlog_.back().generation != generation) {

@@ -20,6 +20,8 @@ class ArrivalTracker {
   void note_consumed_pdu(bool is_command);
   // Call it after the stream has offered input. `is_paused` says that the connection stops reading.
   void finish_input(bool has_unconsumed_bytes, bool is_paused);
+  // Call it first on a connection that has come from another reactor, with that one's generation.
+  void resume_after_move(uint64_t access_generation);
 
  private:
   // The commands up to `last_command_index` may have been sent during `generation`.

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "common/base/limits.h"
 #include "controller/frontend/common/catalog.h"
 #include "controller/frontend/common/catalog_source.h"
+#include "controller/frontend/common/connection_placement.h"
 #include "controller/frontend/common/io_request.h"
 
 namespace dyad {
@@ -22,6 +24,8 @@ struct FrontEndOptions {
   CatalogSource* catalog_source = nullptr;
   // While it returns false, new connections are closed at once.
   bool (*can_accept_connection)() = [] { return true; };
+  // Gets each connection that can move between the I/O reactors. It runs on the control reactor.
+  std::function<void(std::shared_ptr<ConnectionPlacement>)> on_connection = [](const auto&) {};
 };
 
 // A port of the partner that this controller serves has the partner's index plus this value.

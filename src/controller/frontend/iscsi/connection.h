@@ -25,6 +25,7 @@ class Connection : public StreamHandler {
   virtual std::string describe_peer() const = 0;
 
   bool is_open() const { return stream_ != nullptr; }
+  bool is_reading() const { return is_reading_; }
   void stop_input();
   // Handles no more PDUs, and closes once the output is sent.
   void close_after_output();

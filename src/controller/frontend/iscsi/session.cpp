@@ -38,29 +38,44 @@ std::string answer_text_keys(const TextKeys& keys, const Catalog& catalog,
 
 Session::Session(WorkerContext& context, SessionRequest& request,
                  std::shared_ptr<SessionState> state)
-    : Connection(context, std::move(request.socket), request.login.parameters.digests,
-                 max_segment_bytes),
+    : Session(context, std::move(request.socket), state,
+              {.parameters = request.login.parameters,
+               .stat_sn = request.response.header.stat_sn + 1,
+               .exp_cmd_sn = request.response.header.exp_cmd_sn,
+               .max_cmd_sn = request.response.header.max_cmd_sn,
+               .prover = LivenessProver(state->initial_proof)},
+              scsi::LogicalUnits(context.catalog, state->initiator)) {
+  write_pdu(*stream_, {}, view_struct(request.response.header), view_bytes(request.response.text));
+}
+
+Session::Session(WorkerContext& context, MovedSession& moved)
+    : Session(context, std::move(moved.socket), moved.state, moved.conversation,
+              std::move(moved.units)) {
+  arrivals_.resume_after_move(moved.access_generation);
+  update_catalog();
+}
+
+Session::Session(WorkerContext& context, std::unique_ptr<Socket> socket,
+                 std::shared_ptr<SessionState> state, const Conversation& conversation,
+                 scsi::LogicalUnits units)
+    : Connection(context, std::move(socket), conversation.parameters.digests, max_segment_bytes),
       state_(std::move(state)),
-      parameters_(request.login.parameters),
-      stat_sn_(request.response.header.stat_sn + 1),
-      exp_cmd_sn_(request.response.header.exp_cmd_sn),
-      max_cmd_sn_(request.response.header.max_cmd_sn),
+      conversation_(conversation),
       receive_time_(context.reactor.get_time()),
-      nexus_(context.reactor, context.options, *this, *state_, context.catalog),
+      nexus_(context.reactor, context.options, *this, *state_, std::move(units),
+             conversation.prover.get_proof()),
       on_memory_granted_(context.reactor.create_deferred_call([this] {
         start_waiting_tasks(/*is_limited=*/false);
         start_waiting_tasks(/*is_limited=*/true);
       })),
       command_account_(context.command_budget, context.limited_command_budget,
-                       request.login.host_id, *on_memory_granted_),
+                       state_->login.host_id, *on_memory_granted_),
       transfer_account_(context.transfer_budget, context.limited_transfer_budget,
-                        request.login.host_id, *on_memory_granted_),
-      prover_(state_->initial_proof),
+                        state_->login.host_id, *on_memory_granted_),
       deferred_ping_timer_(context.reactor.create_timer([this] { send_ping(); })),
       liveness_timer_(context.reactor.create_timer([this] { check_liveness(); })),
       stall_timer_(context.reactor.create_timer([this] { check_stall(); })),
       isolation_timer_(context.reactor.create_timer([this] { check_isolation(); })) {
-  write_pdu(*stream_, {}, view_struct(request.response.header), view_bytes(request.response.text));
   liveness_timer_->start(get_ping_interval());
 }
 
@@ -96,6 +111,8 @@ size_t Session::on_receive(Bytes input) {
     }
   }
   DEBUG_ONLY(check_invariants());
+  state_->placement->count_input(consumed_bytes);
+  move_if_requested();
   return consumed_bytes;
 }
 
@@ -106,12 +123,14 @@ void Session::check_invariants() const {
   }
   DCHECK_EQ(listed_count, task_count_);
   DCHECK_LE(aborted_task_count_, task_count_);
-  DCHECK_LE(max_cmd_sn_ + 1 - exp_cmd_sn_, max_queue_depth);
+  DCHECK_LE(conversation_.max_cmd_sn + 1 - conversation_.exp_cmd_sn, max_queue_depth);
   nexus_.check_invariants();
 }
 
 void Session::on_drain() {
   release_sent_output();
+  state_->placement->count_send();
+  move_if_requested();
   Connection::on_drain();
 }
 
@@ -133,6 +152,7 @@ void Session::handle_pdu(const Pdu& pdu) {
   }
   const bool is_normal = !state_->login.is_discovery;
   if (opcode == Opcode::scsi_command && is_normal) {
+    state_->placement->count_command();
     handle_command(pdu, access_generation);
     return;
   }
@@ -154,14 +174,19 @@ void Session::on_stop() {
   if (task_count_ == 0) {
     context_.router.destroy_session(*state_);
   }
-  deferred_ping_timer_->cancel();
-  liveness_timer_->cancel();
-  stall_timer_->cancel();
-  isolation_timer_->cancel();
+  cancel_timers();
   nexus_.stop();
   abort_tasks([](const Task&) { return true; });
   transfer_account_.cancel_wait();
   transfer_account_.release_sent_output(/*unsent_bytes=*/0);
+}
+
+void Session::cancel_timers() {
+  deferred_ping_timer_->cancel();
+  liveness_timer_->cancel();
+  stall_timer_->cancel();
+  isolation_timer_->cancel();
+  move_timer_->cancel();
 }
 
 std::string Session::describe_peer() const {
@@ -171,7 +196,7 @@ std::string Session::describe_peer() const {
 
 // Safety rule 12. The round trip is a NOP-In that the host must answer.
 void Session::send_challenges(const ChallengeSet& challenges) {
-  prover_.add_challenges(challenges);
+  conversation_.prover.add_challenges(challenges);
   request_ping();
 }
 
@@ -184,30 +209,32 @@ bool Session::accept_cmd_sn(const RequestHeader& header) {
     return true;
   }
   const uint32_t cmd_sn = header.cmd_sn;
-  if (cmd_sn - exp_cmd_sn_ >= max_cmd_sn_ + 1 - exp_cmd_sn_) {
+  if (cmd_sn - conversation_.exp_cmd_sn >=
+      conversation_.max_cmd_sn + 1 - conversation_.exp_cmd_sn) {
     return false;
   }
-  if (cmd_sn != exp_cmd_sn_) {
+  if (cmd_sn != conversation_.exp_cmd_sn) {
     // With one connection, no later PDU can fill the gap.
-    fail(fmt::format("CmdSN={} is ahead of ExpCmdSN={}", cmd_sn, exp_cmd_sn_));
+    fail(fmt::format("CmdSN={} is ahead of ExpCmdSN={}", cmd_sn, conversation_.exp_cmd_sn));
     return false;
   }
-  ++exp_cmd_sn_;
+  ++conversation_.exp_cmd_sn;
   return true;
 }
 
 void Session::send_pdu(ResponseHeader header, Bytes data) {
   if (is_open()) {
-    header.stat_sn = stat_sn_;
-    header.exp_cmd_sn = exp_cmd_sn_;
-    header.max_cmd_sn = max_cmd_sn_;
+    header.stat_sn = conversation_.stat_sn;
+    header.exp_cmd_sn = conversation_.exp_cmd_sn;
+    header.max_cmd_sn = conversation_.max_cmd_sn;
+    state_->placement->count_output(data.size());
     write_pdu(*stream_, digests_, view_struct(header), data);
   }
 }
 
 void Session::send_status(const ResponseHeader& header, Bytes data) {
   send_pdu(header, data);
-  ++stat_sn_;
+  ++conversation_.stat_sn;
 }
 
 void Session::send_reject(const RequestHeader& header, RejectReason reason) {
@@ -220,22 +247,22 @@ void Session::send_reject(const RequestHeader& header, RejectReason reason) {
 void Session::handle_nop_out(const Pdu& pdu) {
   const RequestHeader& header = pdu.header;
   if (header.task_tag != reserved_tag) {
-    send_status(
-        {.opcode = Opcode::nop_in,
-         .lun = header.lun,
-         .task_tag = header.task_tag,
-         .transfer_tag = reserved_tag},
-        pdu.data.first(std::min<size_t>(pdu.data.size(), parameters_.max_send_segment_bytes)));
+    send_status({.opcode = Opcode::nop_in,
+                 .lun = header.lun,
+                 .task_tag = header.task_tag,
+                 .transfer_tag = reserved_tag},
+                pdu.data.first(std::min<size_t>(pdu.data.size(),
+                                                conversation_.parameters.max_send_segment_bytes)));
   }
-  if (!ping_ || header.argument != ping_->transfer_tag) {
+  if (!conversation_.ping || header.argument != conversation_.ping->transfer_tag) {
     return;
   }
-  ping_.reset();
+  conversation_.ping.reset();
   state_->is_silent = false;
-  if (prover_.finish_round_trip()) {
-    nexus_.update_proof(prover_.get_proof());
+  if (conversation_.prover.finish_round_trip()) {
+    nexus_.update_proof(conversation_.prover.get_proof());
   }
-  if (prover_.needs_round_trip()) {
+  if (conversation_.prover.needs_round_trip()) {
     request_ping();
   }
 }
@@ -244,10 +271,11 @@ void Session::handle_nop_out(const Pdu& pdu) {
 // while it has Data-Out PDUs to send. So a ping waits for the outstanding R2Ts, and new R2Ts wait
 // for the ping.
 void Session::request_ping() {
-  if (ping_ || is_ping_deferred()) {
+  if (conversation_.ping || is_ping_deferred()) {
     return;
   }
-  ping_request_time_ = context_.reactor.get_time();
+  end_move_pause();
+  conversation_.ping_request_time = context_.reactor.get_time();
   if (get_tasks(Phase::awaiting_data).empty()) {
     send_ping();
   } else {
@@ -256,9 +284,9 @@ void Session::request_ping() {
 }
 
 void Session::send_ping() {
-  ping_ = Ping{allocate_transfer_tag(), context_.reactor.get_time()};
-  prover_.begin_round_trip();
-  send_pdu({.opcode = Opcode::nop_in, .transfer_tag = ping_->transfer_tag});
+  conversation_.ping = Conversation::Ping{allocate_transfer_tag(), context_.reactor.get_time()};
+  conversation_.prover.begin_round_trip();
+  send_pdu({.opcode = Opcode::nop_in, .transfer_tag = conversation_.ping->transfer_tag});
   while (Task* task = get_tasks(Phase::awaiting_ping).front()) {
     send_r2t(*task);
   }
@@ -269,15 +297,15 @@ Duration Session::get_ping_interval() const {
 }
 
 bool Session::is_silent(TimePoint now) const {
-  return (ping_ && now - ping_->send_time >= ping_interval) ||
-         (needs_current_paths_ && (ping_ || is_ping_deferred()) &&
-          now - std::max(ping_request_time_, receive_time_) >= prompt_silence_timeout);
+  return (conversation_.ping && now - conversation_.ping->send_time >= ping_interval) ||
+         (needs_current_paths_ && (conversation_.ping || is_ping_deferred()) &&
+          now - std::max(conversation_.ping_request_time, receive_time_) >= prompt_silence_timeout);
 }
 
 void Session::check_liveness() {
   const TimePoint now = context_.reactor.get_time();
   const Task* oldest_transfer = get_tasks(Phase::awaiting_data).front();
-  if ((ping_ && now - ping_->send_time >= response_timeout) ||
+  if ((conversation_.ping && now - conversation_.ping->send_time >= response_timeout) ||
       (oldest_transfer != nullptr && now - oldest_transfer->start_time >= response_timeout)) {
     fail(fmt::format("a NOP-In or an R2T is unanswered after {} ms",
                      to_milliseconds(response_timeout)));
@@ -328,9 +356,9 @@ void Session::handle_text_request(const Pdu& pdu) {
       send_reject(pdu.header, RejectReason::protocol_error);
       return;
     }
-    unsent_text_ = answer_text_keys(*keys, *context_.catalog->catalog, parameters_);
+    unsent_text_ = answer_text_keys(*keys, *context_.catalog->catalog, conversation_.parameters);
   }
-  const std::string part = unsent_text_.substr(0, parameters_.max_send_segment_bytes);
+  const std::string part = unsent_text_.substr(0, conversation_.parameters.max_send_segment_bytes);
   unsent_text_.erase(0, part.size());
   const bool is_last = unsent_text_.empty();
   send_status({.opcode = Opcode::text_response,

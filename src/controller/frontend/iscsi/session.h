@@ -1,5 +1,6 @@
 // A session in the full feature phase. session.cpp has its numbering, pings and text requests,
-// session_tasks.cpp its commands and their data, and task_management.cpp its aborts and logout.
+// session_tasks.cpp its commands and their data, task_management.cpp its aborts and logout, and
+// session_move.cpp its move to another worker.
 //
 // Invariants:
 // - The nexus ends before the host can see the connection close and retry elsewhere.
@@ -20,6 +21,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
  public:
   // Sends the last login response.
   Session(WorkerContext& context, SessionRequest& request, std::shared_ptr<SessionState> state);
+  Session(WorkerContext& context, MovedSession& moved);
 
   // Adopts the catalog of the WorkerContext.
   void update_catalog();
@@ -36,10 +38,9 @@ class Session final : public Connection, private scsi::Nexus::Transport {
     rejected = 255,
   };
 
-  struct Ping {
-    uint32_t transfer_tag = 0;
-    TimePoint send_time;
-  };
+  Session(WorkerContext& context, std::unique_ptr<Socket> socket,
+          std::shared_ptr<SessionState> state, const Conversation& conversation,
+          scsi::LogicalUnits units);
 
   size_t on_receive(Bytes input) override;
   void on_drain() override;
@@ -53,13 +54,13 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   // Returns false if the request must be ignored. Otherwise it needs one free_window_entry.
   bool accept_cmd_sn(const RequestHeader& header);
   void free_window_entry(const RequestHeader& header) {
-    max_cmd_sn_ += header.is_immediate() ? 0 : 1;
+    conversation_.max_cmd_sn += header.is_immediate() ? 0 : 1;
   }
   // Both fill in the sequence numbers. Only the second advances StatSN.
   void send_pdu(ResponseHeader header, Bytes data = {});
   void send_status(const ResponseHeader& header, Bytes data = {});
   void send_reject(const RequestHeader& header, RejectReason reason);
-  uint32_t allocate_transfer_tag() { return transfer_tag_count_++ % reserved_tag; }
+  uint32_t allocate_transfer_tag() { return conversation_.transfer_tag_count++ % reserved_tag; }
   void handle_nop_out(const Pdu& pdu);
   void request_ping();
   bool is_ping_deferred() const { return deferred_ping_timer_->is_pending(); }
@@ -72,6 +73,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void check_isolation();
   void handle_text_request(const Pdu& pdu);
   void release_sent_output();
+  void cancel_timers();
   void check_invariants() const;
 
   TaskList& get_tasks(Phase phase) { return tasks_[static_cast<size_t>(phase)]; }
@@ -105,12 +107,13 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   void handle_logout(const RequestHeader& header);
   void send_deferred_responses();
 
+  bool can_pause_for_move();
+  void move_if_requested();
+  void end_move_pause();
+  void detach_for_move(size_t worker_index);
+
   const std::shared_ptr<SessionState> state_;
-  SessionParameters parameters_;
-  uint32_t stat_sn_;
-  uint32_t exp_cmd_sn_;
-  uint32_t max_cmd_sn_;
-  uint32_t transfer_tag_count_ = 0;
+  Conversation conversation_;
   TimePoint receive_time_;
   ArrivalTracker arrivals_{context_.reactor, *context_.options.catalog_source, max_queue_depth};
   std::string unsent_text_;
@@ -126,15 +129,16 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   SplitMemoryAccount transfer_account_;
   TransferShares transfer_shares_;
 
-  LivenessProver prover_;
-  std::optional<Ping> ping_;
-  TimePoint ping_request_time_;
   bool needs_current_paths_ = context_.catalog->catalog->needs_current_paths;
   std::unique_ptr<Timer> deferred_ping_timer_;
   std::unique_ptr<Timer> liveness_timer_;
   std::unique_ptr<Timer> stall_timer_;
   uint32_t stalled_check_count_ = 0;
   std::unique_ptr<Timer> isolation_timer_;  // Pending while the controller is isolated.
+
+  std::unique_ptr<Timer> move_timer_ = context_.reactor.create_timer([this] { end_move_pause(); });
+  bool is_paused_for_move_ = false;
+  bool is_detaching_ = false;
 };
 
 }  // namespace dyad::iscsi

@@ -195,7 +195,7 @@ void Session::request_data_or_execute(Task& task) {
 void Session::send_r2t(Task& task) {
   Task::Transfer& transfer = task.transfer;
   const uint32_t missing_bytes = task.plan.data_out_bytes - transfer.received_bytes;
-  const uint32_t burst_bytes = std::min(missing_bytes, parameters_.max_burst_bytes);
+  const uint32_t burst_bytes = std::min(missing_bytes, conversation_.parameters.max_burst_bytes);
   set_phase(task, Phase::awaiting_data);
   task.start_time = context_.reactor.get_time();
   transfer.transfer_tag = allocate_transfer_tag();
@@ -293,14 +293,15 @@ void Session::send_task_response(Task& task, const scsi::Outcome& outcome) {
 void Session::send_data_in(const ResponseHeader& response, Bytes data) {
   ResponseHeader header{
       .opcode = Opcode::data_in, .task_tag = response.task_tag, .transfer_tag = reserved_tag};
-  uint32_t burst_bytes = parameters_.max_burst_bytes;
-  while (data.size() > std::min(burst_bytes, parameters_.max_send_segment_bytes)) {
-    const uint32_t byte_count = std::min(burst_bytes, parameters_.max_send_segment_bytes);
+  uint32_t burst_bytes = conversation_.parameters.max_burst_bytes;
+  while (data.size() > std::min(burst_bytes, conversation_.parameters.max_send_segment_bytes)) {
+    const uint32_t byte_count =
+        std::min(burst_bytes, conversation_.parameters.max_send_segment_bytes);
     const bool ends_burst = byte_count == burst_bytes;
     header.flags = ends_burst ? flag_final : uint8_t{0};
     send_pdu(header, data.first(byte_count));
     data = data.subspan(byte_count);
-    burst_bytes = ends_burst ? parameters_.max_burst_bytes : burst_bytes - byte_count;
+    burst_bytes = ends_burst ? conversation_.parameters.max_burst_bytes : burst_bytes - byte_count;
     header.data_sn = header.data_sn + 1;
     header.buffer_offset = header.buffer_offset + byte_count;
   }

@@ -173,7 +173,7 @@ class Target final : public FrontEnd, private Router {
 
   void end_session(SessionState& session) {
     if (session.deadline.end()) {
-      workers_.post_to_worker(session.worker_index,
+      workers_.post_to_worker(session.placement->get_worker_index(),
                               [id = session.id](Worker& worker) { worker.close_session(id); });
     }
   }
@@ -216,7 +216,7 @@ class Target final : public FrontEnd, private Router {
     }
     const uint64_t tsih = 1 + login_count_++ % UINT16_MAX;
     request->response.header.lun = request->response.header.lun | tsih;
-    workers_.post_to_worker(session->worker_index,
+    workers_.post_to_worker(session->placement->get_worker_index(),
                             [request = std::move(request), session](Worker& worker) {
                               worker.start_session(*request, session);
                             });
@@ -322,7 +322,8 @@ class Target final : public FrontEnd, private Router {
     session->initial_proof[to_index(options_.slot)] = {options_.boot_id, reactor.get_time()};
     session->login = request.login;
     session->port_index = request.port_index;
-    session->worker_index = select_worker(request.port_index);
+    session->placement = std::make_shared<ConnectionPlacement>(select_worker(request.port_index));
+    options_.on_connection(session->placement);
     return sessions_[session->id] = session;
   }
 
@@ -330,7 +331,7 @@ class Target final : public FrontEnd, private Router {
   size_t select_worker(uint32_t port_index) const {
     std::vector<std::pair<size_t, size_t>> loads(options_.io_reactors.size());
     for (const auto& [id, session] : sessions_) {
-      auto& [port_session_count, session_count] = loads[session->worker_index];
+      auto& [port_session_count, session_count] = loads[session->placement->get_worker_index()];
       port_session_count += session->port_index == port_index ? 1 : 0;
       ++session_count;
     }
@@ -342,9 +343,33 @@ class Target final : public FrontEnd, private Router {
   }
 
   void destroy_session(const SessionState& session) override {
-    workers_.post_to_worker(session.worker_index, [this, id = session.id](Worker& worker) {
-      worker.destroy_session(id);
-      options_.control_reactor->post([this, id] { sessions_.erase(id); });
+    workers_.post_to_worker(session.placement->get_worker_index(),
+                            [this, id = session.id](Worker& worker) {
+                              worker.destroy_session(id);
+                              options_.control_reactor->post([this, id] { sessions_.erase(id); });
+                            });
+  }
+
+  void move_session(size_t worker_index, std::unique_ptr<MovedSession> moved) override {
+    const size_t origin_index = moved->state->placement->get_worker_index();
+    workers_.post_to_worker(
+        origin_index, [this, worker_index, moved = std::move(moved)](Worker& worker) mutable {
+          worker.destroy_session(moved->state->id);
+          options_.control_reactor->post([this, worker_index, moved = std::move(moved)]() mutable {
+            resume_session(worker_index, std::move(moved));
+          });
+        });
+  }
+
+  // From here, the session follows every catalog that its former worker had, and precedes its end.
+  void resume_session(size_t worker_index, std::unique_ptr<MovedSession> moved) {
+    if (moved->state->deadline.has_ended()) {
+      sessions_.erase(moved->state->id);
+      return;
+    }
+    moved->state->placement->record_move(worker_index);
+    workers_.post_to_worker(worker_index, [moved = std::move(moved)](Worker& worker) {
+      worker.resume_session(*moved);
     });
   }
 

@@ -46,4 +46,7 @@ constexpr Duration linger_timeout = 1s;
 // What a task is charged beyond its buffers.
 constexpr uint32_t task_overhead_bytes = 640;
 
+// A session that should move to another reactor stops reading for at most this long.
+constexpr Duration max_move_pause = 10ms;
+
 }  // namespace dyad::iscsi

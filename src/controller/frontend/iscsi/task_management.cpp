@@ -56,15 +56,15 @@ Session::ManagementResponse Session::abort_referenced_task(const RequestHeader& 
   }
   // The abort has overtaken its command inside the initiator. Counting the command as received
   // makes it a duplicate, which is ignored if it still arrives.
-  const bool precedes_abort = static_cast<int32_t>(header.cmd_sn - exp_cmd_sn_) > 0;
-  if (header.get_ref_cmd_sn() == exp_cmd_sn_ && precedes_abort) {
-    ++exp_cmd_sn_;
-    ++max_cmd_sn_;
+  const bool precedes_abort = static_cast<int32_t>(header.cmd_sn - conversation_.exp_cmd_sn) > 0;
+  if (header.get_ref_cmd_sn() == conversation_.exp_cmd_sn && precedes_abort) {
+    ++conversation_.exp_cmd_sn;
+    ++conversation_.max_cmd_sn;
     return ManagementResponse::complete;
   }
   // A later command that has yet to arrive must not be reported as gone.
-  const bool is_undelivered =
-      precedes_abort && header.get_ref_cmd_sn() - exp_cmd_sn_ < header.cmd_sn - exp_cmd_sn_;
+  const bool is_undelivered = precedes_abort && header.get_ref_cmd_sn() - conversation_.exp_cmd_sn <
+                                                    header.cmd_sn - conversation_.exp_cmd_sn;
   return is_undelivered ? ManagementResponse::rejected : ManagementResponse::no_such_task;
 }
 

@@ -29,6 +29,9 @@ class Worker {
   void start_session(SessionRequest& request, const std::shared_ptr<SessionState>& state) {
     sessions_.try_emplace(state->id, context_, request, state);
   }
+  void resume_session(MovedSession& moved) {
+    sessions_.try_emplace(moved.state->id, context_, moved);
+  }
   void close_session(AssociationId id) {
     if (const auto session = sessions_.find(id); session != sessions_.end()) {
       session->second.close();

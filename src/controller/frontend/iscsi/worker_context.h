@@ -24,7 +24,7 @@ struct SessionState : scsi::NexusState {
   // Constant once the session is admitted.
   LoginResult login;
   uint32_t port_index = 0;
-  size_t worker_index = 0;
+  std::shared_ptr<ConnectionPlacement> placement;  // Only the control reactor records its moves.
 
   std::atomic<bool> is_silent = false;  // A NOP-In is overdue.
 };
@@ -35,6 +35,32 @@ struct SessionRequest {
   uint32_t port_index = 0;
   LoginResult login;
   LoginResponse response;
+};
+
+// What a session has agreed with its host, and what it awaits from it.
+struct Conversation {
+  struct Ping {
+    uint32_t transfer_tag = 0;
+    TimePoint send_time;
+  };
+
+  SessionParameters parameters;
+  uint32_t stat_sn = 0;
+  uint32_t exp_cmd_sn = 0;
+  uint32_t max_cmd_sn = 0;
+  uint32_t transfer_tag_count = 0;
+  LivenessProver prover;
+  std::optional<Ping> ping;
+  TimePoint ping_request_time;
+};
+
+// A session without tasks, on its way to another reactor.
+struct MovedSession {
+  std::unique_ptr<Socket> socket;
+  std::shared_ptr<SessionState> state;
+  Conversation conversation;
+  scsi::LogicalUnits units;
+  uint64_t access_generation = 0;  // Of the unread input.
 };
 
 struct Task : scsi::Task {
@@ -80,7 +106,9 @@ class Router {
 
   virtual void route_login(size_t worker_index, std::unique_ptr<SessionRequest> request) = 0;
   virtual void destroy_handshake(size_t worker_index, uint64_t handshake_id) = 0;
+  // Both destroy the Session, which must have no task.
   virtual void destroy_session(const SessionState& session) = 0;
+  virtual void move_session(size_t worker_index, std::unique_ptr<MovedSession> moved) = 0;
 };
 
 // What the connections on one reactor share.

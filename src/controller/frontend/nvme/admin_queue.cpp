@@ -31,10 +31,9 @@ bool needs_current_catalog(const Command& command) {
 
 }  // namespace
 
-AdminQueue::AdminQueue(WorkerContext& context, ConnectRequest& request,
-                       std::shared_ptr<Association> association,
-                       std::shared_ptr<const CatalogIndex> catalog)
-    : Queue(context, request, std::move(association)),
+AdminQueue::AdminQueue(WorkerContext& context, std::unique_ptr<Socket> socket,
+                       QueueIdentity identity, std::shared_ptr<const CatalogIndex> catalog)
+    : Queue(context, std::move(socket), std::move(identity)),
       notices_(get_supported_notices(association_->is_discovery)),
       log_pages_(HostView(std::move(catalog), association_->host_id), notices_,
                  association_->is_discovery, context.options.firmware_version,

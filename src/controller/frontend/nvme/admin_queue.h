@@ -17,8 +17,8 @@ constexpr uint32_t event_liveness_probe = 0x00FF05;
 // An association's admin queue: its properties, keep-alive timer and asynchronous events.
 class AdminQueue final : public Queue {
  public:
-  AdminQueue(WorkerContext& context, ConnectRequest& request,
-             std::shared_ptr<Association> association, std::shared_ptr<const CatalogIndex> catalog);
+  AdminQueue(WorkerContext& context, std::unique_ptr<Socket> socket, QueueIdentity identity,
+             std::shared_ptr<const CatalogIndex> catalog);
 
   void update_catalog(std::shared_ptr<const CatalogIndex> catalog);
   void add_challenges(const ChallengeSet& challenges);

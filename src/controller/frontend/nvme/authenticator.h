@@ -38,6 +38,10 @@ class Authenticator {
 
   // Returns whether any transaction has succeeded.
   bool is_authenticated() const { return is_authenticated_; }
+  // Returns whether no transaction is under way, and none has failed.
+  bool is_idle() const {
+    return expected_type_ == AuthMessage::negotiate && output_.empty() && failure_.empty();
+  }
   // Returns the cause of the failure, or an empty text.
   std::string_view get_failure() const { return failure_; }
 

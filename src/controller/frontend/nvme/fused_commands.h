@@ -22,6 +22,7 @@ class FusedCommands {
   // Takes a fused command whose data has arrived. Once both have, it returns them in order. The
   // caller then completes only the first, which completes the second.
   std::optional<std::pair<Request*, const Request*>> add_request(Request& request);
+  bool is_idle() const { return entries_.empty() && !unpaired_; }
   // Completes the requests that it holds.
   void abort_requests() { expire_requests(TimePoint::max()); }
 

@@ -77,13 +77,12 @@ TimePoint get_long_hold_end_time(const Request& request) {
 
 }  // namespace
 
-IoQueue::IoQueue(WorkerContext& context, ConnectRequest& request,
-                 std::shared_ptr<Association> association,
-                 std::shared_ptr<const CatalogIndex> catalog)
-    : Queue(context, request, std::move(association)),
+IoQueue::IoQueue(WorkerContext& context, std::unique_ptr<Socket> socket, QueueIdentity identity,
+                 const LivenessProof& proof, std::shared_ptr<const CatalogIndex> catalog)
+    : Queue(context, std::move(socket), std::move(identity)),
       initiator_(get_initiator_id(*association_)),
       view_(std::move(catalog), association_->host_id),
-      proof_tracker_(context.reactor, *this, association_->initial_proof),
+      proof_tracker_(context.reactor, *this, proof),
       confirmer_(context.options, context.reactor, command_wait_timeout),
       delayed_requests_(context.reactor, [this](IoRequest& delayed) {
         resubmit_request(static_cast<Request&>(delayed));

@@ -13,8 +13,8 @@ namespace dyad::nvme {
 // Translates the NVM command set to volume requests.
 class IoQueue final : public Queue, private ProofTracker::Handler {
  public:
-  IoQueue(WorkerContext& context, ConnectRequest& request, std::shared_ptr<Association> association,
-          std::shared_ptr<const CatalogIndex> catalog);
+  IoQueue(WorkerContext& context, std::unique_ptr<Socket> socket, QueueIdentity identity,
+          const LivenessProof& proof, std::shared_ptr<const CatalogIndex> catalog);
   ~IoQueue() override { --association_->io_queue_count; }
 
   void update_catalog(std::shared_ptr<const CatalogIndex> catalog);
@@ -27,6 +27,7 @@ class IoQueue final : public Queue, private ProofTracker::Handler {
   size_t get_rejected_command_count() const override { return confirmer_.get_waiter_count(); }
   void execute_request(Request& request) override;
   const Catalog& get_catalog() const override { return view_.get_catalog(); }
+  LivenessProof get_proof() const override { return proof_tracker_.get_proof(); }
   void on_stop() override;
 
   void send_challenges(const ChallengeSet& challenges) override;

@@ -59,13 +59,12 @@ bool forbids_retry(CommandStatus status) {
 
 }  // namespace
 
-Queue::Queue(WorkerContext& context, ConnectRequest& request,
-             std::shared_ptr<Association> association)
-    : Connection(context, std::move(request.socket), request.format),
-      association_(std::move(association)),
-      qid_(request.command.qid),
-      last_sqhd_(request.command.sqsize),
-      has_flow_control_((request.command.cattr & connect_disable_flow_control) == 0),
+Queue::Queue(WorkerContext& context, std::unique_ptr<Socket> socket, QueueIdentity identity)
+    : Connection(context, std::move(socket), identity.format),
+      identity_(std::move(identity)),
+      qid_(identity_.connect_command.qid),
+      last_sqhd_(identity_.connect_command.sqsize),
+      has_flow_control_((identity_.connect_command.cattr & connect_disable_flow_control) == 0),
       on_memory_granted_(context.reactor.create_deferred_call([this] {
         start_waiting_transfers(/*is_limited=*/false);
         start_waiting_transfers(/*is_limited=*/true);
@@ -107,20 +106,10 @@ void Queue::dispatch_request(Request& request) {
 }
 
 void Queue::complete_request(Request& request, const Reply& reply) {
-  const uint16_t cid = request.command.cid;
-  if (!reply.has_data || !is_open()) {
-    send_completion(cid, reply);
+  send_reply(request.command.cid, reply, reply.has_data ? request.buffer.get_bytes() : Bytes());
+  if (!reply.has_data || !is_open() || departure_) {
     release_request(request);
     return;
-  }
-  const auto flags =
-      static_cast<uint8_t>(pdu_flag_last | (has_flow_control_ ? 0 : pdu_flag_success));
-  send_pdu(TransferPdu{.common = {.type = PduType::c2h_data, .flags = flags},
-                       .cid = cid,
-                       .length_bytes = request.command.sgl.length},
-           request.buffer.get_bytes());
-  if (has_flow_control_) {
-    send_completion(cid, reply);
   }
   // The request's charge now covers the copy in the output.
   transfer_account_.move_charge_to_output(request.transfer_charge.is_limited,
@@ -169,9 +158,25 @@ void Queue::apply_new_limits() {
   }
 }
 
-void Queue::send_completion(uint16_t cid, const Reply& reply) {
+void Queue::send_reply(uint16_t cid, const Reply& reply, Bytes data) {
   if (!is_open()) {
     return;
+  }
+  if (departure_) {
+    relay_reply(cid, reply, data);
+    return;
+  }
+  if (reply.has_data) {
+    identity_.placement->count_output(data.size());
+    const auto flags =
+        static_cast<uint8_t>(pdu_flag_last | (has_flow_control_ ? 0 : pdu_flag_success));
+    send_pdu(TransferPdu{.common = {.type = PduType::c2h_data, .flags = flags},
+                         .cid = cid,
+                         .length_bytes = static_cast<uint32_t>(data.size())},
+             data);
+    if (!has_flow_control_) {
+      return;
+    }
   }
   constexpr uint16_t sqhd_without_flow_control = 0xFFFF;
   ResponsePdu response{.completion = {.result = reply.result,
@@ -236,6 +241,8 @@ size_t Queue::on_receive(Bytes input) {
   arrivals_.finish_input(consumed_bytes < input.size() || receiver_.is_inside_pdu(),
                          capsule_account_.is_waiting());
   update_backpressure();
+  identity_.placement->count_input(consumed_bytes);
+  move_if_requested();
   return consumed_bytes;
 }
 
@@ -251,6 +258,8 @@ void Queue::on_close(const Status& cause) {
 
 void Queue::on_drain() {
   update_backpressure();
+  identity_.placement->count_send();
+  move_if_requested();
   Connection::on_drain();
 }
 
@@ -260,6 +269,7 @@ size_t Queue::handle_pdu(const PduLayout& layout, Bytes input) {
       return 0;
     }
     arrivals_.note_consumed_pdu(/*is_command=*/true);
+    identity_.placement->count_command();
     return layout.common.plen;
   }
   arrivals_.note_consumed_pdu(/*is_command=*/false);
@@ -418,9 +428,7 @@ void Queue::enqueue_transfer(const Command& command) {
 
 void Queue::start_transfer(const WaitingCommand& waiting, TimePoint now) {
   const Command& command = waiting.command;
-  if (!progress_timer_->is_pending()) {
-    progress_timer_->start(transfer_timeout);
-  }
+  start_progress_timer();
   Request& request = create_request(command, waiting.access_generation, command.sgl.length,
                                     transfer_account_.get_account(waiting.charge.is_limited));
   request.transfer_charge = waiting.charge;
@@ -471,18 +479,20 @@ void Queue::expire_waiting_commands() {
 }
 
 void Queue::release_sent_output() {
-  if (transfer_account_.release_sent_output(stream_->get_unsent_bytes())) {
+  const size_t unsent_bytes = stream_->get_unsent_bytes();
+  if (transfer_account_.release_sent_output(unsent_bytes) || unsent_bytes < relayed_output_bytes_) {
     is_stalled_ = false;
   }
+  relayed_output_bytes_ = std::min(relayed_output_bytes_, unsent_bytes);
 }
 
 void Queue::update_backpressure() {
-  if (!is_open()) {
+  if (!is_open() || departure_) {
     return;
   }
   release_sent_output();
   if (stream_->get_unsent_bytes() - transfer_account_.get_output_bytes() >
-      max_uncharged_output_bytes) {
+      max_uncharged_output_bytes + relayed_output_bytes_) {
     fail(fmt::format("unread completions exceed max_queue_depth={}", max_queue_depth));
   } else if (capsule_account_.is_waiting()) {
     stream_->set_input_paused(true);
@@ -499,6 +509,12 @@ void Queue::check_invariants() const {
   DCHECK(!receiver_.is_inside_pdu() || !requests_.empty());
 }
 
+void Queue::start_progress_timer() {
+  if (!progress_timer_->is_pending()) {
+    progress_timer_->start(transfer_timeout);
+  }
+}
+
 void Queue::check_transfer_progress() {
   release_sent_output();
   if (is_stalled_) {
@@ -506,7 +522,7 @@ void Queue::check_transfer_progress() {
                      to_milliseconds(transfer_timeout)));
     return;
   }
-  is_stalled_ = transfer_account_.get_output_bytes() > 0 ||
+  is_stalled_ = transfer_account_.get_output_bytes() + relayed_output_bytes_ > 0 ||
                 (receiver_.has_transfers() && !capsule_account_.is_waiting());
   if (is_stalled_ || !requests_.empty()) {
     progress_timer_->start(transfer_timeout);
@@ -515,7 +531,7 @@ void Queue::check_transfer_progress() {
 
 void Queue::destroy_if_finished() {
   if (!stream_ && requests_.empty()) {
-    context_.router.destroy_queue(context_.worker_index, *association_, *this);
+    context_.router.destroy_queue(context_.worker_index, *this);
   }
 }
 

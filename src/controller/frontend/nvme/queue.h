@@ -6,7 +6,7 @@
 // - When the queue stops for any reason, its association ends, unless it is an I/O queue that
 //   has not authenticated. Such a queue has no effect on the association, and may share its qid.
 //   A host that can be probed for liveness may also close an idle I/O queue by itself, as SPDK
-//   does.
+//   does. Nor does a queue that has moved (queue_move.h) end it when its last command completes.
 // - The queue is destroyed only after every request that it passed to execute_request is complete.
 #pragma once
 
@@ -27,9 +27,16 @@ class Queue : public Connection {
  public:
   void answer_connect(const ConnectCommand& command);
   uint16_t get_qid() const { return qid_; }
+  const QueueIdentity& get_identity() const { return identity_; }
+
+  // See queue_move.h.
+  void resume_after_move(const MovedQueue& moved);
+  bool has_successor() const { return departure_ && departure_->has_successor; }
+  bool is_successor_of(const QueueIdentity& identity) const;
+  void send_relayed_replies(std::span<const RelayedReply> replies);
 
  protected:
-  Queue(WorkerContext& context, ConnectRequest& request, std::shared_ptr<Association> association);
+  Queue(WorkerContext& context, std::unique_ptr<Socket> socket, QueueIdentity identity);
 
   // Decides whether a command whose data is not in its capsule may get memory and transfer data.
   virtual CommandStatus check_transfer(const Command& command) const = 0;
@@ -44,10 +51,11 @@ class Queue : public Connection {
   // Executes a command whose data has arrived. complete_request or release_request must follow.
   virtual void execute_request(Request& request) = 0;
   virtual const Catalog& get_catalog() const = 0;
+  virtual LivenessProof get_proof() const { return association_->initial_proof; }
 
   void complete_request(Request& request, const Reply& reply);
   void release_request(Request& request);
-  void send_completion(uint16_t cid, const Reply& reply);
+  void send_completion(uint16_t cid, const Reply& reply) { send_reply(cid, reply, {}); }
   // Call it for a request that its volume delays, so that its memory delays no other volume.
   void move_to_limited_budget(Request& request);
   // Does that for the commands of volumes that have got a limit since the commands arrived.
@@ -57,10 +65,18 @@ class Queue : public Connection {
   // Closes the queue because its association's deadline has passed.
   void close_on_deadline();
 
-  const std::shared_ptr<Association> association_;
+  const QueueIdentity identity_;
+  Association* const association_ = identity_.association.get();
   std::unique_ptr<FusedCommands> fused_commands_;  // Null until the first fused command.
 
  private:
+  struct Departure {
+    size_t worker_index = 0;
+    std::unique_ptr<DeferredCall> relay_call;
+    std::vector<RelayedReply> replies;
+    bool has_successor = false;
+  };
+
   size_t on_receive(Bytes input) override;
   void on_close(const Status& cause) override;
   void on_drain() override;
@@ -71,13 +87,20 @@ class Queue : public Connection {
   bool is_admin_queue() const { return qid_ == 0; }
   size_t count_commands() const {
     return requests_.size() + waiting_commands_.size() + limited_waiting_commands_.size() +
-           get_rejected_command_count();
+           get_rejected_command_count() + inherited_command_count_;
   }
   WaitingCommands& get_waiting_commands(bool is_limited) {
     return is_limited ? limited_waiting_commands_ : waiting_commands_;
   }
   void end_association(EndMode mode);
   void dispatch_request(Request& request);
+  void send_reply(uint16_t cid, const Reply& reply, Bytes data);
+
+  // In queue_move.cpp.
+  bool can_move() const;
+  void move_if_requested();
+  void relay_reply(uint16_t cid, const Reply& reply, Bytes data);
+  void relay_replies();
 
   // In queue_authentication.cpp.
   void begin_authentication();
@@ -102,6 +125,7 @@ class Queue : public Connection {
 
   void release_sent_output();
   void update_backpressure();
+  void start_progress_timer();
   void check_transfer_progress();
   void destroy_if_finished();
   void check_invariants() const;
@@ -133,6 +157,10 @@ class Queue : public Connection {
   DataReceiver receiver_;
   std::unique_ptr<Timer> progress_timer_;
   bool is_stalled_ = false;  // Data was due at the last progress check, and none has moved since.
+
+  std::optional<Departure> departure_;
+  size_t inherited_command_count_ = 0;  // Of the queue from which this one has the connection.
+  size_t relayed_output_bytes_ = 0;     // An upper bound. That queue's budgets had admitted them.
 };
 
 }  // namespace dyad::nvme

@@ -81,15 +81,29 @@ class Target final : public FrontEnd, private Router {
                           : ConnectRefusal{.status = CommandStatus::connect_controller_busy,
                                            .cause = std::string(get_message(confirmation))};
     if (const auto* admission = std::get_if<Admission>(&decision)) {
-      workers_.post_to_worker(admission->worker_index,
-                              [request = std::move(request), association = admission->association](
-                                  Worker& worker) { worker.start_queue(*request, association); });
+      start_queue(*request, *admission);
     } else {
       workers_.post_to_worker(
           origin_index,
           [request = std::move(request), refusal = std::get<ConnectRefusal>(decision)](
               Worker& worker) { worker.refuse_connect(*request, refusal); });
     }
+  }
+
+  void start_queue(ConnectRequest& request, const Admission& admission) {
+    const QueueIdentity identity{
+        .association = admission.association,
+        .placement = std::make_shared<ConnectionPlacement>(admission.worker_index),
+        .admitted_worker_index = admission.worker_index,
+        .format = request.format,
+        .connect_command = request.command};
+    if (request.command.qid != 0) {
+      options_.on_connection(identity.placement);
+    }
+    workers_.post_to_worker(admission.worker_index,
+                            [socket = std::move(request.socket), identity](Worker& worker) mutable {
+                              worker.start_queue(std::move(socket), identity);
+                            });
   }
 
   void end_association(Association& association, EndMode mode) override {
@@ -116,16 +130,32 @@ class Target final : public FrontEnd, private Router {
         worker_index, [handshake_id](Worker& worker) { worker.destroy_handshake(handshake_id); });
   }
 
-  void destroy_queue(size_t worker_index, const Association& association,
-                     const Queue& queue) override {
-    workers_.post_to_worker(worker_index,
-                            [this, id = association.id, cntlid = association.cntlid,
-                             qid = queue.get_qid(), worker_index, &queue](Worker& worker) {
-                              worker.destroy_queue(id, queue);
-                              options_.control_reactor->post([this, cntlid, qid, worker_index] {
-                                registry_.remove_queue(cntlid, qid, worker_index);
-                              });
-                            });
+  void move_queue(size_t worker_index, MovedQueue moved) override {
+    workers_.post_to_worker(worker_index, [moved = std::move(moved)](Worker& worker) mutable {
+      worker.resume_queue(moved);
+    });
+  }
+
+  void relay_replies(size_t worker_index, const QueueIdentity& identity,
+                     std::vector<RelayedReply> replies) override {
+    workers_.post_to_worker(worker_index, [identity, replies = std::move(replies)](Worker& worker) {
+      worker.send_relayed_replies(identity, replies);
+    });
+  }
+
+  // The last queue of a connection ends its admission.
+  void destroy_queue(size_t worker_index, const Queue& queue) override {
+    workers_.post_to_worker(worker_index, [this, &queue](Worker& worker) {
+      const QueueIdentity identity = queue.get_identity();
+      const bool has_successor = queue.has_successor();
+      worker.destroy_queue(queue);
+      if (!has_successor) {
+        options_.control_reactor->post([this, identity] {
+          registry_.remove_queue(identity.association->cntlid, identity.connect_command.qid,
+                                 identity.admitted_worker_index);
+        });
+      }
+    });
   }
 
   const FrontEndOptions options_;

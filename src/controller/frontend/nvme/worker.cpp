@@ -23,14 +23,35 @@ void Worker::refuse_connect(ConnectRequest& request, const ConnectRefusal& refus
       .resume_with_refusal(request, refusal);
 }
 
-void Worker::start_queue(ConnectRequest& request, const std::shared_ptr<Association>& association) {
-  LocalQueues& queues = queues_[association->id];
-  if (request.command.qid == 0) {
-    queues.admin_queue = std::make_unique<AdminQueue>(context_, request, association, catalog_);
-    queues.admin_queue->answer_connect(request.command);
+void Worker::start_queue(std::unique_ptr<Socket> socket, const QueueIdentity& identity) {
+  if (identity.connect_command.qid == 0) {
+    std::unique_ptr<AdminQueue>& queue = queues_[identity.association->id].admin_queue;
+    queue = std::make_unique<AdminQueue>(context_, std::move(socket), identity, catalog_);
+    queue->answer_connect(identity.connect_command);
   } else {
-    queues.io_queues.push_back(std::make_unique<IoQueue>(context_, request, association, catalog_));
-    queues.io_queues.back()->answer_connect(request.command);
+    add_io_queue(std::move(socket), identity, identity.association->initial_proof)
+        .answer_connect(identity.connect_command);
+  }
+}
+
+void Worker::resume_queue(MovedQueue& moved) {
+  add_io_queue(std::move(moved.socket), moved.identity, moved.proof).resume_after_move(moved);
+}
+
+IoQueue& Worker::add_io_queue(std::unique_ptr<Socket> socket, const QueueIdentity& identity,
+                              const LivenessProof& proof) {
+  return *queues_[identity.association->id].io_queues.emplace_back(
+      std::make_unique<IoQueue>(context_, std::move(socket), identity, proof, catalog_));
+}
+
+void Worker::send_relayed_replies(const QueueIdentity& identity,
+                                  std::span<const RelayedReply> replies) {
+  if (LocalQueues* queues = find_queues(identity.association->id)) {
+    for (const auto& queue : queues->io_queues) {
+      if (queue->is_successor_of(identity)) {
+        queue->send_relayed_replies(replies);
+      }
+    }
   }
 }
 
@@ -49,7 +70,8 @@ void Worker::close_queues(AssociationId association_id, EndMode mode) {
   }
 }
 
-void Worker::destroy_queue(AssociationId association_id, const Queue& queue) {
+void Worker::destroy_queue(const Queue& queue) {
+  const AssociationId association_id = queue.get_identity().association->id;
   LocalQueues& queues = queues_.at(association_id);
   if (queue.get_qid() == 0) {
     queues.admin_queue.reset();

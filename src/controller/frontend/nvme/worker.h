@@ -24,9 +24,11 @@ class Worker {
   void refuse_connect(ConnectRequest& request, const ConnectRefusal& refusal);
   void destroy_handshake(uint64_t handshake_id) { handshakes_.destroy_handshake(handshake_id); }
 
-  void start_queue(ConnectRequest& request, const std::shared_ptr<Association>& association);
+  void start_queue(std::unique_ptr<Socket> socket, const QueueIdentity& identity);
+  void resume_queue(MovedQueue& moved);
+  void send_relayed_replies(const QueueIdentity& identity, std::span<const RelayedReply> replies);
   void close_queues(AssociationId association_id, EndMode mode);
-  void destroy_queue(AssociationId association_id, const Queue& queue);
+  void destroy_queue(const Queue& queue);
 
   void add_challenges(AssociationId association_id, const ChallengeSet& challenges);
   void update_proof(AssociationId association_id, const LivenessProof& proof);
@@ -38,6 +40,8 @@ class Worker {
     std::vector<std::unique_ptr<IoQueue>> io_queues;
   };
 
+  IoQueue& add_io_queue(std::unique_ptr<Socket> socket, const QueueIdentity& identity,
+                        const LivenessProof& proof);
   LocalQueues* find_queues(AssociationId association_id);
 
   WorkerContext context_;

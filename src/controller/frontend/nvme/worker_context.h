@@ -8,6 +8,7 @@
 #include "controller/frontend/common/liveness.h"
 #include "controller/frontend/common/request_pool.h"
 #include "controller/frontend/nvme/association.h"
+#include "controller/frontend/nvme/queue_move.h"
 #include "controller/frontend/nvme/request.h"
 
 namespace dyad::nvme {
@@ -24,9 +25,12 @@ class Router {
   virtual void send_challenges(const Association& association, const ChallengeSet& challenges) = 0;
   virtual void publish_proof(const Association& association, const LivenessProof& proof) = 0;
 
+  virtual void move_queue(size_t worker_index, MovedQueue moved) = 0;
+  virtual void relay_replies(size_t worker_index, const QueueIdentity& identity,
+                             std::vector<RelayedReply> replies) = 0;
+
   virtual void destroy_handshake(size_t worker_index, uint64_t handshake_id) = 0;
-  virtual void destroy_queue(size_t worker_index, const Association& association,
-                             const Queue& queue) = 0;
+  virtual void destroy_queue(size_t worker_index, const Queue& queue) = 0;
 };
 
 // What the connections on one reactor share.

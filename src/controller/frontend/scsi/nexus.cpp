@@ -101,16 +101,18 @@ std::optional<Outcome> translate_failure(const Task& task) {
 }  // namespace
 
 Nexus::Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transport,
-             NexusState& state, std::shared_ptr<const CatalogIndex> catalog)
+             NexusState& state, LogicalUnits units, const LivenessProof& proof)
     : reactor_(reactor),
       options_(options),
       transport_(transport),
       state_(state),
-      units_(std::move(catalog), state.initiator),
-      proof_tracker_(reactor, *this, state.initial_proof),
+      units_(std::move(units)),
+      proof_tracker_(reactor, *this, proof),
       confirmer_(options, reactor, max_task_hold_duration),
       delayed_tasks_(reactor, [this](IoRequest& task) { submit_task(static_cast<Task&>(task)); }) {
-  state_.confirmation_time = reactor_.get_time() + confirmation_delay_without_probe;
+  if (state_.confirmation_time.load() == TimePoint::max()) {
+    state_.confirmation_time = reactor_.get_time() + confirmation_delay_without_probe;
+  }
 }
 
 bool Nexus::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {

@@ -51,8 +51,9 @@ class Nexus final : private ProofTracker::Handler {
   };
 
   Nexus(Reactor& reactor, const FrontEndOptions& options, Transport& transport, NexusState& state,
-        std::shared_ptr<const CatalogIndex> catalog);
+        LogicalUnits units, const LivenessProof& proof);
 
+  const LogicalUnits& get_units() const { return units_; }
   // Returns whether the list of LUNs has changed.
   bool update_catalog(std::shared_ptr<const CatalogIndex> catalog);
   void update_proof(const LivenessProof& proof) { proof_tracker_.update_proof(proof); }

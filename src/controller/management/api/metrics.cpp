@@ -195,7 +195,10 @@ void add_wait_metrics(MetricWriter& writer, const WaitTimes& times) {
   }
 }
 
-void add_thread_metrics(MetricWriter& writer, std::span<const Duration> busy_times) {
+void add_thread_metrics(MetricWriter& writer, const telemetry::ThreadStatistics& threads) {
+  const auto& [busy_times, move_count] = threads;
+  writer.add_metric("connection_moves_total", "Moves of host connections between I/O threads.",
+                    move_count);
   writer.begin_family("io_thread_busy_seconds_total", "CPU time of the thread, less idle polling.");
   for (size_t index = 0; index < busy_times.size(); ++index) {
     writer.add_sample(format_label("thread", std::to_string(index)),
@@ -342,7 +345,7 @@ std::string format_metrics(const MetricSources& sources) {
   add_pause_metrics(writer, sources);
   add_controller_metrics(writer, view);
   add_wait_metrics(writer, view.wait_times);
-  add_thread_metrics(writer, statistics.thread_busy_times);
+  add_thread_metrics(writer, statistics.threads);
   add_io_metrics(writer, {.bucket_factor = 2, .counters_by_labels = {{"", &statistics.total}}});
   add_volume_metrics(writer, view);
   add_io_metrics(writer, make_scope("volume", view.config->volumes(), statistics.volumes));

@@ -3,8 +3,7 @@
 namespace dyad::telemetry {
 
 IoStatistics read_statistics(const CounterDirectory& directory, TimePoint now) {
-  IoStatistics statistics{.uptime = now - directory.boot_time,
-                          .thread_busy_times = directory.thread_busy_times};
+  IoStatistics statistics{.uptime = now - directory.boot_time, .threads = directory.threads};
   for (const IoCounters* counters : directory.totals) {
     statistics.total.accumulate(*counters);
   }

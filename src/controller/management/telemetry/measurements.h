@@ -44,12 +44,18 @@ struct ResumeProbe {
   std::shared_ptr<ResumeFigures> figures;
 };
 
+// Of the I/O threads, since the boot.
+struct ThreadStatistics {
+  std::vector<Duration> busy_times;  // See EventLoopGroup::list_busy_times.
+  uint64_t connection_move_count = 0;
+};
+
 // Refers to live counters. An ID has one entry for each reactor that has served it.
 struct CounterDirectory {
   using Entries = std::vector<std::pair<uint32_t, std::shared_ptr<const IoCounters>>>;
 
   TimePoint boot_time;
-  std::vector<Duration> thread_busy_times;
+  ThreadStatistics threads;
   std::vector<const IoCounters*> totals;
   Entries volumes;
   Entries hosts;
@@ -58,7 +64,7 @@ struct CounterDirectory {
 // The sums of a directory's counters at one instant.
 struct IoStatistics {
   Duration uptime{};
-  std::vector<Duration> thread_busy_times;
+  ThreadStatistics threads;
   IoCounters total;
   std::map<VolumeId, IoCounters> volumes;
   std::map<HostId, IoCounters> hosts;

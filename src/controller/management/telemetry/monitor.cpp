@@ -21,7 +21,7 @@ class RunningMonitor final : public Monitor {
  public:
   explicit RunningMonitor(const MonitorOptions& options)
       : reactor_(*options.control_reactor),
-        list_busy_times_(options.list_busy_times),
+        read_thread_statistics_(options.read_thread_statistics),
         list_listen_errors_(options.list_listen_errors),
         find_warnings_(options.find_warnings),
         meters_(options.io_reactors),
@@ -51,7 +51,7 @@ class RunningMonitor final : public Monitor {
   std::vector<wire::Event> list_events() const override { return events_.list_events(); }
   Timeline get_timeline() const override { return timeline_; }
   void list_counters(Callback<void(CounterDirectory)> on_done) override {
-    meters_.list_counters({.boot_time = boot_time_, .thread_busy_times = list_busy_times_()},
+    meters_.list_counters({.boot_time = boot_time_, .threads = read_thread_statistics_()},
                           std::move(on_done));
   }
 
@@ -236,7 +236,7 @@ class RunningMonitor final : public Monitor {
   }
 
   Reactor& reactor_;
-  const std::function<std::vector<Duration>()> list_busy_times_;
+  const std::function<ThreadStatistics()> read_thread_statistics_;
   const std::function<std::vector<std::string>()> list_listen_errors_;
   const std::function<upgrade::Obstacles(const ArrayView&)> find_warnings_;
   const TimePoint boot_time_ = reactor_.get_time();

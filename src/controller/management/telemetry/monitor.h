@@ -34,8 +34,7 @@ struct MonitorOptions {
   std::string event_file_path;
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;
-  // See EventLoopGroup::list_busy_times.
-  std::function<std::vector<Duration>()> list_busy_times = [] { return std::vector<Duration>(); };
+  std::function<ThreadStatistics()> read_thread_statistics = [] { return ThreadStatistics(); };
   std::function<std::vector<std::string>()> list_listen_errors = [] {
     return std::vector<std::string>();
   };

@@ -92,14 +92,16 @@ TestTarget::TestTarget(Slot slot, uint32_t transfer_limit_bytes)
   for (Reactor* reactor : loops_->get_reactors()) {
     reactors_.push_back(std::make_unique<ManualClockReactor>(*reactor, time_));
   }
-  target_ = create_target({.slot = slot,
-                           .boot_id = test_boot_id,
-                           .firmware_version = "1.2.3",
-                           .transfer_limit_bytes = transfer_limit_bytes,
-                           .control_reactor = reactors_[0].get(),
-                           .io_reactors = {reactors_[1].get(), reactors_[2].get()},
-                           .volumes = &volumes,
-                           .catalog_source = CurrentCatalogSource::get_instance()});
+  target_ = create_target(
+      {.slot = slot,
+       .boot_id = test_boot_id,
+       .firmware_version = "1.2.3",
+       .transfer_limit_bytes = transfer_limit_bytes,
+       .control_reactor = reactors_[0].get(),
+       .io_reactors = {reactors_[1].get(), reactors_[2].get()},
+       .volumes = &volumes,
+       .catalog_source = CurrentCatalogSource::get_instance(),
+       .on_connection = [this](auto placement) { last_placement_ = std::move(placement); }});
   loops_->start();
   apply_catalog();
   run_on_reactor(0, [this] { CHECK(target_->listen({{"127.0.0.1", 0}, {"127.0.0.1", 0}}).ok()); });
@@ -119,6 +121,12 @@ std::vector<HostPath> TestTarget::list_host_paths() {
   std::vector<HostPath> paths;
   run_on_reactor(0, [&] { paths = target_->list_host_paths(); });
   return paths;
+}
+
+std::shared_ptr<ConnectionPlacement> TestTarget::get_last_placement() {
+  std::shared_ptr<ConnectionPlacement> placement;
+  run_on_reactor(0, [&] { placement = last_placement_; });
+  return placement;
 }
 
 void TestTarget::advance_time(Duration duration) {

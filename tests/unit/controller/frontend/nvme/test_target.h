@@ -55,6 +55,8 @@ class TestTarget {
   uint16_t get_port(size_t port_index = 0) const { return reactors_[0]->bound_ports[port_index]; }
   void apply_catalog();
   std::vector<HostPath> list_host_paths();
+  // Of the I/O queue that connected last.
+  std::shared_ptr<ConnectionPlacement> get_last_placement();
 
   // Moves the clock as a stall of the process does: input can be handled before any timer.
   void skip_time(Duration duration) { time_ = time_.load() + duration; }
@@ -71,6 +73,7 @@ class TestTarget {
   std::atomic<TimePoint> time_{TimePoint(1s)};
   std::unique_ptr<EventLoopGroup> loops_;
   std::vector<std::unique_ptr<ManualClockReactor>> reactors_;  // The control reactor is first.
+  std::shared_ptr<ConnectionPlacement> last_placement_;
   std::unique_ptr<FrontEnd> target_;
 };
 
