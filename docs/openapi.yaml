@@ -232,7 +232,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [owner], properties: {owner: *slot}}
+            schema: {type: object, required: [owner], properties: {owner: {enum: [a, b, auto]}}}
             example: {owner: b}
       responses: *volume_responses
   /v1/volumes/{volume}/limits:
@@ -980,6 +980,7 @@ components:
         max_bytes_per_second: {type: integer, description: 0 means no limit.}
         owner: &optional_slot {enum: [a, b, null]}
         preferred_owner: *slot
+        pinned: {type: boolean}
         epoch: {type: integer}
         state: *state
         served: {type: boolean}

@@ -12,6 +12,7 @@ Why a part has its design, and which alternatives were rejected.
 
 - [One admission policy](decisions/admission-policy.md)
 - [Asynchronous drive I/O](decisions/asynchronous-enclosure.md)
+- [Moving work off a saturated core](decisions/balancing.md)
 - [Filling the cache of an aged pool](decisions/benchmark-profiles.md)
 - [The block map: runs of copy-on-write trees, merged by range](decisions/block-map.md)
 - [Bounded work on a shard](decisions/bounded-work.md)

@@ -5,6 +5,7 @@
 #include "controller/cache_boot.h"
 #include "controller/datapath/cache/frame_allocator.h"
 #include "controller/failover/coordinator.h"
+#include "controller/failover/partition_balancer.h"
 #include "controller/frontend/common/connection_balancer.h"
 #include "controller/host_targets.h"
 
@@ -111,9 +112,12 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
   log_info("cache {:016x} indexed in {:.0f} ms", file->get_identity().cache_id,
            to_milliseconds(reactor.get_time() - scan_time));
 
-  if (options_.list_busy_times) {
-    connection_balancer_ = std::make_unique<ConnectionBalancer>(
-        reactor, options_.list_busy_times, options_.tuning.balance_threshold_percent / 100.0);
+  if (const uint32_t threshold_percent = options_.tuning.balance_threshold_percent;
+      options_.list_busy_times && threshold_percent < 100) {
+    connection_balancer_ = std::make_unique<ConnectionBalancer>(reactor, options_.list_busy_times,
+                                                                threshold_percent / 100.0);
+    partition_balancer_ =
+        std::make_unique<PartitionBalancer>(reactor, *coordinator_, threshold_percent);
   }
   const auto add_connection = [this](std::shared_ptr<ConnectionPlacement> placement) {
     if (connection_balancer_) {

@@ -21,6 +21,7 @@ class ConnectionBalancer;
 class Coordinator;
 class FailoverObserver;
 class FrontEnd;
+class PartitionBalancer;
 class ShardSet;
 class VolumeService;
 struct ShardOptions;
@@ -44,7 +45,7 @@ struct ControllerOptions {
 
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;
-  // See EventLoopGroup::list_busy_times. Without it, host connections never move.
+  // See EventLoopGroup::list_busy_times. Without it, nothing moves because of load.
   std::function<std::vector<Duration>()> list_busy_times;
   CacheMedium* cache_medium = nullptr;
 
@@ -97,6 +98,7 @@ class Controller {
   std::unique_ptr<ConnectionBalancer> connection_balancer_;
   std::unique_ptr<FrontEnd> front_end_;
   std::unique_ptr<Coordinator> coordinator_;
+  std::unique_ptr<PartitionBalancer> partition_balancer_;
   bool has_been_redundant_ = false;
   Task<> boot_ = boot();
 };

@@ -112,7 +112,8 @@ void add_move_command(const Command& parent) {
   const Command command = parent.add_subcommand(
       "move", "Hand a volume over to a controller; at format level 4, with its partition");
   const std::string& name = command.add_argument("NAME", "The volume");
-  const std::string& owner = command.add_argument("CONTROLLER", "Its new preferred owner: a or b");
+  const std::string& owner = command.add_argument(
+      "CONTROLLER", "Its new preferred owner: a or b, or auto to let the load decide");
   set_array_action(command, [&](ArraySession& session) -> Status {
     ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
     ASSIGN_OR_RETURN(const Json reply, session.post_change(path + "/move", {{"owner", owner}}));

@@ -88,7 +88,7 @@ std::vector<PlacementCandidate> list_candidates(const wire::ArrayConfig& config,
     }
     candidates.push_back({.partition = &partition,
                           .volume_id = volume_id,
-                          .load_percent = static_cast<double>(load.load_percent),
+                          .load_percent = load.load_percent,
                           .free_bytes = static_cast<double>(load.free_bytes)});
   }
   for (const wire::VolumeConfig& volume : config.volumes()) {
@@ -208,6 +208,7 @@ Status add_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, std::op
   }
   if (slot) {
     move_partition(config, chosen->partition->id(), *slot);
+    set_partition_pinned(config, chosen->partition->id(), true);
   }
   wire::FamilyConfig& family = *config.mutable_store()->add_families();
   family.set_id(chosen->volume_id);
@@ -236,6 +237,12 @@ void remove_unused_families(wire::ArrayConfig& config) {
     return !used_ids.contains(family.id());
   };
   families.erase(std::remove_if(families.begin(), families.end(), is_unused), families.end());
+}
+
+void set_partition_pinned(wire::ArrayConfig& config, PartitionId id, bool is_pinned) {
+  config.mutable_store()
+      ->mutable_partitions(static_cast<int>(id - first_partition_id))
+      ->set_is_pinned(is_pinned);
 }
 
 void move_partition(wire::ArrayConfig& config, PartitionId id, Slot preferred_slot) {

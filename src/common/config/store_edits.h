@@ -23,15 +23,16 @@ Status create_store(wire::ArrayConfig& config, const StoreSpec& spec);
 Status check_capacity(const wire::ArrayConfig& config, uint64_t total_bytes);
 Status set_overcommitment(wire::ArrayConfig& config, bool is_allowed);
 
-// What the holder of a partition has last measured.
+// What the controllers have last measured.
 struct PartitionLoad {
-  uint32_t load_percent = 0;  // Of one core.
+  double load_percent = 0;  // Of one core.
   uint64_t free_bytes = 0;
 };
 using PartitionLoads = std::map<PartitionId, PartitionLoad>;
 
 // Chooses a partition for the new `volume`, and adds a family with a new key. It sets the volume's
-// store fields and preferred slot, and raises its ID to one of the partition's shard.
+// store fields and preferred slot, and raises its ID to one of the partition's shard. `slot` pins
+// it.
 Status add_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, std::optional<Slot> slot,
                   const PartitionLoads& loads, RandomSource fill_random);
 // Removes each family that has no volume, with its key.
@@ -39,6 +40,8 @@ void remove_unused_families(wire::ArrayConfig& config);
 
 // Also sets the preferred slot of the partition's volumes.
 void move_partition(wire::ArrayConfig& config, PartitionId id, Slot preferred_slot);
+// The load never moves a pinned partition.
+void set_partition_pinned(wire::ArrayConfig& config, PartitionId id, bool is_pinned);
 
 // Returns the regions that can be granted, in ascending order.
 std::vector<Extent> list_free_regions(const wire::ArrayConfig& config);

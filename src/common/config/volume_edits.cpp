@@ -341,9 +341,20 @@ Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot prefer
   wire::VolumeConfig& volume = *config.mutable_volumes(index);
   if (is_in_store(volume)) {
     move_partition(config, get_partition_id(config, volume), preferred_slot);
+    set_partition_pinned(config, get_partition_id(config, volume), true);
   } else {
     volume.set_preferred_slot(static_cast<uint32_t>(preferred_slot));
   }
+  return {};
+}
+
+Status unpin_volume(wire::ArrayConfig& config, std::string_view name) {
+  ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(config, name));
+  if (!is_in_store(*volume)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "owner 'auto' needs format level 4: the load never moves volume '{}'", name);
+  }
+  set_partition_pinned(config, get_partition_id(config, *volume), false);
   return {};
 }
 

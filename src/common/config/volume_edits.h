@@ -79,6 +79,8 @@ JournalPoolLayout get_journal_pool_layout(const wire::ArrayConfig& config);
 
 // A volume in the store moves with its whole partition (rule S1).
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot);
+// Lets the load move the volume's partition again, which move_volume has pinned.
+Status unpin_volume(wire::ArrayConfig& config, std::string_view name);
 // Returns the names of the other volumes of the partition of `volume`, if it has one.
 std::vector<std::string> list_volumes_moving_with(const wire::ArrayConfig& config,
                                                   const wire::VolumeConfig& volume);

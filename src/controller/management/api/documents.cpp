@@ -205,6 +205,9 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
           {"max_bytes_per_second", volume.max_bytes_per_second()},
           {"owner", describe_slot(volume_view.owner)},
           {"preferred_owner", to_string(to_slot(volume.preferred_slot()))},
+          {"pinned", !is_in_store(volume) || find_partition(view.config->store(),
+                                                            get_partition_id(*view.config, volume))
+                                                 ->is_pinned()},
           {"partition", describe_partition(*view.config, volume)},
           {"epoch", volume_view.epoch},
           {"state", to_string(can_serve_io(view) ? volume_view.state : RedundancyState::offline)},

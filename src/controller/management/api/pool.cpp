@@ -4,7 +4,6 @@
 
 #include "common/base/units.h"
 #include "common/config/drive_edits.h"
-#include "common/format/volume_shard.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/api/health.h"
 #include "controller/management/telemetry/documents.h"
@@ -158,23 +157,6 @@ Json describe_drive_traffic(const wire::ControllerReport& report) {
                        {"write_bytes", traffic.write_bytes()}};
   }
   return document;
-}
-
-// A controller measures the load of each shard, which its partitions there count in full.
-PartitionLoads measure_partition_loads(const ArrayView& view) {
-  PartitionLoads loads;
-  for (const Slot slot : all_slots) {
-    const wire::ControllerReport& report = get_live_report(view, slot);
-    for (const wire::PartitionReport& partition : report.store().partitions()) {
-      const auto shard_index =
-          static_cast<int>(get_volume_shard_index(partition.id(), view.config->shard_count()));
-      loads[partition.id()] = {.load_percent = shard_index < report.solo_shard_load_percents_size()
-                                                   ? report.solo_shard_load_percents(shard_index)
-                                                   : 0,
-                               .free_bytes = partition.free_bytes()};
-    }
-  }
-  return loads;
 }
 
 }  // namespace dyad::api

@@ -35,6 +35,4 @@ std::vector<std::pair<std::string_view, wire::DriveTrafficReport>> list_drive_tr
     const wire::ControllerReport& report);
 Json describe_drive_traffic(const wire::ControllerReport& report);
 
-PartitionLoads measure_partition_loads(const ArrayView& view);
-
 }  // namespace dyad::api

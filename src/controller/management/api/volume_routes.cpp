@@ -4,6 +4,7 @@
 #include "common/config/node_config.h"
 #include "common/config/volume_edits.h"
 #include "common/reservations/state.h"
+#include "controller/control_plane/partition_loads.h"
 #include "controller/management/api/documents.h"
 #include "controller/management/api/health.h"
 #include "controller/management/api/pool.h"
@@ -58,6 +59,11 @@ StatusOr<Json> handle_resize_volume(RequestContext& context, const std::string& 
 StatusOr<Json> handle_move_volume(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"owner"}));
   ASSIGN_OR_RETURN(const std::string owner, fields.get_value<std::string>("owner"));
+  if (owner == "auto") {
+    RETURN_IF_ERROR(context.update_config(
+        [=](const ArrayView&, wire::ArrayConfig& config) { return unpin_volume(config, name); }));
+    return handle_get_volume(context, name);
+  }
   ASSIGN_OR_RETURN(const Slot slot, parse_slot(owner));
   RETURN_IF_ERROR(context.update_config([=](const ArrayView& view, wire::ArrayConfig& config) {
     RETURN_IF_ERROR(move_volume(config, name, slot));

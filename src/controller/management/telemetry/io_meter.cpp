@@ -106,8 +106,9 @@ void IoMeter::record_completion(const Completion& completion, TimePoint now) {
     return;
   }
   volume.last_refusal_time = TimePoint::min();
-  solo_work_ps_[get_volume_shard_index(completion.volume_id, shard_count_)] +=
-      estimate_work_ps(completion);
+  const uint64_t work_ps = estimate_work_ps(completion);
+  solo_work_ps_[get_volume_shard_index(completion.volume_id, shard_count_)] += work_ps;
+  volume.untaken_work_ps += work_ps;
   if (completion.status == IoStatus::ok && completion.operation == IoOperation::write) {
     last_write_start_time_.store(std::max(start_time, get_last_write_start_time()),
                                  std::memory_order_relaxed);
@@ -143,6 +144,15 @@ void IoMeter::list_counters(CounterDirectory& directory) const {
   }
   for (const auto& [host_id, host] : hosts_) {
     directory.hosts.emplace_back(host_id, host.counters);
+  }
+}
+
+void IoMeter::take_volume_work(VolumeWork& work) {
+  constexpr uint64_t ps_per_ns = 1000;
+  for (auto& [volume_id, volume] : volumes_) {
+    if (volume.untaken_work_ps > 0) {
+      work[volume_id] += Duration(std::exchange(volume.untaken_work_ps, 0) / ps_per_ns);
+    }
   }
 }
 

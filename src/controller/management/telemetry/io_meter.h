@@ -38,6 +38,8 @@ class alignas(64) IoMeter {
   // Replaces any earlier probe.
   void start_probe(std::shared_ptr<const ResumeProbe> probe) { probe_ = std::move(probe); }
   void list_counters(CounterDirectory& directory) const;
+  // Adds the work since the last call.
+  void take_volume_work(VolumeWork& work);
   // Drops the counters of every other volume and host. Both arguments ascend.
   void retain_counters(std::span<const VolumeId> volume_ids, std::span<const HostId> host_ids);
 
@@ -57,6 +59,7 @@ class alignas(64) IoMeter {
     // The current run of refused requests: the first one's arrival, and the last one's completion.
     TimePoint stall_start_time;
     TimePoint last_refusal_time = TimePoint::min();
+    uint64_t untaken_work_ps = 0;
   };
   struct HostEntry {
     std::shared_ptr<IoCounters> counters = std::make_shared<IoCounters>();

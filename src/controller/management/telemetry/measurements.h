@@ -44,6 +44,9 @@ struct ResumeProbe {
   std::shared_ptr<ResumeFigures> figures;
 };
 
+// The estimated CPU time of a solo controller for the requests of each volume that had any.
+using VolumeWork = std::map<VolumeId, Duration>;
+
 // Of the I/O threads, since the boot.
 struct ThreadStatistics {
   std::vector<Duration> busy_times;  // See EventLoopGroup::list_busy_times.

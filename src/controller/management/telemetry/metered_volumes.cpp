@@ -90,17 +90,27 @@ void MeteredVolumes::retain_counters(std::vector<VolumeId> volume_ids,
   }
 }
 
-void MeteredVolumes::list_counters(CounterDirectory directory,
-                                   Callback<void(CounterDirectory)> on_done, size_t first_index) {
+template <typename Result, typename Visit>
+void MeteredVolumes::visit_meters(Result result, Visit visit, Callback<void(Result)> on_done,
+                                  size_t first_index) {
   if (first_index == meters_.size()) {
-    on_done(std::move(directory));
+    on_done(std::move(result));
     return;
   }
-  io_reactors_[first_index]->post([this, first_index, directory = std::move(directory),
+  io_reactors_[first_index]->post([this, visit, first_index, result = std::move(result),
                                    on_done = std::move(on_done)]() mutable {
-    meters_[first_index]->list_counters(directory);
-    list_counters(std::move(directory), std::move(on_done), first_index + 1);
+    std::invoke(visit, *meters_[first_index], result);
+    visit_meters(std::move(result), visit, std::move(on_done), first_index + 1);
   });
+}
+
+void MeteredVolumes::list_counters(CounterDirectory directory,
+                                   Callback<void(CounterDirectory)> on_done) {
+  visit_meters(std::move(directory), &IoMeter::list_counters, std::move(on_done));
+}
+
+void MeteredVolumes::take_volume_work(Callback<void(VolumeWork)> on_done) {
+  visit_meters(VolumeWork(), &IoMeter::take_volume_work, std::move(on_done));
 }
 
 }  // namespace dyad::telemetry

@@ -31,11 +31,15 @@ class MeteredVolumes final : public VolumeService {
   void start_probe(ResumeProbe probe);
   // Drops the counters of every other volume and host.
   void retain_counters(std::vector<VolumeId> volume_ids, std::vector<HostId> host_ids);
-  // Extends `directory` on each I/O reactor from `first_index` on. `on_done` runs on the last one.
-  void list_counters(CounterDirectory directory, Callback<void(CounterDirectory)> on_done,
-                     size_t first_index = 0);
+  // These two visit each I/O reactor, and `on_done` runs on the last one.
+  void list_counters(CounterDirectory directory, Callback<void(CounterDirectory)> on_done);
+  void take_volume_work(Callback<void(VolumeWork)> on_done);
 
  private:
+  template <typename Result, typename Visit>
+  void visit_meters(Result result, Visit visit, Callback<void(Result)> on_done,
+                    size_t first_index = 0);
+
   const std::vector<Reactor*> io_reactors_;
   std::vector<std::unique_ptr<IoMeter>> meters_;
   VolumeService* volumes_ = nullptr;

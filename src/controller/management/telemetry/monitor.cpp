@@ -4,6 +4,7 @@
 #include "controller/management/telemetry/event_file.h"
 #include "controller/management/telemetry/interruption_tracker.h"
 #include "controller/management/telemetry/io_window.h"
+#include "controller/management/telemetry/load_tracker.h"
 #include "controller/management/telemetry/metered_volumes.h"
 #include "controller/management/telemetry/path_loss_tracker.h"
 #include "controller/management/telemetry/resync_tracker.h"
@@ -94,6 +95,9 @@ class RunningMonitor final : public Monitor {
     *report.mutable_last_second_io() = last_second_io_;
     *report.mutable_recent_io() = recent_io_;
     add_shard_loads(report);
+    if (report.has_store()) {
+      loads_.add_figures(*report.mutable_store());
+    }
     if (const auto progress = resyncs_.get_progress(now)) {
       *report.mutable_resync() = *progress;
     }
@@ -184,10 +188,24 @@ class RunningMonitor final : public Monitor {
     refresh_view();
     warnings_.note_warnings(view_, find_warnings_(view_));
     extend_timeline();
+    sample_loads();
     save_changed_events();
     if (std::exchange(has_config_changed_, false)) {
       drop_unconfigured_counters();
     }
+  }
+
+  void sample_loads() {
+    if (!view_.config->has_store() || std::exchange(is_sampling_loads_, true)) {
+      return;
+    }
+    meters_.take_volume_work([this](VolumeWork work) {
+      reactor_.post([this, work = std::move(work)] {
+        is_sampling_loads_ = false;
+        loads_.add_sample(*view_.config, work, read_thread_statistics_().busy_times,
+                          reactor_.get_time());
+      });
+    });
   }
 
   wire::IoWindow make_window(size_t sample_count) const {
@@ -247,6 +265,8 @@ class RunningMonitor final : public Monitor {
   uint64_t scanned_sequence_ = 0;  // The changes of events_ that recent_io_ reflects.
   ResyncTracker resyncs_{events_};
   PathLossTracker path_losses_;
+  LoadTracker loads_{boot_time_};
+  bool is_sampling_loads_ = false;
   WarningTracker warnings_{events_};
   InterruptionTracker interruptions_{
       events_, [this](ResumeProbe probe) { meters_.start_probe(std::move(probe)); }};

@@ -45,7 +45,8 @@ struct MonitorOptions {
 };
 
 // The telemetry of one boot of a controller. It only observes: the controller behaves the same
-// without it. Its functions run on the control reactor. Destroy it after all reactors have stopped.
+// without it, except that partitions are then not placed or balanced by load. Its functions run on
+// the control reactor. Destroy it after all reactors have stopped.
 class Monitor : public FailoverObserver {
  public:
   // Reads the event file, so call it before the reactors run.

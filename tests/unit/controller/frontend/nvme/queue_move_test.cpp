@@ -98,6 +98,7 @@ TEST_F(NvmeQueueMove, ClosingTheConnectionEndsTheWritesOfTheOldWorker) {
   ASSERT_TRUE(has_moved());
   host_.io.shut_down_output();
   EXPECT_FALSE(host_.io.receive_pdu());
+  target_.flush_reactors();
   EXPECT_EQ(target_.volumes.get_kept_requests().at(0)->deadline->load(), TimePoint::min());
   target_.volumes.resume_requests();
 }
