@@ -13,7 +13,8 @@ namespace {
 // More blocks than this would nearly always pass a leaf's filter.
 constexpr uint64_t max_filtered_block_count = 32;
 // The collector's keys are checked in windows of this size, whose missing pages are read together.
-constexpr size_t move_window_size = 64;
+constexpr size_t move_window_size = 256;
+constexpr size_t max_load_page_count = 64;
 constexpr size_t lookup_record_weight = 64;  // A lookup costs as much as this many merged records.
 // For each lookup that may wait. It bounds the loads that cancelled lookups leave behind.
 constexpr size_t lookup_load_count = 8;
@@ -168,15 +169,7 @@ Task<> MapLookups::repeat_until_cached(absl::FunctionRef<bool(PageUse&)> attempt
     }
   };
   for (PageUse use; !attempt(use = {});) {
-    for (const BlockPointer& pointer : use.absent_pages) {
-      const MapPageKey key = context_.get_page_key(pointer);
-      if (context_.cache.find_page(key) == nullptr) {
-        const auto page = std::make_shared<CachedMapPage>(key);
-        use.cached_pages.push_back(page);
-        context_.cache.insert_page(page);
-        loads_.spawn(load_page(page, cause));
-      }
-    }
+    start_loads(use, cause);
     size_t loaded_count = 0;
     co_await condition.wait_until([&] {
       while (loaded_count < use.cached_pages.size() &&
@@ -188,12 +181,41 @@ Task<> MapLookups::repeat_until_cached(absl::FunctionRef<bool(PageUse&)> attempt
   }
 }
 
-Task<> MapLookups::load_page(MapPageHandle page, DriveCause cause) {
-  // The published state refers to the page at this instant, so the pin keeps it readable (S7).
+// Adjacent leaves mostly have adjacent addresses, and so share a command.
+void MapLookups::start_loads(PageUse& use, DriveCause cause) {
+  std::ranges::sort(use.absent_pages, {}, &BlockPointer::address);
+  std::vector<MapPageHandle> pages;
+  for (const BlockPointer& pointer : use.absent_pages) {
+    const MapPageKey key = context_.get_page_key(pointer);
+    if (context_.cache.find_page(key) != nullptr) {
+      continue;
+    }
+    if (!pages.empty() && (pages.size() == max_load_page_count ||
+                           pages.back()->key.pointer.address.get_successor() != pointer.address)) {
+      loads_.spawn(load_pages(std::exchange(pages, {}), cause));
+    }
+    use.cached_pages.push_back(pages.emplace_back(std::make_shared<CachedMapPage>(key)));
+    context_.cache.insert_page(pages.back());
+  }
+  if (!pages.empty()) {
+    loads_.spawn(load_pages(std::move(pages), cause));
+  }
+}
+
+Task<> MapLookups::load_pages(std::vector<MapPageHandle> pages, DriveCause cause) {
+  // The published state refers to the pages at this instant, so the pin keeps them readable (S7).
   const SegmentPin pin(context_.pool);
-  PageRead read{page->key.pointer, page->page.get_bytes()};
-  co_await context_.reader.read_pages({&read, 1}, cause);
-  context_.validate_page(*page, read.is_lost);
+  const auto buffer = std::make_unique_for_overwrite<std::byte[]>(pages.size() * page_bytes);
+  std::vector<PageRead> reads;
+  reads.reserve(pages.size());
+  for (const MapPageHandle& page : pages) {
+    reads.push_back({page->key.pointer, {&buffer[reads.size() * page_bytes], page_bytes}});
+  }
+  co_await context_.reader.read_pages(reads, cause);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    std::ranges::copy(reads[index].destination, pages[index]->page.get_bytes().begin());
+    context_.validate_page(*pages[index], reads[index].is_lost);
+  }
 }
 
 Task<> MapLookups::check_liveness(std::span<BlockMove> moves) {

@@ -35,7 +35,8 @@ class MapLookups {
   bool search_levels(const MapKey& first_key, std::span<BlockLookup> results, PageUse* use,
                      size_t oldest_run_index = 0);
   Task<> repeat_until_cached(absl::FunctionRef<bool(PageUse&)> attempt, DriveCause cause);
-  Task<> load_page(MapPageHandle page, DriveCause cause);
+  void start_loads(PageUse& use, DriveCause cause);
+  Task<> load_pages(std::vector<MapPageHandle> pages, DriveCause cause);
 
   Task<> check_moves(std::span<BlockMove> moves, MoveCheck check, DriveCause cause);
   bool try_check_liveness(BlockMove& move, PageUse& use);

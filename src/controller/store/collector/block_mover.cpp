@@ -9,26 +9,43 @@
 namespace dyad {
 namespace {
 
-// They are sorted in one callback.
-constexpr size_t max_checked_entry_count = 2048;
+// They are checked in the order of their keys, so they share the reads of the map's leaves.
+constexpr size_t max_checked_entry_count = 16384;
+constexpr size_t max_sorted_move_count = 2048;  // In one callback.
 // Together, these keep at most about two commands of a partition in each drive's queue.
 constexpr size_t max_read_window_count = 8;
 constexpr size_t max_move_write_count = 2;
 // Reading this much dead data costs about as much as another command.
 constexpr uint32_t max_window_gap_bytes = 64 * kib;
 
-void sort_by_key(std::span<BlockMove> moves) {
-  std::ranges::sort(moves, {}, [](const BlockMove& move) { return move.source.key; });
-  charge_work(2 * record_visit_cost * moves.size());
+template <typename Projection>
+Task<> sort_moves(Condition& condition, std::span<BlockMove> moves, Projection projection) {
+  if (moves.size() <= max_sorted_move_count) {
+    std::ranges::sort(moves, {}, projection);
+    charge_work(2 * record_visit_cost * moves.size());
+    co_return;
+  }
+  const std::span<BlockMove> lower_half = moves.first(moves.size() / 2);
+  std::ranges::nth_element(moves, lower_half.end(), {}, projection);
+  charge_work(record_visit_cost * moves.size() / 4);
+  for (const std::span<BlockMove> half : {lower_half, moves.subspan(lower_half.size())}) {
+    co_await condition.sleep_for({});
+    co_await sort_moves(condition, half, projection);
+  }
 }
 
-// Orders by column within each run of `band_bytes`, so that concurrent reads use different drives.
-void sort_by_address(std::span<BlockMove> moves, uint32_t band_bytes) {
-  std::ranges::sort(moves, {}, [&](const BlockMove& move) {
+Task<> sort_by_key(StoreContext& context, std::span<BlockMove> moves) {
+  return sort_moves(context.condition, moves,
+                    [](const BlockMove& move) { return move.source.key; });
+}
+
+// Orders by column within each band of rows, so that concurrent reads use different drives.
+Task<> sort_by_address(StoreContext& context, std::span<BlockMove> moves) {
+  const uint32_t band_bytes = context.get_geometry().max_fragment_bytes;
+  return sort_moves(context.condition, moves, [band_bytes](const BlockMove& move) {
     return std::pair(move.source.address.get_offset_bytes() / band_bytes,
                      move.source.address.to_bits());
   });
-  charge_work(2 * record_visit_cost * moves.size());
 }
 
 }  // namespace
@@ -45,14 +62,15 @@ Task<> BlockMover::move_live_pages(const SegmentLayout& layout,
   while (!entries.empty()) {
     const size_t entry_count = std::min(entries.size(), max_checked_entry_count);
     moves.clear();
+    moves.reserve(entry_count);
     for (const SummaryEntry& entry : entries.first(entry_count)) {
       moves.push_back({.source = entry});
     }
     entries = entries.subspan(entry_count);
-    sort_by_key(moves);
+    co_await sort_by_key(services_.context, moves);
     co_await services_.map.check_liveness(moves);
     std::erase_if(moves, [](const BlockMove& move) { return !move.is_live; });
-    sort_by_address(moves, services_.context.get_geometry().max_fragment_bytes);
+    co_await sort_by_address(services_.context, moves);
 
     for (std::span<BlockMove> unread_moves = moves; !unread_moves.empty();) {
       const std::vector<ReadWindow> windows = take_windows(unread_moves);
@@ -167,7 +185,7 @@ Task<> BlockMover::write_batch(std::unique_ptr<MoveBatch> batch) {
   if (services_.map.is_memtable_full()) {
     co_await services_.map.flush();
   }
-  sort_by_key(batch->moves);
+  co_await sort_by_key(services_.context, batch->moves);
   co_await services_.map.insert_moves(batch->moves);
   batch->pages.clear();
   batch->moves.clear();
