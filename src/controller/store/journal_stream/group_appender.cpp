@@ -12,8 +12,9 @@ constexpr size_t max_group_count = 24;  // In flight.
 // Each failure makes a drive suspect, so this many get past two failed drives.
 constexpr uint32_t max_immediate_retry_count = max_parity_count;
 constexpr Duration idle_source_interval = 10ms;
-// A group of so many pages costs about 1.4 times their bytes.
+// A packed and an aligned group of so many pages cost about 1.4 times their bytes.
 constexpr uint64_t efficient_group_record_count = 24;
+constexpr uint64_t efficient_aligned_group_record_count = 96;
 constexpr int short_group_interval_factor = 4;
 // Bounds the index of a segment whose records are smaller than pages.
 constexpr uint64_t min_segment_bytes_per_record = page_bytes / 2;
@@ -122,8 +123,11 @@ void GroupAppender::submit_groups() {
 bool GroupAppender::defer_short_group(TimePoint now) {
   const TimePoint end_time =
       last_group_time_ + short_group_interval_factor * segments_.options.gather_interval;
+  const uint64_t efficient_count = segments_.adoption_policy.prefers_aligned_groups()
+                                       ? efficient_aligned_group_record_count
+                                       : efficient_group_record_count;
   const bool is_deferred = is_bandwidth_short_ && requests_.empty() && !source_queue_.empty() &&
-                           queued_count_ < efficient_group_record_count && now < end_time;
+                           queued_count_ < efficient_count && now < end_time;
   if (is_deferred) {
     submit_timer_->start(end_time - now);
   }

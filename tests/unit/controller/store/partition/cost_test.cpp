@@ -16,13 +16,14 @@ struct WriteCost {
   Duration longest_wait{};
 };
 
-ArraySettings make_scaled_settings() {
+ArraySettings make_scaled_settings(uint32_t smallest_unit_bytes = 0) {
   const char* scale_text = std::getenv("DYAD_COST_SCALE");
   const uint32_t scale = scale_text != nullptr ? std::stoul(scale_text) : 1;
-  ArraySettings settings{.geometry = wide_geometry,
-                         .initial_region_count = 16 + 4 * scale,
-                         .pool_region_count = 16 + 4 * scale};
-  settings.geometry.unit_bytes = 32 * kib * scale;
+  ArraySettings settings{.geometry = wide_geometry};
+  const uint32_t scaled_unit_bytes = 32 * kib * scale;
+  settings.geometry.unit_bytes = std::max(scaled_unit_bytes, smallest_unit_bytes);
+  settings.initial_region_count = settings.pool_region_count =
+      scaled_unit_bytes < smallest_unit_bytes ? 12 : 16 + 4 * scale;
   settings.geometry.max_fragment_bytes =
       std::min<uint32_t>(settings.geometry.unit_bytes, 256 * kib);
   // As in the profile `aged`: the cache has a third of the data's size, and the map's a tenth.
@@ -147,6 +148,31 @@ TEST(PartitionCost, ZipfOverwritesWriteAtMostOneAndAHalfBytesPerByte) {
       CostRun(make_scaled_settings(), {.zipf_percent = 100}).measure_overwrites();
   EXPECT_LT(cost.written_bytes_per_byte, 1.5);
   EXPECT_LT(cost.longest_wait, 20ms);
+}
+
+// Returns the bytes written with the default policy, divided by those without adoption. The pool is
+// half full, and the load is a twelfth of 150,000 writes/s.
+double compare_adoption_with_rewriting(Workload workload) {
+  workload.fill_percent = 50;
+  workload.page_interval = 80us;
+  ArraySettings settings = make_scaled_settings(256 * kib);
+  settings.is_journaled = true;
+  const WriteCost adoption = CostRun(settings, workload).measure_overwrites();
+  settings.journal.min_adopted_cold_share = 2;
+  const WriteCost rewriting = CostRun(settings, workload).measure_overwrites();
+  return adoption.written_bytes_per_byte / rewriting.written_bytes_per_byte;
+}
+
+TEST(AdoptionCost, SavesBytesUnderUniformWrites) {
+  EXPECT_LT(compare_adoption_with_rewriting({}), 0.85);
+}
+
+TEST(AdoptionCost, SavesBytesUnderBulkWrites) {
+  EXPECT_LT(compare_adoption_with_rewriting({.uniform_write_page_count = 64}), 0.8);
+}
+
+TEST(AdoptionCost, AddsFewBytesUnderZipfWrites) {
+  EXPECT_LT(compare_adoption_with_rewriting({.zipf_percent = 100}), 1.05);
 }
 
 }  // namespace
