@@ -4,7 +4,7 @@
 Times are in milliseconds. The load's first second does not count.
 
   SMALL     The longest wait of a request below 64 KiB, and its event
-  EXCESS    The most by which such a wait exceeded its event's longest pause, or the boot
+  EXCESS    The most by which such a wait exceeded the takeover, handover or boot of its event
   ANY       The longest wait of any request
   P99       Of small requests: beside the bulk traffic without a fault, and alone
   BULK      The bulk writes' share of the drive bandwidth that small writes leave, and all bulk MB/s
@@ -22,10 +22,10 @@ from pathlib import Path
 from typing import Any
 
 from command_line import parse_scale, run_program
-from trace_waits import Interval, trace_scenario
+from trace_waits import Interval, add_trace_arguments, list_event_loads, trace_scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parent.parent / "scenarios"
-SAMPLE_INTERVAL_SECONDS = 0.25
+PAUSE_PHASES = ("detect", "drain", "fence", "recover")
 ROW_FORMAT = "{:16} {:4} {:17} {:6} {:5} {:10} {:9} {:5} {}"
 HEADER = ("WORKLOAD", "BATT", "SMALL", "EXCESS", "ANY", "P99", "BULK", "CORES", "CAUSE")
 
@@ -45,9 +45,8 @@ def find_leading_cause(intervals: list[Interval], event: Event, size: str) -> st
 
 def compute_excess_ms(event: Event) -> float:
     interruptions = event["breakdown"]["interruptions_ms"].values()
-    pause_ms = max(
-        [event["first_transfer_ms"] or 0, *(phases["pause"] for phases in interruptions)]
-    )
+    pauses_ms = [sum(phases.get(name, 0) for name in PAUSE_PHASES) for phases in interruptions]
+    pause_ms = max([event["first_transfer_ms"] or 0, *pauses_ms])
     return float(event["small"]["longest_wait_ms"] - pause_ms)
 
 
@@ -66,17 +65,7 @@ def format_bulk_share(event: Event, drive_bytes_per_second: float) -> str:
 
 
 def format_core_loads(intervals: list[Interval], event: Event) -> str:
-    begin_time = event["begin_time_ms"] / 1000
-    end_time = begin_time + event["duration_ms"] / 1000
-    loads: list[float] = []
-    for slot in "ab":
-        if inside := [
-            interval
-            for interval in intervals
-            if interval.slot == slot and begin_time <= interval.first.time
-            if interval.last.time <= end_time
-        ]:
-            loads += Interval(slot, inside[0].first, inside[-1].last).list_loads()
+    loads = [load for row in list_event_loads(intervals, event) for load in row]
     return f"{max(loads, default=0):.0f}/{min(loads, default=0):.0f}"
 
 
@@ -141,9 +130,7 @@ def main() -> None:
     add("--battery", choices=["yes", "no", "both"], default="both")
     add("--scale", type=parse_scale, default=1, help="1 needs 32 CPUs and 60 GB of memory")
     add("--output-dir", type=Path, default=Path("mixed"), help="for each run's report and trace")
-    add("--build-dir", type=Path, default=Path(__file__).parent.parent / "build")
-    add("--memory-dir", type=Path, default=Path("/dev/shm"), help="for the lab")
-    parser.set_defaults(interval=SAMPLE_INTERVAL_SECONDS)
+    add_trace_arguments(parser, interval_seconds=0.25)
     arguments = parser.parse_args()
 
     arguments.output_dir.mkdir(parents=True, exist_ok=True)

@@ -17,7 +17,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import product
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 from command_line import run_program
 from targets import Lab, LabOptions
@@ -93,6 +93,25 @@ class Interval:
         return " ".join(columns)
 
 
+def list_event_loads(intervals: list[Interval], event: dict[str, Any]) -> list[list[float]]:
+    """Returns the loads of each controller's threads during an event of a scenario's report."""
+    begin_time = event["begin_time_ms"] / 1000
+    end_time = begin_time + event["duration_ms"] / 1000
+    inside = [row for row in intervals if begin_time <= row.first.time <= row.last.time <= end_time]
+    return [
+        Interval(slot, rows[0].first, rows[-1].last).list_loads()
+        for slot in "ab"
+        if (rows := [row for row in inside if row.slot == slot])
+    ]
+
+
+def add_trace_arguments(parser: argparse.ArgumentParser, interval_seconds: float) -> None:
+    add = parser.add_argument
+    add("--interval", type=float, default=interval_seconds, help="seconds between two samples")
+    add("--build-dir", type=Path, default=Path(__file__).parent.parent / "build")
+    add("--memory-dir", type=Path, default=Path("/dev/shm"), help="for the lab")
+
+
 def trace_scenario(
     arguments: argparse.Namespace,
     run_arguments: Sequence[str | Path],
@@ -126,9 +145,7 @@ def trace_scenario(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
-    parser.add_argument("--interval", type=float, default=2, help="seconds between two rows")
-    parser.add_argument("--build-dir", type=Path, default=Path(__file__).parent.parent / "build")
-    parser.add_argument("--memory-dir", type=Path, default=Path("/dev/shm"), help="for the lab")
+    add_trace_arguments(parser, interval_seconds=2)
     arguments = parser.parse_args()
 
     print("SECONDS SLOT MB/s RETRIES/s LOADS SMALL LARGE")
