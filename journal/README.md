@@ -58,6 +58,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Partitions own the storage, and the planner moves them with their volumes](decisions/partition-ownership.md)
 - [Destage, collection and space in a partition](decisions/partition-store.md)
 - [The record format of level 2](decisions/pattern-records.md)
+- [The simulator's pause check under overload](decisions/pause-check.md)
 - [The journal pool's preallocation and capacity](decisions/pool-capacity.md)
 - [Portal takeover](decisions/portal-takeover.md)
 - [One barrier for every revocation](decisions/revocation-barrier.md)

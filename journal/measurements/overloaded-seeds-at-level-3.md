@@ -36,3 +36,5 @@ change, and 11 and 10 with it.
 So the test is deterministic for one commit, but a later change of timing can fail it without any defect. Its limits and its
 workload are unchanged. The allowance for queueing (`tests/sim/array/write_backlog.cpp`) counts two storage delays for a checkpoint,
 which is level 2's cost, so it also reports some true overloads of level 3 as failures.
+
+That check has since been [replaced](../decisions/pause-check.md).

@@ -61,27 +61,39 @@ void HostNode::submit_io(const HostIo& io, OnComplete on_complete) {
     simulation_.trace_detail("submit {} id={:x}", describe_io(request.io), request.write_id);
     // Later than the completion that prompted it: the checker takes equal times as concurrent.
     request.issue_time = simulation_.get_time();
-    backlog_.record_submission(request.io, request.issue_time);
+    backlog_.record_submission(request.io);
     initiator_.submit(request);
   });
 }
 
 void HostNode::visit_outstanding_io(
-    absl::FunctionRef<void(const HostIo&, Duration issue_time)> visitor) const {
+    absl::FunctionRef<void(const HostIo&, const CommandTimes&)> visitor) const {
   for (const OutstandingRequest& request : requests_) {
-    visitor(request.io, request.advance_time.value_or(request.issue_time));
+    visitor(request.io,
+            {request.advance_time.value_or(request.issue_time), request.last_unsent_time});
   }
 }
 
-void HostNode::restart_waits_of_advancing_requests() {
+void HostNode::update_waits(Duration failure_time) {
   for (OutstandingRequest& request : requests_) {
+    if (std::exchange(request.polled_attempt_count, request.attempt_count) !=
+        request.attempt_count) {
+      request.last_attempt_time = simulation_.get_time();
+    }
+    if (request.progress.starts_attempt && request.last_attempt_time <= failure_time) {
+      request.last_unsent_time = simulation_.get_time();
+    }
     if (request.observed_bytes != request.progress.completed_bytes) {
       record_progress(request);
     }
   }
 }
 
-bool HostNode::has_been_served_since(const HostIo& io, Duration time) const {
+bool HostNode::has_been_served_since(const HostIo& io, Duration send_time, Duration time) const {
+  if (send_time >= time) {
+    return std::ranges::any_of(last_completion_times_,
+                               [time](const auto& entry) { return entry.second >= time; });
+  }
   const auto& times = io.is_write() ? last_write_times_ : last_completion_times_;
   return times.contains(io.volume_id) && times.at(io.volume_id) >= time;
 }
@@ -89,8 +101,10 @@ bool HostNode::has_been_served_since(const HostIo& io, Duration time) const {
 void HostNode::record_progress(OutstandingRequest& request) {
   const Duration now = simulation_.get_time();
   const uint32_t completed_bytes = request.progress.completed_bytes;
+  const uint32_t attempt_count =
+      request.attempt_count - std::exchange(request.observed_attempt_count, request.attempt_count);
   backlog_.record_completion(request.io, std::exchange(request.observed_bytes, completed_bytes),
-                             completed_bytes, now);
+                             completed_bytes, now, std::max(attempt_count, 1U));
   request.advance_time = last_completion_times_[request.io.volume_id] = now;
   if (request.io.is_write()) {
     last_write_times_[request.io.volume_id] = now;

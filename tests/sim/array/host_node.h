@@ -12,6 +12,11 @@ namespace dyad::sim {
 // The result of a read that failed as HostNode::may_fail_read allows.
 constexpr history::WriteId lost_contents = history::min_write_id - 1;
 
+struct CommandTimes {
+  Duration issue_time;
+  Duration send_time;  // Until then it waited in its host's queue. It may still be there.
+};
+
 class HostNode {
  public:
   // The argument is the ID of a write, or the contents of a read's first sector.
@@ -22,12 +27,13 @@ class HostNode {
   // A host error fails the run.
   void submit_io(const HostIo& io, OnComplete on_complete);
   void visit_outstanding_io(
-      absl::FunctionRef<void(const HostIo&, Duration issue_time)> visitor) const;
+      absl::FunctionRef<void(const HostIo&, const CommandTimes&)> visitor) const;
   // A long request is a series of commands. This makes its wait count from its current command.
-  void restart_waits_of_advancing_requests();
+  // It also notes which commands have not been sent since `failure_time`.
+  void update_waits(Duration failure_time);
   // Returns whether this host has completed a command on the volume of `io` since `time`. If `io`
-  // is a write, only writes count.
-  bool has_been_served_since(const HostIo& io, Duration time) const;
+  // is a write, only writes count. If it has since waited in its host's queue, any command counts.
+  bool has_been_served_since(const HostIo& io, Duration send_time, Duration time) const;
   bool is_idle() const { return requests_.empty(); }
 
   Machine& get_machine() { return machine_; }
@@ -46,7 +52,11 @@ class HostNode {
     history::WriteId write_id = history::zero_contents;
     Duration issue_time{};
     std::optional<Duration> advance_time;
+    Duration last_unsent_time{};
+    Duration last_attempt_time{};
+    uint32_t polled_attempt_count = 0;
     uint32_t observed_bytes = 0;
+    uint32_t observed_attempt_count = 0;
     std::vector<std::byte> buffer;
     OnComplete callback;
   };

@@ -1,9 +1,11 @@
 #include "sim/array/simulated_array.h"
 
 #include "common/base/check.h"
+#include "common/base/timeouts.h"
 #include "common/config/host_edits.h"
 #include "common/config/stored_config.h"
 #include "common/config/volume_edits.h"
+#include "common/format/recovery_record.h"
 #include "controller/store/runtime/store_drives.h"
 #include "lab/history/checker.h"
 
@@ -13,6 +15,8 @@ namespace {
 constexpr Duration failure_pause_limit = 2s;
 constexpr Duration planned_pause_limit = 1s;
 constexpr Duration poll_interval = 10ms;
+// So long after a failure, the drain of a queue no longer includes the detection and the takeover.
+constexpr Duration takeover_time = 500ms;
 constexpr Duration settle_timeout = 60s;
 
 // CTest runs the directed tests a second time with this variable, which puts all volumes in the
@@ -295,21 +299,44 @@ Duration SimulatedArray::get_keep_alive_allowance(HostNode& host) {
   return allowance;
 }
 
+ServiceConditions SimulatedArray::get_service_conditions(VolumeId volume_id) {
+  const ReservationTable& table = enclosure_.get_stored_state().table;
+  if (!enclosure_.is_healthy() || !table.reservations.contains(volume_id)) {
+    return {.format_level = format_level_};
+  }
+  if (std::exchange(format_level_generation_, table.generation) != table.generation) {
+    format_level_ = get_stored_config().format_level();
+  }
+  const Reservation& reservation = get_reservation(volume_id);
+  const auto record = decode_recovery_record(reservation.value);
+  ControllerNode& owner = get_controller(reservation.holder_slot);
+  const Duration fault_delay =
+      (owner.get_process() != nullptr ? owner.get_process()->get_slowdown() : Duration()) +
+      network_.get_impairment_delay(owner.get_machine(), enclosure_.get_machine());
+  return {.format_level = format_level_,
+          .is_journaled = !record.ok() || record->mode != VolumeMode::mirrored,
+          .fault_delay = fault_delay < FailureTimeouts().tolerated_thread_delay ? fault_delay : 0s};
+}
+
 void SimulatedArray::check_pauses() {
   simulation_.schedule_event(poll_interval, [this] { check_pauses(); });
   const Duration now = simulation_.get_time();
-  if (!is_service_expected()) {
+  const bool is_expected = is_service_expected();
+  const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
+  backlog_.end_interval(poll_interval, is_expected && now - failure_time > takeover_time);
+  if (!is_expected) {
     last_outage_time_ = now;
     return;
   }
   for (HostNode& host : hosts_) {
-    host.restart_waits_of_advancing_requests();
+    host.update_waits(failure_time);
     host.visit_outstanding_io(
-        [&](const HostIo& io, Duration issue_time) { check_pause(host, io, issue_time); });
+        [&](const HostIo& io, const CommandTimes& times) { check_pause(host, io, times); });
   }
 }
 
-void SimulatedArray::check_pause(HostNode& host, const HostIo& io, Duration issue_time) {
+void SimulatedArray::check_pause(HostNode& host, const HostIo& io, const CommandTimes& times) {
+  const auto [issue_time, send_time] = times;
   const Duration now = simulation_.get_time();
   const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
   const bool follows_failure =
@@ -331,10 +358,13 @@ void SimulatedArray::check_pause(HostNode& host, const HostIo& io, Duration issu
     return;
   }
   // No backlog lets a host's I/O on a volume pause for longer than the limit.
-  if (options_.allows_overload && host.has_been_served_since(io, now - limit) &&
-      excess <= backlog_.get_queueing_allowance(start_time)) {
-    max_queueing_excess_ = std::max(max_queueing_excess_, excess);
-    return;
+  if (options_.allows_overload && host.has_been_served_since(io, send_time, now - limit)) {
+    const WriteBacklog::Allowance allowance = backlog_.get_queueing_allowance(start_time);
+    if (excess <= allowance.degraded) {
+      max_queueing_excess_ = std::max(max_queueing_excess_, excess);
+      has_degraded_queueing_ |= excess > allowance.nominal;
+      return;
+    }
   }
   simulation_.report_violation("pause limit of {:.3g} s: {} issued {} at {:.3f} ms",
                                to_milliseconds(limit) / 1000, host.get_machine().name,

@@ -66,6 +66,9 @@ class SimulatedArray {
   bool is_service_expected();
   // Returns the longest time by which queueing has kept a command beyond its pause limit.
   Duration get_max_queueing_excess() const { return max_queueing_excess_; }
+  // Returns whether only a tolerated fault's delay explains such a time.
+  bool has_degraded_queueing() const { return has_degraded_queueing_; }
+  DrainTimes get_drain_times() const { return backlog_.get_drain_times(); }
   // Returns whether a command has waited for over two thirds of its pause limit.
   bool has_approached_pause_limit() const { return has_approached_pause_limit_; }
 
@@ -88,8 +91,9 @@ class SimulatedArray {
   // Traces what the running controllers' stores have done, for the coverage of rare states.
   void mark_store_activity();
   void update_intact_caches();
+  ServiceConditions get_service_conditions(VolumeId volume_id);
   void check_pauses();
-  void check_pause(HostNode& host, const HostIo& io, Duration issue_time);
+  void check_pause(HostNode& host, const HostIo& io, const CommandTimes& times);
   Duration get_keep_alive_allowance(HostNode& host);
 
   ArrayOptions options_;
@@ -97,13 +101,16 @@ class SimulatedArray {
   Network network_;
   EnclosureNode enclosure_;
   std::array<ControllerNode, 2> controllers_;
-  WriteBacklog backlog_{options_};
+  WriteBacklog backlog_{options_, std::bind_front(&SimulatedArray::get_service_conditions, this)};
   std::deque<HostNode> hosts_;
+  uint32_t format_level_ = options_.format_level;
+  uint64_t format_level_generation_ = 0;
   Duration last_outage_time_{};  // When is_service_expected() was last false.
   Duration last_settled_time_{};
   // When a command from before the end of the latest failure was last outstanding.
   Duration last_failure_backlog_time_ = Duration::min();
   Duration max_queueing_excess_{};
+  bool has_degraded_queueing_ = false;
   bool has_approached_pause_limit_ = false;
 };
 

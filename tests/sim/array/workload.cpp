@@ -12,7 +12,7 @@ bool is_outage_backlog_full(SimulatedArray& array) {
   }
   size_t request_count = 0;
   for (const HostNode& host : array.get_hosts()) {
-    host.visit_outstanding_io([&](const HostIo&, Duration /*issue_time*/) { ++request_count; });
+    host.visit_outstanding_io([&](const HostIo&, const CommandTimes&) { ++request_count; });
   }
   return request_count >= max_outage_request_count;
 }
@@ -77,7 +77,7 @@ bool Workload::remove_volume(VolumeId volume_id) {
   bool is_in_use = volumes_.size() == 1;
   for (const HostNode& host : array_.get_hosts()) {
     host.visit_outstanding_io(
-        [&](const HostIo& io, Duration /*issue_time*/) { is_in_use |= io.volume_id == volume_id; });
+        [&](const HostIo& io, const CommandTimes&) { is_in_use |= io.volume_id == volume_id; });
   }
   return !is_in_use && volumes_.erase(volume_id) > 0;
 }

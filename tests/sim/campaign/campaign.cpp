@@ -24,7 +24,10 @@ struct Progress {
   Counter started_count;
   Counter failed_count;
   Counter overloaded_count;
+  Counter degraded_count;
   Counter near_limit_count;
+  Counter elapsed_drain_milliseconds;
+  Counter modeled_drain_milliseconds;
   Counter fault_count;
   Counter simulated_milliseconds;
   std::array<Counter, rare_states.size()> seed_counts_by_state;
@@ -37,10 +40,11 @@ void report_failure(Progress& progress, uint64_t seed, std::string_view cause) {
   std::fflush(stdout);
 }
 
-void report_overload(Progress& progress, uint64_t seed, Duration excess) {
-  ++progress.overloaded_count;
-  fmt::print("seed {} is overloaded: a command queued {:.0f} ms beyond its pause limit\n", seed,
-             to_milliseconds(excess));
+void report_overload(Progress& progress, uint64_t seed, const SeedResult& result) {
+  ++(result.has_degraded_queueing ? progress.degraded_count : progress.overloaded_count);
+  fmt::print("seed {} is {}: a command queued {:.0f} ms beyond its pause limit\n", seed,
+             result.has_degraded_queueing ? "degraded" : "overloaded",
+             to_milliseconds(result.max_queueing_excess));
   std::fflush(stdout);
 }
 
@@ -62,12 +66,14 @@ void run_worker(const CampaignOptions& options, Progress& progress, size_t worke
     const SeedResult result = run_seed(seed, options.seed_kind, options.trace_level);
     progress.fault_count += result.fault_count;
     progress.near_limit_count += result.has_approached_pause_limit ? 1 : 0;
+    progress.elapsed_drain_milliseconds += result.drain_times.elapsed / 1ms;
+    progress.modeled_drain_milliseconds += result.drain_times.modeled / 1ms;
     progress.simulated_milliseconds += result.simulated_time / 1ms;
     for (size_t index = 0; index < rare_states.size(); ++index) {
       progress.seed_counts_by_state[index] += result.reached_states[index] ? 1 : 0;
     }
     if (result.verdict.ok() && result.max_queueing_excess > Duration()) {
-      report_overload(progress, seed, result.max_queueing_excess);
+      report_overload(progress, seed, result);
     }
     if (!result.verdict.ok()) {
       report_failure(progress, seed, get_message(result.verdict));
@@ -122,6 +128,36 @@ size_t print_coverage(const Progress& progress, const SeedKind& kind) {
   return missed_count;
 }
 
+// One wait may use all of its pause limit beside the hardware's time. The sum over all long queues
+// has no such slack, so it shows a slowdown that fails no seed.
+bool check_drain_time(const Progress& progress) {
+  const DrainTimes times{.elapsed = progress.elapsed_drain_milliseconds.load() * 1ms,
+                         .modeled = progress.modeled_drain_milliseconds.load() * 1ms};
+  const bool has_passed = times.elapsed <= times.get_elapsed_limit();
+  fmt::print("{}long queues took {} ms, with a limit of {} ms\n",
+             has_passed ? "" : "FAILED: ", times.elapsed / 1ms, times.get_elapsed_limit() / 1ms);
+  return has_passed;
+}
+
+bool check_seed_count(std::string_view description, uint64_t count, uint64_t seed_count) {
+  const uint64_t max_count = 2 + seed_count / 10000;
+  if (count > max_count) {
+    fmt::print("FAILED: {} seeds are {}, expected at most {}\n", count, description, max_count);
+  }
+  return count <= max_count;
+}
+
+// The model does not describe a cache that is large enough to be paced.
+bool check_speed(const Progress& progress, const SeedKind& kind, uint64_t seed_count) {
+  fmt::print("{} seeds used over two thirds of a pause limit\n", progress.near_limit_count.load());
+  if (kind.has_mixed_traffic) {
+    return check_seed_count("overloaded or degraded",
+                            progress.overloaded_count + progress.degraded_count, seed_count);
+  }
+  const bool has_few_degraded = check_seed_count("degraded", progress.degraded_count, seed_count);
+  return check_drain_time(progress) && has_few_degraded;
+}
+
 }  // namespace
 
 bool run_campaign(const CampaignOptions& options) {
@@ -140,22 +176,15 @@ bool run_campaign(const CampaignOptions& options) {
   if (missed_count > 0) {
     fmt::print("FAILED: {} rare states were never reached\n", missed_count);
   }
-  // The workload alone overloads at most about 1 seed in 20,000. More mean that the array got
-  // slower.
   const uint64_t seed_count = options.last_seed - options.first_seed + 1;
-  const uint64_t max_overloaded_count = 2 + seed_count / 10000;
-  const uint64_t overloaded_count = progress.overloaded_count;
-  if (overloaded_count > max_overloaded_count) {
-    fmt::print("FAILED: {} seeds are overloaded, expected at most {}\n", overloaded_count,
-               max_overloaded_count);
-  }
-  fmt::print("{} seeds used over two thirds of a pause limit\n", progress.near_limit_count.load());
+  const bool is_fast_enough = check_speed(progress, options.seed_kind, seed_count);
   const uint64_t failed_count = progress.failed_count;
-  fmt::print("{} seeds, {} failed, {} overloaded, {} faults, {} simulated seconds\n", seed_count,
-             failed_count, overloaded_count, progress.fault_count.load(),
+  fmt::print("{} seeds, {} failed, {} overloaded, {} degraded, {} faults, {} simulated seconds\n",
+             seed_count, failed_count, progress.overloaded_count.load(),
+             progress.degraded_count.load(), progress.fault_count.load(),
              progress.simulated_milliseconds / 1000);
   ::munmap(memory, sizeof(Progress));
-  return failed_count == 0 && missed_count == 0 && overloaded_count <= max_overloaded_count;
+  return failed_count == 0 && missed_count == 0 && is_fast_enough;
 }
 
 }  // namespace dyad::sim

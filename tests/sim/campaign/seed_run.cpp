@@ -389,6 +389,8 @@ SeedResult run_seed(uint64_t seed, const SeedKind& kind, TraceLevel trace_level)
                     .digest = simulation.get_digest(),
                     .simulated_time = simulation.get_time(),
                     .max_queueing_excess = array.get_max_queueing_excess(),
+                    .has_degraded_queueing = array.has_degraded_queueing(),
+                    .drain_times = array.get_drain_times(),
                     .has_approached_pause_limit = array.has_approached_pause_limit(),
                     .fault_count = simulation.count_messages("fault: ")};
   for (size_t index = 0; index < rare_states.size(); ++index) {

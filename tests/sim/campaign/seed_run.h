@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "sim/array/write_backlog.h"
 #include "sim/campaign/rare_states.h"
 #include "sim/runtime/simulation.h"
 
@@ -19,6 +20,8 @@ struct SeedResult {
   uint32_t digest = 0;
   Duration simulated_time{};
   Duration max_queueing_excess{};
+  bool has_degraded_queueing = false;
+  DrainTimes drain_times;
   bool has_approached_pause_limit = false;
   uint64_t fault_count = 0;
   std::bitset<rare_states.size()> reached_states;

@@ -1,5 +1,6 @@
 #include "sim/runtime/network.h"
 
+#include "common/base/limits.h"
 #include "common/base/timeouts.h"
 
 namespace dyad::sim {
@@ -296,6 +297,18 @@ Duration Network::enqueue_segment(const Machine& source, const Machine& destinat
     idle_time += Duration(byte_count * std::nano::den / impairment.bytes_per_second);
   }
   return idle_time - now + impairment.delay;
+}
+
+Duration Network::get_impairment_delay(const Machine& first, const Machine& second) const {
+  const auto get_delay = [this](const Link& key) {
+    const auto link = impaired_links_.find(key);
+    const LinkImpairment impairment =
+        link != impaired_links_.end() ? link->second.impairment : LinkImpairment();
+    const uint64_t rate = impairment.bytes_per_second;
+    return impairment.delay + tcp_retransmission_timeout * impairment.loss_permille / 1000 +
+           Duration(rate != 0 ? page_bytes * std::nano::den / rate : 0);
+  };
+  return std::max(get_delay({&first, &second}), get_delay({&second, &first}));
 }
 
 bool Network::draw_loss(const Machine& source, const Machine& destination, bool is_full_size) {

@@ -155,6 +155,8 @@ class Network {
   void repair_link(const Machine& source, const Machine& destination);
   // Returns the delay that the link's impairment adds to a segment, which occupies its bandwidth.
   Duration enqueue_segment(const Machine& source, const Machine& destination, size_t byte_count);
+  // Returns the mean delay that the impairment of the worse direction adds to a message of a page.
+  Duration get_impairment_delay(const Machine& first, const Machine& second) const;
   bool draw_loss(const Machine& source, const Machine& destination, bool is_full_size);
   // Ends every impairment and every cut, of links and of single connections.
   void restore_all_links();

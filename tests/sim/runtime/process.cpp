@@ -44,6 +44,14 @@ bool Process::is_healthy() const {
          std::ranges::all_of(reactors_, &SimulatedReactor::is_healthy);
 }
 
+Duration Process::get_slowdown() const {
+  Duration slowdown{};
+  for (const auto& reactor : reactors_) {
+    slowdown = std::max(slowdown, reactor->get_slowdown());
+  }
+  return slowdown_ + slowdown;
+}
+
 void Process::resume() {
   paused_ = false;
   slowdown_ = {};

@@ -80,6 +80,9 @@ class Process {
   // Returns whether the process is neither paused nor slow, and has no hung reactor.
   bool is_healthy() const;
 
+  // Returns the longest delay that a fault adds to an iteration of one of its reactors.
+  Duration get_slowdown() const;
+
   void pause() { paused_ = true; }
   // Delays each iteration of each reactor by up to `max_delay`.
   void slow_down(Duration max_delay) { slowdown_ = max_delay; }

@@ -54,6 +54,7 @@ class SimulatedReactor final : public Reactor {
   bool is_healthy() const { return !hung_ && slowdown_ == Duration(); }
   // Delays each iteration by `slowdown`, as if the thread were starved.
   void set_slowdown(Duration slowdown);
+  Duration get_slowdown() const { return slowdown_; }
   void set_hung(bool hung) { hung_ = hung; }
 
  private:

@@ -242,50 +242,98 @@ TEST_F(FullPartnerCache, StartsDestageWhenThePartnersWriteWaits) {
 // 100 writes of 16 ms each are outstanding at time 0.
 class QueueingAllowance : public testing::Test {
  protected:
-  QueueingAllowance() { submit_writes(100, 0s); }
+  QueueingAllowance() {
+    options_.enclosure.process.max_scheduling_delay = {};
+    for (ControllerNodeOptions& controller : options_.controllers) {
+      controller.process.max_scheduling_delay = {};
+    }
+    submit_writes(100);
+  }
 
-  void submit_writes(int count, Duration time) {
+  void submit_writes(int count) {
     for (int index = 0; index < count; ++index) {
-      backlog_.record_submission(large_write, time);
+      backlog_.record_submission(large_write);
     }
   }
 
   void complete_writes(int count, Duration interval) {
-    for (int index = 1; index <= count; ++index) {
-      backlog_.record_completion(large_write, 0, large_write.length_bytes, index * interval);
+    for (int index = 0; index < count; ++index) {
+      time_ += interval;
+      backlog_.record_completion(large_write, 0, large_write.length_bytes, time_);
+      backlog_.end_interval(interval, /*is_undisturbed=*/true);
     }
   }
 
-  WriteBacklog backlog_{
-      {.network = {.max_delay = 0s},
-       .enclosure = {.max_storage_delay = 0s, .write_bytes_per_second = 2000 * kib}}};
+  Duration get_allowance(Duration start_time) const {
+    return backlog_.get_queueing_allowance(start_time).nominal;
+  }
+
+  ArrayOptions options_{
+      .network = {.max_delay = 0s},
+      .enclosure = {.max_storage_delay = 0s, .write_bytes_per_second = 2000 * kib},
+      .format_level = 2};
+  ServiceConditions conditions_;
+  WriteBacklog backlog_{options_, [this](VolumeId) { return conditions_; }};
+  Duration time_{};
 };
 
 TEST_F(QueueingAllowance, CountsOnlyCompletedWrites) {
-  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 0s);
+  EXPECT_EQ(get_allowance(0s), 0s);
   complete_writes(50, 16ms);
-  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 800ms - WriteBacklog::included_queueing_time);
+  EXPECT_EQ(get_allowance(0s), 800ms - WriteBacklog::included_queueing_time);
 }
 
 TEST_F(QueueingAllowance, DoesNotGrowWhenTheArrayIsSlowerThanItsHardware) {
   complete_writes(100, 500ms);
-  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 1600ms - WriteBacklog::included_queueing_time);
+  EXPECT_EQ(get_allowance(0s), 1600ms - WriteBacklog::included_queueing_time);
 }
 
 TEST_F(QueueingAllowance, IsZeroWhenTheBacklogDrainsQuickly) {
   complete_writes(100, 2ms);
-  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 0s);
+  EXPECT_EQ(get_allowance(0s), 0s);
 }
 
-TEST_F(QueueingAllowance, DoesNotGrowWithLaterWrites) {
-  submit_writes(900, 1ms);
-  complete_writes(1000, 8ms);
-  EXPECT_EQ(backlog_.get_queueing_allowance(0s), 800ms - WriteBacklog::included_queueing_time);
+TEST_F(QueueingAllowance, DoesNotGrowWithLaterWritesThatKeepTheQueueLength) {
+  for (int index = 0; index < 900; ++index) {
+    complete_writes(1, 8ms);
+    submit_writes(1);
+  }
+  EXPECT_EQ(get_allowance(0s), 800ms - WriteBacklog::included_queueing_time);
+}
+
+TEST_F(QueueingAllowance, CoversTheLongestQueueDuringTheWait) {
+  submit_writes(50);
+  for (int index = 0; index < 900; ++index) {
+    complete_writes(1, 8ms);
+    submit_writes(1);
+  }
+  EXPECT_EQ(get_allowance(0s), 1200ms - WriteBacklog::included_queueing_time);
 }
 
 TEST_F(QueueingAllowance, ExcludesWritesThatCompletedBeforeTheWait) {
   complete_writes(100, 16ms);
-  EXPECT_EQ(backlog_.get_queueing_allowance(1400ms), 0s);
+  EXPECT_EQ(get_allowance(1400ms), 0s);
+}
+
+TEST_F(QueueingAllowance, ExcludesTheJournalOfAMirroredVolume) {
+  conditions_.is_journaled = false;
+  complete_writes(100, 16ms);
+  EXPECT_EQ(get_allowance(0s), 800ms - WriteBacklog::included_queueing_time);
+}
+
+TEST_F(QueueingAllowance, SeparatesTheDelayOfAFault) {
+  conditions_.fault_delay = 10ms;
+  complete_writes(100, 500ms);
+  EXPECT_EQ(get_allowance(0s), 1600ms - WriteBacklog::included_queueing_time);
+  EXPECT_GT(backlog_.get_queueing_allowance(0s).degraded, 2s);
+}
+
+TEST_F(QueueingAllowance, DrainTimesShowASlowdownThatTheAllowanceCovers) {
+  submit_writes(9900);
+  complete_writes(5000, 8ms);
+  EXPECT_LT(backlog_.get_drain_times().elapsed, backlog_.get_drain_times().get_elapsed_limit());
+  complete_writes(5000, 16ms);
+  EXPECT_GT(backlog_.get_drain_times().elapsed, backlog_.get_drain_times().get_elapsed_limit());
 }
 
 }  // namespace
