@@ -61,10 +61,10 @@ void draw_home_options(Random& random, ArrayOptions& options) {
   }
 }
 
-// Some arrays have the level of a new one. The others were upgraded and not yet activated, and some
+// Most arrays have the level of a new one. The others were upgraded and not yet activated, and some
 // of those still have the enclosure of release 1.2.0, which prevents the activation.
 void draw_format_level(Random& random, ArrayOptions& options) {
-  if (random.draw_percent(25)) {
+  if (random.draw_percent(75)) {
     options.format_level = offered_format_level;
     return;
   }
@@ -357,7 +357,7 @@ class SeedRun {
   FaultInjector injector_;
   Administrator administrator_{array_, workload_};
   bool needs_activation_ =
-      array_.get_options().format_level < offered_format_level && random_.draw_percent(15);
+      array_.get_options().format_level < offered_format_level && random_.draw_percent(60);
   std::optional<ClusterWorkload> cluster_;
   std::optional<StoreFaults> store_faults_;
 };
