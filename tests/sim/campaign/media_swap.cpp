@@ -3,6 +3,8 @@
 namespace dyad::sim {
 namespace {
 
+constexpr Duration late_reaction_time = 200ms;
+
 // Enclosure protocol 1 reveals neither its commits nor its restarts.
 bool reveals_commits(const SimulatedArray& array) {
   return array.get_options().enclosure.max_protocol_version > 1;
@@ -63,10 +65,9 @@ Status run_enclosure_on_wrong_media(SimulatedArray& array, Workload& workload,
   if (!reveals_commits(array)) {
     paused_slot.reset();
   }
-  // A settled controller can still be fenced for the delays of the preceding episode.
-  if (paused_slot && array.get_controller(*paused_slot).get_process() == nullptr) {
-    RETURN_IF_ERROR(array.wait_until_settled());
-  }
+  // The preceding episode can still cause a fence or a rollback, and so a boot on the wrong files.
+  RETURN_IF_ERROR(array.run_for(late_reaction_time));
+  RETURN_IF_ERROR(array.wait_until_settled());
   if (paused_slot) {
     array.pause_controller(*paused_slot);
     RETURN_IF_ERROR(array.run_for(random.draw_duration(1ms, 800ms)));
