@@ -78,7 +78,7 @@ void SpaceManager::update_plan() {
                                           count_withheld_pages(plan_time_));
   parts_.destager.set_space_short(needs_early_destage(inputs));
   parts_.journal.set_growth_limit(count_journal_growth_segments());
-  parts_.journal.set_space_ample(is_space_ample(inputs.usage));
+  parts_.journal.set_space_ample(is_space_ample());
   is_collection_due_ =
       needs_headroom() || needs_evacuation() || needs_compaction() || is_sweep_due();
   has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
@@ -145,11 +145,13 @@ uint64_t SpaceManager::count_journal_growth_segments() const {
                    plan_.segment_page_count;
 }
 
-bool SpaceManager::is_space_ample(const SpaceUsage& usage) const {
+// The collector keeps the preferred headroom free, so dead pages have only the rest.
+bool SpaceManager::is_space_ample() const {
+  const int64_t fillable_count = static_cast<int64_t>(plan_.allocated_page_count) +
+                                 plan_.headroom_page_count - plan_.preferred_headroom_page_count;
   return plan_time_ >= shortage_end_time_ ||
-         static_cast<double>(usage.used_bytes) <
-             settings_.max_adoption_fill *
-                 static_cast<double>(usage.allocated_bytes + usage.free_bytes);
+         static_cast<double>(plan_.used_page_count) <
+             settings_.max_adoption_fill * static_cast<double>(fillable_count);
 }
 
 bool SpaceManager::has_room_for_moves() const {

@@ -68,7 +68,7 @@ class SpaceManager {
   uint64_t count_withheld_pages(TimePoint now) const;
   bool needs_early_destage(const SpaceInputs& inputs) const;
   uint64_t count_journal_growth_segments() const;
-  bool is_space_ample(const SpaceUsage& usage) const;
+  bool is_space_ample() const;
   bool has_room_for_moves() const;
   bool needs_headroom() const;
   // Returns the share of live pages in the allocated segments below which it collects without need.

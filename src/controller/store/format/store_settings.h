@@ -49,7 +49,8 @@ struct JournalStreamOptions {
   // Whole pages must fill this share of an aligned group, and of a segment that destage adopts
   // from.
   double min_adopted_density = 0.6;
-  // In a pool without free regions, adoption ends once this share of the partition's space is live.
+  // In a pool without free regions, adoption ends once live pages are this share of the partition's
+  // space, without the reserves.
   double max_adoption_fill = 0.6;
 };
 
@@ -57,7 +58,7 @@ struct JournalStreamOptions {
 constexpr JournalStreamOptions make_eager_adoption_options(JournalStreamOptions options = {}) {
   options.min_adopted_cold_share = 0;
   options.min_adopted_density = 0;
-  options.max_adoption_fill = 1;
+  options.max_adoption_fill = 1000;
   return options;
 }
 

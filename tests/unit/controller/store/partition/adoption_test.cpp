@@ -88,6 +88,15 @@ TEST_F(PartitionAdoption, RewritesWhatTheCacheMostlyAbsorbs) {
   EXPECT_EQ(get_adopted_page_count(), 0U);
 }
 
+TEST_F(PartitionAdoption, EndsInAPoolThatIsShortOfSpace) {
+  write_volume(array_.create_volume(6 * volume_page_count));
+  ASSERT_TRUE(array_.wait_until_clean());
+  const uint64_t adopted_count = get_adopted_page_count();
+  write_volume(volume_);
+  ASSERT_TRUE(array_.wait_until_clean());
+  EXPECT_EQ(get_adopted_page_count(), adopted_count);
+}
+
 // Rule S4: only the writer knows that a group has its parity.
 TEST_F(PartitionAdoption, RewritesTheGroupsOfAnEarlierHolder) {
   write_volume(volume_);
@@ -170,7 +179,7 @@ TEST_F(PartitionAdoption, TheNextHolderKeepsAnInheritedSegmentWithAdoptedPages) 
 }
 
 TEST_F(PartitionAdoption, TheCollectorMovesAdoptedPagesAndFreesTheirSegments) {
-  ModelArray::Volume& large = array_.create_volume(5 * volume_page_count);
+  ModelArray::Volume& large = array_.create_volume(3 * volume_page_count);
   write_volume(large);
   ASSERT_TRUE(array_.wait_until_clean());
   ASSERT_GT(get_adopted_page_count(), large.get_page_count() * 8 / 10);
