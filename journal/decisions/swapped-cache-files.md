@@ -41,3 +41,9 @@ wherever they are. The free pool has two stacks, so that it can be visited while
 | The partner's repair request | `RepairsDataThatNoRequestReads`, in the partner's 3 seeds |
 | The erasure of a used frame's other sectors; the erasure at a boot | `ErasesADeletedVolumeFromUsedAndFreeFrames`, 3 and 4 of 6 |
 | The invalidation after a failed sync | `CannotBeSyncedAgainAfterAFailedSync` |
+
+## The wait for an absent partner
+
+A controller that boots alone waited 500 ms for its partner after it had indexed its cache. In a full-size cold restart on a busy 32-core VM, the cache was indexed 178 ms after the start,
+and the takeover came at 748 ms. The wait now runs from the boot's first contact with the enclosure, beside the indexing. A partner must thus start within 500 ms or before the
+indexing ends, instead of within their sum. That wait alone keeps a lone cold restart above the target of 0.4 s.

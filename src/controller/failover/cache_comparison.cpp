@@ -55,9 +55,9 @@ Status CacheComparison::compare_caches(const ArrayState& state, const Observatio
   const bool has_all_evidence =
       partner.has_cache_evidence() &&
       std::ranges::count(partner.cache_evidence().volume_ids(), truncated_evidence_id) == 0;
-  is_waiting_ =
-      !volumes_.empty() && !has_all_evidence &&
-      now - *start_time_ < (is_partner_live ? booting_partner_timeout : absent_partner_timeout);
+  is_waiting_ = !volumes_.empty() && !has_all_evidence &&
+                now < (is_partner_live ? *start_time_ + booting_partner_timeout
+                                       : partner_wait_start_time_ + absent_partner_timeout);
   return check_required_lsns(state, self, partner);
 }
 

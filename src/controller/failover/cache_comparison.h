@@ -17,6 +17,9 @@ constexpr VolumeId truncated_evidence_id = system_volume_id;
 
 class CacheComparison {
  public:
+  // Call it once the boot has reached the enclosure, where a booting partner's heartbeats show. So
+  // the wait for an absent partner overlaps the indexing of the cache.
+  void begin_partner_wait(TimePoint now) { partner_wait_start_time_ = now; }
   // Call it before each plan. `partner` is its latest report with evidence, if any. Fails with
   // kDataLoss if that shows this cache to be an old copy.
   Status compare_caches(const ArrayState& state, const Observations& self,
@@ -36,7 +39,8 @@ class CacheComparison {
   void record_inherited_volumes(const ArrayState& state, const Observations& self);
 
   std::map<VolumeId, InheritedVolume> volumes_;  // Until a cutover lists new caches.
-  std::optional<TimePoint> start_time_;
+  TimePoint partner_wait_start_time_;
+  std::optional<TimePoint> start_time_;  // Of the first comparison.
   bool is_waiting_ = true;
 };
 

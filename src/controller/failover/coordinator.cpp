@@ -77,6 +77,7 @@ Task<> Coordinator::load_state() {
   if (!has_accepted_enclosure_) {
     co_await await_callback([&](auto resume) { resume_boot_ = resume; });
   }
+  cache_comparison_.begin_partner_wait(reactor_.get_time());
   advance_access_generation();
   loop_.start();
 }
