@@ -23,6 +23,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Damaged or torn journal records](decisions/damaged-journal-records.md)
 - [Design review](decisions/design-review.md)
 - [Drive health, the rebuild and the scrub](decisions/drive-health-and-rebuild.md)
+- [Accepting the loss of three drives](decisions/accepting-lost-drives.md)
 - [The enclosure's commit path at format level 4](decisions/enclosure-commit-path.md)
 - [The enclosure's data path and rate cap](decisions/enclosure-data-path.md)
 - [Fencing in a multi-core enclosure](decisions/enclosure-fencing.md)

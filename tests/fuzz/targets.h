@@ -9,6 +9,7 @@ namespace dyad::fuzz {
 
 // Each returns whether the code under test accepted the input.
 bool fuzz_applied_volumes(Input& input);
+bool fuzz_maintenance_section(Input& input);
 bool fuzz_block_map(Input& input);
 bool fuzz_cache_file(Input& input);
 bool fuzz_enclosure_client(Input& input);
@@ -36,6 +37,7 @@ struct Target {
 };
 
 constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes},
+                                 Target{"maintenance_section", fuzz_maintenance_section},
                                  Target{"block_map", fuzz_block_map},
                                  Target{"cache_file", fuzz_cache_file},
                                  Target{"enclosure_client", fuzz_enclosure_client},

@@ -1,6 +1,6 @@
-"""A third drive fails at format level 4, and an operator accepts the loss."""
+"""At format level 4, a third drive fails, and an upgrade follows a rebuild."""
 
-from lab_harness import wait_until
+from lab_harness import BUILD_DIRECTORY, wait_until
 
 DEAD_DRIVES = ("3", "9", "16", "17", "21")
 
@@ -52,3 +52,23 @@ def test_lost_blocks_are_listed_until_they_are_overwritten(lab):
     assert list_lost_blocks()["ranges"] == []
     assert lab.run_json("pool", "scrub", "--wait")["scrub"]["lost_pages"] == 0
     wait_until(lambda: "The scrub verified" in get_events(), "the scrub's event")
+
+
+def test_upgrade_waits_for_the_rebuild_but_not_for_a_replacement(lab):
+    image = BUILD_DIRECTORY / "firmware/level-4-next.img"
+    lab.create(
+        format_level=4, drive_size="2GiB", volumes=1, volume_size="64MiB", cache_size="16MiB"
+    )
+    lab.wait_until_balanced()
+    lab.run_job("fill", "rw=write bs=128k")
+    lab.wait_until_writes_are_destaged(64 * 8)
+    lab.inject_fault("hang-drive", "3")
+    lab.run_command("lab", "drive-rate", lab.directory, "100KB")
+    lab.run_command("drive", "fail", "3")
+    result = lab.run_command("upgrade", "check", image, check=False)
+    assert result.returncode == 1 and "the rebuild has not yet" in result.stdout + result.stderr
+
+    lab.run_command("lab", "drive-rate", lab.directory, "1GB")
+    lab.run_command("drive", "fail", "3", "--wait")
+    lab.run_command("upgrade", "check", image)
+    lab.run_command("upgrade", "start", image, "--wait")

@@ -164,6 +164,23 @@ uint64_t compute_usable_bytes(const wire::ArrayConfig& config) {
   return round_down(remaining_bytes * usable_percent / 100, page_bytes);
 }
 
+size_t count_spare_regions(const wire::ArrayConfig& config) {
+  const wire::StoreConfig& store = config.store();
+  const StoreGeometry geometry = get_store_geometry(store);
+  if (geometry.parity_count == 0 ||
+      std::ranges::any_of(store.drives(), &wire::DriveConfig::failed) ||
+      sum_volume_bytes(config) <= compute_usable_bytes(config)) {
+    return 0;
+  }
+  const uint64_t column_count =
+      std::min(geometry.data_width + geometry.parity_count, count_devices(store));
+  // What a drive would hold if the data that fits after a failure were spread over all of them.
+  const uint64_t kept_bytes = compute_data_bytes(store) / drive_count * column_count /
+                              (column_count - geometry.parity_count);
+  return divide_round_up(subtract_saturating(compute_shared_drive_bytes(store), kept_bytes),
+                         geometry.get_region_bytes());
+}
+
 uint64_t sum_volume_bytes(const wire::ArrayConfig& config) {
   uint64_t total_bytes = 0;
   for (const wire::VolumeConfig& volume : config.volumes()) {

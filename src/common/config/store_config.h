@@ -40,6 +40,9 @@ std::vector<Extent> list_partition_extents(const wire::PartitionConfig& partitio
 // Returns the total size of volumes that the store can hold: 80% of what parity, the spare space
 // for one device, the partitions' working space and the reserve for a takeover leave.
 uint64_t compute_usable_bytes(const wire::ArrayConfig& config);
+// Returns how many regions no partition gets until a drive has failed, so that a rebuild has room.
+// It is 0 unless the pool is overcommitted: the usable capacity already leaves that space.
+size_t count_spare_regions(const wire::ArrayConfig& config);
 uint64_t sum_volume_bytes(const wire::ArrayConfig& config);
 
 std::string compute_key_check_value(std::string_view family_key);

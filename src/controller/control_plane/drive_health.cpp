@@ -15,7 +15,7 @@ const wire::DriveInventory::Drive& get_inventory_drive(const ArrayView& view, ui
 }
 
 bool is_out_of_use(const ArrayView& view, uint32_t index) {
-  return view.config->has_store() && select_failed_drives(view.config->store())[index];
+  return find_unused_drives(view)[index];
 }
 
 std::optional<upgrade::Obstacle> find_drive_fault(const ArrayView& view, uint32_t index) {
@@ -82,6 +82,10 @@ std::vector<uint32_t> list_device_indexes(const wire::DriveInventory& inventory)
         index_by_path.try_emplace(drive.path(), index_by_path.size()).first->second);
   }
   return device_indexes;
+}
+
+DriveMask find_unused_drives(const ArrayView& view) {
+  return view.config->has_store() ? select_failed_drives(view.config->store()) : DriveMask();
 }
 
 DriveMask find_unavailable_drives(const ArrayView& view) {

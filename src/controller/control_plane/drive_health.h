@@ -18,6 +18,8 @@ std::optional<uint64_t> find_used_bytes(const ArrayView& view, const wire::Volum
 // Returns the device of each drive. The drives of one block device report the same path.
 std::vector<uint32_t> list_device_indexes(const wire::DriveInventory& inventory);
 
+// Returns the drives that are out of use.
+DriveMask find_unused_drives(const ArrayView& view);
 // Returns the drives that the enclosure finds faulty, or that a controller's reads bypass.
 DriveMask find_unavailable_drives(const ArrayView& view);
 // Returns those that the enclosure finds faulty: they hang, or give errors.

@@ -69,7 +69,9 @@ void grant_in_turns(size_t RegionChange::* count, std::span<const Extent>& free_
 // Regions that this transaction releases are not free yet: the enclosure first zeroes them.
 void grant_requested_regions(const ArrayState& state, std::vector<RegionChange>& changes) {
   const std::vector<Extent> all_free_regions = list_free_regions(*state.config);
-  std::span<const Extent> free_regions = all_free_regions;
+  std::span<const Extent> free_regions =
+      std::span(all_free_regions)
+          .first(subtract_saturating(all_free_regions.size(), count_spare_regions(*state.config)));
   grant_in_turns(&RegionChange::missing_count, free_regions, changes);
   if (std::ranges::any_of(state.config->store().partitions(),
                           &wire::PartitionConfig::missing_region_count)) {
@@ -172,7 +174,8 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
   }
   const wire::StoreConfig& store = state.config->store();
   const size_t free_count = list_free_regions(*state.config).size();
-  size_t missing_count = 0;
+  const size_t spare_count = count_spare_regions(*state.config);
+  size_t missing_count = spare_count;
   for (const wire::PartitionConfig& partition : store.partitions()) {
     missing_count += partition.missing_region_count();
   }
@@ -199,7 +202,7 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
          .due_scrub_number = partition.config->last_scrub().number() < store.scrub_number()
                                  ? store.scrub_number()
                                  : 0,
-         .may_grow = free_count > 0,
+         .may_grow = free_count > spare_count,
          .pool_shortage_region_count = static_cast<uint32_t>(shortage_count),
          .family_ids = list_family_ids(store, id)});
   }

@@ -187,6 +187,23 @@ TEST_P(DriveLoss, HoldersThatStartWithoutTheDrivesLoseNoOtherBlock) {
   expect_permanent_loss_and_rebuild();
 }
 
+TEST_P(DriveLoss, NoReadIsStaleUnderLoadAndTakeovers) {
+  Random& random = array.get_simulation().get_random();
+  workload.start();
+  ASSERT_OK(run_under_load(50ms));
+  const DriveMask drives = destroy_drives(3 + GetParam() % 3);
+  ASSERT_OK(run_under_load(random.draw_duration(1ms, 1s)));
+  ASSERT_OK(administrator.wait_for_result(administrator.abandon_drives(drives)));
+  for (ControllerNode* controller : {&a, &b}) {
+    ASSERT_OK(run_under_load(random.draw_duration(1ms, 100ms)));
+    controller->crash();
+    ASSERT_OK(array.run_for(300ms));
+    ASSERT_OK(array.poll_until([&] { return array.is_redundant(); }, 10s));
+  }
+  ASSERT_OK(array.poll_until([&] { return !is_rebuilding(get_store()); }, 20s));
+  EXPECT_OK(workload.stop_and_verify());
+}
+
 class ThirdFailure : public testing::Test, protected DriveLossScenario {
  protected:
   ThirdFailure() : DriveLossScenario(make_options(1, /*has_batteries=*/false)) {

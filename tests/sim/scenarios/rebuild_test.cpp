@@ -339,6 +339,16 @@ TEST_F(JournaledRebuildTest, LeavesNoRecordOnFailedDrives) {
   EXPECT_OK(verify_without_drives(4, 17));
 }
 
+TEST_F(JournaledRebuildTest, ScrubLeavesNoRecordOrRootOnCorruptPages) {
+  ASSERT_OK(workload.write_all_volumes());
+  for (const uint32_t drive_index : {0, 1}) {
+    array.get_enclosure().get_media().drives.copy_drive(drive_index, {});
+  }
+  EXPECT_EQ(run_scrub().second, 0);
+  EXPECT_EQ(sum_scrub_results(get_store()).skipped_segment_count(), 0);
+  EXPECT_OK(verify_without_drives(2, 17));
+}
+
 // Each segment has a column on each of 12 devices, so none is left for a spare unit.
 class WideSegmentRebuildTest : public testing::Test, protected RebuildScenario {
  protected:

@@ -197,15 +197,13 @@ void check_redundancy(const ArrayView& view, Obstacles& obstacles) {
 }
 
 void check_drives(const ArrayView& view, Obstacles& obstacles) {
-  const wire::StoreConfig& store = view.config->store();
-  if (is_rebuilding(store)) {
+  if (is_rebuilding(view.config->store())) {
     obstacles.push_back({"rebuild_running", "the rebuild has not yet restored the protection",
                          "wait for it: `dyad drive list` shows its ETA"});
   }
   // A drive that is out of use needs no replacement first.
-  std::ranges::move(
-      find_drive_faults(view, view.config->has_store() ? select_failed_drives(store) : DriveMask()),
-      std::back_inserter(obstacles));
+  std::ranges::move(find_drive_faults(view, find_unused_drives(view)),
+                    std::back_inserter(obstacles));
   for (const Slot slot : all_slots) {
     const wire::ControllerReport& report = get_controller(view, slot).report;
     if (const uint64_t count = report.stalled_volume_count()) {

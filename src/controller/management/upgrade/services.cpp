@@ -33,8 +33,9 @@ Obstacles find_service_obstacles(const ArrayView& view, const State& state,
     check_portal_addresses(view, service, obstacles);
   } else {
     check_enclosure_staged(view, state, obstacles);
-    // The enclosure cannot stop until that drive's commands have ended.
-    std::ranges::copy_if(find_drive_faults(view), std::back_inserter(obstacles),
+    // The enclosure awaits the commands of a drive that is in use before it stops.
+    std::ranges::copy_if(find_drive_faults(view, find_unused_drives(view)),
+                         std::back_inserter(obstacles),
                          [](const Obstacle& fault) { return fault.code == "drive_unresponsive"; });
   }
   return obstacles;

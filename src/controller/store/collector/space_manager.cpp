@@ -83,6 +83,10 @@ void SpaceManager::update_plan() {
       needs_headroom() || needs_evacuation() || needs_compaction() || is_sweep_due();
   has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
                region_transfer_timeout, plan_time_, full_start_time_);
+  if (!context_.assignment.is_degraded) {
+    was_full_ = full_start_time_ && plan_time_ - *full_start_time_ >= region_transfer_timeout &&
+                plan_.headroom_page_count < static_cast<int64_t>(plan_.segment_page_count);
+  }
   context_.condition.notify();
 }
 

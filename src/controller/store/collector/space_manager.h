@@ -45,6 +45,12 @@ class SpaceManager {
 
   // See BackingStore::admit_records.
   WriteSpace admit_records(uint64_t record_count) {
+    // A drive's failure releases the spare regions, which are for the rebuild.
+    return was_full_ && context_.assignment.is_degraded ? WriteSpace::full
+                                                        : admit_pages(record_count);
+  }
+  // The same for a rebuild's spare units.
+  WriteSpace admit_pages(uint64_t record_count) {
     if (record_count > admissible_count_) {
       return admit_with_new_plan(record_count);
     }
@@ -101,6 +107,7 @@ class SpaceManager {
   uint64_t admissible_count_ = 0;
   bool is_collection_due_ = false;
   std::optional<TimePoint> full_start_time_;
+  bool was_full_ = false;  // When it last had its full protection.
 
   uint64_t refused_count_ = 0;
   TimePoint refusal_time_;

@@ -65,6 +65,7 @@ struct JournalSegment {
   bool has_groups = false;
   bool is_copied = false;  // Later segments have all its live records.
   bool is_for_copies = false;
+  bool is_due_for_renewal = false;  // A scrub has it given up, as if it were degraded.
   uint32_t adoptable_page_count = 0;
   std::set<SegmentId> summary_hosts;  // The segments that have its summaries.
   std::vector<GroupLocation> locations;

@@ -65,6 +65,25 @@ Callback<std::optional<BlockPointer>(const RecordDescriptor&)> JournalStream::cr
 
 void JournalStream::note_checkpoint() { parts_->reclaimer.request_sweep(); }
 
+Task<uint32_t> JournalStream::renew_segments(Duration timeout) {
+  journal_stream::SegmentList& segments = parts_->segments;
+  Condition& condition = segments.context.condition;
+  co_await condition.wait_until([this] { return parts_->loader.is_loaded(); });
+  for (const journal_stream::SegmentHandle& segment : segments.get_segments()) {
+    segment->is_due_for_renewal = segment->has_groups;
+  }
+  parts_->reclaimer.request_sweep();
+  const auto count_remaining = [&] {
+    return static_cast<uint32_t>(std::ranges::count_if(
+        segments.get_segments(), &journal_stream::JournalSegment::is_due_for_renewal));
+  };
+  const TimePoint deadline = segments.context.reactor.get_time() + timeout;
+  while (count_remaining() > 0 && segments.context.reactor.get_time() < deadline) {
+    co_await condition.sleep_for(store_retry_delay);
+  }
+  co_return count_remaining();
+}
+
 void JournalStream::set_growth_limit(uint64_t segment_count) {
   parts_->reclaimer.set_growth_limit(segment_count);
 }

@@ -55,6 +55,10 @@ class JournalStream {
   // Their segments are otherwise released up to 100 ms later.
   void note_checkpoint();
 
+  // Has the present records destaged or copied forward, which leaves their latent faults behind.
+  // Returns how many of their segments remain after `timeout`.
+  Task<uint32_t> renew_segments(Duration timeout);
+
   // The partition has room for `segment_count` more segments without collection. The pressure and
   // the urgent records follow that if it is below the journal's own limit.
   void set_growth_limit(uint64_t segment_count);

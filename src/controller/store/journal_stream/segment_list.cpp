@@ -71,7 +71,7 @@ std::optional<SegmentIdentity> SegmentList::find_identity(const JournalSegment& 
 bool SegmentList::is_degraded(const JournalSegment& segment) const {
   const std::optional<SegmentLayout> layout =
       context.assignment.is_degraded ? pool.find_layout(segment.stored.id) : std::nullopt;
-  return layout && find_missing_columns(context, *layout).any();
+  return segment.is_due_for_renewal || (layout && find_missing_columns(context, *layout).any());
 }
 
 bool SegmentList::can_open_segment(bool is_for_copies) const {

@@ -37,7 +37,8 @@ class SegmentList {
   SegmentHandle find_segment(SegmentId id) const;
   // A rebuild changes the layout, so ask again for each read. The pool has loaded the segment.
   std::optional<SegmentIdentity> find_identity(const JournalSegment& segment) const;
-  // Returns whether one of its drives has failed or was replaced. The pool has loaded the segment.
+  // Returns whether it is due for renewal, or one of its drives has failed or was replaced. The
+  // pool has loaded the segment.
   bool is_degraded(const JournalSegment& segment) const;
   // If so, nothing is read, written or released.
   bool is_section_damaged() const { return damage_wait_.has_value(); }

@@ -142,7 +142,7 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
                  {.leave_degraded_segments = [this] { leave_degraded_segments(); },
                   .has_headroom =
                       [this](uint64_t page_count) {
-                        return space_.admit_records(page_count) == WriteSpace::available;
+                        return space_.admit_pages(page_count) == WriteSpace::available;
                       }}) {
   context_.report_loss = std::bind_front(&PartitionStore::record_loss, this);
   tasks_.spawn(open_partition());

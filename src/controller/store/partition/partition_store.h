@@ -108,7 +108,11 @@ class PartitionStore {
   PartitionDestager destager_;
   SpaceManager space_;
   Rebuilder rebuilder_;
-  Scrubber scrubber_{context_, segments_, maintenance_, [this] { return count_lost_blocks(); }};
+  Scrubber scrubber_{context_,
+                     segments_,
+                     maintenance_,
+                     {.renew_journal = std::bind_front(&JournalStream::renew_segments, &journal_),
+                      .count_lost_blocks = [this] { return count_lost_blocks(); }}};
   TaskGroup tasks_{context_.condition};
 };
 

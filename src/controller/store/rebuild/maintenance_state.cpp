@@ -39,6 +39,12 @@ StatusOr<MaintenanceSection> decode_maintenance_section(Bytes input) {
   }
   MaintenanceSection section{.scrub = header->scrub};
   while (const std::optional<FamilyLosses> losses = take_struct<FamilyLosses>(input)) {
+    if (losses->may_have_lost_blocks > 1 || losses->may_lack_journal_tail > 1 ||
+        (!section.losses.empty() && losses->family_id <= section.losses.rbegin()->first)) {
+      return make_input_error(
+          "the root's maintenance section has an invalid entry for family_id={}",
+          losses->family_id);
+    }
     section.losses[losses->family_id] = *losses;
   }
   return section;

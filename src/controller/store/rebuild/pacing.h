@@ -19,6 +19,8 @@ constexpr size_t max_partition_rebuild_count = 8;
 constexpr Duration rebuild_retry_delay = 100ms;
 // A root leaves a drive this long after reads have begun to bypass it, at most.
 constexpr Duration root_move_interval = 500ms;
+// A journal segment that a scrub cannot free within it counts as skipped.
+constexpr Duration journal_renewal_timeout = 30s;
 // A takeover repeats at most this much of a scrub.
 constexpr Duration scrub_commit_interval = 5s;
 

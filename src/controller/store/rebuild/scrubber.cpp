@@ -13,9 +13,10 @@ Task<> Scrubber::run_scrubs() {
       cursor = {.number = context_.assignment.due_scrub_number};
     }
     co_await scrub_segments(cursor);
+    cursor.skipped_segment_count += co_await hooks_.renew_journal(journal_renewal_timeout);
     // Only the newest root counts, so writing another repairs every damaged copy.
     co_await segments_.get_roots().commit_root();
-    const uint64_t lost_block_count = co_await count_lost_blocks_();
+    const uint64_t lost_block_count = co_await hooks_.count_lost_blocks();
     last_result_ = {.number = cursor.number,
                     .verified_bytes = cursor.verified_bytes,
                     .repaired_page_count = cursor.repaired_page_count,
