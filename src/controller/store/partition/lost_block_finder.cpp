@@ -39,11 +39,12 @@ void LostBlockFinder::open() {
   state_.set_losses(losses);
   request_count_ += losses.may_have_lost_blocks;
   tasks_.spawn(run_counts());
+  services_.context.condition.notify();
 }
 
 void LostBlockFinder::answer_query(LostRangeQuery query) {
-  if (!is_open_ || queries_.get_running_count() >= max_query_count) {
-    query.on_done(absl::UnavailableError("the volume's partition is busy"));
+  if (queries_.get_running_count() >= max_query_count) {
+    query.on_done(absl::UnavailableError("the volume has too many lists in progress"));
   } else {
     queries_.spawn(run_query(std::move(query)));
   }
@@ -64,6 +65,7 @@ Task<> LostBlockFinder::run_query(LostRangeQuery query) {
   const Reactor& reactor = services_.context.reactor;
   LostRanges result{.next_offset_bytes = query.offset_bytes};
   const auto collect_ranges = [&]() -> Task<> {
+    co_await services_.context.condition.wait_until([this] { return is_open_; });
     const TimePoint end_time = reactor.get_time() + query_duration;
     while (result.next_offset_bytes && result.ranges.size() < max_query_range_count &&
            reactor.get_time() < end_time) {
