@@ -207,7 +207,8 @@ Task<std::optional<Status>> Coordinator::commit_due_transition() {
     co_await commit_setup();
     co_return Status();
   }
-  if (transition.is_empty()) {
+  // Its transaction may still arrive, and would fence a partner that has a working enclosure link.
+  if (transition.is_empty() && detector_.is_enclosure_reachable()) {
     transition = plan_failover(store_.get_state(), observations);
   }
   if (transition.is_empty()) {
