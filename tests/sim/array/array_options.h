@@ -73,7 +73,7 @@ struct ArrayOptions {
   uint64_t journal_record_capacity = 256;
   Lsn initial_lsn = 0;
   uint64_t initial_generation = 1;
-  uint32_t format_level = 2;  // The initial one. Most directed tests need no feature of level 3.
+  uint32_t format_level = offered_format_level;  // The initial one.
   // At store_format_level. Volumes may be sparse and much larger than the store.
   StoreSpec store{.drive_bytes = 16 * mib,
                   .geometry = StoreGeometry{.unit_bytes = 32 * kib,

@@ -43,7 +43,7 @@ TEST(CoordinatorWait, ShutdownEndsIfItBeganBeforeTheSurvivorHadDestaged) {
 }
 
 TEST(CoordinatorWait, FailingPoolCreationDelaysNeitherAChangeNorATakeover) {
-  Scenario scenario;
+  Scenario scenario({.format_level = 2});
   SimulatedArray& array = scenario.array;
   Administrator& administrator = scenario.administrator;
   // After a restart, the enclosure zeroes the pool's extents before it grants them.

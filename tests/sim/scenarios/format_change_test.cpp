@@ -11,7 +11,7 @@ namespace {
 constexpr VolumeId unused_volume_id = 4;
 
 ArrayOptions make_format_change_options(uint64_t seed, bool has_batteries) {
-  ArrayOptions options{.seed = seed};
+  ArrayOptions options{.seed = seed, .format_level = 2};
   options.volumes.assign(unused_volume_id, {.size_bytes = 32 * kib});
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.battery_backed = has_batteries;

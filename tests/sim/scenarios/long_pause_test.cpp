@@ -37,7 +37,8 @@ TEST(KnownIssue, SlowSyncsWithoutBatteriesExceedTheIoTimeoutInEachAttempt) {
 TEST(KnownIssue, SlowEnclosureLinkOfASoloOwnerExceedsTheIoTimeoutInEachAttempt) {
   IdleScenario scenario({.network = {.max_delay = 17us, .window_bytes = 6 * kib},
                          .shard_count = 1,
-                         .transfer_limit_bytes = 32 * kib});
+                         .transfer_limit_bytes = 32 * kib,
+                         .format_level = 2});
   SimulatedArray& array = scenario.array;
   Administrator& administrator = scenario.administrator;
   ASSERT_OK(administrator.wait_for_result(administrator.drain_controller(Slot::b)));

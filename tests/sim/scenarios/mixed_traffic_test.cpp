@@ -27,7 +27,14 @@ HostIo make_write_io(VolumeId volume_id, uint32_t length_bytes) {
 // The parameter is the size of the bulk writes. They total 2 MiB, or 50 ms of the drives' rate.
 class MixedTraffic : public testing::TestWithParam<uint32_t>, protected Scenario {
  protected:
-  MixedTraffic() : Scenario(make_mixed_options()) { workload.stop(); }
+  MixedTraffic() : Scenario(make_level_2_options()) { workload.stop(); }
+
+  // At level 3, a new array first uses the drives to preallocate its journal pool.
+  static ArrayOptions make_level_2_options() {
+    ArrayOptions options = make_mixed_options();
+    options.format_level = 2;
+    return options;
+  }
 
   RequestLoop bulk_{array, 1, make_write_io(1, GetParam()), 2 * mib / GetParam()};
   RequestLoop small_{array, 0, make_write_io(1, page_bytes), 2, 1ms};

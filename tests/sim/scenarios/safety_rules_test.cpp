@@ -22,6 +22,13 @@ ArrayOptions make_options(uint64_t seed) {
           .journal_record_capacity = 1024};
 }
 
+// Level 2 has neither the journal pool nor the mode `journaled`.
+ArrayOptions make_level_2_options(uint64_t seed) {
+  ArrayOptions options = make_options(seed);
+  options.format_level = 2;
+  return options;
+}
+
 Status write_all_blocks(Scenario& scenario) {
   RETURN_IF_ERROR(scenario.workload.stop_and_verify());
   for (uint64_t block_index = 0; block_index < block_count; ++block_index) {
@@ -85,7 +92,7 @@ class SafetyRule : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, SafetyRule, testing::Range<uint64_t>(1, 41));
 
 TEST_P(SafetyRule, CacheThatLostPagesDoesNotServeAlone) {
-  ArrayOptions options = make_options(GetParam());
+  ArrayOptions options = make_level_2_options(GetParam());
   options.controllers[0].battery_backed = false;
   Scenario scenario(options);
   ASSERT_OK(write_all_blocks(scenario));
@@ -306,7 +313,7 @@ TEST_P(SafetyRule, DeposedOwnerDoesNotServeACacheHit) {
 }
 
 TEST_P(SafetyRule, NewMirrorSessionDoesNotConfirmADeposedOwnersRead) {
-  Scenario scenario(make_options(GetParam()));
+  Scenario scenario(make_level_2_options(GetParam()));
   SimulatedArray& array = scenario.array;
   scenario.b.kill();
   ASSERT_OK(array.run_for(100ms));  // Later writes are not destaged, so they are cache hits.
@@ -410,7 +417,7 @@ TEST_P(SafetyRule, ReadDoesNotSeeAWriteThroughBeforeItIsDurable) {
 }
 
 TEST_P(SafetyRule, BothControllersServeAfterATakeoverThatCannotJournal) {
-  Scenario scenario(make_options(GetParam()));
+  Scenario scenario(make_level_2_options(GetParam()));
   SimulatedArray& array = scenario.array;
   const bool starts_solo = GetParam() % 2 == 0;
   const Slot first_slot = all_slots[GetParam() / 2 % 2];
