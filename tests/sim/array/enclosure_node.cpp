@@ -377,6 +377,7 @@ void EnclosureNode::kill() {
 
 void EnclosureNode::cut_power() {
   simulation_.record_fault("cut power of enclosure");
+  mark_drive_faults("the enclosure loses power");
   network_.set_powered(machine_, false);
   Process::kill(std::move(process_));
   Random& random = simulation_.get_random();
@@ -423,12 +424,29 @@ void EnclosureNode::store_update(const enclosure::StateUpdate& update) {
   }
 }
 
+void EnclosureNode::mark_drive_faults(std::string_view event) {
+  for (const DriveFault& fault : drive_faults_) {
+    for (const auto& [is_present, name] :
+         {std::pair(fault.is_failed, "failed"), std::pair(fault.is_hung, "hung"),
+          std::pair(fault.extra_write_delay > 0s, "slow")}) {
+      if (is_present) {
+        simulation_.mark_state(fmt::format("{} beside a {} drive", event, name));
+      }
+    }
+  }
+}
+
 void EnclosureNode::trace_reservation(VolumeId volume_id) {
   const Reservation& reservation = media_.state.table.reservations.at(volume_id);
   const auto record = decode_recovery_record(reservation.value);
   if (!record.ok()) {
     simulation_.report_violation("volume {}: {}", volume_id, get_message(record.status()));
     return;
+  }
+  if (record->get_established_epoch() != reservation.epoch) {
+    mark_drive_faults(record->get_established_epoch() + 1 == reservation.epoch
+                          ? "a takeover begins"
+                          : "a takeover is repeated");
   }
   simulation_.trace_event(
       "generation {} stores volume {}: holder={} epoch={} {} {} checkpoint_lsn={} "

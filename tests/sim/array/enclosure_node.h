@@ -112,6 +112,8 @@ class EnclosureNode {
   void create_process(Duration boot_duration);
   void start_server();
   void store_update(const enclosure::StateUpdate& update);
+  // For the coverage of rare states.
+  void mark_drive_faults(std::string_view event);
   void trace_reservation(VolumeId volume_id);
 
   Network& network_;

@@ -1,5 +1,7 @@
 #include "sim/campaign/fault_injector.h"
 
+#include "sim/campaign/store_episodes.h"
+
 namespace dyad::sim {
 
 FaultInjector::FaultInjector(SimulatedArray& array, Workload& workload)
@@ -44,6 +46,12 @@ FaultInjector::FaultInjector(SimulatedArray& array, Workload& workload)
 }
 
 void FaultInjector::inject_fault() { (this->*random_.choose_element(enabled_actions_))(); }
+
+void FaultInjector::enable_drive_faults(const StoreFaults& faults) {
+  store_faults_ = &faults;
+  enabled_actions_.insert(enabled_actions_.end(), 1 + enabled_actions_.size() / 4,
+                          &FaultInjector::impair_drive);
+}
 
 void FaultInjector::keep_firmware() {
   for (const Action action :
@@ -339,6 +347,14 @@ void FaultInjector::degrade_storage() {
   schedule_repair([this, &faults] {
     simulation_.trace_event("restore storage");
     faults = {};
+  });
+}
+
+void FaultInjector::impair_drive() {
+  const uint32_t drive_index = impair_faulty_drive(array_, *store_faults_);
+  schedule_repair([this, drive_index] {
+    simulation_.trace_event("repair drive {}", drive_index);
+    array_.get_enclosure().get_drive_faults().at(drive_index) = {};
   });
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sim/array/administrator.h"
+#include "sim/array/store_faults.h"
 
 namespace dyad::sim {
 
@@ -12,6 +13,8 @@ class FaultInjector {
 
   // Starts one fault or command. A fault ends by itself after a random time.
   void inject_fault();
+  // Adds the faults of the drives of `faults`, which must outlive the last inject_fault().
+  void enable_drive_faults(const StoreFaults& faults);
   // Replaces upgrades, rollbacks and spares by power losses, so that the format level stays.
   void keep_firmware();
   // Kills both controllers, perhaps the enclosure too, and starts one that has kept its cache.
@@ -48,6 +51,7 @@ class FaultInjector {
   // The enclosure.
   void restart_enclosure();
   void degrade_storage();
+  void impair_drive();
   // Management.
   void move_volume();
   void change_volumes();
@@ -73,6 +77,7 @@ class FaultInjector {
   Random& random_;
   Administrator administrator_;
   std::vector<Action> enabled_actions_;  // Each appears as often as its weight.
+  const StoreFaults* store_faults_ = nullptr;
   uint32_t repair_generation_ = 0;
   uint32_t upgrade_count_ = 0;
   bool has_drained_ = false;

@@ -174,6 +174,9 @@ class SeedRun {
     if (has_store() && array.get_options().store.geometry->parity_count > 0) {
       const uint32_t faulty_drive_count = random_.draw_between(1, max_parity_count);
       store_faults_.emplace(array, faulty_drive_count, random_.choose_value({0U, 5U, 30U, 100U}));
+      if (random_.draw_percent(50)) {
+        injector_.enable_drive_faults(*store_faults_);
+      }
     }
   }
 

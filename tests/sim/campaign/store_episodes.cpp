@@ -161,6 +161,13 @@ std::string describe_store(const StoreSpec& store) {
       geometry.parity_count, std::ranges::max(store.device_indexes) + 1);
 }
 
+uint32_t impair_faulty_drive(SimulatedArray& array, const StoreFaults& faults) {
+  const uint32_t drive_index =
+      array.get_simulation().get_random().choose_element(faults.get_drive_indexes());
+  inject_drive_fault(array, drive_index);
+  return drive_index;
+}
+
 Status run_aging_episode(SimulatedArray& array, Workload& workload) {
   Random& random = array.get_simulation().get_random();
   RETURN_IF_ERROR(workload.write_all_volumes());

@@ -11,6 +11,9 @@ namespace dyad::sim {
 void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& options);
 std::string describe_store(const StoreSpec& store);
 
+// Gives one of the drives of `faults` a random fault, and returns its index.
+uint32_t impair_faulty_drive(SimulatedArray& array, const StoreFaults& faults);
+
 // Fills every volume, and overwrites it without a fault, so that the collector has work.
 Status run_aging_episode(SimulatedArray& array, Workload& workload);
 

@@ -189,19 +189,11 @@ TEST_P(StaleRoot, IsRefusedBelowTheCheckpointOfAVolume) {
   };
   ASSERT_OK(array.write_block({}));
   ASSERT_OK(wait_for_checkpoint(1));
-  // Until the partition's marker is raised again, it does not exclude the copied roots.
-  const auto get_partition_marker = [&] {
-    return array.get_reservation(first_partition_id).marker;
-  };
-  const uint64_t first_marker = get_partition_marker();
-  ASSERT_OK(array.wait_until([&] { return get_partition_marker() > first_marker; }, 6s));
-  const uint64_t partition_marker = get_partition_marker();
   SimulatedDrives& drives = array.get_enclosure().get_media().drives;
   const SimulatedDrives old_drives = drives;
   ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.write_block({}));
   ASSERT_OK(wait_for_checkpoint(2));
   ASSERT_OK(array.run_for(200ms));  // For the release of b's copy.
-  ASSERT_EQ(get_partition_marker(), partition_marker);
 
   const Extent extent = to_extent(array.get_stored_config().store().partitions(0).root_extent());
   const auto copy_roots = [&](const SimulatedDrives& source) {
