@@ -361,6 +361,12 @@ paths:
                     items: {type: object, properties: {offset_bytes: {type: integer}, length_bytes: {type: integer}}}
                   next_offset_bytes: {type: [integer, "null"], description: Null after the last part.}
         default: *error
+  /v1/pool/grow:
+    post:
+      summary: Use the space of drives that have become larger, at format level 4
+      x-example-status: 409
+      parameters: [*key]
+      responses: *pool_responses
   /v1/drives/{index}/fail:
     parameters: &drive_index
       - {name: index, in: path, required: true, schema: {type: integer}, example: 3}

@@ -27,6 +27,7 @@ Why a part has its design, and which alternatives were rejected.
 - [The enclosure's commit path at format level 4](decisions/enclosure-commit-path.md)
 - [The enclosure's data path and rate cap](decisions/enclosure-data-path.md)
 - [Fencing in a multi-core enclosure](decisions/enclosure-fencing.md)
+- [Copies of the enclosure's store](decisions/enclosure-store-copies.md)
 - [One event loop on two pollers](decisions/event-loop.md)
 - [Closing a killed controller's sockets before its memory is unmapped](decisions/exit-guard.md)
 - [The failure detector](decisions/failure-detector.md)

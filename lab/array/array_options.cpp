@@ -57,6 +57,8 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .cache_directory = table.get_path("cache_dir", defaults.cache_directory),
       .drive_directory = table.get_path("drive_dir", defaults.drive_directory),
       .drive_bytes = table.get_size("drive_size", defaults.drive_bytes),
+      .drive_devices = table.contains("drive_device") ? table.get_strings("drive_device")
+                                                      : defaults.drive_devices,
       .map_cache_bytes = table.get_size("map_cache_size", defaults.map_cache_bytes),
       .drive_write_rate = table.get_size("drive_write_rate", defaults.drive_write_rate),
       .core_count = get_count("cores", max_core_count, defaults.core_count),
@@ -85,6 +87,7 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           format_path_line("cache_dir", options.cache_directory),
           format_path_line("drive_dir", options.drive_directory),
           fmt::format("drive_size = {}", options.drive_bytes),
+          "drive_device = " + format_toml_strings(options.drive_devices),
           fmt::format("map_cache_size = {}", options.map_cache_bytes),
           fmt::format("drive_write_rate = {}", options.drive_write_rate),
           fmt::format("cores = {}", options.core_count),

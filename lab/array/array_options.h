@@ -20,6 +20,8 @@ struct ArrayOptions {
   std::string cache_directory;
   std::string drive_directory;
   uint64_t drive_bytes = EnclosureConfig().drive_size;
+  // They replace the drive files. The store then uses `drive_bytes` of each drive.
+  std::vector<std::string> drive_devices;
   uint64_t map_cache_bytes = ControllerConfig().map_cache_size;
   uint64_t drive_write_rate = 1'000'000'000;  // Bytes per second. 0 is unlimited.
   uint32_t core_count = 1;                    // For each controller and for the enclosure.

@@ -202,6 +202,10 @@ Status inject_fault(const LabArray& array, const Fault& fault) {
       return set_drive_fault(array, fault.drive_index, DriveFault::none);
     case FaultKind::corrupt_drive:
       return corrupt_drive(array.get_layout(), fault.drive_index);
+    case FaultKind::remove_drive:
+      return remove_drive(array, fault.drive_index);
+    case FaultKind::insert_drive:
+      return insert_blank_drive(array, fault.drive_index);
     case FaultKind::cut:
       if (array.get_layout().options.has_network_namespaces) {
         return LabNetwork(array.get_layout()).cut_link(fault.link_name);

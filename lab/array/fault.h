@@ -23,11 +23,13 @@ enum class FaultKind : uint8_t {
   slow_drive,
   repair_drive,
   corrupt_drive,
+  remove_drive,
+  insert_drive,
 };
 constexpr auto fault_names = std::to_array<std::string_view>(
     {"kill", "pause", "resume", "restart", "replace", "cut", "heal", "power-loss",
      "battery-failure", "overwrite-cache", "copy-drives", "swap-drives", "fail-drive", "hang-drive",
-     "slow-drive", "repair-drive", "corrupt-drive"});
+     "slow-drive", "repair-drive", "corrupt-drive", "remove-drive", "insert-drive"});
 
 struct Fault {
   FaultKind kind = FaultKind::heal;

@@ -115,6 +115,7 @@ Status write_node_configs(const ArrayLayout& layout) {
        .write_audit_file = std::string(write_audit_file_name),
        .poll_duration = poll_duration,
        .first_cpu = cpu_plan.get_first_reactor_cpu(Node::enclosure),
+       .drive_devices = options.drive_devices,
        // The enclosure of an older release would refuse the keys.
        .firmware_directory = options.program_directory.empty()
                                  ? ArrayLayout::get_service_directory(Node::enclosure)
@@ -187,7 +188,11 @@ Status set_format_level(const ArrayOptions& options, const wire::FirmwareImage& 
     return make_input_error("firmware {} lacks format level {}", firmware.version(),
                             options.max_format_level);
   }
-  return create_store(config, {.drive_bytes = options.drive_bytes});
+  StoreSpec spec{.drive_bytes = options.drive_bytes};
+  for (uint32_t index = 0; index < drive_count && !options.drive_devices.empty(); ++index) {
+    spec.device_indexes.push_back(index % options.drive_devices.size());
+  }
+  return create_store(config, spec);
 }
 
 Status provision_array(const LabArray& array) {

@@ -49,6 +49,9 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
                  &Options::drive_directory, get_canonical_path);
   set.add_option("--drive-size", "Size of each of the 24 drives (default: 15TiB)",
                  &Options::drive_bytes, parse_size);
+  set.add_list("--drive-device",
+               "The absolute path of a blank block device for the drives; repeatable",
+               &Options::drive_devices);
   set.add_option("--map-cache-size",
                  "Memory of each controller for the block maps of format level 4 (default: 1GiB)",
                  &Options::map_cache_bytes, parse_size);

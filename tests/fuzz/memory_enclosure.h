@@ -41,6 +41,30 @@ class MemoryEnclosure final : private enclosure::Drives, private enclosure::Rese
     reactor.post(std::move(on_done));
   }
   uint64_t get_sync_failure_count(uint32_t /*drive_index*/) const override { return 0; }
+  // It never restarts, so it discards the copies of its store.
+  enclosure::MediaIdentity get_identity() const override { return {0, capacity_bytes_}; }
+  const enclosure::InitialDriveState& get_initial_state(uint32_t /*drive_index*/) const override {
+    return initial_state_;
+  }
+  void exclude_drive(uint32_t /*drive_index*/, const Status& /*cause*/,
+                     uint64_t /*min_change_count*/) override {}
+  void prepare_drive(uint32_t /*drive_index*/, const enclosure::DriveChange& change,
+                     Reactor& reactor, Callback<void(Status)> on_done) override {
+    reactor.post(
+        std::bind_front(std::move(on_done), change.use.drive_sizes.back() <= capacity_bytes_
+                                                ? Status()
+                                                : make_input_error("the drive is too small")));
+  }
+  void set_use(const DriveUse& /*use*/) override {}
+  void write_copy(uint32_t /*drive_index*/, uint64_t /*offset_bytes*/,
+                  std::shared_ptr<const enclosure::AlignedBuffer> /*pages*/, Reactor& reactor,
+                  Callback<void(Status)> on_done) override {
+    reactor.post(std::bind_front(std::move(on_done), Status()));
+  }
+  void erase_copy(uint32_t /*drive_index*/, uint64_t /*length_bytes*/, Reactor& reactor,
+                  Callback<void(Status)> on_done) override {
+    reactor.post(std::bind_front(std::move(on_done), Status()));
+  }
   StatusOr<enclosure::StoredState> load_state() override {
     return enclosure::StoredState{.table = {.drive_bytes = capacity_bytes_}};
   }
@@ -50,6 +74,7 @@ class MemoryEnclosure final : private enclosure::Drives, private enclosure::Rese
   Environment& environment_;
   const uint64_t capacity_bytes_;  // Of each drive.
   const Endpoint endpoint_;
+  const enclosure::InitialDriveState initial_state_;
   std::map<uint64_t, std::string> sectors_by_address_;
   std::unique_ptr<enclosure::Server> server_;
   ReservationClient client_;

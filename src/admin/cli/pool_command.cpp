@@ -4,6 +4,10 @@
 namespace dyad::cli {
 namespace {
 
+std::string format_pool(const Json& pool) {
+  return fmt::format("pool: {}\n", summarize_pool(pool));
+}
+
 void add_pool_set_command(const Command& parent) {
   const Command command = parent.add_subcommand("set", "Change its settings, and print them");
   const std::string& overcommit = command.add_option(
@@ -15,8 +19,15 @@ void add_pool_set_command(const Command& parent) {
     return session.print_result(
         overcommit.empty() ? session.client.get_document("/v1/pool")
                            : session.post_change("/v1/pool", {{"overcommit", overcommit == "on"}}),
-        [](const Json& pool) { return fmt::format("pool: {}\n", summarize_pool(pool)); });
+        format_pool);
   });
+}
+
+void add_pool_grow_command(const Command& parent) {
+  set_array_action(parent.add_subcommand("grow", "Use the space of drives that have become larger"),
+                   [](ArraySession& session) {
+                     return session.print_result(session.post_change("/v1/pool/grow"), format_pool);
+                   });
 }
 
 std::string format_scrub(const Json& pool) {
@@ -77,6 +88,7 @@ std::string summarize_copy(const Json& progress) {
 void add_pool_commands(const Command& program) {
   const Command parent = program.add_subcommand("pool", "Manage the store of format level 4");
   add_pool_set_command(parent);
+  add_pool_grow_command(parent);
   add_pool_scrub_command(parent);
 }
 

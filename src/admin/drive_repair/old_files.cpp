@@ -7,6 +7,7 @@
 #include "common/base/log.h"
 #include "enclosure/server/deleted_volumes.h"
 #include "enclosure/server/drive_labels.h"
+#include "enclosure/server/store_recovery.h"
 
 namespace dyad::drive_repair {
 namespace {
@@ -15,6 +16,27 @@ namespace {
 constexpr uint64_t assumed_lost_commit_count = 1 << 16;
 // Nothing shows the age of a whole directory. A busy store commits about once per second.
 constexpr uint64_t skipped_commit_count = 1 << 22;
+
+// The steps below know only the layouts of levels 1 to 3, and would overwrite regions of the store.
+Status check_below_level_4(const enclosure::MediaSpec& spec) {
+  const StatusOr<enclosure::DriveDirectory> directory = open_drive_directory(spec);
+  StatusOr<enclosure::StoredState> state;
+  if (directory.ok()) {
+    const std::optional<enclosure::StoredState> copy = find_newest_copy(*directory->drives);
+    state = copy ? *copy : directory->store->load_state();
+  } else {
+    ASSIGN_OR_RETURN(const enclosure::LockedStore locked_store, open_locked_store(spec));
+    state = locked_store.store->load_state();
+  }
+  RETURN_IF_ERROR(state.status());
+  return !state->drive_use
+             ? Status()
+             : make_error(
+                   StatusCode::kFailedPrecondition,
+                   "--accept-data-loss does not apply to format level 4, and has changed "
+                   "nothing. Start the enclosure: it rebuilds a lost or old reservations.mdb "
+                   "from the drives, and 'dyad drive replace' replaces a lost or old drive");
+}
 
 // Makes the drives fit the store.
 Status repair_drives(const enclosure::MediaSpec& spec) {
@@ -60,6 +82,7 @@ enclosure::StoreHistory adopt_label_counters(const enclosure::StoredState& state
 }  // namespace
 
 Status accept_old_files(const enclosure::MediaSpec& spec) {
+  RETURN_IF_ERROR(check_below_level_4(spec));
   RETURN_IF_ERROR(repair_drives(spec));
   ASSIGN_OR_RETURN(const auto loop, create_event_loop(IoBackend::epoll));
   ASSIGN_OR_RETURN(const enclosure::DriveDirectory directory, open_drive_directory(spec));

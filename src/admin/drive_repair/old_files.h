@@ -10,7 +10,8 @@
 namespace dyad::drive_repair {
 
 // Makes the store agree with the labels, so that a server accepts an old copy of either. It
-// first formats the drives whose files are missing or whose devices are blank.
+// first formats the drives whose files are missing or whose devices are blank. It refuses an array
+// that has the store of format level 4.
 Status accept_old_files(const enclosure::MediaSpec& spec);
 
 }  // namespace dyad::drive_repair

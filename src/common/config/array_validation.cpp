@@ -201,6 +201,10 @@ class ConfigValidator {
 }  // namespace
 
 Status validate_array_config(const wire::ArrayConfig& config, uint64_t drive_bytes) {
+  // The enclosure verifies a growth, and raises drive_bytes in the same transaction.
+  if (!config.store().former_drive_bytes().empty()) {
+    drive_bytes = std::max(drive_bytes, config.store().drive_bytes());
+  }
   return add_context("invalid array configuration",
                      ConfigValidator(config, drive_bytes).validate_config());
 }

@@ -94,7 +94,20 @@ Status fail_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask una
   }
   RETURN_IF_ERROR(check_volumes_in_store(config, drive_index));
   wire::StoreConfig changed = config.store();
-  changed.mutable_drives(static_cast<int>(drive_index))->set_failed(true);
+  // One by one, the device would count twice: for the columns that are missing, and for its other
+  // drives. The rebuild would also wait for spare units on those.
+  const DriveMask drives = select_drives([&](uint32_t index) {
+    const wire::DriveConfig& drive = get_drive(changed, index);
+    return index == drive_index ||
+           (unavailable[index] && !drive.failed() &&
+            drive.device_index() == get_drive(changed, drive_index).device_index());
+  });
+  for (int index = 0; wire::DriveConfig & drive : *changed.mutable_drives()) {
+    drive.set_failed(drives[index++] || drive.failed());
+  }
+  for (wire::PartitionConfig& partition : *changed.mutable_partitions()) {
+    partition.set_changed_drive_mask(partition.changed_drive_mask() | drives.to_ulong());
+  }
   const size_t device_count = select_devices(changed, ~select_failed_drives(changed)).count();
   if (changed.geometry().parity_count() > 0 && device_count < min_parity_device_count - 1) {
     return make_error(StatusCode::kFailedPrecondition,

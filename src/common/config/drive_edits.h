@@ -22,7 +22,8 @@ int count_tolerated_failures(const wire::StoreConfig& store, DriveMask unavailab
 bool is_rebuilding(const wire::StoreConfig& store);
 bool is_degraded(const wire::PartitionConfig& partition);
 
-// `unavailable` has the drives that do not answer at present. Failing a failed drive does nothing.
+// `unavailable` has the drives that do not answer at present. Those of the same device fail too.
+// Failing a failed drive does nothing.
 Status fail_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask unavailable);
 // Gives up whatever the failed drive holds.
 Status replace_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask unavailable);

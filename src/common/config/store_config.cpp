@@ -208,6 +208,12 @@ Status validate_store(const wire::ArrayConfig& config, uint64_t drive_bytes) {
       check_range("drive_unit_count", store.drive_bytes() / geometry.unit_bytes, 1, UINT32_MAX));
   RETURN_IF_ERROR(check_range("region_count", store.drive_bytes() / geometry.get_region_bytes(), 1,
                               max_region_count));
+  uint64_t previous_bytes = 0;
+  for (const uint64_t former_bytes : store.former_drive_bytes()) {
+    RETURN_IF_ERROR(check_range("former_drive_bytes", former_bytes, previous_bytes + 1,
+                                store.drive_bytes() - 1));
+    previous_bytes = former_bytes;
+  }
   RETURN_IF_ERROR(validate_drives(store));
   RETURN_IF_ERROR(validate_partitions(store, config.shard_count()));
   return validate_families(config);

@@ -1,9 +1,32 @@
 #include "common/config/stored_config.h"
 
+#include <algorithm>
+
+#include "common/config/store_config.h"
 #include "common/format/features.h"
 #include "common/format/versions.h"
+#include "common/protocol/enclosure.pb.h"
 
 namespace dyad {
+namespace {
+
+std::string encode_drive_use(const wire::ArrayConfig& config) {
+  const wire::StoreConfig& store = config.store();
+  wire::DriveUse use;
+  use.set_tolerated_device_count(store.geometry().parity_count());
+  use.set_is_all_data_redundant(std::ranges::all_of(config.volumes(), is_in_store));
+  *use.mutable_drive_sizes() = store.former_drive_bytes();
+  use.add_drive_sizes(store.drive_bytes());
+  for (const wire::DriveConfig& drive : store.drives()) {
+    wire::DriveUse::Drive& entry = *use.add_drives();
+    entry.set_device_index(drive.device_index());
+    entry.set_incarnation(drive.incarnation());
+    entry.set_is_unused(drive.failed());
+  }
+  return use.SerializeAsString();
+}
+
+}  // namespace
 
 std::string encode_stored_config(const wire::ArrayConfig& config) {
   if (!has_feature(config.format_level(), Feature::store) || !config.nested_config().empty()) {
@@ -21,6 +44,9 @@ std::string encode_stored_config(const wire::ArrayConfig& config) {
   *stub.mutable_access() = config.access();
   *stub.mutable_upgrade() = config.upgrade();
   stub.set_nested_config(config.SerializeAsString());
+  if (config.has_store()) {
+    stub.set_drive_use(encode_drive_use(config));
+  }
   return stub.SerializeAsString();
 }
 

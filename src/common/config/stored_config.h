@@ -2,7 +2,8 @@
 //
 // Firmware validates the configuration before it looks at the format level, and release 1.3.0
 // rejects a volume without extents. So from level 4 the value is a stub that every release accepts.
-// It has only what a spare needs to fetch other firmware, and the configuration in `nested_config`.
+// It has only what a spare needs to fetch other firmware, what the enclosure needs of the drives
+// (common/protocol/drive_use.h), and the configuration in `nested_config`.
 #pragma once
 
 #include "common/config/array_config.h"

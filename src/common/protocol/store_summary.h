@@ -29,6 +29,8 @@ struct StorePosition {
 struct StoreRun {
   uint64_t id = 0;
   uint64_t first_commit_count = 0;
+
+  bool operator==(const StoreRun&) const = default;
 };
 
 struct StoreSummary {

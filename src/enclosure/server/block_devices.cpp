@@ -1,5 +1,6 @@
 #include "enclosure/server/block_devices.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,15 +13,11 @@
 namespace dyad::enclosure {
 namespace {
 
-// The size of the areas for the signature and for each label.
-constexpr uint64_t device_area_bytes = mib;
-
 struct DeviceSignature {
   std::array<char, 8> magic{'D', 'Y', 'A', 'D', 'D', 'E', 'V', '1'};
   uint64_t enclosure_id = 0;
   uint64_t is_formatting = 0;  // While it is 1, the drives have never been used.
-
-  bool operator==(const DeviceSignature&) const = default;
+  uint64_t drive_bytes = 0;
 };
 
 Status write_signature(const Medium& device, const DeviceSignature& signature) {
@@ -33,22 +30,23 @@ Status write_signature(const Medium& device, const DeviceSignature& signature) {
   return {};
 }
 
-bool is_formatting_interrupted(const Medium& device, uint64_t enclosure_id) {
+std::optional<DeviceSignature> find_signature(const FileDescriptor& device) {
   AlignedPage page{};
+  if (::pread(device.get(), &page, sizeof(page), 0) != sizeof(page)) {
+    return std::nullopt;
+  }
   Bytes input = page.bytes;
-  return ::pread(device.file.get(), &page, sizeof(page), 0) == sizeof(page) &&
-         *take_struct<DeviceSignature>(input) ==
-             DeviceSignature{.enclosure_id = enclosure_id, .is_formatting = 1};
+  const DeviceSignature signature = *take_struct<DeviceSignature>(input);
+  return signature.magic == DeviceSignature().magic ? std::optional(signature) : std::nullopt;
+}
+
+bool is_formatting_interrupted(const Medium& device, uint64_t enclosure_id) {
+  const std::optional<DeviceSignature> signature = find_signature(device.file);
+  return signature && signature->enclosure_id == enclosure_id && signature->is_formatting == 1;
 }
 
 uint64_t get_device_bytes(const Medium& device) {
-  return round_down(std::max<off_t>(::lseek(device.file.get(), 0, SEEK_END), 0),
-                    device.block_bytes);
-}
-
-// Returns the offset of the drive that `preceding_count` others precede on its device.
-uint64_t get_drive_offset(const MediaIdentity& identity, uint64_t preceding_count) {
-  return device_area_bytes + preceding_count * (identity.drive_bytes + device_area_bytes);
+  return round_down(device.get_size(), device.block_bytes);
 }
 
 Status check_device_blank(const Medium& device, std::optional<uint64_t> enclosure_id) {
@@ -78,18 +76,51 @@ Status check_device_blank(const Medium& device, std::optional<uint64_t> enclosur
 
 }  // namespace
 
-StatusOr<BlockDevices> BlockDevices::open(const std::vector<std::string>& paths) {
+std::optional<MediaIdentity> find_device_identity(const std::string& path) {
+  const StatusOr<FileDescriptor> device = open_file(path, O_RDONLY);
+  const auto signature = device.ok() ? find_signature(*device) : std::nullopt;
+  return signature && signature->drive_bytes != 0
+             ? std::optional(MediaIdentity{signature->enclosure_id, signature->drive_bytes})
+             : std::nullopt;
+}
+
+Status record_device_identity(const Medium& device, const MediaIdentity& identity) {
+  const std::optional<DeviceSignature> signature = find_signature(device.file);
+  return signature && signature->is_formatting == 0 &&
+                 signature->drive_bytes == identity.drive_bytes
+             ? Status()
+             : write_signature(device, {.enclosure_id = identity.enclosure_id,
+                                        .drive_bytes = identity.drive_bytes});
+}
+
+StatusOr<bool> is_blank_replacement(const Medium& device, uint64_t enclosure_id) {
+  const std::optional<DeviceSignature> signature = find_signature(device.file);
+  if (signature && signature->enclosure_id == enclosure_id) {
+    return signature->is_formatting == 1;
+  }
+  RETURN_IF_ERROR(check_device_blank(device, std::nullopt));
+  return true;
+}
+
+Status validate_device_paths(const std::vector<std::string>& paths) {
   if (paths.empty() || paths.size() > drive_count) {
     return make_input_error("drive_devices has {} entries, expected 1 to {}", paths.size(),
                             drive_count);
   }
-  BlockDevices result;
   std::set<std::string> canonical_paths;
   for (const std::string& path : paths) {
     ASSIGN_OR_RETURN(const std::string canonical_path, get_canonical_path(path));
     if (!canonical_paths.insert(canonical_path).second) {
       return make_input_error("drive_devices lists {} twice", canonical_path);
     }
+  }
+  return {};
+}
+
+StatusOr<BlockDevices> BlockDevices::open(const std::vector<std::string>& paths) {
+  RETURN_IF_ERROR(validate_device_paths(paths));
+  BlockDevices result;
+  for (const std::string& path : paths) {
     ASSIGN_OR_RETURN(result.devices_.emplace_back(), Medium::open(path, /*is_device=*/true));
   }
   return result;
@@ -99,12 +130,13 @@ StatusOr<uint64_t> BlockDevices::compute_drive_bytes() const {
   const Medium& smallest = **std::ranges::min_element(
       devices_, {}, [](const auto& device) { return get_device_bytes(*device); });
   const uint64_t device_bytes = get_device_bytes(smallest);
-  const uint64_t min_bytes = get_drive_offset({.drive_bytes = mib}, get_drives_per_device());
+  const uint64_t min_bytes = get_geometry(mib).get_formatted_bytes();
   if (device_bytes < min_bytes) {
     return make_input_error("{} has {} bytes, expected at least {}", smallest.path, device_bytes,
                             min_bytes);
   }
-  return round_down((device_bytes - device_area_bytes) / get_drives_per_device(), mib) -
+  return round_down((device_bytes - device_area_bytes) / get_geometry(mib).get_drives_per_medium(),
+                    mib) -
          device_area_bytes;
 }
 
@@ -137,7 +169,8 @@ Status BlockDevices::format_blank_devices(const MediaIdentity& identity,
 Status BlockDevices::format_device(size_t device_index, const MediaIdentity& identity,
                                    std::span<const DriveRange> invalid_sectors) const {
   const std::shared_ptr<Medium>& device = devices_[device_index];
-  const uint64_t end_offset = get_drive_offset(identity, get_drives_per_device());
+  const MediaGeometry geometry = get_geometry(identity.drive_bytes);
+  const uint64_t end_offset = geometry.get_formatted_bytes();
   if (get_device_bytes(*device) < end_offset) {
     return make_input_error("{} has {} bytes, expected at least {}", device->path,
                             get_device_bytes(*device), end_offset);
@@ -149,10 +182,10 @@ Status BlockDevices::format_device(size_t device_index, const MediaIdentity& ide
   for (size_t drive_index = device_index; drive_index < drive_count;
        drive_index += devices_.size()) {
     RETURN_IF_ERROR(
-        DriveFile::format(device, get_drive_offset(identity, drive_index / devices_.size()),
+        DriveFile::format(device, geometry.get_start_offset(static_cast<uint32_t>(drive_index)),
                           identity, static_cast<uint32_t>(drive_index), invalid_sectors));
   }
-  return write_signature(*device, {.enclosure_id = identity.enclosure_id});
+  return record_device_identity(*device, identity);
 }
 
 StatusOr<std::unique_ptr<DriveFile>> BlockDevices::open_drive(const MediaIdentity& identity,
@@ -164,7 +197,7 @@ StatusOr<std::unique_ptr<DriveFile>> BlockDevices::open_drive(const MediaIdentit
         "the formatting of {} was interrupted: repeat 'dyad-enclosure --accept-data-loss'",
         device->path);
   }
-  return DriveFile::open(device, get_drive_offset(identity, drive_index / devices_.size()),
+  return DriveFile::open(device, get_geometry(identity.drive_bytes).get_start_offset(drive_index),
                          identity, drive_index);
 }
 

@@ -1,12 +1,18 @@
-// Places the drive_count drives on 1 to drive_count block devices. Drive N is on device
-// N % device_count, so neighboring drives are on different devices. Each device has:
-//
-//   | signature, 1 MiB | drive | label, 1 MiB | drive | label, 1 MiB | ...
+// Formats and opens the drives on 1 to drive_count block devices. drive_layout.h has their layout.
 #pragma once
 
 #include "enclosure/server/drive_file.h"
 
 namespace dyad::enclosure {
+
+// Fails unless `paths` has 1 to drive_count entries, which differ.
+Status validate_device_paths(const std::vector<std::string>& paths);
+
+// These two access the device's signature. One that release 1.3.0 formatted has no drive_bytes.
+std::optional<MediaIdentity> find_device_identity(const std::string& path);
+Status record_device_identity(const Medium& device, const MediaIdentity& identity);
+// Returns false if the device has the signature of `enclosure_id`. Fails if it has other data.
+StatusOr<bool> is_blank_replacement(const Medium& device, uint64_t enclosure_id);
 
 class BlockDevices {
  public:
@@ -30,7 +36,9 @@ class BlockDevices {
  private:
   Status format_device(size_t device_index, const MediaIdentity& identity,
                        std::span<const DriveRange> invalid_sectors) const;
-  uint64_t get_drives_per_device() const { return divide_round_up(drive_count, devices_.size()); }
+  MediaGeometry get_geometry(uint64_t drive_bytes) const {
+    return {drive_bytes, static_cast<uint32_t>(devices_.size())};
+  }
 
   std::vector<std::shared_ptr<Medium>> devices_;
 };

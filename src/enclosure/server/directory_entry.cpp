@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <atomic>
+
 namespace dyad::enclosure {
 namespace {
 
@@ -16,11 +18,16 @@ uint64_t read_inode_number(const FileDescriptor& directory, const std::string& n
 
 }  // namespace
 
-StatusOr<DirectoryEntry> DirectoryEntry::open(const std::string& path) {
+StatusOr<DirectoryEntry> DirectoryEntry::open_name(const std::string& path) {
   const size_t name_index = path.rfind('/') + 1;
   DirectoryEntry entry;
   entry.name_ = path.substr(name_index);
   ASSIGN_OR_RETURN(entry.directory_, open_file(path.substr(0, name_index) + ".", O_PATH));
+  return entry;
+}
+
+StatusOr<DirectoryEntry> DirectoryEntry::open(const std::string& path) {
+  ASSIGN_OR_RETURN(DirectoryEntry entry, open_name(path));
   entry.inode_number_ = read_inode_number(entry.directory_, entry.name_);
   if (entry.inode_number_ == 0) {
     return make_errno_error("cannot stat " + path);
@@ -28,9 +35,14 @@ StatusOr<DirectoryEntry> DirectoryEntry::open(const std::string& path) {
   return entry;
 }
 
+void DirectoryEntry::adopt_inode(const DirectoryEntry& other) {
+  std::atomic_ref(inode_number_).store(other.inode_number_);
+}
+
 bool DirectoryEntry::is_replaced() const {
   const uint64_t inode_number = read_inode_number(directory_, name_);
-  return inode_number == 0 ? errno == ENOENT : inode_number != inode_number_;
+  return inode_number == 0 ? errno == ENOENT
+                           : inode_number != std::atomic_ref(inode_number_).load();
 }
 
 }  // namespace dyad::enclosure

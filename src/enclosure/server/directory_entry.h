@@ -9,14 +9,18 @@ namespace dyad::enclosure {
 class DirectoryEntry {
  public:
   static StatusOr<DirectoryEntry> open(const std::string& path);
+  // The same for a name that has no file yet.
+  static StatusOr<DirectoryEntry> open_name(const std::string& path);
 
+  // Follows the file of `other`, which has the same name. Other threads may call is_replaced.
+  void adopt_inode(const DirectoryEntry& other);
   // Returns whether the name is missing or has another inode. The directory itself may move.
   bool is_replaced() const;
 
  private:
   FileDescriptor directory_;
   std::string name_;
-  uint64_t inode_number_ = 0;
+  mutable uint64_t inode_number_ = 0;
 };
 
 }  // namespace dyad::enclosure

@@ -9,6 +9,8 @@
 #include "enclosure/server/block_devices.h"
 #include "enclosure/server/file_drives.h"
 #include "enclosure/server/lmdb_store.h"
+#include "enclosure/server/media_survey.h"
+#include "enclosure/server/store_recovery.h"
 #include "enclosure/server/write_count_file.h"
 
 namespace dyad::enclosure {
@@ -47,27 +49,54 @@ StatusOr<uint64_t> begin_formatting(const MediaSpec& spec) {
   return enclosure_id;
 }
 
+Status check_drive_size(const MediaSpec& spec, const MediaIdentity& identity) {
+  return !spec.devices.empty() || identity.drive_bytes == spec.drive_bytes
+             ? Status()
+             : make_input_error("drive_size={} differs from the {} bytes of the drives in {}",
+                                spec.drive_bytes, identity.drive_bytes, spec.directory);
+}
+
+StatusOr<std::unique_ptr<DriveFile>> open_drive_file(const MediaSpec& spec,
+                                                     const MediaIdentity& identity,
+                                                     uint32_t drive_index) {
+  ASSIGN_OR_RETURN(auto medium, Medium::open(spec.get_medium_path(drive_index), /*is_device=*/false,
+                                             {.label_offset = identity.drive_bytes}));
+  return DriveFile::open(std::move(medium), 0, identity, drive_index);
+}
+
+// It fails unless every drive opens.
 StatusOr<std::vector<std::unique_ptr<DriveFile>>> open_drives(const MediaSpec& spec,
                                                               const MediaIdentity& identity) {
-  std::vector<std::unique_ptr<DriveFile>> files(drive_count);
+  RETURN_IF_ERROR(check_drive_size(spec, identity));
+  std::optional<BlockDevices> devices;
   if (!spec.devices.empty()) {
-    ASSIGN_OR_RETURN(const BlockDevices devices, BlockDevices::open(spec.devices));
-    for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-      ASSIGN_OR_RETURN(files[drive_index], devices.open_drive(identity, drive_index));
-    }
-    return files;
+    ASSIGN_OR_RETURN(devices, BlockDevices::open(spec.devices));
   }
-  if (identity.drive_bytes != spec.drive_bytes) {
-    return make_input_error("drive_size={} differs from the {} bytes of the drives in {}",
-                            spec.drive_bytes, identity.drive_bytes, spec.directory);
-  }
-  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
-    ASSIGN_OR_RETURN(auto medium, Medium::open(get_drive_path(spec.directory, drive_index),
-                                               /*is_device=*/false));
-    ASSIGN_OR_RETURN(files[drive_index],
-                     DriveFile::open(std::move(medium), 0, identity, drive_index));
+  std::vector<std::unique_ptr<DriveFile>> files(drive_count);
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    ASSIGN_OR_RETURN(files[index], devices ? devices->open_drive(identity, index)
+                                           : open_drive_file(spec, identity, index));
+    // The store is readable, and the labels show whether it is old.
+    files[index]->load_copy(get_media_geometry(spec, identity)).IgnoreError();
   }
   return files;
+}
+
+// If the store cannot be opened, but most drives have one identity, they may have a copy of it.
+StatusOr<LockedStore> open_possibly_lost_store(const MediaSpec& spec) {
+  StatusOr<LockedStore> opened = open_locked_store(spec);
+  if (opened.ok() || absl::IsUnavailable(opened.status())) {
+    return opened;
+  }
+  const std::optional<MediaIdentity> identity = find_media_identity(spec);
+  StatusOr<FileDescriptor> lock = identity ? lock_file(spec.directory + "/lock") : opened.status();
+  if (!lock.ok()) {
+    return opened;
+  }
+  return LockedStore{
+      .lock = *std::move(lock),
+      .store = LmdbStore::make_lost(get_store_path(spec), *identity, opened.status()),
+      .identity = *identity};
 }
 
 Status format_drives(const MediaSpec& spec, MediaIdentity& identity) {
@@ -181,18 +210,24 @@ StatusOr<std::vector<std::unique_ptr<DriveFile>>> replace_lost_drives(
 
 StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
                                               std::span<EventLoop* const> ring_loops) {
-  ASSIGN_OR_RETURN(LockedStore locked_store, open_locked_store(spec));
-  ASSIGN_OR_RETURN(auto files, open_drives(spec, locked_store.identity));
-  RETURN_IF_ERROR(end_formatting(spec));
+  RETURN_IF_ERROR(spec.devices.empty() ? Status() : validate_device_paths(spec.devices));
+  ASSIGN_OR_RETURN(LockedStore locked_store, open_possibly_lost_store(spec));
+  const MediaIdentity& identity = locked_store.identity;
+  const StatusOr<StoredState> state = locked_store.store->load_state();
+  const std::optional<DriveUse> use = state.ok() ? state->drive_use : std::nullopt;
+  const bool may_be_absent = !state.ok() || (use && use->is_all_data_redundant);
+  RETURN_IF_ERROR(check_drive_size(spec, identity));
+  ASSIGN_OR_RETURN(auto files, may_be_absent ? open_available_drives(spec, identity, use)
+                                             : open_drives(spec, identity));
   DriveDirectory directory{.lock = std::move(locked_store.lock),
                            .store = std::move(locked_store.store)};
   ASSIGN_OR_RETURN(directory.drives,
-                   make_file_drives(spec.directory, std::move(files), ring_loops));
+                   make_file_drives(spec, std::move(files), may_be_absent, ring_loops));
+  if (!state.ok() && !find_newest_copy(*directory.drives)) {
+    return state.status();
+  }
+  RETURN_IF_ERROR(end_formatting(spec));
   return directory;
-}
-
-std::string get_drive_path(const std::string& directory_path, uint32_t drive_index) {
-  return fmt::format("{}/drive-{:02}.img", directory_path, drive_index);
 }
 
 }  // namespace dyad::enclosure

@@ -7,13 +7,6 @@
 
 namespace dyad::enclosure {
 
-struct MediaSpec {
-  std::string directory;     // It holds the store, and the drive files.
-  uint64_t drive_bytes = 0;  // Of each drive file.
-  // If there are any, these block devices hold the drives, and their size sets the drives' size.
-  std::vector<std::string> devices;
-};
-
 // The real enclosure's media. Destroy it after the reactors stop, and before they are destroyed.
 struct DriveDirectory {
   FileDescriptor lock;
@@ -32,7 +25,9 @@ struct LockedStore {
 // drives that hold data, and can be repeated after an interruption.
 Status format_drive_directory(const MediaSpec& spec);
 
-// Locks and opens the media, and never creates any. See make_file_drives for `ring_loops`.
+// Locks and opens the media, and never creates any. While all data is redundant, drives may be
+// absent. While they have copies of the store, it may be lost. See make_file_drives for
+// `ring_loops`.
 StatusOr<DriveDirectory> open_drive_directory(const MediaSpec& spec,
                                               std::span<EventLoop* const> ring_loops = {});
 
@@ -45,7 +40,5 @@ StatusOr<LockedStore> open_locked_store(const MediaSpec& spec);
 StatusOr<std::vector<std::unique_ptr<DriveFile>>> replace_lost_drives(
     const MediaSpec& spec, const LockedStore& locked_store,
     std::span<const DriveRange> invalid_sectors);
-
-std::string get_drive_path(const std::string& directory_path, uint32_t drive_index);
 
 }  // namespace dyad::enclosure

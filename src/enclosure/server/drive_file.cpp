@@ -1,7 +1,6 @@
 #include "enclosure/server/drive_file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -10,14 +9,12 @@
 
 #include "common/base/checksum.h"
 #include "common/base/log.h"
-#include "common/base/polling.h"
-#include "common/io/mapped_file.h"
+#include "enclosure/server/store_copy_format.h"
 #include "enclosure/server/transfer_buffers.h"
 
 namespace dyad::enclosure {
 namespace {
 
-constexpr Duration medium_lock_timeout = 10s;
 // These bound one step of a deallocation. A device cannot tell which of its blocks are in use, so
 // it takes larger steps.
 constexpr uint64_t file_zeroing_bytes = mib;
@@ -31,7 +28,7 @@ struct StoredLabel {
   MediaIdentity identity;
   // The remaining fields are 0 in version 1.
   LabelCounters counters;
-  uint32_t reserved = 0;
+  uint32_t incarnation = 0;  // See DriveUse.
   uint32_t checksum = 0;
 };
 
@@ -49,32 +46,14 @@ uint32_t compute_deletions_checksum(const MediaIdentity& identity, Bytes record)
 }
 
 StoredLabel make_label(const MediaIdentity& identity, uint32_t drive_index,
-                       const LabelCounters& counters) {
+                       const LabelCounters& counters, uint32_t incarnation) {
   StoredLabel label{.drive_index = drive_index, .identity = identity, .counters = counters};
   if (counters != LabelCounters()) {
     label.version = 2;
+    label.incarnation = incarnation;
     label.checksum = compute_crc32c(view_struct(label));
   }
   return label;
-}
-
-// Switches to O_DIRECT, and returns the alignment that it needs. Without support for one of at
-// most page_bytes, the medium stays in the page cache, and has no need of alignment.
-uint32_t enable_direct_io(const FileDescriptor& file) {
-  const int flags = ::fcntl(file.get(), F_GETFL);
-  const auto label_offset =
-      static_cast<off_t>(round_up(::lseek(file.get(), 0, SEEK_END), sector_bytes) - page_bytes);
-  if (::fcntl(file.get(), F_SETFL, flags | O_DIRECT) == 0) {
-    // The probe reads the label, because a read of a hole succeeds with any alignment.
-    AlignedPage page;
-    for (const uint32_t block_bytes : {sector_bytes, page_bytes}) {
-      if (::pread(file.get(), &page, block_bytes, label_offset) > 0) {
-        return block_bytes;
-      }
-    }
-    ::fcntl(file.get(), F_SETFL, flags);
-  }
-  return sector_bytes;
 }
 
 // Calls transfer(part, offset), which acts like pread or pwrite, until `buffer` is done. Returns
@@ -109,61 +88,6 @@ struct BlockImage {
 
 }  // namespace
 
-StatusOr<std::shared_ptr<Medium>> Medium::open(const std::string& path, bool is_device) {
-  auto medium = std::make_shared<Medium>();
-  medium->path = path;
-  medium->is_device = is_device;
-  const auto try_lock = [&]() -> StatusOr<bool> {
-    // On a block device, O_EXCL excludes mounts and other exclusive users, such as md.
-    medium->file.reset();
-    medium->file.reset(::open(path.c_str(), O_RDWR | O_CLOEXEC | (is_device ? O_EXCL : 0)));
-    if (medium->file.is_open() && ::flock(medium->file.get(), LOCK_EX | LOCK_NB) == 0) {
-      return true;
-    }
-    if (errno == EBUSY || errno == EWOULDBLOCK) {
-      return false;
-    }
-    return make_errno_error("cannot open " + path);
-  };
-  RETURN_IF_ERROR(wait_until(path + ", which is mounted or in use by another process",
-                             medium_lock_timeout, try_lock));
-  ASSIGN_OR_RETURN(medium->entry, DirectoryEntry::open(path));
-  // This saves an inode update per read. It fails, harmlessly, unless this user owns the file.
-  ::fcntl(medium->file.get(), F_SETFL, O_NOATIME);
-  struct stat attributes{};
-  if (::fstat(medium->file.get(), &attributes) != 0) {
-    return make_errno_error("cannot stat " + path);
-  }
-  medium->device_number = S_ISBLK(attributes.st_mode) ? attributes.st_rdev : attributes.st_dev;
-  // The nodes of block devices are on a tmpfs.
-  medium->is_in_memory = !is_device && is_on_tmpfs(medium->file);
-  if (!medium->is_in_memory) {
-    medium->block_bytes = enable_direct_io(medium->file);
-  }
-  if (!medium->is_in_memory && !is_device) {
-    ASSIGN_OR_RETURN(medium->cached_file,
-                     open_file(fmt::format("/proc/self/fd/{}", medium->file.get()), O_RDWR));
-    ::fcntl(medium->cached_file.get(), F_SETFL, O_NOATIME);
-    ::posix_fadvise(medium->cached_file.get(), 0, 0, POSIX_FADV_RANDOM);
-  }
-  return medium;
-}
-
-Status zero_blocks(const Medium& medium, uint64_t offset, uint64_t length_bytes) {
-  // A block device refuses the first mode unless it has a command that writes zeros.
-  for (const int mode : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
-    if (TEMP_FAILURE_RETRY(::fallocate(medium.file.get(), mode | FALLOC_FL_KEEP_SIZE,
-                                       static_cast<off_t>(offset),
-                                       static_cast<off_t>(length_bytes))) == 0) {
-      return {};
-    }
-    if (errno != EOPNOTSUPP) {
-      break;
-    }
-  }
-  return make_errno_error("cannot punch a hole in " + medium.path);
-}
-
 DriveFile::DriveFile(std::shared_ptr<Medium> medium, uint64_t start_offset,
                      const MediaIdentity& identity, uint32_t drive_index)
     : medium_(std::move(medium)),
@@ -176,7 +100,7 @@ DriveFile::DriveFile(std::shared_ptr<Medium> medium, uint64_t start_offset,
 Status DriveFile::create(const std::string& path, const MediaIdentity& identity,
                          uint32_t drive_index) {
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
-  const StoredLabel label = make_label(identity, drive_index, {});
+  const StoredLabel label = make_label(identity, drive_index, {}, 0);
   const auto label_offset = static_cast<off_t>(identity.drive_bytes);
   if (::ftruncate(file.get(), label_offset + page_bytes) != 0 ||
       ::pwrite(file.get(), &label, sizeof(label), label_offset) != sizeof(label)) {
@@ -215,22 +139,186 @@ StatusOr<std::unique_ptr<DriveFile>> DriveFile::open(std::shared_ptr<Medium> med
   ASSIGN_OR_RETURN(drive->initial_sync_sector_, drive->read_sync_sector());
   drive->initial_deletions_ = drive->read_deletions();
   drive->min_change_count_ = drive->initial_counters_.change_count;
+  drive->initial_state_.incarnation = drive->incarnation_;
   return drive;
 }
 
+std::unique_ptr<DriveFile> DriveFile::make_absent(std::shared_ptr<Medium> medium,
+                                                  uint64_t start_offset,
+                                                  const MediaIdentity& identity,
+                                                  uint32_t drive_index, const Status& cause) {
+  std::unique_ptr<DriveFile> drive(
+      new DriveFile(std::move(medium), start_offset, identity, drive_index));
+  drive->reject_initial_state(cause);
+  return drive;
+}
+
+Status DriveFile::check_label(std::shared_ptr<Medium> medium, uint64_t start_offset,
+                              const MediaIdentity& identity, uint32_t drive_index,
+                              bool may_be_blank) {
+  DriveFile drive(std::move(medium), start_offset, identity, drive_index);
+  AlignedPage page;
+  if (may_be_blank && drive.read_blocks(start_offset + identity.drive_bytes, page.bytes).ok() &&
+      page.bytes == AlignedPage{}.bytes) {
+    return {};
+  }
+  return drive.read_label_sector().status();
+}
+
+Status DriveFile::relabel(std::shared_ptr<Medium> medium, uint64_t start_offset,
+                          const MediaIdentity& identity, uint32_t drive_index, uint32_t incarnation,
+                          const LabelCounters& counters) {
+  DriveFile drive(std::move(medium), start_offset, identity, drive_index);
+  drive.incarnation_ = incarnation;
+  return drive.store_label(counters);
+}
+
+std::optional<MediaIdentity> DriveFile::find_identity(const std::string& path,
+                                                      uint64_t drive_bytes) {
+  const StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
+  StoredLabel label;
+  if (!file.ok() || ::pread(file->get(), &label, sizeof(label), static_cast<off_t>(drive_bytes)) !=
+                        sizeof(label)) {
+    return std::nullopt;
+  }
+  return label.magic == StoredLabel().magic ? std::optional(label.identity) : std::nullopt;
+}
+
+Status DriveFile::load_copy(const MediaGeometry& geometry) {
+  const std::optional<uint64_t> copy_offset = geometry.find_copy_offset(drive_index_);
+  if (!copy_offset || (!medium_->is_device && medium_->get_size() == *copy_offset)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(initial_state_.copy_log,
+                   read_copy_log(max_copy_log_bytes, [&](uint64_t offset, MutableBytes output) {
+                     return read_sectors(*copy_offset + offset, output);
+                   }));
+  return {};
+}
+
+void DriveFile::reject_initial_state(const Status& cause) {
+  initial_state_ = {.status = cause};
+  initial_counters_ = {};
+  initial_deletions_.clear();
+  is_absent_ = true;
+  absence_cause_ = cause;
+}
+
+void DriveFile::set_absent(const Status& cause) {
+  const std::lock_guard lock(last_error_mutex_);
+  is_absent_ = true;
+  if (std::exchange(absence_cause_, cause) != cause) {
+    log_warning("drive {} is absent: {}", drive_index_, get_message(cause));
+  }
+}
+
+void DriveFile::set_present() {
+  log_info("{} is present, with incarnation={}", name_, incarnation_.load());
+  const std::lock_guard lock(last_error_mutex_);
+  absence_cause_ = {};
+  is_absent_ = false;
+  ++return_count_;
+}
+
+Status DriveFile::check_present() const {
+  if (!is_absent_) {
+    return {};
+  }
+  const std::lock_guard lock(last_error_mutex_);
+  return absence_cause_;
+}
+
+void DriveFile::raise_min_change_count(uint64_t change_count) {
+  min_change_count_ = std::max(min_change_count_.load(), change_count);
+}
+
+Status DriveFile::check_not_older(const DriveFile& opened) const {
+  const uint64_t change_count = opened.initial_counters_.change_count;
+  return change_count >= min_change_count_
+             ? Status()
+             : make_error(StatusCode::kFailedPrecondition,
+                          "{} is an old copy: it has change_count={}, expected at least {}", name_,
+                          change_count, min_change_count_.load());
+}
+
+void DriveFile::adopt_label(const DriveFile& opened) {
+  {
+    const std::scoped_lock lock(label_page_mutex_, layout_mutex_);
+    incarnation_ = opened.incarnation_.load();
+    min_change_count_ = opened.initial_counters_.change_count;
+    durable_write_count_ = {};
+    is_overwritten_ = false;
+    extend_formatted_file(*layout_);
+  }
+  check_file().IgnoreError();
+}
+
+void DriveFile::set_layout(DriveLayout layout) {
+  const std::lock_guard lock(layout_mutex_);
+  if (!is_absent_) {
+    extend_formatted_file(layout);
+  }
+  layout_ = &layouts_.emplace_back(std::move(layout));
+}
+
+// After a failure, the file has the wrong size.
+void DriveFile::extend_formatted_file(const DriveLayout& layout) const {
+  if (!medium_->is_device && medium_->get_size() == layout.copy_offset &&
+      ::ftruncate(medium_->file.get(),
+                  static_cast<off_t>(layout.copy_offset + max_copy_log_bytes)) != 0) {
+    log_error("{}", get_message(make_errno_error("cannot extend " + name_)));
+  }
+}
+
+Status DriveFile::write_copy(uint64_t offset_bytes, Bytes pages) {
+  if (offset_bytes + pages.size() > max_copy_log_bytes) {
+    return report_error(make_input_error("{} has no room for {} bytes of the store", name_,
+                                         offset_bytes + pages.size()));
+  }
+  RETURN_IF_ERROR(check_usable(/*changes_drive=*/true));
+  if (const Status status =
+          write_sectors(get_layout()->copy_offset + offset_bytes, pages, /*is_fua=*/true);
+      !status.ok()) {
+    ++medium_->sync_failure_count;
+    return report_error(status);
+  }
+  return check_file();
+}
+
+Status DriveFile::erase_copy(uint64_t length_bytes) {
+  RETURN_IF_ERROR(check_usable(/*changes_drive=*/true));
+  const uint64_t copy_offset = get_layout()->copy_offset;
+  AlignedPage first_page;
+  RETURN_IF_ERROR(read_sectors(copy_offset, first_page.bytes));
+  if (first_page.bytes == AlignedPage{}.bytes) {
+    return {};
+  }
+  if (length_bytes > page_bytes) {
+    RETURN_IF_ERROR(zero_blocks(*medium_, copy_offset + page_bytes, length_bytes - page_bytes));
+  }
+  return zero_blocks(*medium_, copy_offset, page_bytes);
+}
+
+Extent DriveFile::map_prefix(const Extent& extent) const {
+  const DriveLayout* layout = layout_.load(std::memory_order_acquire);
+  return layout != nullptr ? layout->map_prefix(extent)
+                           : Extent{start_offset_ + extent.offset_bytes, extent.length_bytes};
+}
+
 bool DriveFile::is_initial_write_count_valid() const {
-  const StoredLabel label = make_label(identity_, drive_index_, initial_counters_);
+  const StoredLabel label = make_label(identity_, drive_index_, initial_counters_, incarnation_);
   return label.counters.change_count != 0 && label.checksum == initial_sync_sector_.label_checksum;
 }
 
 void DriveFile::execute(DriveOperation& operation) {
-  finish_operation(operation,
-                   run_operation(operation, start_offset_ + operation.range.offset_bytes));
+  finish_operation(operation, run_operation(operation));
 }
 
 std::optional<uint64_t> DriveFile::find_transfer_offset(const DriveOperation& operation) {
-  const uint64_t offset = start_offset_ + operation.range.offset_bytes;
-  return is_aligned(offset, operation.range.length_bytes) && check_operation(operation).ok()
+  const auto [offset, length_bytes] =
+      map_prefix({operation.range.offset_bytes, operation.range.length_bytes});
+  return length_bytes == operation.range.length_bytes && is_aligned(offset, length_bytes) &&
+                 check_operation(operation).ok()
              ? std::optional(offset)
              : std::nullopt;
 }
@@ -253,15 +341,35 @@ void DriveFile::set_result(DriveOperation& operation, const Status& status) {
   operation.status = is_full ? DriveStatus::no_space : DriveStatus::media_error;
 }
 
-Status DriveFile::run_operation(DriveOperation& operation, uint64_t offset) {
+Status DriveFile::run_transfer(DriveOperation& operation) {
+  const DriveRange& range = operation.range;
+  for (uint64_t done_bytes = 0; done_bytes < range.length_bytes;) {
+    const auto [offset, length_bytes] =
+        map_prefix({range.offset_bytes + done_bytes, range.length_bytes - done_bytes});
+    if (length_bytes == 0) {
+      return make_input_error("{} ends before offset_bytes={}", name_,
+                              range.offset_bytes + done_bytes);
+    }
+    RETURN_IF_ERROR(operation.opcode == Opcode::read
+                        ? read_sectors(offset, operation.output.subspan(done_bytes, length_bytes))
+                        : write_sectors(offset, operation.input.subspan(done_bytes, length_bytes),
+                                        /*is_fua=*/false));
+    done_bytes += length_bytes;
+  }
+  return {};
+}
+
+Status DriveFile::run_operation(DriveOperation& operation) {
   RETURN_IF_ERROR(check_operation(operation));
-  if (operation.opcode == Opcode::read) {
-    return read_sectors(offset, operation.output);
+  if (operation.opcode != Opcode::deallocate && operation.opcode != Opcode::find_data) {
+    return run_transfer(operation);
   }
-  if (operation.opcode == Opcode::write || operation.opcode == Opcode::write_fua) {
-    return write_sectors(offset, operation.input, /*is_fua=*/false);
+  const auto [offset, length_bytes] =
+      map_prefix({operation.range.offset_bytes, operation.range.length_bytes});
+  if (length_bytes == 0) {  // A volume had the range before the store's copy took it.
+    operation.zero_bytes = operation.range.length_bytes;
+    return {};
   }
-  const uint64_t length_bytes = operation.range.length_bytes;
   ASSIGN_OR_RETURN(const uint64_t hole_bytes, count_hole_bytes(offset, length_bytes));
   operation.zero_bytes = hole_bytes;
   if (operation.opcode == Opcode::deallocate && hole_bytes < length_bytes) {
@@ -327,8 +435,11 @@ StatusOr<uint64_t> DriveFile::count_hole_bytes(uint64_t offset, uint64_t length_
   if (medium_->is_device) {
     return 0;
   }
-  // The label is data, so this finds an offset.
   const off_t data_offset = ::lseek(medium_->file.get(), static_cast<off_t>(offset), SEEK_DATA);
+  // The label is data, so only a later range can have none after it.
+  if (data_offset < 0 && errno == ENXIO && offset > identity_.drive_bytes) {
+    return length_bytes;
+  }
   if (data_offset < 0) {
     return make_errno_error("cannot seek in " + name_);
   }
@@ -448,6 +559,7 @@ StatusOr<DriveFile::SyncSector> DriveFile::read_sync_sector() {
 
 // It checks the present label first: new counters in an old copy would make that copy pass.
 Status DriveFile::write_label(const LabelCounters& counters) {
+  RETURN_IF_ERROR(check_present());
   if (has_injected_failure_) {
     return report_error(check_recorded_faults(/*changes_drive=*/true));
   }
@@ -498,18 +610,25 @@ StatusOr<LabelCounters> DriveFile::read_label_sector() {
     return make_label_error(
         fmt::format("is labelled drive_index={}, expected {}", label->drive_index, drive_index_));
   }
-  const StoredLabel expected = make_label(identity_, drive_index_, label->counters);
+  const StoredLabel expected =
+      make_label(identity_, drive_index_, label->counters, label->incarnation);
   if (view_text(view_struct(*label)) != view_text(view_struct(expected))) {
     return make_label_error("has a corrupt label");
+  }
+  if (uint32_t incarnation = unknown_incarnation;
+      !incarnation_.compare_exchange_strong(incarnation, label->incarnation) &&
+      incarnation != label->incarnation) {
+    return make_label_error("is a drive that has been replaced");
   }
   return label->counters;
 }
 
 Status DriveFile::store_label(const LabelCounters& counters) {
-  const StoredLabel label = make_label(identity_, drive_index_, counters);
+  const StoredLabel label = make_label(identity_, drive_index_, counters, incarnation_);
   AlignedPage page{};
   std::memcpy(page.bytes.data(), &label, sizeof(label));
   const std::lock_guard lock(label_page_mutex_);
+  RETURN_IF_ERROR(check_present());
   // Version 1 has no sync_count either.
   if (label.version != 1) {
     ASSIGN_OR_RETURN(SyncSector sector, read_sync_sector());
@@ -592,6 +711,7 @@ Status DriveFile::check_recorded_faults(bool changes_drive) const {
   if (has_injected_failure_.load(std::memory_order_relaxed)) {
     return make_error(StatusCode::kDataLoss, "{} has an injected failure", name_);
   }
+  RETURN_IF_ERROR(check_present());
   if (changes_drive && is_replaced_.load(std::memory_order_relaxed)) {
     return make_replacement_error();
   }
@@ -604,12 +724,20 @@ Status DriveFile::check_recorded_faults(bool changes_drive) const {
 }
 
 Status DriveFile::check_size() const {
-  if (medium_->is_device) {
+  if (medium_->is_device || compare_size().ok()) {
     return {};
   }
-  const uint64_t expected_bytes = identity_.drive_bytes + page_bytes;
-  const off_t file_bytes = ::lseek(medium_->file.get(), 0, SEEK_END);
-  return file_bytes == static_cast<off_t>(expected_bytes)
+  const std::lock_guard lock(layout_mutex_);  // set_layout may be extending the file.
+  return compare_size();
+}
+
+// With a DriveUse, a file may be larger, since it grows before the pool does.
+Status DriveFile::compare_size() const {
+  const DriveLayout* layout = get_layout();
+  const uint64_t expected_bytes =
+      layout != nullptr ? layout->medium_bytes : identity_.drive_bytes + page_bytes;
+  const uint64_t file_bytes = medium_->get_size();
+  return file_bytes == expected_bytes || (layout != nullptr && file_bytes > expected_bytes)
              ? Status()
              : make_error(StatusCode::kDataLoss, "{} has {} bytes, expected {}", name_, file_bytes,
                           expected_bytes);
@@ -630,7 +758,8 @@ Status DriveFile::probe_medium() {
 }
 
 StatusOr<uint64_t> DriveFile::measure_hole(const Extent& extent) {
-  return count_hole_bytes(start_offset_ + extent.offset_bytes, extent.length_bytes);
+  const Extent prefix = map_prefix(extent);
+  return count_hole_bytes(prefix.offset_bytes, prefix.length_bytes);
 }
 
 std::optional<uint64_t> DriveFile::find_allocated_bytes() const {
@@ -647,6 +776,9 @@ std::string DriveFile::get_last_error() const {
 }
 
 Status DriveFile::report_error(Status error) {
+  if (is_absent_) {
+    return error;
+  }
   if (!absl::IsResourceExhausted(error)) {
     const std::lock_guard lock(last_error_mutex_);
     last_error_ = get_message(error);

@@ -2,20 +2,18 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 
-#include "common/base/file.h"
-#include "enclosure/server/directory_entry.h"
-#include "enclosure/server/storage.h"
+#include "enclosure/server/drive_layout.h"
+#include "enclosure/server/medium.h"
 
 namespace dyad::enclosure {
 
-// Ties the drives to their reservation store.
-struct MediaIdentity {
-  uint64_t enclosure_id = 0;
-  uint64_t drive_bytes = 0;
-};
+inline MediaGeometry get_media_geometry(const MediaSpec& spec, const MediaIdentity& identity) {
+  return {identity.drive_bytes, static_cast<uint32_t>(spec.devices.size())};
+}
 
 // Orders a drive's syncs (write_count_file.h). Earlier releases advance only change_count.
 struct WriteCount {
@@ -25,33 +23,14 @@ struct WriteCount {
   auto operator<=>(const WriteCount&) const = default;
 };
 
-// An open file or block device that holds one or more drives.
-struct Medium {
-  // Opens `path` and locks it through the descriptor that all I/O uses. The kernel keeps such a
-  // lock until a killed process's last asynchronous write has ended, so this waits for those
-  // writes.
-  static StatusOr<std::shared_ptr<Medium>> open(const std::string& path, bool is_device);
-
-  std::string path;
-  FileDescriptor file;
-  // A drive file on a disk is also open without O_DIRECT, so that a sync need not read the disk to
-  // check its sync_count. Linux writes back and drops a cached page before O_DIRECT accesses it.
-  FileDescriptor cached_file;
-  DirectoryEntry entry;
-  bool is_device = false;  // It is one of `drive_devices`, and has a fixed size.
-  bool is_in_memory = false;
-  uint64_t device_number = 0;           // Of the block device, or of the file system.
-  uint32_t block_bytes = sector_bytes;  // The alignment that O_DIRECT requires.
-  // See Drives::sync. A device's drives share its write cache.
-  std::atomic<uint64_t> sync_failure_count = 0;
-};
-
 // Blocking, thread-safe access to a drive. It logs errors, at most one per second.
 //
 // While a file's size is wrong, all I/O fails. Otherwise a write past the end of a truncated file
 // would extend it, and the lost sectors would read as zeros. I/O also fails once write_label has
 // found that the drive was overwritten with an old copy or another drive, until it or probe_medium
 // finds the current label.
+//
+// An absent drive (drive_bays.h) fails all I/O too, and counts no errors.
 //
 // Other operations check the file's size and name themselves. Redundant ones use the last result of
 // check_file, which each sync calls.
@@ -71,8 +50,23 @@ class DriveFile {
                                                    const MediaIdentity& identity,
                                                    uint32_t drive_index);
 
+  static std::unique_ptr<DriveFile> make_absent(std::shared_ptr<Medium> medium,
+                                                uint64_t start_offset,
+                                                const MediaIdentity& identity, uint32_t drive_index,
+                                                const Status& cause);
+  // Fails unless the medium has this drive's label, of any age, or zeros if it `may_be_blank`.
+  static Status check_label(std::shared_ptr<Medium> medium, uint64_t start_offset,
+                            const MediaIdentity& identity, uint32_t drive_index, bool may_be_blank);
+  // Durably replaces any label, and changes no sector.
+  static Status relabel(std::shared_ptr<Medium> medium, uint64_t start_offset,
+                        const MediaIdentity& identity, uint32_t drive_index, uint32_t incarnation,
+                        const LabelCounters& counters);
+  // Returns the identity in the label of a drive file, without locking it.
+  static std::optional<MediaIdentity> find_identity(const std::string& path, uint64_t drive_bytes);
+
   const std::string& get_name() const { return name_; }
   const Medium& get_medium() const { return *medium_; }
+  const std::shared_ptr<Medium>& share_medium() const { return medium_; }
   const MediaIdentity& get_identity() const { return identity_; }
   uint32_t get_index() const { return drive_index_; }
   WriteCount get_initial_write_count() const {
@@ -83,6 +77,30 @@ class DriveFile {
   bool is_initial_write_count_valid() const;
   const LabelCounters& get_initial_counters() const { return initial_counters_; }
   const std::string& get_initial_deletions() const { return initial_deletions_; }
+  const InitialDriveState& get_initial_state() const { return initial_state_; }
+  // These two change the initial state, before any other thread uses the drive.
+  Status load_copy(const MediaGeometry& geometry);
+  void reject_initial_state(const Status& cause);
+
+  bool is_absent() const { return is_absent_; }
+  void set_absent(const Status& cause);
+  void set_present();
+  Status check_present() const;
+  uint64_t get_return_count() const { return return_count_; }
+  void raise_min_change_count(uint64_t change_count);
+  // `opened` is this absent drive, opened again.
+  Status check_not_older(const DriveFile& opened) const;
+  void adopt_label(const DriveFile& opened);
+
+  // It is null without a DriveUse. The first one extends a file by the area for the store's copy.
+  const DriveLayout* get_layout() const { return layout_; }
+  void set_layout(DriveLayout layout);
+  // See max_size_bytes in wire::DriveInventory.
+  uint64_t get_max_size() const { return max_size_bytes_; }
+  void set_max_size(uint64_t size_bytes) { max_size_bytes_ = size_bytes; }
+  // As in Drives.
+  Status write_copy(uint64_t offset_bytes, Bytes pages);
+  Status erase_copy(uint64_t length_bytes);
 
   // Sets the result of `operation`. Unless the medium is in memory, its buffer is page-aligned.
   // A FUA write then still needs a sync.
@@ -130,8 +148,13 @@ class DriveFile {
   DriveFile(std::shared_ptr<Medium> medium, uint64_t start_offset, const MediaIdentity& identity,
             uint32_t drive_index);
 
+  // See DriveLayout::map_prefix.
+  Extent map_prefix(const Extent& extent) const;
+  Status run_operation(DriveOperation& operation);
+  Status run_transfer(DriveOperation& operation);
+  void extend_formatted_file(const DriveLayout& layout) const;  // It requires `layout_mutex_`.
+
   // The offsets of these functions are the medium's.
-  Status run_operation(DriveOperation& operation, uint64_t offset);
   bool is_aligned(uint64_t offset, uint64_t length_bytes) const;
   Status read_sectors(uint64_t offset, MutableBytes output);
   Status write_sectors(uint64_t offset, Bytes data, bool is_fua);
@@ -155,6 +178,7 @@ class DriveFile {
   void set_overwritten(bool is_overwritten);  // It requires `label_page_mutex_`.
   Status make_replacement_error() const;
   Status check_size() const;
+  Status compare_size() const;
   Status check_recorded_faults(bool changes_drive) const;
   Status check_usable(bool changes_drive) const;
   Status check_operation(const DriveOperation& operation) const;
@@ -168,6 +192,16 @@ class DriveFile {
   LabelCounters initial_counters_;
   std::string initial_deletions_;
   SyncSector initial_sync_sector_;
+  InitialDriveState initial_state_;
+  static constexpr uint32_t unknown_incarnation = UINT32_MAX;
+  std::atomic<uint32_t> incarnation_ =
+      unknown_incarnation;  // The first label that is read sets it.
+  mutable std::mutex layout_mutex_;
+  std::deque<DriveLayout> layouts_;  // Other threads may still use an earlier one.
+  std::atomic<const DriveLayout*> layout_ = nullptr;
+  std::atomic<uint64_t> max_size_bytes_ = 0;
+  std::atomic<bool> is_absent_ = false;
+  std::atomic<uint64_t> return_count_ = 0;
   std::mutex label_page_mutex_;  // The label, the sync_count and the deletions may share a block.
   WriteCount durable_write_count_;  // `label_page_mutex_` protects it.
   // The label has at least this count, unless it was overwritten.
@@ -180,9 +214,7 @@ class DriveFile {
   std::atomic<uint64_t> error_count_ = 0;
   mutable std::mutex last_error_mutex_;
   std::string last_error_;
+  Status absence_cause_;  // `last_error_mutex_` protects it too.
 };
-
-// Makes a range of whole blocks read as zeros, and frees its space if the medium can.
-Status zero_blocks(const Medium& medium, uint64_t offset, uint64_t length_bytes);
 
 }  // namespace dyad::enclosure

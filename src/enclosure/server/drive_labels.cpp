@@ -7,39 +7,71 @@
 
 namespace dyad::enclosure {
 
-Status verify_counters(const StoredState& state, const Drives& drives) {
-  const StoreCounters recorded = state.history ? state.history->counters : StoreCounters();
+uint64_t get_recorded_change_count(const StoredState& state, uint32_t drive_index) {
+  return state.history ? state.history->counters.change_counts[drive_index] : 0;
+}
+
+Status verify_commit_count(const StoredState& state, const Drives& drives) {
+  const uint64_t commit_count = state.history ? state.history->counters.commit_count : 0;
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
     const LabelCounters label = drives.get_initial_counters(drive_index);
-    if (label.commit_count > recorded.commit_count ||
-        (!state.history && label != LabelCounters())) {
+    if (label.commit_count > commit_count || (!state.history && label != LabelCounters())) {
       return make_error(StatusCode::kFailedPrecondition,
                         "reservations.mdb is an old copy: it has commit_count={}, but {} records "
                         "{}; restore the current file",
-                        recorded.commit_count, drives.get_name(drive_index), label.commit_count);
-    }
-    if (label.change_count < recorded.change_counts[drive_index]) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "{} is an old copy: it has change_count={}, but reservations.mdb records "
-                        "{}; restore the current file",
-                        drives.get_name(drive_index), label.change_count,
-                        recorded.change_counts[drive_index]);
+                        commit_count, drives.get_name(drive_index), label.commit_count);
     }
   }
   return {};
 }
 
+Status verify_change_count(const StoredState& state, const Drives& drives, uint32_t drive_index) {
+  const uint64_t change_count = drives.get_initial_counters(drive_index).change_count;
+  const uint64_t recorded_count = get_recorded_change_count(state, drive_index);
+  return change_count >= recorded_count
+             ? Status()
+             : make_error(StatusCode::kFailedPrecondition,
+                          "{} is an old copy: it has change_count={}, but reservations.mdb records "
+                          "{}; restore the current file",
+                          drives.get_name(drive_index), change_count, recorded_count);
+}
+
+Status verify_counters(const StoredState& state, const Drives& drives) {
+  RETURN_IF_ERROR(verify_commit_count(state, drives));
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    RETURN_IF_ERROR(verify_change_count(state, drives, drive_index));
+  }
+  return {};
+}
+
+Status check_incarnation(std::string_view drive_name, uint32_t incarnation, uint32_t expected) {
+  return incarnation == expected
+             ? Status()
+             : make_error(StatusCode::kFailedPrecondition,
+                          "{} {}: it has incarnation={}, expected {}", drive_name,
+                          incarnation < expected ? "is a drive that has been replaced"
+                                                 : "awaits 'dyad drive replace'",
+                          incarnation, expected);
+}
+
 DriveLabels::DriveLabels(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
-                         uint64_t store_commit_count)
+                         const StoredState& state, DriveMask absent_drives)
     : reactor_(reactor), drives_(drives), scheduler_(scheduler) {
-  // A label of version 1 has forgotten its count, but the store counts its commits at each version.
+  // A label of version 1 has forgotten its count, and that of an absent drive is unknown. But the
+  // store counts its commits at each version.
   constexpr uint64_t max_advances_per_commit = 1 << 20;
+  const uint64_t count_bound = get_position(state).commit_count * max_advances_per_commit;
   for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
     Label& label = labels_[drive_index];
-    label.durable = label.next = drives.get_initial_counters(drive_index);
-    label.max_change_count = label.durable.change_count > 0
-                                 ? label.durable.change_count
-                                 : store_commit_count * max_advances_per_commit;
+    if (absent_drives[drive_index]) {
+      label.durable.change_count = get_recorded_change_count(state, drive_index);
+      label.max_change_count = std::max(count_bound, label.durable.change_count);
+    } else {
+      label.durable = drives.get_initial_counters(drive_index);
+      label.max_change_count =
+          label.durable.change_count > 0 ? label.durable.change_count : count_bound;
+    }
+    label.next = label.durable;
     commit_count_ = std::max(commit_count_, label.durable.commit_count);
   }
 }

@@ -147,15 +147,27 @@ bool DriveMonitor::update_health(Drive& drive, TimePoint now) {
       std::exchange(drive.error_count, error_count) != error_count) {
     drive.error_window_end_time = now + error_window;
   }
+  // What has failed so far was the drive's absence, or its predecessor.
+  if (const uint64_t return_count = drive.file->get_return_count();
+      std::exchange(drive.return_count, return_count) != return_count) {
+    drive.probe_status = {};
+    drive.error_window_end_time = TimePoint::min();
+  }
+  // The drives of a device become absent together, so this does not wait for their probes.
+  const Status presence = drive.file->check_present();
+  drive.probe_status = presence.ok() ? drive.probe_status : presence;
+  const uint64_t max_size_bytes = drive.file->get_max_size();
+  const bool has_new_size = std::exchange(drive.max_size_bytes, max_size_bytes) != max_size_bytes;
   auto health = wire::DriveInventory::OK;
   if (!drive.probe_status.ok()) {
-    health = wire::DriveInventory::FAILED;
+    health = absl::IsUnavailable(presence) ? wire::DriveInventory::UNRESPONSIVE
+                                           : wire::DriveInventory::FAILED;
   } else if (now - drive.probe_start_time.value_or(now) >= probe_timeout) {
     health = wire::DriveInventory::UNRESPONSIVE;
   } else if (now < drive.error_window_end_time) {
     health = wire::DriveInventory::FAILING;
   }
-  return std::exchange(drive.health, health) != health;
+  return std::exchange(drive.health, health) != health || has_new_size;
 }
 
 wire::DriveInventory DriveMonitor::build_inventory() const {
@@ -171,6 +183,7 @@ wire::DriveInventory DriveMonitor::build_inventory() const {
     entry.set_health(drive.health);
     entry.set_latency_us(drive.latency / 1us);
     entry.set_used_bytes(drive.used_bytes);
+    entry.set_max_size_bytes(drive.max_size_bytes);
     entry.set_error_count(drive.error_count);
     entry.set_last_error(drive.probe_status.ok() ? drive.file->get_last_error()
                                                  : std::string(get_message(drive.probe_status)));

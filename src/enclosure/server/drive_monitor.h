@@ -42,6 +42,8 @@ class DriveMonitor {
     uint64_t used_bytes = 0;
     std::map<VolumeId, uint64_t> volume_used_bytes;
     uint64_t error_count = 0;
+    uint64_t return_count = 0;
+    uint64_t max_size_bytes = 0;
     TimePoint error_window_end_time = TimePoint::min();
     wire::DriveInventory::Health health = wire::DriveInventory::OK;
   };
@@ -53,7 +55,7 @@ class DriveMonitor {
   void measure_volumes(Drive& drive, const std::shared_ptr<const VolumeExtents>& extents,
                        uint64_t used_bytes);
 
-  // These two require `mutex_`. The first returns whether the health has changed.
+  // These two require `mutex_`. The first returns whether the health or size has changed.
   static bool update_health(Drive& drive, TimePoint now);
   wire::DriveInventory build_inventory() const;
 

@@ -24,6 +24,16 @@ bool FaultInjector::is_delayed(uint32_t drive_index) const {
   return fault == DriveFault::hung || fault == DriveFault::slow;
 }
 
+Status FaultInjector::check_accessible(uint32_t drive_index, std::string_view drive_name) const {
+  const DriveFault fault = faults_[drive_index];
+  if (fault == DriveFault::hung) {
+    return make_error(StatusCode::kUnavailable, "{} does not respond", drive_name);
+  }
+  return fault == DriveFault::failed
+             ? make_error(StatusCode::kDataLoss, "{} has an injected failure", drive_name)
+             : Status();
+}
+
 void FaultInjector::delay_work(uint32_t drive_index, Callback<void()> work) {
   const std::lock_guard lock(mutex_);
   queue_.push_back(

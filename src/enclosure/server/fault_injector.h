@@ -20,6 +20,8 @@ class FaultInjector {
 
   void set_faults(const DriveFaults& faults);
   bool is_delayed(uint32_t drive_index) const;
+  // Fails if the drive is failed or hung.
+  Status check_accessible(uint32_t drive_index, std::string_view drive_name) const;
   // Runs `work`, which must not block, on the injector's thread once the drive's fault allows it.
   // The callers bound the queue.
   void delay_work(uint32_t drive_index, Callback<void()> work);

@@ -6,6 +6,7 @@
 
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "enclosure/server/drive_bays.h"
 #include "enclosure/server/drive_monitor.h"
 #include "enclosure/server/drive_syncer.h"
 #include "enclosure/server/space_reserve.h"
@@ -31,12 +32,13 @@ bool needs_sync(const DriveOperation& operation) {
 
 class FileDrives final : public Drives {
  public:
-  FileDrives(std::string directory_path, FileDescriptor directory,
+  FileDrives(const MediaSpec& spec, FileDescriptor directory,
              std::vector<std::unique_ptr<DriveFile>> files, std::span<EventLoop* const> ring_loops)
-      : directory_path_(std::move(directory_path)),
+      : directory_path_(spec.directory),
         write_counts_(directory),
         reserve_(std::move(directory)),
         monitor_(files, faults_),
+        bays_(spec, files, write_counts_, faults_),
         syncer_(std::make_unique<DriveSyncer>(files, write_counts_)) {
     CHECK_EQ(files.size(), drive_count);
     std::map<uint64_t, uint32_t> device_indexes;
@@ -57,9 +59,18 @@ class FileDrives final : public Drives {
 
   ~FileDrives() override { faults_.stop(); }
 
-  Status verify_write_counts() {
+  Status verify_drives(bool may_be_absent) {
     for (const Drive& drive : drives_) {
-      RETURN_IF_ERROR(write_counts_.verify_drive(*drive.file));
+      DriveFile& file = *drive.file;
+      Status status = file.is_absent() ? Status() : write_counts_.verify_drive(file);
+      if (!may_be_absent || (!status.ok() && !absl::IsFailedPrecondition(status))) {
+        RETURN_IF_ERROR(status);
+        continue;
+      }
+      status.Update(faults_.check_accessible(file.get_index(), file.get_name()));
+      if (!status.ok()) {
+        file.reject_initial_state(status);
+      }
     }
     return {};
   }
@@ -131,6 +142,47 @@ class FileDrives final : public Drives {
     });
   }
 
+  MediaIdentity get_identity() const override { return drives_[0].file->get_identity(); }
+
+  const InitialDriveState& get_initial_state(uint32_t drive_index) const override {
+    return drives_[drive_index].file->get_initial_state();
+  }
+
+  void exclude_drive(uint32_t drive_index, const Status& cause,
+                     uint64_t min_change_count) override {
+    log_warning("starting without drive {}: {}", drive_index, get_message(cause));
+    drives_[drive_index].file->reject_initial_state(cause);
+    drives_[drive_index].file->raise_min_change_count(min_change_count);
+  }
+
+  void prepare_drive(uint32_t drive_index, const DriveChange& change, Reactor& reactor,
+                     Callback<void(Status)> on_done) override {
+    // It can wait for a lock, even on tmpfs.
+    workers_->metadata.submit_work([=, this, &reactor, on_done = std::move(on_done)]() mutable {
+      post_result(reactor, std::move(on_done), bays_.prepare_drive(drive_index, change));
+    });
+  }
+
+  void set_use(const DriveUse& use) override { bays_.set_use(use); }
+
+  void write_copy(uint32_t drive_index, uint64_t offset_bytes,
+                  std::shared_ptr<const AlignedBuffer> pages, Reactor& reactor,
+                  Callback<void(Status)> on_done) override {
+    run_label_work(drive_index, [this, drive_index, offset_bytes, pages = std::move(pages),
+                                 &reactor, on_done = std::move(on_done)]() mutable {
+      post_result(
+          reactor, std::move(on_done),
+          drives_[drive_index].file->write_copy(offset_bytes, std::as_bytes(std::span(*pages))));
+    });
+  }
+
+  void erase_copy(uint32_t drive_index, uint64_t length_bytes, Reactor& reactor,
+                  Callback<void(Status)> on_done) override {
+    run_label_work(drive_index, [=, this, &reactor, on_done = std::move(on_done)]() mutable {
+      post_result(reactor, std::move(on_done), drives_[drive_index].file->erase_copy(length_bytes));
+    });
+  }
+
   FileSystemSpace get_space() override {
     if (!are_on_devices() && std::chrono::steady_clock::now() >= next_measurement_time_.load()) {
       next_measurement_time_ = TimePoint::max();
@@ -182,7 +234,8 @@ class FileDrives final : public Drives {
     WorkerPool foreground{32};
     WorkerPool background{12};
     WorkerPool deallocation{4};
-    WorkerPool metadata{2 * drive_count + 1};  // Labels, deletion records and the space poll.
+    // Labels, deletion records, copies of the store, preparations, and the space poll.
+    WorkerPool metadata{4 * drive_count + 1};
   };
 
   // On tmpfs, `work` does not wait for a device.
@@ -316,6 +369,7 @@ class FileDrives final : public Drives {
   std::mutex space_mutex_;
   FileSystemSpace space_;
   DriveMonitor monitor_;
+  DriveBays bays_;
 
   DeviceQueues devices_;
   std::vector<std::unique_ptr<TransferRing>> rings_;
@@ -325,14 +379,15 @@ class FileDrives final : public Drives {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Drives>> make_file_drives(const std::string& directory_path,
+StatusOr<std::unique_ptr<Drives>> make_file_drives(const MediaSpec& spec,
                                                    std::vector<std::unique_ptr<DriveFile>> files,
+                                                   bool may_be_absent,
                                                    std::span<EventLoop* const> ring_loops) {
-  ASSIGN_OR_RETURN(FileDescriptor directory, open_file(directory_path, O_RDONLY | O_DIRECTORY));
-  auto drives = std::make_unique<FileDrives>(directory_path, std::move(directory), std::move(files),
-                                             ring_loops);
-  RETURN_IF_ERROR(drives->verify_write_counts());
+  ASSIGN_OR_RETURN(FileDescriptor directory, open_file(spec.directory, O_RDONLY | O_DIRECTORY));
+  auto drives =
+      std::make_unique<FileDrives>(spec, std::move(directory), std::move(files), ring_loops);
   RETURN_IF_ERROR(drives->reload_faults());
+  RETURN_IF_ERROR(drives->verify_drives(may_be_absent));
   return drives;
 }
 

@@ -15,9 +15,11 @@ namespace dyad::enclosure {
 // A FUA write is then passed to DriveSyncer. With RWF_DSYNC, a file system would sync once for each
 // write (journal/decisions/group-sync.md).
 //
-// It fails if WriteCountFile shows a drive to be an old copy.
-StatusOr<std::unique_ptr<Drives>> make_file_drives(const std::string& directory_path,
+// It fails if WriteCountFile shows a drive to be an old copy, unless drives `may_be_absent`. Then
+// that one is, as is one with an injected fault that would have kept it from being opened.
+StatusOr<std::unique_ptr<Drives>> make_file_drives(const MediaSpec& spec,
                                                    std::vector<std::unique_ptr<DriveFile>> files,
+                                                   bool may_be_absent,
                                                    std::span<EventLoop* const> ring_loops);
 
 }  // namespace dyad::enclosure

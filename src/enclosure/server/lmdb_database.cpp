@@ -56,6 +56,15 @@ StatusOr<LmdbDatabase> LmdbDatabase::open(const std::string& path) {
   return database;
 }
 
+Status LmdbDatabase::rename_file(const std::string& path) {
+  if (::rename(path_.c_str(), path.c_str()) != 0) {
+    return make_errno_error("cannot create " + path);
+  }
+  path_ = path;
+  ASSIGN_OR_RETURN(entry_, DirectoryEntry::open(path));
+  return sync_parent_directory(path);
+}
+
 // It opens the descriptor's file, because `path_` may name another one by now.
 Status LmdbDatabase::open_environment() {
   MDB_env* environment = nullptr;

@@ -31,7 +31,8 @@ class LmdbDatabase {
   static StatusOr<LmdbDatabase> open(const std::string& path);
 
   bool is_in_memory() const { return is_in_memory_; }
-  const std::string& get_path() const { return path_; }
+  // Durably replaces the file at `path` with this one.
+  Status rename_file(const std::string& path);
 
   // Visits all records in key order, and fails if any is corrupt or missing.
   Status visit_records(absl::FunctionRef<Status(Bytes key, Bytes value)> visitor) const;

@@ -1,8 +1,11 @@
 #include "enclosure/server/lmdb_store.h"
-#include "common/base/process_setup.h"
+
+#include <fcntl.h>
 
 #include "common/base/log.h"
+#include "common/base/process_setup.h"
 #include "common/format/features.h"
+#include "common/io/mapped_file.h"
 #include "common/protocol/enclosure_codec.h"
 
 namespace dyad::enclosure {
@@ -156,57 +159,76 @@ Status decode_record(Bytes key, Bytes value, StoreContents& contents) {
   return make_input_error("unknown record kind {}", static_cast<int>(*kind));
 }
 
+StatusOr<LmdbDatabase> create_empty_database(const std::string& path,
+                                             const MediaIdentity& identity) {
+  ASSIGN_OR_RETURN(LmdbDatabase database, LmdbDatabase::create(path));
+  RETURN_IF_ERROR(
+      database.commit_mutations({{make_key(StoreRecordKind::version), encode_struct<uint64_t>(1)},
+                                 {make_key(StoreRecordKind::identity), encode_struct(identity)}}));
+  return database;
+}
+
 }  // namespace
 
-LmdbStore::LmdbStore(LmdbDatabase database) : database_(std::move(database)) {
-  if (!database_.is_in_memory()) {
+LmdbStore::LmdbStore(std::string path, StatusOr<LmdbDatabase> database)
+    : path_(std::move(path)), database_(std::move(database)) {
+  const auto directory = open_file(path_.substr(0, path_.rfind('/') + 1) + ".", O_RDONLY);
+  is_in_memory_ =
+      database_.ok() ? database_->is_in_memory() : directory.ok() && is_on_tmpfs(*directory);
+  if (!is_in_memory_) {
     // The pool keeps its one thread, and a takeover may be waiting for any of its commits.
     commit_worker_.submit_work([] { raise_thread_priority(); });
   }
 }
 
 Status LmdbStore::create(const std::string& path, const MediaIdentity& identity) {
-  ASSIGN_OR_RETURN(LmdbDatabase database, LmdbDatabase::create(path));
-  return database.commit_mutations(
-      {{make_key(StoreRecordKind::version), encode_struct<uint64_t>(1)},
-       {make_key(StoreRecordKind::identity), encode_struct(identity)}});
+  return create_empty_database(path, identity).status();
 }
 
 StatusOr<std::unique_ptr<LmdbStore>> LmdbStore::open(const std::string& path) {
   ASSIGN_OR_RETURN(LmdbDatabase database, LmdbDatabase::open(path));
-  std::unique_ptr<LmdbStore> store(new LmdbStore(std::move(database)));
+  std::unique_ptr<LmdbStore> store(new LmdbStore(path, std::move(database)));
   RETURN_IF_ERROR(store->load_state().status());
   return store;
 }
 
+std::unique_ptr<LmdbStore> LmdbStore::make_lost(const std::string& path,
+                                                const MediaIdentity& identity,
+                                                const Status& cause) {
+  std::unique_ptr<LmdbStore> store(new LmdbStore(path, cause));
+  store->identity_ = identity;
+  return store;
+}
+
 StatusOr<StoredState> LmdbStore::load_state() {
-  const std::string& path = database_.get_path();
+  RETURN_IF_ERROR(database_.status());
   StoreContents contents;
   record_checksums_.clear();
   checksum_sum_ = 0;
-  RETURN_IF_ERROR(database_.visit_records([&](Bytes key, Bytes value) {
+  RETURN_IF_ERROR(database_->visit_records([&](Bytes key, Bytes value) {
     const Status status = decode_record(key, value, contents);
     if (!contents.digest) {
       const uint32_t checksum = compute_record_checksum(key, value);
       record_checksums_.emplace(view_text(key), checksum);
       checksum_sum_ += checksum;
     }
-    return status.ok() ? status : make_input_error("{}: {}", path, get_message(status));
+    return status.ok() ? status : make_input_error("{}: {}", path_, get_message(status));
   }));
   if (contents.version == 0 || !contents.identity) {
-    return make_error(StatusCode::kDataLoss, "{} has no version or no enclosure ID", path);
+    return make_error(StatusCode::kDataLoss, "{} has no version or no enclosure ID", path_);
   }
   stored_run_id_ = get_last_run_id(contents.state.history);
   const StoreDigest digest{record_checksums_.size(), checksum_sum_};
   if (contents.version == 2 ? contents.digest != digest || stored_run_id_ == 0
                             : contents.digest || contents.state.history) {
     return make_error(StatusCode::kDataLoss, "{} is corrupt: its records do not match its digest",
-                      path);
+                      path_);
   }
   identity_ = *contents.identity;
   format_level_ = find_format_level(contents.state.table.reservations).value_or(0);
   contents.state.enclosure_id = identity_.enclosure_id;
   contents.state.table.drive_bytes = identity_.drive_bytes;
+  derive_drive_use(contents.state);
   return std::move(contents.state);
 }
 
@@ -233,7 +255,7 @@ Status LmdbStore::store_update(const StateUpdate& update) {
   // The file may have been overwritten with another enclosure's.
   const LmdbDatabase::Mutation identity{make_key(StoreRecordKind::identity),
                                         encode_struct(identity_)};
-  RETURN_IF_ERROR(database_.commit_mutations(mutations, &identity));
+  RETURN_IF_ERROR(database_->commit_mutations(mutations, &identity));
   format_level_ = find_format_level(update.reservations).value_or(format_level_);
   const bool are_secrets_encrypted = has_feature(format_level_, Feature::encrypted_secrets);
   // An old configuration has the sealed key of a volume that was deleted since.
@@ -241,7 +263,7 @@ Status LmdbStore::store_update(const StateUpdate& update) {
       has_feature(format_level_, Feature::store) && !update.removed_volumes.empty();
   if ((std::exchange(may_have_clear_secrets_, !are_secrets_encrypted) && are_secrets_encrypted) ||
       has_deleted_key) {
-    if (const Status status = database_.erase_old_values(mutations); !status.ok()) {
+    if (const Status status = database_->erase_old_values(mutations); !status.ok()) {
       log_warning("old values may remain in the store: {}", get_message(status));
     }
   }
@@ -249,12 +271,23 @@ Status LmdbStore::store_update(const StateUpdate& update) {
   return {};
 }
 
+// The new file gets its name once it is complete.
+Status LmdbStore::store_snapshot(const StateUpdate& snapshot) {
+  const std::string temporary_path = path_ + ".tmp";
+  ASSIGN_OR_RETURN(LmdbDatabase database, create_empty_database(temporary_path, identity_));
+  database_ = std::move(database);
+  RETURN_IF_ERROR(load_state().status());
+  RETURN_IF_ERROR(store_update(snapshot));
+  return database_->rename_file(path_);
+}
+
 void LmdbStore::commit_update(std::shared_ptr<const StateUpdate> update, Reactor& reactor,
                               Callback<void(Status)> on_done) {
   auto work = [this, update = std::move(update), &reactor, on_done = std::move(on_done)]() mutable {
-    post_result(reactor, std::move(on_done), store_update(*update));
+    post_result(reactor, std::move(on_done),
+                update->is_snapshot ? store_snapshot(*update) : store_update(*update));
   };
-  if (database_.is_in_memory()) {
+  if (is_in_memory_) {
     work();
   } else {
     commit_worker_.submit_work(std::move(work));

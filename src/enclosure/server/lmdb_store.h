@@ -14,6 +14,9 @@ class LmdbStore final : public ReservationStore {
   static Status create(const std::string& path, const MediaIdentity& identity);
   // Verifies all records, and writes nothing.
   static StatusOr<std::unique_ptr<LmdbStore>> open(const std::string& path);
+  // Stands for a file that cannot be opened. It fails with `cause` until it gets a snapshot.
+  static std::unique_ptr<LmdbStore> make_lost(const std::string& path,
+                                              const MediaIdentity& identity, const Status& cause);
 
   const MediaIdentity& get_identity() const { return identity_; }
 
@@ -22,10 +25,13 @@ class LmdbStore final : public ReservationStore {
                      Callback<void(Status)> on_done) override;
 
  private:
-  explicit LmdbStore(LmdbDatabase database);
+  LmdbStore(std::string path, StatusOr<LmdbDatabase> database);
   Status store_update(const StateUpdate& update);
+  Status store_snapshot(const StateUpdate& snapshot);
 
-  LmdbDatabase database_;
+  const std::string path_;
+  StatusOr<LmdbDatabase> database_;
+  bool is_in_memory_ = false;
   MediaIdentity identity_;
   // The checksums of all records but the digest, by key, as the latest update leaves them.
   std::map<std::string, uint32_t> record_checksums_;

@@ -41,26 +41,30 @@ void Reclaimer::add_dirty_extents(const ExtentSet& extents) {
   }
 }
 
-bool Reclaimer::request_clean_extents(const ExtentSet& extents, uint32_t tolerated_count) {
+bool Reclaimer::request_clean_extents(const ExtentSet& extents, const DriveUse& tolerance) {
   add_dirty_extents(extents.get_intersection(unverified_extents_));
   unverified_extents_.remove_all(extents);
-  uint32_t dirty_count = 0;
+  DriveMask dirty_drives;
   bool has_available_drive = false;
   for (Drive& drive : drive_states_) {
+    if (tolerance.unused_drives[drive.range.drive_index]) {
+      continue;
+    }
     const ExtentSet unzeroed_part = extents.get_intersection(drive.unzeroed_extents);
     drive.urgent_extents.add_all(unzeroed_part);
     const bool is_unsynced = !extents.get_intersection(drive.unsynced_extents).empty();
     drive.needs_sync |= is_unsynced;
     if (is_unsynced || !unzeroed_part.empty()) {
-      ++dirty_count;
+      dirty_drives.set(drive.range.drive_index);
       has_available_drive |= drive.error.ok() && !drive.is_overdue;
     }
   }
-  if (dirty_count > 0) {
+  if (dirty_drives.any()) {
     step_timer_->start(Duration::zero());
   }
   DEBUG_ONLY(check_invariants());
-  return dirty_count <= tolerated_count && !has_available_drive;
+  return tolerance.count_devices(dirty_drives) <= tolerance.tolerated_device_count &&
+         !has_available_drive;
 }
 
 void Reclaimer::remove_extents(const ExtentSet& extents) {
@@ -73,8 +77,11 @@ void Reclaimer::remove_extents(const ExtentSet& extents) {
   }
 }
 
-Status Reclaimer::get_last_error() const {
+Status Reclaimer::get_last_error(DriveMask ignored_drives) const {
   for (const Drive& drive : drive_states_) {
+    if (ignored_drives[drive.range.drive_index]) {
+      continue;
+    }
     if (drive.is_overdue && drive.phase == Phase::queued) {
       return make_error(StatusCode::kDataLoss, "{} has not finished a write of their former holder",
                         drives_.get_name(drive.range.drive_index));

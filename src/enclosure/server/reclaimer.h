@@ -27,14 +27,15 @@ class Reclaimer {
   // copy they hold live data, so they are zeroed only when a transaction asks for them.
   void add_unverified_extents(const ExtentSet& extents) { unverified_extents_.add_all(extents); }
 
-  // Returns true if `extents` are dirty on at most `tolerated_count` drives, all unavailable.
-  // Otherwise they are zeroed before all others.
-  bool request_clean_extents(const ExtentSet& extents, uint32_t tolerated_count);
+  // Returns true if `extents` are dirty only on drives that `tolerance` does not use, and on
+  // unavailable ones of as few devices as it tolerates. Otherwise they are zeroed before all
+  // others.
+  bool request_clean_extents(const ExtentSet& extents, const DriveUse& tolerance);
   // Call it before `extents` are granted. They are no longer zeroed on any drive.
   void remove_extents(const ExtentSet& extents);
 
-  // Returns why a drive is unavailable, or OK.
-  Status get_last_error() const;
+  // Returns why a drive other than `ignored_drives` is unavailable, or OK.
+  Status get_last_error(DriveMask ignored_drives) const;
 
  private:
   enum class Phase : uint8_t { idle, queued, deallocating, syncing };

@@ -1,9 +1,24 @@
 #include "enclosure/server/reservation_service.h"
 
 #include <algorithm>
+#include <numeric>
+
 #include "common/base/check.h"
 
 namespace dyad::enclosure {
+namespace {
+
+// Returns which drives need not have zeroed the extents that `plan` grants.
+DriveUse get_grant_tolerance(const StoredState& state, const TransactionPlan& plan) {
+  if (plan.is_redundant && state.drive_use) {
+    return *state.drive_use;
+  }
+  DriveUse use{.tolerated_device_count = plan.is_redundant ? tolerated_drive_count : 0};
+  std::iota(use.device_indexes.begin(), use.device_indexes.end(), 0);
+  return use;
+}
+
+}  // namespace
 
 ReservationService::ReservationService(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
                                        StateCommitter& committer, DriveService& drive_service)
@@ -14,7 +29,8 @@ ReservationService::ReservationService(Reactor& reactor, Drives& drives, DriveSc
       run_call_(reactor.create_deferred_call([this] { run_requests(); })),
       deadline_timer_(reactor.create_timer([this] { run_call_->schedule(); })),
       reclaimer_(reactor, drives, scheduler, [this] { run_call_->schedule(); }),
-      deletion_recorder_(reactor, drives, [this] { run_call_->schedule(); }) {
+      deletion_recorder_(reactor, drives, [this] { run_call_->schedule(); }),
+      preparer_(reactor, drives, committer, [this] { run_call_->schedule(); }) {
   const StoredState& state = committer.get_durable_state();
   drives_.set_reserve_bytes(find_reserve_bytes(state.table.reservations).value_or(0));
 
@@ -70,17 +86,29 @@ bool ReservationService::try_request(Request& request) {
     request.on_done(plan.status());
     return true;
   }
-  const bool are_extents_clean = reclaimer_.request_clean_extents(
-      plan->granted_extents, plan->is_redundant ? tolerated_drive_count : 0);
+  const auto pending_drives = preparer_.request_drives(*request.transaction, request.preparation);
+  if (!pending_drives.ok()) {
+    request.on_done(pending_drives.status());
+    return true;
+  }
+  const DriveUse tolerance = get_grant_tolerance(committer_.get_durable_state(), *plan);
+  const bool are_extents_clean = reclaimer_.request_clean_extents(plan->granted_extents, tolerance);
   const bool are_deletions_recorded =
       plan->granted_extents.empty() ||
       deletion_recorder_.request_record(committer_.get_durable_state().table);
-  if (are_extents_clean && are_deletions_recorded) {
+  if (are_extents_clean && are_deletions_recorded && pending_drives->none()) {
     execute_transaction(request, *std::move(plan));
     return true;
   }
   if (reactor_.get_time() < request.zeroing_deadline) {
     return false;
+  }
+  if (pending_drives->any()) {
+    const auto drive_index = static_cast<uint32_t>(std::countr_zero(pending_drives->to_ulong()));
+    request.on_done(make_error(StatusCode::kUnavailable,
+                               "{} has not responded yet: retry the request",
+                               drives_.get_name(drive_index)));
+    return true;
   }
   if (are_extents_clean) {
     request.on_done(
@@ -88,7 +116,7 @@ bool ReservationService::try_request(Request& request) {
                    "the drive labels do not have the deleted volume IDs yet: retry the request"));
     return true;
   }
-  const Status error = reclaimer_.get_last_error();
+  const Status error = reclaimer_.get_last_error(tolerance.unused_drives);
   request.on_done(make_error(StatusCode::kUnavailable,
                              "the requested extents are still being zeroed: {}",
                              error.ok() ? "retry the request" : get_message(error)));

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "enclosure/server/deleted_volumes.h"
+#include "enclosure/server/drive_preparer.h"
 #include "enclosure/server/drive_service.h"
 #include "enclosure/server/reclaimer.h"
 #include "enclosure/server/transaction_plan.h"
@@ -12,7 +13,7 @@ namespace dyad::enclosure {
 // Serializes transactions and table reads on the control reactor. A transaction has four steps:
 //
 //   1. Wait until the extents that it grants are zeroed, the drives record the deletions that
-//      may have freed them, and the labels suit its format level. Other requests overtake it
+//      may have freed them, and the drives suit its DriveUse. Other requests overtake it
 //      meanwhile.
 //   2. Commit it to the store.
 //   3. Revoke and drain the old epochs on every drive reactor.
@@ -42,6 +43,8 @@ class ReservationService {
     std::optional<ReservationTransaction> transaction;
     TimePoint zeroing_deadline;
     Callback<void(const Status&)> on_done;
+    std::shared_ptr<DrivePreparer::Progress> preparation =
+        std::make_shared<DrivePreparer::Progress>();
   };
 
   void run_requests();
@@ -66,6 +69,7 @@ class ReservationService {
   std::unique_ptr<Timer> deadline_timer_;
   Reclaimer reclaimer_;
   DeletionRecorder deletion_recorder_;
+  DrivePreparer preparer_;
 };
 
 }  // namespace dyad::enclosure

@@ -12,7 +12,7 @@ constexpr Duration slot_occupancy_timeout = 250ms;
 
 class ReactorServer final : public Server {
  public:
-  ReactorServer(const ServerOptions& options, StoredState state)
+  ReactorServer(const ServerOptions& options, RecoveredState state)
       : drives_(*options.drives),
         scheduler_(drives_.get_block_bytes()),
         committer_(*options.control_reactor, *options.store, drives_, scheduler_, std::move(state)),
@@ -125,9 +125,8 @@ class ReactorServer final : public Server {
 }  // namespace
 
 StatusOr<std::unique_ptr<Server>> start_server(const ServerOptions& options) {
-  ASSIGN_OR_RETURN(StoredState state, options.store->load_state());
-  RETURN_IF_ERROR(verify_counters(state, *options.drives));
-  RETURN_IF_ERROR(verify_deletions(state.table, *options.drives));
+  ASSIGN_OR_RETURN(RecoveredState state,
+                   recover_state(options.store->load_state(), *options.drives));
   auto server = std::make_unique<ReactorServer>(options, std::move(state));
   RETURN_IF_ERROR(server->listen(options));
   return server;

@@ -15,7 +15,8 @@ class StallGuard {
  public:
   static constexpr Duration stall_duration = 1s;
   static constexpr uint64_t max_stalled_bytes = mib;
-  static constexpr uint32_t max_stalled_drive_count = drive_count / 4;
+  static constexpr uint32_t max_stalled_drive_count =
+      drive_count / 2 - 1;  // Two of five devices have ten.
 
   void record_start(uint32_t drive_index, uint64_t transfer_bytes, TimePoint now) {
     Drive& drive = drives_[drive_index];

@@ -11,33 +11,58 @@ constexpr Duration commit_retry_delay = 100ms;
 }  // namespace
 
 StateCommitter::StateCommitter(Reactor& reactor, ReservationStore& store, Drives& drives,
-                               DriveScheduler& scheduler, StoredState state)
+                               DriveScheduler& scheduler, RecoveredState recovered)
     : reactor_(reactor),
       store_(store),
+      drives_(drives),
       supports_version_1_(drives.supports_version_1()),
       run_id_(reactor.generate_id()),
-      state_(std::move(state)),
+      state_(std::move(recovered.state)),
       cache_registry_(state_.caches),
       is_history_required_(requires_history(state_.table.reservations)),
-      labels_(reactor, drives, scheduler, get_position(state_).commit_count),
+      labels_(reactor, drives, scheduler, state_,
+              select_drives([&](uint32_t index) { return !recovered.drive_errors[index].ok(); })),
+      copies_(reactor, drives),
+      is_store_stale_(recovered.is_store_stale),
       start_call_(reactor.create_deferred_call([this] { start_commit(); })),
       retry_timer_(reactor.create_timer([this] { submit_update(); })),
-      refresh_timer_(reactor.create_timer([this] { refresh_counters(); })) {}
+      refresh_timer_(reactor.create_timer([this] { refresh_counters(); })) {
+  for (uint32_t drive_index = 0; drive_index < drive_count; ++drive_index) {
+    if (const Status& error = recovered.drive_errors[drive_index]; !error.ok()) {
+      drives.exclude_drive(drive_index, error, get_recorded_change_count(state_, drive_index));
+    }
+  }
+  if (state_.drive_use) {
+    drives.set_use(*state_.drive_use);
+  }
+}
 
 // A copy of a drive may have a change_count that a power loss took back, and the last commit may
 // not have reached a label. So a run begins by advancing both.
 void StateCommitter::start_run(Callback<void()> on_started) {
   if (state_.history) {
-    labels_.advance_change_counts(count_tolerated_drives(),
+    labels_.advance_change_counts(count_tolerated_labels(),
                                   [this, on_started = std::move(on_started)]() mutable {
-                                    commit_pending_changes(std::move(on_started));
+                                    commit_first_updates(std::move(on_started));
                                     refresh_timer_->start(refresh_interval);
                                   });
   } else if (is_history_required_) {
-    commit_pending_changes(std::move(on_started));
+    commit_first_updates(std::move(on_started));
   } else {
     on_started();
   }
+}
+
+// An absent drive may have the previous run's incomplete commit, with the count of this run's
+// first. After a second one, no later start can prefer it to a state that a client has seen.
+void StateCommitter::commit_first_updates(Callback<void()> on_started) {
+  if (!state_.drive_use) {
+    commit_pending_changes(std::move(on_started));
+    return;
+  }
+  commit_pending_changes([this, on_started = std::move(on_started)]() mutable {
+    commit_pending_changes(std::move(on_started));
+  });
 }
 
 void StateCommitter::commit_transaction(ReservationTransaction transaction,
@@ -71,7 +96,7 @@ void StateCommitter::commit_pending_changes(Callback<void()> on_durable) {
 
 bool StateCommitter::requires_history(const std::map<VolumeId, Reservation>& reservations) const {
   const std::optional<uint32_t> format_level = find_format_level(reservations);
-  return state_.history || !supports_version_1_ ||
+  return state_.history || !supports_version_1_ || find_drive_use(reservations) ||
          (format_level && *format_level >= counted_store_format_level);
 }
 
@@ -82,11 +107,17 @@ uint32_t StateCommitter::count_tolerated_drives() const {
              : 0;
 }
 
+// The holders of redundant data verify what they read, so the counts may lag for any drive.
+uint32_t StateCommitter::count_tolerated_labels() const {
+  return state_.drive_use && state_.drive_use->is_all_data_redundant ? drive_count
+                                                                     : count_tolerated_drives();
+}
+
 void StateCommitter::refresh_counters() {
   refresh_timer_->start(refresh_interval);
   if (!is_refreshing_) {
     is_refreshing_ = true;
-    labels_.advance_change_counts(count_tolerated_drives(), [this] {
+    labels_.advance_change_counts(count_tolerated_labels(), [this] {
       is_refreshing_ = false;
       if (labels_.get_change_counts() != state_.history->counters.change_counts) {
         commit_pending_changes();
@@ -118,7 +149,11 @@ void StateCommitter::start_commit() {
   }
   cache_registry_.record_sequence(commit_counter_id, get_position(state_).commit_count + 1);
   cache_registry_.take_changes(*update_);
+  pending_part_count_ = state_.drive_use ? 2 : 1;
   submit_update();
+  if (state_.drive_use) {
+    copies_.commit_update(state_, *update_, [this] { finish_part(); });
+  }
 }
 
 DriveStatus StateCommitter::add_marker(const CommandHeader& command, StateUpdate& update) const {
@@ -172,18 +207,22 @@ void StateCommitter::add_history(StateUpdate& update) const {
 }
 
 void StateCommitter::submit_update() {
-  store_.commit_update(update_, reactor_, [this](const Status& status) {
-    if (status.ok() && update_->history) {
+  auto update =
+      is_store_stale_ ? std::make_shared<StateUpdate>(make_snapshot(state_, *update_)) : update_;
+  store_.commit_update(std::move(update), reactor_, [this](const Status& status) {
+    // The drives show that this process has the current state, whatever has happened to the file.
+    is_store_stale_ = !status.ok() && state_.drive_use;
+    if (status.ok() && update_->history && !state_.drive_use) {
       labels_.record_commit_count(
           update_->history->counters.commit_count, count_tolerated_drives(),
-          [this](const Status& label_status) { finish_commit(label_status); });
+          [this](const Status& label_status) { finish_store_update(label_status); });
     } else {
-      finish_commit(status);
+      finish_store_update(status);
     }
   });
 }
 
-void StateCommitter::finish_commit(const Status& status) {
+void StateCommitter::finish_store_update(const Status& status) {
   const bool was_retrying = std::exchange(is_retrying_, !status.ok());
   if (!status.ok()) {
     if (!was_retrying) {
@@ -195,11 +234,26 @@ void StateCommitter::finish_commit(const Status& status) {
   if (was_retrying) {
     log_info("the retried commit of the reservation table succeeded");
   }
+  finish_part();
+}
+
+void StateCommitter::finish_part() {
+  if (--pending_part_count_ > 0) {
+    return;
+  }
   if (update_->history && !state_.history) {
     log_info("the enclosure's files now have version 2");
     refresh_timer_->start(Duration::zero());
   }
+  const std::optional<DriveUse> previous_use = state_.drive_use;
   apply_update(*std::exchange(update_, nullptr), state_);
+  if (previous_use) {
+    labels_.set_commit_count(get_position(state_).commit_count);
+  }
+  if (state_.drive_use != previous_use) {
+    drives_.set_use(*state_.drive_use);
+    is_commit_requested_ |= !previous_use;  // It creates the copies.
+  }
   for (Callback<void()>& callback : std::exchange(callbacks_, {})) {
     callback();
   }

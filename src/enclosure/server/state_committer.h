@@ -2,6 +2,8 @@
 
 #include "enclosure/server/cache_registry.h"
 #include "enclosure/server/drive_labels.h"
+#include "enclosure/server/store_copies.h"
+#include "enclosure/server/store_recovery.h"
 
 namespace dyad::enclosure {
 
@@ -20,6 +22,8 @@ using MarkerBatch = std::vector<MarkerUpdate>;
 // - At file version 2, a commit takes effect only once a label records its commit_count. Unless
 //   the table has a redundant reservation, a marker is stored only with change counts that were
 //   advanced after its request.
+// - With a DriveUse, the copies on the drives replace that label. They are written together with
+//   the store, so either can be one commit ahead after a crash.
 // - The file version rises with the array's format level, and never falls. Labels have version 2
 //   only once the store has, so a crash at any step leaves files that verify.
 class StateCommitter {
@@ -28,12 +32,13 @@ class StateCommitter {
   static constexpr Duration refresh_interval = 1s;
 
   StateCommitter(Reactor& reactor, ReservationStore& store, Drives& drives,
-                 DriveScheduler& scheduler, StoredState state);
+                 DriveScheduler& scheduler, RecoveredState recovered);
 
   // `on_started` runs, possibly inside this call, once the state may be shown to clients.
   void start_run(Callback<void()> on_started);
 
   const StoredState& get_durable_state() const { return state_; }
+  const DriveLabels& get_labels() const { return labels_; }
   // Every commit includes the registry's changes.
   CacheRegistry& get_cache_registry() { return cache_registry_; }
 
@@ -52,6 +57,8 @@ class StateCommitter {
   bool requires_history(const std::map<VolumeId, Reservation>& reservations) const;
   // Returns for how many drives nothing may wait.
   uint32_t count_tolerated_drives() const;
+  uint32_t count_tolerated_labels() const;
+  void commit_first_updates(Callback<void()> on_started);
   void refresh_counters();
 
   void start_commit();
@@ -59,10 +66,12 @@ class StateCommitter {
   void add_transaction(ReservationTransaction transaction, StateUpdate& update) const;
   void add_history(StateUpdate& update) const;
   void submit_update();
-  void finish_commit(const Status& status);
+  void finish_store_update(const Status& status);
+  void finish_part();
 
   Reactor& reactor_;
   ReservationStore& store_;
+  Drives& drives_;
   const bool supports_version_1_;
   const uint64_t run_id_;
   StoredState state_;
@@ -71,6 +80,8 @@ class StateCommitter {
   bool is_history_required_;  // New updates have version 2.
   DriveLabels labels_;
   bool is_refreshing_ = false;
+  StoreCopies copies_;
+  bool is_store_stale_;  // It needs a snapshot.
 
   bool is_commit_requested_ = false;
   std::optional<ReservationTransaction> next_transaction_;
@@ -79,6 +90,7 @@ class StateCommitter {
 
   std::shared_ptr<StateUpdate> update_;  // In flight.
   std::vector<Callback<void()>> callbacks_;
+  uint32_t pending_part_count_ = 0;  // The store, and the copies.
   bool is_retrying_ = false;
 
   std::unique_ptr<DeferredCall> start_call_;

@@ -10,8 +10,32 @@
 #include "common/protocol/enclosure_protocol.h"
 #include "common/protocol/enclosure_status.h"
 #include "enclosure/server/stored_state.h"
+#include "enclosure/server/transfer_buffers.h"
 
 namespace dyad::enclosure {
+
+// The room for a drive's copy of the store. The label's page has the rest of the area.
+constexpr uint64_t max_copy_log_bytes = store_copy_area_bytes - page_bytes;
+static_assert(max_copy_log_bytes >= max_table_bytes + 512 * kib);
+
+// Ties the drives to their reservation store.
+struct MediaIdentity {
+  uint64_t enclosure_id = 0;
+  uint64_t drive_bytes = 0;  // As formatted.
+};
+
+// What a drive had when it was opened.
+struct InitialDriveState {
+  Status status;  // With an error, the drive is absent, and its other initial values are empty.
+  uint32_t incarnation = 0;
+  std::string copy_log;  // The result of read_copy_log.
+};
+
+// What a transaction needs of one drive.
+struct DriveChange {
+  DriveUse use;
+  std::optional<LabelCounters> replacement_counters;  // For the label, if it replaces the drive.
+};
 
 // One access to a drive. As a Job, it is its own completion.
 struct DriveOperation : Job {
@@ -72,6 +96,27 @@ class Drives {
     reactor.post([on_done = std::move(on_done)]() mutable { on_done({}); });
   }
 
+  // The next seven are for arrays with a DriveUse. Only the control reactor calls them.
+  virtual MediaIdentity get_identity() const = 0;
+  virtual const InitialDriveState& get_initial_state(uint32_t drive_index) const = 0;
+  // Makes the drive absent, at the start: it fails every access. It returns by itself once its bay
+  // has the drive of the present incarnation, with at least `min_change_count`.
+  virtual void exclude_drive(uint32_t drive_index, const Status& cause,
+                             uint64_t min_change_count) = 0;
+  // Fails unless the drive durably has the size of the change. For a replacement, it first formats
+  // a blank drive in the bay, or this bay's own. That drive is then absent until set_use.
+  virtual void prepare_drive(uint32_t drive_index, const DriveChange& change, Reactor& reactor,
+                             Callback<void(Status)> on_done) = 0;
+  // Applies the store's durable DriveUse.
+  virtual void set_use(const DriveUse& use) = 0;
+  // These two change the drive's copy of the store, with one call in flight for each drive. A write
+  // is durable when it completes. An erasure zeroes a prefix, whose first page comes last.
+  virtual void write_copy(uint32_t drive_index, uint64_t offset_bytes,
+                          std::shared_ptr<const AlignedBuffer> pages, Reactor& reactor,
+                          Callback<void(Status)> on_done) = 0;
+  virtual void erase_copy(uint32_t drive_index, uint64_t length_bytes, Reactor& reactor,
+                          Callback<void(Status)> on_done) = 0;
+
   // Returns a recent measurement without blocking, or zeros if the drives cannot run out of space.
   virtual FileSystemSpace get_space() { return {}; }
   // Sets how much space is left when get_space reports exhaustion. Only the control reactor calls
@@ -110,7 +155,8 @@ class ReservationStore {
   virtual StatusOr<StoredState> load_state() = 0;
 
   // Does apply_update, atomically and durably. One commit is in flight at a time. After a failure
-  // the update may or may not be stored, and the server commits the same update again.
+  // the update may or may not be stored, and the server commits the same update again, or a
+  // snapshot. That also succeeds if the store is missing or damaged.
   virtual void commit_update(std::shared_ptr<const StateUpdate> update, Reactor& reactor,
                              Callback<void(Status)> on_done) = 0;
 };

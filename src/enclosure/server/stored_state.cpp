@@ -4,6 +4,10 @@ namespace dyad::enclosure {
 
 void apply_update(const StateUpdate& update, StoredState& state) {
   auto& reservations = state.table.reservations;
+  if (update.is_snapshot) {
+    reservations.clear();
+    state.caches.clear();
+  }
   state.table.generation = update.generation.value_or(state.table.generation);
   for (const auto& [volume_id, reservation] : update.reservations) {
     Reservation& stored = reservations[volume_id];
@@ -24,6 +28,30 @@ void apply_update(const StateUpdate& update, StoredState& state) {
     state.caches.erase(cache_id);
   }
   state.history = update.history;
+  if (update.reservations.contains(system_volume_id)) {
+    derive_drive_use(state);
+  }
+}
+
+void derive_drive_use(StoredState& state) {
+  state.drive_use = find_drive_use(state.table.reservations);
+  if (state.drive_use) {
+    state.table.drive_bytes =
+        std::max(state.table.drive_bytes, state.drive_use->drive_sizes.back());
+  }
+}
+
+StateUpdate make_snapshot(StoredState state, const StateUpdate& update) {
+  apply_update(update, state);
+  StateUpdate snapshot{.generation = state.table.generation,
+                       .reservations = std::move(state.table.reservations),
+                       .caches = std::move(state.caches),
+                       .history = std::move(state.history),
+                       .is_snapshot = true};
+  for (const auto& [volume_id, reservation] : snapshot.reservations) {
+    snapshot.markers.emplace_hint(snapshot.markers.end(), volume_id, reservation.marker);
+  }
+  return snapshot;
 }
 
 StorePosition get_position(const StoredState& state) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/limits.h"
+#include "common/protocol/drive_use.h"
 #include "common/protocol/store_summary.h"
 
 namespace dyad::enclosure {
@@ -14,6 +15,8 @@ namespace dyad::enclosure {
 struct CacheRecord {
   uint64_t max_sequence = 0;
   uint64_t last_use = 0;  // Higher for a more recently used cache ID.
+
+  bool operator==(const CacheRecord&) const = default;
 };
 
 // The max_sequence of this cache record counts the store's commits. It exists at both file
@@ -34,6 +37,8 @@ struct StoreCounters {
   uint64_t used_bytes = 0;  // No drive offset from this one on has ever been granted.
   // Counts that the labels have durably reached.
   std::array<uint64_t, drive_count> change_counts{};
+
+  bool operator==(const StoreCounters&) const = default;
 };
 
 // What file version 2 adds to the store.
@@ -42,6 +47,8 @@ struct StoreHistory {
 
   StoreCounters counters;
   std::vector<StoreRun> runs;
+
+  bool operator==(const StoreHistory&) const = default;
 };
 
 struct StoredState {
@@ -49,6 +56,7 @@ struct StoredState {
   std::map<CacheId, CacheRecord> caches;
   uint64_t enclosure_id = 0;
   std::optional<StoreHistory> history;  // Empty at file version 1.
+  std::optional<DriveUse> drive_use;    // That of the table's system volume.
 };
 
 // An idempotent change to a StoredState. Its fields apply in order.
@@ -60,9 +68,14 @@ struct StateUpdate {
   std::map<CacheId, CacheRecord> caches;
   std::vector<CacheId> removed_caches;
   std::optional<StoreHistory> history;  // It replaces the state's. Empty only at file version 1.
+  bool is_snapshot = false;             // It has the whole state, and first removes what is stored.
 };
 
 void apply_update(const StateUpdate& update, StoredState& state);
+// Sets what follows from the system volume: drive_use, and the size of drives that have grown.
+void derive_drive_use(StoredState& state);
+// Returns the snapshot of `state` after `update`.
+StateUpdate make_snapshot(StoredState state, const StateUpdate& update);
 
 StorePosition get_position(const StoredState& state);
 StoreSummary summarize_state(const StoredState& state);

@@ -1,6 +1,7 @@
 #include "sim/array/administrator.h"
 
 #include "common/config/drive_edits.h"
+#include "common/config/pool_growth.h"
 #include "common/config/volume_edits.h"
 
 namespace dyad::sim {
@@ -194,6 +195,12 @@ CommandResult Administrator::abandon_drives(DriveMask drives) {
   return submit_edit(
       fmt::format("abandon drives {}", drives.to_string()),
       [=](wire::ArrayConfig& config) { return dyad::abandon_drives(config, drives, drives); });
+}
+
+CommandResult Administrator::grow_pool(uint64_t drive_bytes) {
+  return submit_edit(
+      fmt::format("grow the drives to {} bytes", drive_bytes),
+      [=](wire::ArrayConfig& config) { return dyad::grow_pool(config, drive_bytes); });
 }
 
 CommandResult Administrator::start_scrub() { return submit_edit("scrub", dyad::start_scrub); }

@@ -24,6 +24,7 @@ class Administrator {
   CommandResult fail_drive(uint32_t drive_index);
   CommandResult replace_drive(uint32_t drive_index);
   CommandResult abandon_drives(DriveMask drives);
+  CommandResult grow_pool(uint64_t drive_bytes);
   CommandResult start_scrub();
   CommandResult submit_edit(const std::string& description,
                             Callback<Status(wire::ArrayConfig&)> edit,

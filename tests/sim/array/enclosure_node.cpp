@@ -18,7 +18,20 @@ class EnclosureNode::Storage final : public enclosure::Drives,
 
  public:
   explicit Storage(EnclosureNode& node)
-      : node_(node), process_(node.process_.get()), random_(node.simulation_.get_random()) {}
+      : node_(node), process_(node.process_.get()), random_(node.simulation_.get_random()) {
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      const DriveBay& bay = node.media_.bays[index];
+      const DriveFault& fault = node.drive_faults_[index];
+      const std::optional<DriveUse>& use = node.media_.state.drive_use;
+      const bool fails_to_open =
+          (fault.is_failed || fault.is_hung) && use && use->is_all_data_redundant;
+      initial_states_[index] = {.status = fails_to_open ? absl::DataLossError("it does not open")
+                                                        : check_present(index)};
+      if (initial_states_[index].status.ok()) {
+        initial_states_[index] = {.incarnation = bay.incarnation, .copy_log = bay.copy_area};
+      }
+    }
+  }
 
   bool try_execute(DriveOperation& operation) override {
     const bool may_be_cached =
@@ -56,12 +69,14 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   }
 
   enclosure::LabelCounters get_initial_counters(uint32_t drive_index) const override {
-    return node_.media_.labels.at(drive_index);
+    return initial_states_.at(drive_index).status.ok() ? node_.media_.labels.at(drive_index)
+                                                       : enclosure::LabelCounters();
   }
 
   void write_label(uint32_t drive_index, const enclosure::LabelCounters& counters, Reactor& reactor,
                    Callback<void(Status)> on_done) override {
     run_operation(reactor, draw_delay() / 4, std::move(on_done), [this, drive_index, counters] {
+      RETURN_IF_ERROR(check_present(drive_index));
       Status status = draw_status("label write");
       if (status.ok() || random_.draw_percent(50)) {
         node_.media_.labels.at(drive_index) = counters;
@@ -92,6 +107,61 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     return sync_failure_counts_.at(drive_index);
   }
 
+  enclosure::MediaIdentity get_identity() const override {
+    return {node_.media_.state.enclosure_id, simulated_drive_bytes};
+  }
+
+  const enclosure::InitialDriveState& get_initial_state(uint32_t drive_index) const override {
+    return initial_states_.at(drive_index);
+  }
+
+  void exclude_drive(uint32_t drive_index, const Status& cause,
+                     uint64_t min_change_count) override {
+    node_.simulation_.trace_event("starting without drive {}: {}", drive_index, get_message(cause));
+    min_change_counts_.at(drive_index) = min_change_count;
+  }
+
+  void prepare_drive(uint32_t drive_index, const enclosure::DriveChange& change, Reactor& reactor,
+                     Callback<void(Status)> on_done) override {
+    run_drive_work(drive_index, reactor, std::move(on_done), [this, drive_index, change] {
+      DriveBay& bay = node_.media_.bays.at(drive_index);
+      if (!change.replacement_counters || bay.is_empty) {
+        return check_present(drive_index);
+      }
+      bay = {.incarnation = change.use.incarnations.at(drive_index)};
+      node_.media_.labels.at(drive_index) = *change.replacement_counters;
+      return Status();
+    });
+  }
+
+  void set_use(const DriveUse& use) override { use_ = use; }
+
+  void write_copy(uint32_t drive_index, uint64_t offset_bytes,
+                  std::shared_ptr<const enclosure::AlignedBuffer> pages, Reactor& reactor,
+                  Callback<void(Status)> on_done) override {
+    run_drive_work(drive_index, reactor, std::move(on_done), [=, this] {
+      RETURN_IF_ERROR(check_present(drive_index));
+      Status status = draw_status("write of a copy");
+      std::string_view data = view_text(std::as_bytes(std::span(*pages)));
+      if (!status.ok()) {
+        data = data.substr(0, round_down(random_.draw_index(data.size() + 1), sector_bytes));
+      }
+      std::string& area = node_.media_.bays.at(drive_index).copy_area;
+      area.resize(std::max(area.size(), offset_bytes + pages->size() * page_bytes));
+      area.replace(offset_bytes, data.size(), data);
+      return status;
+    });
+  }
+
+  void erase_copy(uint32_t drive_index, uint64_t /*length_bytes*/, Reactor& reactor,
+                  Callback<void(Status)> on_done) override {
+    run_drive_work(drive_index, reactor, std::move(on_done), [this, drive_index] {
+      RETURN_IF_ERROR(check_present(drive_index));
+      node_.media_.bays.at(drive_index).copy_area.clear();
+      return Status();
+    });
+  }
+
   // The drives report their holes, as files do.
   FileSystemSpace get_space() override {
     return {.free_bytes = simulated_drive_bytes,
@@ -99,7 +169,12 @@ class EnclosureNode::Storage final : public enclosure::Drives,
             .is_exhausted = node_.get_storage_faults().is_space_exhausted};
   }
 
-  StatusOr<enclosure::StoredState> load_state() override { return node_.media_.state; }
+  StatusOr<enclosure::StoredState> load_state() override {
+    if (node_.media_.is_store_lost) {
+      return absl::NotFoundError("reservations.mdb is missing");
+    }
+    return node_.media_.state;
+  }
 
   void commit_update(std::shared_ptr<const enclosure::StateUpdate> update, Reactor& reactor,
                      Callback<void(Status)> on_done) override {
@@ -119,6 +194,34 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   }
 
  private:
+  // Fails while the real enclosure would treat the drive as absent.
+  Status check_present(uint32_t drive_index) const {
+    const DriveBay& bay = node_.media_.bays.at(drive_index);
+    if (bay.is_empty || bay.is_blank ||
+        (use_ && bay.incarnation != use_->incarnations.at(drive_index)) ||
+        node_.media_.labels.at(drive_index).change_count < min_change_counts_.at(drive_index)) {
+      return make_error(StatusCode::kNotFound, "drive {} is absent", drive_index);
+    }
+    return {};
+  }
+
+  // Runs `work` as a write that the drive's DriveFault affects.
+  void run_drive_work(uint32_t drive_index, Reactor& reactor, Callback<void(Status)> on_done,
+                      Callback<Status()> work) {
+    const DriveFault& fault = node_.drive_faults_.at(drive_index);
+    if (fault.is_hung) {
+      run_later(50ms, [this, drive_index, &reactor, on_done = std::move(on_done),
+                       work = std::move(work)]() mutable {
+        run_drive_work(drive_index, reactor, std::move(on_done), std::move(work));
+      });
+      return;
+    }
+    run_operation(reactor, draw_delay() + fault.extra_write_delay, std::move(on_done),
+                  [&fault, work = std::move(work)]() mutable {
+                    return fault.is_failed ? absl::DataLossError("the drive has failed") : work();
+                  });
+  }
+
   void trace_operation(const DriveOperation& operation) {
     const DriveRange& range = operation.range;
     node_.simulation_.trace_detail("{} opcode={} drive={} offset_bytes={:#x} length_bytes={}",
@@ -133,7 +236,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
 
   bool is_failed(const DriveOperation& operation) const {
     return operation.range.drive_index == node_.faults_.failed_drive_index ||
-           get_fault(operation).is_failed;
+           get_fault(operation).is_failed || !check_present(operation.range.drive_index).ok();
   }
 
   bool is_hung(const DriveOperation& operation) const {
@@ -288,6 +391,9 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   const Process* process_;
   Random& random_;
   std::array<uint64_t, drive_count> sync_failure_counts_{};
+  std::array<enclosure::InitialDriveState, drive_count> initial_states_;
+  std::array<uint64_t, drive_count> min_change_counts_{};
+  std::optional<DriveUse> use_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
@@ -304,6 +410,7 @@ EnclosureMedia make_foreign_media(const enclosure::StoredState& state) {
   wire::ArrayConfig config = decode_stored_config(stored_config).value();
   config.mutable_uuid()->front() ^= 1;
   stored_config = encode_stored_config(config);
+  enclosure::derive_drive_use(media.state);
   return media;
 }
 
@@ -406,6 +513,13 @@ void EnclosureNode::restore_own_media() {
   media_ = *std::exchange(own_media_, std::nullopt);
 }
 
+void EnclosureNode::insert_blank_drive(uint32_t drive_index) {
+  simulation_.record_fault("insert a blank drive {}", drive_index);
+  media_.drives.copy_drive(drive_index, SimulatedDrives());
+  media_.labels.at(drive_index) = {};
+  media_.bays.at(drive_index) = {.is_blank = true};
+}
+
 bool EnclosureNode::is_healthy() const {
   return !own_media_ && process_ != nullptr && process_->is_healthy() &&
          !firmware_.has_defective_image() && faults_ == StorageFaults();
@@ -414,6 +528,7 @@ bool EnclosureNode::is_healthy() const {
 void EnclosureNode::store_update(const enclosure::StateUpdate& update) {
   ++storage_step_count_;
   enclosure::apply_update(update, media_.state);
+  media_.is_store_lost &= !update.is_snapshot;
   for (const auto& [volume_id, reservation] : update.reservations) {
     if (is_volume(volume_id)) {
       trace_reservation(volume_id);

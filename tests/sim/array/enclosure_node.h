@@ -56,10 +56,20 @@ struct WriteFault {
   }
 };
 
+// What a drive has beside its sectors and its label's counters.
+struct DriveBay {
+  bool is_empty = false;  // Its drive has been removed, and may return.
+  bool is_blank = false;  // Its drive has no label.
+  uint32_t incarnation = 0;
+  std::string copy_area;  // The rest has zeros.
+};
+
 // The contents of the enclosure's directory.
 struct EnclosureMedia {
   SimulatedDrives drives;
   std::array<enclosure::LabelCounters, drive_count> labels;
+  std::array<DriveBay, drive_count> bays;
+  bool is_store_lost = false;  // The server cannot read `state` until it has stored a snapshot.
   std::optional<DriveRange> bad_range;  // Reads that overlap it fail until a write does.
   enclosure::StoredState state{.table = {.drive_bytes = simulated_drive_bytes}};
 };
@@ -85,6 +95,9 @@ class EnclosureNode {
   // `media`.
   void start_on_wrong_media(EnclosureMedia media);
   void restore_own_media();
+
+  // Loses all that the drive in that bay had.
+  void insert_blank_drive(uint32_t drive_index);
 
   // Replace parts of the media only while the server is down. The drives may be damaged at any
   // time.

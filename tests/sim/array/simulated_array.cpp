@@ -429,6 +429,9 @@ void SimulatedArray::heal() {
   network_.restore_all_links();
   enclosure_.get_storage_faults() = {};
   enclosure_.get_drive_faults() = {};
+  for (DriveBay& bay : enclosure_.get_media().bays) {
+    bay.is_empty = false;
+  }
   enclosure_.start();
   enclosure_.get_process()->resume();
   for (ControllerNode& controller : controllers_) {

@@ -38,6 +38,10 @@ StatusOr<EnclosureMedia> take_old_copy(SimulatedArray& array, Workload& workload
 
 // Keeps only the store or one changed drive of `copy`, or all of it.
 EnclosureMedia mix_media(EnclosureMedia current, EnclosureMedia copy, Random& random) {
+  // The enclosure would rebuild the store, or do without the drive: see run_failed_drive_episode.
+  if (current.state.drive_use) {
+    return copy;
+  }
   if (random.draw_percent(30)) {
     current.state = std::move(copy.state);
     return current;

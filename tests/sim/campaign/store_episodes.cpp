@@ -57,6 +57,11 @@ uint64_t compute_store_usable_bytes(const ArrayOptions& options) {
 
 void inject_drive_fault(SimulatedArray& array, uint32_t drive_index) {
   Random& random = array.get_simulation().get_random();
+  if (random.draw_percent(25)) {
+    array.get_simulation().record_fault("remove drive {}", drive_index);
+    array.get_enclosure().get_media().bays.at(drive_index).is_empty = true;
+    return;
+  }
   const Duration delay = random.draw_duration(10ms, 1s);
   const auto [verb, fault] = random.choose_value<std::pair<std::string_view, DriveFault>>(
       {{"fail", {.is_failed = true}},
@@ -64,6 +69,29 @@ void inject_drive_fault(SimulatedArray& array, uint32_t drive_index) {
        {"slow down", {.extra_read_delay = delay, .extra_write_delay = delay}}});
   array.get_simulation().record_fault("{} drive {}", verb, drive_index);
   array.get_enclosure().get_drive_faults().at(drive_index) = fault;
+}
+
+// The store is lost or returns to `old_media`, and so may the drives that are out of use.
+void restart_enclosure_without_store(SimulatedArray& array, const EnclosureMedia& old_media) {
+  Random& random = array.get_simulation().get_random();
+  EnclosureNode& node = array.get_enclosure();
+  EnclosureMedia& media = node.get_media();
+  random.draw_percent(50) ? node.kill() : node.cut_power();
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (media.state.drive_use->unused_drives[index] && random.draw_percent(30)) {
+      array.get_simulation().record_fault("restore an old copy of drive {}", index);
+      media.drives.copy_drive(index, old_media.drives);
+      media.labels.at(index) = old_media.labels.at(index);
+      media.bays.at(index) = old_media.bays.at(index);
+    }
+  }
+  media.is_store_lost = random.draw_percent(50);
+  array.get_simulation().record_fault("{} the enclosure's store",
+                                      media.is_store_lost ? "lose" : "restore an old copy of");
+  if (!media.is_store_lost) {
+    media.state = old_media.state;
+  }
+  node.start();
 }
 
 // Until `reconnection_time`, a controller may still use a connection to the enclosure's previous
@@ -91,6 +119,9 @@ Status replace_failed_drives(SimulatedArray& array, Administrator& administrator
               array.get_controller(slot).get_control_plane()->get_view().config->store());
         });
       }));
+      if (array.get_simulation().get_random().draw_percent(70)) {
+        array.get_enclosure().insert_blank_drive(index);
+      }
       RETURN_IF_ERROR(administrator.wait_for_result(administrator.replace_drive(index)));
     }
   }
@@ -185,6 +216,8 @@ Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
   Random& random = array.get_simulation().get_random();
   const Duration reconnection_time =
       array.get_simulation().get_last_fault_time() + reconnection_delay;
+  const std::optional<EnclosureMedia> old_media =
+      random.draw_percent(40) ? std::optional(array.get_enclosure().get_media()) : std::nullopt;
   workload.start();
   workload.start_burst(60);
   RETURN_IF_ERROR(array.run_for(random.draw_duration(500us, 50ms)));
@@ -197,6 +230,13 @@ Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
     RETURN_IF_ERROR(
         array.run_for(random.draw_duration(1ms, is_failed_by_operator ? 100ms : 1500ms)));
   }
+  if (old_media) {
+    workload.start_burst(60);
+    RETURN_IF_ERROR(array.run_for(random.draw_duration(500us, 20ms)));
+    restart_enclosure_without_store(array, *old_media);
+    RETURN_IF_ERROR(array.run_for(reconnection_delay));
+    RETURN_IF_ERROR(array.wait_until_settled());
+  }
   if (random.draw_percent(50)) {
     workload.start_burst(60);
     array.get_controller(random.choose_element(all_slots)).crash();
@@ -207,6 +247,13 @@ Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
   RETURN_IF_ERROR(workload.write_all_volumes());
   RETURN_IF_ERROR(injector.heal());
   RETURN_IF_ERROR(replace_failed_drives(array, administrator));
+  if (random.draw_percent(30)) {
+    const wire::StoreConfig store = array.get_stored_config().store();
+    const uint64_t added_bytes =
+        random.draw_between(1, 8) * get_store_geometry(store).get_region_bytes();
+    RETURN_IF_ERROR(
+        administrator.wait_for_result(administrator.grow_pool(store.drive_bytes() + added_bytes)));
+  }
   RETURN_IF_ERROR(scrub_store(array, administrator));
   return workload.read_all_volumes();
 }

@@ -17,8 +17,9 @@ uint32_t impair_faulty_drive(SimulatedArray& array, const StoreFaults& faults);
 // Fills every volume, and overwrites it without a fault, so that the collector has work.
 Status run_aging_episode(SimulatedArray& array, Workload& workload);
 
-// The drives of `faults` fail, hang or slow down, and either return or are rebuilt and replaced.
-// All I/O completes meanwhile, also across a takeover. A scrub then finds nothing lost.
+// The drives of `faults` fail, hang, slow down or are removed, and either return or are rebuilt and
+// replaced. All I/O completes meanwhile, also across a takeover, and a start of the enclosure
+// without its store. The pool may then grow, and a scrub finds nothing lost.
 Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
                                 Administrator& administrator, FaultInjector& injector,
                                 const StoreFaults& faults);

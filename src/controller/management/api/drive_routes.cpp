@@ -3,7 +3,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/base/polling.h"
 #include "common/config/drive_edits.h"
+#include "common/config/pool_growth.h"
 #include "common/config/store_config.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/api/documents.h"
@@ -101,6 +103,55 @@ StatusOr<Json> handle_list_lost_blocks(RequestContext& context, const std::strin
       {"next_offset_bytes", lost.next_offset_bytes ? Json(*lost.next_offset_bytes) : Json()}};
 }
 
+// The enclosure judges what the bay contains when it commits the change.
+Status replace_drive_in_bay(wire::ArrayConfig& config, uint32_t drive_index,
+                            DriveMask unavailable) {
+  return replace_drive(config, drive_index,
+                       drive_index < drive_count ? unavailable.reset(drive_index) : unavailable);
+}
+
+Status grow_into_drives(const ArrayView& view, wire::ArrayConfig& config) {
+  const auto& drives = get_drive_inventory(view).drives();
+  uint64_t drive_bytes = UINT64_MAX;
+  for (int index = 0; index < config.store().drives_size(); ++index) {
+    if (config.store().drives(index).failed()) {
+      continue;
+    }
+    if (index >= drives.size() || drives[index].max_size_bytes() == 0) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the size of drive {} is unknown: see 'dyad drive list'", index);
+    }
+    drive_bytes = std::min(drive_bytes, drives[index].max_size_bytes());
+  }
+  return grow_pool(config, drive_bytes);
+}
+
+// The enclosure's report of the sizes lags by up to a poll and a heartbeat. So this waits until
+// they have been the same for longer than that.
+Status wait_for_drive_sizes(RequestContext& context) {
+  constexpr Duration report_delay = 300ms;
+  std::optional<uint64_t> previous_bytes;
+  return wait_until(
+      "the drives to stop growing", 10 * report_delay,
+      [&]() -> StatusOr<bool> {
+        ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+        uint64_t total_bytes = 0;
+        for (const wire::DriveInventory::Drive& drive : get_drive_inventory(view).drives()) {
+          total_bytes += drive.max_size_bytes();
+        }
+        return std::exchange(previous_bytes, total_bytes) == total_bytes;
+      },
+      report_delay);
+}
+
+StatusOr<Json> handle_grow_pool(RequestContext& context, const std::string&) {
+  RETURN_IF_ERROR(context.read_fields({}).status());
+  RETURN_IF_ERROR(wait_for_drive_sizes(context));
+  RETURN_IF_ERROR(context.update_config(grow_into_drives));
+  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
+  return describe_pool(view);
+}
+
 StatusOr<Json> handle_start_scrub(RequestContext& context, const std::string&) {
   RETURN_IF_ERROR(context.read_fields({}).status());
   RETURN_IF_ERROR(context.update_config(
@@ -112,9 +163,10 @@ StatusOr<Json> handle_start_scrub(RequestContext& context, const std::string&) {
 constexpr auto drive_routes = std::to_array<Route>({
     {"GET", "/v1/drives", handle_list_drives},
     {"POST", "/v1/drives/*/fail", handle_edit_drive<fail_drive>},
-    {"POST", "/v1/drives/*/replace", handle_edit_drive<replace_drive>},
+    {"POST", "/v1/drives/*/replace", handle_edit_drive<replace_drive_in_bay>},
     {"POST", "/v1/pool/abandon-drives", handle_abandon_drives},
     {"GET", "/v1/volumes/*/lost-blocks", handle_list_lost_blocks},
+    {"POST", "/v1/pool/grow", handle_grow_pool},
     {"POST", "/v1/pool/scrub", handle_start_scrub},
 });
 

@@ -33,6 +33,18 @@ class DriveEdits : public testing::Test {
   wire::ArrayConfig config_;
 };
 
+TEST_F(DriveEdits, FailsTheFaultyDrivesOfADeviceTogether) {
+  create_store_on_devices(6);
+  const DriveMask first_device = select_drives([](uint32_t index) { return index % 6 == 1; });
+  const DriveMask both_devices = first_device | first_device << 3;
+  ASSERT_OK(fail_drive(config_, 7, both_devices));
+  EXPECT_EQ(select_failed_drives(config_.store()), first_device);
+  report_missing_columns(1);
+  ASSERT_OK(fail_drive(config_, 4, both_devices));
+  EXPECT_EQ(select_failed_drives(config_.store()), both_devices);
+  EXPECT_EQ(count_tolerated(), 0);
+}
+
 TEST_F(DriveEdits, AbandonsOnlyDeadDrivesThatDataNeeds) {
   create_store_on_devices(drive_count);
   EXPECT_TRUE(absl::IsFailedPrecondition(abandon_drives(config_, 0b011, /*dead_drives=*/0b011)));

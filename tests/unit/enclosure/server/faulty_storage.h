@@ -92,6 +92,30 @@ struct FaultyDrives final : Drives {
     files->write_deletions(drive_index, record, reactor, std::move(on_done));
   }
 
+  MediaIdentity get_identity() const override { return files->get_identity(); }
+  const InitialDriveState& get_initial_state(uint32_t drive_index) const override {
+    return files->get_initial_state(drive_index);
+  }
+  void exclude_drive(uint32_t drive_index, const Status& cause,
+                     uint64_t min_change_count) override {
+    files->exclude_drive(drive_index, cause, min_change_count);
+  }
+  void prepare_drive(uint32_t drive_index, const DriveChange& change, Reactor& reactor,
+                     Callback<void(Status)> on_done) override {
+    files->prepare_drive(drive_index, change, reactor, std::move(on_done));
+  }
+  void set_use(const DriveUse& use) override { files->set_use(use); }
+  void write_copy(uint32_t drive_index, uint64_t offset_bytes,
+                  std::shared_ptr<const AlignedBuffer> pages, Reactor& reactor,
+                  Callback<void(Status)> on_done) override {
+    copied_bytes += pages->size() * page_bytes;
+    files->write_copy(drive_index, offset_bytes, std::move(pages), reactor, std::move(on_done));
+  }
+  void erase_copy(uint32_t drive_index, uint64_t length_bytes, Reactor& reactor,
+                  Callback<void(Status)> on_done) override {
+    files->erase_copy(drive_index, length_bytes, reactor, std::move(on_done));
+  }
+
   Status reload_faults() override { return files->reload_faults(); }
   FileSystemSpace get_space() override { return files->get_space(); }
   std::string get_name(uint32_t drive_index) const override { return files->get_name(drive_index); }
@@ -137,6 +161,7 @@ struct FaultyDrives final : Drives {
   std::atomic<bool> fails_next_sync = false;  // Of drive 0.
   std::atomic<uint64_t> injected_failure_count = 0;
   std::atomic<uint64_t> read_count = 0;
+  std::atomic<uint64_t> copied_bytes = 0;
 };
 
 struct FaultyStore final : ReservationStore {

@@ -1,0 +1,388 @@
+// An array with a DriveUse: absent drives, replacements, growth, and the copies of the store.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "admin/drive_repair/old_files.h"
+#include "common/base/file_tree.h"
+#include "common/protocol/drive_faults.h"
+#include "common/protocol/enclosure.pb.h"
+#include "enclosure/server/store_copy_format.h"
+#include "unit/enclosure/server/enclosure_fixture.h"
+
+namespace dyad::enclosure {
+namespace {
+
+constexpr uint64_t bay_drive_bytes = 64 * mib;
+
+class Bays : public EnclosureTest {
+ protected:
+  Bays() { media_spec_.drive_bytes = bay_drive_bytes; }
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(EnclosureTest::SetUp());
+    use_.set_tolerated_device_count(2);
+    use_.set_is_all_data_redundant(true);
+    use_.add_drive_sizes(bay_drive_bytes);
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      use_.add_drives()->set_device_index(index);
+    }
+    ASSERT_OK(commit_use());
+    ASSERT_OK(commit_transaction({{first_partition_id, partition_}}));
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      ASSERT_EQ(write_page(index, 'x'), DriveStatus::ok);
+    }
+  }
+
+  Status commit_use() {
+    wire::DriveUseHolder holder;
+    *holder.mutable_drive_use() = use_;
+    Reservation system_volume = make_system_volume(4);
+    system_volume.value += holder.SerializeAsString();
+    return commit_transaction({{system_volume_id, system_volume}}).status();
+  }
+
+  Status fail_drive(uint32_t index) {
+    use_.mutable_drives(static_cast<int>(index))->set_is_unused(true);
+    return commit_use();
+  }
+
+  Status replace_drive(uint32_t index) {
+    wire::DriveUse::Drive& drive = *use_.mutable_drives(static_cast<int>(index));
+    const wire::DriveUse::Drive previous = drive;
+    drive.set_is_unused(false);
+    drive.set_incarnation(drive.incarnation() + 1);
+    Status status = commit_use();
+    drive = status.ok() ? drive : previous;
+    return status;
+  }
+
+  // Gives the extent of a volume to the partition, which needs it zeroed.
+  Status grant_extent() {
+    RETURN_IF_ERROR(commit_transaction({}, {1}).status());
+    partition_.extents.push_back(make_reservation(1, 1, Slot::a).extents.front());
+    return commit_transaction({{first_partition_id, partition_}}).status();
+  }
+
+  void set_faults(DriveFault fault, const std::vector<uint32_t>& indexes) {
+    DriveFaults faults{};
+    faults.fill(DriveFault::none);
+    for (const uint32_t index : indexes) {
+      faults.at(index) = fault;
+    }
+    ASSERT_OK(save_drive_faults(directory_.get_path(), faults));
+    bool has_reply = false;
+    tool_->reload_faults([&](const Status& status) { has_reply = status.ok(); });
+    wait_until([&] { return has_reply; });
+  }
+
+  DriveStatus write_page(uint32_t index, char fill) {
+    auto client = connect_drives(Slot::a, 1);
+    return client.wait_for_status(client.submit_write(
+        first_partition_id, get_page_range(3, 0, index), fill, Durability::force_unit_access));
+  }
+  bool is_readable(uint32_t index) {
+    auto client = connect_drives(Slot::a, 1);
+    return client.wait_for_status(client.submit_read(
+               first_partition_id, get_page_range(3, 0, index))) == DriveStatus::ok;
+  }
+  std::string read_page(uint32_t index) {
+    wait_until([&] { return is_readable(index); });
+    return connect_drives(Slot::a, 1).read_data(first_partition_id, get_page_range(3, 0, index));
+  }
+  void advance_marker(uint64_t marker) {
+    auto client = connect_drives(Slot::a, 1);
+    ASSERT_EQ(client.wait_for_status(client.submit_marker(first_partition_id, marker)),
+              DriveStatus::ok);
+  }
+
+  std::string get_path(uint32_t index) const {
+    return get_drive_path(directory_.get_path(), index);
+  }
+  void remove_drive(uint32_t index) {
+    std::filesystem::rename(get_path(index), get_removed_path(index));
+  }
+  void return_drive(uint32_t index) {
+    std::filesystem::rename(get_removed_path(index), get_path(index));
+  }
+  std::string get_removed_path(uint32_t index) const { return get_path(index) + ".removed"; }
+  void insert_blank_drive(uint32_t index, uint64_t size_bytes = bay_drive_bytes) {
+    std::filesystem::remove(get_path(index));
+    ASSERT_OK(write_file(get_path(index), ""));
+    std::filesystem::resize_file(get_path(index), size_bytes);
+  }
+  std::string read_copy_area(uint32_t index) const {
+    return read_bytes_at(get_path(index), bay_drive_bytes + page_bytes, 2 * mib);
+  }
+  // Returns the drives whose copy has `marker`.
+  std::vector<uint32_t> list_holders(uint64_t marker) const {
+    std::vector<uint32_t> indexes;
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      const auto copy = decode_copy_log(view_bytes(read_copy_area(index)));
+      if (copy && copy->table.reservations.contains(first_partition_id) &&
+          copy->table.reservations.at(first_partition_id).marker == marker) {
+        indexes.push_back(index);
+      }
+    }
+    return indexes;
+  }
+
+  const std::string store_path_ = directory_.get_path("reservations.mdb");
+  Reservation partition_ = make_reservation(3, 1, Slot::a);
+  wire::DriveUse use_;
+};
+
+TEST_F(Bays, StartCommitAndGrantWithoutTwoDrivesThatThenReturn) {
+  stop_enclosure();
+  remove_drive(0);
+  // A lock that is never released delays the opening as a hung device does.
+  StatusOr<FileDescriptor> lock = lock_file(get_path(7));
+  ASSERT_OK(lock);
+  restart_enclosure();
+  ASSERT_OK(grant_extent());
+  EXPECT_FALSE(is_readable(0));
+  EXPECT_FALSE(is_readable(7));
+  EXPECT_EQ(write_page(0, 'y'), DriveStatus::media_error);
+
+  return_drive(0);
+  lock->reset();
+  EXPECT_EQ(read_page(0), make_page('x'));
+  EXPECT_EQ(read_page(7), make_page('x'));
+  EXPECT_EQ(write_page(0, 'y'), DriveStatus::ok);
+  restart_enclosure();
+  EXPECT_TRUE(is_readable(0) && is_readable(7));
+}
+
+TEST_F(Bays, DoNotStartWithoutADriveWhileAVolumeHasItsOnlyCopyThere) {
+  use_.set_is_all_data_redundant(false);
+  ASSERT_OK(commit_use());
+  stop_enclosure();
+  remove_drive(5);
+  EXPECT_ERROR(try_start_enclosure(), "drive-05.img");
+  return_drive(5);
+  std::filesystem::remove(store_path_);
+  EXPECT_OK(try_start_enclosure());
+}
+
+TEST_F(Bays, DoNotCountUnusedDrivesAmongTheTwo) {
+  for (const uint32_t index : {2U, 8U, 18U}) {
+    ASSERT_OK(fail_drive(index));
+  }
+  set_faults(DriveFault::hung, {2, 8, 18, 3, 4});
+  ASSERT_OK(grant_extent());
+  stop_enclosure();
+  std::filesystem::remove(store_path_);
+  restart_enclosure();
+  EXPECT_EQ(read_table().reservations.at(first_partition_id).extents, partition_.extents);
+}
+
+TEST_F(Bays, CountTheDrivesOfOneDeviceOnce) {
+  for (int index = 0; index < use_.drives_size(); ++index) {
+    use_.mutable_drives(index)->set_device_index(index % 6);
+  }
+  ASSERT_OK(commit_use());
+  set_faults(DriveFault::hung, {0, 6, 12, 18, 1, 7, 13, 19});
+  ASSERT_OK(grant_extent());
+  stop_enclosure();
+  std::filesystem::remove(store_path_);
+  restart_enclosure();
+  EXPECT_EQ(read_table().reservations.at(first_partition_id).extents, partition_.extents);
+}
+
+TEST_F(Bays, CommitWhileEveryHolderHangs) {
+  advance_marker(1);
+  wait_until([&] { return list_holders(1).size() == 5; });
+  set_faults(DriveFault::hung, list_holders(1));
+  advance_marker(2);
+  EXPECT_GE(list_holders(2).size(), 3);
+}
+
+TEST_F(Bays, StoreAMarkerInOnePageOfEachHolder) {
+  advance_marker(1);
+  wait_until([&] { return list_holders(1).size() == 5; });
+  ASSERT_OK(commit_transaction({{2, {.epoch = 2, .value = std::string(100 * kib, 'v')}}}));
+  const uint64_t initial_bytes = drives_.copied_bytes;
+  for (uint64_t marker = 2; marker < 12; ++marker) {
+    advance_marker(marker);
+    wait_until([&] { return list_holders(marker).size() == 5; });
+  }
+  // The periodic commits add a few pages, and a snapshot would add far more.
+  EXPECT_LT(drives_.copied_bytes - initial_bytes, 10 * 5 * 5 * page_bytes + 2 * 104 * kib);
+}
+
+TEST_F(Bays, RebuildAMissingDamagedOrOldStoreWithoutTwoHolders) {
+  stop_enclosure();
+  const std::string old_store = read_file(store_path_, gib).value();
+  restart_enclosure();
+  uint64_t marker = 0;
+  for (const std::string& contents :
+       {std::string("missing"), old_store, old_store.substr(0, 10000), std::string()}) {
+    for (int count = 0; count < 20; ++count) {
+      advance_marker(++marker);
+    }
+    const ReservationTable expected = read_table();
+    stop_enclosure();
+    const std::vector<uint32_t> holders = list_holders(marker);
+    ASSERT_GE(holders.size(), 3);
+    remove_drive(holders[0]);
+    remove_drive(holders[1]);
+    ASSERT_OK(contents == "missing" ? remove_tree(store_path_) : write_file(store_path_, contents));
+    restart_enclosure();
+    const ReservationTable table = read_table();
+    EXPECT_EQ(std::tie(table.generation, table.drive_bytes, table.reservations),
+              std::tie(expected.generation, expected.drive_bytes, expected.reservations));
+    return_drive(holders[0]);
+    return_drive(holders[1]);
+    EXPECT_EQ(read_page(holders[0]) + read_page(holders[1]), make_page('x') + make_page('x'));
+  }
+  stop_enclosure();
+  EXPECT_EQ(open_locked_store(media_spec_)->store->load_state()->table.reservations.size(), 4);
+}
+
+TEST_F(Bays, DoNotRebuildTheStoreWhileThreeDrivesMayHaveALaterCommit) {
+  advance_marker(1);
+  wait_until([&] { return list_holders(1).size() == 5; });
+  const std::vector<uint32_t> holders = list_holders(1);
+  set_faults(DriveFault::hung, {holders[3], holders[4]});
+  advance_marker(2);
+  stop_enclosure();
+  ASSERT_OK(remove_tree(directory_.get_path(drive_faults_file_name)));
+  const std::vector<uint32_t> current_holders = list_holders(2);
+  std::ranges::for_each(current_holders, [this](uint32_t index) { remove_drive(index); });
+  std::filesystem::remove(store_path_);
+  EXPECT_ERROR(try_start_enclosure(), "while reservations.mdb must be rebuilt");
+  stop_enclosure();
+  EXPECT_FALSE(path_exists(store_path_));
+
+  std::for_each(current_holders.begin() + 2, current_holders.end(),
+                [this](uint32_t index) { return_drive(index); });
+  restart_enclosure();
+  EXPECT_EQ(read_table().reservations.at(first_partition_id).marker, 2);
+}
+
+TEST_F(Bays, RecreateAStoreThatIsRemovedWhileInUse) {
+  std::filesystem::remove(store_path_);
+  advance_marker(9);
+  stop_enclosure();
+  const auto state = open_locked_store(media_spec_)->store->load_state();
+  EXPECT_EQ(state->table.reservations.at(first_partition_id).marker, 9);
+}
+
+TEST_F(Bays, EraseADeletedVolumeFromAllCopies) {
+  const std::string secret(64, 's');
+  const auto count_copies = [&] {
+    return select_drives([&](uint32_t index) {
+             return read_copy_area(index).find(secret) != std::string::npos;
+           })
+        .count();
+  };
+  ASSERT_OK(commit_transaction({{9, {.value = secret}}}));
+  EXPECT_GE(count_copies(), 3);
+  ASSERT_OK(commit_transaction({}, {9}));
+  wait_until([&] { return count_copies() == 0; });
+}
+
+TEST_F(Bays, TakeABlankDriveIntoUseAndRefuseItsPredecessor) {
+  remove_drive(4);
+  wait_until([&] { return !is_readable(4); });
+  ASSERT_OK(fail_drive(4));
+  EXPECT_ERROR(replace_drive(4), "No such file");
+  insert_blank_drive(4, bay_drive_bytes - mib);
+  EXPECT_ERROR(replace_drive(4), "is too small");
+  insert_blank_drive(4);
+  ASSERT_OK(replace_drive(4));
+  ASSERT_EQ(write_page(4, 'y'), DriveStatus::ok);
+  restart_enclosure();
+  EXPECT_EQ(read_page(4), make_page('y'));
+
+  stop_enclosure();
+  return_drive(4);
+  restart_enclosure();
+  EXPECT_FALSE(is_readable(4));
+}
+
+TEST_F(Bays, NeverWriteToAnotherArraysOrAnotherBaysDrive) {
+  const MediaSpec other{directory_.get_path("other"), bay_drive_bytes};
+  ASSERT_OK(format_drive_directory(other));
+  ASSERT_OK(fail_drive(4));
+  remove_drive(4);
+  std::filesystem::rename(get_drive_path(other.directory, 4), get_path(4));
+  EXPECT_ERROR(replace_drive(4), "belongs to another enclosure");
+  std::filesystem::rename(get_path(4), get_drive_path(other.directory, 4));
+  EXPECT_OK(open_drive_directory(other));
+
+  std::filesystem::rename(get_path(5), get_path(4));
+  std::filesystem::rename(get_removed_path(4), get_path(5));
+  EXPECT_ERROR(replace_drive(4), "is labelled drive_index=5");
+  restart_enclosure();
+  EXPECT_FALSE(is_readable(4) || is_readable(5));
+  std::filesystem::rename(get_path(4), get_path(5));
+  EXPECT_EQ(read_page(5), make_page('x'));
+}
+
+TEST_F(Bays, DoNotUseACopyThatLacksOnlyTheLastWrite) {
+  drives_.label_gates[4].close();  // So change_count does not advance.
+  std::filesystem::copy_file(get_path(4), get_removed_path(4));
+  ASSERT_EQ(write_page(4, 'y'), DriveStatus::ok);
+  const std::string current_path = directory_.get_path("current");
+  std::filesystem::rename(get_path(4), current_path);
+  return_drive(4);
+  wait_until([&] { return !is_readable(4); });
+  // The same polls find this drive again, so they have seen the copy.
+  remove_drive(5);
+  wait_until([&] { return !is_readable(5); });
+  return_drive(5);
+  read_page(5);
+  EXPECT_FALSE(is_readable(4));
+  stop_enclosure();
+  drives_.label_gates[4].discard_operations();
+  drives_.label_gates[4].open();
+  restart_enclosure();
+  EXPECT_FALSE(is_readable(4));
+
+  std::filesystem::rename(current_path, get_path(4));
+  EXPECT_EQ(read_page(4), make_page('y'));
+}
+
+TEST_F(Bays, GrowOnlyOnceEveryDriveInUseHas) {
+  ASSERT_OK(fail_drive(0));
+  const auto enlarge_drive = [this](uint32_t index) {
+    std::filesystem::resize_file(get_path(index),
+                                 std::filesystem::file_size(get_path(index)) + extent_bytes);
+  };
+  for (uint32_t index = 2; index < drive_count; ++index) {
+    enlarge_drive(index);
+  }
+  use_.add_drive_sizes(bay_drive_bytes + extent_bytes);
+  EXPECT_ERROR(commit_use(), "drive-01.img is too small");
+  enlarge_drive(1);
+  ASSERT_OK(commit_use());
+  partition_.extents = {{3 * extent_bytes, 2 * extent_bytes}};
+  ASSERT_OK(commit_transaction({{first_partition_id, partition_}}));
+
+  const DriveRange crossing{1, bay_drive_bytes - page_bytes, 3 * page_bytes};
+  auto client = connect_drives(Slot::a, 1);
+  ASSERT_EQ(client.wait_for_status(client.submit_write(first_partition_id, crossing, 'g',
+                                                       Durability::force_unit_access)),
+            DriveStatus::ok);
+  stop_enclosure();
+  std::filesystem::remove(store_path_);
+  restart_enclosure();
+  EXPECT_EQ(read_table().drive_bytes, bay_drive_bytes + extent_bytes);
+  EXPECT_EQ(connect_drives(Slot::a, 1, 1).read_data(first_partition_id, crossing),
+            std::string(crossing.length_bytes, 'g'));
+  EXPECT_ERROR(replace_drive(0), "is too small");
+}
+
+TEST_F(Bays, AreLeftAloneByAcceptDataLoss) {
+  stop_enclosure();
+  remove_drive(4);
+  EXPECT_ERROR(drive_repair::accept_old_files(media_spec_), "does not apply to format level 4");
+  std::filesystem::remove(store_path_);
+  EXPECT_ERROR(drive_repair::accept_old_files(media_spec_), "does not apply to format level 4");
+  EXPECT_FALSE(path_exists(get_path(4)));
+}
+
+}  // namespace
+}  // namespace dyad::enclosure
