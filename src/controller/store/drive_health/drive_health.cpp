@@ -175,7 +175,11 @@ void DriveHealth::add_to_survey(Lane lane, const Command& command, Survey& surve
     add_if(lane == Lane::foreground && age >= overdue_round_count, survey.overdue_read);
   } else if (command.kind == Kind::write) {
     add_if(age >= slow_write_round_count, survey.slow_write);
-    add_if(age >= overdue_round_count && command.start_round <= state.prompt_write_round,
+    // Data that is written again after a timeout may meet a second slow drive.
+    const bool may_be_retry =
+        state.timeout_round && command.start_round - *state.timeout_round < slow_write_round_count;
+    add_if(age >= overdue_round_count / (may_be_retry ? 2 : 1) &&
+               command.start_round <= state.prompt_write_round,
            survey.overdue_write);
   }
 }
@@ -231,6 +235,9 @@ void DriveHealth::update_conditions(const Survey& survey, TimePoint now) {
     const bool has_new_timeout = has_overdue_write && !drive.has_write_timeout;
     drive.has_write_timeout = unresponsive[index] || has_overdue_write;
     drive.has_new_write_error |= has_new_timeout;
+    for (LaneState& state : lanes_) {
+      state.timeout_round = has_new_timeout ? state.round : state.timeout_round;
+    }
     if (unresponsive[index]) {
       drive.condition = DriveCondition::unresponsive;
     } else if (late[index] || has_overdue_write ||

@@ -95,7 +95,8 @@ class DriveHealth {
     std::vector<Command> commands;
     uint64_t round = 1;
     bool has_round_read = false;
-    uint64_t prompt_write_round = 0;  // The latest start of a write that was not slow.
+    std::optional<uint64_t> timeout_round;  // When a drive's write last became overdue.
+    uint64_t prompt_write_round = 0;        // The latest start of a write that was not slow.
     uint32_t next_probe_index = 0;
     Load stalled_load;
   };
