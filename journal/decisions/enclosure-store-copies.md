@@ -54,4 +54,5 @@ The tails were not diagnosed. In memory they are probably the commits that end t
 - The first version formatted a bay whenever an incarnation rose. Abandoning a dead drive raises it too, so a bay is formatted only when its drive is taken into use.
 - With two of six devices gone, their drives could not be failed one by one. A device counted once for the missing columns and again for its other drives, and the rebuild waited for spare units on
   those. Failing a drive now fails the faulty drives of its device with it.
+- The logs are sparse, so a full file system would have stopped every commit, including the deletion that frees space. Such a commit now goes to the file and the labels, as at level 3.
 - A replacement from another bay was refused as locked, since that bay had not yet noticed its loss. The opening now waits for three polls, on a worker.

@@ -279,7 +279,7 @@ Status DriveFile::write_copy(uint64_t offset_bytes, Bytes pages) {
   if (const Status status =
           write_sectors(get_layout()->copy_offset + offset_bytes, pages, /*is_fua=*/true);
       !status.ok()) {
-    ++medium_->sync_failure_count;
+    medium_->sync_failure_count += absl::IsResourceExhausted(status) ? 0 : 1;
     return report_error(status);
   }
   return check_file();

@@ -152,7 +152,7 @@ void StateCommitter::start_commit() {
   pending_part_count_ = state_.drive_use ? 2 : 1;
   submit_update();
   if (state_.drive_use) {
-    copies_.commit_update(state_, *update_, [this] { finish_part(); });
+    copies_.commit_update(state_, *update_, [this](bool is_copied) { finish_copies(is_copied); });
   }
 }
 
@@ -212,34 +212,45 @@ void StateCommitter::submit_update() {
   store_.commit_update(std::move(update), reactor_, [this](const Status& status) {
     // The drives show that this process has the current state, whatever has happened to the file.
     is_store_stale_ = !status.ok() && state_.drive_use;
-    if (status.ok() && update_->history && !state_.drive_use) {
-      labels_.record_commit_count(
-          update_->history->counters.commit_count, count_tolerated_drives(),
-          [this](const Status& label_status) { finish_store_update(label_status); });
-    } else {
-      finish_store_update(status);
-    }
+    status.ok() ? finish_part() : retry_commit(status);
   });
 }
 
-void StateCommitter::finish_store_update(const Status& status) {
-  const bool was_retrying = std::exchange(is_retrying_, !status.ok());
-  if (!status.ok()) {
-    if (!was_retrying) {
-      log_error("retrying a failed commit of the reservation table: {}", get_message(status));
-    }
-    retry_timer_->start(commit_retry_delay);
-    return;
-  }
-  if (was_retrying) {
-    log_info("the retried commit of the reservation table succeeded");
+void StateCommitter::finish_copies(bool is_copied) {
+  if (std::exchange(has_copies_, is_copied) && !is_copied) {
+    log_warning("the file system is full, so the drives have no copy of the store");
   }
   finish_part();
 }
 
 void StateCommitter::finish_part() {
-  if (--pending_part_count_ > 0) {
-    return;
+  if (--pending_part_count_ == 0) {
+    update_->history && !has_copies_ ? record_commit_in_labels() : finish_commit();
+  }
+}
+
+void StateCommitter::record_commit_in_labels() {
+  labels_.record_commit_count(update_->history->counters.commit_count, count_tolerated_drives(),
+                              [this](const Status& status) {
+                                if (status.ok()) {
+                                  finish_commit();
+                                } else {
+                                  ++pending_part_count_;  // The store's part is repeated too.
+                                  retry_commit(status);
+                                }
+                              });
+}
+
+void StateCommitter::retry_commit(const Status& error) {
+  if (!std::exchange(is_retrying_, true)) {
+    log_error("retrying a failed commit of the reservation table: {}", get_message(error));
+  }
+  retry_timer_->start(commit_retry_delay);
+}
+
+void StateCommitter::finish_commit() {
+  if (std::exchange(is_retrying_, false)) {
+    log_info("the retried commit of the reservation table succeeded");
   }
   if (update_->history && !state_.history) {
     log_info("the enclosure's files now have version 2");

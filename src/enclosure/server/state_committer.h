@@ -23,7 +23,8 @@ using MarkerBatch = std::vector<MarkerUpdate>;
 //   the table has a redundant reservation, a marker is stored only with change counts that were
 //   advanced after its request.
 // - With a DriveUse, the copies on the drives replace that label. They are written together with
-//   the store, so either can be one commit ahead after a crash.
+//   the store, so either can be one commit ahead after a crash. If they find no room, the labels
+//   record the commit, so that no start takes an earlier copy for current.
 // - The file version rises with the array's format level, and never falls. Labels have version 2
 //   only once the store has, so a crash at any step leaves files that verify.
 class StateCommitter {
@@ -66,8 +67,11 @@ class StateCommitter {
   void add_transaction(ReservationTransaction transaction, StateUpdate& update) const;
   void add_history(StateUpdate& update) const;
   void submit_update();
-  void finish_store_update(const Status& status);
+  void finish_copies(bool is_copied);
   void finish_part();
+  void record_commit_in_labels();
+  void retry_commit(const Status& error);
+  void finish_commit();
 
   Reactor& reactor_;
   ReservationStore& store_;
@@ -91,6 +95,7 @@ class StateCommitter {
   std::shared_ptr<StateUpdate> update_;  // In flight.
   std::vector<Callback<void()>> callbacks_;
   uint32_t pending_part_count_ = 0;  // The store, and the copies.
+  bool has_copies_ = false;          // Of the latest commit.
   bool is_retrying_ = false;
 
   std::unique_ptr<DeferredCall> start_call_;

@@ -40,7 +40,7 @@ StoreCopies::StoreCopies(Reactor& reactor, Drives& drives)
 }
 
 void StoreCopies::commit_update(const StoredState& state, const StateUpdate& update,
-                                Callback<void()> on_done) {
+                                Callback<void(bool)> on_done) {
   CHECK(!on_done_);
   state_ = &state;
   update_ = &update;
@@ -158,13 +158,15 @@ void StoreCopies::finish_write(uint32_t drive_index, const Status& status) {
   });
   const DriveUse& use = *state_->drive_use;
   if (use.count_devices(durable_drives) >= count_required_copies(use)) {
-    complete_commit();
+    complete_commit(/*is_copied=*/true);
+  } else if (absl::IsResourceExhausted(status) && ++full_drive_count_ >= holder_count_) {
+    complete_commit(/*is_copied=*/false);
   } else {
     add_holders();
   }
 }
 
-void StoreCopies::complete_commit() {
+void StoreCopies::complete_commit(bool is_copied) {
   overdue_timer_->cancel();
   complete_commit_count_ = update_->history->counters.commit_count;
   // An overdue commit has added holders. Those that it has done without give way.
@@ -175,10 +177,11 @@ void StoreCopies::complete_commit() {
     }
   }
   snapshot_.reset();
+  full_drive_count_ = 0;
   failed_drives_.reset();
   start_erasures();
   DEBUG_ONLY(check_invariants());
-  std::exchange(on_done_, nullptr)();
+  std::exchange(on_done_, nullptr)(is_copied);
 }
 
 // No holder is retired, since all drives may be this slow.

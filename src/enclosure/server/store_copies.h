@@ -26,8 +26,11 @@ class StoreCopies {
   StoreCopies(Reactor& reactor, Drives& drives);
 
   // Stores `update`, which follows `state` and the previous call. Both stay valid until `on_done`
-  // has run, which may never happen inside this call. `state` has a DriveUse.
-  void commit_update(const StoredState& state, const StateUpdate& update, Callback<void()> on_done);
+  // has run, which may never happen inside this call. `state` has a DriveUse. `on_done` gets
+  // false if the file system has no room for the copies, which must not stop a takeover or
+  // deletion.
+  void commit_update(const StoredState& state, const StateUpdate& update,
+                     Callback<void(bool)> on_done);
 
  private:
   using Record = std::shared_ptr<const AlignedBuffer>;
@@ -49,7 +52,7 @@ class StoreCopies {
   static void retire_holder(Drive& drive);
   void start_write(uint32_t drive_index);
   void finish_write(uint32_t drive_index, const Status& status);
-  void complete_commit();
+  void complete_commit(bool is_copied);
   void handle_overdue_commit();
   void start_erasures();
   DriveMask select_holders() const;
@@ -68,7 +71,8 @@ class StoreCopies {
   Record snapshot_;            // The first new holder creates it.
   uint32_t holder_count_ = 0;  // Its target.
   DriveMask failed_drives_;
-  Callback<void()> on_done_;
+  uint32_t full_drive_count_ = 0;
+  Callback<void(bool)> on_done_;
   std::unique_ptr<Timer> overdue_timer_;
 };
 

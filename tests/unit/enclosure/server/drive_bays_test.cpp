@@ -261,6 +261,25 @@ TEST_F(Bays, DoNotRebuildTheStoreWhileThreeDrivesMayHaveALaterCommit) {
   EXPECT_EQ(read_table().reservations.at(first_partition_id).marker, 2);
 }
 
+TEST_F(Bays, CommitInAFullFileSystemAndThenRefuseTheEarlierCopies) {
+  advance_marker(1);
+  wait_until([&] { return list_holders(1).size() == 5; });
+  const uint32_t holder = list_holders(1).front();
+  const std::string earlier_copy = read_copy_area(holder);
+  drives_.has_no_room_for_copies = true;
+  advance_marker(2);
+  stop_enclosure();
+  write_bytes_at(get_path(holder), bay_drive_bytes + page_bytes, earlier_copy);
+  std::filesystem::rename(store_path_, store_path_ + ".removed");
+  EXPECT_ERROR(try_start_enclosure(), "is an old copy");
+
+  std::filesystem::rename(store_path_ + ".removed", store_path_);
+  drives_.has_no_room_for_copies = false;
+  restart_enclosure();
+  EXPECT_EQ(read_table().reservations.at(first_partition_id).marker, 2);
+  EXPECT_GE(list_holders(2).size(), 3);
+}
+
 TEST_F(Bays, RecreateAStoreThatIsRemovedWhileInUse) {
   std::filesystem::remove(store_path_);
   advance_marker(9);

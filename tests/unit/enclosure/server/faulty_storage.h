@@ -108,6 +108,10 @@ struct FaultyDrives final : Drives {
   void write_copy(uint32_t drive_index, uint64_t offset_bytes,
                   std::shared_ptr<const AlignedBuffer> pages, Reactor& reactor,
                   Callback<void(Status)> on_done) override {
+    if (has_no_room_for_copies) {
+      reactor.post(std::bind_front(std::move(on_done), absl::ResourceExhaustedError("full")));
+      return;
+    }
     copied_bytes += pages->size() * page_bytes;
     files->write_copy(drive_index, offset_bytes, std::move(pages), reactor, std::move(on_done));
   }
@@ -162,6 +166,7 @@ struct FaultyDrives final : Drives {
   std::atomic<uint64_t> injected_failure_count = 0;
   std::atomic<uint64_t> read_count = 0;
   std::atomic<uint64_t> copied_bytes = 0;
+  std::atomic<bool> has_no_room_for_copies = false;
 };
 
 struct FaultyStore final : ReservationStore {
