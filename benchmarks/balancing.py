@@ -30,7 +30,7 @@ job_text = """
 [load]
 rw=randrw
 bs=4k
-iodepth=16
+iodepth=64
 norandommap
 time_based
 runtime=1h

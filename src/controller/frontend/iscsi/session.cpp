@@ -37,7 +37,7 @@ std::string answer_text_keys(const TextKeys& keys, const Catalog& catalog,
 }  // namespace
 
 Session::Session(WorkerContext& context, SessionRequest& request,
-                 std::shared_ptr<SessionState> state)
+                 const std::shared_ptr<SessionState>& state)
     : Session(context, std::move(request.socket), state,
               {.parameters = request.login.parameters,
                .stat_sn = request.response.header.stat_sn + 1,

@@ -20,7 +20,8 @@ namespace dyad::iscsi {
 class Session final : public Connection, private scsi::Nexus::Transport {
  public:
   // Sends the last login response.
-  Session(WorkerContext& context, SessionRequest& request, std::shared_ptr<SessionState> state);
+  Session(WorkerContext& context, SessionRequest& request,
+          const std::shared_ptr<SessionState>& state);
   Session(WorkerContext& context, MovedSession& moved);
 
   // Adopts the catalog of the WorkerContext.

@@ -146,14 +146,14 @@ class Target final : public FrontEnd, private Router {
   // The last queue of a connection ends its admission.
   void destroy_queue(size_t worker_index, const Queue& queue) override {
     workers_.post_to_worker(worker_index, [this, &queue](Worker& worker) {
-      const QueueIdentity identity = queue.get_identity();
+      auto end_admission = [this, identity = queue.get_identity()] {
+        registry_.remove_queue(identity.association->cntlid, identity.connect_command.qid,
+                               identity.admitted_worker_index);
+      };
       const bool has_successor = queue.has_successor();
       worker.destroy_queue(queue);
       if (!has_successor) {
-        options_.control_reactor->post([this, identity] {
-          registry_.remove_queue(identity.association->cntlid, identity.connect_command.qid,
-                                 identity.admitted_worker_index);
-        });
+        options_.control_reactor->post(std::move(end_admission));
       }
     });
   }
