@@ -24,9 +24,10 @@ dyad_add_test(sim SOURCES ${scenario_sources} DEPENDS dyad_sim_campaign)
 # every volume in the store of level 4.
 set(store_suites
     *Failover* *Handover* Backpressure Resize Firmware *FieldFailure* SlowResync SlowFailure
-    EightHostCluster Seeds/LoadProperty *Quarantine Seeds/SafetyRule Seeds/SwappedCache Seeds/CacheScrub
+    EightHostCluster *Quarantine Seeds/SafetyRule Seeds/SwappedCache Seeds/CacheScrub
     Seeds/RecentCacheCopy CacheAfterAReplay AbandonedHistory OldEnclosureCopy BoundedWork
-    Protocols/SwappedMedia OldMedia VolumeLimits ThrottledVolume Writes/JournalCopy FullPartnerCache)
+    Protocols/SwappedMedia OldMedia VolumeLimits ThrottledVolume Writes/JournalCopy FullPartnerCache
+    NoisyNeighbor JournalOverload *WriteStarvation SlowSyncs)
 list(JOIN store_suites ".*:" store_filter)
 string(APPEND store_filter ".*:JournaledMode.PowerLoss*:JournaledMode.IsUsed*"
        "-*/1?:*/2?:*/3?"  # Ten seeds of each.

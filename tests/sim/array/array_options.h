@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cstdlib>
 #include <vector>
 
 #include "common/base/ids.h"
@@ -56,6 +57,20 @@ struct VolumeOptions {
   uint32_t block_bytes = sector_bytes;
   uint64_t unused_bytes = 0;  // A Workload uses only the rest, so a large volume stays sparse.
 };
+
+// Returns whether every array has format level 4, whatever its options say.
+inline bool is_store_forced() { return std::getenv("DYAD_SIM_USE_STORE") != nullptr; }
+
+// A store whose stripes, segments and roots cost about as much as a real one's. Tests of load use
+// it.
+inline StoreSpec make_wide_store() {
+  return {.drive_bytes = 256 * mib,
+          .geometry = StoreGeometry{.unit_bytes = 256 * kib,
+                                    .max_fragment_bytes = 16 * kib,
+                                    .region_unit_count = 8,
+                                    .root_slot_bytes = 64 * kib},
+          .allows_overcommitment = true};
+}
 
 struct ArrayOptions {
   uint64_t seed = 1;

@@ -22,7 +22,7 @@ constexpr Duration settle_timeout = 60s;
 // CTest runs the directed tests a second time with this variable, which puts all volumes in the
 // store.
 ArrayOptions apply_format_level_override(ArrayOptions options) {
-  if (std::getenv("DYAD_SIM_USE_STORE") != nullptr) {
+  if (is_store_forced()) {
     options.format_level = store_format_level;
   }
   return options;

@@ -18,6 +18,8 @@ struct ProcessOptions {
   Duration max_scheduling_delay = 20us;
   // The share of iterations, in thousandths, that are delayed by up to 10 ms.
   uint32_t preemption_permille = 0;
+  // Its cores need this multiple of the time that charge_work reports.
+  uint32_t work_factor = 1;
 };
 
 // Runs an action at the n-th occurrence of something.
@@ -68,6 +70,7 @@ class Process {
   }
 
   Network& get_network() { return network_; }
+  const ProcessOptions& get_options() const { return options_; }
   Simulation& get_simulation() { return network_.get_simulation(); }
   Machine& get_machine() { return machine_; }
   size_t get_reactor_count() const { return reactors_.size(); }

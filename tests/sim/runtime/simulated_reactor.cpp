@@ -210,7 +210,7 @@ void SimulatedReactor::run_iteration() {
 void SimulatedReactor::run_callback(Callback<void()>& callback) {
   metered_work = {};
   callback();
-  work_end_time_ += metered_work;
+  work_end_time_ += metered_work * process_.get_options().work_factor;
   if (metered_work > max_callback_work) {
     simulation_.report_violation("a callback worked for {} us, more than max_callback_work={} us",
                                  metered_work / 1us, max_callback_work / 1us);

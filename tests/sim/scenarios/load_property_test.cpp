@@ -1,246 +1,287 @@
-// Properties of the scheduler for random mixes of traffic, with a full cache.
-#include <list>
-
-#include "sim/scenarios/random_load.h"
+// Properties of the scheduler for random mixes of traffic. See docs/admission.md.
+#include "sim/scenarios/load_scenario.h"
 #include "support/seed_count.h"
 
 namespace dyad::sim {
 namespace {
 
-constexpr uint64_t drive_bytes_per_second = 24 * mib;
-// The cache holds only 2 s of the drives' rate, so its reserve lasts about one batch of destage.
-constexpr Duration max_steady_wait = 200ms;
-constexpr double min_drive_load_percent = 80;
-constexpr VolumeId volume_count = 8;
-constexpr size_t small_host_count = 4;
-constexpr size_t bulk_host_count = 2;
+constexpr Duration max_small_wait = 100ms;
+constexpr Duration max_large_wait = 500ms;
+constexpr double min_share_of_spare_capacity = 0.8;
+constexpr double min_percent_of_peak = 90;
 
-enum class Event : uint8_t { none, crash, swap, double_kill, drain, hang, enclosure_restart };
-constexpr uint64_t event_count = static_cast<uint64_t>(Event::enclosure_restart) + 1;
+enum class Event : uint8_t {
+  none,
+  crash,
+  swap,
+  double_kill,
+  drain,
+  hang,
+  enclosure_restart,
+  // Only format level 4 serves through these.
+  failed_drive,
+  hung_drive,
+  slow_drive,
+};
+constexpr uint64_t store_event_count = static_cast<uint64_t>(Event::slow_drive) + 1;
+constexpr uint64_t home_event_count = static_cast<uint64_t>(Event::failed_drive);
 
-ArrayOptions draw_options(uint64_t seed, Random& random) {
-  ArrayOptions options{.seed = seed,
-                       .enclosure = {.write_bytes_per_second = drive_bytes_per_second},
-                       .cache_bytes = 48 * mib,
-                       .shard_count = random.draw_between(1, 4),
-                       .transfer_limit_bytes = 256 * kib,
-                       .journal_record_capacity = 65536,
-                       .format_level = 3};
-  options.volumes.assign(volume_count, {.size_bytes = 256 * mib});
-  options.store.drive_bytes = 256 * mib;
-  options.store.geometry = {.unit_bytes = 128 * kib,
-                            .max_fragment_bytes = 16 * kib,
-                            .region_unit_count = 8,
-                            .root_slot_bytes = 64 * kib};
-  options.hosts.resize(small_host_count + bulk_host_count);
-  for (host::InitiatorOptions& host : options.hosts) {
-    host.path_policy = random.choose_value({host::PathPolicy::sticky, host::PathPolicy::all_paths});
+// Returns how long the event stops a request without any load.
+Duration get_pause(Event event) {
+  switch (event) {
+    case Event::none:
+      return {};
+    case Event::crash:
+    case Event::swap:
+    case Event::drain:
+    case Event::failed_drive:
+      return 50ms;
+    case Event::hang:
+    case Event::hung_drive:
+    case Event::slow_drive:
+      return 300ms;
+    case Event::enclosure_restart:
+      return 500ms + 100ms;  // The outage, and a reconnection.
+    case Event::double_kill:
+      return 1s + 300ms;  // The outage, a boot and the hosts' reconnections.
   }
-  const bool has_batteries = random.draw_percent(70);
-  for (ControllerNodeOptions& controller : options.controllers) {
-    controller.battery_backed = has_batteries;
-  }
-  return options;
 }
 
-// All volumes, one or two hot ones, or those of one controller.
-std::vector<VolumeId> draw_volume_ids(Random& random) {
-  return random.choose_value<std::vector<VolumeId>>(
-      {{1, 2, 3, 4, 5, 6, 7, 8}, {1}, {1, 5}, {2, 4, 6, 8}});
+// The properties appear in the output of --gtest_output=json.
+void expect_at_most(const char* name, Duration wait, Duration limit) {
+  testing::Test::RecordProperty(name, static_cast<int>(wait / 1ms));
+  EXPECT_LE(wait / 1ms, limit / 1ms) << name;
 }
 
-LoadSpec draw_small_load(Random& random) {
-  return {.volume_ids = draw_volume_ids(random),
-          .length_bytes = random.choose_value<uint32_t>({4 * kib, 8 * kib, 16 * kib}),
-          .alignment_bytes = random.choose_value<uint32_t>({page_bytes, page_bytes, sector_bytes}),
-          .read_percent = random.choose_value<uint32_t>({0, 30})};
+void expect_at_least(const char* name, double percent, double min_percent) {
+  testing::Test::RecordProperty(name, static_cast<int>(percent));
+  EXPECT_GE(percent, min_percent) << name;
 }
 
-// The model of the drives' capacity. It returns the bytes that they write for one of `load`.
-double get_write_amplification(const SimulatedArray& array, const LoadSpec& load,
-                               bool is_journaling) {
-  const double data_page_count = static_cast<double>(load.length_bytes) / page_bytes;
-  const double page_count = data_page_count + (load.alignment_bytes < page_bytes ? 1 : 0);
-  double drive_page_count = 0;
-  if (array.get_options().has_store()) {
-    // Parity and the map. A commit of a few pages has two more fragments and its header.
-    drive_page_count = 1.5 * page_count + (is_journaling ? 1.5 * page_count + 3 : 0);
-  } else {
-    // A table sector and a list entry. A commit also writes a sector of the index.
-    drive_page_count = page_count + 0.25 + (is_journaling ? data_page_count + 0.125 : 0);
-  }
-  return drive_page_count / data_page_count;
-}
-
-class LoadProperty : public testing::TestWithParam<uint64_t> {
+// The parameters are the format level and the seed.
+class LoadProperty : public testing::TestWithParam<std::tuple<uint32_t, uint64_t>> {
  protected:
-  // Each host takes the same part of `load_percent` of the drives' capacity.
-  void start_small_loads(uint32_t load_percent, bool is_journaling) {
-    for (size_t host_index = 0; host_index < small_host_count; ++host_index) {
-      LoadSpec spec = draw_small_load(random_);
-      spec.written_bytes_per_second = static_cast<uint64_t>(
-          static_cast<double>(drive_bytes_per_second * load_percent) / 100 / small_host_count /
-          get_write_amplification(array_, spec, is_journaling));
-      small_loads_.emplace_back(array_, host_index, spec);
+  static uint64_t get_seed() { return std::get<1>(GetParam()); }
+
+  LoadScenario& create_scenario() { return scenario_.emplace(options_); }
+
+  // One host has half of `load_percent` in every second seed.
+  void start_small_loads(double load_percent, bool is_journaling) {
+    const double first_fraction = random_.choose_value({0.25, 0.5});
+    for (size_t index = 0; index < small_host_count; ++index) {
+      const double fraction =
+          index == 0 ? first_fraction : (1 - first_fraction) / (small_host_count - 1);
+      scenario_->start_small_load(draw_small_load(random_), load_percent * fraction, is_journaling);
     }
   }
 
-  void start_bulk_loads() {
+  // Their outstanding bytes take the spare capacity at most a third of max_large_wait.
+  void start_bulk_loads(double spare_percent, bool is_journaling) {
     for (size_t index = 0; index < bulk_host_count; ++index) {
-      const uint32_t length_bytes = random_.choose_value<uint32_t>({64 * kib, 256 * kib});
-      bulk_loads_.emplace_back(array_, small_host_count + index,
-                               LoadSpec{.volume_ids = draw_volume_ids(random_),
-                                        .length_bytes = length_bytes,
-                                        .read_percent = random_.choose_value<uint32_t>({0, 0, 50}),
-                                        .max_depth = random_.choose_value<size_t>({1, 2})});
+      LoadSpec spec{.volume_ids = draw_volume_ids(random_),
+                    .length_bytes = random_.choose_value<uint32_t>({64 * kib, 128 * kib}),
+                    .read_percent = random_.choose_value<uint32_t>({0, 0, 50})};
+      const auto max_bytes = static_cast<uint32_t>(
+          load_drive_bytes_per_second * spare_percent / 100 * to_milliseconds(max_large_wait) /
+          3000 / bulk_host_count / scenario_->get_write_amplification(spec, is_journaling));
+      spec.length_bytes = std::min(spec.length_bytes, std::bit_floor(max_bytes));
+      spec.max_depth = std::min(random_.draw_between(1, 4), max_bytes / spec.length_bytes);
+      scenario_->bulk_loads.emplace_back(scenario_->array, small_host_count + index, spec);
     }
   }
 
-  // The journal pool is preallocated first.
-  Status fill_cache() {
-    RETURN_IF_ERROR(array_.run_for(6s));
-    RandomLoad& load = fill_.emplace(
-        array_, small_host_count,
-        LoadSpec{
-            .volume_ids = {1, 2, 3, 4, 5, 6, 7, 8}, .length_bytes = 256 * kib, .max_depth = 4});
-    const auto is_full = [this] {
-      return get_dirty_bytes(scenario_.a) + get_dirty_bytes(scenario_.b) >
-             array_.get_options().cache_bytes * 85 / 100;
-    };
-    // Without batteries, destage may keep up with the journal.
-    array_.poll_until(is_full, 3s).IgnoreError();
-    load.stop();
-    return array_.get_simulation().get_verdict();
-  }
-
-  // Returns how long no controller could serve.
-  StatusOr<Duration> run_event(Event event) {
-    ControllerNode& victim = random_.draw_percent(50) ? scenario_.a : scenario_.b;
-    ControllerNode& survivor = &victim == &scenario_.a ? scenario_.b : scenario_.a;
-    const Slot slot = &victim == &scenario_.a ? Slot::a : Slot::b;
-    Duration outage{};
+  Status begin_event(Event event, Slot slot) {
+    SimulatedArray& array = scenario_->array;
+    Administrator& administrator = scenario_->administrator;
+    DriveFault& fault = array.get_enclosure().get_drive_faults()[random_.draw_index(drive_count)];
     switch (event) {
       case Event::none:
         break;
       case Event::crash:
       case Event::double_kill:
-        victim.kill();
+        array.get_controller(slot).kill();
         break;
       case Event::swap:
-        victim.replace_with_spare();
+        array.get_controller(slot).replace_with_spare();
         break;
       case Event::drain:
-        RETURN_IF_ERROR(administrator_.wait_for_result(administrator_.drain_controller(slot)));
-        break;
+        return administrator.wait_for_result(administrator.drain_controller(slot));
       case Event::hang:
-        array_.pause_controller(slot);
+        array.pause_controller(slot);
         break;
       case Event::enclosure_restart:
-        outage = 500ms;
-        array_.get_enclosure().kill();
-        RETURN_IF_ERROR(array_.run_for(outage));
-        array_.get_enclosure().start();
+        array.get_enclosure().kill();
+        RETURN_IF_ERROR(array.run_for(500ms));
+        array.get_enclosure().start();
+        break;
+      case Event::failed_drive:
+        fault.is_failed = true;
+        break;
+      case Event::hung_drive:
+        fault.is_hung = true;
+        break;
+      case Event::slow_drive:
+        fault.extra_read_delay = fault.extra_write_delay = 1s;
         break;
     }
-    RETURN_IF_ERROR(array_.run_for(2s));
+    return {};
+  }
+
+  Status run_event(Event event) {
+    SimulatedArray& array = scenario_->array;
+    const Slot slot = random_.choose_value({Slot::a, Slot::b});
+    RETURN_IF_ERROR(begin_event(event, slot));
+    RETURN_IF_ERROR(array.run_for(2s));
     if (event == Event::double_kill) {
-      outage = 1s;
+      ControllerNode& survivor = array.get_controller(slot == Slot::a ? Slot::b : Slot::a);
       survivor.kill();
-      RETURN_IF_ERROR(array_.run_for(outage));
+      RETURN_IF_ERROR(array.run_for(1s));
       survivor.start();
-      RETURN_IF_ERROR(array_.run_for(3s));
+      RETURN_IF_ERROR(array.run_for(3s));
     }
     if (event == Event::drain) {
-      RETURN_IF_ERROR(administrator_.wait_for_result(administrator_.rejoin_controllers()));
+      Administrator& administrator = scenario_->administrator;
+      RETURN_IF_ERROR(administrator.wait_for_result(administrator.rejoin_controllers()));
     }
-    array_.heal();
-    RETURN_IF_ERROR(array_.wait_until_settled());
-    return outage;
-  }
-
-  Duration get_time() { return array_.get_simulation().get_time(); }
-
-  static Duration find_longest_wait(const std::list<RandomLoad>& loads, Duration time) {
-    Duration wait{};
-    for (const RandomLoad& load : loads) {
-      wait = std::max(wait, load.find_longest_wait(time));
+    if (event >= Event::failed_drive) {
+      return {};  // The drive stays faulty.
     }
-    return wait;
+    array.heal();
+    return array.wait_until_settled();
   }
 
-  // Returns the percentage of the drives' capacity that the writes since `time` have needed.
-  double measure_drive_load(const std::list<RandomLoad>& loads, Duration time, bool is_journaling) {
-    double byte_count = 0;
-    for (const RandomLoad& load : loads) {
-      byte_count += static_cast<double>(load.count_written_bytes(time)) *
-                    get_write_amplification(array_, load.get_spec(), is_journaling);
+  // Runs `spec` on every small host. Returns the bytes per second that they write once it has
+  // settled.
+  double measure_rate(const LoadSpec& spec, std::list<RandomLoad>& loads, Duration duration) {
+    for (size_t host_index = 0; host_index < small_host_count; ++host_index) {
+      loads.emplace_back(scenario_->array, host_index, spec);
     }
-    return byte_count / drive_bytes_per_second * 100'000 / to_milliseconds(get_time() - time);
+    if (spec.written_bytes_per_second == 0) {
+      scenario_->run_until_cache_is_full(2 * duration);
+    }
+    EXPECT_OK(scenario_->array.run_for(duration / 2));
+    const Duration start_time = scenario_->get_time();
+    EXPECT_OK(scenario_->array.run_for(duration));
+    uint64_t byte_count = 0;
+    for (RandomLoad& load : loads) {
+      byte_count += load.count_written_bytes(start_time);
+      load.stop();
+    }
+    return static_cast<double>(byte_count) * 1000 / to_milliseconds(duration);
   }
 
-  // The properties appear in the output of --gtest_output=json.
-  static void expect_at_most(const char* name, Duration wait, Duration limit) {
-    RecordProperty(name, static_cast<int>(wait / 1ms));
-    EXPECT_LE(wait / 1ms, limit / 1ms) << name;
+  // Compares the completed writes of `spec` at three times their peak rate with that rate.
+  void expect_rate_near_peak(LoadSpec spec, Duration duration) {
+    spec.max_depth = 256 * kib / spec.length_bytes;
+    const double peak_rate = measure_rate(spec, scenario_->bulk_loads, duration);
+    RecordProperty("peak_kib_per_second", static_cast<int>(peak_rate / kib));
+    spec.written_bytes_per_second = static_cast<uint64_t>(3 * peak_rate / small_host_count);
+    // The outstanding writes need twice the hosts' I/O timeout.
+    spec.max_depth = static_cast<size_t>(peak_rate / 2 / small_host_count / spec.length_bytes) + 1;
+    expect_at_least("percent_of_peak",
+                    100 * measure_rate(spec, scenario_->small_loads, duration) / peak_rate,
+                    min_percent_of_peak);
   }
 
-  void expect_drives_busy(Duration start_time, bool is_journaling) {
-    const double load_percent = measure_drive_load(small_loads_, start_time, is_journaling) +
-                                measure_drive_load(bulk_loads_, start_time, is_journaling);
-    RecordProperty("drive_percent", static_cast<int>(load_percent));
-    EXPECT_GE(load_percent, min_drive_load_percent);
+  LoadSpec draw_overload() {
+    LoadSpec spec = draw_small_load(random_);
+    spec.length_bytes = random_.draw_percent(25) ? 128 * kib : spec.length_bytes;
+    return spec;
   }
 
-  bool has_batteries() const { return array_.get_options().controllers[0].battery_backed; }
-
-  Random random_{GetParam()};
-  IdleScenario scenario_{draw_options(GetParam(), random_)};
-  SimulatedArray& array_ = scenario_.array;
-  Administrator& administrator_ = scenario_.administrator;
-  std::optional<RandomLoad> fill_;
-  std::list<RandomLoad> small_loads_;
-  std::list<RandomLoad> bulk_loads_;
+  Random random_{get_seed()};
+  ArrayOptions options_ = draw_load_options(std::get<0>(GetParam()), get_seed(), random_);
+  std::optional<LoadScenario> scenario_;
 };
 
 TEST_P(LoadProperty, WaitsAreBoundedAndBacklogsEndBelowCapacity) {
-  const auto event = static_cast<Event>(GetParam() % event_count);
-  const bool may_journal =
-      !has_batteries() || (event != Event::none && event != Event::enclosure_restart);
-  const uint32_t load_percent = random_.draw_between(30, 79);
-  ASSERT_OK(fill_cache());
+  LoadScenario& scenario = create_scenario();
+  const auto event = static_cast<Event>(
+      get_seed() % (options_.has_store() ? store_event_count : home_event_count));
+  const bool is_journaled = !scenario.has_batteries();
+  const bool may_journal = is_journaled || (event > Event::none && event <= Event::hang);
+  const double load_percent = random_.draw_between(30, 79);
+  RecordProperty("mix", fmt::format("{}%,shards={},journaled={}", load_percent,
+                                    options_.shard_count, is_journaled));
+  ASSERT_OK(scenario.fill_cache());
   start_small_loads(load_percent, may_journal);
-  start_bulk_loads();
-  ASSERT_OK(array_.run_for(1s));
-  const Duration steady_time = get_time();
-  ASSERT_OK(array_.run_for(1s));
-  expect_at_most("steady_ms", find_longest_wait(small_loads_, steady_time), max_steady_wait);
-  expect_drives_busy(steady_time, !has_batteries());
+  start_bulk_loads(100 - load_percent, may_journal);
+  ASSERT_OK(scenario.array.run_for(1s));
 
-  const Duration event_time = get_time();
-  ASSERT_OK_AND_ASSIGN(const Duration outage, run_event(event));
-  ASSERT_OK(array_.run_for(2s));
-  const Duration end_time = get_time();
-  ASSERT_OK(array_.run_for(1s));
-  expect_at_most("small_ms", find_longest_wait(small_loads_, event_time) - outage, 1s);
-  expect_at_most("large_ms", find_longest_wait(bulk_loads_, event_time) - outage, 1s);
-  expect_at_most("end_ms", find_longest_wait(small_loads_, end_time), max_steady_wait);
-}
-
-TEST_P(LoadProperty, CompletedWorkStaysNearCapacityAtThreeTimesThat) {
-  const bool is_solo = GetParam() % 2 == 1;
-  const bool is_journaling = is_solo || !has_batteries();
-  ASSERT_OK(fill_cache());
-  if (is_solo) {
-    scenario_.b.kill();
+  const Duration steady_time = scenario.get_time();
+  ASSERT_OK(scenario.array.run_for(2s));
+  expect_at_most("steady_ms", find_longest_wait(scenario.small_loads, steady_time), max_small_wait);
+  const double small_percent =
+      scenario.measure_drive_load(scenario.small_loads, steady_time, is_journaled);
+  const double bulk_percent =
+      scenario.measure_drive_load(scenario.bulk_loads, steady_time, is_journaled);
+  if (is_journaled) {
+    // The cost of the journal's groups is too uncertain to tell how much is spare.
+    expect_at_least("drive_percent", small_percent + bulk_percent,
+                    100 * min_share_of_spare_capacity);
+  } else {
+    expect_at_least("bulk_percent", 100 * bulk_percent / (100 - small_percent),
+                    100 * min_share_of_spare_capacity);
   }
-  start_small_loads(300, is_journaling);
-  ASSERT_OK(array_.run_for(2s));
-  const Duration start_time = get_time();
-  ASSERT_OK(array_.run_for(3s));
-  expect_drives_busy(start_time, is_journaling);
+
+  const Duration event_time = scenario.get_time();
+  const Duration pause = get_pause(event);
+  ASSERT_OK(run_event(event));
+  // The backlog of the pause has ended by then. The pause begins within 2 s.
+  const Duration end_time =
+      event_time + 2s + pause +
+      std::chrono::duration_cast<Duration>(pause * load_percent / (100 - load_percent) /
+                                           min_share_of_spare_capacity);
+  ASSERT_OK(scenario.array.run_for(std::max<Duration>(end_time - scenario.get_time(), 500ms)));
+  const Duration last_time = scenario.get_time();
+  ASSERT_OK(scenario.array.run_for(1s));
+  expect_at_most("small_ms", find_longest_wait(scenario.small_loads, event_time) - pause,
+                 max_small_wait);
+  expect_at_most("large_ms", find_longest_wait(scenario.bulk_loads, event_time) - pause,
+                 max_large_wait);
+  expect_at_most("end_ms", find_longest_wait(scenario.small_loads, last_time), max_small_wait);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LoadProperty, testing::ValuesIn(list_seeds(event_count)));
+using OverloadProperty = LoadProperty;
+
+TEST_P(OverloadProperty, DrivesStayNearTheirPeakAtThreeTimesThat) {
+  options_.cache_bytes = 48 * mib;
+  LoadScenario& scenario = create_scenario();
+  if (get_seed() % 2 == 1) {
+    scenario.b.kill();
+  }
+  ASSERT_OK(
+      scenario.array.run_for(options_.has_store() ? 0s : 6s));  // A journal pool is preallocated.
+  expect_rate_near_peak(draw_overload(), 3s);
+}
+
+TEST_P(OverloadProperty, CoresStayNearTheirPeakAtThreeTimesThat) {
+  options_.enclosure.write_bytes_per_second = 0;
+  options_.cache_bytes = 16 * mib;
+  options_.shard_count = 1;
+  for (ControllerNodeOptions& controller : options_.controllers) {
+    controller.process.work_factor = 20;
+  }
+  create_scenario();
+  expect_rate_near_peak(draw_overload(), 1500ms);
+}
+
+std::string name_parameters(const testing::TestParamInfo<LoadProperty::ParamType>& info) {
+  return std::to_string(std::get<1>(info.param));
+}
+
+auto list_parameters(uint32_t format_level, uint64_t seed_count) {
+  return testing::Combine(testing::Values(format_level), testing::ValuesIn(list_seeds(seed_count)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Store, LoadProperty,
+                         list_parameters(store_format_level, store_event_count), name_parameters);
+INSTANTIATE_TEST_SUITE_P(Home, LoadProperty,
+                         list_parameters(offered_format_level, home_event_count), name_parameters);
+INSTANTIATE_TEST_SUITE_P(Store, OverloadProperty, list_parameters(store_format_level, 4),
+                         name_parameters);
+INSTANTIATE_TEST_SUITE_P(Home, OverloadProperty, list_parameters(offered_format_level, 2),
+                         name_parameters);
 
 }  // namespace
 }  // namespace dyad::sim

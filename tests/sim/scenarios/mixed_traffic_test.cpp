@@ -17,7 +17,8 @@ ArrayOptions make_mixed_options() {
           .cache_bytes = 16 * mib,
           .shard_count = 1,
           .transfer_limit_bytes = mib,
-          .journal_record_capacity = 65536};
+          .journal_record_capacity = 65536,
+          .store = make_wide_store()};
 }
 
 HostIo make_write_io(VolumeId volume_id, uint32_t length_bytes) {

@@ -129,6 +129,7 @@ double measure_flood_slowdown(ArrayOptions options, size_t flood_depth) {
   options.volumes = {{.size_bytes = 64 * mib}, {}, {.size_bytes = mib}};
   options.cache_bytes = 16 * mib;
   options.shard_count = 1;
+  options.store = make_wide_store();
   Scenario scenario(std::move(options));
   scenario.workload.stop();
   RequestLoop quiet(scenario.array, 0, {.type = OperationType::write, .volume_id = 3}, 1, 4ms);

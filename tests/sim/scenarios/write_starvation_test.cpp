@@ -14,13 +14,15 @@ enum class Redundancy : uint8_t { mirrored, journaled, solo };
 using StarvationParameters = std::tuple<Redundancy, size_t, uint32_t>;
 
 ArrayOptions make_starvation_options(Redundancy redundancy) {
-  ArrayOptions options{.enclosure = {.write_bytes_per_second = 8 * mib},
+  // Destage frees 7.6 MiB/s in both cases, since the store also writes parity and summaries.
+  ArrayOptions options{.enclosure = {.write_bytes_per_second = (is_store_forced() ? 10 : 8) * mib},
                        .volumes = {{.size_bytes = 64 * mib}},
                        .cache_bytes = 8 * mib,
                        .shard_count = 1,
                        .transfer_limit_bytes = mib,
                        .journal_record_capacity = 65536};
   options.format_level = 3;
+  options.store = make_wide_store();
   options.hosts.resize(3);
   if (redundancy == Redundancy::solo) {
     // Behind a flood of write-throughs, these drives need over 250 ms for a started large write.

@@ -53,6 +53,8 @@ class BackingStore {
   // Call it before records with sectors are appended, in the same callback (rule S9). It is cheap,
   // and an `available` that no append follows costs nothing. Discards need no call.
   virtual WriteSpace admit_records(uint64_t /*record_count*/) { return WriteSpace::available; }
+  // Returns 1, or less as writes outrun the freeing of space. See compute_required_wait.
+  virtual double get_headroom() const { return 1; }
 
   virtual void set_destage_goal(const DestageGoal& goal) = 0;
   // It runs for each write, so it must be cheap.

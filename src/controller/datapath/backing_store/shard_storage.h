@@ -58,8 +58,8 @@ class ShardStorage {
   // It runs every 10 ms while it returns true, and once after any poll.
   virtual bool tick() = 0;
   // These run last in each poll and each tick, so that background work can yield to host writes.
-  // The first argument covers the caches of both controllers, and the second this one's.
-  virtual void finish_poll(bool /*is_any_cache_exhausted*/) {}
+  // The first argument covers both controllers' caches and the journal, and the second this cache.
+  virtual void finish_poll(bool /*are_writes_waiting*/) {}
   virtual void finish_tick(bool /*is_cache_exhausted*/) {}
 };
 

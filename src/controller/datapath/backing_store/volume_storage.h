@@ -29,8 +29,6 @@ class VolumeStorage {
   // Returns the LSN up to which destage should go first, to free journal space or to bound a
   // replay.
   virtual Lsn get_urgent_lsn() const = 0;
-  // Returns whether so many records wait for the journal's drives that new writes should wait too.
-  virtual bool is_journal_backlogged() const = 0;
   // Deallocates journal space that checkpoints have released. Returns whether that is under way, in
   // which case the shard's other volumes wait with theirs.
   virtual bool trim_journal() = 0;

@@ -25,8 +25,7 @@ void DrivePort::read_range(const DriveRange& range, uint64_t tag) {
 
 void DrivePort::write_range(const DriveRange& range, Bytes data, Durability durability,
                             uint64_t tag) {
-  queue_.client_->write(register_command({.tag = tag, .transfer_bytes = range.length_bytes}), range,
-                        durability, data);
+  queue_.client_->write(register_command({.tag = tag}), range, durability, data);
 }
 
 void DrivePort::deallocate_range(const DriveRange& range, uint64_t tag) {

@@ -46,7 +46,8 @@ class DrivePort {
   // Drops the completions of the commands in flight.
   void cancel_completions() { ++queue_.routes_[route_index_].cancel_count; }
 
-  // These three take a range of a drive instead of an address.
+  // These three take a range of a drive instead of an address. The scheduler's windows bound such
+  // writes, so their bytes do not count for can_start_request.
   void read_range(const DriveRange& range, uint64_t tag);
   void write_range(const DriveRange& range, Bytes data, Durability durability, uint64_t tag);
   void deallocate_range(const DriveRange& range, uint64_t tag);

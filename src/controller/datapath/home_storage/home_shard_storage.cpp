@@ -117,9 +117,8 @@ void HomeShardStorage::poll() {
   }
 }
 
-void HomeShardStorage::finish_poll(bool is_any_cache_exhausted) {
-  if (pool_ != nullptr &&
-      (is_any_cache_exhausted || pool_->is_full() || pool_->get_writer().is_backlogged())) {
+void HomeShardStorage::finish_poll(bool are_writes_waiting) {
+  if (pool_ != nullptr && (are_writes_waiting || pool_->is_full())) {
     resources_.write_wait_time.store(resources_.reactor.get_time(), std::memory_order_relaxed);
   }
 }

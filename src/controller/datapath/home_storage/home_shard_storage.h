@@ -43,7 +43,7 @@ class HomeShardStorage final : public ShardStorage {
   bool needs_partner_destage() const override;
   void poll() override;
   bool tick() override { return pool_ != nullptr && pool_->tick(); }
-  void finish_poll(bool is_any_cache_exhausted) override;
+  void finish_poll(bool are_writes_waiting) override;
   void finish_tick(bool is_cache_exhausted) override;
 
  private:

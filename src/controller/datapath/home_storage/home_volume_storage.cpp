@@ -65,8 +65,4 @@ Lsn HomeVolumeStorage::get_urgent_lsn() const {
                    subtract_saturating(log_.get_last_lsn(), retained_count)});
 }
 
-bool HomeVolumeStorage::is_journal_backlogged() const {
-  return pool_ != nullptr && pool_->get_writer().is_backlogged();
-}
-
 }  // namespace dyad

@@ -21,7 +21,6 @@ class HomeVolumeStorage final : public VolumeStorage {
   std::unique_ptr<JournalSink> create_journal_sink(Lsn start_lsn) override;
   std::unique_ptr<JournalReader> create_journal_reader() override;
   Lsn get_urgent_lsn() const override;
-  bool is_journal_backlogged() const override;
   bool trim_journal() override { return ring_space_.trim(); }
 
  private:

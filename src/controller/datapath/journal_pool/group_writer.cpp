@@ -101,19 +101,7 @@ void GroupWriter::write_indexes() {
   index_writer_.write_indexes(/*repeats_failed_writes=*/false);
 }
 
-bool GroupWriter::is_backlogged() const {
-  uint64_t record_count = 0;
-  return backlog_limit_.is_active() &&
-         std::ranges::any_of(all_sources_, [&](const GroupSource* source) {
-           record_count += source->log.get_last_lsn() - source->durable_lsn;
-           return record_count >= backlog_limit_.get_record_count();
-         });
-}
-
 void GroupWriter::poll() {
-  if (ended_group_count_ < submitted_group_count_) {
-    backlog_limit_.check_group_age(port_.get_time() - get_group(ended_group_count_).submit_time);
-  }
   if (retry_time_ && port_.get_time() >= *retry_time_) {
     retry_time_.reset();
   }
@@ -159,10 +147,8 @@ void GroupWriter::close_active_segment() {
 void GroupWriter::submit_group() {
   const uint64_t sequence = submitted_group_count_++;
   Group& group = get_group(sequence);
-  group = {.segment = active_,
-           .offset = active_->appends.group_offset,
-           .length_bytes = sector_bytes,
-           .submit_time = port_.get_time()};
+  group = {
+      .segment = active_, .offset = active_->appends.group_offset, .length_bytes = sector_bytes};
   GroupHeader& header = group.header;
   const uint32_t space_bytes = layout_.get_chunk_bytes() - group.offset % layout_.get_chunk_bytes();
   const auto has_room = [&] {
@@ -224,9 +210,6 @@ void GroupWriter::on_drive_completion(uint64_t sequence, DriveStatus status, Byt
   while (ended_group_count_ < submitted_group_count_ && get_group(ended_group_count_).is_complete) {
     count_group(get_group(ended_group_count_++));
   }
-  if (ended_group_count_ == submitted_group_count_ && sources_.empty()) {
-    backlog_limit_.note_empty_backlog();
-  }
 }
 
 void GroupWriter::count_group(const Group& group) {
@@ -247,8 +230,6 @@ void GroupWriter::count_group(const Group& group) {
   }
   segment.appends.uncounted_record_count -= group.header.record_count;
   uncounted_bytes_ -= group.length_bytes;
-  backlog_limit_.record_group_latency(group.header.record_count,
-                                      port_.get_time() - group.submit_time);
   is_failing_ = false;
   is_index_write_due_ = true;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "controller/datapath/cache/log_cursor.h"
-#include "controller/datapath/journal_pool/backlog_limit.h"
 #include "controller/datapath/journal_pool/index_writer.h"
 #include "controller/datapath/journal_pool/segment_allocator.h"
 
@@ -53,8 +52,6 @@ class GroupWriter : private DriveCompletionHandler {
 
   const DrivePort& get_port() const { return port_; }
   bool is_retrying() const { return retry_time_.has_value(); }
-  // Returns whether new writes must wait until the drives have caught up.
-  bool is_backlogged() const;
   bool is_out_of_space() const { return active_ == nullptr && allocator_.is_full(); }
   uint64_t get_drive_error_count() const {
     return drive_error_count_ + allocator_.get_drive_error_count();
@@ -67,7 +64,6 @@ class GroupWriter : private DriveCompletionHandler {
     Segment* segment = nullptr;
     uint32_t offset = 0;
     uint32_t length_bytes = 0;
-    TimePoint submit_time;
     bool is_complete = false;
     GroupHeader header;
     std::array<GroupSource*, GroupHeader::max_record_count> sources{};  // Null once removed.
@@ -89,7 +85,6 @@ class GroupWriter : private DriveCompletionHandler {
   IndexWriter index_writer_;
   std::vector<GroupSource*> all_sources_;
   IntrusiveList<GroupSource, std::identity> sources_;
-  BacklogLimit backlog_limit_;
   Segment* active_ = nullptr;
   std::array<Group, 128> groups_;
   uint64_t submitted_group_count_ = 0;

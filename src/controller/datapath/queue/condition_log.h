@@ -14,7 +14,6 @@ class ConditionLog {
   enum Condition : uint8_t {
     cache_full,
     journal_full,
-    journal_backlog,
     ghost_suspected,
     store_full,
     condition_count
@@ -23,8 +22,8 @@ class ConditionLog {
   ConditionLog() { next_times_.fill(TimePoint::min()); }
 
   void report_condition(Condition condition, VolumeId volume_id, TimePoint now) {
-    constexpr std::array descriptions{"cache space", "journal space", "slow drives",
-                                      "a liveness proof", "space in the pool"};
+    constexpr std::array descriptions{"cache space", "journal space", "a liveness proof",
+                                      "space in the pool"};
     if (now >= next_times_[condition]) {
       next_times_[condition] = now + 1min;
       log_info("volume {}: a write waits for {}", volume_id, descriptions[condition]);

@@ -50,13 +50,14 @@ inline void enter_window(IoRequest& request, LatencyWindow& window, TimePoint no
   DCHECK(request.progress.window == nullptr);
   request.progress.window = &window;
   request.progress.admission_time = now;
-  window.begin_request(request.length_bytes);
+  request.progress.window_start_bytes =
+      static_cast<uint32_t>(window.begin_request(request.length_bytes));
 }
 
 inline void leave_window(IoRequest& request, bool has_succeeded) {
   if (LatencyWindow* window = std::exchange(request.progress.window, nullptr)) {
     if (has_succeeded) {
-      window->complete_request(request.length_bytes,
+      window->complete_request(request.length_bytes, request.progress.window_start_bytes,
                                request.origin->get_time() - request.progress.admission_time);
     } else {
       window->cancel_request(request.length_bytes);
@@ -102,6 +103,14 @@ inline bool has_expired(const IoRequest& request, TimePoint now) {
 
 inline bool is_about_to_expire(const IoRequest& request, TimePoint now) {
   return has_expired(request, now + min_hold_duration);
+}
+
+// Returns whether a write that starts now could commit after its host's I/O timeout, although its
+// retry would not. The host would then reset its path, and the write would be journaled again.
+inline bool is_too_late_to_start(const IoRequest& request, Duration commit_latency, TimePoint now) {
+  const Duration wait = now - request.progress.arrival_time;
+  return !request.allows_long_hold && !request.progress.is_partly_written &&
+         wait > min_hold_duration && wait + commit_latency * 3 / 2 > max_hold_duration * 3 / 2;
 }
 
 // Gives an expired, throttled request another max_hold_duration, if its host still waits for it.

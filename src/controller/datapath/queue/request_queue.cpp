@@ -5,9 +5,6 @@
 namespace dyad {
 namespace {
 
-// It covers a shard's tick and the round trip of a retry.
-constexpr Duration frame_reservation_duration = 25ms;
-
 // How long a partly done write waits instead of getting `busy`. Linux times out after 30 s.
 constexpr Duration max_outage_hold_duration = 20s;
 
@@ -67,11 +64,11 @@ RequestQueue::Selection RequestQueue::select_class(RequestClassMask classes, boo
     const IoRequest& request = *lane.requests.front();
     const TimePoint first_time = request.progress.first_arrival_time;
     const RequestClass ranked_class = is_limited ? get_base_class(request) : get_class(request);
-    const Rank rank =
-        resources_.compute_rank(ranked_class, request.host_id, now - first_time,
-                                std::max(lane.service_time, first_time) - first_time, now);
-    if (rank > best.rank) {
-      best = {get_class(request), rank};
+    const Duration priority =
+        resources_.compute_priority(ranked_class, request.host_id, now - first_time,
+                                    std::max(lane.service_time, first_time) - first_time);
+    if (priority > best.priority) {
+      best = {get_class(request), priority};
     }
   }
   return best;
@@ -79,10 +76,17 @@ RequestQueue::Selection RequestQueue::select_class(RequestClassMask classes, boo
 
 void RequestQueue::add_request(IoRequest& request) {
   leave_window(request, false);  // A read whose confirmation was lost starts again.
-  request.progress.class_index = static_cast<uint8_t>(
-      resources_.classify_request(get_base_class(request), request.host_id, get_cost_bytes(request),
-                                  request.progress.arrival_time));
-  seniority_.enqueue_request(get_lane(request).requests, request);
+  const bool is_retry = seniority_.restore_age(request);
+  request.progress.class_index = static_cast<uint8_t>(resources_.classify_request(
+      get_base_class(request), request.host_id, is_retry ? 0 : get_cost_bytes(request),
+      get_requests(RequestClass::small_write).size() +
+          get_requests(RequestClass::excess_write).size(),
+      request.progress.arrival_time));
+  if (is_retry) {
+    insert_by_seniority(get_lane(request).requests, request);
+  } else {
+    get_lane(request).requests.push_back(request);
+  }
   count_request(request);
 }
 
@@ -130,24 +134,6 @@ void RequestQueue::sample_waits(RequestClassMask startable_classes, Duration dur
         contains_class(large_classes, request_class),
         duration * static_cast<int64_t>(lane.requests.size()));
   }
-}
-
-void RequestQueue::reserve_frames(TimePoint now) {
-  const IoRequest& request = *get_requests(RequestClass::large_write).front();
-  if (!is_behind_reservation(request, now)) {
-    frame_reservation_ = {request.progress.first_arrival_time, now + frame_reservation_duration};
-  }
-}
-
-bool RequestQueue::try_claim_frames(const IoRequest& request, TimePoint now) {
-  if (get_class(request) != RequestClass::large_write || has_started_slices(request)) {
-    return true;
-  }
-  if (is_behind_reservation(request, now)) {
-    return false;
-  }
-  frame_reservation_ = {};
-  return true;
 }
 
 void RequestQueue::expire_requests(TimePoint now) {

@@ -15,7 +15,7 @@ class RequestQueue {
  public:
   struct Selection {
     RequestClass request_class = RequestClass::small_read;
-    Rank rank;
+    Duration priority = Duration::min();
   };
 
   RequestQueue(ResourceScheduler& resources, RetrySeniority& seniority)
@@ -27,7 +27,7 @@ class RequestQueue {
   }
   // Returns the longest wait of a small write for the core, the mirror link or the drives.
   Duration get_small_write_wait(TimePoint now) const;
-  // Returns which of `classes` has the request with the highest rank. Each must have a request.
+  // Returns which of `classes` has the request with the highest priority. Each must have a request.
   // The classes of a limited volume share its limits, so no host's share counts there.
   Selection select_class(RequestClassMask classes, bool is_limited, TimePoint now) const;
   // Returns whether the first large write has started. No other queued request can have.
@@ -52,12 +52,6 @@ class RequestQueue {
   void set_wait_reason(RequestClassMask classes, WaitReason cause);
   // Adds `duration` for each request. Those outside `startable_classes` wait for an owner.
   void sample_waits(RequestClassMask startable_classes, Duration duration, WaitTimes& times) const;
-  // Notes that the first large write waits for frames. If it expires, the later ones wait briefly
-  // for its retry. Otherwise they would take the frames that have become free for it.
-  void reserve_frames(TimePoint now);
-  // Returns false if `request` must wait for such a retry. If it is that retry, the others need
-  // not.
-  bool try_claim_frames(const IoRequest& request, TimePoint now);
   // Returns the requests that have waited for max_hold_duration to their hosts for a retry. A
   // throttled request stays if its host allows that.
   void expire_requests(TimePoint now);
@@ -78,15 +72,7 @@ class RequestQueue {
     TimePoint service_time = TimePoint::min();
     WaitReason wait_reason = WaitReason::cpu;
   };
-  struct FrameReservation {
-    TimePoint first_arrival_time;
-    TimePoint expiry_time = TimePoint::min();
-  };
 
-  bool is_behind_reservation(const IoRequest& request, TimePoint now) const {
-    return now < frame_reservation_.expiry_time &&
-           request.progress.first_arrival_time > frame_reservation_.first_arrival_time;
-  }
   Lane& get_lane(const IoRequest& request) { return lanes_[request.progress.class_index]; }
   void count_request(const IoRequest& request);
   IoRequest& remove_request(IoRequest& request);
@@ -98,7 +84,6 @@ class RequestQueue {
   RequestClassMask waiting_classes_ = 0;
   bool has_removed_abandoned_request_ = false;  // Its retry may be queued already.
   TimePoint next_expiry_scan_time_ = TimePoint::min();
-  FrameReservation frame_reservation_;
   std::array<Lane, request_class_count> lanes_;
 };
 

@@ -28,9 +28,7 @@ uint64_t hash_range_and_data(const IoRequest& request) {
   return mix_bits(hash_range(request) + compute_crc32c(data));
 }
 
-// Such a request has waited as long as one that has expired. It needs no entry, which an identical
-// request could take.
-bool carries_own_turn(const IoRequest& request) { return request.prior_wait >= max_hold_duration; }
+}  // namespace
 
 void insert_by_seniority(RequestList& requests, IoRequest& request) {
   const TimePoint first_time = request.progress.first_arrival_time;
@@ -45,14 +43,9 @@ void insert_by_seniority(RequestList& requests, IoRequest& request) {
   requests.insert_after(position, request);
 }
 
-}  // namespace
-
 void RetrySeniority::remember_request(const IoRequest& request, IoStatus status) {
   if (status == IoStatus::revoked) {
     return;  // A host that regains access sends a new command, which has no claim to this turn.
-  }
-  if (carries_own_turn(request) && status != IoStatus::proof_required) {
-    return;
   }
   entries_.resize(entry_count);
   store_entry(hash_range(request), request, false);
@@ -72,21 +65,19 @@ void RetrySeniority::store_entry(uint64_t hash, const IoRequest& request, bool i
   expiry_time_ = std::max(expiry_time_, expiry_time);
 }
 
-void RetrySeniority::enqueue_request(RequestList& requests, IoRequest& request) {
-  TimePoint& arrival_time = request.progress.arrival_time;
+bool RetrySeniority::restore_age(IoRequest& request) {
   const std::optional<Entry> entry = take_entries(request);
-  if (!carries_own_turn(request)) {
-    request.progress.first_arrival_time = entry ? entry->first_arrival_time : arrival_time;
+  IoRequest::Progress& progress = request.progress;
+  progress.first_arrival_time = std::min(progress.first_arrival_time, progress.arrival_time);
+  if (!entry) {
+    return request.prior_wait >= max_hold_duration;
   }
-  if (!entry && !carries_own_turn(request)) {
-    requests.push_back(request);
-    return;
+  progress.first_arrival_time = std::min(progress.first_arrival_time, entry->first_arrival_time);
+  if (entry->is_same_command) {
+    progress.arrival_time = std::max(entry->expiry_time - entry_retention,
+                                     progress.arrival_time - max_hold_duration + min_hold_duration);
   }
-  if (entry && entry->is_same_command) {
-    arrival_time = std::max(entry->expiry_time - entry_retention,
-                            arrival_time - max_hold_duration + min_hold_duration);
-  }
-  insert_by_seniority(requests, request);
+  return true;
 }
 
 void RetrySeniority::promote_retries(RequestList& requests) {

@@ -7,6 +7,9 @@
 
 namespace dyad {
 
+// Queues `request` behind those that first arrived before it.
+void insert_by_seniority(RequestList& requests, IoRequest& request);
+
 // Lets a request that was sent back, as `busy` or for a liveness proof, keep its turn. Otherwise
 // every retry would start at the end of the queue, and could be sent back without limit.
 //
@@ -15,8 +18,8 @@ namespace dyad {
 class RetrySeniority {
  public:
   void remember_request(const IoRequest& request, IoStatus status = IoStatus::busy);
-  // Queues a new request last, and a retry behind the requests that first arrived before it.
-  void enqueue_request(RequestList& requests, IoRequest& request);
+  // Gives a retry the age of its first attempt. Returns false for a new request.
+  bool restore_age(IoRequest& request);
   // Moves up the retries that were queued before their earlier attempts were remembered.
   void promote_retries(RequestList& requests);
 

@@ -40,7 +40,6 @@ void BackgroundJob::charge_step(uint64_t cost) {
   bucket_.charge(bucket_.has_debt() ? 0 : cost);
   share_bucket_.charge(share_bucket_.has_debt() ? 0 : cost);
   remaining_cost_ = subtract_saturating(remaining_cost_, cost);
-  jobs_.charged_cost_ += cost;
 }
 
 bool BackgroundJob::is_late(TimePoint now) {
@@ -59,7 +58,6 @@ bool BackgroundJobs::tick(bool are_hosts_waiting, uint64_t drive_cost, Duration 
   };
   sharing_jobs_.publish_term(std::ranges::count_if(
       jobs_, [&](const BackgroundJob* job) { return job->share_ > 0 && is_active(job); }));
-  rate_.publish_count(charged_cost_, elapsed);
   late_jobs_.publish_term(
       std::ranges::count_if(jobs_, [now](BackgroundJob* job) { return job->is_late(now); }));
   busy_.publish_flag(are_hosts_waiting);

@@ -64,8 +64,7 @@ class BackgroundJob {
 class BackgroundJobs {
  public:
   explicit BackgroundJobs(SchedulerTotals& totals)
-      : rate_(totals.background_bytes),
-        drive_rate_(totals.drive_cost),
+      : drive_rate_(totals.drive_cost),
         sharing_jobs_(totals.sharing_job_count),
         late_jobs_(totals.late_job_count),
         busy_(totals.busy_count) {}
@@ -73,17 +72,14 @@ class BackgroundJobs {
   // `drive_cost` is that of all of the shard's commands so far. Returns whether it must be called
   // again even if the shard is idle.
   bool tick(bool are_hosts_waiting, uint64_t drive_cost, Duration elapsed, TimePoint now);
-  // These three cover all shards.
+  // These two cover all shards.
   bool has_late_job() const { return late_jobs_.get_total() > 0; }
   bool are_hosts_waiting() const { return busy_.get_total() > 0; }
-  double get_cost_per_second() const { return rate_.get_bytes_per_second(); }
 
  private:
   friend class BackgroundJob;
 
   std::vector<BackgroundJob*> jobs_;
-  uint64_t charged_cost_ = 0;
-  SharedRate rate_;
   SharedRate drive_rate_;
   SharedSum sharing_jobs_;
   SharedSum late_jobs_;

@@ -5,26 +5,20 @@
 namespace dyad {
 namespace {
 
-// Fractions of the cache that are free. The distances from the reserve give the last two tiers the
-// weights 16 and 1.
-constexpr double small_write_level = 0.01;
-constexpr double reserve_fraction = 0.01;
-constexpr double excess_write_level = 0.0325;
-constexpr double large_write_level = 0.055;
 constexpr double paced_fraction = 0.08;
 constexpr double nearly_full_fraction = 0.015;
 // A volume that cannot destage leaves this much of the cache to the others.
 constexpr double stalled_volume_fraction = 0.25;
 
+// A checkpoint frees many frames at once. Bulk writes get them over about this long, or their burst
+// would delay small ones.
+constexpr Duration release_smoothing_time = 10ms;
 // Destage frees no frame of a batch before its end.
 constexpr Duration max_batch_duration = 100ms;
-// A claim lasts this long after its write was last offered.
+// A claim outlasts a retry, which may have to pass the partner's queue.
 constexpr Duration claim_retention = 150ms;
-// Below the floor, an overdue large write restores one frame of it for each this many of its own.
-constexpr uint64_t frames_per_restored_floor_frame = 4;
 
 constexpr uint64_t large_request_frame_count = large_request_bytes / page_bytes;
-constexpr Decision frame_shortage{WaitReason::cache_space, SharedPacer::max_retry_delay, true};
 
 uint64_t scale_frame_count(uint64_t frame_count, double fraction) {
   return round_down(static_cast<uint64_t>(static_cast<double>(frame_count) * fraction),
@@ -37,130 +31,92 @@ uint64_t count_frames(const Demand& demand) {
 
 }  // namespace
 
-CacheBudget::CacheBudget(SchedulerTotals& totals, uint64_t frame_count, uint64_t floor_frame_count)
+CacheBudget::CacheBudget(uint64_t frame_count, uint64_t floor_frame_count)
     : frame_count_(frame_count),
       floor_frame_count_(std::min(floor_frame_count, frame_count / 4)),
       paced_frame_count_(scale_frame_count(frame_count, paced_fraction)),
-      nearly_full_frame_count_(scale_frame_count(frame_count, nearly_full_fraction)),
-      tiers_{{{small_write_level * static_cast<double>(frame_count),
-               SharedPacer(totals.cache_weights[0])},
-              {excess_write_level * static_cast<double>(frame_count),
-               SharedPacer(totals.cache_weights[1])},
-              {large_write_level * static_cast<double>(frame_count),
-               SharedPacer(totals.cache_weights[2])}}},
-      claims_(totals.claim_count) {}
-
-bool CacheBudget::tick(double destage_bytes_per_second, TimePoint now) {
-  destage_bytes_per_second_ = destage_bytes_per_second;
-  claims_.publish_flag(now < claim_.expiry_time);
-  bool has_published = claims_.get_term() > 0;
-  for (Tier& tier : tiers_) {
-    has_published |= tier.pacer.tick();
-  }
-  return has_published;
-}
+      free_frame_count_(frame_count) {}
 
 void CacheBudget::begin_round(uint64_t free_frame_count, TimePoint now) {
+  recently_freed_count_ *=
+      release_smoothing_time / Seconds(release_smoothing_time + std::max(now - now_, Duration()));
+  recently_freed_count_ +=
+      static_cast<double>(subtract_saturating(free_frame_count, free_frame_count_));
   free_frame_count_ = free_frame_count;
-  lowest_free_frame_count_ = std::min(lowest_free_frame_count_, free_frame_count);
   now_ = now;
+  claim_ = now < claim_.expiry_time ? claim_ : Claim();
 }
 
-CacheBudget::Tier& CacheBudget::get_tier(const Demand& demand) {
-  if (demand.request_class == RequestClass::large_write) {
-    return tiers_[2];
-  }
-  return tiers_[demand.is_penalized() ? 1 : 0];
+bool CacheBudget::must_stop_stalled_write(const Demand& demand) const {
+  // A discard can remove the cause of the stall.
+  const uint64_t kept_count =
+      demand.request_class == RequestClass::zero
+          ? scale_frame_count(frame_count_, nearly_full_fraction) / 2
+          : static_cast<uint64_t>(static_cast<double>(frame_count_) * stalled_volume_fraction);
+  return contains_class(write_classes, demand.request_class) &&
+         free_frame_count_ < kept_count + count_frames(demand);
 }
 
-bool CacheBudget::needs_short_batches(uint64_t free_frame_count) const {
-  const double batch_frame_count =
-      destage_bytes_per_second_ * Seconds(max_batch_duration).count() / page_bytes;
-  return is_nearly_full(free_frame_count) ||
-         free_frame_count < std::min(static_cast<uint64_t>(batch_frame_count), paced_frame_count_);
+bool CacheBudget::is_paced(const Demand& demand) const {
+  return contains_class(write_classes, demand.request_class) &&
+         demand.volume_record_count > std::max(frame_count_ / 8192, large_request_frame_count);
 }
 
-Decision CacheBudget::check_write(const Demand& demand) {
-  if (demand.is_volume_stalled) {
-    // A discard can remove the cause of the stall.
-    const uint64_t kept_count =
-        demand.request_class == RequestClass::zero
-            ? nearly_full_frame_count_ / 2
-            : static_cast<uint64_t>(static_cast<double>(frame_count_) * stalled_volume_fraction);
-    if (free_frame_count_ < kept_count + count_frames(demand)) {
-      return {WaitReason::stalled_volume};
-    }
-  }
-  if (demand.volume_record_count <= std::max(frame_count_ / 8192, large_request_frame_count)) {
+double CacheBudget::get_headroom(double withheld_frame_count) const {
+  return paced_frame_count_ == 0 ? ample_headroom
+                                 : (static_cast<double>(free_frame_count_) - withheld_frame_count) /
+                                       static_cast<double>(paced_frame_count_);
+}
+
+Decision CacheBudget::check_zone(const Demand& demand) const {
+  const double withheld_count =
+      static_cast<double>(claim_.due_frame_count) +
+      (contains_class(bulk_classes, demand.request_class) ? recently_freed_count_ : 0);
+  const Duration delay = compute_required_wait(demand.request_class, get_headroom(withheld_count)) -
+                         demand.get_counted_wait();
+  if (delay <= Duration() || !is_paced(demand)) {
     return {};
   }
-  if (demand.request_class == RequestClass::large_write) {
-    if (demand.rank.is_overdue) {
-      return check_overdue_write(demand);
-    }
-    large_write_frame_count_ = floor_frame_count_ + count_frames(demand);
-    if (free_frame_count_ < large_write_frame_count_) {
-      return frame_shortage;
-    }
-  }
-  return check_rate(demand);
+  return {WaitReason::cache_space, std::min(delay, max_decision_delay),
+          is_nearly_full(free_frame_count_)};
 }
 
-// It does not wait for the part of the floor that other writes have taken, and takes no more of it.
-Decision CacheBudget::check_overdue_write(const Demand& demand) {
-  const TimePoint priority_origin = now_ - demand.rank.priority;
-  if (has_claim() && claim_.priority_origin < priority_origin) {
-    return frame_shortage;
-  }
-  const uint64_t kept_floor_count =
-      std::min(floor_frame_count_,
-               lowest_free_frame_count_ + count_frames(demand) / frames_per_restored_floor_frame);
-  if (free_frame_count_ >=
-      std::max(nearly_full_frame_count_ / 4, kept_floor_count) + count_frames(demand)) {
-    return {};
-  }
-  claim_ = {priority_origin, now_ + claim_retention};
-  return frame_shortage;
+bool CacheBudget::is_contended() const {
+  return compute_required_wait(RequestClass::excess_write, get_headroom(0)) > Duration();
 }
 
-Decision CacheBudget::check_rate(const Demand& demand) {
-  Tier& tier = get_tier(demand);
-  const bool is_claimed = has_claim() || claims_.get_total() > claims_.get_term();
-  if (is_claimed && demand.request_class == RequestClass::large_write) {
-    return frame_shortage;
+bool CacheBudget::needs_claim(const Demand& demand) const {
+  return demand.request_class == RequestClass::large_write && is_paced(demand) &&
+         (free_frame_count_ < floor_frame_count_ + count_frames(demand) ||
+          claim_.first_arrival_time < now_ - demand.age);
+}
+
+bool CacheBudget::claim_frames(const Demand& demand, bool is_due) {
+  if (claim_.first_arrival_time < now_ - demand.age) {
+    return false;
   }
-  if (!is_claimed && free_frame_count_ >= paced_frame_count_) {
-    tier.pacer.cancel_debt();
-    return {};
-  }
-  const uint64_t reserve_count =
-      &tier == &tiers_.front() ? 0 : scale_frame_count(frame_count_, reserve_fraction);
-  if (reserve_count > 0 && free_frame_count_ <= reserve_count) {
-    return frame_shortage;
-  }
-  const double ratio = static_cast<double>(free_frame_count_ - reserve_count) /
-                       (tier.level_frame_count - static_cast<double>(reserve_count));
-  // The second term lets the rate rise from 0.
-  const double base_rate = destage_bytes_per_second_ + tier.level_frame_count * page_bytes;
-  // Both small tiers together take half.
-  const double bytes_per_second =
-      is_claimed ? destage_bytes_per_second_ / 4 : base_rate * ratio * ratio * ratio * ratio;
-  const Duration delay = tier.pacer.get_delay(bytes_per_second, demand.rank.priority, now_);
-  if (delay == Duration()) {
-    return {};
-  }
-  return {WaitReason::cache_space, delay, is_nearly_full(free_frame_count_)};
+  claim_ = {now_ - demand.age, now_ + claim_retention, is_due ? count_frames(demand) : 0};
+  return is_due && free_frame_count_ >= count_frames(demand);
 }
 
 void CacheBudget::charge_write(const Demand& demand) {
-  get_tier(demand).pacer.charge_request(count_frames(demand) * page_bytes);
   free_frame_count_ = subtract_saturating(free_frame_count_, count_frames(demand));
-  if (demand.request_class == RequestClass::large_write) {
-    lowest_free_frame_count_ = free_frame_count_;
-    if (now_ - demand.rank.priority <= claim_.priority_origin) {
-      claim_ = {};
-    }
+  if (demand.request_class == RequestClass::large_write &&
+      now_ - demand.age <= claim_.first_arrival_time) {
+    claim_ = {};
   }
+}
+
+bool CacheBudget::is_nearly_full(uint64_t free_frame_count) const {
+  return free_frame_count <= scale_frame_count(frame_count_, nearly_full_fraction);
+}
+
+bool CacheBudget::needs_short_batches(uint64_t free_frame_count,
+                                      double destage_bytes_per_second) const {
+  const double batch_frame_count =
+      destage_bytes_per_second * Seconds(max_batch_duration).count() / page_bytes;
+  return is_nearly_full(free_frame_count) ||
+         free_frame_count < std::min(static_cast<uint64_t>(batch_frame_count), paced_frame_count_);
 }
 
 }  // namespace dyad

@@ -7,32 +7,42 @@
 namespace dyad {
 namespace {
 
-constexpr uint64_t max_window_bytes = 8 * mib;
+constexpr uint64_t max_window_bytes = 16 * mib;
+// Bulk writes fill only half of a window, and must be able to grow it.
+constexpr double max_growth_factor = 4;
 
 }  // namespace
 
-void LatencyWindow::complete_request(uint64_t byte_count, Duration latency) {
-  peak_bytes_ = std::max(peak_bytes_, in_flight_bytes_);
-  const bool is_base = size_bytes_ == settings_.min_bytes && settings_.follows_base_latency;
+void LatencyWindow::complete_request(uint64_t byte_count, uint64_t start_bytes, Duration latency) {
+  stale_bytes_ = size_bytes_ == settings_.min_bytes ? stale_bytes_ : in_flight_bytes_;
+  const bool is_base = stale_bytes_ == 0 && settings_.follows_base_latency;
   base_latency_ = is_base ? latency : std::min(base_latency_, latency);
-
-  const Duration queueing_time = std::max(
-      settings_.queueing_time, settings_.follows_base_latency ? Duration() : base_latency_);
-  const double error =
-      std::max(1 - to_milliseconds(latency - base_latency_) / to_milliseconds(queueing_time), -0.5);
-  if (error < 0 || 2 * peak_bytes_ >= size_bytes_) {
-    const double change_bytes = error * static_cast<double>(std::min(byte_count, size_bytes_));
-    size_bytes_ = std::clamp(static_cast<uint64_t>(static_cast<double>(size_bytes_) + change_bytes),
-                             settings_.min_bytes, max_window_bytes);
-  }
+  last_latency_ = latency;
   cancel_request(byte_count);
-  peak_bytes_ = in_flight_bytes_ == 0 ? 0 : peak_bytes_;
+  stale_bytes_ = std::min(subtract_saturating(stale_bytes_, byte_count), in_flight_bytes_);
+
+  const Duration target_latency =
+      base_latency_ + std::max(settings_.queueing_time,
+                               settings_.follows_base_latency ? Duration() : base_latency_);
+  const auto size = static_cast<double>(size_bytes_);
+  // By Little's law, the path would have completed this much in the target latency.
+  const double measured_size =
+      static_cast<double>(start_bytes) *
+      std::min(to_milliseconds(target_latency) / to_milliseconds(std::max(latency, 1ns)),
+               max_growth_factor);
+  if (latency > target_latency || measured_size > size) {
+    const double weight = std::min(static_cast<double>(byte_count) / size, 1.0);
+    size_bytes_ =
+        std::clamp(static_cast<uint64_t>(
+                       size + weight * (std::clamp(measured_size, size / 2, 2 * size) - size)),
+                   settings_.min_bytes, max_window_bytes);
+  }
 }
 
-void LatencyWindow::restart(const Settings& settings) {
-  settings_ = settings;
+void LatencyWindow::restart() {
   base_latency_ = Duration::max();
-  size_bytes_ = settings.initial_bytes;
+  last_latency_ = {};
+  size_bytes_ = settings_.initial_bytes;
 }
 
 }  // namespace dyad

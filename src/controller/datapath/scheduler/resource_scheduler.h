@@ -1,21 +1,20 @@
 // Decides in which order a shard's requests start, and when. It does no I/O and reads no clock.
 // docs/admission.md has the model.
 //
-// Requests are offered in the order of their ranks. Each then needs every resource of its row:
+// Requests are offered in the order of their priorities. Each then needs every resource of its row:
 //
-//   Class                     | Volume limits | Cache frames | Window         | Rate of large ones
-//   small_read                | yes           |              |                |
-//   large_read                | yes           |              | of reads       | yes
-//   reservation_report        |               |              |                |
-//   zero, compare_and_write   |               | yes          |                |
-//   small_write, excess_write | yes           | yes          | of its volume  |
-//   large_write               | yes           | yes          | of its sink    | yes
+//   Class                     | Volume limits | Headroom | Window | Share of bulk
+//   small_read                | yes           |          |        |
+//   large_read                | yes           |          | yes    | yes
+//   reservation_report        |               |          |        |
+//   zero, compare_and_write   |               | yes      |        |
+//   small_write               | yes           | yes      | yes    |
+//   excess_write, large_write | yes           | yes      | yes    | yes
 //
 // Invariants:
-// - No small request loses weight because it has waited. A backlog of small writes on any shard
-//   lowers the rate of large requests on all of them.
-// - Every priority grows without bound, and an overdue request passes every rate but the volume's
-//   limits. So no class starves.
+// - No request loses precedence because it has waited.
+// - A bulk request that must yield still gets a share of the rate of the work that precedes it,
+//   which grows with its priority. So no class starves.
 // - A large write needs and is charged all resources for its first slice. The others need only the
 //   window.
 #pragma once
@@ -23,6 +22,7 @@
 #include "controller/datapath/scheduler/background_job.h"
 #include "controller/datapath/scheduler/cache_budget.h"
 #include "controller/datapath/scheduler/host_shares.h"
+#include "controller/datapath/scheduler/latency_window.h"
 
 namespace dyad {
 
@@ -42,26 +42,24 @@ class ResourceScheduler {
   // `floor_frame_count` frames are what the shards need to admit the largest write.
   ResourceScheduler(SchedulerTotals& totals, uint64_t frame_count, uint64_t floor_frame_count);
 
-  static LatencyWindow::Settings get_small_write_settings(bool is_journaling);
-
   // Returns whether it must be called again even if the shard is idle.
   bool tick(const SchedulerSample& sample, TimePoint now);
 
   // Charges an arriving request to its host, and returns its class. `base_class` is not
-  // excess_write.
+  // excess_write. `queued_write_count` small and excess writes of its volume wait.
   RequestClass classify_request(RequestClass base_class, HostId host_id, uint64_t cost_bytes,
-                                TimePoint now);
-  // Returns the rank of a request that its host first sent `age` ago, and that has spent
-  // `backlog_wait` of that behind requests of its volume and class.
-  Rank compute_rank(RequestClass request_class, HostId host_id, Duration age, Duration backlog_wait,
-                    TimePoint now) const;
+                                size_t queued_write_count, TimePoint now);
+  // For a request that its host first sent `age` ago, and that has spent `backlog_wait` of that
+  // behind requests of its volume and class. The highest priority goes first.
+  Duration compute_priority(RequestClass request_class, HostId host_id, Duration age,
+                            Duration backlog_wait) const;
 
   // Begins a round of decisions. The functions below use its arguments.
   void begin_round(uint64_t free_frame_count, TimePoint now);
-  Decision check_request(Demand& demand);
+  Decision check_request(const Demand& demand);
   // Returns how many bytes of an admitted write may start now.
   uint64_t get_slice_bytes(const Demand& demand) const;
-  // Charges a request that has started, except for its last `deferred_bytes`.
+  // Charges the request that was checked last, except for its last `deferred_bytes`.
   void charge_request(const Demand& demand, uint64_t deferred_bytes = 0);
   // A request that was answered without starting counts only as an operation of its volume.
   static void charge_refusal(const Demand& demand);
@@ -69,33 +67,47 @@ class ResourceScheduler {
   LatencyWindow* find_window(const Demand& demand);
 
   const CacheBudget& get_cache() const { return cache_; }
+  double get_destage_bytes_per_second() const { return destage_bytes_per_second_; }
   BackgroundJobs& get_background_jobs() { return background_; }
 
  private:
+  // For small and excess writes, and for large ones.
+  using WriteWindows = std::array<LatencyWindow, 2>;
+
   // Without small requests there is no latency to protect, so large ones need no slices.
   bool has_small_requests() const { return now_ < protection_end_time_; }
   Decision check_resources(const Demand& demand);
   Decision check_window(const Demand& demand);
-  Decision check_large_rate(const Demand& demand);
+  // Lets a bulk request yield to the work that precedes it.
+  Decision check_precedence(const Demand& demand);
+  // Returns `refusal`, unless the request is within that rate of its class.
+  Decision check_share(const Demand& demand, Decision refusal, double bytes_per_second);
+  // Returns the bytes per second that destage frees and small writes leave.
+  double get_spare_rate() const;
 
+  CacheBudget cache_;
   TimePoint now_;
   TimePoint tick_time_;
+  uint64_t round_large_bytes_ = 0;
+  SharedPacer* charged_pacer_ = nullptr;  // Of the request that was checked last.
+  bool has_waited_ = false;               // For a shared resource, since the last tick.
+
   HostShares small_shares_;
   HostShares large_shares_;
   TimePoint protection_end_time_ = TimePoint::min();
-  TimePoint next_overdue_time_ = TimePoint::min();
-  uint64_t round_large_bytes_ = 0;
-  bool has_waited_ = false;  // For a shared resource, since the last tick.
-
-  CacheBudget cache_;
+  TimePoint contention_end_time_ = TimePoint::min();
   LatencyWindow read_window_;
-  LatencyWindow mirror_window_;
-  LatencyWindow drive_window_;
+  WriteWindows link_windows_;
+  WriteWindows drive_windows_;
   SharedPacer large_pacer_;
+  SharedPacer excess_pacer_;
   SharedRate written_;
   SharedRate released_;
+  double destage_bytes_per_second_ = 0;
   uint64_t small_write_bytes_ = 0;
+  uint64_t excess_write_bytes_ = 0;
   SharedRate small_writes_;
+  SharedRate excess_writes_;
   SharedSum small_backlogs_;
   BackgroundJobs background_;
   BackgroundJob destage_job_{background_};

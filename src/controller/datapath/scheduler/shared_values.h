@@ -2,11 +2,10 @@
 // figures at each tick, so no request touches a shared cache line.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <utility>
 
-#include "controller/datapath/scheduler/token_bucket.h"
+#include "controller/datapath/scheduler/demand.h"
 
 namespace dyad {
 
@@ -17,12 +16,11 @@ struct SchedulerTotals {
   Sum written_bytes = 0;
   Sum released_bytes = 0;
   Sum small_write_bytes = 0;
-  Sum background_bytes = 0;
+  Sum excess_write_bytes = 0;
   Sum drive_cost = 0;
-  std::array<Sum, 3> cache_weights{};  // For each tier of CacheBudget.
   Sum large_request_weight = 0;
+  Sum excess_write_weight = 0;
   // These count shards or jobs.
-  Sum claim_count = 0;
   Sum small_backlog_count = 0;
   Sum sharing_job_count = 0;
   Sum late_job_count = 0;
@@ -64,7 +62,6 @@ class SharedRate {
     bytes_per_second_ = (bytes_per_second_ * Seconds(time_constant).count() + new_bytes) /
                         Seconds(time_constant + elapsed).count();
   }
-  uint64_t get_count() const { return sum_.get_term(); }
   double get_bytes_per_second() const { return bytes_per_second_; }
 
  private:
@@ -81,29 +78,24 @@ class SharedPacer {
  public:
   explicit SharedPacer(SchedulerTotals::Sum& weight_sum) : weights_(weight_sum) {}
 
-  // Returns how long a request must wait, or max_retry_delay if that is less.
+  // Returns how long a request must wait, or max_decision_delay if that is less.
   Duration get_delay(double bytes_per_second, Duration priority, TimePoint now) {
     const auto weight = static_cast<uint64_t>(std::max<Duration>(priority, 20ms) / 1ms);
     const uint64_t total_weight = weights_.get_total() - weights_.get_term() + weight;
     bucket_.refill(
         bytes_per_second * static_cast<double>(weight) / static_cast<double>(total_weight), now);
     weight_ = std::max(weight_, bucket_.has_debt() ? weight : 0);
-    return bucket_.get_delay(max_retry_delay);
+    return bucket_.get_delay(max_decision_delay);
   }
-  // A request that started in spite of a debt was exempt, and adds none.
-  void charge_request(uint64_t byte_count) { bucket_.charge(bucket_.has_debt() ? 0 : byte_count); }
-  void cancel_debt() { bucket_.cancel_debt(); }
+  void charge_request(uint64_t byte_count) { bucket_.charge(byte_count); }
   // Returns whether it has published a wait.
   bool tick() {
     weights_.publish_term(std::exchange(weight_, 0));
     return weights_.get_term() > 0;
   }
 
-  // Rates and free space change without an event on the shard.
-  static constexpr Duration max_retry_delay = 2ms;
-
  private:
-  TokenBucket bucket_{1ms};  // It absorbs late timers.
+  TokenBucket bucket_{100ms};  // Frames are freed in bursts.
   SharedSum weights_;
   uint64_t weight_ = 0;  // Since the last tick.
 };

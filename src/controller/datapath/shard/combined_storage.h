@@ -40,8 +40,8 @@ class CombinedStorage final : public ShardStorage {
     const bool is_home_busy = home_.tick();
     return partitions_.tick() || is_home_busy;
   }
-  void finish_poll(bool is_any_cache_exhausted) override {
-    call_both(&ShardStorage::finish_poll, is_any_cache_exhausted);
+  void finish_poll(bool are_writes_waiting) override {
+    call_both(&ShardStorage::finish_poll, are_writes_waiting);
   }
   void finish_tick(bool is_cache_exhausted) override {
     call_both(&ShardStorage::finish_tick, is_cache_exhausted);

@@ -119,28 +119,24 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
   const IoRequest& request = *volume.get_queue().get_requests(selection.request_class).front();
   const VolumeOwner& owner = *volume.get_owner();
   const bool has_started = has_started_slices(request);
-  Demand demand{
+  const Demand demand{
       .request_class = selection.request_class,
       .byte_count = get_transfer_bytes(request) - (has_started ? request.progress.issued_bytes : 0),
-      .rank = selection.rank,
+      .age = round_.time - request.progress.first_arrival_time,
+      .priority = selection.priority,
       .has_started_slices = has_started,
       // A handover waits for the rest of a write that has started.
       .must_finish = is_about_to_expire(request, round_.time) || !owner.is_accepting_requests() ||
                      (owner.is_journaling() && is_slicing_late(request, round_.time)),
       .volume_record_count = volume.get_log().get_record_count(),
+      .has_volume_writes_in_flight = owner.has_writes_in_flight(),
       .is_volume_journaling = owner.is_journaling(),
-      .is_journal_space_low =
-          owner.get_journal().get_pressure() >= JournalPressure::over_three_quarters_full,
-      .is_journal_backlogged = contains_class(write_classes, selection.request_class) &&
-                               owner.get_journal().is_backlogged(),
       .is_volume_stalled = owner.is_stalled_for(request),
-      .limiter = volume.get_limiter(),
-      .small_write_window = &volume.get_small_write_window()};
+      .drive_headroom = selection.request_class == RequestClass::large_write
+                            ? owner.get_drive_headroom()
+                            : ample_headroom,
+      .limiter = volume.get_limiter()};
   const Decision decision = shard_.resources.check_request(demand);
-  if (decision.reason == WaitReason::drives && demand.is_journal_backlogged) {
-    shard_.conditions.report_condition(ConditionLog::journal_backlog, request.volume_id,
-                                       round_.time);
-  }
   if (decision.must_wait()) {
     record_delay(volume, selection.request_class, decision);
     return make_class_mask(selection.request_class);
@@ -176,11 +172,15 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const Demand& dem
   }
   RequestQueue& queue = volume.get_queue();
   IoRequest& request = *queue.get_requests(demand.request_class).front();
+  LatencyWindow* window = shard_.resources.find_window(demand);
   if (!demand.has_started_slices) {
+    if (window != nullptr &&
+        is_too_late_to_start(request, window->get_last_latency(), round_.time)) {
+      shard_.seniority.remember_request(request);
+      complete_request(queue.take_first(demand.request_class), IoStatus::aborted);
+      return 0;
+    }
     request.progress.admission_time = round_.time;
-  }
-  if (!queue.try_claim_frames(request, round_.time)) {
-    return make_class_mask(RequestClass::large_write);
   }
   if (const RequestClassMask classes = shard_.seniority.claim_turn(request, round_.time)) {
     return classes;
@@ -189,7 +189,7 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const Demand& dem
   const bool is_tracked_forward = request.progress.is_from_partner && request.awaits_outcome;
   const WriteGrant grant{
       .slice_bytes = is_tracked_forward ? UINT64_MAX : shard_.resources.get_slice_bytes(demand),
-      .window = shard_.resources.find_window(demand),
+      .window = window,
       .may_use_cache = round_.has_cache_space};
   switch (volume.offer_write(queue.take_first(demand.request_class), grant)) {
     case Admission::started:
@@ -234,11 +234,10 @@ void RequestScheduler::record_delay(Volume& volume, RequestClass request_class,
   Outcome& outcome = round_.outcome;
   outcome.retry_delay =
       std::min(outcome.retry_delay.value_or(Duration::max()), decision.retry_delay);
+  outcome.has_journal_backlog |=
+      decision.reason == WaitReason::drives && contains_class(small_write_classes, request_class);
   if (decision.lacks_frames) {
     outcome.needs_cache_space = true;
-    if (request_class == RequestClass::large_write) {
-      volume.get_queue().reserve_frames(round_.time);
-    }
     shard_.conditions.report_condition(ConditionLog::cache_full, volume.get_log().get_volume_id(),
                                        round_.time);
   }

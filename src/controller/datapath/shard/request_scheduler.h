@@ -4,12 +4,13 @@
 
 namespace dyad {
 
-// Starts or forwards the waiting requests of a shard's volumes, in the order of their ranks, as
-// far as the ResourceScheduler, the cache and the sinks allow.
+// Starts or forwards the waiting requests of a shard's volumes, in the order of their priorities,
+// as far as the ResourceScheduler, the cache and the sinks allow.
 class RequestScheduler {
  public:
   struct Outcome {
     bool needs_cache_space = false;
+    bool has_journal_backlog = false;  // A small write waits for earlier ones on the drives.
     // If it is set, another round must follow after this long, even without an event.
     std::optional<Duration> retry_delay;
   };
@@ -28,7 +29,9 @@ class RequestScheduler {
     RequestClassMask unblocked_classes = all_classes;
     RequestQueue::Selection selection;
 
-    bool operator<(const Candidate& other) const { return selection.rank < other.selection.rank; }
+    bool operator<(const Candidate& other) const {
+      return selection.priority < other.selection.priority;
+    }
   };
 
   struct Round {

@@ -281,7 +281,7 @@ void Shard::poll() {
   resolve_interrupted_requests();
   storage_.poll();
   context_.destage.poll();
-  storage_.finish_poll(is_any_cache_exhausted());
+  storage_.finish_poll(is_any_cache_exhausted() || has_journal_backlog_);
 
   if (MirrorLink* link = context_.link.get()) {
     RequestList& reads = context_.unconfirmed_reads;
@@ -337,6 +337,7 @@ void Shard::poll_active_volumes() {
   frames.replenish_mirror_reserve();
   const RequestScheduler::Outcome outcome = scheduler_.run_round(polled_volumes_);
   frames.set_exhausted(outcome.needs_cache_space);
+  has_journal_backlog_ = outcome.has_journal_backlog;
   if (outcome.retry_delay) {
     resume_timer_->start(*outcome.retry_delay);
   }
@@ -439,7 +440,8 @@ CachePressure Shard::get_cache_pressure() const {
   const uint32_t usage_percent = context_.cache.get_usage_percent();
   const size_t free_frame_count = context_.cache.pool.get_free_count();
   if (is_any_cache_exhausted() ||
-      context_.resources.get_cache().needs_short_batches(free_frame_count)) {
+      context_.resources.get_cache().needs_short_batches(
+          free_frame_count, context_.resources.get_destage_bytes_per_second())) {
     return CachePressure::nearly_full;
   }
   return usage_percent >= context_.options.tuning.destage_threshold_percent ||

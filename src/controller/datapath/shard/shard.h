@@ -113,6 +113,7 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   CacheStatistics totals_;
   WaitTimes wait_times_;
   TimePoint tick_time_;
+  bool has_journal_backlog_ = false;  // See RequestScheduler::Outcome.
   bool is_isolated_ = false;
 };
 

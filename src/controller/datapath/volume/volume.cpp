@@ -227,13 +227,6 @@ RequestClassMask Volume::get_startable_classes() const {
   return can_finish_write ? classes & make_class_mask(RequestClass::large_write) : 0;
 }
 
-LatencyWindow& Volume::get_small_write_window() {
-  if (std::exchange(is_window_journaling_, owner_->is_journaling()) != owner_->is_journaling()) {
-    small_write_window_.restart(ResourceScheduler::get_small_write_settings(is_window_journaling_));
-  }
-  return small_write_window_;
-}
-
 Admission Volume::offer_write(IoRequest& request, const WriteGrant& grant) {
   offered_writes_.insert_after(nullptr, request);
   const Admission admission = owner_->admit_write(grant);

@@ -23,8 +23,6 @@ class Volume {
   RequestQueue& get_queue() { return queue_; }
   // Only the owner applies limits, so that a request waits for them in one queue.
   VolumeLimiter* get_limiter() { return limiter_ && owner_ != nullptr ? &*limiter_ : nullptr; }
-  // Call it only on the owner.
-  LatencyWindow& get_small_write_window();
   const VolumeAssignment& get_assignment() const { return assignment_; }
   Epoch get_epoch() const { return assignment_.target.epoch; }
 
@@ -98,8 +96,6 @@ class Volume {
   std::optional<MirrorReceiver> receiver_;
   RequestQueue queue_{shard_.resources, shard_.seniority};
   // It is the volume's own, so that commits that cannot complete hold up no other volume.
-  bool is_window_journaling_ = false;
-  LatencyWindow small_write_window_{ResourceScheduler::get_small_write_settings(false)};
 };
 
 }  // namespace dyad

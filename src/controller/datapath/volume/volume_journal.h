@@ -24,7 +24,6 @@ class VolumeJournal {
   JournalPressure get_pressure() const {
     return is_active() ? sink_->get_pressure() : JournalPressure::low;
   }
-  bool is_backlogged() const { return is_active() && storage_.is_journal_backlogged(); }
   // The journal must be active.
   JournalSink& get_sink() const { return *sink_; }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration stall_check_duration = 500ms;
 // Later writes can starve a write-through. So once one is this old, none passes a write that waits.
 constexpr Duration max_passed_write_age = 100ms;
+// After this long, records leave their window, which the shard's other volumes need.
+constexpr Duration max_window_duration = 1s;
 constexpr size_t max_rewritten_record_count = 64;  // In one tick.
 
 }  // namespace
@@ -209,8 +211,8 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
   }
   if (grant.window != nullptr) {
     const uint64_t byte_count = end_position - request.progress.issued_bytes;
-    grant.window->begin_request(byte_count);
-    uncommitted_slices_.push_back({log_.get_last_lsn(), byte_count, grant.window, now});
+    uncommitted_slices_.push_back({log_.get_last_lsn(), byte_count, grant.window,
+                                   grant.window->begin_request(byte_count), now});
   }
   if (end_position < request.length_bytes || request.operation == IoOperation::compare_and_write) {
     add_read_barrier(request, log_.get_last_lsn());
@@ -386,6 +388,12 @@ bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
          !overlaps_stall_cause(health, request.offset_bytes, request.length_bytes);
 }
 
+double VolumeOwner::get_drive_headroom() const {
+  return journal_->get_pressure() >= JournalPressure::over_three_quarters_full
+             ? 0
+             : store_->get_headroom();
+}
+
 bool VolumeOwner::reserve_cache_space(size_t record_count) {
   return shard_.cache.frames.ensure_available(record_count) &&
          (!is_partner_required() || shard_.link->get_credit_count() >= record_count);
@@ -431,7 +439,7 @@ void VolumeOwner::commit_writes() {
        !uncommitted_slices_.empty() && uncommitted_slices_.front().last_lsn <= commit_lsn;) {
     const WindowSlice& slice = uncommitted_slices_.front();
     now = now ? now : shard_.reactor.get_time();
-    slice.window->complete_request(slice.byte_count, *now - slice.start_time);
+    slice.window->complete_request(slice.byte_count, slice.start_bytes, *now - slice.start_time);
     uncommitted_slices_.pop_front();
   }
   while (!uncommitted_writes_.empty() &&
@@ -467,6 +475,11 @@ bool VolumeOwner::poll() {
 bool VolumeOwner::tick(bool may_trim) {
   if (sender_) {
     sender_->send_position();
+  }
+  while (!uncommitted_slices_.empty() &&
+         shard_.reactor.get_time() - uncommitted_slices_.front().start_time > max_window_duration) {
+    uncommitted_slices_.front().window->cancel_request(uncommitted_slices_.front().byte_count);
+    uncommitted_slices_.pop_front();
   }
   Lsn urgent_lsn = journal_->get_urgent_lsn();
   if (const DestageHealth health = get_destage_health(); health.is_stalled) {

@@ -41,6 +41,10 @@ class VolumeOwner {
     return shared_access_ != nullptr && shared_access_->has_pending_change();
   }
   bool is_journaling() const { return journal_->is_active(); }
+  bool has_writes_in_flight() const {
+    return log_.get_commit_lsn() < log_.get_last_lsn() || !write_through_.get_requests().empty();
+  }
+  double get_drive_headroom() const;  // See Demand.
   // Returns whether the volume cannot destage, and `request` would not change that.
   bool is_stalled_for(const IoRequest& request) const;
   void start_read(IoRequest& request);
@@ -106,6 +110,7 @@ class VolumeOwner {
     Lsn last_lsn = 0;
     uint64_t byte_count = 0;
     LatencyWindow* window = nullptr;
+    uint64_t start_bytes = 0;  // Of the window.
     TimePoint start_time;
   };
   std::deque<WindowSlice> uncommitted_slices_;

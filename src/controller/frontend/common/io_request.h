@@ -145,6 +145,7 @@ struct IoRequest : Job {
     TimePoint first_arrival_time;     // Of the attempt that this write repeats.
     uint64_t awaited_sequence = 0;    // A write's last LSN, or the probe that confirms a read.
     LatencyWindow* window = nullptr;  // The one that it occupies since admission_time.
+    uint32_t window_start_bytes = 0;
     TimePoint admission_time;
     uint32_t issued_bytes = 0;
     uint32_t drive_command_count = 0;

@@ -8,9 +8,6 @@
 namespace dyad {
 namespace {
 
-// About what the groups in flight hold. A write that has records cannot be withdrawn, so further
-// ones wait for admission instead.
-constexpr uint64_t max_stream_backlog_record_count = 4096;
 // That is 40 ms of the busiest partition under the reference load.
 constexpr uint64_t late_record_count = 1024;
 
@@ -105,10 +102,6 @@ uint64_t JournalStream::get_length_bytes() const {
 JournalPressure JournalStream::get_pressure() const { return parts_->reclaimer.get_pressure(); }
 
 bool JournalStream::is_full() const { return parts_->reclaimer.is_full(); }
-
-bool JournalStream::is_backlogged() const {
-  return parts_->appender.get_pending_record_count() >= max_stream_backlog_record_count;
-}
 
 bool JournalStream::is_late() const {
   return !parts_->appender.is_blocked() &&

@@ -75,8 +75,6 @@ class JournalStream {
   JournalPressure get_pressure() const;
   // Returns whether new records must wait for a checkpoint.
   bool is_full() const;
-  // Returns whether so many records wait for the drives that new writes should wait too.
-  bool is_backlogged() const;
   // Returns whether so many records wait for the drives that background writes should wait.
   bool is_late() const;
   // Returns the LSN up to which destage should take the volume's records first, or 0.

@@ -104,7 +104,6 @@ class PartitionStore::Storage final : public VolumeStorage {
   Lsn get_urgent_lsn() const override {
     return partition_.journal_.get_urgent_lsn(volume_.log.get_volume_id());
   }
-  bool is_journal_backlogged() const override { return partition_.journal_.is_backlogged(); }
   bool trim_journal() override { return false; }
 
   const std::function<void()> on_progress;

@@ -23,9 +23,8 @@ class RetrySeniorityTest : public testing::Test {
   }
 
   Duration find_first_arrival_offset(IoRequest request) {
-    RequestList requests;
-    seniority_.enqueue_request(requests, request);
-    return requests.pop_front().progress.first_arrival_time.time_since_epoch();
+    seniority_.restore_age(request);
+    return request.progress.first_arrival_time.time_since_epoch();
   }
 
   RetrySeniority seniority_;
@@ -49,6 +48,14 @@ TEST_F(RetrySeniorityTest, OverlappingAttemptsKeepTheEarliestTurn) {
   seniority_.remember_request(make_write(10ms, 0));
   seniority_.remember_request(make_write(100ms, 0));
   EXPECT_EQ(find_first_arrival_offset(make_write(260ms, 0)), 10ms);
+}
+
+TEST_F(RetrySeniorityTest, ForwardedAttemptKeepsItsTurnForARetryAtTheOwner) {
+  IoRequest forwarded = make_write(400ms, 0);
+  forwarded.prior_wait = 390ms;
+  forwarded.progress.first_arrival_time = TimePoint(10ms);
+  seniority_.remember_request(forwarded);
+  EXPECT_EQ(find_first_arrival_offset(make_write(560ms, 0)), 10ms);
 }
 
 TEST_F(RetrySeniorityTest, ChallengedWriteHoldsLaterOnesUntilItReturnsOrTimesOut) {

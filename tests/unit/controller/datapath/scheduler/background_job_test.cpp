@@ -37,7 +37,6 @@ TEST_F(BackgroundJobTest, TakesOnlyTheRateOfItsDeadlineWhileHostsWait) {
   job_.set_goal(1000 * step_cost, now_ + 10s);
   EXPECT_NEAR(run_job(5s, 1ms, true), 500, 25);
   EXPECT_FALSE(other_shard_.has_late_job());
-  EXPECT_NEAR(other_shard_.get_cost_per_second(), 100 * step_cost, 5 * step_cost);
   EXPECT_NEAR(run_job(5s, 1ms, true), 500, 25);
 }
 

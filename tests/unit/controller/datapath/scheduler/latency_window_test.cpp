@@ -14,11 +14,11 @@ constexpr LatencyWindow::Settings following_settings{5ms, 16 * kib, 256 * kib, t
 double saturate_window(LatencyWindow& window, Duration delay) {
   Duration latency{};
   for (int index = 0; index < 50'000; ++index) {
-    while (!window.is_full()) {
+    while (window.get_in_flight_bytes() < window.get_size_bytes()) {
       window.begin_request(page_bytes);
     }
     latency = std::max<Duration>(delay, 2ns * static_cast<int64_t>(window.get_in_flight_bytes()));
-    window.complete_request(page_bytes, latency);
+    window.complete_request(page_bytes, window.get_in_flight_bytes(), latency);
   }
   return static_cast<double>(window.get_size_bytes()) / to_milliseconds(latency) * 1000;
 }
@@ -46,8 +46,7 @@ TEST(LatencyWindow, DelayOfABusyCoreKeepsOnlyAYieldingWindowSmall) {
 TEST(LatencyWindow, DoesNotGrowWhileItIsNotUsed) {
   LatencyWindow window(following_settings);
   for (int index = 0; index < 1000; ++index) {
-    window.begin_request(page_bytes);
-    window.complete_request(page_bytes, 100us);
+    window.complete_request(page_bytes, window.begin_request(page_bytes), 100us);
   }
   EXPECT_EQ(window.get_size_bytes(), following_settings.initial_bytes);
 }

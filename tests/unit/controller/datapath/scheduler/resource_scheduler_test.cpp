@@ -15,20 +15,24 @@ constexpr Demand small_demand{.byte_count = page_bytes, .volume_record_count = 1
 constexpr Demand large_demand{
     .request_class = large_write, .byte_count = 512 * kib, .volume_record_count = 10'000};
 
-Demand make_overdue(Demand demand, Duration priority = 500ms) {
-  demand.rank = {.is_overdue = true, .priority = priority};
+Demand make_old(Demand demand, Duration age = 500ms) {
+  demand.age = demand.priority = age;
   return demand;
 }
 
 class ResourceSchedulerTest : public testing::Test {
  protected:
-  WaitReason get_reason(Demand demand) {
+  WaitReason get_reason(const Demand& demand) {
     scheduler_.begin_round(free_frame_count_, now_);
     return scheduler_.check_request(demand).reason;
   }
 
-  Rank get_rank(RequestClass request_class, Duration age, HostId host_id = 1) {
-    return scheduler_.compute_rank(request_class, host_id, age, {}, now_);
+  Duration get_priority(RequestClass request_class, Duration age, HostId host_id = 1) {
+    return scheduler_.compute_priority(request_class, host_id, age, {});
+  }
+
+  RequestClass classify_write(HostId host_id, uint64_t byte_count, size_t queued_write_count = 8) {
+    return scheduler_.classify_request(small_write, host_id, byte_count, queued_write_count, now_);
   }
 
   SchedulerTotals totals_;
@@ -38,113 +42,70 @@ class ResourceSchedulerTest : public testing::Test {
 };
 
 TEST_F(ResourceSchedulerTest, SmallRequestsGoFirstAndNoClassStarves) {
-  EXPECT_GT(get_rank(small_read, 0ms), get_rank(excess_write, 80ms));
-  EXPECT_GT(get_rank(excess_write, 0ms), get_rank(large_read, 100ms));
-  EXPECT_GT(get_rank(excess_write, 1100ms), get_rank(small_read, 1s));
-  EXPECT_GT(get_rank(large_read, 400ms), get_rank(small_read, 10s));
+  EXPECT_GT(get_priority(small_read, 0ms), get_priority(excess_write, 80ms));
+  EXPECT_GT(get_priority(excess_write, 0ms), get_priority(large_read, 100ms));
+  EXPECT_GT(get_priority(excess_write, 1100ms), get_priority(small_read, 1s));
+  EXPECT_GT(get_priority(large_read, 400ms), get_priority(small_read, 100ms));
 }
 
 TEST_F(ResourceSchedulerTest, OnlyAHostAboveItsShareHasExcessWrites) {
   for (int index = 0; index < 10'000; ++index) {
-    ASSERT_EQ(scheduler_.classify_request(small_write, 1 + index % 20, 8 * kib, now_), small_write);
+    ASSERT_EQ(classify_write(1 + index % 20, 8 * kib), small_write);
   }
   RequestClass flood_class = small_write;
   for (int index = 0; index < 64; ++index) {
-    flood_class = scheduler_.classify_request(small_write, 1, page_bytes, now_);
+    flood_class = classify_write(1, page_bytes);
   }
   EXPECT_EQ(flood_class, excess_write);
-  EXPECT_EQ(scheduler_.classify_request(small_write, 2, page_bytes, now_), small_write);
-  for (int index = 0; index < 2000; ++index) {
-    now_ += 2ms;  // The others have become idle.
-    flood_class = scheduler_.classify_request(small_write, 1, page_bytes, now_);
+  EXPECT_EQ(classify_write(2, page_bytes), small_write);
+}
+
+TEST_F(ResourceSchedulerTest, UnevenHostsHaveNoExcessWritesWithoutContention) {
+  for (int index = 0; index < 10'000; ++index) {
+    ASSERT_EQ(classify_write(index % 10 == 0 ? 2 : 1, 8 * kib, 0), small_write);
   }
-  EXPECT_EQ(flood_class, small_write);
+  scheduler_.begin_round(cache_frame_count * 2 / 100, now_);
+  EXPECT_EQ(classify_write(1, 8 * kib, 0), excess_write);
 }
 
 TEST_F(ResourceSchedulerTest, LargeRequestOfTheHostWithLessServiceGoesFirst) {
-  scheduler_.classify_request(large_write, 2, mib, now_);
+  scheduler_.classify_request(large_write, 2, mib, 0, now_);
   for (int index = 0; index < 16; ++index) {
-    scheduler_.classify_request(large_write, 1, mib, now_);
+    scheduler_.classify_request(large_write, 1, mib, 0, now_);
   }
-  EXPECT_GT(get_rank(large_write, 0ms, 2), get_rank(large_write, 80ms, 1));
+  EXPECT_GT(get_priority(large_write, 0ms, 2), get_priority(large_write, 80ms, 1));
 }
 
-TEST_F(ResourceSchedulerTest, OverdueLargeWritesPassTheFloorAndTheRateOneAtATime) {
-  free_frame_count_ = 200;
-  EXPECT_EQ(get_reason(large_demand), WaitReason::cache_space);
-  ASSERT_EQ(get_reason(make_overdue(large_demand)), WaitReason::none);
-  scheduler_.charge_request(make_overdue(large_demand));
-  free_frame_count_ = 400;
-  EXPECT_EQ(get_reason(make_overdue(large_demand)), WaitReason::cache_space);
-  now_ += 100ms;
-  EXPECT_EQ(get_reason(make_overdue(large_demand)), WaitReason::none);
-}
-
-TEST_F(ResourceSchedulerTest, OverdueLargeWritesRestoreAndKeepTheFloor) {
-  Demand write = make_overdue(large_demand);
-  free_frame_count_ = 200;  // Small writes have taken the floor.
-  size_t started_count = 0;
-  for (size_t step = 0; step < 1000; ++step) {
-    now_ += 20ms;
-    write.rank.priority += 20ms;
-    free_frame_count_ += 16;
-    if (get_reason(write) == WaitReason::none) {
-      scheduler_.charge_request(write);
-      free_frame_count_ -= write.byte_count / page_bytes;
-      ++started_count;
-    }
-    ASSERT_GE(started_count, step / 12);
-    ASSERT_TRUE(step < 500 || free_frame_count_ >= floor_frame_count) << "step=" << step;
-  }
-}
-
-TEST_F(ResourceSchedulerTest, OverdueLargeWriteUsesTheRestOfTheJournal) {
-  Demand write = large_demand;
-  write.is_volume_journaling = write.is_journal_space_low = true;
-  EXPECT_EQ(get_reason(write), WaitReason::journal_space);
-  EXPECT_EQ(get_reason(make_overdue(write)), WaitReason::none);
-}
-
-TEST_F(ResourceSchedulerTest, OverdueLargeWriteKeepsItsClaimUntilItsRetryStarts) {
-  free_frame_count_ = 16;
-  ASSERT_EQ(get_reason(make_overdue(large_demand)), WaitReason::cache_space);
+TEST_F(ResourceSchedulerTest, LargeWriteBelowTheFloorGetsItsFramesAndThenWaitsForItsShare) {
+  free_frame_count_ = 100;
+  ASSERT_EQ(get_reason(make_old(large_demand)), WaitReason::cache_space);
+  EXPECT_EQ(get_reason(small_demand), WaitReason::cache_space);
   now_ += 100ms;
   free_frame_count_ = 2000;
-  EXPECT_EQ(get_reason(make_overdue(large_demand)), WaitReason::cache_space);
-  const Demand retry = make_overdue(large_demand, 600ms);
+  EXPECT_EQ(get_reason(make_old(large_demand)), WaitReason::cache_space);  // It is a later one.
+  free_frame_count_ = 400;
+  const Demand retry = make_old(large_demand, 600ms);
   ASSERT_EQ(get_reason(retry), WaitReason::none);
   scheduler_.charge_request(retry);
-  EXPECT_EQ(get_reason(large_demand), WaitReason::none);
+  EXPECT_EQ(get_reason(make_old(large_demand)), WaitReason::cache_space);
+  EXPECT_EQ(get_reason(small_demand), WaitReason::none);
 }
 
-TEST_F(ResourceSchedulerTest, ClaimOfAnotherShardLeavesHalfOfDestageToSmallWrites) {
-  ResourceScheduler other_shard(totals_, cache_frame_count, floor_frame_count);
-  other_shard.begin_round(0, now_);
-  Demand overdue = make_overdue(large_demand);
-  ASSERT_TRUE(other_shard.check_request(overdue).lacks_frames);
-  EXPECT_TRUE(other_shard.tick({}, now_));
-  Demand excess_demand = small_demand;
-  excess_demand.request_class = excess_write;
-  SchedulerSample sample;
-  uint64_t started_count = 0;
-  for (int step = 0; step < 30'000; ++step, now_ += 100us) {
-    if (step % 100 == 0) {
-      sample.written_record_count += 50;
-      scheduler_.tick(sample, now_);
-    }
-    for (const Demand& demand : {small_demand, excess_demand}) {
-      if (get_reason(demand) == WaitReason::none) {
-        scheduler_.charge_request(demand);
-        started_count += step >= 20'000 ? 1 : 0;
-      }
-    }
-  }
-  EXPECT_NEAR(started_count, 2500, 125);
-  EXPECT_EQ(get_reason(large_demand), WaitReason::cache_space);
-  other_shard.tick({}, now_);  // Its write has not been retried.
-  EXPECT_FALSE(other_shard.tick({}, now_));
-  scheduler_.tick(sample, now_);
-  EXPECT_EQ(get_reason(large_demand), WaitReason::none);
+TEST_F(ResourceSchedulerTest, ClaimOfAWriteThatIsNotRetriedExpires) {
+  free_frame_count_ = 100;
+  ASSERT_EQ(get_reason(make_old(large_demand)), WaitReason::cache_space);
+  now_ += 150ms;
+  EXPECT_EQ(get_reason(small_demand), WaitReason::none);
+}
+
+TEST_F(ResourceSchedulerTest, LargeWritesLeaveTheHeadroomOfTheDrivesToSmallOnes) {
+  Demand write = large_demand;
+  Demand small = small_demand;
+  write.drive_headroom = small.drive_headroom = 0;
+  ASSERT_EQ(get_reason(write), WaitReason::none);  // The first is within its share.
+  scheduler_.charge_request(write);
+  EXPECT_EQ(get_reason(write), WaitReason::journal_space);
+  EXPECT_EQ(get_reason(small), WaitReason::none);
 }
 
 TEST_F(ResourceSchedulerTest, StalledVolumeLeavesSpaceToCleanVolumesAndToItsDiscards) {
@@ -161,21 +122,20 @@ TEST_F(ResourceSchedulerTest, TakeoverStartsWithTheSmallestDriveWindow) {
   write.is_volume_journaling = true;
   LatencyWindow& window = *scheduler_.find_window(write);
   for (int index = 0; index < 100; ++index) {
-    window.begin_request(write.byte_count);
-    window.complete_request(write.byte_count, 100us);
+    window.complete_request(write.byte_count, window.begin_request(write.byte_count), 100us);
   }
   window.begin_request(write.byte_count);
   EXPECT_EQ(get_reason(write), WaitReason::none);
   scheduler_.tick({.is_journaling = false}, now_);
   EXPECT_EQ(get_reason(write), WaitReason::drives);
-  EXPECT_EQ(get_reason(make_overdue(write)), WaitReason::drives);
+  EXPECT_EQ(get_reason(make_old(write)), WaitReason::drives);
   Demand small = small_demand;
   small.is_volume_journaling = true;
   EXPECT_EQ(get_reason(small), WaitReason::none);
 }
 
 TEST_F(ResourceSchedulerTest, MirrorWindowOfLargeWritesAppliesOnlyBesideSmallRequests) {
-  scheduler_.classify_request(small_read, 1, page_bytes, now_);
+  scheduler_.classify_request(small_read, 1, page_bytes, 0, now_);
   ASSERT_EQ(get_reason(large_demand), WaitReason::none);
   scheduler_.find_window(large_demand)->begin_request(large_demand.byte_count);
   EXPECT_EQ(get_reason(large_demand), WaitReason::mirror_link);
@@ -184,16 +144,16 @@ TEST_F(ResourceSchedulerTest, MirrorWindowOfLargeWritesAppliesOnlyBesideSmallReq
 }
 
 TEST_F(ResourceSchedulerTest, HostWithinItsSharePassesAWindowThatAFloodHasFilled) {
-  LatencyWindow window(ResourceScheduler::get_small_write_settings(false));
-  window.begin_request(window.get_size_bytes());
-  Demand write = small_demand;
-  write.small_write_window = &window;
-  EXPECT_EQ(get_reason(write), WaitReason::none);
-  write.request_class = excess_write;
-  write.rank = get_rank(excess_write, 0ms);
-  EXPECT_EQ(get_reason(write), WaitReason::mirror_link);
-  write.rank = get_rank(excess_write, 200ms);
-  EXPECT_EQ(get_reason(write), WaitReason::none);
+  classify_write(1, page_bytes);
+  Demand flood = small_demand;
+  flood.request_class = excess_write;
+  LatencyWindow& window = *scheduler_.find_window(flood);
+  window.begin_request(window.get_size_bytes() / 2);
+  EXPECT_EQ(get_reason(flood), WaitReason::mirror_link);
+  EXPECT_EQ(get_reason(small_demand), WaitReason::none);
+  EXPECT_EQ(get_reason(make_old(flood)), WaitReason::none);
+  flood.has_volume_writes_in_flight = false;
+  EXPECT_EQ(get_reason(flood), WaitReason::none);
 }
 
 }  // namespace
