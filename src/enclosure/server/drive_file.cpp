@@ -225,7 +225,7 @@ Status DriveFile::check_present() const {
     return {};
   }
   const std::lock_guard lock(last_error_mutex_);
-  return absence_cause_;
+  return {absence_cause_.code(), absence_cause_.message()};  // Threads share no reference count.
 }
 
 void DriveFile::raise_min_change_count(uint64_t change_count) {

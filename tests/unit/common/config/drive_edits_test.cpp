@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/config/pool_growth.h"
 #include "common/config/store_edits.h"
 #include "support/status_assertions.h"
 
@@ -43,6 +44,18 @@ TEST_F(DriveEdits, FailsTheFaultyDrivesOfADeviceTogether) {
   ASSERT_OK(fail_drive(config_, 4, both_devices));
   EXPECT_EQ(select_failed_drives(config_.store()), both_devices);
   EXPECT_EQ(count_tolerated(), 0);
+}
+
+TEST_F(DriveEdits, GrowsByWholeRegionsUpToTheirLimit) {
+  create_store_on_devices(drive_count);
+  const uint64_t initial_usable_bytes = compute_usable_bytes(config_);
+  EXPECT_ERROR(grow_pool(config_, gib), "enlarge every drive");
+  EXPECT_ERROR(grow_pool(config_, 2 * gib + mib), "enlarge every drive");
+  ASSERT_OK(grow_pool(config_, tib));
+  EXPECT_EQ(config_.store().drive_bytes(), 16 * gib);
+  EXPECT_GT(compute_usable_bytes(config_), 8 * initial_usable_bytes);
+  EXPECT_OK(validate_store(config_, 16 * gib));
+  EXPECT_ERROR(grow_pool(config_, tib), "its limit of 4096 regions");
 }
 
 TEST_F(DriveEdits, AbandonsOnlyDeadDrivesThatDataNeeds) {

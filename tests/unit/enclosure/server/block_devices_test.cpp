@@ -129,6 +129,32 @@ TEST_P(LoopDevices, AreFormattedAgainAfterAnInterruptedReplacement) {
   EXPECT_OK(try_start_enclosure());
 }
 
+TEST_P(LoopDevices, OfAnEarlierReleaseGetCopiesOfTheStoreInUnreservedSpace) {
+  stop_enclosure();
+  const uint64_t no_drive_bytes = 0;
+  for (const FileDescriptor& device : devices_) {
+    ASSERT_EQ(::pwrite(device.get(), &no_drive_bytes, sizeof(no_drive_bytes), 24), 8);
+    ASSERT_EQ(::fdatasync(device.get()), 0);
+  }
+  restart_enclosure();
+  const uint64_t drive_bytes = read_table().drive_bytes;
+  const auto commit_use = [&](uint64_t used_bytes) {
+    wire::DriveUse use = make_drive_use(used_bytes, GetParam().device_count);
+    use.set_tolerated_device_count(0);
+    return commit_transaction({{system_volume_id, make_system_volume(use)}}).status();
+  };
+  ASSERT_OK(commit_transaction({}, {2}));
+  EXPECT_ERROR(commit_use(drive_bytes), "beside a copy of the store");
+  EXPECT_ERROR(commit_use(extent_bytes), "volume 1 has an extent beyond");
+  ASSERT_OK(commit_use(drive_bytes - store_copy_area_bytes));
+  ASSERT_OK(commit_transaction({{1, make_reservation(1, 2, Slot::b)}}));
+
+  stop_enclosure();
+  ASSERT_EQ(::unlink(directory_.get_path("reservations.mdb").c_str()), 0);
+  restart_enclosure();
+  EXPECT_EQ(read_table().reservations.at(1).epoch, 2);
+}
+
 TEST_P(LoopDevices, AreNotFormattedIfOneHoldsData) {
   stop_enclosure();
   EXPECT_ERROR(format_drive_directory(

@@ -7,7 +7,6 @@
 #include "admin/drive_repair/old_files.h"
 #include "common/base/file_tree.h"
 #include "common/protocol/drive_faults.h"
-#include "common/protocol/enclosure.pb.h"
 #include "enclosure/server/store_copy_format.h"
 #include "unit/enclosure/server/enclosure_fixture.h"
 
@@ -22,12 +21,6 @@ class Bays : public EnclosureTest {
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(EnclosureTest::SetUp());
-    use_.set_tolerated_device_count(2);
-    use_.set_is_all_data_redundant(true);
-    use_.add_drive_sizes(bay_drive_bytes);
-    for (uint32_t index = 0; index < drive_count; ++index) {
-      use_.add_drives()->set_device_index(index);
-    }
     ASSERT_OK(commit_use());
     ASSERT_OK(commit_transaction({{first_partition_id, partition_}}));
     for (uint32_t index = 0; index < drive_count; ++index) {
@@ -36,11 +29,7 @@ class Bays : public EnclosureTest {
   }
 
   Status commit_use() {
-    wire::DriveUseHolder holder;
-    *holder.mutable_drive_use() = use_;
-    Reservation system_volume = make_system_volume(4);
-    system_volume.value += holder.SerializeAsString();
-    return commit_transaction({{system_volume_id, system_volume}}).status();
+    return commit_transaction({{system_volume_id, make_system_volume(use_)}}).status();
   }
 
   Status fail_drive(uint32_t index) {
@@ -130,7 +119,7 @@ class Bays : public EnclosureTest {
 
   const std::string store_path_ = directory_.get_path("reservations.mdb");
   Reservation partition_ = make_reservation(3, 1, Slot::a);
-  wire::DriveUse use_;
+  wire::DriveUse use_ = make_drive_use(bay_drive_bytes, drive_count);
 };
 
 TEST_F(Bays, StartCommitAndGrantWithoutTwoDrivesThatThenReturn) {
@@ -178,9 +167,7 @@ TEST_F(Bays, DoNotCountUnusedDrivesAmongTheTwo) {
 }
 
 TEST_F(Bays, CountTheDrivesOfOneDeviceOnce) {
-  for (int index = 0; index < use_.drives_size(); ++index) {
-    use_.mutable_drives(index)->set_device_index(index % 6);
-  }
+  use_ = make_drive_use(bay_drive_bytes, 6);
   ASSERT_OK(commit_use());
   set_faults(DriveFault::hung, {0, 6, 12, 18, 1, 7, 13, 19});
   ASSERT_OK(grant_extent());
@@ -238,6 +225,20 @@ TEST_F(Bays, RebuildAMissingDamagedOrOldStoreWithoutTwoHolders) {
   }
   stop_enclosure();
   EXPECT_EQ(open_locked_store(media_spec_)->store->load_state()->table.reservations.size(), 4);
+}
+
+TEST_F(Bays, MoveAFullLogToOtherDrivesAndEraseIt) {
+  advance_marker(1);
+  wait_until([&] { return list_holders(1).size() == 5; });
+  const uint32_t first_holder = list_holders(1).front();
+  for (const char fill : {'a', 'b', 'c'}) {
+    ASSERT_OK(commit_transaction({{9, {.value = std::string(400 * kib, fill)}}}));
+  }
+  wait_until([&] { return read_copy_area(first_holder) == std::string(2 * mib, '\0'); });
+  stop_enclosure();
+  std::filesystem::remove(store_path_);
+  restart_enclosure();
+  EXPECT_EQ(read_table().reservations.at(9).value, std::string(400 * kib, 'c'));
 }
 
 TEST_F(Bays, DoNotRebuildTheStoreWhileThreeDrivesMayHaveALaterCommit) {

@@ -34,6 +34,23 @@ Reservation make_system_volume(uint32_t format_level) {
   return {.value = config.SerializeAsString()};
 }
 
+wire::DriveUse make_drive_use(uint64_t drive_bytes, uint32_t device_count) {
+  wire::DriveUse use;
+  use.set_tolerated_device_count(2);
+  use.set_is_all_data_redundant(true);
+  use.add_drive_sizes(drive_bytes);
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    use.add_drives()->set_device_index(index % device_count);
+  }
+  return use;
+}
+
+Reservation make_system_volume(const wire::DriveUse& use) {
+  wire::DriveUseHolder holder;
+  *holder.mutable_drive_use() = use;
+  return {.value = make_system_volume(4).value + holder.SerializeAsString()};
+}
+
 DriveRange get_page_range(VolumeId volume_id, uint64_t page_index, uint32_t drive_index) {
   return {drive_index, volume_id * extent_bytes + page_index * page_bytes, page_bytes};
 }

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "common/io/event_loop.h"
+#include "common/protocol/enclosure.pb.h"
 #include "enclosure/client/drive_client.h"
 #include "enclosure/client/heartbeat_client.h"
 #include "enclosure/client/reservation_client.h"
@@ -23,6 +24,9 @@ constexpr BootId get_boot_id(Slot slot) { return 100 + to_index(slot); }
 // Volume N has the Nth extent.
 Reservation make_reservation(VolumeId volume_id, Epoch epoch, Slot holder);
 Reservation make_system_volume(uint32_t format_level);
+// All data is redundant, and has two parities.
+wire::DriveUse make_drive_use(uint64_t drive_bytes, uint32_t device_count);
+Reservation make_system_volume(const wire::DriveUse& use);
 DriveRange get_page_range(VolumeId volume_id, uint64_t page_index = 0, uint32_t drive_index = 0);
 std::string make_page(char fill);
 // These two keep the file's inode, as a restore under a running process does.
