@@ -234,6 +234,8 @@ class FileDrives final : public Drives {
     WorkerPool foreground{32};
     WorkerPool background{12};
     WorkerPool deallocation{4};
+    // With a DriveUse, so that hung drives delay no other's. Each drive runs one step at a time.
+    WorkerPool redundant_deallocation{drive_count};
     // Labels, deletion records, copies of the store, preparations, and the space poll.
     WorkerPool metadata{4 * drive_count + 1};
   };
@@ -319,7 +321,11 @@ class FileDrives final : public Drives {
   void submit_to_worker(DriveOperation& operation) {
     WorkerPool& transfer_pool =
         operation.is_background ? workers_->background : workers_->foreground;
-    WorkerPool& pool = is_transfer(operation) ? transfer_pool : workers_->deallocation;
+    WorkerPool& deallocation_pool =
+        drives_[operation.range.drive_index].file->get_layout() != nullptr
+            ? workers_->redundant_deallocation
+            : workers_->deallocation;
+    WorkerPool& pool = is_transfer(operation) ? transfer_pool : deallocation_pool;
     pool.submit_work([this, &operation] {
       drives_[operation.range.drive_index].file->execute(operation);
       finish_execution(operation);

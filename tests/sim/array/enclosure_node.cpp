@@ -529,6 +529,11 @@ void EnclosureNode::store_update(const enclosure::StateUpdate& update) {
   ++storage_step_count_;
   enclosure::apply_update(update, media_.state);
   media_.is_store_lost &= !update.is_snapshot;
+  // The drives of wrong media can be one commit ahead of their store, which the start then adopts.
+  if (own_media_ && update.is_snapshot &&
+      update.history->runs.back().first_commit_count == update.history->counters.commit_count) {
+    wrong_reservations_ = media_.state.table.reservations;
+  }
   for (const auto& [volume_id, reservation] : update.reservations) {
     if (is_volume(volume_id)) {
       trace_reservation(volume_id);
