@@ -130,6 +130,10 @@ void set_generated_scenario(
   });
 }
 
+StatusOr<uint32_t> parse_failed_drive_count(const std::string& text) {
+  return text == "0" ? 0 : parse_count<drive_count>(text);
+}
+
 OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& command) {
   using Options = scenario::BenchmarkOptions;
   OptionSet<Options> set(command);
@@ -152,6 +156,8 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
                  &Options::event_duration, parse_duration);
   set.add_option("--solo-duration", "Serve solo this long in each event, and before a cold restart",
                  &Options::solo_duration, parse_duration);
+  set.add_option("--failed-drives", "Fail this many drives before each event, at format level 4",
+                 &Options::failed_drive_count, parse_failed_drive_count);
   set.add_option("--workload",
                  "Traffic beside the reference load: " + scenario::list_workload_names(),
                  &Options::workload, scenario::find_workload);
@@ -197,6 +203,8 @@ void add_campaign_command(const Command& parent) {
   set.add_option("--cycles", "Cycles of a fault and its recovery (default: 32)",
                  &Options::cycle_count, parse_count<2'000>);
   set.add_list("--kind", "Run only this kind of cycle; repeatable", &Options::kind_names);
+  set.add_option("--format-level", "As for 'lab up'. Level 4 adds the drive faults",
+                 &Options::max_format_level, parse_count<implemented_format_levels.max>);
   set.add_option("--hosts", "Hosts that write the same blocks (default: 3)", &Options::host_count,
                  parse_count<max_host_count>);
   set.add_option("--cores", "I/O threads per controller (default: 1)", &Options::core_count,

@@ -9,6 +9,7 @@
 #include "common/base/bytes.h"
 #include "common/config/toml_table.h"
 #include "common/format/features.h"
+#include "common/format/store_geometry.h"
 #include "lab/array/keyword.h"
 #include "lab/scenario/free_space.h"
 #include "lab/scenario/step_text.h"
@@ -117,16 +118,40 @@ std::string format_run_action(Duration duration) {
   return fmt::format("run {:.0f}ms", to_milliseconds(duration));
 }
 
+std::vector<uint64_t> list_failed_drives(const BenchmarkOptions& options) {
+  std::vector<uint64_t> drive_indexes{3, 16};
+  drive_indexes.resize(options.failed_drive_count);
+  return drive_indexes;
+}
+
+std::string format_drive_failures(const BenchmarkOptions& options, std::string trigger,
+                                  bool awaits_rebuild) {
+  std::string steps;
+  for (const uint64_t index : list_failed_drives(options)) {
+    steps += format_step(fmt::format("fail-drive {}", index), "drive-failure",
+                         std::exchange(trigger, ""));
+  }
+  for (const uint64_t index : list_failed_drives(options)) {
+    steps += format_step(
+        fmt::format("dyad drive fail {}{}", index, awaits_rebuild ? " --wait" : ""), "rebuild");
+  }
+  return steps;
+}
+
 // Returns the steps from a balanced array, through the event, back to a balanced array.
 std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const std::string& slot) {
   const auto begin_cycle = [&](std::string_view action, std::string_view name,
                                const std::string& keys = "") {
-    if (options.fills_cache && options.profile == Profile::aged && options.has_store()) {
-      return format_step("saturate-cache") + format_step(action, name, keys);
+    const bool saturates = options.profile == Profile::aged && options.has_store();
+    const std::string fill =
+        options.fills_cache ? format_step(saturates ? "saturate-cache" : "fill-cache") : "";
+    const std::string trigger = options.fills_cache && !saturates ? ", when = \"cache-full\"" : "";
+    if (options.failed_drive_count == 0) {
+      return fill + format_step(action, name, keys + trigger);
     }
-    return options.fills_cache ? format_step("fill-cache") +
-                                     format_step(action, name, keys + ", when = \"cache-full\"")
-                               : format_step(action, name, keys);
+    // An upgrade does not begin during a rebuild.
+    return fill + format_drive_failures(options, trigger, kind == EventKind::upgrade) +
+           format_step(action, name, keys);
   };
   const auto format_solo_steps = [](Duration duration) {
     return format_step("wait solo") + format_step(format_run_action(duration));
@@ -134,10 +159,12 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
   const std::string serve_solo =
       format_solo_steps(options.solo_duration.value_or(options.event_duration));
   const std::string partner = slot == "a" ? "b" : "a";
-  const std::string end_cycle = format_step("wait balanced") + format_step("run 500ms");
+  const std::string replace_drives = format_drive_replacement(list_failed_drives(options));
+  const std::string end_cycle =
+      format_step("wait balanced") + format_step("run 500ms") + replace_drives;
   switch (kind) {
     case EventKind::none:
-      return begin_cycle(format_run_action(options.event_duration), "none");
+      return begin_cycle(format_run_action(options.event_duration), "none") + replace_drives;
     case EventKind::crash:
       return begin_cycle("kill " + slot, "crash") + serve_solo +
              format_step("restart " + slot, "rejoin") + end_cycle;
@@ -254,6 +281,11 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
   ASSIGN_OR_RETURN(
       const std::set<EventKind> kinds,
       parse_events(options.events.empty() ? std::string(all_benchmark_events) : options.events));
+  if (options.failed_drive_count > (options.has_store() ? max_parity_count : 0)) {
+    return make_input_error(
+        "failed_drives={} is out of range: format level 4 tolerates {}, and others none",
+        options.failed_drive_count, max_parity_count);
+  }
   ASSIGN_OR_RETURN(const DataPlan plan, plan_data(options));
   ASSIGN_OR_RETURN(const uint64_t stream_rate, choose_stream_rate(options));
   const auto apply_scale = [&](uint64_t value) { return options.apply_scale(value); };

@@ -9,6 +9,7 @@
 
 #include "common/base/text_table.h"
 #include "common/config/toml_table.h"
+#include "common/format/features.h"
 #include "lab/array/keyword.h"
 #include "lab/scenario/step_text.h"
 
@@ -29,6 +30,7 @@ block_size = 512
 cache_size = "64MiB"
 drive_write_rate = "200MB"
 link_faults = true
+format_level = {format_level}
 {battery_line}cores = {cores}
 io_backend = {io_backend}
 network_namespaces = {network_namespaces}
@@ -75,9 +77,10 @@ class CycleWriter {
   struct Kind {
     std::string_view name;
     void (CycleWriter::*add_steps)();
+    bool needs_store = false;
   };
 
-  explicit CycleWriter(uint64_t seed) : generator_(seed) {}
+  CycleWriter(uint64_t seed, bool has_store) : generator_(seed), has_store_(has_store) {}
 
   // Draws without replacement, so that each kind occurs once before any occurs again.
   std::string format_cycles(const std::vector<Kind>& kinds, uint32_t cycle_count) {
@@ -177,11 +180,14 @@ class CycleWriter {
   // This order leaves the current firmware and format level in all other cycles.
   void add_upgrade() {
     add_step("wait balanced");
-    add_fault("upgrade", ", firmware = \"previous\"");
+    add_fault("upgrade",
+              fmt::format(", firmware = \"{}\"", has_store_ ? "level-4-next" : "previous"));
     add_step("wait balanced");
     add_step("rollback");
     add_step("wait balanced");
-    add_step("dyad upgrade activate");
+    if (!has_store_) {
+      add_step("dyad upgrade activate");
+    }
     add_step("wait power-loss-protected");
   }
 
@@ -193,6 +199,12 @@ class CycleWriter {
     const std::array<std::string, 3> links{"mirror", "enclosure-" + target_, "hosts-" + target_};
     add_duty_cycle("cut " + links[draw_integer(0, links.size() - 1)], "heal", 6, 150);
   }
+
+  void add_failed_drive() { add_drive_faults("fail-drive"); }
+  void add_hung_drive() { add_drive_faults("hang-drive"); }
+  void add_slow_drive() { add_drive_faults("slow-drive"); }
+  void add_corrupt_drive() { add_drive_faults("corrupt-drive"); }
+  void add_removed_drive() { add_drive_faults("remove-drive"); }
 
  private:
   // The standard distributions differ between libraries, so a seed would not be portable.
@@ -210,6 +222,36 @@ class CycleWriter {
     pending_event_name_ = kind.name;
     (this->*kind.add_steps)();
     add_step("wait redundant");
+  }
+
+  // A second drive gets any fault. A controller's or the enclosure's follows, in half of the cycles
+  // while they are rebuilt.
+  void add_drive_faults(std::string_view first_verb) {
+    constexpr auto verbs = std::to_array<std::string_view>(
+        {"fail-drive", "hang-drive", "slow-drive", "corrupt-drive", "remove-drive"});
+    constexpr auto other_faults = std::to_array(
+        {&CycleWriter::add_crash, &CycleWriter::add_swap, &CycleWriter::add_power_loss,
+         &CycleWriter::add_survivor_kill, &CycleWriter::add_enclosure_restart});
+    const uint64_t first_index = draw_integer(0, drive_count - 1);
+    const std::array indexes{first_index,
+                             (first_index + draw_integer(1, drive_count - 1)) % drive_count};
+    DriveMask removed_drives;
+    for (const uint64_t index : indexes) {
+      const std::string_view verb =
+          index == first_index ? first_verb : verbs.at(draw_integer(0, verbs.size() - 1));
+      removed_drives[index] = verb == "remove-drive";
+      add_fault(fmt::format("{} {}", verb, index));
+      add_run(0, 500);
+    }
+    if (draw_one_in(2)) {
+      for (const uint64_t index : indexes) {
+        add_step(fmt::format("dyad drive fail {}", index));
+      }
+    }
+    (this->*other_faults.at(draw_integer(0, other_faults.size() - 1)))();
+    add_step("wait redundant");
+    text_ += format_drive_replacement(indexes, removed_drives);
+    add_step("dyad pool scrub --wait");
   }
 
   void add_step(std::string_view action) { text_ += format_step(action); }
@@ -263,6 +305,7 @@ class CycleWriter {
   }
 
   std::mt19937_64 generator_;
+  const bool has_store_;
   std::string target_ = "a";
   std::string partner_ = "b";
   std::string_view pending_event_name_;
@@ -290,18 +333,27 @@ constexpr auto cycle_kinds = std::to_array<CycleWriter::Kind>({
     {"power-loss", &CycleWriter::add_power_loss},
     {"overwrite-cache", &CycleWriter::add_cache_overwrite},
     {"revocation", &CycleWriter::add_revocation},
+    {"failed-drive", &CycleWriter::add_failed_drive, true},
+    {"hung-drive", &CycleWriter::add_hung_drive, true},
+    {"slow-drive", &CycleWriter::add_slow_drive, true},
+    {"corrupt-drive", &CycleWriter::add_corrupt_drive, true},
+    {"removed-drive", &CycleWriter::add_removed_drive, true},
 });
 
-StatusOr<std::vector<CycleWriter::Kind>> parse_kinds(const std::vector<std::string>& words) {
+StatusOr<std::vector<CycleWriter::Kind>> parse_kinds(const std::vector<std::string>& words,
+                                                     bool has_store) {
+  std::vector known_kinds(cycle_kinds.begin(), cycle_kinds.end());
+  std::erase_if(known_kinds,
+                [&](const CycleWriter::Kind& kind) { return kind.needs_store && !has_store; });
   if (words.empty()) {
-    return std::vector(cycle_kinds.begin(), cycle_kinds.end());
+    return known_kinds;
   }
   std::vector<std::string_view> names;
-  std::ranges::transform(cycle_kinds, std::back_inserter(names), &CycleWriter::Kind::name);
+  std::ranges::transform(known_kinds, std::back_inserter(names), &CycleWriter::Kind::name);
   std::vector<CycleWriter::Kind> kinds;
   for (const std::string& word : words) {
     ASSIGN_OR_RETURN(const size_t index, lab::parse_keyword<size_t>("kind", word, names));
-    kinds.push_back(cycle_kinds[index]);
+    kinds.push_back(known_kinds[index]);
   }
   return kinds;
 }
@@ -329,14 +381,16 @@ struct CycleTotals {
 }  // namespace
 
 StatusOr<std::string> generate_campaign_scenario(const CampaignOptions& options, uint64_t seed) {
-  ASSIGN_OR_RETURN(const auto kinds, parse_kinds(options.kind_names));
+  const bool has_store = has_feature(options.max_format_level, Feature::store);
+  ASSIGN_OR_RETURN(const auto kinds, parse_kinds(options.kind_names, has_store));
   return fmt::format(
       fmt::runtime(campaign_template), fmt::arg("cycles", options.cycle_count),
       fmt::arg("hosts", options.host_count), fmt::arg("cores", options.core_count),
       fmt::arg("battery_line", options.lacks_battery ? "no_battery = true\n" : ""),
       fmt::arg("network_namespaces", options.has_network_namespaces),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
-      fmt::arg("steps", CycleWriter(seed).format_cycles(kinds, options.cycle_count)));
+      fmt::arg("format_level", options.max_format_level),
+      fmt::arg("steps", CycleWriter(seed, has_store).format_cycles(kinds, options.cycle_count)));
 }
 
 std::string format_cycle_summary(const Report& report) {

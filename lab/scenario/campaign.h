@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/io/event_loop.h"
+#include "lab/array/array_options.h"
 #include "lab/scenario/report.h"
 
 namespace dyad::scenario {
@@ -11,6 +12,7 @@ struct CampaignOptions {
   std::vector<std::string> kind_names;  // Empty selects every kind of cycle.
   uint32_t host_count = 3;
   uint32_t core_count = 1;
+  uint32_t max_format_level = lab::ArrayOptions().max_format_level;
   bool lacks_battery = false;
   bool has_network_namespaces = false;
   IoBackend io_backend = IoBackend::automatic;

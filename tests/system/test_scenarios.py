@@ -195,6 +195,16 @@ def test_campaign_with_every_kind_of_cycle_keeps_every_promise(tmp_path):
     assert result.stdout.endswith("Verdict: PASS, every promise held\n")
 
 
+@pytest.mark.duration(seconds=30)
+def test_campaign_with_every_kind_of_drive_fault_loses_nothing(tmp_path):
+    kinds = [f"{name}-drive" for name in ("failed", "hung", "slow", "corrupt", "removed")]
+    flags = ["--format-level=4", "--no-battery", "--seed=1", "--cycles=5", "--no-pause-limits"]
+    flags += [*(f"--kind={kind}" for kind in kinds), "--json", "--directory", tmp_path]
+    result = run_program(DYAD, "lab", "campaign", *flags)
+
+    assert set(kinds) <= {event["name"] for event in json.loads(result.stdout)["events"]}
+
+
 def test_campaign_without_a_battery_survives_a_power_loss_after_a_rollback(tmp_path):
     flags = ["--no-battery", "--kind=upgrade-rollback", "--kind=power-loss", "--seed=1"]
     flags += ["--cycles=2", "--no-pause-limits", "--json", "--directory", tmp_path]

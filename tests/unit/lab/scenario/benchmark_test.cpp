@@ -17,6 +17,17 @@ Scenario build_scenario(BenchmarkOptions options) {
   return parse_scenario(generate_benchmark_scenario(options).value(), "benchmark").value();
 }
 
+TEST(Benchmark, FailsDrivesBeforeEachEventOnlyAtLevel4) {
+  BenchmarkOptions options{.cycle_count = 1, .events = "crash", .failed_drive_count = 2};
+  options.max_format_level = 3;
+  EXPECT_FALSE(generate_benchmark_scenario(options).ok());
+  options.max_format_level = 4;
+  const std::string text = generate_benchmark_scenario(options).value();
+  EXPECT_TRUE(parse_scenario(text, "benchmark").ok());
+  EXPECT_LT(text.find("dyad drive fail 16"), text.find("kill a"));
+  EXPECT_THAT(text.substr(text.find("restart a")), HasSubstr("dyad drive replace 16"));
+}
+
 TEST(Benchmark, LargeProfileHasThinVolumesAndAWarmup) {
   const Scenario scenario = build_scenario({.scale = 1, .profile = Profile::large});
   EXPECT_EQ(scenario.array.volume_count, 96);
