@@ -63,6 +63,17 @@ DriveMask select_failed_drives(const wire::StoreConfig& store) {
   return select_drives([&](uint32_t index) { return get_drive(store, index).failed(); });
 }
 
+std::string_view describe_failure(const wire::DriveConfig& drive) {
+  switch (drive.failure_cause()) {
+    case wire::DriveConfig::SLOW:
+      return "stayed slow";
+    case wire::DriveConfig::WRONG_DATA:
+      return "kept returning wrong data";
+    default:
+      return "has failed";
+  }
+}
+
 int count_tolerated_failures(const wire::StoreConfig& store, DriveMask unavailable) {
   const DriveMask failed = select_failed_drives(store);
   size_t max_missing_count = 0;
@@ -140,6 +151,7 @@ Status replace_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask 
   wire::DriveConfig& replacement = *changed.mutable_drives(static_cast<int>(drive_index));
   replacement.set_failed(false);
   replacement.set_abandoned(false);
+  replacement.clear_failure_cause();
   replacement.set_incarnation(drive.incarnation() + 1);
   return apply_drive_change(config, std::move(changed), drive_index, unavailable);
 }

@@ -15,6 +15,8 @@
 namespace dyad {
 
 DriveMask select_failed_drives(const wire::StoreConfig& store);
+// Returns a predicate such as "has failed", for a drive that is out of use.
+std::string_view describe_failure(const wire::DriveConfig& drive);
 // Returns how many more devices the least protected data can lose, if the `unavailable` drives are
 // lost too. It is negative if some data needs one of those.
 int count_tolerated_failures(const wire::StoreConfig& store, DriveMask unavailable);

@@ -27,7 +27,9 @@ std::optional<upgrade::Obstacle> find_drive_fault(const ArrayView& view, uint32_
   }
   if (is_out_of_use(view, index)) {
     return {
-        {code, fmt::format("drive {} has failed, and is out of use", index),
+        {code,
+         fmt::format("drive {} {}, and is out of use", index,
+                     describe_failure(view.config->store().drives(static_cast<int>(index)))),
          fmt::format("put a blank drive into its bay, and run 'dyad drive replace {}'", index)}};
   }
   std::string cause =

@@ -62,6 +62,8 @@ Transition plan_drive_change(const ArrayState& state, BootId boot_id,
   std::vector<const PartitionProgress*> due_progress;
   DriveMask bypassed_drives;
   DriveMask drives_to_fail;
+  DriveMask late_drives;
+  DriveMask corrupting_drives;
   for (const PartitionProgress& entry : progress) {
     const PartitionState* partition = find_reporting_partition(state, boot_id, entry);
     // A drive's states never repeat, so equal ones show that the report is of the present.
@@ -70,6 +72,8 @@ Transition plan_drive_change(const ArrayState& state, BootId boot_id,
     }
     bypassed_drives |= entry.bypassed_drives;
     drives_to_fail |= entry.drives_to_fail;
+    late_drives |= entry.late_drives;
+    corrupting_drives |= entry.corrupting_drives;
     if (has_new_protection(entry, *partition->config) || has_new_scrub(entry, *partition->config)) {
       due_progress.push_back(&entry);
     }
@@ -90,6 +94,11 @@ Transition plan_drive_change(const ArrayState& state, BootId boot_id,
     if (drives_to_fail[index] && !config.store().drives(static_cast<int>(index)).failed() &&
         fail_drive(config, index, bypassed_drives).ok()) {
       ++transition.volume_counts[Transition::drive_failed];
+      wire::DriveConfig& drive = *config.mutable_store()->mutable_drives(static_cast<int>(index));
+      if (corrupting_drives[index] || late_drives[index]) {
+        drive.set_failure_cause(corrupting_drives[index] ? wire::DriveConfig::WRONG_DATA
+                                                         : wire::DriveConfig::SLOW);
+      }
     }
   }
   // A new store only begins its first interval.

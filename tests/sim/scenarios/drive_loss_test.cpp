@@ -85,8 +85,8 @@ class DriveLossScenario : protected DriveFaultScenario {
     const auto result = std::make_shared<std::optional<StatusOr<LostRanges>>>();
     array.get_controller(array.get_owner(volume_id))
         .get_control_plane()
-        ->find_lost_ranges(
-            {volume_id, offset_bytes, [result](StatusOr<LostRanges> part) { *result = part; }});
+        ->find_lost_ranges({volume_id, offset_bytes,
+                            [result](const StatusOr<LostRanges>& part) { *result = part; }});
     RETURN_IF_ERROR(array.wait_until([&] { return result->has_value(); }, 5s));
     return **result;
   }
@@ -244,6 +244,26 @@ TEST_F(ThirdFailure, LostRootsGiveMediaErrorsInsteadOfZeros) {
   ASSERT_OK(array.wait_for_message("more drives fail than the parity covers"));
   ASSERT_OK(abandon_drives(drives));
   EXPECT_EQ(expect_permanent_loss_and_rebuild().size(), contents.size());
+}
+
+TEST_F(ThirdFailure, UnreadableSectorsBesideTwoAbandonedDrivesLoseOnlyTheirRows) {
+  StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
+  storage_faults.unreadable_extent = to_extent(get_store().partitions(0).regions(0));
+  storage_faults.unreadable_drive_index = 9;
+  const DriveMask drives = DriveMask().set(3).set(16);
+  fail_drives(drives);
+  for (const uint32_t drive_index : {3, 16}) {
+    ASSERT_OK(administrator.wait_for_result(administrator.fail_drive(drive_index)));
+  }
+  ASSERT_OK(array.run_for(5s));
+  ASSERT_TRUE(is_rebuilding(get_store()));
+
+  ASSERT_OK(abandon_drives(drives));
+  ASSERT_OK(array.poll_until([&] { return !is_rebuilding(get_store()); }, 60s));
+  const BlockSet lost = list_lost_blocks();
+  EXPECT_EQ(read_lost_blocks(), lost);
+  EXPECT_GT(lost.size(), 0);
+  EXPECT_LT(lost.size(), volume_block_count);
 }
 
 TEST_F(ThirdFailure, NothingIsLostIfTheDrivesReturn) {

@@ -85,6 +85,8 @@ TEST_F(RebuildTest, IdleArrayFailsAndRebuildsFaultyDrives) {
     faults.at(drive_index) = fault;
     ASSERT_OK(array.poll_until([&] { return get_store().drives(drive_index).failed(); }, 20s));
     ASSERT_OK(wait_until_rebuilt());
+    EXPECT_EQ(describe_failure(get_store().drives(drive_index)),
+              drive_index == 20 ? "stayed slow" : "has failed");
   }
   EXPECT_OK(verify_without_drives(4, 17));
 }
@@ -101,6 +103,7 @@ TEST_F(RebuildTest, DriveThatKeepsNoRepairIsFailed) {
   ASSERT_OK(array.poll_until([&] { return get_store().drives(7).failed(); }, 20s));
   ASSERT_OK(wait_until_rebuilt());
   EXPECT_EQ(select_failed_drives(get_store()), DriveMask().set(7));
+  EXPECT_EQ(describe_failure(get_store().drives(7)), "kept returning wrong data");
 }
 
 TEST_F(RebuildTest, RestoresRedundancyOfLeastProtectedSegmentsFirst) {

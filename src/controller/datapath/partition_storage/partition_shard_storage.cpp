@@ -128,6 +128,10 @@ void PartitionShardStorage::add_to_report(ShardReport& report) {
         report.partitions.emplace_back(partition->update_progress(resources_.reactor.get_time()));
     progress.bypassed_drives = drives_.get_health().get_bypassed_drives();
     progress.drives_to_fail = drives_.get_health().get_drives_to_fail();
+    if (progress.drives_to_fail.any()) {
+      progress.late_drives = drives_.get_health().get_late_drives();
+      progress.corrupting_drives = drives_.get_health().get_corrupting_drives();
+    }
     report.store_counters += count_work(partition->store);
   }
 }

@@ -34,11 +34,11 @@ bool is_restoring_columns(const wire::StoreConfig& store) {
 
 void record_drive_change(const wire::DriveConfig& previous, const wire::DriveConfig& drive,
                          int index, EventLog& events) {
-  std::string_view change;
+  std::string change;
   if (drive.abandoned() && !previous.abandoned()) {
     change = "was abandoned, and the data that needs it is lost";
   } else if (drive.failed() && !previous.failed()) {
-    change = "has failed, and is out of use";
+    change = fmt::format("{}, and is out of use", describe_failure(drive));
   } else if (!drive.failed() && drive.incarnation() != previous.incarnation()) {
     change = "was replaced, and is in use";
   } else {

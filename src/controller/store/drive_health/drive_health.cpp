@@ -124,6 +124,20 @@ std::vector<DriveHealth::Probe> DriveHealth::record_tick(TimePoint now) {
   return probes;
 }
 
+DriveMask DriveHealth::get_late_drives() const {
+  return select_drives([this](uint32_t index) {
+    const Drive& drive = drives_[index];
+    return drive.missing_prompt_read_count > 0 && drive.consecutive_error_count == 0 &&
+           (drive.condition != DriveCondition::unresponsive || drive.was_last_read_overdue);
+  });
+}
+
+DriveMask DriveHealth::get_corrupting_drives() const {
+  return select_drives([this](uint32_t index) {
+    return drives_[index].futile_repair_count >= max_futile_repair_count;
+  });
+}
+
 bool DriveHealth::can_send(uint32_t drive_index) const {
   const Drive& drive = drives_[drive_index];
   return drive.condition < DriveCondition::slow ||
@@ -278,7 +292,9 @@ void DriveHealth::update_drives_to_fail(TimePoint now) {
     drives_to_fail_[index] =
         has_held_for(bypassed[index] && are_faults_isolated, max_bypass_duration, now,
                      drive.isolation_start_time) ||
-        (unwritable[index] && drive.write_fault_count >= max_write_fault_count);
+        (unwritable[index] && drive.write_fault_count >= max_write_fault_count) ||
+        (bypassed[index] && are_faults_isolated &&
+         drive.futile_repair_count >= max_futile_repair_count);
   }
 }
 

@@ -81,6 +81,9 @@ class DriveHealth {
   // Both omit the drives that the configuration has failed, and a bypass of under a second.
   DriveMask get_bypassed_drives() const { return bypassed_drives_; }
   DriveMask get_drives_to_fail() const { return drives_to_fail_; }
+  // These two explain a bypass: reads succeed but late, or repairs do not last.
+  DriveMask get_late_drives() const;
+  DriveMask get_corrupting_drives() const;
 
  private:
   struct Command {

@@ -143,6 +143,8 @@ struct PartitionProgress {
   DriveSet drives;                      // Of the assignment to which the following refer.
   DriveMask bypassed_drives;            // See DriveHealth.
   DriveMask drives_to_fail;
+  DriveMask late_drives;
+  DriveMask corrupting_drives;
   RebuildProgress rebuild;
   PartitionScrub last_scrub;  // Of this holder.
 

@@ -61,21 +61,22 @@ LostBlocks LostBlockFinder::get_lost_blocks() const {
       [](const LostBlocks& left, const LostBlocks& right) { return left.count < right.count; });
 }
 
-Task<> LostBlockFinder::run_query(LostRangeQuery query) {
+Task<> LostBlockFinder::collect_ranges(LostRanges& result) {
   const Reactor& reactor = services_.context.reactor;
+  co_await services_.context.condition.wait_until([this] { return is_open_; });
+  const TimePoint end_time = reactor.get_time() + query_duration;
+  while (result.next_offset_bytes && result.ranges.size() < max_query_range_count &&
+         reactor.get_time() < end_time) {
+    const LostRanges part = co_await find_ranges(*result.next_offset_bytes);
+    std::ranges::for_each(part.ranges, std::bind_front(&LostRanges::append_range, &result));
+    result.next_offset_bytes = part.next_offset_bytes;
+  }
+}
+
+Task<> LostBlockFinder::run_query(LostRangeQuery query) {
   LostRanges result{.next_offset_bytes = query.offset_bytes};
-  const auto collect_ranges = [&]() -> Task<> {
-    co_await services_.context.condition.wait_until([this] { return is_open_; });
-    const TimePoint end_time = reactor.get_time() + query_duration;
-    while (result.next_offset_bytes && result.ranges.size() < max_query_range_count &&
-           reactor.get_time() < end_time) {
-      const LostRanges part = co_await find_ranges(*result.next_offset_bytes);
-      std::ranges::for_each(part.ranges, std::bind_front(&LostRanges::append_range, &result));
-      result.next_offset_bytes = part.next_offset_bytes;
-    }
-  };
   const bool has_ended =
-      co_await run_with_timeout(services_.context.condition, collect_ranges(), query_timeout);
+      co_await run_with_timeout(services_.context.condition, collect_ranges(result), query_timeout);
   if (has_ended || result.next_offset_bytes != query.offset_bytes) {
     query.on_done(std::move(result));
   } else {

@@ -30,6 +30,8 @@ class LostBlockFinder {
 
  private:
   Task<> run_query(LostRangeQuery query);
+  // Continues from result.next_offset_bytes.
+  Task<> collect_ranges(LostRanges& result);
   Task<> run_counts();
   Task<LostBlocks> count_blocks();
   Task<LostRanges> find_ranges(uint64_t offset_bytes);

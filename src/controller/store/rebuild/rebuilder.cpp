@@ -127,7 +127,7 @@ Task<Rebuilder::Survey> Rebuilder::survey_segments() {
 bool Rebuilder::request_evacuation_if_due(const SegmentInfo& segment, uint32_t missing_count) {
   SegmentTable& table = segments_.get_table();
   const SegmentLayout& layout = segment.layout;
-  if (is_abandoned(context_, layout)) {
+  if (is_abandoned(context_, layout) || segment.evacuation_cause == EvacuationCause::damaged) {
     table.report_damage(layout);
     return true;
   }
@@ -241,7 +241,8 @@ Task<uint64_t> Rebuilder::move_columns(SegmentInfo segment, ColumnSet columns, P
     if (!columns[column]) {
       continue;
     }
-    if (result != RestoreResult::done || is_abandoned(context_, layout)) {
+    if (result != RestoreResult::done || counters.lost_page_count > 0 ||
+        is_abandoned(context_, layout)) {
       table.return_spare_unit(target.units[column]);
     } else if (table.replace_unit(layout, column, target.units[column])) {
       layout.units[column] = target.units[column];

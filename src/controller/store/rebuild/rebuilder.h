@@ -6,7 +6,8 @@
 // - A spare unit enters the table only once all its rows are durable.
 // - The reported protection holds for every root that can be chosen: a root has been committed
 //   since it was measured, under the same drives.
-// - An abandoned segment gets no spare unit. It is evacuated, which records its losses in the map.
+// - An abandoned or damaged segment gets no spare unit. It is evacuated, which records its losses
+// in the map.
 #pragma once
 
 #include "controller/store/rebuild/segment_restorer.h"

@@ -1,9 +1,17 @@
 #include "controller/store/stripe/row_buffer.h"
 
+#include <numeric>
 #include "common/base/work_meter.h"
 #include "controller/store/runtime/command_batch.h"
 
 namespace dyad {
+namespace {
+
+// After each attempt, the drive's probes have time to show that it works.
+constexpr uint32_t bad_page_attempt_count = 8;
+constexpr Duration bad_page_retry_delay = 150ms;
+
+}  // namespace
 
 ColumnSet take_columns(ColumnSet columns, size_t count) {
   for (size_t column = columns.size(); columns.count() > count;) {
@@ -125,13 +133,55 @@ Task<> RowBuffer::read_until_successful(uint32_t column_index) {
     if (is_gone()) {
       co_return;
     }
-    if (commands.get_failed_count() == 0) {
+    bool is_read = commands.get_failed_count() == 0;
+    if (!is_read && is_parity_abandoned()) {
+      is_read = co_await read_around_bad_pages(column_index);
+    }
+    if (is_read) {
       present_columns_.set(column_index);
       co_return;
     }
     failed_columns_.set(column_index);
     co_await context_.condition.sleep_for(store_retry_delay);
   }
+}
+
+bool RowBuffer::is_parity_abandoned() const {
+  const auto is_given_up = [this](const AllocationUnit& unit) {
+    return get_unit_state(context_, unit) == UnitState::replaced &&
+           context_.assignment.drives[unit.drive_index].is_failed;
+  };
+  return std::ranges::count_if(std::span(layout_.units).first(layout_.get_column_count()),
+                               is_given_up) >= std::max<int>(layout_.parity_count, 1);
+}
+
+Task<bool> RowBuffer::read_around_bad_pages(uint32_t column_index) {
+  std::vector<uint32_t> unread_rows(fragment_bytes_ / page_bytes);
+  std::iota(unread_rows.begin(), unread_rows.end(), 0);
+  for (uint32_t attempt = 0; attempt < bad_page_attempt_count && !unread_rows.empty(); ++attempt) {
+    CommandBatch commands(context_, cause_);
+    for (const uint32_t row : unread_rows) {
+      commands.read(layout_.get_range(context_.get_geometry(), column_index,
+                                      offset_bytes_ + row * page_bytes, page_bytes),
+                    get_page(column_index, row));
+    }
+    co_await context_.condition.sleep_for(bad_page_retry_delay);
+    if (commands.get_pending_count() > 0 ||
+        is_unit_bypassed(context_, layout_.units[column_index])) {
+      co_return false;
+    }
+    std::vector<uint32_t> failed_rows;
+    for (uint32_t index = 0; index < unread_rows.size(); ++index) {
+      if (commands.get_result(index) != CommandResult::ok) {
+        failed_rows.push_back(unread_rows[index]);
+      }
+    }
+    unread_rows = std::move(failed_rows);
+  }
+  for (const uint32_t row : unread_rows) {
+    std::ranges::fill(get_page(column_index, row), std::byte{});
+  }
+  co_return true;
 }
 
 }  // namespace dyad

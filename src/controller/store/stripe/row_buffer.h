@@ -53,6 +53,11 @@ class RowBuffer {
  private:
   DriveRange get_range(uint32_t column_index) const;
   Task<> read_until_successful(uint32_t column_index);
+  // Returns whether the parity is used up by drives that an operator has given up.
+  bool is_parity_abandoned() const;
+  // Reads the column page by page, with zeros for those that its working drive keeps failing.
+  // Returns false if the drive seems to have failed as a whole.
+  Task<bool> read_around_bad_pages(uint32_t column_index);
 
   StoreContext& context_;
   const SegmentLayout layout_;
