@@ -195,8 +195,10 @@ void UnitAllocator::free_withheld_unit(const AllocationUnit& unit) {
 }
 
 uint64_t UnitAllocator::count_assured_segments(uint64_t removed_unit_count) const {
-  const std::vector<DeviceCandidate> devices = list_devices(true, removed_unit_count);
-  return std::min(count_segments(devices), count_segments(remove_largest_devices(devices)));
+  return count_best_segments(
+      list_devices(true, removed_unit_count), [this](std::span<const DeviceCandidate> devices) {
+        return std::min(count_segments(devices), count_segments(remove_largest_devices(devices)));
+      });
 }
 
 Task<> UnitAllocator::run_deallocations() {
@@ -297,6 +299,30 @@ uint64_t UnitAllocator::count_segments(std::span<const DeviceCandidate> devices)
   return segment_count;
 }
 
+// A failed drive may have had nearly all free units of its device. Segments then become narrower,
+// as if the whole device had failed, so such a device must not limit their number.
+uint64_t UnitAllocator::count_best_segments(
+    std::vector<DeviceCandidate> devices,
+    absl::FunctionRef<uint64_t(std::span<const DeviceCandidate>)> count) const {
+  uint64_t segment_count = count(devices);
+  for (size_t index = devices.size(); index-- > 0;) {
+    if (has_failed_drive(devices[index].device_index)) {
+      devices.erase(devices.begin() + static_cast<ptrdiff_t>(index));
+      segment_count = std::max(segment_count, count(devices));
+    }
+  }
+  return segment_count;
+}
+
+bool UnitAllocator::has_failed_drive(uint32_t device_index) const {
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (context_.assignment.drives[index].is_failed && get_device_index(index) == device_index) {
+      return true;
+    }
+  }
+  return false;
+}
+
 const UnitAllocator::Capacity& UnitAllocator::get_capacity() const {
   if (!capacity_) {
     const auto choose_width = [this](std::span<const DeviceCandidate> devices) {
@@ -304,8 +330,10 @@ const UnitAllocator::Capacity& UnitAllocator::get_capacity() const {
                                                        context_.get_geometry().parity_count));
     };
     const std::vector<DeviceCandidate> devices = list_devices(true);
-    capacity_ = Capacity{choose_width(devices), choose_width(remove_largest_devices(devices)),
-                         count_segments(devices), count_assured_segments(0)};
+    capacity_ = Capacity{
+        choose_width(devices), choose_width(remove_largest_devices(devices)),
+        count_best_segments(devices, std::bind_front(&UnitAllocator::count_segments, this)),
+        count_assured_segments(0)};
   }
   return *capacity_;
 }

@@ -9,6 +9,8 @@
 //   holder freed. The free counts are exact throughout.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "controller/store/runtime/store_context.h"
 #include "controller/store/segments/interval_set.h"
 #include "controller/store/segments/table_format.h"
@@ -119,6 +121,10 @@ class UnitAllocator {
   std::span<const DeviceCandidate> remove_largest_devices(
       std::span<const DeviceCandidate> devices) const;
   uint64_t count_segments(std::span<const DeviceCandidate> devices) const;
+  uint64_t count_best_segments(
+      std::vector<DeviceCandidate> devices,
+      absl::FunctionRef<uint64_t(std::span<const DeviceCandidate>)> count) const;
+  bool has_failed_drive(uint32_t device_index) const;
   const Capacity& get_capacity() const;
   AllocationUnit take_unit(uint32_t drive_index);
   Task<> deallocate_free_units(uint32_t drive_index, bool is_space_scarce);

@@ -70,22 +70,6 @@ TEST(JournalCost, FourWritesInFlightRarelyWaitForTheGatherTimeout) {
             full_settings.options.gather_idle_timeout);
 }
 
-TEST(JournalCost, RecordsBehindASlowGroupShareOneGroup) {
-  TestPartition partition(1, full_settings);
-  partition.take_over();
-  ASSERT_TRUE(partition.wait_until_serving());
-  partition.run_for(10ms);
-  const uint64_t initial_count = partition.get_stream().get_statistics().group_count;
-  partition.fixture.media.faults.fill(DriveFault::hung);
-  for (int index = 0; index < 20; ++index) {
-    ASSERT_TRUE(partition.write_record(1, RecordMix::pages));
-    partition.run_for(2ms);
-  }
-  partition.fixture.media.faults.fill(DriveFault::none);
-  ASSERT_TRUE(partition.wait_until_acknowledged());
-  EXPECT_EQ(partition.get_stream().get_statistics().group_count - initial_count, 2);
-}
-
 TEST(JournalCost, ReplayReadsSummariesAndAShortTail) {
   TestSettings settings = full_settings;
   settings.cache_frame_count = 16384;

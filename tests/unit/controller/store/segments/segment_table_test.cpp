@@ -68,6 +68,19 @@ TEST(SegmentTable, KeepsReservesOfFullPoolWhenTwoDevicesFail) {
   EXPECT_GE(array.allocate_segments(StreamKind::map).size(), reserves.map_segment_count);
 }
 
+TEST(SegmentTable, NarrowsSegmentsOnceADeviceWithAFailedDriveIsFull) {
+  SegmentArray array(make_assignment(full_geometry, 1, 12));
+  ASSERT_TRUE(array.take_over());
+  array.assignment.drives[12].is_failed = true;
+  array.publish_assignment();
+  ASSERT_EQ(array.allocate_segments(StreamKind::destage, 255).size(), 255);
+
+  // Its device has about one free unit, and each of the other 11 has 256.
+  const std::vector<SegmentLayout> layouts = array.allocate_segments(StreamKind::destage, 200);
+  ASSERT_EQ(layouts.size(), 200);
+  EXPECT_EQ(layouts.back().data_width, 9);
+}
+
 TEST(SegmentTable, ResumesWaitingAllocationAfterRelease) {
   SegmentArray array(make_assignment(tiny_geometry, 1));
   ASSERT_TRUE(array.take_over());
