@@ -41,6 +41,7 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
     if (!has_room ||
         (is_relocation && ++relocation_count > limits.max_victim_count / relocation_divisor)) {
       ++passed_count;
+      co_await services_.context.condition.sleep_for({});  // The next choice may rate all segments.
       continue;
     }
     co_await empty_segment(*victim);

@@ -13,6 +13,7 @@ constexpr size_t max_round_victim_count = 64;
 // Above this, a round would rewrite over 30 pages for each that it frees.
 constexpr double max_victim_utilization = 0.97;
 constexpr uint32_t max_futile_round_count = 4;
+constexpr uint32_t min_map_reserve_count = 2;  // For the flush that ends a round.
 
 // The drives may be sparse files, so dead pages are collected although the pool could grow. The
 // fills cost about 1.1, 1.5 and 2.7 writes for each uniform overwrite.
@@ -69,11 +70,7 @@ void SpaceManager::update_plan() {
     shortage_end_time_ = plan_time_ + pool_shortage_memory;
   }
   const SpaceInputs inputs = get_inputs();
-  const SpaceReserves old_reserves = plan_.reserves;
   plan_ = plan_space(inputs);
-  if (plan_.reserves != old_reserves) {
-    table_.set_reserves(plan_.reserves);
-  }
   admissible_count_ = subtract_saturating(std::max<int64_t>(plan_.headroom_page_count, 0),
                                           count_withheld_pages(plan_time_));
   parts_.destager.set_space_short(needs_early_destage(inputs));
@@ -81,6 +78,10 @@ void SpaceManager::update_plan() {
   parts_.journal.set_space_ample(is_space_ample());
   is_collection_due_ =
       needs_headroom() || needs_evacuation() || needs_compaction() || is_sweep_due();
+  update_reserves();
+  if (context_.assignment.may_grow || plan_.headroom_page_count >= plan_.min_headroom_page_count) {
+    full_mark_.reset();
+  }
   has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
                region_transfer_timeout, plan_time_, full_start_time_);
   if (!context_.assignment.is_degraded) {
@@ -88,6 +89,30 @@ void SpaceManager::update_plan() {
                 plan_.headroom_page_count < static_cast<int64_t>(plan_.segment_page_count);
   }
   context_.condition.notify();
+}
+
+// The reserves grow in steps, and rounds pad their stripes, so the headroom can become negative. A
+// collector that has nothing to move then lends its reserve to the admitted records, and to the
+// journal, which the discards need.
+void SpaceManager::update_reserves() {
+  SpaceReserves reserves = plan_.reserves;
+  if (is_exhausted_ && !is_collection_due_ && !is_collecting_ && plan_.headroom_page_count < 0) {
+    reserves.min_free_bytes +=
+        (std::exchange(reserves.moved_segment_count, 1) - 1) * table_.get_usage().segment_bytes;
+  }
+  // Merges, failed stripes and a new holder's journal can take what a round has counted on.
+  if (table_.is_waiting_for_segment(StreamKind::moved)) {
+    const uint64_t available_count = table_.get_available_bytes(StreamKind::map) /
+                                     std::max<uint64_t>(table_.get_usage().segment_bytes, 1);
+    const auto map_count = static_cast<uint32_t>(
+        std::clamp<uint64_t>(subtract_saturating(available_count, 1), min_map_reserve_count,
+                             reserves.map_segment_count));
+    reserves.moved_segment_count +=
+        std::exchange(reserves.map_segment_count, map_count) - map_count;
+  }
+  if (std::exchange(reserves_, reserves) != reserves) {
+    table_.set_reserves(reserves);
+  }
 }
 
 WriteSpace SpaceManager::admit_with_new_plan(uint64_t record_count) {
@@ -100,10 +125,21 @@ WriteSpace SpaceManager::admit_with_new_plan(uint64_t record_count) {
     refused_count_ = record_count;
     refusal_time_ = plan_time_;
   }
-  const bool is_full = full_start_time_ &&
-                       plan_time_ - *full_start_time_ >= region_transfer_timeout &&
-                       parts_.destager.is_idle() && table_.get_usage().segment_bytes > 0;
-  return is_full ? WriteSpace::full : WriteSpace::pending;
+  if (!is_open_ || !parts_.destager.is_idle() || table_.get_usage().segment_bytes == 0) {
+    return WriteSpace::pending;  // Destage may have a discard or a deletion.
+  }
+  if (full_start_time_ && plan_time_ - *full_start_time_ >= region_transfer_timeout) {
+    full_mark_ = get_relief_mark();
+  }
+  return full_mark_ && full_mark_ == get_relief_mark() ? WriteSpace::full : WriteSpace::pending;
+}
+
+// Writes that still fit do not change it. Each would otherwise make the next refusal wait for a
+// merge of the whole map and for region_transfer_timeout.
+uint64_t SpaceManager::get_relief_mark() const {
+  const DestageStatistics statistics = parts_.destager.get_statistics();
+  return (statistics.discarded_page_count / plan_.segment_page_count) +
+         statistics.dropped_family_count;
 }
 
 SpaceInputs SpaceManager::get_inputs() const {
@@ -122,7 +158,10 @@ SpaceInputs SpaceManager::get_inputs() const {
 }
 
 SpaceManager::ChangeMark SpaceManager::get_change_mark() const {
-  return {parts_.destager.get_statistics(), context_.assignment.regions.size(),
+  // The collector's own moves also fill the memtable, and so cause checkpoints.
+  DestageStatistics statistics = parts_.destager.get_statistics();
+  statistics.checkpoint_count = parts_.destager.get_insertion_checkpoint_count();
+  return {statistics, context_.assignment.regions.size(),
           table_.get_allocated_bytes(StreamKind::journal) / context_.get_geometry().unit_bytes};
 }
 
@@ -214,6 +253,7 @@ RoundLimits SpaceManager::make_limits(VictimPolicy policy, double max_utilizatio
 Task<> SpaceManager::run_collection() {
   for (;;) {
     co_await context_.condition.wait_until([this] { return is_collection_due_; });
+    is_collecting_ = true;
     if (needs_headroom()) {
       co_await collect_for_headroom();
     } else if (needs_evacuation()) {
@@ -228,6 +268,7 @@ Task<> SpaceManager::run_collection() {
     }
     // The released segments become free in this iteration of the reactor.
     co_await context_.condition.sleep_for({});
+    is_collecting_ = false;
     update_plan();
   }
 }

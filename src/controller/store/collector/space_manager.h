@@ -3,10 +3,10 @@
 // Invariants:
 // - The free segments hold every admitted record, beside the reserves of the collector and the map.
 // - No round moves more than its reserve, and if merges have taken that, a second task frees the
-//   segments that they have emptied. So collection never waits for itself.
+//   segments that they have emptied, and the map lends what it can. So collection never waits for
+//   itself.
 // - It reports a full partition only after destage, merges and collection have found nothing to
-// free,
-//   and the pool has had time to transfer a region.
+//   free, and the pool has had time to transfer a region. That lasts until space is freed or added.
 #pragma once
 
 #include "controller/store/collector/segment_collector.h"
@@ -68,7 +68,9 @@ class SpaceManager {
   // Whatever can give the collector new work changes it.
   using ChangeMark = std::tuple<DestageStatistics, size_t, uint32_t>;
 
+  void update_reserves();
   WriteSpace admit_with_new_plan(uint64_t record_count);
+  uint64_t get_relief_mark() const;
   SpaceInputs get_inputs() const;
   ChangeMark get_change_mark() const;
   uint64_t count_withheld_pages(TimePoint now) const;
@@ -98,16 +100,19 @@ class SpaceManager {
   SegmentTable& table_;
   const std::unique_ptr<Timer> update_timer_;
   bool is_open_ = false;
+  bool is_collecting_ = false;
   TimePoint pause_end_time_;
   TimePoint shortage_end_time_ = TimePoint::min();  // From then on, it relies on grants.
 
   // As of the last plan.
   SpacePlan plan_;
+  SpaceReserves reserves_;  // Those of the table.
   TimePoint plan_time_;
   uint64_t admissible_count_ = 0;
   bool is_collection_due_ = false;
   std::optional<TimePoint> full_start_time_;
-  bool was_full_ = false;  // When it last had its full protection.
+  std::optional<uint64_t> full_mark_;  // The relief mark at which the partition became full.
+  bool was_full_ = false;              // When it last had its full protection.
 
   uint64_t refused_count_ = 0;
   TimePoint refusal_time_;

@@ -58,7 +58,8 @@ Task<> Checkpointer::run_checkpoints() {
     co_await services_.context.condition.wait_until(
         [this] { return (is_requested_ || services_.map.is_memtable_full()) && is_allowed_(); });
     is_running_ = true;
-    is_requested_ = has_insertions_ = false;
+    is_requested_ = false;
+    const bool has_insertions = std::exchange(has_insertions_, false);
     inserted_record_count_ = 0;
     last_start_time_ = services_.context.reactor.get_time();
     co_await publish_checkpoint();
@@ -68,6 +69,7 @@ Task<> Checkpointer::run_checkpoints() {
     }
     is_running_ = false;
     ++checkpoint_count_;
+    insertion_checkpoint_count_ += has_insertions ? 1 : 0;
   }
 }
 

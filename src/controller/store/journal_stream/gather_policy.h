@@ -6,8 +6,7 @@
 // a row end that way at the same size, the following ones begin at that size.
 //
 // A group is durable only after those before it, and on a busy disk each command delays the others.
-// So behind a group in flight, only a full one begins. Groups then grow with the drives' latency,
-// whether commands or bytes are scarce.
+// So behind two groups in flight, only a full one begins.
 #pragma once
 
 #include <algorithm>
@@ -44,8 +43,8 @@ class GatherPolicy {
     }
   }
 
-  TimePoint get_start_time(uint64_t queued_count, bool has_group_in_flight) const {
-    if (has_group_in_flight && queued_count < full_group_record_count) {
+  TimePoint get_start_time(uint64_t queued_count, size_t pending_group_count = 0) const {
+    if (pending_group_count >= max_partial_group_count && queued_count < full_group_record_count) {
       return TimePoint::max();
     }
     const uint64_t full_count = early_group_count_ > 0 ? queue_depth_ : full_group_record_count;
@@ -56,6 +55,7 @@ class GatherPolicy {
  private:
   // More would save little, and one volume could reach the limit of its sink while it gathers.
   static constexpr uint64_t full_group_record_count = JournalSink::max_pending_record_count / 2;
+  static constexpr size_t max_partial_group_count = 2;
   // The next group gathers again, to detect a higher load.
   static constexpr uint32_t max_early_group_count = 16;
 

@@ -140,7 +140,7 @@ bool GroupAppender::is_group_due(TimePoint now) {
   }
   const TimePoint start_time =
       requests_.empty()
-          ? std::max(retry_time_, gather_policy_.get_start_time(queued_count_, !groups_.empty()))
+          ? std::max(retry_time_, gather_policy_.get_start_time(queued_count_, groups_.size()))
           : retry_time_;
   if (start_time > now && start_time != TimePoint::max()) {
     submit_timer_->start(start_time - now);

@@ -62,8 +62,8 @@ Task<SegmentLayout> SegmentTable::allocate_segment(StreamKind stream) {
     wait.emplace(context_,
                  units_->get_data_width() == 0 ? WaitCause::failed_drives : WaitCause::no_space);
     is_table_needed_ = true;
-    ++waiting_allocation_count_;
-    const absl::Cleanup end_wait = [this] { --waiting_allocation_count_; };
+    const auto waiter = waiting_streams_.insert(stream);
+    const absl::Cleanup end_wait = [&] { waiting_streams_.erase(waiter); };
     const auto timer = context_.reactor.create_timer([this] { signal_space_change(); });
     timer->start(allocation_retry_delay);
     const uint64_t change_count = space_change_count_;
@@ -459,7 +459,7 @@ Task<> SegmentTable::run_release_commits() {
     has_expired = false;
     timer->start(release_commit_delay);
     co_await context_.condition.wait_until([&] {
-      return has_expired || waiting_allocation_count_ > 0 || roots_.is_committed(capture_number);
+      return has_expired || !waiting_streams_.empty() || roots_.is_committed(capture_number);
     });
     if (capture_number == roots_.get_next_capture_number()) {
       co_await roots_.commit_root();

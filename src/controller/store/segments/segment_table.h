@@ -12,6 +12,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
+
 #include "controller/store/root/root_log.h"
 #include "controller/store/segments/region_manager.h"
 #include "controller/store/segments/release_queue.h"
@@ -101,6 +103,7 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   void set_restriping(bool is_restriping) { units_->set_restriping(is_restriping); }
 
   void set_reserves(const SpaceReserves& reserves);
+  bool is_waiting_for_segment(StreamKind stream) const { return waiting_streams_.contains(stream); }
   SpaceUsage get_usage() const;
   // Returns how much `stream` can allocate without waiting for a release or a grant, even if two
   // devices fail.
@@ -168,7 +171,7 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
 
   bool is_table_needed_ = false;
   bool is_table_loaded_ = false;
-  uint32_t waiting_allocation_count_ = 0;
+  std::multiset<StreamKind> waiting_streams_;  // One for each allocation that waits.
   uint64_t space_change_count_ = 0;  // Of the events after which an allocation may succeed.
 
   std::optional<TableWriter> writer_;
