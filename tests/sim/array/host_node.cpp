@@ -118,11 +118,14 @@ void HostNode::complete_request(OutstandingRequest& request) {
     finish_request(request, lost_contents);
     return;
   }
-  if (accepts_full_pool && request.status == nvme::CommandStatus::capacity_exceeded) {
+  const bool is_refused = accepts_full_pool && io.is_write() &&
+                          request.status == nvme::CommandStatus::capacity_exceeded;
+  refused_write_count += is_refused ? 1 : 0;
+  if (is_refused && io.length_bytes <= page_bytes && request.attempt_count == 1) {
     finish_request(request, lost_contents);
     return;
   }
-  if (request.status != nvme::CommandStatus::success) {
+  if (request.status != nvme::CommandStatus::success && !is_refused) {
     simulation_.report_violation("host error: {} failed with status {:#x}", describe_io(io),
                                  static_cast<uint16_t>(request.status));
     return;
@@ -134,6 +137,7 @@ void HostNode::complete_request(OutstandingRequest& request) {
   }
   history_.record_operation({
       .type = io.type,
+      .outcome = is_refused ? history::Outcome::error : history::Outcome::success,
       .volume_index = history_.add_volume({io.volume_id, get_volume_name(io.volume_id)}),
       .first_sector = get_first_sector(io).sector_index,
       .sector_count = io.length_bytes / sector_bytes,
@@ -147,10 +151,11 @@ void HostNode::complete_request(OutstandingRequest& request) {
   const history::WriteId result = contents.empty() ? request.write_id : contents.front().write_id;
   simulation_.trace_detail("complete {} id={:x} attempt_count={}", describe_io(io), result,
                            request.attempt_count);
-  finish_request(request, result);
+  finish_request(request, is_refused ? lost_contents : result);
 }
 
 void HostNode::finish_request(OutstandingRequest& request, history::WriteId result) {
+  backlog_.remove_remainder(request.io, request.observed_bytes);
   OnComplete callback = std::move(request.callback);
   requests_.remove_if([&request](const OutstandingRequest& other) { return &other == &request; });
   callback(result);

@@ -42,8 +42,10 @@ class HostNode {
 
   // If set, returns whether a read may fail with a media error.
   Callback<bool(const HostIo&)> may_fail_read;
-  // Lets a write of one block fail with Capacity Exceeded. Its result is then lost_contents.
+  // Lets a write fail with Capacity Exceeded. Its result is then lost_contents. It may have an
+  // effect only if it has several blocks or attempts, and the history then has it as an error.
   bool accepts_full_pool = false;
+  uint64_t refused_write_count = 0;
 
  private:
   struct OutstandingRequest : host::Request {

@@ -228,8 +228,14 @@ Status SimulatedArray::check_history() {
     CHECK(host.is_idle());
     histories.push_back(&host.get_history());
   }
-  ASSIGN_OR_RETURN(const history::CheckResult result, history::check_histories(histories));
-  if (!result.has_passed()) {
+  // A host fails the run at once for every error but an accepted refusal.
+  ASSIGN_OR_RETURN(
+      history::CheckResult result,
+      history::check_histories(histories, {.max_reported_violations = count_refused_writes() + 1}));
+  std::erase_if(result.violations, [](const history::Violation& violation) {
+    return violation.kind == history::ViolationKind::host_error;
+  });
+  if (!result.violations.empty()) {
     simulation_.report_violation(
         "{} (at {:.3f} ms)", to_string(result.violations.front()),
         to_milliseconds(result.violations.front().time.time_since_epoch()));
@@ -321,7 +327,7 @@ ServiceConditions SimulatedArray::get_service_conditions(VolumeId volume_id) {
 void SimulatedArray::check_pauses() {
   simulation_.schedule_event(poll_interval, [this] { check_pauses(); });
   const Duration now = simulation_.get_time();
-  const bool is_expected = is_service_expected();
+  const bool is_expected = is_service_expected() && !may_pool_fill_;
   const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
   backlog_.end_interval(poll_interval, is_expected && now - failure_time > takeover_time);
   if (!is_expected) {
@@ -369,6 +375,21 @@ void SimulatedArray::check_pause(HostNode& host, const HostIo& io, const Command
   simulation_.report_violation("pause limit of {:.3g} s: {} issued {} at {:.3f} ms",
                                to_milliseconds(limit) / 1000, host.get_machine().name,
                                describe_io(io), to_milliseconds(issue_time));
+}
+
+void SimulatedArray::set_pool_may_fill(bool may_fill) {
+  for (HostNode& host : hosts_) {
+    host.accepts_full_pool = may_fill;
+  }
+  may_pool_fill_ = may_fill;
+}
+
+uint64_t SimulatedArray::count_refused_writes() const {
+  uint64_t count = 0;
+  for (const HostNode& host : hosts_) {
+    count += host.refused_write_count;
+  }
+  return count;
 }
 
 void SimulatedArray::pause_controller(Slot slot) {

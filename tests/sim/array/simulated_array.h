@@ -72,6 +72,10 @@ class SimulatedArray {
   // Returns whether a command has waited for over two thirds of its pause limit.
   bool has_approached_pause_limit() const { return has_approached_pause_limit_; }
 
+  // Meanwhile writes may fail for lack of space, and no pause limit applies (KI-79).
+  void set_pool_may_fill(bool may_fill);
+  uint64_t count_refused_writes() const;
+
   void pause_controller(Slot slot);
   // Silently drops the link's packets in both directions.
   void cut_link(Link link);
@@ -110,6 +114,7 @@ class SimulatedArray {
   // When a command from before the end of the latest failure was last outstanding.
   Duration last_failure_backlog_time_ = Duration::min();
   Duration max_queueing_excess_{};
+  bool may_pool_fill_ = false;
   bool has_degraded_queueing_ = false;
   bool has_approached_pause_limit_ = false;
 };

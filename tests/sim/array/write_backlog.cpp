@@ -28,6 +28,10 @@ void WriteBacklog::record_completion(const HostIo& io, uint32_t start_offset, ui
   interval_service_time_ += completion.service_time.nominal;
 }
 
+void WriteBacklog::remove_remainder(const HostIo& io, uint32_t completed_bytes) {
+  outstanding_amount_ -= compute_amount(io, io.length_bytes) - compute_amount(io, completed_bytes);
+}
+
 void WriteBacklog::end_interval(Duration duration, bool is_undisturbed) {
   if (has_long_queue_ && is_undisturbed) {
     drain_times_.elapsed += duration;

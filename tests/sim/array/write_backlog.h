@@ -41,6 +41,8 @@ class WriteBacklog {
   void record_submission(const HostIo& io);
   void record_completion(const HostIo& io, uint32_t start_offset, uint32_t end_offset,
                          Duration time, uint32_t attempt_count = 1);
+  // Takes what a failed `io` has not completed out of the queue.
+  void remove_remainder(const HostIo& io, uint32_t completed_bytes);
   // Ends an interval of `duration`. It adds to the DrainTimes if `is_undisturbed`, and if it began
   // with over included_queueing_time of outstanding commands.
   void end_interval(Duration duration, bool is_undisturbed);

@@ -96,6 +96,7 @@ constexpr auto rare_states = std::to_array<RareState>({
     {"power loss, failed drive", "power beside a failed drive", RareState::store},
     {"power loss, hung drive", "power beside a hung drive", RareState::store},
     {"power loss, slow drive", "power beside a slow drive", RareState::store},
+    {"full pool", "the pool is full after", RareState::store},
     {"region granted", "region_granted=", RareState::store},
     {"region returned", "region_returned=", RareState::store},
     {"failed journal groups", "groups in a row", RareState::store},

@@ -3,6 +3,7 @@
 #include "sim/array/cluster_workload.h"
 #include "sim/array/home_faults.h"
 #include "sim/campaign/fault_injector.h"
+#include "sim/campaign/full_pool_episode.h"
 #include "sim/campaign/journal_episodes.h"
 #include "sim/campaign/media_swap.h"
 #include "sim/campaign/store_episodes.h"
@@ -217,6 +218,10 @@ class SeedRun {
     if (random_.draw_percent(30)) {
       RETURN_IF_ERROR(run_aging_episode(array_, workload_));
       RETURN_IF_ERROR(run_episode());
+    }
+    if (!cluster_ && can_fill_pool(array_)) {
+      RETURN_IF_ERROR(run_full_pool_episode(array_, workload_, administrator_,
+                                            [this] { return run_episode(); }));
     }
     return store_faults_ && random_.draw_percent(50)
                ? run_failed_drive_episode(array_, workload_, administrator_, injector_,
