@@ -10,7 +10,9 @@ of its time: the [documentation](../README.md#documentation) describes today's, 
 
 Why a part has its design, and which alternatives were rejected.
 
+- [Accepting the loss of three drives](decisions/accepting-lost-drives.md)
 - [One admission policy](decisions/admission-policy.md)
+- [Adoption of journaled pages](decisions/adoption.md)
 - [Asynchronous drive I/O](decisions/asynchronous-enclosure.md)
 - [Moving work off a saturated core](decisions/balancing.md)
 - [Filling the cache of an aged pool](decisions/benchmark-profiles.md)
@@ -23,7 +25,6 @@ Why a part has its design, and which alternatives were rejected.
 - [Damaged or torn journal records](decisions/damaged-journal-records.md)
 - [Design review](decisions/design-review.md)
 - [Drive health, the rebuild and the scrub](decisions/drive-health-and-rebuild.md)
-- [Accepting the loss of three drives](decisions/accepting-lost-drives.md)
 - [The enclosure's commit path at format level 4](decisions/enclosure-commit-path.md)
 - [The enclosure's data path and rate cap](decisions/enclosure-data-path.md)
 - [Fencing in a multi-core enclosure](decisions/enclosure-fencing.md)
@@ -45,6 +46,7 @@ Why a part has its design, and which alternatives were rejected.
 - [The mode `journaled` and the journal pool](decisions/journal-pool.md)
 - [The journal of format level 4 is a stream of short stripes](decisions/journal-stream.md)
 - [The lab's CPUs and the link proxy's limit](decisions/lab-cpu-placement.md)
+- [Format level 4 on a disk](decisions/level-4-on-a-disk.md)
 - [The Linux guest and the host settings](decisions/linux-guest.md)
 - [The live cache](decisions/live-cache.md)
 - [A log that cannot stall a service](decisions/log-relay.md)
@@ -99,6 +101,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [The slowest cycles](measurements/slowest-cycles.md)
 - [Waits beside restores that did not reproduce at a smaller scale](measurements/small-writes-fall-behind-restore.md)
 - [Predicting whether one controller can carry the load](measurements/solo-capacity.md)
+- [The store's commands, single copies and memory](measurements/store-costs.md)
 - [The cost of an operation](measurements/throughput.md)
 
 ## Bugs

@@ -97,9 +97,9 @@ One cycle with a swap on VM 3 waited 863, 570 and 713 ms in the crash, the swap 
 | Crash 20; 40 ms. Planned 15; 30 ms | 27 to 61; 5 to 63 | The hosts' retry takes 10 to 19 ms, and the backlog the rest |
 | Hang 140; 160 ms | 214 to 789 | Detection takes 96 to 110 ms. In the two slower runs, a host retried only after 970 ms. Not diagnosed |
 | Cold restart 0.4; 0.8 s | 0.66 to 1.6 s | In the fastest run, volumes recovered 230 ms after the process started, and the last host retried 227 ms later. With a full cache, the drives' cap allows about 255,000 op/s (calculated), so a backlog lasts longer than the outage. With a rejoin 1 s after the restart, that once gave it a wait of 1,773 ms |
-| 150,000 uniform writes/s solo | Not run | By calculation the journal and destage need 1,570 MB/s of 1,200. It needs adoption of journaled blocks |
-| 512 MiB beyond the caches | 450 to 510 MiB in `large`; 520 to 712 with the map cache in the others | Not broken down |
-| `single_copy_bytes` 0 in 20 s | 20.4 s in a drain of `cached`, and about 28 s in `large` | Destage gets 690 MB/s of the cap, less parity, and also takes the journal's oldest records |
+| 150,000 uniform writes/s solo | Not run | By calculation the journal and destage need 1,570 MB/s of 1,200. It needs [adoption](../decisions/adoption.md), which came later |
+| 512 MiB beyond the caches | 450 to 510 MiB in `large`; 520 to 712 with the map cache in the others | [Broken down later](store-costs.md#memory) |
+| `single_copy_bytes` 0 in 20 s | 20.4 s in a drain of `cached`, and about 28 s in `large` | Destage gets 690 MB/s of the cap, less parity, and also took the journal's oldest records. [Changed later](store-costs.md#single-copies) |
 
 Mirrored and with no fault, `large` had 0.05 commands per host write over its first minute, and 150,000 op/s on the disk with a p99 of 1 to 3 ms, for 20 s. The cache absorbed much of both, so they are not steady states.
 `aged` wrote 0.9 and 1.7 bytes per host byte in its first second, all for collection and the map. The cost test's steady state is 0.68 under Zipf and 1.99 for uniform writes (`DYAD_COST_SCALE=8`).
