@@ -114,12 +114,13 @@ void IoMeter::record_completion(const Completion& completion, TimePoint now) {
                                  std::memory_order_relaxed);
   }
   if (probe_ != nullptr) {
-    update_probe(completion.volume_id, host, start_time, now, pause);
+    update_probe(completion, host, now, pause);
   }
 }
 
-void IoMeter::update_probe(VolumeId volume_id, HostEntry& host, TimePoint start_time, TimePoint now,
+void IoMeter::update_probe(const Completion& completion, HostEntry& host, TimePoint now,
                            Duration pause) {
+  const TimePoint start_time = completion.start_time;
   const TimePoint resume_time = probe_->resume_time;
   if (now - resume_time > ResumeProbe::duration) {
     probe_.reset();
@@ -127,9 +128,11 @@ void IoMeter::update_probe(VolumeId volume_id, HostEntry& host, TimePoint start_
   }
   ResumeFigures& figures = *probe_->figures;
   if (host.resume_time < resume_time &&
-      std::ranges::binary_search(probe_->moved_volume_ids, volume_id)) {
+      std::ranges::binary_search(probe_->moved_volume_ids, completion.volume_id)) {
     host.resume_time = now;
-    figures.host_retry.add_sample(start_time - resume_time);
+    if (figures.claim_first_request(completion.host_id)) {
+      figures.host_retry.add_sample(start_time - resume_time);
+    }
   }
   if (start_time <= std::max(resume_time, host.resume_time)) {
     figures.backlog.add_sample(now - std::max(start_time, resume_time));

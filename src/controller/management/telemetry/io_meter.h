@@ -69,8 +69,7 @@ class alignas(64) IoMeter {
 
   void enqueue_completion(const IoRequest& request);
   void record_batch();
-  void update_probe(VolumeId volume_id, HostEntry& host, TimePoint start_time, TimePoint now,
-                    Duration pause);
+  void update_probe(const Completion& completion, HostEntry& host, TimePoint now, Duration pause);
 
   Reactor& reactor_;
   size_t batch_size_ = 0;

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
+#include <set>
 
 #include "common/base/ids.h"
 #include "controller/management/telemetry/io_counters.h"
@@ -26,6 +28,15 @@ class LongestDuration {
 
 // How host I/O came back after a takeover, an eviction or a handover.
 struct ResumeFigures {
+  // Returns true for the first call with `host_id`. A host's connections are on several reactors,
+  // and it may change to another one long after its retry.
+  bool claim_first_request(HostId host_id) {
+    const std::lock_guard lock(mutex);
+    return resumed_host_ids.insert(host_id).second;
+  }
+
+  std::mutex mutex;
+  std::set<HostId> resumed_host_ids;
   // From resume_time until the last host's first request for a moved volume arrived.
   LongestDuration host_retry;
   // The backlog is the requests that arrived before resume_time, or before their host's first

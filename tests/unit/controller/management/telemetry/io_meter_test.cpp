@@ -113,6 +113,20 @@ TEST_F(IoMeterTest, TheProbeWaitsForTheLastHostAndIgnoresLaterRequests) {
   EXPECT_EQ(figures->pause.get_value(), 12ms);
 }
 
+TEST_F(IoMeterTest, AHostThatLaterChangesToAnotherReactorHasRetriedOnlyOnce) {
+  const auto figures = std::make_shared<ResumeFigures>();
+  const auto probe = std::make_shared<ResumeProbe>(
+      ResumeProbe{.resume_time = meter_start_time, .moved_volume_ids = {1}, .figures = figures});
+  IoMeter other_meter(*loop_);
+  other_meter.start_probe(probe);
+  meter_.start_probe(probe);
+  other_meter.record_completion(
+      {.start_time = meter_start_time + 5ms, .volume_id = 1, .host_id = 1}, meter_start_time + 6ms);
+  complete_write(970ms, 971ms);
+
+  EXPECT_EQ(figures->host_retry.get_value(), 5ms);
+}
+
 TEST_F(IoMeterTest, TheTotalKeepsTheRequestsOfDeletedVolumesAndHosts) {
   complete_write(0ms, 1ms, IoStatus::ok, 1, 1);
   complete_write(0ms, 1ms, IoStatus::ok, 2, 1);
