@@ -131,6 +131,8 @@ StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,
   if (fault.kind == FaultKind::cut) {
     RETURN_IF_ERROR(validate_link_name(target));
     fault.link_name = target;
+  } else if (fault.kind == FaultKind::limit) {
+    ASSIGN_OR_RETURN(fault.limit, parse_link_limit(target));
   } else if (fault.has_drive_target()) {
     if (!absl::SimpleAtoi(std::string(target), &fault.drive_index) ||
         fault.drive_index >= drive_count) {
@@ -214,6 +216,12 @@ Status inject_fault(const LabArray& array, const Fault& fault) {
                              : make_error(StatusCode::kFailedPrecondition,
                                           "cut needs an array that was created with --link-faults "
                                           "or --network-namespaces");
+    case FaultKind::limit:
+      return array.get_layout().options.uses_link_proxy()
+                 ? array.send_proxy_request(link_proxy::encode_limit_request(fault.limit))
+                 : make_error(StatusCode::kFailedPrecondition,
+                              "limit needs an array that was created with --link-faults, and "
+                              "without --network-namespaces");
     case FaultKind::heal:
       if (array.get_layout().options.has_network_namespaces) {
         return LabNetwork(array.get_layout()).heal_links();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/array/lab_array.h"
+#include "lab/link_proxy/proxy_config.h"
 
 namespace dyad::lab {
 
@@ -12,6 +13,7 @@ enum class FaultKind : uint8_t {
   restart,
   replace,
   cut,
+  limit,
   heal,
   power_loss,
   battery_failure,
@@ -26,16 +28,33 @@ enum class FaultKind : uint8_t {
   remove_drive,
   insert_drive,
 };
-constexpr auto fault_names = std::to_array<std::string_view>(
-    {"kill", "pause", "resume", "restart", "replace", "cut", "heal", "power-loss",
-     "battery-failure", "overwrite-cache", "copy-drives", "swap-drives", "fail-drive", "hang-drive",
-     "slow-drive", "repair-drive", "corrupt-drive", "remove-drive", "insert-drive"});
+constexpr auto fault_names = std::to_array<std::string_view>({"kill",
+                                                              "pause",
+                                                              "resume",
+                                                              "restart",
+                                                              "replace",
+                                                              "cut",
+                                                              "limit",
+                                                              "heal",
+                                                              "power-loss",
+                                                              "battery-failure",
+                                                              "overwrite-cache",
+                                                              "copy-drives",
+                                                              "swap-drives",
+                                                              "fail-drive",
+                                                              "hang-drive",
+                                                              "slow-drive",
+                                                              "repair-drive",
+                                                              "corrupt-drive",
+                                                              "remove-drive",
+                                                              "insert-drive"});
 
 struct Fault {
   FaultKind kind = FaultKind::heal;
-  std::vector<Node> nodes;    // Empty for cut, heal and the faults of a drive.
-  uint32_t drive_index = 0;   // For the faults of a drive.
-  std::string link_name;      // For cut.
+  std::vector<Node> nodes;   // Empty for the faults of a link or a drive.
+  uint32_t drive_index = 0;  // For the faults of a drive.
+  std::string link_name;     // For cut.
+  link_proxy::LimitRequest limit;
   std::string firmware_path;  // For replace. The default is the array's factory image.
 
   bool has_drive_target() const { return kind >= FaultKind::fail_drive; }
@@ -57,7 +76,8 @@ struct Fault {
 // Without a battery, a power loss has the effect of a battery's failure.
 FaultKind get_effective_kind(FaultKind kind, const ArrayOptions& options);
 
-// `target` and `firmware_path` are empty if they are not given.
+// `target` and `firmware_path` are empty if they are not given. For limit, `target` has the
+// settings too.
 StatusOr<Fault> parse_fault(std::string_view name, std::string_view target,
                             const std::string& firmware_path);
 

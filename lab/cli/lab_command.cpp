@@ -74,7 +74,8 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
   set.add_flag("--shared-cpus",
                "Do not give each I/O thread a CPU of its own, even on a large machine",
                &Options::has_dedicated_cpus, false);
-  set.add_flag("--link-faults", "Route the links through a proxy, so that they can be cut",
+  set.add_flag("--link-faults",
+               "Route the links through a proxy, so that they can be cut or limited",
                &Options::has_link_faults, true);
   set.add_flag("--network-namespaces", "Give each node its own namespace and addresses; needs root",
                &Options::has_network_namespaces, true);
@@ -159,14 +160,17 @@ void add_fault_command(const Command& parent) {
   const Command command =
       parent.add_subcommand("fault", "Inject a fault, without waiting for recovery");
   const std::string& directory = command.add_argument("DIR", "The directory of one array");
-  const std::string& name =
-      command.add_argument("FAULT",
-                           "kill, pause, resume, restart, replace, power-loss, battery-failure, "
-                           "overwrite-cache, copy-drives, swap-drives, cut, heal, fail-drive, "
-                           "hang-drive, slow-drive, repair-drive or corrupt-drive");
-  const std::string& target = command.add_option(
+  const std::string& name = command.add_argument(
+      "FAULT",
+      "kill, pause, resume, restart, replace, power-loss, battery-failure, "
+      "overwrite-cache, copy-drives, swap-drives, cut, limit, heal, fail-drive, "
+      "hang-drive, slow-drive, repair-drive or corrupt-drive");
+  const std::vector<std::string>& target_words = command.add_list(
       "TARGET",
-      "a, b, both or enclosure; for cut: mirror, enclosure-a|b or hosts-a|b; for a drive: 0 to 23");
+      "a, b, both or enclosure; for cut: mirror, enclosure-a|b or hosts-a|b; for limit: those, "
+      "enclosure, hosts, port-a|b or all, and then rate=SIZE, delay=TIME or queue=TIME; for a "
+      "drive: 0 to 23",
+      /*required=*/false);
   const std::string& firmware =
       command.add_option("--firmware", "The image of a replacement (default: the factory image)");
   command.set_action([&](const GlobalOptions&) {
@@ -174,6 +178,7 @@ void add_fault_command(const Command& parent) {
     if (!firmware.empty()) {
       ASSIGN_OR_RETURN(firmware_path, lab::resolve_firmware_path(firmware));
     }
+    const std::string target = absl::StrJoin(target_words, " ");
     ASSIGN_OR_RETURN(const lab::Fault fault, lab::parse_fault(name, target, firmware_path));
     return change_array(directory, [&](const auto& array) { return inject_fault(array, fault); });
   });

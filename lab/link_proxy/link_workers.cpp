@@ -42,10 +42,18 @@ void LinkWorkers::assign_connection(std::unique_ptr<Socket> socket, const Endpoi
 }
 
 void LinkWorkers::set_cut(bool is_cut) {
+  change_links([&](ProxiedLink& link) { link.set_cut(is_cut); });
+}
+
+void LinkWorkers::set_bottlenecks(const LinkBottlenecks& bottlenecks) {
+  change_links([&](ProxiedLink& link) { link.set_bottlenecks(bottlenecks); });
+}
+
+void LinkWorkers::change_links(absl::FunctionRef<void(ProxiedLink&)> change_link) {
   std::latch applied(std::ssize(links_));
   for (size_t index = 0; index < links_.size(); ++index) {
     loops_->get_loop(index).post([&, index] {
-      links_[index]->set_cut(is_cut);
+      change_link(*links_[index]);
       applied.count_down();
     });
   }

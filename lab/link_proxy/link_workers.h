@@ -1,6 +1,8 @@
 // Carries one link on several threads, which take its connections in turn.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "common/io/event_loop.h"
 #include "lab/link_proxy/proxied_link.h"
 
@@ -16,12 +18,14 @@ class LinkWorkers {
 
   // Returns the listening address, which differs from the route's if that has port 0.
   Endpoint get_endpoint(size_t route_index) const;
-  // Returns once every thread has applied it. Call it from another thread.
+  // These two return once every thread has applied the change. Call them from another thread.
   void set_cut(bool is_cut);
+  void set_bottlenecks(const LinkBottlenecks& bottlenecks);
 
  private:
   explicit LinkWorkers(std::unique_ptr<EventLoopGroup> loops) : loops_(std::move(loops)) {}
 
+  void change_links(absl::FunctionRef<void(ProxiedLink&)> change_link);
   void assign_connection(std::unique_ptr<Socket> socket, const Endpoint& target);
 
   std::unique_ptr<EventLoopGroup> loops_;

@@ -16,14 +16,41 @@ constexpr std::string_view usage =
 
 using Links = std::map<std::string, std::unique_ptr<LinkWorkers>>;
 
-Status apply_request(const std::string& request_path, const Links& links) {
-  ASSIGN_OR_RETURN(const std::string request, read_file(request_path, kib));
-  for (const auto& [name, link] : links) {
-    if (request == heal_request || request == name) {
-      link->set_cut(request != heal_request);
+void apply_limits(const std::map<std::string, LimitRequest>& limits, const Links& links) {
+  std::map<std::string, LinkBottlenecks> bottlenecks;
+  for (const auto& [name, limit] : limits) {
+    const auto forward = std::make_shared<Bottleneck>(limit.limits);
+    const auto backward = std::make_shared<Bottleneck>(limit.limits);
+    for (const bool is_reversed : {false, true}) {
+      for (const auto& link_name : is_reversed ? limit.reversed_link_names : limit.link_names) {
+        bottlenecks[link_name].to_server.push_back(is_reversed ? backward : forward);
+        bottlenecks[link_name].to_client.push_back(is_reversed ? forward : backward);
+      }
     }
   }
-  log_info("proxy: {}", request == heal_request ? "all links are up" : "cut link " + request);
+  for (const auto& [name, link] : links) {
+    link->set_bottlenecks(bottlenecks[name]);
+  }
+}
+
+Status apply_request(const std::string& request_path, const Links& links,
+                     std::map<std::string, LimitRequest>& limits) {
+  ASSIGN_OR_RETURN(const std::string request, read_file(request_path, kib));
+  if (const std::optional<LimitRequest> limit = decode_limit_request(request)) {
+    limits[limit->name] = *limit;
+    apply_limits(limits, links);
+    log_info("proxy: limited {}", limit->name);
+  } else if (request == heal_request) {
+    limits.clear();
+    apply_limits(limits, links);
+    for (const auto& [name, link] : links) {
+      link->set_cut(false);
+    }
+    log_info("proxy: all links are up");
+  } else if (links.contains(request)) {
+    links.at(request)->set_cut(true);
+    log_info("proxy: cut link {}", request);
+  }
   return ::unlink(request_path.c_str()) == 0 ? Status()
                                              : make_errno_error("cannot remove " + request_path);
 }
@@ -44,9 +71,11 @@ Status run_proxy(const std::string& config_path) {
     ASSIGN_OR_RETURN(links[name], LinkWorkers::start(name, routes, thread_count));
   }
 
+  std::map<std::string, LimitRequest> limits;
   for (int signal_number = request_signal; signal_number == request_signal;
        ::sigwait(&signals, &signal_number)) {
-    if (const Status status = apply_request(get_request_path(config_path), links); !status.ok()) {
+    if (const Status status = apply_request(get_request_path(config_path), links, limits);
+        !status.ok()) {
       log_warning("proxy: {}", get_message(status));
     }
   }

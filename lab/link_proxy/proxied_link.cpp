@@ -1,5 +1,7 @@
 #include "lab/link_proxy/proxied_link.h"
 
+#include "lab/link_proxy/packet_queue.h"
+
 namespace dyad::link_proxy {
 namespace {
 
@@ -24,9 +26,8 @@ class ProxiedLink::Connection {
       if (!std::exchange(has_connected_, true)) {
         server_.stream = link_.reactor_.connect(target_, server_);
       }
-      for (Side* side : {&client_, &server_}) {
-        side->flush_held_output();
-      }
+      client_.flush_held_output(link_.bottlenecks_.to_client);
+      server_.flush_held_output(link_.bottlenecks_.to_server);
     }
     if (!client_.stream && !server_.stream) {
       link_.connections_.erase(position_);
@@ -38,15 +39,22 @@ class ProxiedLink::Connection {
 
  private:
   struct Side final : StreamHandler {
-    Side(Connection& connection, Side& opposite) : connection(connection), opposite(opposite) {}
+    Side(Connection& connection, Side& opposite)
+        : connection(connection),
+          opposite(opposite),
+          arrival_timer(connection.link_.reactor_.create_timer(
+              [&connection] { connection.update_state(); })) {}
 
     size_t on_receive(Bytes input) override {
-      if (connection.link_.is_cut_) {
-        opposite.held_output.append(view_text(input));
+      const ProxiedLink& link = connection.link_;
+      const bool is_held = link.is_cut_ || !link.bottlenecks_.to_server.empty() ||
+                           opposite.held_output.get_byte_count() > 0;
+      if (is_held) {
+        opposite.held_output.push_bytes(input);
       } else if (opposite.stream) {
         opposite.stream->write(input);
       }
-      if (std::exchange(has_received, true)) {
+      if (std::exchange(has_received, true) && !is_held) {
         update_flow_control();
       } else {
         connection.update_state();
@@ -62,14 +70,14 @@ class ProxiedLink::Connection {
     void on_drain() override { connection.update_state(); }
 
     // Also passes on the opposite side's close, once all output has been sent.
-    void flush_held_output() {
-      const std::string output = std::exchange(held_output, {});
-      if (!stream) {
+    void flush_held_output(const BottleneckPath& path) {
+      const TimePoint now = connection.link_.reactor_.get_time();
+      if (const auto arrival_time = held_output.deliver_packets(path, now, stream.get())) {
+        arrival_timer->start(*arrival_time - now);
         return;
       }
-      stream->write(view_bytes(output));
       const bool may_close = has_received || this == &connection.server_;
-      if (!opposite.stream && may_close && stream->get_unsent_bytes() == 0) {
+      if (stream && !opposite.stream && may_close && stream->get_unsent_bytes() == 0) {
         stream.reset();
       }
     }
@@ -77,14 +85,16 @@ class ProxiedLink::Connection {
     void update_flow_control() const {
       if (stream) {
         const size_t unsent_bytes = opposite.stream ? opposite.stream->get_unsent_bytes() : 0;
-        stream->set_input_paused(opposite.held_output.size() + unsent_bytes >= max_buffered_bytes);
+        stream->set_input_paused(opposite.held_output.get_byte_count() + unsent_bytes >=
+                                 max_buffered_bytes);
       }
     }
 
     Connection& connection;
     Side& opposite;
     std::unique_ptr<Stream> stream;  // Null before it connects and after it closes.
-    std::string held_output;         // What the opposite side sent during the cut.
+    PacketQueue held_output;         // What the opposite side has sent on a cut or limited link.
+    std::unique_ptr<Timer> arrival_timer;
     bool has_received = false;
   };
 
@@ -106,6 +116,15 @@ void ProxiedLink::add_connection(std::unique_ptr<Socket> socket, const Endpoint&
 
 void ProxiedLink::set_cut(bool is_cut) {
   is_cut_ = is_cut;
+  update_connections();
+}
+
+void ProxiedLink::set_bottlenecks(LinkBottlenecks bottlenecks) {
+  bottlenecks_ = std::move(bottlenecks);
+  update_connections();
+}
+
+void ProxiedLink::update_connections() {
   for (auto position = connections_.begin(); position != connections_.end();) {
     (position++)->update_state();
   }

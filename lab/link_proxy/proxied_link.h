@@ -1,4 +1,4 @@
-// A TCP proxy for one network link, which can be cut and healed.
+// A TCP proxy for one network link, which can be cut, limited and healed.
 //
 // Invariants:
 // - While the link is cut, no byte and no close passes in either direction.
@@ -13,12 +13,18 @@
 #include <vector>
 
 #include "common/io/reactor.h"
+#include "lab/link_proxy/bottleneck.h"
 
 namespace dyad::link_proxy {
 
 struct Route {
   Endpoint listen;
   Endpoint target;
+};
+
+struct LinkBottlenecks {
+  BottleneckPath to_server;
+  BottleneckPath to_client;
 };
 
 // Use it only on its reactor.
@@ -30,12 +36,16 @@ class ProxiedLink {
   // Connects an accepted `socket` to `target`.
   void add_connection(std::unique_ptr<Socket> socket, const Endpoint& target);
   void set_cut(bool is_cut);
+  void set_bottlenecks(LinkBottlenecks bottlenecks);
   size_t get_connection_count() const { return connections_.size(); }
 
  private:
   class Connection;
 
+  void update_connections();
+
   Reactor& reactor_;
+  LinkBottlenecks bottlenecks_;
   bool is_cut_ = false;
   std::list<Connection> connections_;
 };

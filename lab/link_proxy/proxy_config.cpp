@@ -1,5 +1,9 @@
 #include "lab/link_proxy/proxy_config.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include "common/base/file.h"
 #include "common/config/toml_table.h"
 
@@ -26,6 +30,28 @@ Status save_proxy_config(const std::string& path, const ProxyConfig& config) {
     }
   }
   return write_file_atomically(path, text, 0644);
+}
+
+std::string encode_limit_request(const LimitRequest& request) {
+  return fmt::format("{} {} {} {} {} {}", request.name, request.limits.bytes_per_second,
+                     request.limits.delay.count(), request.limits.queue_time.count(),
+                     absl::StrJoin(request.link_names, ","),
+                     absl::StrJoin(request.reversed_link_names, ","));
+}
+
+std::optional<LimitRequest> decode_limit_request(std::string_view text) {
+  const std::vector<std::string> words = absl::StrSplit(std::string(text), ' ');
+  uint64_t bytes_per_second = 0;
+  int64_t delay_ns = 0;
+  int64_t queue_ns = 0;
+  if (words.size() != 6 || !absl::SimpleAtoi(words[1], &bytes_per_second) ||
+      !absl::SimpleAtoi(words[2], &delay_ns) || !absl::SimpleAtoi(words[3], &queue_ns)) {
+    return std::nullopt;
+  }
+  return LimitRequest{.name = words[0],
+                      .limits = {bytes_per_second, Duration(delay_ns), Duration(queue_ns)},
+                      .link_names = absl::StrSplit(words[4], ',', absl::SkipEmpty()),
+                      .reversed_link_names = absl::StrSplit(words[5], ',', absl::SkipEmpty())};
 }
 
 }  // namespace dyad::link_proxy

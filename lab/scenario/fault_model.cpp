@@ -12,6 +12,9 @@ bool FaultModel::apply_fault(const lab::Fault& fault) {
   if (fault.kind == FaultKind::cut) {
     return cut_links_.insert(fault.link_name).second;
   }
+  if (fault.kind == FaultKind::limit) {
+    return true;
+  }
   if (fault.kind == FaultKind::heal) {
     cut_links_.clear();
   }

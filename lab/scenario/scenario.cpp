@@ -60,8 +60,8 @@ Status check_argument_count(Verb verb, const Words& words) {
   if (verb < Verb::run && count != 0) {
     return make_input_error("'{}' takes no argument", words[0]);
   }
-  const bool takes_one =
-      (verb >= Verb::run && verb < Verb::wait) || (verb == Verb::first_fault && count > 1);
+  const bool takes_one = (verb >= Verb::run && verb < Verb::wait) ||
+                         (verb == Verb::first_fault && count > 1 && words[0] != "limit");
   if (takes_one && count != 1) {
     return make_input_error("'{}' takes one argument, not {}", words[0], count);
   }
@@ -120,7 +120,8 @@ StatusOr<Action> parse_action(std::string_view text, const std::string& firmware
     case Verb::dyad:
       return OperatorCommand{.arguments = Words(words.begin() + 1, words.end())};
     case Verb::first_fault:
-      return make_action<lab::Fault>(lab::parse_fault(words[0], argument, firmware_path));
+      return make_action<lab::Fault>(lab::parse_fault(
+          words[0], absl::StrJoin(words.begin() + 1, words.end(), " "), firmware_path));
   }
 }
 
@@ -162,6 +163,10 @@ Step read_step(const TomlTable& table, const Scenario& scenario) {
       !array.has_network_namespaces) {
     table.reject_value("do",
                        "cut needs link_faults = true in [array], or network_namespaces = true");
+  }
+  if (fault != nullptr && fault->kind == lab::FaultKind::limit && !array.uses_link_proxy()) {
+    table.reject_value("do",
+                       "limit needs link_faults = true in [array], and no network_namespaces");
   }
   if (std::holds_alternative<FillCache>(step.action) &&
       array.volume_count * array.volume_bytes < array.cache_bytes) {

@@ -279,7 +279,9 @@ bool SimulatedArray::is_service_expected() {
     return controller.is_healthy() && controller.has_intact_cache() && is_reachable(enclosure_) &&
            std::ranges::all_of(hosts_, is_reachable);
   };
-  return enclosure_.is_healthy() && std::ranges::any_of(controllers_, can_serve);
+  // A busy controller keeps its volumes behind a bottleneck, even if its partner has none.
+  return enclosure_.is_healthy() && !network_.has_severe_bottleneck() &&
+         std::ranges::any_of(controllers_, can_serve);
 }
 
 // Without a mirror link, a controller learns of cut hosts only from their keep-alive timeouts,
@@ -428,6 +430,29 @@ void SimulatedArray::repair_link(Link link) {
     network_.repair_link(controller, peer);
     network_.repair_link(peer, controller);
   });
+}
+
+void SimulatedArray::limit_network(NetworkPart part, const LinkLimits& limits) {
+  using enum Link;
+  const std::array<std::vector<Link>, network_part_names.size()> links_by_part{
+      {{mirror},
+       {enclosure_a},
+       {enclosure_a, enclosure_b},
+       {hosts_a, hosts_b},
+       {mirror, enclosure_a, hosts_a},
+       {mirror, enclosure_b, hosts_b},
+       {mirror, enclosure_a, enclosure_b, hosts_a, hosts_b}}};
+  simulation_.record_fault("limit {}: bytes_per_second={} delay={} us queue_time={} ms",
+                           network_part_names[static_cast<size_t>(part)], limits.bytes_per_second,
+                           limits.delay / 1us, limits.queue_time / 1ms);
+  std::vector<Network::Link> links;
+  for (const Link link : links_by_part[static_cast<size_t>(part)]) {
+    visit_link(link, [&](const Machine& controller, const Machine& peer) {
+      const bool is_reversed = link == mirror && part == NetworkPart::port_b;
+      links.emplace_back(is_reversed ? &peer : &controller, is_reversed ? &controller : &peer);
+    });
+  }
+  network_.add_bottleneck(links, limits);
 }
 
 void SimulatedArray::visit_link(Link link,

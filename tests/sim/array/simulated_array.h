@@ -19,6 +19,11 @@ struct BlockAddress {
 
 enum class Link : uint8_t { mirror, enclosure_a, enclosure_b, hosts_a, hosts_b };
 
+// The links that share a part of the network. A controller's port carries all of its links.
+enum class NetworkPart : uint8_t { mirror, enclosure_a, enclosure, hosts, port_a, port_b, all };
+constexpr auto network_part_names = std::to_array<std::string_view>(
+    {"mirror", "enclosure_a", "enclosure", "hosts", "port_a", "port_b", "all"});
+
 class SimulatedArray {
  public:
   using Predicate = absl::FunctionRef<bool()>;
@@ -83,6 +88,8 @@ class SimulatedArray {
   // one.
   void impair_link(Link link, const LinkImpairment& outbound, const LinkImpairment& inbound);
   void repair_link(Link link);
+  // Gives the part's links one queue in each direction, until heal.
+  void limit_network(NetworkPart part, const LinkLimits& limits);
   // Ends every fault, and starts every machine.
   void heal();
 

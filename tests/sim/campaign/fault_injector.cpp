@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(SimulatedArray& array, Workload& workload)
                                &Self::jump_clock,
                                &Self::cut_link,
                                &Self::impair_link,
+                               &Self::limit_network,
                                &Self::cut_connection,
                                &Self::reset_connection,
                                &Self::restart_enclosure,
@@ -301,6 +302,17 @@ void FaultInjector::impair_link() {
   random_.shuffle_elements(directions);
   array_.impair_link(link, directions[0], directions[1]);
   schedule_repair([this, link] { array_.repair_link(link); });
+}
+
+void FaultInjector::limit_network() {
+  array_.limit_network(static_cast<NetworkPart>(random_.draw_index(network_part_names.size())),
+                       {.bytes_per_second = mib << random_.draw_index(7),
+                        .delay = random_.draw_duration(10us, 30ms),
+                        .queue_time = random_.draw_duration(1ms, 300ms)});
+  schedule_repair([this] {
+    simulation_.trace_event("remove the bottlenecks");
+    array_.get_network().remove_bottlenecks();
+  });
 }
 
 void FaultInjector::cut_connection() {

@@ -46,6 +46,7 @@ class FaultInjector {
   // The network.
   void cut_link();
   void impair_link();
+  void limit_network();
   void cut_connection();
   void reset_connection();
   // The enclosure.

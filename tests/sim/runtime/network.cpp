@@ -21,6 +21,12 @@ bool is_severe(const LinkImpairment& impairment, size_t window_bytes) {
          impairment.loss_permille > 1 || impairment.drops_full_size_packets;
 }
 
+Duration get_page_delay(const LinkImpairment& impairment) {
+  const uint64_t rate = impairment.bytes_per_second;
+  return impairment.delay + tcp_retransmission_timeout * impairment.loss_permille / 1000 +
+         Duration(rate != 0 ? page_bytes * std::nano::den / rate : 0);
+}
+
 }  // namespace
 
 Connection::Connection(Network& network, Machine& client_machine, Machine& server_machine,
@@ -69,15 +75,21 @@ size_t Connection::send_bytes(Side side, Bytes data) {
   if (!established_ || end.sent.terminator != Terminator::none) {
     return 0;
   }
-  const size_t byte_count =
-      std::min(data.size(), network_.get_options().window_bytes - end.unread_bytes.size());
-  end.window_full = byte_count < data.size();
-  if (byte_count > 0) {
-    simulation_.update_digest(data.first(byte_count));
-    end.unread_bytes.append(view_text(data.first(byte_count)));
-    end.sent.byte_count += byte_count;
-    transmit_segment(side, byte_count);
+  end.flow.change_path(network_.get_bottlenecks(*end.machine, *ends_[get_peer(side)].machine));
+  Bytes remaining = data.first(
+      std::min(data.size(), network_.get_options().window_bytes - end.unread_bytes.size()));
+  size_t byte_count = 0;
+  while (!remaining.empty() && end.flow.can_send()) {
+    const Bytes segment = remaining.first(std::min(
+        remaining.size(), end.flow.is_limited() ? link_proxy::max_packet_bytes : SIZE_MAX));
+    simulation_.update_digest(segment);
+    end.unread_bytes.append(view_text(segment));
+    end.sent.byte_count += segment.size();
+    transmit_segment(side, segment.size());
+    byte_count += segment.size();
+    remaining = remaining.subspan(segment.size());
   }
+  end.window_full = byte_count < data.size();
   return byte_count;
 }
 
@@ -154,21 +166,29 @@ void Connection::send_terminator(Side sender, Terminator terminator) {
 void Connection::transmit_segment(Side sender, size_t byte_count) {
   End& end = ends_[sender];
   const Duration now = simulation_.get_time();
-  const Duration impairment_delay =
-      network_.enqueue_segment(*end.machine, *ends_[get_peer(sender)].machine, byte_count);
-  end.last_arrival_time =
-      std::max(end.last_arrival_time, now + network_.draw_delay() + impairment_delay);
-  simulation_.schedule_event(end.last_arrival_time - now, [self = shared_from_this(), sender,
-                                                           byte_count, position = end.sent] {
-    End& source = self->ends_[sender];
-    source.propagated = {std::min(position.byte_count, source.sent.byte_count),
-                         position.terminator};
-    source.has_full_size_packet |= byte_count >= full_size_packet_bytes;
-    // After a timeout, the congestion window has no room for a new segment.
-    if (source.retransmission_timeout <= tcp_retransmission_timeout) {
-      self->deliver_segments(sender);
-    }
-  });
+  const bool is_limited = end.flow.is_limited() && byte_count > 0;
+  const Duration link_delay =
+      network_.enqueue_segment(*end.machine, *ends_[get_peer(sender)].machine, byte_count) +
+      (is_limited ? end.flow.add_packet(byte_count, TimePoint(now)) - TimePoint(now) : Duration());
+  end.last_arrival_time = std::max(end.last_arrival_time, now + network_.draw_delay() + link_delay);
+  simulation_.schedule_event(
+      end.last_arrival_time - now,
+      [self = shared_from_this(), sender, byte_count, is_limited, position = end.sent] {
+        End& source = self->ends_[sender];
+        if (is_limited) {
+          source.flow.record_arrival();
+          if (source.window_full) {
+            self->notify_observer(sender);
+          }
+        }
+        source.propagated = {std::min(position.byte_count, source.sent.byte_count),
+                             position.terminator};
+        source.has_full_size_packet |= byte_count >= full_size_packet_bytes;
+        // After a timeout, the congestion window has no room for a new segment.
+        if (source.retransmission_timeout <= tcp_retransmission_timeout) {
+          self->deliver_segments(sender);
+        }
+      });
 }
 
 void Connection::deliver_segments(Side sender) {
@@ -302,13 +322,40 @@ Duration Network::enqueue_segment(const Machine& source, const Machine& destinat
 Duration Network::get_impairment_delay(const Machine& first, const Machine& second) const {
   const auto get_delay = [this](const Link& key) {
     const auto link = impaired_links_.find(key);
-    const LinkImpairment impairment =
-        link != impaired_links_.end() ? link->second.impairment : LinkImpairment();
-    const uint64_t rate = impairment.bytes_per_second;
-    return impairment.delay + tcp_retransmission_timeout * impairment.loss_permille / 1000 +
-           Duration(rate != 0 ? page_bytes * std::nano::den / rate : 0);
+    const auto limited = limited_links_.find(key);
+    return (link != impaired_links_.end() ? get_page_delay(link->second.impairment) : Duration()) +
+           (limited != limited_links_.end() ? limited->second.page_delay : Duration());
   };
   return std::max(get_delay({&first, &second}), get_delay({&second, &first}));
+}
+
+void Network::add_bottleneck(std::span<const Link> links, const LinkLimits& limits) {
+  const auto forward = std::make_shared<link_proxy::Bottleneck>(limits);
+  const auto backward = std::make_shared<link_proxy::Bottleneck>(limits);
+  const bool is_slow = is_severe(
+      {.delay = limits.delay, .bytes_per_second = limits.bytes_per_second}, options_.window_bytes);
+  for (const auto& [source, destination] : links) {
+    for (const bool is_forward : {true, false}) {
+      LimitedLink& link =
+          limited_links_[is_forward ? Link(source, destination) : Link(destination, source)];
+      link.bottlenecks.push_back(is_forward ? forward : backward);
+      link.page_delay =
+          std::max(link.page_delay, get_page_delay({limits.delay, limits.bytes_per_second}));
+      link.is_severe |= is_slow;
+    }
+  }
+}
+
+bool Network::has_severe_bottleneck() const {
+  return std::ranges::any_of(limited_links_,
+                             [](const auto& link) { return link.second.is_severe; });
+}
+
+const link_proxy::BottleneckPath& Network::get_bottlenecks(const Machine& source,
+                                                           const Machine& destination) const {
+  static const link_proxy::BottleneckPath no_bottlenecks;
+  const auto link = limited_links_.find({&source, &destination});
+  return link != limited_links_.end() ? link->second.bottlenecks : no_bottlenecks;
 }
 
 bool Network::draw_loss(const Machine& source, const Machine& destination, bool is_full_size) {
@@ -324,6 +371,7 @@ bool Network::draw_loss(const Machine& source, const Machine& destination, bool 
 void Network::restore_all_links() {
   cut_links_.clear();
   impaired_links_.clear();
+  remove_bottlenecks();
   for (const auto& connection : get_connections()) {
     connection->set_cut(Connection::client, false);
     connection->set_cut(Connection::server, false);

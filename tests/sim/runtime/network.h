@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/io/endpoint.h"
+#include "lab/link_proxy/bottleneck.h"
 #include "sim/runtime/simulation.h"
 
 namespace dyad::sim {
@@ -36,6 +37,8 @@ struct LinkImpairment {
   uint32_t loss_permille = 0;
   bool drops_full_size_packets = false;  // As after a reduction of its MTU.
 };
+
+using link_proxy::LinkLimits;
 
 class Network;
 
@@ -98,6 +101,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool has_full_size_packet = false;  // Between `arrived` and `propagated`.
     Duration retransmission_timeout{};  // 0 unless something is lost.
     uint64_t delivery_count = 0;
+    link_proxy::Flow flow;
   };
 
   static Side get_peer(Side side) { return side == client ? server : client; }
@@ -120,6 +124,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 class Network {
  public:
   using Acceptor = Callback<void(std::shared_ptr<Connection>)>;
+  using Link = std::pair<const Machine*, const Machine*>;  // The source and the destination.
 
   Network(Simulation& simulation, const NetworkOptions& options);
 
@@ -157,18 +162,29 @@ class Network {
   Duration enqueue_segment(const Machine& source, const Machine& destination, size_t byte_count);
   // Returns the mean delay that the impairment of the worse direction adds to a message of a page.
   Duration get_impairment_delay(const Machine& first, const Machine& second) const;
+  // Makes `links` share one bottleneck, and their opposite directions another.
+  void add_bottleneck(std::span<const Link> links, const LinkLimits& limits);
+  bool has_severe_bottleneck() const;
+  void remove_bottlenecks() { limited_links_.clear(); }
+  const link_proxy::BottleneckPath& get_bottlenecks(const Machine& source,
+                                                    const Machine& destination) const;
   bool draw_loss(const Machine& source, const Machine& destination, bool is_full_size);
-  // Ends every impairment and every cut, of links and of single connections.
+  // Ends every impairment, bottleneck and cut, of links and of single connections.
   void restore_all_links();
   bool is_cut(const Machine& source, const Machine& destination) const;
   // Returns whether neither direction is cut or severely impaired.
   bool are_connected(const Machine& first, const Machine& second) const;
 
  private:
-  using Link = std::pair<const Machine*, const Machine*>;
   struct ImpairedLink {
     LinkImpairment impairment;
     Duration idle_time{};  // When its queue will be empty.
+  };
+
+  struct LimitedLink {
+    link_proxy::BottleneckPath bottlenecks;
+    Duration page_delay{};  // While the queues are empty.
+    bool is_severe = false;
   };
 
   std::vector<std::shared_ptr<Connection>> get_connections();
@@ -182,6 +198,7 @@ class Network {
   std::vector<Link> cut_links_;
   std::set<std::tuple<const Machine*, const Machine*, uint16_t>> separate_routes_;
   std::map<Link, ImpairedLink> impaired_links_;
+  std::map<Link, LimitedLink> limited_links_;
 };
 
 }  // namespace dyad::sim

@@ -54,6 +54,37 @@ TEST_F(ProxiedLinkTest, HoldsBothDirectionsUntilHeal) {
       *loop_, [&] { return servers_[0].received == "request" && client_.received == "event"; }));
 }
 
+TEST_F(ProxiedLinkTest, LimitedLinkDeliversAllBytesAndThenTheCloseNoSoonerThanItsRateAllows) {
+  const LinkLimits limits{.bytes_per_second = 10'000'000, .delay = 20ms, .queue_time = 5ms};
+  link_.set_bottlenecks(
+      {{std::make_shared<Bottleneck>(limits)}, {std::make_shared<Bottleneck>(limits)}});
+  std::string data;
+  while (data.size() < 500'000) {
+    data += std::to_string(data.size());
+  }
+  const TimePoint start_time = loop_->get_time();
+  client_.stream->write(view_bytes(data));
+  ASSERT_OK(run_until(*loop_, [&] { return client_.stream->get_unsent_bytes() == 0; }));
+  client_.stream.reset();
+
+  ASSERT_OK(run_until(*loop_, [&] { return servers_[0].is_closed; }));
+  EXPECT_GE(loop_->get_time() - start_time, 70ms);
+  EXPECT_EQ(servers_[0].received, data);
+}
+
+TEST(Bottleneck, FullQueueDelaysASmallFlowByItsQueueTime) {
+  const BottleneckPath path{
+      std::make_shared<Bottleneck>(LinkLimits{.bytes_per_second = 100'000'000, .delay = 1ms})};
+  std::array<Flow, 2> flows;
+  flows[0].change_path(path);
+  flows[1].change_path(path);
+  while (flows[0].can_send()) {
+    flows[0].add_packet(max_packet_bytes, TimePoint());
+  }
+  ASSERT_TRUE(flows[1].can_send());
+  EXPECT_NEAR(to_milliseconds(flows[1].add_packet(100, TimePoint()) - TimePoint()), 102, 1);
+}
+
 TEST_F(ProxiedLinkTest, DeliversWriteOfClosedSenderAfterHeal) {
   link_.set_cut(true);
   client_.stream->write(view_bytes("delayed write"));
